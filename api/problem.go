@@ -1,0 +1,88 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// ErrorCode identifies why a request was refused.
+type ErrorCode string
+
+// The codes of a Problem.
+const (
+	CodeInvalidRequest      ErrorCode = "invalid_request"
+	CodeInvalidQuery        ErrorCode = "invalid_query"
+	CodeInvalidToken        ErrorCode = "invalid_token"
+	CodeTokenBudgetExceeded ErrorCode = "token_budget_exceeded"
+	CodeUnauthenticated     ErrorCode = "unauthenticated"
+	CodeForbidden           ErrorCode = "forbidden"
+	CodeNotFound            ErrorCode = "not_found"
+	CodeRequestTooLarge     ErrorCode = "request_too_large"
+	CodeInternal            ErrorCode = "internal_error"
+	CodeSourceFailed        ErrorCode = "source_failed"
+	CodeOverloaded          ErrorCode = "overloaded"
+)
+
+var statusByCode = map[ErrorCode]int{
+	CodeInvalidRequest:      http.StatusBadRequest,
+	CodeInvalidQuery:        http.StatusBadRequest,
+	CodeInvalidToken:        http.StatusBadRequest,
+	CodeTokenBudgetExceeded: http.StatusBadRequest,
+	CodeUnauthenticated:     http.StatusUnauthorized,
+	CodeForbidden:           http.StatusForbidden,
+	CodeNotFound:            http.StatusNotFound,
+	CodeRequestTooLarge:     http.StatusRequestEntityTooLarge,
+	CodeInternal:            http.StatusInternalServerError,
+	CodeSourceFailed:        http.StatusBadGateway,
+	CodeOverloaded:          http.StatusServiceUnavailable,
+}
+
+// SourceCode identifies why a source did not contribute to a page.
+type SourceCode string
+
+// The codes of a SourceFailure.
+const (
+	SourceTimeout         SourceCode = "timeout"
+	SourceUnreachable     SourceCode = "unreachable"
+	SourceRateLimited     SourceCode = "rate_limited"
+	SourceOverlongPage    SourceCode = "overlong_page"
+	SourceCursorLoop      SourceCode = "cursor_loop"
+	SourceInvalidResponse SourceCode = "invalid_response"
+	SourceCursorExpired   SourceCode = "cursor_expired"
+	SourceChanged         SourceCode = "source_changed"
+	SourceReconfigured    SourceCode = "source_reconfigured"
+	// SourceDropped marks a source that drop_sources removed from the walk.
+	SourceDropped SourceCode = "dropped"
+	// SourceForbidden marks a source that the caller may not read.
+	SourceForbidden SourceCode = "forbidden"
+	// SourceUnsupportedOrder marks a source that cannot serve the requested time order.
+	SourceUnsupportedOrder SourceCode = "unsupported_order"
+)
+
+// SourceFailure attributes a refused or incomplete page to one source.
+type SourceFailure struct {
+	Source string     `json:"source"`
+	Code   SourceCode `json:"code"`
+	Detail string     `json:"detail"`
+}
+
+// Problem is an RFC 9457 error body.
+type Problem struct {
+	Title   string          `json:"title"`
+	Status  int             `json:"status"`
+	Code    ErrorCode       `json:"code"`
+	Detail  string          `json:"detail"`
+	Sources []SourceFailure `json:"sources,omitempty"`
+	// Position is the 1-based index, in Unicode code points, of the fault in an invalid query.
+	Position int `json:"position,omitempty"`
+	// RetryAfterSeconds repeats the Retry-After header, which an export stream cannot send.
+	RetryAfterSeconds int `json:"retry_after_seconds,omitempty"`
+}
+
+// NewProblem returns a Problem with the HTTP status of code and a formatted detail.
+func NewProblem(code ErrorCode, format string, arguments ...any) *Problem {
+	status := statusByCode[code]
+	return &Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (p *Problem) Error() string { return string(p.Code) + ": " + p.Detail }

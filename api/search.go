@@ -1,0 +1,88 @@
+// Package api defines the JSON bodies of the fedsearch HTTP API.
+package api
+
+import "encoding/json"
+
+// Limits of the search API.
+const (
+	DefaultPageSize = 50
+	MaxPageSize     = 1000
+	MaxTokenLength  = 3999
+	MaxRequestBytes = 1 << 20
+)
+
+// Order selects how the rows of several sources are merged.
+type Order string
+
+// The orders of a walk.
+const (
+	OrderInterleave Order = "interleave"
+	OrderNewest     Order = "newest"
+	OrderOldest     Order = "oldest"
+)
+
+// StopReason says why a page ended.
+type StopReason string
+
+// The reasons for which a page ends.
+const (
+	StopPageFull    StopReason = "page_full"
+	StopEnd         StopReason = "end"
+	StopScanLimit   StopReason = "scan_limit"
+	StopSizeLimit   StopReason = "size_limit"
+	StopRecovering  StopReason = "recovering"
+	StopUnavailable StopReason = "unavailable"
+)
+
+// SearchRequest is the body of POST /v1/search, /v1/export and /v1/explain.
+// Exactly one of Query and PageToken is set.
+type SearchRequest struct {
+	Query     string   `json:"query,omitempty"`
+	Sources   []string `json:"sources,omitempty"`
+	Order     Order    `json:"order,omitempty"`
+	PageToken string   `json:"page_token,omitempty"`
+	// PageSize is nil for the default: DefaultPageSize with Query, the previous size with PageToken.
+	PageSize        *int     `json:"page_size,omitempty"`
+	AllowIncomplete bool     `json:"allow_incomplete,omitempty"`
+	DropSources     []string `json:"drop_sources,omitempty"`
+}
+
+// Row is one result. Fields is a JSON object that holds the source's values unchanged.
+type Row struct {
+	Source string          `json:"source"`
+	ID     string          `json:"id"`
+	Fields json.RawMessage `json:"fields"`
+	// Late marks a row of a time order that sorts before a row that was already delivered.
+	Late bool `json:"late,omitempty"`
+}
+
+// PageInfo is a page without its rows.
+type PageInfo struct {
+	// PageToken reproduces this page.
+	PageToken string `json:"page_token"`
+	// NextPageToken is empty only when every source is exhausted.
+	NextPageToken string `json:"next_page_token,omitempty"`
+	// RowOffset counts the rows delivered before this page.
+	RowOffset          int64           `json:"row_offset"`
+	StopReason         StopReason      `json:"stop_reason"`
+	Complete           bool            `json:"complete"`
+	UnavailableSources []SourceFailure `json:"unavailable_sources"`
+	DeferredSources    []string        `json:"deferred_sources"`
+	// RowsScanned counts the source rows, matching or not, that the walk has consumed up to the end of this page.
+	RowsScanned int64 `json:"rows_scanned"`
+}
+
+// Page is the response of POST /v1/search.
+type Page struct {
+	Rows []Row `json:"rows"`
+	PageInfo
+}
+
+// ExportLine is one NDJSON line of POST /v1/export. Exactly one of Row, PageToken, End and Error is set.
+type ExportLine struct {
+	Row *Row `json:"row,omitempty"`
+	// PageToken is a checkpoint that resumes after the preceding row.
+	PageToken string   `json:"page_token,omitempty"`
+	End       bool     `json:"end,omitempty"`
+	Error     *Problem `json:"error,omitempty"`
+}

@@ -1,0 +1,51 @@
+package source
+
+import "github.com/fedsearch/fedsearch/internal/query"
+
+// CursorType says what the engine may assume about a source's cursors. Tokens store these values.
+type CursorType uint8
+
+// The cursor types.
+const (
+	// CursorOpaque cursors are known only at the end of a reply.
+	CursorOpaque CursorType = iota
+	// CursorOffset cursors are the decimal count of the preceding rows of the filtered stream.
+	CursorOffset
+	// CursorKeyset cursors come with every row, do not expire, and stay exact when rows are inserted or deleted.
+	CursorKeyset
+	// CursorPageNumber cursors are the decimal count of the preceding pages of MaxPageSize rows. Like offsets
+	// they shift when rows are inserted or deleted. They require FixedPageSize.
+	CursorPageNumber
+)
+
+// Capabilities describes a source to the planner.
+type Capabilities struct {
+	Schema query.Schema
+	// ConjunctionsOnly restricts a pushed filter to one predicate or an AND of predicates.
+	ConjunctionsOnly bool
+	// Sortable is true if the source serves OrderNewest and OrderOldest.
+	Sortable bool
+
+	MaxPageSize int
+	// FixedPageSize is true if a reply may hold up to MaxPageSize rows whatever the limit.
+	FixedPageSize bool
+	MaxRowBytes   int
+
+	CursorType CursorType
+	// MaxCursorBytes bounds a cursor in OrderSource, and MaxTimeCursorBytes in the time orders. Decimal, hex and
+	// base64 cursors count at their decoded size. Cursors may hold arbitrary bytes.
+	MaxCursorBytes     int
+	MaxTimeCursorBytes int
+	// CursorFormat names the settings that give a cursor its meaning, such as the connector type and the key
+	// column, but not the address or the credentials. A change voids the source's position in every token.
+	CursorFormat string
+
+	// OrderedByID is true if ids strictly increase in OrderSource: integers by value, others bytewise.
+	// The token then holds the last id, of at most MaxIDBytes. A keyset connector leaves it false and itself
+	// rejects a key that does not advance.
+	OrderedByID bool
+	MaxIDBytes  int
+
+	// ProgressMarkers is true if replies may hold rows marked Excluded.
+	ProgressMarkers bool
+}

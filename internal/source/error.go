@@ -1,0 +1,24 @@
+package source
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// Error is a failure of a source. Detail is logged and sent to clients, so it must hold no row content, row id,
+// cursor, filter value or credential. That rules out the text of a reply and of most driver errors.
+type Error struct {
+	Code   api.SourceCode
+	Detail string
+	// RetryAfter is the delay that the source asked for, or zero.
+	RetryAfter time.Duration
+}
+
+// Errorf returns an Error with a formatted detail.
+func Errorf(code api.SourceCode, format string, arguments ...any) *Error {
+	return &Error{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

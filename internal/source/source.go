@@ -1,0 +1,86 @@
+// Package source defines the interface between the engine and a record system.
+//
+// A connector holds protocol code only. Timeouts, retries, rate limits, row limits, loop guards and the
+// residual filter are applied around it.
+package source
+
+import (
+	"context"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+// Connector reads one source. It is safe for concurrent use, and opening it performs no I/O with the source.
+type Connector interface {
+	// Capabilities is constant for the life of the connector.
+	Capabilities() Capabilities
+	// FetchPage calls yield for each row after request.Cursor, in order, and returns the cursor that follows
+	// the last row. A short or empty page is valid; only a cursor that is not Valid ends the stream.
+	// It stops at the first error of yield and returns that error unchanged. After any error the caller
+	// discards the yielded rows. Failures of the source are of type *Error.
+	FetchPage(ctx context.Context, request PageRequest, yield func(*Row) error) (Cursor, error)
+	// Close releases the connections once the requests in flight have ended.
+	Close() error
+}
+
+// PredicateClassifier is implemented by a connector whose pushdown depends on the operator or the value.
+// The engine uses the weaker of this result and the field's level.
+type PredicateClassifier interface {
+	// ClassifyPredicate must be a pure function of predicate and the configuration.
+	ClassifyPredicate(predicate *query.Predicate) query.Pushdown
+}
+
+// Counter is implemented by a connector that can count the rows that match a pushed filter.
+type Counter interface {
+	// CountRows returns errors.ErrUnsupported if this source gives no count.
+	CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error)
+}
+
+// Warmer is implemented by a connector that can open connections before the first request.
+type Warmer interface {
+	// KeepWarm maintains the connection pool until ctx is done.
+	KeepWarm(ctx context.Context)
+}
+
+// Order is the order of a source's rows, spelled as in the native source protocol.
+type Order string
+
+// The orders of a source. OrderOldest is ascending by the member "time", then by a stable tie-breaker, with
+// rows that have no time first. OrderNewest is its reverse.
+const (
+	OrderSource Order = "source"
+	OrderNewest Order = "newest"
+	OrderOldest Order = "oldest"
+)
+
+// Cursor is a point in a source's stream. The empty string is a legal Value. The zero Cursor is the start of
+// the stream in a request, and its end in a reply.
+type Cursor struct {
+	Value string
+	Valid bool
+}
+
+// NewCursor returns a valid cursor that holds value.
+func NewCursor(value string) Cursor { return Cursor{Value: value, Valid: true} }
+
+// PageRequest asks for consecutive rows of the stream that Filter and Order define.
+type PageRequest struct {
+	// Filter holds only predicates that the connector declared pushable, and is never KindFalse.
+	Filter query.Filter
+	Order  Order
+	Cursor Cursor
+	// Limit is between 1 and Capabilities.MaxPageSize.
+	Limit int
+}
+
+// Row is one row of a reply. It and the bytes that it points to are valid only during the call of yield.
+type Row struct {
+	record.Record
+	// Cursor resumes after this row. It is set if and only if the cursor type is CursorKeyset.
+	Cursor []byte
+	// Excluded marks a progress marker: a row that a gateway scanned and found not to match. It holds only
+	// the members "id" and "time".
+	Excluded bool
+}

@@ -6,6 +6,7 @@ package source
 
 import (
 	"context"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -83,4 +84,12 @@ type Row struct {
 	// Excluded marks a progress marker: a row that a gateway scanned and found not to match. It holds only
 	// the members "id" and "time".
 	Excluded bool
+}
+
+// Environment holds the node-wide settings that a connector needs to size its connection pool.
+type Environment struct {
+	// FleetSize is the number of engine nodes that share the source.
+	FleetSize int
+	// Timeout bounds one request, retries included.
+	Timeout time.Duration
 }

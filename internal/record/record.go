@@ -1,5 +1,31 @@
 // Package record parses and validates a source row, a JSON object, in one pass.
+//
+// The grammar is that of RFC 8259. Two cases that the RFC leaves open are accepted, because refusing a row would
+// block its source on every retry: of members with the same name the last one counts, and a byte that is not
+// valid UTF-8 is read, and written, as U+FFFD.
 package record
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+)
+
+// MaxDepth is the greatest number of nested objects and arrays, the row itself included.
+const MaxDepth = 200
+
+// The errors of this package. None of them holds row content.
+var (
+	// ErrIncomplete means that the data ends inside a value that is valid so far.
+	ErrIncomplete  = errors.New("JSON value is incomplete")
+	ErrSyntax      = errors.New("JSON syntax is invalid")
+	ErrTooDeep     = fmt.Errorf("JSON nesting exceeds %d levels", MaxDepth)
+	ErrNotObject   = errors.New("row is not a JSON object")
+	ErrMissingID   = errors.New(`row has no member "id" of type string`)
+	ErrInvalidTime = errors.New(`member "time" is not an RFC 3339 timestamp`)
+)
 
 // Member is one top-level member of a row.
 type Member struct {
@@ -17,4 +43,138 @@ type Record struct {
 	ID []byte
 	// Members lists the other members in their original order.
 	Members []Member
+
+	// unescaped backs the names and the ID that contain escapes.
+	unescaped []byte
+}
+
+// Parse validates the object at the start of data, after optional white space, and returns the index that follows
+// it. It does not allocate once the Record has held a row of the same shape. After an error the Record's
+// contents are unspecified.
+func (r *Record) Parse(data []byte) (length int, err error) {
+	start := skipSpace(data, 0)
+	if start == len(data) {
+		return 0, ErrIncomplete
+	}
+	if data[start] != '{' {
+		return 0, ErrNotObject
+	}
+	r.ID, r.Members, r.unescaped = nil, r.Members[:0], r.unescaped[:0]
+	end := r.scanMembers(data, start)
+	if end < 0 {
+		return 0, convertFailure(end)
+	}
+	if r.ID == nil {
+		return 0, ErrMissingID
+	}
+	r.JSON = data[start:end]
+	return end, nil
+}
+
+// scanMembers scans the object that opens at data[index] and stores its members.
+func (r *Record) scanMembers(data []byte, index int) int {
+	index = skipSpace(data, index+1)
+	if index < len(data) && data[index] == '}' {
+		return index + 1
+	}
+	for {
+		nameEnd, nameEscaped := scanString(data, index)
+		if nameEnd < 0 {
+			return nameEnd
+		}
+		valueStart := scanSeparator(data, nameEnd, ':')
+		if valueStart < 0 {
+			return valueStart
+		}
+		valueEnd := scanValue(data, valueStart, 1)
+		if valueEnd < 0 {
+			return valueEnd
+		}
+		name := data[index+1 : nameEnd-1]
+		if nameEscaped {
+			name = r.unescape(name)
+		}
+		if string(name) == "id" {
+			r.setID(data[valueStart:valueEnd])
+		} else {
+			r.Members = append(r.Members, Member{Name: name, Value: data[valueStart:valueEnd]})
+		}
+		index = skipSpace(data, valueEnd)
+		if index < len(data) && data[index] == '}' {
+			return index + 1
+		}
+		if index = scanSeparator(data, index, ','); index < 0 {
+			return index
+		}
+	}
+}
+
+func (r *Record) setID(value []byte) {
+	if value[0] != '"' {
+		r.ID = nil
+		return
+	}
+	r.ID = value[1 : len(value)-1]
+	if bytes.IndexByte(r.ID, '\\') >= 0 {
+		r.ID = r.unescape(r.ID)
+	}
+}
+
+func (r *Record) unescape(content []byte) []byte {
+	start := len(r.unescaped)
+	r.unescaped = AppendUnescaped(r.unescaped, content)
+	return r.unescaped[start:]
+}
+
+// GetValue returns the JSON text of the last member called name, or nil if there is none. The id is not a member.
+func (r *Record) GetValue(name string) []byte {
+	for index := len(r.Members) - 1; index >= 0; index-- {
+		if member := &r.Members[index]; string(member.Name) == name {
+			return member.Value
+		}
+	}
+	return nil
+}
+
+// GetTime returns the member "time" in UTC. ok is false if the member is missing or null.
+func (r *Record) GetTime() (t time.Time, ok bool, err error) {
+	value := r.GetValue("time")
+	if value == nil || value[0] == 'n' {
+		return time.Time{}, false, nil
+	}
+	if value[0] == '"' {
+		var storage [64]byte
+		if t, ok = ParseTime(AppendUnescaped(storage[:0], value[1:len(value)-1])); ok {
+			return t, true, nil
+		}
+	}
+	return time.Time{}, false, ErrInvalidTime
+}
+
+// AppendFields appends the row without its id as a JSON object: on one line, in valid UTF-8, values unchanged.
+func (r *Record) AppendFields(buffer []byte) []byte {
+	buffer = append(buffer, '{')
+	for index, member := range r.Members {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = append(AppendString(buffer, string(member.Name)), ':')
+		buffer = appendValue(buffer, member.Value)
+	}
+	return append(buffer, '}')
+}
+
+// appendValue appends valid JSON text without its line breaks, which can only be white space between tokens.
+func appendValue(buffer, value []byte) []byte {
+	isContainer := value[0] == '{' || value[0] == '['
+	hasLineBreak := isContainer && (bytes.IndexByte(value, '\n') >= 0 || bytes.IndexByte(value, '\r') >= 0)
+	if !hasLineBreak && utf8.Valid(value) {
+		return append(buffer, value...)
+	}
+	for _, character := range string(value) {
+		if character != '\n' && character != '\r' {
+			buffer = utf8.AppendRune(buffer, character)
+		}
+	}
+	return buffer
 }

@@ -1,6 +1,9 @@
 package query
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Kind is the type of a Filter node.
 type Kind uint8
@@ -48,4 +51,78 @@ type Predicate struct {
 	Value string
 	// Time is the parsed Value of a Time field.
 	Time time.Time
+}
+
+// ListFields returns the sorted names of the fields that f reads.
+func (f Filter) ListFields() []string {
+	names := f.appendFields(nil)
+	slices.Sort(names)
+	return names
+}
+
+func (f Filter) appendFields(names []string) []string {
+	if f.Kind == KindPredicate && !slices.Contains(names, f.Predicate.Field) {
+		return append(names, f.Predicate.Field)
+	}
+	for _, child := range f.Children {
+		names = child.appendFields(names)
+	}
+	return names
+}
+
+// negate returns NOT f, with constants and double negation folded.
+func negate(f Filter) Filter {
+	switch f.Kind {
+	case KindTrue:
+		return Filter{Kind: KindFalse}
+	case KindFalse:
+		return Filter{Kind: KindTrue}
+	case KindNot:
+		return f.Children[0]
+	default:
+		return Filter{Kind: KindNot, Children: []Filter{f}}
+	}
+}
+
+// combine returns the AND or the OR of operands, in their order, with constants folded and operands of the same
+// kind flattened. The result may keep the operands slice.
+func combine(kind Kind, operands ...Filter) Filter {
+	identity, absorbing := KindTrue, KindFalse
+	if kind == KindOr {
+		identity, absorbing = absorbing, identity
+	}
+	childCount, isFlat := 0, true
+	for _, operand := range operands {
+		switch operand.Kind {
+		case absorbing:
+			return operand
+		case identity, kind:
+			childCount, isFlat = childCount+len(operand.Children), false
+		default:
+			childCount++
+		}
+	}
+	if !isFlat {
+		operands = flattenOperands(kind, identity, operands, childCount)
+	}
+	switch childCount {
+	case 0:
+		return Filter{Kind: identity}
+	case 1:
+		return operands[0]
+	default:
+		return Filter{Kind: kind, Children: operands}
+	}
+}
+
+func flattenOperands(kind, identity Kind, operands []Filter, childCount int) []Filter {
+	children := make([]Filter, 0, childCount)
+	for _, operand := range operands {
+		if operand.Kind == kind {
+			children = append(children, operand.Children...)
+		} else if operand.Kind != identity {
+			children = append(children, operand)
+		}
+	}
+	return children
 }

@@ -1,5 +1,11 @@
 package query
 
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
 // FieldType selects the predicates that apply to a field. Tokens store these values.
 type FieldType uint8
 
@@ -33,3 +39,62 @@ type Field struct {
 
 // Schema lists the fields of a source, sorted by name.
 type Schema []Field
+
+var (
+	fieldTypeNames = []string{Keyword: "keyword", Text: "text", Number: "number", Time: "time"}
+	pushdownNames  = []string{PushdownNone: "none", PushdownInexact: "inexact", PushdownExact: "exact"}
+)
+
+// ParseFieldType is the inverse of FieldType.String.
+func ParseFieldType(name string) (FieldType, error) {
+	for fieldType := Keyword; fieldType <= Time; fieldType++ {
+		if fieldType.String() == name {
+			return fieldType, nil
+		}
+	}
+	return 0, fmt.Errorf("field type %q is not keyword, text, number or time", name)
+}
+
+// ParsePushdown is the inverse of Pushdown.String. An empty name is PushdownNone.
+func ParsePushdown(name string) (Pushdown, error) {
+	for pushdown := PushdownNone; pushdown <= PushdownExact; pushdown++ {
+		if name == "" || pushdown.String() == name {
+			return pushdown, nil
+		}
+	}
+	return 0, fmt.Errorf("pushdown %q is not none, exact or inexact", name)
+}
+
+func (t FieldType) String() string { return getName(fieldTypeNames, int(t)) }
+
+func (p Pushdown) String() string { return getName(pushdownNames, int(p)) }
+
+func getName(names []string, index int) string {
+	if index >= len(names) || names[index] == "" {
+		return fmt.Sprintf("invalid(%d)", index)
+	}
+	return names[index]
+}
+
+// Find returns the field with exactly this name.
+func (s Schema) Find(name string) (Field, bool) {
+	if index := slices.IndexFunc(s, func(field Field) bool { return field.Name == name }); index >= 0 {
+		return s[index], true
+	}
+	return Field{}, false
+}
+
+// resolveName returns the index of the field that a query means by name, or -1: the field with exactly this name,
+// else the first that differs only in letter case.
+func (s Schema) resolveName(name string) int {
+	resolved := -1
+	for index := range s {
+		if s[index].Name == name {
+			return index
+		}
+		if resolved < 0 && strings.EqualFold(s[index].Name, name) {
+			resolved = index
+		}
+	}
+	return resolved
+}

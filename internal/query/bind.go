@@ -1,0 +1,109 @@
+package query
+
+// Bind returns q as a filter over schema, with constants folded. A term is false if schema does not declare its
+// field, or declares it with a type that the term does not suit.
+func (q *Query) Bind(schema Schema) Filter {
+	b := binder{schema: schema, blockSize: len(q.terms) + 1}
+	return b.bindNode(q.root)
+}
+
+type binder struct {
+	schema Schema
+	// predicates is the current allocation block. A full block is replaced, never grown, so pointers stay valid.
+	predicates []Predicate
+	blockSize  int
+}
+
+func (b *binder) bindNode(current node) Filter {
+	switch current.kind {
+	case KindPredicate:
+		return b.bindTerm(current.term)
+	case KindNot:
+		return negate(b.bindNode(current.children[0]))
+	case KindAnd, KindOr:
+		operands := make([]Filter, len(current.children))
+		for index, child := range current.children {
+			operands[index] = b.bindNode(child)
+		}
+		return combine(current.kind, operands...)
+	default:
+		return Filter{Kind: current.kind}
+	}
+}
+
+func (b *binder) bindTerm(term *term) Filter {
+	if term.field == "" {
+		return b.bindToTextFields(term)
+	}
+	index := b.schema.resolveName(term.field)
+	if index < 0 || term.findMismatch(b.schema[index].Type) != "" {
+		return Filter{Kind: KindFalse}
+	}
+	switch field := b.schema[index]; field.Type {
+	case Keyword:
+		return b.bindKeyword(field, term)
+	case Number:
+		return b.addPredicate(field, term.operator, term.number)
+	case Time:
+		return b.bindTime(field, term)
+	default:
+		return b.bindText(field, term)
+	}
+}
+
+func (b *binder) bindToTextFields(term *term) Filter {
+	operands := make([]Filter, 0, 2)
+	for _, field := range b.schema {
+		if field.Type == Text {
+			operands = append(operands, b.bindText(field, term))
+		}
+	}
+	return combine(KindOr, operands...)
+}
+
+func (b *binder) bindText(field Field, term *term) Filter {
+	if term.isPrefix {
+		return b.addPredicate(field, OpMatchPrefix, term.plainText)
+	}
+	return b.addPredicate(field, OpMatch, term.plainText)
+}
+
+// bindKeyword accepts both spellings of a value such as O’Brien, since an editor may have changed the apostrophe.
+func (b *binder) bindKeyword(field Field, term *term) Filter {
+	operator := OpEqual
+	if term.isPrefix {
+		operator = OpPrefix
+	}
+	plain := b.addPredicate(field, operator, term.plainText)
+	if term.text == term.plainText {
+		return plain
+	}
+	return combine(KindOr, plain, b.addPredicate(field, operator, term.text))
+}
+
+// bindTime reads a date as the half-open interval from its start to the start of the next day.
+func (b *binder) bindTime(field Field, term *term) Filter {
+	compare := func(operator Operator, value *instant) Filter {
+		filter := b.addPredicate(field, operator, value.text)
+		filter.Predicate.Time = value.time
+		return filter
+	}
+	switch {
+	case term.end == nil || term.operator == OpLess || term.operator == OpGreaterOrEqual:
+		return compare(term.operator, term.start)
+	case term.operator == OpLessOrEqual:
+		return compare(OpLess, term.end)
+	case term.operator == OpGreater:
+		return compare(OpGreaterOrEqual, term.end)
+	default:
+		return combine(KindAnd, compare(OpGreaterOrEqual, term.start), compare(OpLess, term.end))
+	}
+}
+
+func (b *binder) addPredicate(field Field, operator Operator, value string) Filter {
+	if len(b.predicates) == cap(b.predicates) {
+		b.predicates = make([]Predicate, 0, b.blockSize)
+	}
+	b.predicates = append(b.predicates, Predicate{Field: field.Name, Type: field.Type, Operator: operator, Value: value})
+	return Filter{Kind: KindPredicate, Predicate: &b.predicates[len(b.predicates)-1]}
+}

@@ -1,0 +1,75 @@
+package query
+
+import "strings"
+
+var operatorSymbols = map[Operator]string{
+	OpEqual: ":", OpPrefix: ":", OpMatch: ":", OpMatchPrefix: ":",
+	OpLess: "<", OpLessOrEqual: "<=", OpGreater: ">", OpGreaterOrEqual: ">=",
+}
+
+// String returns f in query syntax, or "" if f is KindTrue.
+func (f Filter) String() string {
+	var builder strings.Builder
+	f.writeText(&builder)
+	return builder.String()
+}
+
+func (f Filter) writeText(builder *strings.Builder) {
+	switch f.Kind {
+	case KindTrue:
+	case KindFalse:
+		builder.WriteString("NOT *")
+	case KindPredicate:
+		f.Predicate.writeText(builder)
+	case KindNot:
+		builder.WriteString("NOT ")
+		f.Children[0].writeOperand(builder)
+	case KindAnd, KindOr:
+		separator := " AND "
+		if f.Kind == KindOr {
+			separator = " OR "
+		}
+		for index, child := range f.Children {
+			if index > 0 {
+				builder.WriteString(separator)
+			}
+			child.writeOperand(builder)
+		}
+	}
+}
+
+// writeOperand also parenthesizes an AND inside an OR, so that the reader need not know the precedence.
+func (f Filter) writeOperand(builder *strings.Builder) {
+	if f.Kind != KindAnd && f.Kind != KindOr {
+		f.writeText(builder)
+		return
+	}
+	builder.WriteByte('(')
+	f.writeText(builder)
+	builder.WriteByte(')')
+}
+
+func (p *Predicate) writeText(builder *strings.Builder) {
+	nameReader := lexer{text: p.Field}
+	writeQuotedIf(builder, p.Field, nameReader.readName() != p.Field)
+	builder.WriteString(operatorSymbols[p.Operator])
+	writeQuotedIf(builder, p.Value, p.Value == "" || strings.ContainsFunc(p.Value, isDelimiter) || strings.ContainsAny(p.Value, "*<>=≤≥"+singleQuotes))
+	if p.Operator == OpPrefix || p.Operator == OpMatchPrefix {
+		builder.WriteByte('*')
+	}
+}
+
+func writeQuotedIf(builder *strings.Builder, text string, needsQuotes bool) {
+	if !needsQuotes {
+		builder.WriteString(text)
+		return
+	}
+	builder.WriteByte('"')
+	for _, character := range text {
+		if character == '\\' || isQuote(character) {
+			builder.WriteByte('\\')
+		}
+		builder.WriteRune(character)
+	}
+	builder.WriteByte('"')
+}

@@ -1,0 +1,277 @@
+package query
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// parser is a recursive descent parser for this grammar:
+//
+//	or       = and { "OR" and }
+//	and      = unary { [ "AND" ] unary }
+//	unary    = ( "NOT" | "-" ) unary | "*" | [ selector ] ( "(" or ")" | value )
+//	selector = name ( ":" [ comparison ] | comparison )
+//	value    = ( word | quoted ) [ "*" ]
+type parser struct {
+	lexer
+	terms []*term
+}
+
+// scope is what a node inherits from its ancestors.
+type scope struct {
+	selector  selector
+	depth     int
+	isNegated bool
+}
+
+// Parse parses text. Its error is an *Error.
+func Parse(text string) (*Query, error) {
+	if err := checkCharacters(text); err != nil {
+		return nil, err
+	}
+	p := parser{lexer: lexer{text: text}}
+	if p.skipSpace(); p.isAtEnd() {
+		return nil, p.fail(0, "query is empty; * matches every row")
+	}
+	root, err := p.parseOr(scope{selector: selector{operator: OpEqual}})
+	if err != nil {
+		return nil, err
+	}
+	if !p.isAtEnd() {
+		return nil, p.fail(p.offset, "unmatched closing parenthesis")
+	}
+	return &Query{text: text, root: root, terms: p.terms}, nil
+}
+
+func checkCharacters(text string) error {
+	if len(text) > MaxBytes {
+		return newError(text, MaxBytes, "query of %d bytes exceeds the limit of %d", len(text), MaxBytes)
+	}
+	for offset, character := range text {
+		if character == utf8.RuneError && !strings.HasPrefix(text[offset:], "\uFFFD") {
+			return newError(text, offset, "invalid UTF-8")
+		}
+		if unicode.IsControl(character) && !isSpace(character) {
+			return newError(text, offset, "control character %U", character)
+		}
+	}
+	return nil
+}
+
+func joinNodes(kind Kind, operands []node, last node) node {
+	if len(operands) == 0 {
+		return last
+	}
+	return node{kind: kind, children: append(operands, last)}
+}
+
+func (p *parser) parseOr(current scope) (node, error) {
+	var operands []node
+	for {
+		operand, err := p.parseAnd(current)
+		if err != nil || !p.hasKeyword("OR") {
+			return joinNodes(KindOr, operands, operand), err
+		}
+		if err := p.consumeOperator("OR"); err != nil {
+			return node{}, err
+		}
+		operands = append(operands, operand)
+	}
+}
+
+func (p *parser) parseAnd(current scope) (node, error) {
+	var operands []node
+	for {
+		operand, err := p.parseUnary(current)
+		if err != nil {
+			return node{}, err
+		}
+		if p.skipSpace(); p.hasKeyword("AND") {
+			if err := p.consumeOperator("AND"); err != nil {
+				return node{}, err
+			}
+		} else if !p.hasOperand() {
+			return joinNodes(KindAnd, operands, operand), nil
+		}
+		operands = append(operands, operand)
+	}
+}
+
+// hasOperand reports whether an operand starts at the current offset.
+func (p *parser) hasOperand() bool {
+	return !p.isAtEnd() && p.peekCharacter() != ')' && !p.hasKeyword("AND") && !p.hasKeyword("OR")
+}
+
+// consumeOperator consumes operator, which is at the current offset, and requires an operand after it.
+func (p *parser) consumeOperator(operator string) error {
+	start := p.offset
+	p.offset += len(operator)
+	if p.skipSpace(); !p.hasOperand() {
+		return p.fail(start, "missing term after %s", operator)
+	}
+	return nil
+}
+
+func (p *parser) parseUnary(current scope) (node, error) {
+	start, first := p.offset, p.peekCharacter()
+	switch {
+	case first == ')':
+		return node{}, p.fail(start, "unmatched closing parenthesis")
+	case !p.hasOperand():
+		return node{}, p.fail(start, "missing term before %s", p.peekWord())
+	case p.hasKeyword("NOT"):
+		return p.parseNot(current, "NOT")
+	// In amount:(-5 OR 5) the minus sign belongs to the number.
+	case strings.ContainsRune(minusSigns, first) && (current.selector.field == "" || formatNumber(p.peekWord()) == ""):
+		if after := (lexer{p.text, start + utf8.RuneLen(first)}); isSpace(after.peekCharacter()) {
+			return node{}, p.fail(start, "missing term directly after %c", first)
+		}
+		return p.parseNot(current, string(first))
+	case current.selector.field == "" && p.hasKeyword("*"):
+		p.offset++
+		return node{kind: KindTrue}, nil
+	default:
+		return p.parsePrimary(current)
+	}
+}
+
+func (p *parser) parseNot(current scope, operator string) (node, error) {
+	if err := p.enterScope(&current); err != nil {
+		return node{}, err
+	}
+	if err := p.consumeOperator(operator); err != nil {
+		return node{}, err
+	}
+	current.isNegated = !current.isNegated
+	operand, err := p.parseUnary(current)
+	return node{kind: KindNot, children: []node{operand}}, err
+}
+
+func (p *parser) enterScope(current *scope) error {
+	if current.depth++; current.depth > MaxDepth {
+		return p.fail(p.offset, "nesting of parentheses and NOT exceeds the limit of %d levels", MaxDepth)
+	}
+	return nil
+}
+
+func (p *parser) parsePrimary(current scope) (node, error) {
+	start := p.offset
+	parsed, hasSelector, err := p.readSelector()
+	switch {
+	case err != nil:
+		return node{}, err
+	case hasSelector && current.selector.field != "":
+		return node{}, p.fail(start, "field %q is inside the parentheses of field %q; quote a value that contains a colon", parsed.field, current.selector.field)
+	case hasSelector && (isSpace(p.peekCharacter()) || p.peekCharacter() == ')'):
+		return node{}, p.fail(start, "missing value directly after %q", strings.TrimSpace(p.text[start:p.offset]))
+	case hasSelector:
+		current.selector = parsed
+	default:
+		if err := p.rejectForeignSyntax(); err != nil {
+			return node{}, err
+		}
+	}
+	if p.peekCharacter() == '(' {
+		return p.parseGroup(current)
+	}
+	return p.parseTerm(current)
+}
+
+// readSelector consumes a field name and its operator, or nothing.
+func (p *parser) readSelector() (parsed selector, ok bool, err error) {
+	parsed.fieldOffset = p.offset
+	if isQuote(p.peekCharacter()) {
+		if parsed.field, err = p.readQuoted(); err != nil {
+			return parsed, false, err
+		}
+	} else {
+		parsed.field = p.readName()
+	}
+	if parsed.field != "" {
+		if strings.HasPrefix(p.getRest(), "!=") {
+			return parsed, false, p.fail(p.offset, "!= is not an operator; write NOT %s:value", parsed.field)
+		}
+		hasColon := p.accept(":")
+		if parsed.operator, ok = p.acceptComparison(); ok || hasColon {
+			return parsed, true, nil
+		}
+	}
+	p.offset = parsed.fieldOffset
+	return parsed, false, nil
+}
+
+// rejectForeignSyntax refuses a word that is an operator in other query languages. Searching for it as text, or
+// reading it as an operator, would each give some users a wrong result with no sign of it.
+func (p *parser) rejectForeignSyntax() error {
+	word := p.peekWord()
+	isWholeQuery := len(p.terms) == 0 && word == strings.TrimFunc(p.text, isSpace)
+	for _, keyword := range []string{"AND", "OR", "NOT"} {
+		if strings.EqualFold(word, keyword) && !isWholeQuery {
+			return p.fail(p.offset, "%s is ambiguous; write %s for the operator or %q for the word", word, keyword, word)
+		}
+	}
+	switch first := p.peekCharacter(); {
+	case first == '!' || first == '&' || first == '|':
+		return p.fail(p.offset, "%c is not an operator; write AND, OR or NOT, or quote the term", first)
+	case strings.ContainsRune(":<>=≤≥", first):
+		return p.fail(p.offset, "missing field name directly before %c", first)
+	}
+	return nil
+}
+
+func (p *parser) parseGroup(current scope) (node, error) {
+	start := p.offset
+	if err := p.enterScope(&current); err != nil {
+		return node{}, err
+	}
+	p.offset++
+	if p.skipSpace(); p.accept(")") {
+		return node{}, p.fail(start, "empty parentheses")
+	}
+	if !p.isAtEnd() {
+		group, err := p.parseOr(current)
+		if err != nil || p.accept(")") {
+			return group, err
+		}
+	}
+	return node{}, p.fail(start, "unclosed parenthesis")
+}
+
+func (p *parser) parseTerm(current scope) (node, error) {
+	start := p.offset
+	if len(p.terms) == MaxTerms {
+		return node{}, p.fail(start, "query exceeds the limit of %d terms", MaxTerms)
+	}
+	text, isPrefix, err := p.readValue()
+	if err != nil {
+		return node{}, err
+	}
+	if isPrefix && text == "" {
+		return node{}, p.fail(start, "missing prefix before *")
+	}
+	parsed := &term{selector: current.selector, literal: parseLiteral(text, isPrefix), valueOffset: start, isNegated: current.isNegated}
+	if parsed.field == "" && !parsed.hasWord {
+		return node{}, p.fail(start, "term %q has no letter or digit", text)
+	}
+	p.terms = append(p.terms, parsed)
+	return node{kind: KindPredicate, term: parsed}, nil
+}
+
+func (p *parser) readValue() (text string, isPrefix bool, err error) {
+	start, first := p.offset, p.peekCharacter()
+	switch {
+	case isQuote(first):
+		text, err = p.readQuoted()
+		return text, p.accept("*"), err
+	case strings.ContainsRune(singleQuotes, first):
+		return "", false, p.fail(start, "single quotes do not delimit a value; use double quotes")
+	}
+	word := p.peekWord()
+	p.offset += len(word)
+	text, isPrefix = strings.CutSuffix(word, "*")
+	if index := strings.IndexByte(text, '*'); index >= 0 {
+		return "", false, p.fail(start+index, "* is allowed only at the end of a term; quote the term to search for it literally")
+	}
+	return text, isPrefix, nil
+}

@@ -1,0 +1,239 @@
+// Package cluster runs simulated sources, engine nodes and a balancer as child processes on the loopback interface.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedsearch/fedsearch/internal/sim/admin"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+)
+
+// defaultSourceMaxProcs keeps the idle schedulers of 60 processes from spinning on every core.
+const defaultSourceMaxProcs = 2
+
+// Options describes a cluster.
+type Options struct {
+	Federation *federation.Federation
+	// Binary is the fedsearch executable that runs the sources and the balancer. Empty means this executable.
+	Binary string
+	// EngineBinary is the executable that runs the engine nodes. Empty means Binary.
+	EngineBinary string
+	// EngineCount may be zero, for sources alone.
+	EngineCount int
+	// EngineMaxProcs and SourceMaxProcs set GOMAXPROCS. Zero means all cores for an engine and 2 for a source.
+	EngineMaxProcs, SourceMaxProcs int
+	// EngineArguments follow the arguments of "serve", and EngineEnvironment holds further NAME=VALUE entries.
+	EngineArguments, EngineEnvironment []string
+	// BalancerAddress is the HOST:PORT of the balancer. Port 0 selects a free port, and empty starts no balancer.
+	BalancerAddress string
+	// Directory receives the configuration, the key and the logs. Empty means a temporary directory that Close removes.
+	Directory string
+}
+
+// Source is a running simulated source.
+type Source struct {
+	*Process
+	// Admin reads the source's counters and changes its faults and its link.
+	Admin *admin.Client
+}
+
+// Cluster is a set of running processes. None of them outlives the process that started them.
+type Cluster struct {
+	// Sources is in the order of the federation.
+	Sources []*Source
+	Engines []*Process
+	// Balancer is nil without Options.BalancerAddress.
+	Balancer *Process
+	// Directory holds ConfigPath, the engines' configuration, and KeyPath, their token keys.
+	Directory, ConfigPath, KeyPath string
+
+	options   Options
+	group     *processGroup
+	processes []*Process
+	closeOnce sync.Once
+}
+
+// Start starts the processes and waits until all are ready. ctx bounds only the start. The caller must call Close.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	c := &Cluster{options: options}
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Close kills every process and waits for it to exit.
+func (c *Cluster) Close() (err error) {
+	c.closeOnce.Do(func() {
+		if c.group != nil {
+			c.group.close()
+		}
+		for _, process := range c.processes {
+			err = errors.Join(err, process.Kill())
+		}
+		if c.options.Directory == "" {
+			err = errors.Join(err, os.RemoveAll(c.Directory))
+		}
+	})
+	return err
+}
+
+// ListEngineURLs returns the base URL of every engine node.
+func (c *Cluster) ListEngineURLs() []string {
+	urls := make([]string, len(c.Engines))
+	for index, engine := range c.Engines {
+		urls[index] = engine.GetURL()
+	}
+	return urls
+}
+
+// ListAdminClients returns the admin client of every source.
+func (c *Cluster) ListAdminClients() admin.Clients {
+	clients := make(admin.Clients, len(c.Sources))
+	for index, source := range c.Sources {
+		clients[index] = source.Admin
+	}
+	return clients
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if err := c.resolvePaths(); err != nil {
+		return err
+	}
+	if c.group, err = startProcessGroup(ctx); err != nil {
+		return err
+	}
+	if err := c.addProcesses(ctx); err != nil {
+		return err
+	}
+	if err := c.writeEngineFiles(ctx); err != nil {
+		return err
+	}
+	// The sources start first, so that the engines can open connections to them at once.
+	if err := startAll(ctx, c.processes[:len(c.Sources)]); err != nil {
+		return err
+	}
+	return startAll(ctx, c.processes[len(c.Sources):])
+}
+
+func startAll(ctx context.Context, processes []*Process) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range processes {
+		group.Go(func() error { return process.start(ctx) })
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) resolvePaths() (err error) {
+	if c.options.Binary == "" {
+		if c.options.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	c.options.EngineBinary = cmp.Or(c.options.EngineBinary, c.options.Binary)
+	if c.Directory = c.options.Directory; c.Directory == "" {
+		if c.Directory, err = os.MkdirTemp("", "fedsearch-cluster-"); err != nil {
+			return err
+		}
+	}
+	c.ConfigPath = filepath.Join(c.Directory, "fedsearch.yaml")
+	c.KeyPath = filepath.Join(c.Directory, federation.TokenKeyFileName)
+	return os.MkdirAll(c.Directory, 0o700)
+}
+
+func (c *Cluster) addProcesses(ctx context.Context) error {
+	var ports portReservations
+	defer ports.release()
+	for index := range c.options.Federation.Sources {
+		if err := c.addSource(index, ports.reserve(ctx, anyPort), ports.reserve(ctx, anyPort)); err != nil {
+			return err
+		}
+	}
+	for index := range c.options.EngineCount {
+		c.addEngine(index, ports.reserve(ctx, anyPort))
+	}
+	if c.options.BalancerAddress != "" {
+		c.addBalancer(ports.reserve(ctx, c.options.BalancerAddress))
+	}
+	return ports.err
+}
+
+func (c *Cluster) addProcess(name, address string, commandLine ...string) *Process {
+	process := &Process{
+		Name:         name,
+		Address:      address,
+		LogPath:      filepath.Join(c.Directory, name+".log"),
+		commandLine:  append(commandLine, "--listen", address),
+		readinessURL: "http://" + address + "/readyz",
+		groupID:      c.group.leader.Process.Pid,
+	}
+	c.processes = append(c.processes, process)
+	return process
+}
+
+// addSource gives the source a federation file of its own, because 60 processes that each parse 60 entries delay
+// the start on a small machine.
+func (c *Cluster) addSource(index int, address, adminAddress string) error {
+	single := federation.Federation{Sources: c.options.Federation.Sources[index : index+1]}
+	path := filepath.Join(c.Directory, fmt.Sprintf("source-%d.yaml", index))
+	process := c.addProcess(single.Sources[0].Name, address,
+		c.options.Binary, "sim", "source", "--federation", path, "--admin-listen", adminAddress)
+	process.LogPath = filepath.Join(c.Directory, fmt.Sprintf("source-%d.log", index))
+	process.environment = []string{formatMaxProcs(cmp.Or(c.options.SourceMaxProcs, defaultSourceMaxProcs))}
+	process.readinessURL = "http://" + adminAddress + admin.CountersPath
+	c.Sources = append(c.Sources, &Source{Process: process, Admin: admin.NewClient(adminAddress)})
+	return single.Save(path)
+}
+
+func (c *Cluster) addEngine(index int, address string) {
+	engine := c.addProcess(fmt.Sprintf("engine-%d", index), address, c.options.EngineBinary, "serve", "--config", c.ConfigPath)
+	engine.commandLine = append(engine.commandLine, c.options.EngineArguments...)
+	engine.environment = append(engine.environment, c.options.EngineEnvironment...)
+	if c.options.EngineMaxProcs > 0 {
+		engine.environment = append(engine.environment, formatMaxProcs(c.options.EngineMaxProcs))
+	}
+	c.Engines = append(c.Engines, engine)
+}
+
+func (c *Cluster) addBalancer(address string) {
+	commandLine := []string{c.options.Binary, "sim", "balancer"}
+	for _, engine := range c.Engines {
+		commandLine = append(commandLine, engine.Address)
+	}
+	c.Balancer = c.addProcess("balancer", address, commandLine...)
+}
+
+func (c *Cluster) writeEngineFiles(ctx context.Context) error {
+	addresses := make([]string, len(c.Sources))
+	for index, source := range c.Sources {
+		addresses[index] = source.Address
+	}
+	config, err := c.options.Federation.BuildEngineConfig(addresses)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.ConfigPath, config, 0o600); err != nil {
+		return err
+	}
+	// An existing key is kept, so that bookmarks survive a restart of the whole cluster in the same directory.
+	if _, err := os.Stat(c.KeyPath); err == nil || len(c.Engines) == 0 {
+		return nil
+	}
+	key, err := exec.CommandContext(ctx, c.options.EngineBinary, "keygen").Output()
+	if err != nil {
+		return fmt.Errorf("%s keygen: %w", c.options.EngineBinary, err)
+	}
+	return os.WriteFile(c.KeyPath, key, 0o600)
+}
+
+func formatMaxProcs(count int) string { return "GOMAXPROCS=" + strconv.Itoa(count) }

@@ -1,0 +1,53 @@
+package federation
+
+import (
+	"fmt"
+	"maps"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// TokenKeyFileName is the token_key_file of a generated configuration.
+const TokenKeyFileName = "token.keys"
+
+// BuildEngineConfig returns the engine's configuration file, given the HOST:PORT of each source in order.
+func (f *Federation) BuildEngineConfig(addresses []string) ([]byte, error) {
+	if len(addresses) != len(f.Sources) {
+		return nil, fmt.Errorf("address count %d differs from source count %d", len(addresses), len(f.Sources))
+	}
+	sources := make([]map[string]any, len(f.Sources))
+	for index := range f.Sources {
+		sources[index] = f.Sources[index].buildEngineEntry(addresses[index])
+	}
+	config := map[string]any{
+		"listen":         "127.0.0.1:8080",
+		"token_key_file": TokenKeyFileName,
+		"auth":           map[string]string{"mode": "none"},
+		"sources":        sources,
+	}
+	maps.Copy(config, f.Engine)
+	return yaml.Marshal(config)
+}
+
+func (s *Source) buildEngineEntry(address string) map[string]any {
+	entry := map[string]any{
+		"name":            s.Name,
+		"type":            "native",
+		"url":             "http://" + address,
+		"http2":           s.HTTP2,
+		"max_page_size":   s.MaxPageSize,
+		"fixed_page_size": s.FixedPageSize,
+		"sortable":        s.Sortable,
+		"fields":          s.ListFields(),
+	}
+	if s.CursorStyle == CursorOffset {
+		entry["cursor_type"] = "offset"
+	} else {
+		entry["max_cursor_bytes"] = s.CursorBytes
+	}
+	if s.OrderedByID {
+		entry["ordered_by"] = "id"
+	}
+	maps.Copy(entry, s.Engine)
+	return entry
+}

@@ -1,0 +1,99 @@
+package federation
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/sim/dataset"
+	"github.com/fedsearch/fedsearch/internal/sim/link"
+)
+
+// Preset names a starting point for the settings of all sources.
+type Preset string
+
+// The presets.
+const (
+	// PresetUniform sources have 100 million rows, pages of 1,000, 16-byte cursors, exact pushdown, no service time
+	// and no compression. They differ only in kind, seed and round trip.
+	PresetUniform Preset = "uniform"
+	// PresetMixed sources differ in size, paging, cursors, pushdown, service time, compression and link.
+	PresetMixed Preset = "mixed"
+	// PresetUneven is PresetUniform with one giant source in 20. Half of the others are empty and half are tiny.
+	PresetUneven Preset = "uneven"
+)
+
+// Presets lists every Preset.
+var Presets = []Preset{PresetUniform, PresetMixed, PresetUneven}
+
+func (s *Spec) buildPresetSources(sourceCount int) []Source {
+	random := rand.New(rand.NewPCG(s.Seed, 0))
+	maxRoundTrip := cmp.Or(s.MaxRoundTrip, max(defaultMaxRoundTrip, s.MinRoundTrip))
+	minRoundTrip := cmp.Or(s.MinRoundTrip, min(defaultMinRoundTrip, maxRoundTrip))
+	sources := make([]Source, sourceCount)
+	for index, rank := range random.Perm(sourceCount) {
+		reduction := (maxRoundTrip - minRoundTrip) * time.Duration(rank) / time.Duration(max(sourceCount-1, 1))
+		sources[index] = Source{
+			Dataset: dataset.Options{
+				Kind:     selectCyclically(index, dataset.Kinds...),
+				Seed:     s.Seed*maxSourceCount + uint64(index),
+				RowCount: dataset.MaxRowCount,
+			},
+			Pushdown:    PushdownExact,
+			Sortable:    true,
+			MaxPageSize: 1000,
+			CursorStyle: CursorBase64,
+			CursorBytes: 16,
+			Link:        link.Settings{RoundTrip: (maxRoundTrip - reduction).Round(time.Microsecond), HandshakeRoundTrips: 1},
+		}
+		switch s.Preset {
+		case PresetMixed:
+			applyMixedPreset(&sources[index], index)
+		case PresetUneven:
+			applyUnevenPreset(&sources[index], index)
+		case PresetUniform:
+		}
+	}
+	return sources
+}
+
+// applyMixedPreset cycles through the values of each setting. The cycle lengths differ, so the combinations do too.
+func applyMixedPreset(source *Source, index int) {
+	source.Dataset.RowCount = selectCyclically(index, 2_000_000, 5_000_000, 400_000, 1_000_000, 20_000_000, 60_000, 3_000_000)
+	source.MaxPageSize = selectCyclically(index, 1000, 500, 1000, 200, 1000, 100, 1000, 250)
+	source.FixedPageSize = index%16 == 5
+	source.OrderedByID = index%4 == 1
+	source.CursorStyle = selectCyclically(index, CursorBase64, CursorOffset, CursorHex, CursorDecimal, CursorBase64URL)
+	source.CursorBytes = selectCyclically(index, 16, 8, 12, 20)
+	if index%20 == 14 {
+		source.CursorStyle, source.CursorBytes = CursorRaw, 24
+	}
+	source.ShortPageFraction = selectCyclically(index, 0, 0, 0, 0, 0, 0, 0.05)
+	if index%10 == 7 {
+		source.EmptyPageFraction = 0.02
+	}
+	source.FieldPushdown = selectCyclically(index,
+		nil,
+		map[string]string{"text": PushdownNone, "subject": PushdownNone, "title": PushdownNone},
+		map[string]string{"text": PushdownInexact, "amount": PushdownNone},
+		map[string]string{"custodian": PushdownInexact, "text": PushdownNone},
+	)
+	source.ServiceTime = selectCyclically[time.Duration](index, 2, 5, 1, 10, 3, 20, 4) * time.Millisecond
+	source.RequestsPerSecond = selectCyclically[float64](index, 0, 0, 0, 0, 0, 0, 0, 0, 500)
+	source.Encodings = selectCyclically(index/3, []string{"zstd", "gzip"}, []string{"gzip"}, nil)
+	source.HTTP2 = index%7 < 2
+	source.Link.Jitter = source.Link.RoundTrip / 50
+	source.Link.MegabitsPerSecond = selectCyclically[float64](index/2, 1000, 200, 500)
+}
+
+func applyUnevenPreset(source *Source, index int) {
+	switch {
+	case index%20 == 0:
+	case index%2 == 0:
+		source.Dataset.RowCount = 25 * index
+	default:
+		source.Dataset.RowCount = 0
+	}
+}
+
+func selectCyclically[T any](index int, values ...T) T { return values[index%len(values)] }

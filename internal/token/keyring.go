@@ -1,0 +1,165 @@
+package token
+
+import (
+	"bytes"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/tink-crypto/tink-go/v2/daead/subtle"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+const (
+	// formatVersion is the first byte of a token. It fixes the layout and the turn rule.
+	formatVersion = 1
+
+	keyPrefix   = "fsk1."
+	keySize     = 32
+	keyIDSize   = 2
+	headerSize  = 1 + keyIDSize
+	sivSize     = 16
+	maxKeyCount = 1000
+
+	// maxPayloadSize is the largest plaintext whose token has at most api.MaxTokenLength characters.
+	maxPayloadSize = api.MaxTokenLength*6/8 - headerSize - sivSize
+)
+
+var encoding = base64.RawURLEncoding.Strict()
+
+// KeyRing holds the token keys. The first key seals, and every key opens. It is safe for concurrent use.
+type KeyRing struct {
+	keys []key
+}
+
+type key struct {
+	secret []byte
+	// header is the format version and the key id. It precedes the ciphertext and is authenticated with it.
+	header []byte
+	cipher *subtle.AESSIV
+}
+
+// GenerateKey returns a new random key as one line of a key file.
+func GenerateKey() string {
+	secret := make([]byte, keySize)
+	_, _ = rand.Read(secret) // crypto/rand.Read does not fail.
+	return keyPrefix + encoding.EncodeToString(secret)
+}
+
+// LoadKeyRing reads the key file at path.
+func LoadKeyRing(path string) (*KeyRing, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read token_key_file: %w", err)
+	}
+	ring, err := ParseKeyRing(text)
+	if err != nil {
+		return nil, fmt.Errorf("token_key_file %s: %w", path, err)
+	}
+	return ring, nil
+}
+
+// ParseKeyRing parses one key a line. Blank lines and comments, which start with '#', are ignored.
+func ParseKeyRing(text []byte) (*KeyRing, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	if err != nil {
+		return nil, fmt.Errorf("decode text: %w", err)
+	}
+	ring := &KeyRing{}
+	for index, line := range strings.Split(string(text), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if line = strings.TrimSpace(line); line == "" {
+			continue
+		}
+		parsed, err := parseKey(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		if ring.keys = append(ring.keys, parsed); len(ring.keys) > maxKeyCount {
+			return nil, fmt.Errorf("more than %d keys", maxKeyCount)
+		}
+	}
+	if len(ring.keys) == 0 {
+		return nil, errors.New("no key found; create one with `fedsearch keygen`")
+	}
+	return ring, nil
+}
+
+func parseKey(line string) (key, error) {
+	encoded, hasPrefix := strings.CutPrefix(line, keyPrefix)
+	secret, err := encoding.DecodeString(encoded)
+	if !hasPrefix || err != nil || len(secret) != keySize {
+		return key{}, fmt.Errorf("expected a key from `fedsearch keygen`: %q and %d base64url characters",
+			keyPrefix, encoding.EncodedLen(keySize))
+	}
+	cipher, err := subtle.NewAESSIV(deriveKey(secret, "token", subtle.AESSIVKeySize))
+	if err != nil {
+		return key{}, fmt.Errorf("create cipher: %w", err)
+	}
+	header := append([]byte{formatVersion}, deriveKey(secret, "key id", keyIDSize)...)
+	return key{secret: secret, header: header, cipher: cipher}, nil
+}
+
+func deriveKey(secret []byte, purpose string, size int) []byte {
+	derived, err := hkdf.Key(sha256.New, secret, nil, "fedsearch "+purpose, size)
+	if err != nil {
+		panic(err) // hkdf.Key fails only for a size above 8,160 bytes.
+	}
+	return derived
+}
+
+// DeriveKeys returns one key of size bytes for each key of the ring, in order. Keys of different purposes are
+// independent of each other and of the keys that seal tokens.
+func (r *KeyRing) DeriveKeys(purpose string, size int) [][]byte {
+	derived := make([][]byte, len(r.keys))
+	for index := range r.keys {
+		derived[index] = deriveKey(r.keys[index].secret, "derived "+purpose, size)
+	}
+	return derived
+}
+
+// encrypt returns the token that holds payload. Equal payloads give equal tokens.
+func (r *KeyRing) encrypt(payload []byte) (string, error) {
+	first := &r.keys[0]
+	ciphertext, err := first.cipher.EncryptDeterministically(payload, first.header)
+	if err != nil {
+		return "", fmt.Errorf("encrypt token: %w", err)
+	}
+	// The header is one whole base64 group, so the two parts can be encoded separately.
+	text := make([]byte, 0, encoding.EncodedLen(headerSize+len(ciphertext)))
+	return string(encoding.AppendEncode(encoding.AppendEncode(text, first.header), ciphertext)), nil
+}
+
+// decrypt returns the payload of token, and whether the first key sealed it.
+func (r *KeyRing) decrypt(token string) (payload []byte, isCurrent bool, err error) {
+	if len(token) > api.MaxTokenLength {
+		return nil, false, fmt.Errorf("it has %d characters, and a token has at most %d", len(token), api.MaxTokenLength)
+	}
+	sealed, err := encoding.DecodeString(token)
+	if err != nil || len(sealed) < headerSize+sivSize {
+		return nil, false, errors.New("it is truncated or is not base64url text")
+	}
+	if sealed[0] != formatVersion {
+		return nil, false, fmt.Errorf("it has format version %d, and this release reads version %d", sealed[0], formatVersion)
+	}
+	err = errors.New("its key is not in token_key_file: the key was retired, or another deployment issued the token")
+	for index := range r.keys {
+		candidate := &r.keys[index]
+		if !bytes.HasPrefix(sealed, candidate.header) {
+			continue
+		}
+		if payload, err = candidate.cipher.DecryptDeterministically(sealed[headerSize:], candidate.header); err == nil {
+			return payload, index == 0, nil
+		}
+		err = errors.New("its signature does not match: it was altered or truncated")
+	}
+	return nil, false, err
+}

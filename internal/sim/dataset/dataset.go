@@ -83,7 +83,7 @@ type Dataset struct {
 	timeline   timeline
 }
 
-// New builds a dataset in about a millisecond and under a megabyte, whatever its row count.
+// New builds a dataset in a few milliseconds and under a megabyte, whatever its row count.
 func New(options Options) (*Dataset, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err

@@ -55,15 +55,15 @@ type Layout struct {
 var layouts = map[Kind]*Layout{
 	Mail: addFields(&Layout{
 		CategoryField: "mailbox", Categories: []string{"inbox", "sent", "archive", "projects", "deleted", "drafts"},
-		titleField: "subject", hasRecipients: true, timeUnitMilliseconds: 1000, overheadBytes: 200,
+		titleField: "subject", hasRecipients: true, timeUnitMilliseconds: 1000, overheadBytes: 178,
 	}),
 	Tickets: addFields(&Layout{
 		CategoryField: "status", Categories: []string{"closed", "open", "pending", "escalated", "rejected"},
-		titleField: "title", hasAmount: true, timeUnitMilliseconds: 1, overheadBytes: 180,
+		titleField: "title", hasAmount: true, timeUnitMilliseconds: 1, overheadBytes: 160,
 	}),
 	Documents: addFields(&Layout{
 		CategoryField: "format", Categories: []string{"pdf", "docx", "xlsx", "pptx", "txt", "tiff"},
-		titleField: "title", hasAmount: true, timeUnitMilliseconds: 1, overheadBytes: 180,
+		titleField: "title", hasAmount: true, timeUnitMilliseconds: 1, overheadBytes: 160,
 	}),
 }
 

@@ -2,62 +2,172 @@
 package config
 
 import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/fedsearch/fedsearch/internal/query"
+	"go.yaml.in/yaml/v3"
+)
+
+// DefaultListen is the default of `listen`.
+const DefaultListen = "127.0.0.1:8080"
+
+// AuditLogStdout is the value of `audit_log` that selects the standard output instead of a file.
+const AuditLogStdout = "stdout"
+
+const (
+	maxSourceCount = 1000
+	maxFleetSize   = 100_000
+	minMemoryLimit = 32 << 20
+	maxMemoryLimit = 1 << 42
 )
 
 // Config is a validated configuration, with defaults applied and paths made absolute.
 type Config struct {
-	Listen       string
-	TokenKeyFile string
+	Listen       string `yaml:"listen"`
+	TLS          TLS    `yaml:"tls"`
+	TokenKeyFile string `yaml:"token_key_file"`
+	Auth         Auth   `yaml:"auth"`
+	// UserLimits bounds the requests of one caller on one node.
+	UserLimits Limits `yaml:"user_limits"`
+	// AuditLog is a file path, AuditLogStdout, or empty for no audit log.
+	AuditLog string `yaml:"audit_log"`
+	LogLevel string `yaml:"log_level"`
+	// DebugListen serves CPU profiles on a loopback address. It is off by default because it opens a port without
+	// authentication; set it while investigating CPU use. See journal/request-path.md.
+	DebugListen string `yaml:"debug_listen"`
+	// CompressResponses sends pages and exports with gzip to clients that accept it. It is off by default because
+	// it costs more CPU than the rest of the handler; set it where the links to the clients are slow. See
+	// journal/request-path.md.
+	CompressResponses bool `yaml:"compress_responses"`
+	// DrainDelay is how long a node keeps accepting requests after SIGTERM while /readyz fails.
+	DrainDelay time.Duration `yaml:"drain_delay"`
 	// MemoryLimit bounds the whole process, in bytes.
-	MemoryLimit int64
+	MemoryLimit int64 `yaml:"-"`
 	// SourceTimeout bounds one source request, retries included.
-	SourceTimeout time.Duration
+	SourceTimeout time.Duration `yaml:"source_timeout"`
 	// FleetSize divides each source's Limits.
-	FleetSize int
+	FleetSize int `yaml:"fleet_size"`
 	// Sources is sorted by name.
-	Sources []Source
+	Sources []Source `yaml:"-"`
 }
 
-// Source holds the settings that all source types share. A zero size means the default of the type.
-type Source struct {
-	Name string
-	Type string
-	// Fields is sorted by name.
-	Fields         query.Schema
-	Sortable       bool
-	MaxPageSize    int
-	MaxCursorBytes int
-	// MaxRowBytes is always set.
-	MaxRowBytes int
-	Limits      Limits
-	Hedging     Hedging
-	// LoopGuard is LoopGuardDefault or LoopGuardRunAhead.
-	LoopGuard string
+// TLS names the PEM files of the listener. Both are empty for plain HTTP.
+type TLS struct {
+	CertFile string `yaml:"cert_file"`
+	KeyFile  string `yaml:"key_file"`
 }
 
-// The values of loop_guard.
-const (
-	LoopGuardDefault  = "default"
-	LoopGuardRunAhead = "run_ahead"
-)
-
-// Limits bounds the load that the whole fleet puts on one source. Zero means no limit.
-type Limits struct {
-	MaxConcurrency    int
-	RequestsPerSecond float64
+// configEntry is the top-level YAML mapping without `sources`.
+type configEntry struct {
+	Config          `yaml:",inline"`
+	MemoryByteCount ByteSize `yaml:"memory_limit"`
 }
 
-// Hedging says when a request may be sent a second time before the first has failed.
-type Hedging string
+// Load reads and validates the file at path. The type-specific keys of a source are validated when its
+// connector is opened. A fault in the content is an *Error.
+func Load(path string) (*Config, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	return parseConfig(path, data)
+}
 
-// The values of hedging.
-const (
-	HedgingOff Hedging = "off"
-	// HedgingLate, the default, duplicates a request that is overdue.
-	HedgingLate Hedging = "late"
-	// HedgingEarly also duplicates a request at once where waiting would delay the page.
-	HedgingEarly Hedging = "early"
-)
+func parseConfig(path string, data []byte) (*Config, error) {
+	root, err := parseDocument(path, data)
+	if err != nil {
+		return nil, err
+	}
+	entry := configEntry{MemoryByteCount: 512 << 20, Config: Config{
+		Listen:        DefaultListen,
+		LogLevel:      "info",
+		SourceTimeout: 5 * time.Second,
+		FleetSize:     1,
+		Auth: Auth{OIDC: OIDC{
+			Scopes: []string{"openid", "profile", "email"}, GroupsClaim: "groups", SessionLifetime: 15 * time.Minute,
+		}},
+	}}
+	if err := root.decodeStruct(reflect.ValueOf(&entry).Elem(), []string{"sources"}); err != nil {
+		return nil, err
+	}
+	c := &entry.Config
+	c.MemoryLimit = int64(entry.MemoryByteCount)
+	if err := cmp.Or(c.validate(root), c.decodeSources(root.find("sources"))); err != nil {
+		return nil, err
+	}
+	for _, field := range []*string{&c.TokenKeyFile, &c.TLS.CertFile, &c.TLS.KeyFile} {
+		*field = resolvePath(path, *field)
+	}
+	if c.AuditLog != AuditLogStdout {
+		c.AuditLog = resolvePath(path, c.AuditLog)
+	}
+	return c, nil
+}
+
+func (c *Config) validate(root element) error {
+	if (c.TLS.CertFile == "") != (c.TLS.KeyFile == "") {
+		return root.find("tls").errorf("cert_file and key_file must be set together")
+	}
+	if c.TokenKeyFile == "" {
+		return root.find("token_key_file").errorf("a value is required; create the file with `fedsearch keygen > token.keys`")
+	}
+	if c.MemoryLimit < minMemoryLimit || c.MemoryLimit > maxMemoryLimit {
+		return root.find("memory_limit").errorf("%d bytes is out of range; expected 32MiB to 4TiB", c.MemoryLimit)
+	}
+	return cmp.Or(
+		checkRequired(root.find("listen"), c.Listen),
+		checkAddress(root.find("listen"), c.Listen),
+		checkAddress(root.find("debug_listen"), c.DebugListen),
+		checkChoice(root.find("log_level"), &c.LogLevel, "debug", "info", "warn", "error"),
+		checkRange(root.find("drain_delay"), c.DrainDelay, 0, 10*time.Minute),
+		checkRange(root.find("source_timeout"), c.SourceTimeout, time.Millisecond, time.Hour),
+		checkRange(root.find("fleet_size"), c.FleetSize, 1, maxFleetSize),
+		c.UserLimits.validate(root.find("user_limits")),
+		c.Auth.validate(root.find("auth")),
+	)
+}
+
+func (c *Config) decodeSources(list element) error {
+	if list.Kind != yaml.SequenceNode || len(list.Content) == 0 || len(list.Content) > maxSourceCount {
+		return list.errorf("expected a list of 1 to %d sources", maxSourceCount)
+	}
+	lineByName := map[string]int{}
+	for _, node := range list.Content {
+		source, err := decodeSource(list.withNode(node))
+		if err != nil {
+			return err
+		}
+		name := source.entry.find("name")
+		if line, ok := lineByName[strings.ToLower(source.Name)]; ok {
+			return name.errorf("duplicate source name, first used on line %d", line)
+		}
+		lineByName[strings.ToLower(source.Name)] = name.Line
+		c.Sources = append(c.Sources, *source)
+	}
+	slices.SortFunc(c.Sources, func(a, b Source) int { return cmp.Compare(a.Name, b.Name) })
+	return nil
+}
+
+// resolvePath interprets path against the directory of configFile. The empty path stays empty.
+func resolvePath(configFile, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	path = filepath.Join(filepath.Dir(configFile), path)
+	if absolutePath, err := filepath.Abs(path); err == nil {
+		return absolutePath
+	}
+	return path
+}

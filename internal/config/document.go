@@ -1,0 +1,189 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Limits on a document. The last two apply after aliases are expanded.
+const (
+	maxFileBytes = 8 << 20
+	maxNodeCount = 500_000
+	maxDepth     = 32
+)
+
+// Error is a fault in a configuration file. It never holds the value of a credential.
+type Error struct {
+	File string
+	// Line is 1-based, or zero if the fault has no line.
+	Line int
+	// Scope names the enclosing source, if any, and the path of the key.
+	Scope   string
+	Message string
+}
+
+func (e *Error) Error() string {
+	location := e.File
+	if e.Line > 0 {
+		location += ":" + strconv.Itoa(e.Line)
+	}
+	if e.Scope != "" {
+		location += ": " + e.Scope
+	}
+	return location + ": " + e.Message
+}
+
+// element is a YAML node with the context that an error about it needs.
+type element struct {
+	*yaml.Node
+	file       string
+	sourceName string
+	keyPath    string
+}
+
+func (e element) errorf(format string, arguments ...any) error {
+	scope := e.keyPath
+	if e.sourceName != "" {
+		scope = strings.TrimSuffix(fmt.Sprintf("source %q: %s", e.sourceName, e.keyPath), ": ")
+	}
+	return &Error{File: e.file, Line: e.Line, Scope: scope, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// withNode returns the element of another node under the same key path.
+func (e element) withNode(node *yaml.Node) element {
+	e.Node = node
+	return e
+}
+
+// withKey returns the element of node, which is the value of key in e.
+func (e element) withKey(key string, node *yaml.Node) element {
+	e.keyPath = strings.TrimPrefix(e.keyPath+"."+key, ".")
+	return e.withNode(node)
+}
+
+// find returns the element at the path of keys. An absent key gets the line of its nearest ancestor.
+func (e element) find(keys ...string) element {
+	for _, key := range keys {
+		value := findValue(e.Node, key)
+		if value == nil {
+			value = &yaml.Node{Kind: yaml.ScalarNode, Tag: nullTag, Line: e.Line}
+		}
+		e = e.withKey(key, value)
+	}
+	return e
+}
+
+const nullTag = "!!null"
+
+func (e element) isNull() bool { return e.Tag == nullTag }
+
+func findValue(mapping *yaml.Node, key string) *yaml.Node {
+	for index := 0; mapping.Kind == yaml.MappingNode && index < len(mapping.Content); index += 2 {
+		if mapping.Content[index].Value == key {
+			return mapping.Content[index+1]
+		}
+	}
+	return nil
+}
+
+var syntaxErrorPattern = regexp.MustCompile(`^(?:yaml: )?(?:line (\d+): )?`)
+
+// parseDocument returns the root of the YAML text with aliases, merge keys and ${NAME} references expanded.
+func parseDocument(file string, data []byte) (element, error) {
+	root := element{Node: &yaml.Node{}, file: file}
+	if len(data) > maxFileBytes {
+		return root, root.errorf("the file exceeds the limit of %d bytes", maxFileBytes)
+	}
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return root, root.errorf("invalid text encoding: %v", err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(markReferences(data)))
+	var document, nextDocument yaml.Node
+	switch err := decoder.Decode(&document); {
+	case errors.Is(err, io.EOF):
+		return root, root.errorf("the file is empty")
+	case err != nil:
+		match := syntaxErrorPattern.FindStringSubmatch(err.Error())
+		root.Line, _ = strconv.Atoi(match[1])
+		return root, root.errorf("invalid YAML: %s", strings.TrimPrefix(err.Error(), match[0]))
+	}
+	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument.Content[0].Tag != nullTag) {
+		return root, root.withNode(&nextDocument).errorf("unexpected text after the first YAML document")
+	}
+	expanded, err := new(expander).expandNode(root.withNode(document.Content[0]), 0)
+	return root.withNode(expanded), err
+}
+
+// expander copies a YAML tree into one without aliases, merge keys, duplicate keys or references.
+type expander struct{ nodeCount int }
+
+func (x *expander) expandNode(e element, depth int) (*yaml.Node, error) {
+	if x.nodeCount++; x.nodeCount > maxNodeCount || depth > maxDepth {
+		return nil, e.errorf("the document exceeds %d values or %d levels of nesting", maxNodeCount, maxDepth)
+	}
+	node := &yaml.Node{Kind: e.Kind, Style: e.Style, Tag: e.Tag, Line: e.Line, Column: e.Column}
+	var err error
+	switch e.Kind {
+	case yaml.AliasNode:
+		return x.expandNode(e.withNode(e.Alias), depth+1)
+	case yaml.MappingNode:
+		node.Content, err = x.expandMapping(e, depth)
+	case yaml.SequenceNode:
+		node.Content = make([]*yaml.Node, len(e.Content))
+		for index := 0; index < len(e.Content) && err == nil; index++ {
+			node.Content[index], err = x.expandNode(e.withNode(e.Content[index]), depth+1)
+		}
+	default:
+		node.Value, err = expandScalar(e)
+	}
+	return node, err
+}
+
+// expandMapping returns the keys and values of e, followed by those of its merge keys that e does not override.
+func (x *expander) expandMapping(e element, depth int) ([]*yaml.Node, error) {
+	var content, mergedMappings []*yaml.Node
+	lineByKey := map[string]int{}
+	for index := 0; index < len(e.Content); index += 2 {
+		key := e.withNode(e.Content[index])
+		if key.Kind != yaml.ScalarNode || hasReference(key.Value) {
+			return nil, key.errorf("a key must be plain text; ${NAME} is expanded only in values")
+		}
+		if line, ok := lineByKey[key.Value]; ok {
+			return nil, key.errorf("duplicate key %q, first set on line %d", key.Value, line)
+		}
+		lineByKey[key.Value] = key.Line
+		value, err := x.expandNode(e.withKey(key.Value, e.Content[index+1]), depth+1)
+		switch {
+		case err != nil:
+			return nil, err
+		case key.Tag != "!!merge":
+			content = append(content, key.Node, value)
+		case value.Kind == yaml.SequenceNode:
+			mergedMappings = value.Content
+		default:
+			mergedMappings = []*yaml.Node{value}
+		}
+	}
+	for _, mapping := range mergedMappings {
+		if mapping.Kind != yaml.MappingNode {
+			return nil, e.errorf(`the value of "<<" must be a mapping or a list of mappings`)
+		}
+		for index := 0; index < len(mapping.Content); index += 2 {
+			if key := mapping.Content[index]; lineByKey[key.Value] == 0 {
+				lineByKey[key.Value] = key.Line
+				content = append(content, key, mapping.Content[index+1])
+			}
+		}
+	}
+	return content, nil
+}

@@ -1,0 +1,70 @@
+package config
+
+import (
+	"net/url"
+	"os"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// YAML ends a plain scalar at a brace inside a flow mapping, so {token: ${NAME}} would not parse. Before parsing,
+// the braces of each reference are therefore replaced with these private-use characters.
+const (
+	referenceStart = "\uE000"
+	referenceEnd   = "\uE001"
+)
+
+var (
+	referencePattern = regexp.MustCompile(`\$\{([A-Za-z_][A-Za-z0-9_]*)\}`)
+	// markedPattern captures the "$" that escapes a reference, and the variable name.
+	markedPattern = regexp.MustCompile(`(\$?)\$` + referenceStart + `(\w+)` + referenceEnd)
+	// userInfoPattern matches a URL up to the end of its user name and password.
+	userInfoPattern = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://[^/?#\s]*@`)
+)
+
+func markReferences(text []byte) []byte {
+	return referencePattern.ReplaceAll(text, []byte("$$"+referenceStart+"${1}"+referenceEnd))
+}
+
+func hasReference(text string) bool { return strings.Contains(text, referenceStart) }
+
+// expandScalar returns the value of e with each ${NAME} replaced by the environment variable, and each $${NAME}
+// by the literal ${NAME}. A variable in the user information of a URL is percent-encoded.
+func expandScalar(e element) (string, error) {
+	if e.Style == 0 && (strings.HasPrefix(e.Value, "“") || strings.HasPrefix(e.Value, "‘")) {
+		return "", e.errorf(`the value starts with a curly quote; use straight quotes (")`)
+	}
+	var expanded strings.Builder
+	userInfoLength := len(userInfoPattern.FindString(e.Value))
+	offset := 0
+	for _, match := range markedPattern.FindAllStringSubmatchIndex(e.Value, -1) {
+		name := e.Value[match[4]:match[5]]
+		value, isSet := os.LookupEnv(name)
+		switch isEscaped := match[3] > match[2]; {
+		case isEscaped:
+			value = "${" + name + "}"
+		case !isSet:
+			return "", e.errorf("the environment variable %s is not set", name)
+		case match[1] < userInfoLength:
+			value = escapeUserInfo(value)
+		}
+		expanded.WriteString(e.Value[offset:match[0]] + value)
+		offset = match[1]
+	}
+	return expanded.String() + e.Value[offset:], nil
+}
+
+// escapeUserInfo keeps the first colon, so that one variable can hold both the user name and the password.
+func escapeUserInfo(value string) string {
+	if user, password, ok := strings.Cut(value, ":"); ok {
+		return url.UserPassword(user, password).String()
+	}
+	return url.User(value).String()
+}
+
+// inferTag returns a copy of a scalar whose type is inferred from its expanded value, whatever its quoting.
+func inferTag(scalar *yaml.Node) *yaml.Node {
+	return &yaml.Node{Kind: yaml.ScalarNode, Value: strings.TrimSpace(scalar.Value), Line: scalar.Line}
+}

@@ -1,0 +1,25 @@
+// Package registry maps the `type` of a configured source to its connector.
+package registry
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/suggest"
+)
+
+var openerByType = map[string]func(*config.Source, source.Environment) (source.Connector, error){
+	// One type a line, in alphabetical order.
+}
+
+// Open validates the type-specific settings and returns the connector. It performs no I/O with the source.
+func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	open, ok := openerByType[settings.Type]
+	if !ok {
+		hint := suggest.FormatHint(settings.Type, slices.Sorted(maps.Keys(openerByType)))
+		return nil, settings.Errorf("type", "unknown type %q%s", settings.Type, hint)
+	}
+	return open(settings, environment)
+}

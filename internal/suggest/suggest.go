@@ -1,0 +1,42 @@
+// Package suggest proposes a correction for a misspelled name.
+package suggest
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/agnivade/levenshtein"
+)
+
+const (
+	// maxNameBytes bounds the quadratic cost of the edit distance.
+	maxNameBytes = 128
+	// maxListedCount is the largest number of candidates that a hint lists.
+	maxListedCount = 24
+)
+
+// FormatHint returns a clause to append to an error about the unknown name: the nearest candidate if one is
+// close, otherwise the list of candidates if it is short, otherwise the empty string.
+func FormatHint(name string, candidates []string) string {
+	if nearest, ok := findNearest(name, candidates); ok {
+		return fmt.Sprintf("; did you mean %q?", nearest)
+	}
+	if len(candidates) == 0 || len(candidates) > maxListedCount {
+		return ""
+	}
+	return "; expected one of: " + strings.Join(candidates, ", ")
+}
+
+func findNearest(name string, candidates []string) (nearest string, ok bool) {
+	if len(name) > maxNameBytes {
+		return "", false
+	}
+	distanceLimit := max(2, len(name)/3) + 1
+	for _, candidate := range candidates {
+		distance := levenshtein.ComputeDistance(strings.ToLower(name), strings.ToLower(candidate))
+		if distance < distanceLimit {
+			nearest, ok, distanceLimit = candidate, true, distance
+		}
+	}
+	return nearest, ok
+}

@@ -1,0 +1,118 @@
+package httpsource
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// maxRetryAfter keeps one wrong header from disabling a source for days.
+const maxRetryAfter = time.Hour
+
+// ClassifyStatus returns the failure that an HTTP status stands for, or nil for 200.
+func ClassifyStatus(status int, header http.Header) *source.Error {
+	if status == http.StatusOK {
+		return nil
+	}
+	failure := source.Errorf(api.SourceInvalidResponse, "HTTP status %d", status)
+	failure.RetryAfter = parseRetryAfter(header)
+	// GitHub and GitLab also answer 403 when a quota is used up.
+	isQuotaExhausted := failure.RetryAfter > 0 || header.Get("X-Ratelimit-Remaining") == "0"
+	switch {
+	case status == http.StatusTooManyRequests, status == http.StatusForbidden && isQuotaExhausted:
+		failure.Code = api.SourceRateLimited
+	case status == http.StatusGone:
+		failure.Code = api.SourceCursorExpired
+	case status == http.StatusRequestTimeout:
+		failure.Code = api.SourceTimeout
+	case status >= http.StatusInternalServerError:
+		failure.Code = api.SourceUnreachable
+	case status == http.StatusUnauthorized, status == http.StatusForbidden:
+		failure.Detail += ": access denied; check the source's credentials"
+	case status >= http.StatusMultipleChoices && status < http.StatusBadRequest:
+		failure.Detail += ": redirects are not followed; check the source's url and credentials"
+	}
+	return failure
+}
+
+// parseRetryAfter reads a count of seconds or a date. It returns 0 if the header is absent or malformed.
+func parseRetryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil || errors.Is(err, strconv.ErrRange) {
+		return min(time.Duration(uint32(seconds))*time.Second, maxRetryAfter)
+	}
+	retryTime, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	// The Date header comes from the same clock as retryTime, so clock skew cancels out.
+	replyTime, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		replyTime = time.Now()
+	}
+	return min(max(retryTime.Sub(replyTime), 0), maxRetryAfter)
+}
+
+// ClassifyTransportError returns the failure of a request that got no response header. The detail is chosen from
+// constants, because the text of err may hold the URL with its query, or bytes of the reply.
+func ClassifyTransportError(err error) *source.Error {
+	if failure, ok := errors.AsType[*source.Error](err); ok {
+		return failure
+	}
+	if isInterrupted(err) {
+		return source.Errorf(api.SourceTimeout, "no reply in time")
+	}
+	return &source.Error{Code: api.SourceUnreachable, Detail: describeConnectionError(err)}
+}
+
+// ClassifyBodyError returns the failure of a read from a response body.
+func ClassifyBodyError(err error) *source.Error {
+	if isInterrupted(err) {
+		return source.Errorf(api.SourceTimeout, "the reply did not end in time")
+	}
+	return source.Errorf(api.SourceInvalidResponse, "the reply body is truncated or its encoding is malformed")
+}
+
+func isInterrupted(err error) bool {
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	return (isNetworkError && networkError.Timeout()) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+}
+
+func describeConnectionError(err error) string {
+	operationError, isOperationError := errors.AsType[*net.OpError](err)
+	switch {
+	case hasType[*net.DNSError](err):
+		return "the host name does not resolve"
+	case hasType[x509.UnknownAuthorityError](err):
+		return "the TLS certificate is signed by an unknown authority; set tls.ca_file"
+	case hasType[x509.HostnameError](err):
+		return "the TLS certificate is not valid for the host; check url or set tls.server_name"
+	case hasType[*tls.CertificateVerificationError](err):
+		return "the TLS certificate is expired or otherwise invalid"
+	case errors.Is(err, http.ErrSchemeMismatch), hasType[tls.RecordHeaderError](err):
+		return "the server does not speak TLS; check the scheme and the port of url"
+	case isOperationError && operationError.Op == "remote error":
+		return "the server refused the TLS handshake; check tls.certificate_file"
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return "connection refused"
+	case errors.Is(err, syscall.ECONNRESET), errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return "the connection was closed before the reply"
+	default:
+		return "the connection failed"
+	}
+}
+
+func hasType[E error](err error) bool {
+	_, ok := errors.AsType[E](err)
+	return ok
+}

@@ -1,0 +1,114 @@
+package httpsource
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// defaultMaxConnections bounds the pool of a source that has no limits.max_concurrency.
+	defaultMaxConnections = 128
+	// idleConnectionTimeout is long because a new connection costs 1 to 3 round trips.
+	idleConnectionTimeout  = 5 * time.Minute
+	maxResponseHeaderBytes = 64 << 10
+)
+
+// BuildClient returns a client that adds the credentials to every request, so the caller must send requests
+// only to the source's own URL. It follows no redirect, holds a bounded pool and decodes gzip. A request's context
+// bounds its duration. CloseIdleConnections releases the pool.
+func (o *Options) BuildClient(settings *config.Source, environment source.Environment) (*http.Client, error) {
+	tlsConfig, err := o.BuildTLSConfig(settings)
+	if err != nil {
+		return nil, err
+	}
+	authorizer, err := o.BuildAuthorizer(settings)
+	if err != nil {
+		return nil, err
+	}
+	maxConnections := defaultMaxConnections
+	if limit := settings.Limits.MaxConcurrency; limit > 0 {
+		maxConnections = max(1, limit/max(1, environment.FleetSize))
+	}
+	transport := newTransport(tlsConfig, maxConnections, environment.Timeout)
+	if authorizer == nil {
+		return newClient(transport, 0), nil
+	}
+	return newClient(&authorizingTransport{Transport: transport, authorizer: authorizer}, 0), nil
+}
+
+func newTransport(tlsConfig *tls.Config, maxConnections int, connectTimeout time.Duration) *http.Transport {
+	return &http.Transport{
+		Proxy:                  http.ProxyFromEnvironment,
+		DialContext:            (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:        tlsConfig,
+		TLSHandshakeTimeout:    connectTimeout,
+		ForceAttemptHTTP2:      true,
+		HTTP2:                  &http.HTTP2Config{SendPingTimeout: 30 * time.Second},
+		MaxConnsPerHost:        maxConnections,
+		MaxIdleConnsPerHost:    maxConnections,
+		IdleConnTimeout:        idleConnectionTimeout,
+		MaxResponseHeaderBytes: maxResponseHeaderBytes,
+	}
+}
+
+// newClient returns a client that follows no redirect. A redirect could take credentials to another host,
+// turn a POST into a GET without its filter, and costs a round trip on every page.
+func newClient(transport http.RoundTripper, timeout time.Duration) *http.Client {
+	return &http.Client{
+		Transport:     transport,
+		Timeout:       timeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+type authorizingTransport struct {
+	*http.Transport
+	authorizer Authorizer
+}
+
+func (t *authorizingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	if err := t.authorizer.Authorize(request.Context(), request.Header); err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, err
+	}
+	response, err := t.Transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusUnauthorized {
+		DiscardRejectedToken(t.authorizer, request.Header)
+	}
+	return response, err
+}
+
+// DiscardRejectedToken makes authorizer obtain a new access token, after a 401 reply to a request with header.
+// It does nothing for constant credentials. The client of BuildClient calls it by itself.
+func DiscardRejectedToken(authorizer Authorizer, header http.Header) {
+	if refreshable, ok := authorizer.(*oauth2Authorizer); ok {
+		refreshable.discardToken(header)
+	}
+}
+
+// ReadBody appends the decoded body of response to buffer. More than maxBytes is an over-long page.
+// Its errors are of type *source.Error.
+func ReadBody(buffer *bytes.Buffer, response *http.Response, maxBytes int64) error {
+	length := response.ContentLength
+	if length <= maxBytes {
+		var err error
+		if length, err = buffer.ReadFrom(io.LimitReader(response.Body, maxBytes+1)); err != nil {
+			return ClassifyBodyError(err)
+		}
+	}
+	if length > maxBytes {
+		return source.Errorf(api.SourceOverlongPage, "the reply exceeds %d bytes", maxBytes)
+	}
+	return nil
+}

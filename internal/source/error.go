@@ -14,6 +14,9 @@ type Error struct {
 	Detail string
 	// RetryAfter is the delay that the source asked for, or zero.
 	RetryAfter time.Duration
+	// Transient asks for a retry of a failure whose code is otherwise final, such as a body that was cut.
+	// The codes unreachable and rate_limited are always retried.
+	Transient bool
 }
 
 // Errorf returns an Error with a formatted detail.

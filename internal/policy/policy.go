@@ -1,0 +1,124 @@
+// Package policy decides when a request to a source is sent, repeated and abandoned. It applies the timeout,
+// retries, hedging, the node's share of the source's limits, backoff and the circuit breaker to any connector.
+package policy
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// Policy holds what one node knows about one source. It is safe for concurrent use and owns no goroutine.
+type Policy struct {
+	timeout time.Duration
+	hedging config.Hedging
+	metrics *sourceMetrics
+
+	queue   *admissionQueue
+	backoff backoff
+	breaker breaker
+
+	// Bulk requests move far more bytes than cheap ones, so each class has its own estimate.
+	cheapLatency, bulkLatency latencyEstimator
+
+	retryBudget, hedgeBudget, spuriousHedgeBudget *budget
+}
+
+// Call describes the purpose of one request.
+type Call struct {
+	// Caller identifies the user. The source's queue serves callers in turn.
+	Caller string
+	// Bulk marks part of a scan or export. It queues behind cheap pages and is hedged only when far overdue.
+	Bulk bool
+	// Needed is closed once the merge waits for this request; until then it is speculation. nil means needed.
+	Needed <-chan struct{}
+	// AllowIncomplete says that the page can go on without this source.
+	AllowIncomplete bool
+	// Suspect says that this source timed out on an earlier page of the walk.
+	Suspect bool
+	// Slack is the page's slowest expected latency minus this source's: how long a hedge can wait for free.
+	Slack time.Duration
+}
+
+// New returns the policy for one source.
+func New(settings *config.Source, environment source.Environment, metrics *Metrics) *Policy {
+	sourceMetrics := metrics.bindSource(settings.Name)
+	return &Policy{
+		timeout:             environment.Timeout,
+		hedging:             settings.Hedging,
+		metrics:             sourceMetrics,
+		queue:               newAdmissionQueue(settings.Limits, environment.FleetSize, sourceMetrics.queued),
+		retryBudget:         newBudget(retryRatio, retryBurst),
+		hedgeBudget:         newBudget(hedgeRatio, hedgeBurst),
+		spuriousHedgeBudget: newBudget(spuriousHedgeRatio, spuriousHedgeBurst),
+	}
+}
+
+// Execute calls attempt until one call succeeds or the policy gives up.
+//
+// attempt must return promptly once its context is done. Attempts may run concurrently, and a hedge or a
+// breaker probe may outlive Execute, so each must write only to state of its own. The results of attempts that
+// lose are dropped.
+//
+// The error is ctx.Err() if ctx ended the call. Otherwise it is a *source.Error, or an error of another type
+// that attempt returned, which is never retried.
+func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
+	var value T
+	var err error
+	if call.AllowIncomplete && (call.Suspect || p.breaker.isOpen.Load()) {
+		value, err = executeSuspect(ctx, p, call, attempt)
+	} else {
+		value, err = executeWithRetries(ctx, p, call, p.timeout, attempt)
+	}
+	if failure, ok := errors.AsType[*source.Error](err); ok {
+		p.RecordFailure(failure.Code)
+	}
+	return value, err
+}
+
+// GetLatency returns the median latency of recent requests, or 0 if none has succeeded.
+func (p *Policy) GetLatency() time.Duration {
+	if median := p.cheapLatency.getEstimate().median; median > 0 {
+		return median
+	}
+	return p.bulkLatency.getEstimate().median
+}
+
+// RecordFailure counts a fault that was found outside Execute.
+func (p *Policy) RecordFailure(code api.SourceCode) {
+	p.metrics.failures.WithLabelValues(string(code)).Inc()
+}
+
+func (p *Policy) selectEstimator(call Call) *latencyEstimator {
+	if call.Bulk {
+		return &p.bulkLatency
+	}
+	return &p.cheapLatency
+}
+
+// runAttempt sends one request that the queue has admitted, and learns from its outcome.
+func runAttempt[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
+	p.metrics.requests.Inc()
+	p.metrics.inFlight.Inc()
+	start := time.Now()
+	defer func() {
+		p.metrics.inFlight.Dec()
+		p.queue.release(start)
+	}()
+
+	value, err := attempt(ctx)
+	if err == nil {
+		latency := time.Since(start)
+		p.metrics.latency.Observe(latency.Seconds())
+		p.selectEstimator(call).addSample(latency)
+		p.backoff.recordSuccess(start)
+		p.breaker.recordSuccess()
+	} else if failure, ok := errors.AsType[*source.Error](err); ok {
+		p.backoff.recordFailure(failure)
+	}
+	return value, err
+}

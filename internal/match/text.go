@@ -1,0 +1,147 @@
+package match
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+// headFilterBits is the base-2 logarithm of the number of bits in textField.heads.
+const headFilterBits = 13
+
+// textField holds every term that a filter seeks in one text field, so that one pass over a value serves them all.
+type textField struct {
+	name string
+	// index is the field's index in evaluation.textStates.
+	index   int
+	needles needleSet
+	nodes   []*textNode
+
+	signer signer
+	// signatures holds, by needle id, the bits that the signature of a value with that needle must have.
+	signatures []uint64
+	// heads is a Bloom filter of the needles' first bytes, as many as headMask selects.
+	heads    [1 << headFilterBits / 64]uint64
+	headMask uint32
+}
+
+// textState caches what an evaluation has learned about one text field of its row.
+type textState struct {
+	hasSignature, hasHits bool
+	signature             uint64
+	// hits is indexed by needle id.
+	hits []bool
+}
+
+// textNode is true if the field contains any needle with an id in [startID, endID).
+type textNode struct {
+	field          *textField
+	startID, endID int
+	// signatureUnion is the OR of those needles' signatures.
+	signatureUnion uint64
+}
+
+func (f *textField) addTerms(predicates []*query.Predicate, buffers *normalizer) node {
+	added := &textNode{field: f, startID: len(f.needles)}
+	f.needles = slices.Grow(f.needles, len(predicates))
+	for _, predicate := range predicates {
+		if text := buildNeedle(predicate, buffers); text != "" {
+			f.needles = append(f.needles, needle{text: text, id: len(f.needles)})
+		}
+	}
+	added.endID = len(f.needles)
+	f.nodes = append(f.nodes, added)
+	return added
+}
+
+// buildNeedle returns the substring of splitWords that predicate matches, or "" if its value has no word. An end of
+// the needle keeps its space if it must lie on a word boundary.
+func buildNeedle(predicate *query.Predicate, buffers *normalizer) string {
+	words := buffers.splitWords([]byte(predicate.Value))
+	if len(words) == 1 {
+		return ""
+	}
+	lastWord := words[bytes.LastIndexByte(words[:len(words)-1], ' ')+1:]
+	if predicate.Operator == query.OpMatchPrefix || startsUnspaced(lastWord) {
+		words = words[:len(words)-1]
+	}
+	if startsUnspaced(words[1:]) {
+		words = words[1:]
+	}
+	return string(words)
+}
+
+func startsUnspaced(word []byte) bool {
+	codePoint, _ := utf8.DecodeRune(word)
+	return codePoint >= utf8.RuneSelf && getCharacter(codePoint).class == classUnspaced
+}
+
+// buildIndexes runs once, after the last addTerms.
+func (f *textField) buildIndexes() {
+	f.signatures = f.signer.addNeedles(f.needles)
+	for _, current := range f.nodes {
+		for _, signature := range f.signatures[current.startID:current.endID] {
+			current.signatureUnion |= signature
+		}
+	}
+	headLength := 4
+	for _, current := range f.needles {
+		headLength = min(headLength, len(current.text))
+	}
+	f.headMask = 1<<(8*headLength) - 1
+	for _, current := range f.needles {
+		var head [4]byte
+		copy(head[:], current.text)
+		hash := f.hashHead(head[:])
+		f.heads[hash/64] |= 1 << (hash % 64)
+	}
+	f.needles.buildIndex()
+}
+
+func (f *textField) hashHead(text []byte) uint32 {
+	return (binary.LittleEndian.Uint32(text) & f.headMask) * (hashMultiplier >> 32) >> (32 - headFilterBits)
+}
+
+func (n *textNode) evaluate(state *evaluation) verdict {
+	field, cached := n.field, &state.textStates[n.field.index]
+	if !cached.hasSignature {
+		cached.signature, cached.hasSignature = field.signer.signValue(state.getValue(field.name)), true
+	}
+	if cached.signature&n.signatureUnion == 0 || !n.mayMatch(cached.signature) {
+		return verdictFalse
+	}
+	if !state.isExact {
+		return verdictUnknown
+	}
+	if !cached.hasHits {
+		cached.hits, cached.hasHits = append(cached.hits[:0], make([]bool, len(field.needles))...), true
+		for scalar := range record.IterateScalars(state.getValue(field.name)) {
+			field.markHits(cached.hits, state.normalizer.splitWords(state.normalizer.unquoteScalar(scalar)))
+		}
+	}
+	if slices.Contains(cached.hits[n.startID:n.endID], true) {
+		return verdictTrue
+	}
+	return verdictFalse
+}
+
+func (n *textNode) mayMatch(signature uint64) bool {
+	return slices.ContainsFunc(n.field.signatures[n.startID:n.endID], func(required uint64) bool { return required&^signature == 0 })
+}
+
+// markHits sets the element of hits for each needle that occurs in words.
+func (f *textField) markHits(hits []bool, words []byte) {
+	// The padding lets hashHead read four bytes at every index. No needle contains a zero byte.
+	for words = append(words, 0, 0, 0); len(words) >= 4; words = words[1:] {
+		if hash := f.hashHead(words); f.heads[hash/64]>>(hash%64)&1 == 0 {
+			continue
+		}
+		for index := f.needles.findLongestPrefix(words); index >= 0 && !hits[f.needles[index].id]; index = f.needles[index].parent {
+			hits[f.needles[index].id] = true
+		}
+	}
+}

@@ -108,7 +108,7 @@ func (i *Instance) WriteFile(name, content string) string {
 }
 
 func (i *Instance) buildCommand(ctx context.Context, program string, arguments []string) *exec.Cmd {
-	command := exec.CommandContext(ctx, program, arguments...) //nolint:gosec // The tests name the programs.
+	command := exec.CommandContext(ctx, program, arguments...)
 	command.Dir = i.Directory
 	command.Env = append([]string{
 		"PATH=" + filepath.Dir(program) + ":/usr/bin:/bin",

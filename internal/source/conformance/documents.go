@@ -55,7 +55,7 @@ var (
 
 // ListDocuments returns the test data, which is the same in every call.
 func ListDocuments() []Document {
-	random := rand.New(rand.NewPCG(1, 1)) //nolint:gosec // The data must be reproducible.
+	random := rand.New(rand.NewPCG(1, 1))
 	documents := make([]Document, documentCount)
 	for index := range documents {
 		document := Document{

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/sim/balancer"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	logTailBytes          = 2000
 )
 
-var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+var probeTransport = &http.Transport{DisableKeepAlives: true}
 
 // Process is one child process that serves HTTP. It is safe for concurrent use.
 type Process struct {
@@ -123,7 +125,7 @@ func (p *Process) waitUntilReady(ctx context.Context, exited <-chan struct{}) er
 		case <-ctx.Done():
 		}
 	}()
-	for interval := readinessPollInterval; !isReady(ctx, p.readinessURL); interval += readinessPollInterval {
+	for interval := readinessPollInterval; !balancer.IsReady(ctx, probeTransport, p.readinessURL); interval += readinessPollInterval {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%s did not become ready: %s", p.Name, p.readLogTail())
@@ -131,19 +133,6 @@ func (p *Process) waitUntilReady(ctx context.Context, exited <-chan struct{}) er
 		}
 	}
 	return nil
-}
-
-func isReady(ctx context.Context, url string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return false
-	}
-	response, err := probeClient.Do(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
 }
 
 func (p *Process) readLogTail() string {

@@ -3,6 +3,8 @@ package federation
 import (
 	"fmt"
 	"maps"
+	"net"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -14,6 +16,9 @@ const TokenKeyFileName = "token.keys"
 func (f *Federation) BuildEngineConfig(addresses []string) ([]byte, error) {
 	if len(addresses) != len(f.Sources) {
 		return nil, fmt.Errorf("address count %d differs from source count %d", len(addresses), len(f.Sources))
+	}
+	if err := CheckAddresses(addresses); err != nil {
+		return nil, err
 	}
 	sources := make([]map[string]any, len(f.Sources))
 	for index := range f.Sources {
@@ -27,6 +32,16 @@ func (f *Federation) BuildEngineConfig(addresses []string) ([]byte, error) {
 	}
 	maps.Copy(config, f.Engine)
 	return yaml.Marshal(config)
+}
+
+// CheckAddresses reports the first address that is not a HOST:PORT.
+func CheckAddresses(addresses []string) error {
+	for _, address := range addresses {
+		if _, port, err := net.SplitHostPort(address); err != nil || strings.Contains(port, "/") {
+			return fmt.Errorf("address %q is not HOST:PORT", address)
+		}
+	}
+	return nil
 }
 
 func (s *Source) buildEngineEntry(address string) map[string]any {

@@ -1,0 +1,93 @@
+package federation
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/sim/recordfile"
+)
+
+const (
+	// defaultMaxRowBytes is the engine's default max_row_bytes.
+	defaultMaxRowBytes = 1 << 20
+	// maxNameLength leaves room, within the engine's limit of 64, for a suffix that makes a name unique.
+	maxNameLength = 56
+)
+
+var invalidNameCharacters = regexp.MustCompile(`^[^A-Za-z0-9]+|[^A-Za-z0-9._-]+`)
+
+// BuildRecordsSpec returns a spec with one source for each .jsonl or .ndjson file in directory. It validates every
+// file, and infers one type for each field from the values in all of them.
+func BuildRecordsSpec(directory string) (*Spec, error) {
+	paths, err := listRecordFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	spec := &Spec{}
+	types := recordfile.FieldTypes{}
+	fieldNames := make([][]string, len(paths))
+	usedNames := map[string]bool{}
+	for index, path := range paths {
+		rows, err := recordfile.Read(path)
+		if err != nil {
+			return nil, err
+		}
+		fieldNames[index] = types.AddRows(rows)
+		maxRowBytes := defaultMaxRowBytes
+		for rowIndex := range rows {
+			maxRowBytes = max(maxRowBytes, len(rows[rowIndex].JSON))
+		}
+		name := buildSourceName(path, usedNames)
+		usedNames[name] = true
+		spec.Sources = append(spec.Sources, Settings{
+			"name": name, "records_file": path, "engine": map[string]any{"max_row_bytes": maxRowBytes},
+		})
+	}
+	for index, names := range fieldNames {
+		fields := maps.Clone(types)
+		maps.DeleteFunc(fields, func(name, _ string) bool { return !slices.Contains(names, name) })
+		spec.Sources[index]["fields"] = fields
+	}
+	return spec, nil
+}
+
+func listRecordFiles(directory string) ([]string, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, entry := range entries {
+		extension := strings.ToLower(filepath.Ext(entry.Name()))
+		if (extension == ".jsonl" || extension == ".ndjson") && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("directory %s has no .jsonl or .ndjson file", directory)
+	}
+	return paths, nil
+}
+
+// buildSourceName derives a valid, unused source name from the name of a file.
+func buildSourceName(path string, usedNames map[string]bool) string {
+	stem := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	stem = strings.Trim(invalidNameCharacters.ReplaceAllString(stem, "-"), "-")
+	if stem = stem[:min(len(stem), maxNameLength)]; stem == "" {
+		stem = "records"
+	}
+	name := stem
+	for suffix := 2; usedNames[name]; suffix++ {
+		name = fmt.Sprintf("%s-%d", stem, suffix)
+	}
+	return name
+}

@@ -1,0 +1,160 @@
+package simsource
+
+import (
+	"slices"
+	"sort"
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/internal/match"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/sim/dataset"
+)
+
+// inexactTimeRows is the number of rows that an inexact time predicate adds at each end of its range.
+const inexactTimeRows = 2
+
+// generatedTable serves a dataset. A time predicate is a range of indexes, and every other predicate repeats with
+// the dataset's period. So between the bounds of its time predicates a filter is one bitmap of dataset.Period bits.
+type generatedTable struct {
+	rows       *dataset.Dataset
+	predicates predicateIndex
+	timedRows  bitmap
+	noRows     bitmap
+}
+
+func newGeneratedTable(options dataset.Options, schema query.Schema) (*generatedTable, error) {
+	rows, err := dataset.New(options)
+	if err != nil {
+		return nil, err
+	}
+	t := &generatedTable{rows: rows, noRows: newBitmap(dataset.Period)}
+	t.predicates = predicateIndex{schema: schema, findMatches: t.findMatches}
+	t.timedRows = t.buildBitmap(func(index int) bool { return rows.GetAttributes(index).HasTime })
+	rows.AppendRow(nil, 0) // Builds the shared text now, so that the first request does not wait for it.
+	return t, nil
+}
+
+func (t *generatedTable) buildBitmap(accept func(index int) bool) bitmap {
+	return buildBitmap(dataset.Period, t.rows.GetRowCount(), accept)
+}
+
+func (t *generatedTable) listRuns(filter query.Filter, isByTime bool) []run {
+	timeRanges := map[*query.Predicate][2]int{}
+	bounds := []int{0, t.rows.GetRowCount()}
+	walkPredicates(filter, false, func(predicate *query.Predicate, _ bool) {
+		if predicate.Type == query.Time {
+			start, end := t.findTimeRange(predicate)
+			timeRanges[predicate] = [2]int{start, end}
+			bounds = append(bounds, start, end)
+		}
+	})
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+
+	var untimedRuns, runs []run
+	for index, end := range bounds[1:] {
+		start := bounds[index]
+		rows := evaluateFilter(filter, dataset.Period, func(predicate *query.Predicate) bitmap {
+			switch timeRange, isTime := timeRanges[predicate]; {
+			case !isTime:
+				return t.predicates.getRows(predicate)
+			case start >= timeRange[0] && start < timeRange[1]:
+				return t.timedRows
+			}
+			return t.noRows
+		})
+		if isByTime {
+			untimedRuns = append(untimedRuns, newRun(rows.intersect(t.timedRows, true), start, end))
+			rows = rows.intersect(t.timedRows, false)
+		}
+		runs = append(runs, newRun(rows, start, end))
+	}
+	// Deleting the empty runs releases their bitmaps, which the cache of streams would otherwise hold.
+	return slices.DeleteFunc(append(untimedRuns, runs...), func(current run) bool { return current.rowCount == 0 })
+}
+
+func (t *generatedTable) findTimeRange(predicate *query.Predicate) (start, end int) {
+	rowCount := t.rows.GetRowCount()
+	firstEqual := sort.Search(rowCount, func(index int) bool { return !t.rows.GetTime(index).Before(predicate.Time) })
+	firstLater := sort.Search(rowCount, func(index int) bool { return t.rows.GetTime(index).After(predicate.Time) })
+	switch predicate.Operator {
+	case query.OpLess:
+		start, end = 0, firstEqual
+	case query.OpLessOrEqual:
+		start, end = 0, firstLater
+	case query.OpGreater:
+		start, end = firstLater, rowCount
+	case query.OpGreaterOrEqual:
+		start, end = firstEqual, rowCount
+	default:
+		start, end = firstEqual, firstLater
+	}
+	if t.predicates.isInexact(predicate) {
+		return max(start-inexactTimeRows, 0), min(end+inexactTimeRows, rowCount)
+	}
+	return start, end
+}
+
+// findMatches reads attributes where it can, and otherwise renders the predicate's field in one period of rows.
+func (t *generatedTable) findMatches(predicate *query.Predicate) bitmap {
+	member := t.rows.GetLayout().SelectMembers(predicate.Field)
+	if term, ok := dataset.FindTerm(predicate.Value); ok && predicate.Operator == query.OpMatch {
+		return t.buildBitmap(func(index int) bool {
+			return member == dataset.MemberText && t.rows.GetAttributes(index).Terms&term != 0
+		})
+	}
+	var (
+		matcher = match.Compile(query.Filter{Kind: query.KindPredicate, Predicate: predicate})
+		buffer  []byte
+		row     record.Record
+	)
+	accept := func(index int) bool {
+		buffer = t.rows.AppendProjection(buffer[:0], index, 0, member)
+		_, err := row.Parse(buffer)
+		return err == nil && matcher.Match(&row)
+	}
+	switch member {
+	case dataset.MemberCustodian:
+		accept = memoizeByValue(accept, func(index int) uint8 { return uint8(t.rows.GetAttributes(index).Custodian) })
+	case dataset.MemberCategory:
+		accept = memoizeByValue(accept, func(index int) uint8 { return t.rows.GetAttributes(index).Category })
+	}
+	return t.buildBitmap(accept)
+}
+
+// memoizeByValue returns a function equal to accept that calls it for only one row of each value.
+func memoizeByValue(accept func(index int) bool, getValue func(index int) uint8) func(index int) bool {
+	var isKnown, isAccepted [256]bool
+	return func(index int) bool {
+		value := getValue(index)
+		if !isKnown[value] {
+			isKnown[value], isAccepted[value] = true, accept(index)
+		}
+		return isAccepted[value]
+	}
+}
+
+func (t *generatedTable) newRowEncoder(fields []string) rowEncoder {
+	members := dataset.AllMembers
+	if fields != nil {
+		members = t.rows.GetLayout().SelectMembers(fields...)
+	}
+	return func(buffer []byte, key rowKey) []byte {
+		id := dataset.GetID(key.index)
+		if key.isCopy {
+			id--
+		}
+		return t.rows.AppendProjection(buffer, key.index, id, members)
+	}
+}
+
+func (t *generatedTable) findRow(id string) (rowKey, bool) {
+	index, ok := dataset.ParseID(id)
+	key := rowKey{index: index}
+	if number, err := strconv.Atoi(id); !ok && err == nil {
+		key.isCopy = true
+		key.index, ok = dataset.ParseID(strconv.Itoa(number + 1))
+	}
+	return key, ok && key.index < t.rows.GetRowCount()
+}

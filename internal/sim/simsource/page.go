@@ -1,0 +1,209 @@
+package simsource
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/sim/admin"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+)
+
+var errCursorExpired = errors.New("cursor has expired")
+
+// searchRequest is the body of POST /search. The last three members are the opt-in extensions.
+type searchRequest struct {
+	Filter     json.RawMessage `json:"filter"`
+	Order      string          `json:"order"`
+	Cursor     string          `json:"cursor"`
+	Limit      int             `json:"limit"`
+	Fields     []string        `json:"fields"`
+	IDs        []string        `json:"ids"`
+	RowCursors bool            `json:"row_cursors"`
+}
+
+// page is a reply before it is encoded.
+type page struct {
+	rows []rowKey
+	// rowCursors is nil unless it was requested.
+	rowCursors []string
+	nextCursor string
+	isLast     bool
+}
+
+// pager builds the page of one request.
+type pager struct {
+	server  *Server
+	request *searchRequest
+	faults  *faultSet
+	stream  editedStream
+	codec   cursorCodec
+	start   cursor
+}
+
+func (s *Server) buildPage(request *searchRequest, faults *faultSet) (page, error) {
+	if request.IDs != nil {
+		return s.fetchByID(request.IDs, faults)
+	}
+	if request.Limit < 1 && !s.settings.FixedPageSize {
+		return page{}, fmt.Errorf("limit %d is less than 1", request.Limit)
+	}
+	base, err := s.catalog.getStream(request.Filter, cmp.Or(request.Order, orderSource))
+	if err != nil {
+		return page{}, err
+	}
+	p := &pager{server: s, request: request, faults: faults, stream: faults.applyEdits(base)}
+	p.codec = cursorCodec{style: s.settings.CursorStyle, byteCount: s.settings.CursorBytes, stream: &p.stream}
+	if p.start, err = p.codec.decodeCursor(request.Cursor); err != nil {
+		return page{}, err
+	}
+	isOpaque := request.Cursor != "" && s.settings.CursorStyle != federation.CursorOffset
+	if isOpaque && faults.has(admin.FaultExpiredCursors) && p.start.epoch != faults.epoch%(1<<epochBits) {
+		return page{}, errCursorExpired
+	}
+	return p.buildPage(), nil
+}
+
+// fetchByID omits an id that no row has.
+func (s *Server) fetchByID(ids []string, faults *faultSet) (page, error) {
+	if len(ids) > s.settings.MaxPageSize {
+		return page{}, fmt.Errorf("id count %d exceeds max_page_size %d", len(ids), s.settings.MaxPageSize)
+	}
+	result := page{isLast: true}
+	for _, id := range ids {
+		key, ok := s.catalog.table.findRow(id)
+		if key.isCopy {
+			ok = ok && slices.Contains(faults.get(admin.FaultInsertedRows).Rows, key.index)
+		} else {
+			ok = ok && !slices.Contains(faults.get(admin.FaultDeletedRows).Rows, key.index)
+		}
+		if ok {
+			result.rows = append(result.rows, key)
+		}
+	}
+	return result, nil
+}
+
+func (p *pager) buildPage() page {
+	var result page
+	if p.request.RowCursors {
+		result.rowCursors = []string{}
+	}
+	// The seed makes the same cursor get the same reply.
+	random := rand.New(rand.NewPCG(p.server.settings.Dataset.Seed, uint64(p.start.position)*scrambleMultiplier))
+	if step, ok := p.findEmptyPageStep(random); ok {
+		result.nextCursor = p.issueCursor(p.start.position, step)
+		return result
+	}
+	limit := p.getLimit(random)
+	position := p.start.position
+	if p.faults.has(admin.FaultFirstPage) {
+		position = 0
+	}
+	result.rows = make([]rowKey, 0, limit)
+	for {
+		key, nextPosition, ok := p.stream.findRow(position)
+		if result.isLast = !ok; !ok || len(result.rows) == limit {
+			break
+		}
+		result.rows, position = append(result.rows, key), nextPosition
+		if p.request.RowCursors {
+			result.rowCursors = append(result.rowCursors, p.issueCursor(position, 0))
+		}
+	}
+	p.setNextCursor(&result, position, limit)
+	return result
+}
+
+// findEmptyPageStep returns the step of the next cursor if the reply is an empty page.
+func (p *pager) findEmptyPageStep(random *rand.Rand) (step int, ok bool) {
+	isDrawn := random.Float64() < p.server.settings.EmptyPageFraction
+	switch {
+	case p.faults.has(admin.FaultEmptyCycle):
+		return (p.start.step + 1) % p.faults.getCount(admin.FaultEmptyCycle, 2), true
+	case p.faults.has(admin.FaultEmptyPages):
+		return p.start.step + 1, p.start.step < p.faults.getCount(admin.FaultEmptyPages, 1000)
+	}
+	return 1, isDrawn && p.start.step == 0
+}
+
+func (p *pager) getLimit(random *rand.Rand) int {
+	settings := &p.server.settings
+	limit := settings.MaxPageSize
+	if !settings.FixedPageSize {
+		limit = min(limit, p.request.Limit)
+	}
+	switch {
+	case p.faults.has(admin.FaultOverlongPage):
+		return limit + p.faults.getCount(admin.FaultOverlongPage, 1)
+	case random.Float64() < settings.ShortPageFraction && limit > 1:
+		return 1 + random.IntN(limit-1)
+	}
+	return limit
+}
+
+// setNextCursor sets the cursor of position, or the wrong cursor that an active fault calls for.
+func (p *pager) setNextCursor(result *page, position, limit int) {
+	switch faults := p.faults; {
+	case faults.has(admin.FaultRepeatedCursor) && p.request.Cursor != "":
+		result.nextCursor, result.isLast = p.request.Cursor, false
+		return
+	case faults.has(admin.FaultEmptyCursor):
+		result.nextCursor, result.isLast = "", false
+		return
+	case faults.has(admin.FaultFirstPage):
+		position, result.isLast = p.start.position+position, false
+	case faults.has(admin.FaultOffsetSkip):
+		position += 2 * faults.getCount(admin.FaultOffsetSkip, 1)
+	case faults.has(admin.FaultCycle):
+		// The stream is cut into blocks of count pages, and the end of a block leads back to its start.
+		blockSize := 2 * limit * faults.getCount(admin.FaultCycle, 2)
+		if blockStart := p.start.position - p.start.position%blockSize; result.isLast || position >= blockStart+blockSize {
+			position, result.isLast = blockStart, false
+		}
+	}
+	result.nextCursor = p.issueCursor(position, 0)
+	if p.faults.has(admin.FaultLongCursor) {
+		result.nextCursor += strings.Repeat("7", p.faults.getCount(admin.FaultLongCursor, 2000))
+	}
+}
+
+func (p *pager) issueCursor(position, step int) string {
+	next := cursor{position: position, step: step, epoch: p.faults.epoch}
+	if p.server.settings.MintCursors {
+		next.nonce = int(p.server.mintedCursorCount.Add(1))
+	}
+	return p.codec.encodeCursor(next)
+}
+
+// appendJSON appends the body of the reply. With omitsLastID the member "id" of the last row has another name.
+func (p *page) appendJSON(buffer []byte, encodeRow rowEncoder, omitsLastID bool) []byte {
+	buffer = append(buffer, '{')
+	if p.rowCursors != nil {
+		buffer = append(buffer, `"cursors":[`...)
+		for _, rowCursor := range p.rowCursors {
+			buffer = append(record.AppendString(buffer, rowCursor), ',')
+		}
+		buffer = append(bytes.TrimSuffix(buffer, []byte(",")), "],"...)
+	}
+	buffer = append(buffer, `"rows":[`...)
+	lastRowStart := len(buffer)
+	for _, key := range p.rows {
+		lastRowStart = len(buffer)
+		buffer = append(encodeRow(buffer, key), ',')
+	}
+	if omitsLastID {
+		buffer = append(buffer[:lastRowStart], bytes.ReplaceAll(buffer[lastRowStart:], []byte(`"id"`), []byte(`"key"`))...)
+	}
+	buffer = append(bytes.TrimSuffix(buffer, []byte(",")), `],"next_cursor":`...)
+	if p.isLast {
+		return append(buffer, "null}"...)
+	}
+	return append(record.AppendString(buffer, p.nextCursor), '}')
+}

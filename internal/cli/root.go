@@ -75,6 +75,8 @@ func newRootCommand() *cobra.Command {
 	}
 	for _, newCommand := range []func() *cobra.Command{
 		// One command a line, in alphabetical order.
+		newDemoCommand,
+		newSimCommand,
 	} {
 		root.AddCommand(newCommand())
 	}

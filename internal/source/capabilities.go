@@ -49,3 +49,11 @@ type Capabilities struct {
 	// ProgressMarkers is true if replies may hold rows marked Excluded.
 	ProgressMarkers bool
 }
+
+// GetMaxCursorBytes returns the bound on a cursor in order.
+func (c *Capabilities) GetMaxCursorBytes(order Order) int {
+	if order == OrderSource {
+		return c.MaxCursorBytes
+	}
+	return c.MaxTimeCursorBytes
+}

@@ -74,6 +74,9 @@ type PageRequest struct {
 	Cursor Cursor
 	// Limit is between 1 and Capabilities.MaxPageSize.
 	Limit int
+	// Residual is an optional hint: the filter that the caller applies to the rows. A connector may yield a row
+	// that fails it with only the id, the fields that it reads and, in a time order, the time.
+	Residual query.Filter
 }
 
 // Row is one row of a reply. It and the bytes that it points to are valid only during the call of yield.

@@ -1,0 +1,144 @@
+// Package engine answers search requests: it opens or creates a token, authorizes the caller, runs the merge over
+// prefetched streams, and seals the next token. It keeps nothing between requests.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/limiter"
+	"github.com/fedsearch/fedsearch/internal/merge"
+	"github.com/fedsearch/fedsearch/internal/policy"
+	"github.com/fedsearch/fedsearch/internal/prefetch"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/token"
+)
+
+const (
+	// exportPageSize is the number of rows between two checkpoints of an export.
+	exportPageSize = 2000
+	// exportReadAhead is the number of rows that an export requests beyond its current page. At a round trip of
+	// 300 ms it allows 200,000 rows a second.
+	exportReadAhead = 60_000
+)
+
+// Source is a configured source.
+type Source struct {
+	Name, Type string
+	Connector  source.Connector
+	Policy     *policy.Policy
+}
+
+// Options holds the parts of an Engine.
+type Options struct {
+	Sources []*Source
+	Keys    *token.KeyRing
+	Limiter *limiter.Limiter
+}
+
+// Caller is the user on whose behalf a request runs.
+type Caller struct {
+	ID string
+	// CanRead is nil for a caller that may read every source.
+	CanRead func(sourceName string) bool
+}
+
+func (c Caller) canRead(sourceName string) bool { return c.CanRead == nil || c.CanRead(sourceName) }
+
+// Engine is immutable and safe for concurrent use. Its methods fail with an *api.Problem or the context's error.
+type Engine struct {
+	keys      *token.KeyRing
+	limiter   *limiter.Limiter
+	directory *token.Directory
+	// sources is sorted by name.
+	sources       []*boundSource
+	sourcesByName map[string]*boundSource
+}
+
+type boundSource struct {
+	*Source
+	capabilities source.Capabilities
+	rowSize      prefetch.RowSize
+}
+
+// New returns an Engine over options.Sources, whose names are distinct.
+func New(options Options) (*Engine, error) {
+	engine := &Engine{keys: options.Keys, limiter: options.Limiter, sourcesByName: map[string]*boundSource{}}
+	var names []string
+	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
+		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities()}
+		engine.sources, engine.sourcesByName[bound.Name], names = append(engine.sources, bound), bound, append(names, bound.Name)
+	}
+	var err error
+	if engine.directory, err = token.NewDirectory(names); err != nil {
+		return nil, err
+	}
+	return engine, nil
+}
+
+// Search returns one page. The caller releases it.
+func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchRequest) (*Page, error) {
+	current, err := e.openWalk(caller, request)
+	if err != nil {
+		return nil, err
+	}
+	run, err := current.start(ctx, merge.Options{AllowIncomplete: request.AllowIncomplete})
+	if err != nil {
+		return nil, err
+	}
+	page, err := run.readPage(current.token.PageSize)
+	if run.prefetcher.Stop(); err != nil {
+		run.prefetcher.Close()
+		return nil, err
+	}
+	page.release = run.prefetcher.Close
+	return page, nil
+}
+
+// Export calls emit for each page up to the end of the walk, and then returns nil. A page is valid during its call.
+// If sources were passed over, Export delivers the rows of the others and then fails with their names.
+func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchRequest, emit func(*Page) error) error {
+	current, err := e.openWalk(caller, request)
+	if err != nil {
+		return err
+	}
+	run, err := current.start(ctx, merge.Options{AllowIncomplete: request.AllowIncomplete, ReadAhead: exportReadAhead})
+	if err != nil {
+		return err
+	}
+	defer run.prefetcher.Close()
+	for {
+		page, err := run.readPage(exportPageSize)
+		if err != nil {
+			return err
+		}
+		if err := emit(page); err != nil {
+			return err
+		}
+		run.prefetcher.ReleaseBatches(page.freedBytes)
+		if page.StopReason == api.StopEnd {
+			return nil
+		}
+		if page.StopReason == api.StopUnavailable {
+			return newSourceProblem(page.UnavailableSources)
+		}
+	}
+}
+
+// ListSources describes the sources that caller may read.
+func (e *Engine) ListSources(caller Caller) api.SourceList {
+	list := api.SourceList{Sources: []api.SourceInfo{}}
+	for _, bound := range e.sources {
+		if !caller.canRead(bound.Name) {
+			continue
+		}
+		info := api.SourceInfo{Name: bound.Name, Type: bound.Type, Sortable: bound.capabilities.Sortable, Fields: map[string]api.FieldInfo{}}
+		for _, field := range bound.capabilities.Schema {
+			info.Fields[field.Name] = api.FieldInfo{Type: field.Type.String(), Pushdown: field.Pushdown.String()}
+		}
+		list.Sources = append(list.Sources, info)
+	}
+	return list
+}

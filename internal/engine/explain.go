@@ -1,0 +1,118 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/merge"
+	"github.com/fedsearch/fedsearch/internal/policy"
+	"github.com/fedsearch/fedsearch/internal/scan"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// minSampleRows is the number of scanned rows from which a filtered source's hits are estimated.
+const minSampleRows = 100
+
+// Explain says, for each source, whether and how a query or a token searches it.
+func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.ExplainRequest) (*api.Explanation, error) {
+	current, err := e.openWalk(caller, &request.SearchRequest)
+	if err != nil {
+		return nil, err
+	}
+	walkPlan := current.token.Plan
+	explanation := &api.Explanation{
+		Query: walkPlan.QueryText, Order: walkPlan.Order, Terms: append([]api.Term{}, walkPlan.Query.ListTerms()...),
+		Sources: append(make([]api.SourceExplanation, len(walkPlan.Sources)), current.explainOtherSources()...),
+	}
+	deferred := merge.ListDeferred(walkPlan, current.token.State)
+	var counts sync.WaitGroup
+	for index := range walkPlan.Sources {
+		entry := &explanation.Sources[index]
+		if *entry = current.explainSource(index, slices.Contains(deferred, index)); !entry.Searched || current.sources[index] == nil {
+			continue
+		}
+		definition := walkPlan.Define(index, current.sources[index].Connector)
+		entry.PushedFilter, entry.EngineFilter = definition.Pushed.String(), definition.Residual.String()
+		if request.Count {
+			counts.Go(func() { current.countHits(ctx, index, &definition, entry) })
+		}
+	}
+	counts.Wait()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(explanation.Sources, func(left, right api.SourceExplanation) int { return cmp.Compare(left.Source, right.Source) })
+	return explanation, nil
+}
+
+func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplanation {
+	planned, state := &w.token.Plan.Sources[index], &w.token.State.Sources[index]
+	entry := api.SourceExplanation{Source: planned.Name, RowsScanned: state.Position.RowCount}
+	switch failure := w.checkSource(index); {
+	case state.Status == merge.Dropped:
+		entry.Status, entry.Detail = api.StatusDropped, w.describeDropped(index).Detail
+	case planned.IsEmpty:
+		entry.Status, entry.Detail = api.StatusNoSuchField, "the query requires a field that this source does not have"
+	case failure != nil:
+		entry.Status, entry.Detail = api.StatusReconfigured, failure.Detail
+	case !state.IsOwed():
+		entry.Searched, entry.Status = true, api.StatusExhausted
+	case isDeferred:
+		entry.Searched, entry.Status, entry.Detail = true, api.StatusDeferred, "its further rows come later, when the token has room for its cursor"
+	case state.IsRecovering:
+		entry.Searched, entry.Status, entry.Detail = true, api.StatusRecovering, "its cursor expired and its position is being sought again"
+	default:
+		entry.Searched, entry.Status = true, api.StatusActive
+	}
+	return entry
+}
+
+// explainOtherSources lists the configured sources that are not in the walk.
+func (w *openedWalk) explainOtherSources() []api.SourceExplanation {
+	var entries []api.SourceExplanation
+	for _, bound := range w.engine.sources {
+		entry := api.SourceExplanation{Source: bound.Name, Status: api.StatusNotSelected}
+		switch {
+		case slices.Contains(w.sources, bound):
+			continue
+		case !w.caller.canRead(bound.Name):
+			entry.Status, entry.Detail = api.StatusNoAccess, newForbiddenFailure(bound.Name).Detail
+		case w.token.Plan.HasAllSources:
+			entry.Status, entry.Detail = api.StatusAddedSince, "it was added or granted after this search began"
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// countHits sets the hit count of entry. The source counts the pushed filter. Where the engine filters further,
+// that count is scaled by the share of matches that the walk has seen, once it has seen enough rows.
+func (w *openedWalk) countHits(ctx context.Context, index int, definition *scan.Definition, entry *api.SourceExplanation) {
+	state := &w.token.State.Sources[index]
+	if !state.IsOwed() && !definition.IsFiltered() {
+		entry.Hits = &api.HitCount{Count: state.Position.RowCount, Exact: true}
+		return
+	}
+	counter, canCount := definition.Connector.(source.Counter)
+	hasResidual := entry.EngineFilter != ""
+	if !canCount || hasResidual && (!state.IsOwed() || state.Position.RowCount < minSampleRows) {
+		return
+	}
+	hits, err := policy.Execute(ctx, w.sources[index].Policy, policy.Call{Caller: w.caller.ID, Bulk: true},
+		func(ctx context.Context) (api.HitCount, error) { return counter.CountRows(ctx, definition.Pushed) })
+	if sourceError, ok := errors.AsType[*source.Error](err); ok {
+		failure := newSourceFailure(entry.Source, sourceError)
+		entry.Failure = &failure
+	}
+	if err != nil {
+		return
+	}
+	if hasResidual {
+		hits = api.HitCount{Count: int64(float64(hits.Count) / state.MatchGap.GetRows())}
+	}
+	entry.Hits = &hits
+}

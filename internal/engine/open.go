@@ -1,0 +1,205 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/merge"
+	"github.com/fedsearch/fedsearch/internal/plan"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/suggest"
+	"github.com/fedsearch/fedsearch/internal/token"
+)
+
+// openedWalk is a request that has been reduced to a token, which the caller may use.
+type openedWalk struct {
+	engine *Engine
+	caller Caller
+	token  *token.Token
+	// text is the sealed form of token.
+	text string
+	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
+	sources []*boundSource
+}
+
+// openWalk validates request and authorizes caller. A page is always computed from a token that was opened, also a
+// first page, so that its page_token reproduces it byte for byte.
+func (e *Engine) openWalk(caller Caller, request *api.SearchRequest) (*openedWalk, error) {
+	if err := validateRequest(request); err != nil {
+		return nil, err
+	}
+	current := &openedWalk{engine: e, caller: caller, text: strings.TrimSpace(request.PageToken)}
+	var err error
+	isChanged := true
+	if request.PageToken == "" {
+		current.token, err = e.createToken(caller, request)
+	} else {
+		isChanged, err = current.resume(request)
+	}
+	if err == nil && isChanged {
+		if current.text, err = current.seal(current.token.State); err == nil {
+			err = current.open()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := current.authorize(); err != nil {
+		return nil, err
+	}
+	return current, nil
+}
+
+func validateRequest(request *api.SearchRequest) error {
+	hasToken := request.PageToken != ""
+	switch {
+	case request.PageSize != nil && (*request.PageSize < 1 || *request.PageSize > api.MaxPageSize):
+		return api.NewProblem(api.CodeInvalidRequest, "page_size is %d, expected 1 to %d", *request.PageSize, api.MaxPageSize)
+	case !hasToken && request.Query == "":
+		return api.NewProblem(api.CodeInvalidRequest, `query or page_token is required; the query "*" matches every row`)
+	case hasToken && (request.Query != "" || request.Sources != nil || request.Order != ""):
+		return api.NewProblem(api.CodeInvalidRequest, "page_token holds the query, the sources and the order, so these cannot be given with it")
+	case !hasToken && len(request.DropSources) > 0:
+		return api.NewProblem(api.CodeInvalidRequest, "drop_sources requires page_token; with query, select the sources with sources")
+	case request.Sources != nil && len(request.Sources) == 0:
+		return api.NewProblem(api.CodeInvalidRequest, "sources is empty; omit it to search all sources")
+	case !slices.Contains([]api.Order{"", api.OrderInterleave, api.OrderNewest, api.OrderOldest}, request.Order):
+		return api.NewProblem(api.CodeInvalidRequest, `order is %.64q, expected "interleave", "newest" or "oldest"`, request.Order)
+	}
+	return nil
+}
+
+func (e *Engine) createToken(caller Caller, request *api.SearchRequest) (*token.Token, error) {
+	inputs, err := e.selectSources(caller, request.Sources)
+	if err != nil {
+		return nil, err
+	}
+	walkPlan, err := plan.Build(request.Query, cmp.Or(request.Order, api.OrderInterleave), inputs)
+	if err != nil {
+		problem := api.NewProblem(api.CodeInvalidQuery, "%v", err)
+		if queryError, ok := errors.AsType[*query.Error](err); ok {
+			problem.Position = queryError.Position
+		}
+		return nil, problem
+	}
+	walkPlan.HasAllSources = request.Sources == nil
+	state := merge.NewState(walkPlan)
+	var unsortable []api.SourceFailure
+	for index, input := range inputs {
+		if walkPlan.Order != api.OrderInterleave && state.Sources[index].IsOwed() && !e.sourcesByName[input.Name].capabilities.Sortable {
+			unsortable = append(unsortable, newUnsortableFailure(input.Name, walkPlan.Order))
+			state.Drop(index)
+		}
+	}
+	if len(unsortable) > 0 && !request.AllowIncomplete {
+		return nil, newProblemWithSources(api.CodeInvalidRequest, unsortable, "leave them out of sources, or set allow_incomplete")
+	}
+	pageSize := api.DefaultPageSize
+	if request.PageSize != nil {
+		pageSize = *request.PageSize
+	}
+	created, err := token.New(walkPlan, state, pageSize)
+	if err != nil {
+		return nil, api.NewProblem(api.CodeTokenBudgetExceeded, "%v", err)
+	}
+	return created, nil
+}
+
+// selectSources returns the sources with names, or if that is nil all that caller may read.
+func (e *Engine) selectSources(caller Caller, names []string) ([]plan.Input, error) {
+	if names == nil {
+		names = e.listReadableNames(caller)
+	}
+	if len(names) == 0 {
+		return nil, api.NewProblem(api.CodeForbidden, "none of your groups grants a source")
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	inputs := make([]plan.Input, 0, min(len(names), len(e.sources)))
+	var forbidden []api.SourceFailure
+	for _, name := range names {
+		switch bound := e.sourcesByName[name]; {
+		case bound == nil:
+			return nil, api.NewProblem(api.CodeInvalidRequest, "sources names %.64q, which is not configured%s", name, suggest.FormatHint(name, e.listReadableNames(caller)))
+		case !caller.canRead(name):
+			forbidden = append(forbidden, newForbiddenFailure(name))
+		default:
+			inputs = append(inputs, plan.Input{Name: name, Connector: bound.Connector})
+		}
+	}
+	if len(forbidden) > 0 {
+		return nil, newProblemWithSources(api.CodeForbidden, forbidden, "leave them out of sources")
+	}
+	return inputs, nil
+}
+
+func (e *Engine) listReadableNames(caller Caller) []string {
+	names := make([]string, 0, len(e.sources))
+	for _, bound := range e.sources {
+		if caller.canRead(bound.Name) {
+			names = append(names, bound.Name)
+		}
+	}
+	return names
+}
+
+// resume opens the request's token and applies its changes. It reports whether the token must be sealed again.
+func (w *openedWalk) resume(request *api.SearchRequest) (isChanged bool, err error) {
+	if err := w.open(); err != nil {
+		return false, err
+	}
+	opened := w.token
+	isChanged = !opened.IsKeyCurrent
+	if request.PageSize != nil && *request.PageSize != opened.PageSize {
+		opened.PageSize, isChanged = *request.PageSize, true
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.DropSources))) {
+		index := slices.IndexFunc(opened.Plan.Sources, func(planned plan.Source) bool { return token.IsSameSource(planned.Name, name) })
+		if index < 0 {
+			return false, api.NewProblem(api.CodeInvalidRequest, "drop_sources names %.64q, which is not a source of this page_token", name)
+		}
+		opened.State.Drop(index)
+		isChanged = true
+	}
+	return isChanged, nil
+}
+
+func (w *openedWalk) open() (err error) {
+	if w.token, err = w.engine.keys.Open(w.text, w.engine.directory); err != nil {
+		return api.NewProblem(api.CodeInvalidToken, "page_token is invalid: %v", err)
+	}
+	return nil
+}
+
+func (w *openedWalk) seal(state *merge.State) (string, error) {
+	text, err := w.engine.keys.Seal(w.token, state)
+	if errors.Is(err, token.ErrTooLarge) {
+		name := w.token.Plan.Sources[state.Turn].Name
+		return "", newSourceProblem([]api.SourceFailure{{Source: name, Code: api.SourceReconfigured, Detail: err.Error()}})
+	}
+	if err != nil {
+		return "", fmt.Errorf("seal token: %w", err)
+	}
+	return text, nil
+}
+
+// authorize binds the plan's sources to the configured ones. A token is not a credential, so this runs on every page.
+func (w *openedWalk) authorize() error {
+	planned := w.token.Plan.Sources
+	w.sources = make([]*boundSource, len(planned))
+	var forbidden []api.SourceFailure
+	for index := range planned {
+		name := planned[index].Name
+		w.sources[index] = w.engine.sourcesByName[name]
+		if w.sources[index] != nil && w.token.State.Sources[index].Status != merge.Dropped && !w.caller.canRead(name) {
+			forbidden = append(forbidden, newForbiddenFailure(name))
+		}
+	}
+	if len(forbidden) > 0 {
+		return newProblemWithSources(api.CodeForbidden, forbidden, "continue without them with drop_sources")
+	}
+	return nil
+}

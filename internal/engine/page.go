@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+// Page is one page of a walk.
+//
+// It is encoded by hand because encoding/json would validate and compact every row again, which costs as much as
+// the rest of a page. A test holds the two encodings equal.
+type Page struct {
+	api.Page
+	// Query, Order and SourceNames describe the walk.
+	Query       string
+	Order       api.Order
+	SourceNames []string
+	// SourceRequestCount counts the source requests of the call so far.
+	SourceRequestCount int
+
+	freedBytes int
+	release    func()
+}
+
+// Release returns the page's memory to the limiter. Call it after the page has been written.
+func (p *Page) Release() {
+	if p.release != nil {
+		p.release()
+	}
+}
+
+// AppendJSON appends the body of a search response.
+func (p *Page) AppendJSON(buffer []byte) []byte {
+	buffer = appendArray(append(buffer, `{"rows":`...), p.Rows, appendRow)
+	buffer = appendToken(append(buffer, `,"page_token":`...), p.PageToken)
+	if p.NextPageToken != "" {
+		buffer = appendToken(append(buffer, `,"next_page_token":`...), p.NextPageToken)
+	}
+	buffer = strconv.AppendInt(append(buffer, `,"row_offset":`...), p.RowOffset, 10)
+	buffer = record.AppendString(append(buffer, `,"stop_reason":`...), string(p.StopReason))
+	buffer = strconv.AppendBool(append(buffer, `,"complete":`...), p.Complete)
+	buffer = appendArray(append(buffer, `,"unavailable_sources":`...), p.UnavailableSources, appendFailure)
+	buffer = appendArray(append(buffer, `,"deferred_sources":`...), p.DeferredSources, record.AppendString)
+	buffer = strconv.AppendInt(append(buffer, `,"rows_scanned":`...), p.RowsScanned, 10)
+	return append(buffer, "}\n"...)
+}
+
+// AppendExportLines appends a line for each row, and a checkpoint unless the walk has ended.
+func (p *Page) AppendExportLines(buffer []byte) []byte {
+	for _, row := range p.Rows {
+		buffer = append(appendRow(append(buffer, `{"row":`...), row), "}\n"...)
+	}
+	if p.NextPageToken != "" {
+		buffer = append(appendToken(append(buffer, `{"page_token":`...), p.NextPageToken), "}\n"...)
+	}
+	return buffer
+}
+
+func appendArray[T any](buffer []byte, elements []T, appendElement func([]byte, T) []byte) []byte {
+	buffer = append(buffer, '[')
+	for index, element := range elements {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = appendElement(buffer, element)
+	}
+	return append(buffer, ']')
+}
+
+// appendToken appends base64url text, which needs no escapes.
+func appendToken(buffer []byte, text string) []byte {
+	return append(append(append(buffer, '"'), text...), '"')
+}
+
+func appendRow(buffer []byte, row api.Row) []byte {
+	buffer = record.AppendString(append(buffer, `{"source":`...), row.Source)
+	buffer = record.AppendString(append(buffer, `,"id":`...), row.ID)
+	buffer = append(append(buffer, `,"fields":`...), row.Fields...)
+	if row.Late {
+		buffer = append(buffer, `,"late":true`...)
+	}
+	return append(buffer, '}')
+}
+
+func appendFailure(buffer []byte, failure api.SourceFailure) []byte {
+	buffer = record.AppendString(append(buffer, `{"source":`...), failure.Source)
+	buffer = record.AppendString(append(buffer, `,"code":`...), string(failure.Code))
+	buffer = record.AppendString(append(buffer, `,"detail":`...), failure.Detail)
+	return append(buffer, '}')
+}

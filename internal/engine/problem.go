@@ -1,0 +1,47 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// maxFailuresInDetail bounds the failures that a problem's detail repeats from its list of sources.
+const maxFailuresInDetail = 3
+
+func newProblemWithSources(code api.ErrorCode, failures []api.SourceFailure, advice string) *api.Problem {
+	var parts []string
+	for _, failure := range failures[:min(len(failures), maxFailuresInDetail)] {
+		parts = append(parts, fmt.Sprintf("source %q: %s: %s", failure.Source, failure.Code, failure.Detail))
+	}
+	if len(failures) > maxFailuresInDetail {
+		parts = append(parts, fmt.Sprintf("and %d more sources", len(failures)-maxFailuresInDetail))
+	}
+	problem := api.NewProblem(code, "%s (%s)", strings.Join(parts, "; "), advice)
+	problem.Sources = failures
+	return problem
+}
+
+func newSourceProblem(failures []api.SourceFailure) *api.Problem {
+	return newProblemWithSources(api.CodeSourceFailed, failures, "the position is kept: retry, or use allow_incomplete or drop_sources")
+}
+
+func newOverloadedProblem() *api.Problem {
+	problem := api.NewProblem(api.CodeOverloaded, "this node has no memory for another page; retry with the same request")
+	problem.RetryAfterSeconds = 1
+	return problem
+}
+
+func newSourceFailure(name string, err *source.Error) api.SourceFailure {
+	return api.SourceFailure{Source: name, Code: err.Code, Detail: err.Detail}
+}
+
+func newForbiddenFailure(name string) api.SourceFailure {
+	return api.SourceFailure{Source: name, Code: api.SourceForbidden, Detail: "none of your groups grants it"}
+}
+
+func newUnsortableFailure(name string, order api.Order) api.SourceFailure {
+	return api.SourceFailure{Source: name, Code: api.SourceUnsupportedOrder, Detail: fmt.Sprintf("it is not sortable, which order %q requires", order)}
+}

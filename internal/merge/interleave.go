@@ -1,0 +1,129 @@
+package merge
+
+import "github.com/fedsearch/fedsearch/api"
+
+// The turn rule. Every bound counts rows of one source's stream, so the order does not depend on the page size,
+// on timing, or on how a source splits its replies. Changing any of it requires a new token format version.
+// journal/turn-rule.md has the measurements behind the values.
+const (
+	// turnMatches is the length of an unfiltered turn, and the number of matches that a filtered window aims at.
+	turnMatches = 10
+	// MaxTurnMatches ends a filtered turn before its window does. It is well above turnMatches so that most
+	// turns end with their window, where a reply ends too and the cursor advances.
+	MaxTurnMatches = 2 * turnMatches
+)
+
+// getMatchLimit returns the number of matches that ends a turn that starts after startRowCount rows. A source's
+// first turn has one row, so that the first page samples every source.
+func getMatchLimit(startRowCount int64) int {
+	if startRowCount == 0 {
+		return 1
+	}
+	return MaxTurnMatches
+}
+
+// getWindow returns the number of rows that ends a turn of the source at index that starts after startRowCount rows.
+func (w *Walk) getWindow(index int, startRowCount int64, gap Gap) int {
+	planned := &w.plan.Sources[index]
+	sourcePage := int64(planned.Window)
+	// A window that crossed a multiple of the source's page size would take two consecutive requests.
+	window := sourcePage - startRowCount%sourcePage
+	switch adaptive := gap.getScaled() * turnMatches / gapScale; {
+	case !planned.IsFiltered && planned.FixedPageSize:
+		window = min(window, turnMatches-startRowCount%sourcePage%turnMatches)
+	case !planned.IsFiltered:
+		window = turnMatches
+	case startRowCount > 0 && adaptive*3/2 < window:
+		window = adaptive
+	}
+	if w.isSlotless != nil && w.isSlotless[index] {
+		window = min(window, getOpeningRows(planned)-startRowCount)
+	}
+	return int(window)
+}
+
+// takesTurns reports whether the source at index gets a turn once it has consumed rowCount rows.
+func (w *Walk) takesTurns(index int, rowCount int64) bool {
+	isDeferred := w.isSlotless != nil && w.isSlotless[index] && rowCount >= getOpeningRows(&w.plan.Sources[index])
+	return w.state.Sources[index].Status == Active && !w.inputs[index].hasFailed && !isDeferred
+}
+
+// interleave fills the page by giving the sources turns in a circle.
+func (w *Walk) interleave() error {
+	w.forecastTurns()
+	for !w.isPageFinished() {
+		if !w.selectTurn() {
+			w.page.StopReason = api.StopUnavailable
+			break
+		}
+		if err := w.continueTurn(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectTurn moves the turn to the next source that takes turns, and reports whether there is one.
+func (w *Walk) selectTurn() bool {
+	for range w.state.Sources {
+		if w.takesTurns(w.state.Turn, w.state.Sources[w.state.Turn].Position.RowCount) {
+			return true
+		}
+		w.passTurn()
+	}
+	return false
+}
+
+func (w *Walk) passTurn() {
+	w.state.Turn, w.state.TurnMatches, w.state.TurnRows = (w.state.Turn+1)%len(w.state.Sources), 0, 0
+}
+
+// continueTurn consumes the current source's rows up to its next match, or loads more of them.
+func (w *Walk) continueTurn() error {
+	state, index := w.state, w.state.Turn
+	current, sourceState := &w.inputs[index], &state.Sources[index]
+	startRowCount := max(sourceState.Position.RowCount-int64(state.TurnRows), 0)
+	windowRows := w.getWindow(index, startRowCount, sourceState.MatchGap) - state.TurnRows
+	if windowRows > 0 && current.countBufferedRows() == 0 {
+		return w.refillTurn(startRowCount)
+	}
+	rowCount, hasMatch := current.countRowsBeforeMatch()
+	rowCount = max(min(rowCount, windowRows), 0)
+	w.skipRows(index, rowCount)
+	if hasMatch && rowCount < windowRows {
+		w.deliverRow(index, false)
+		rowCount++
+		state.TurnMatches++
+	}
+	state.TurnRows += rowCount
+	// A turn ends with the row that completes it, never later, so that a page boundary there changes nothing.
+	if rowCount >= windowRows || state.TurnMatches >= getMatchLimit(startRowCount) {
+		if w.plan.Sources[index].IsFiltered {
+			sourceState.MatchGap = sourceState.MatchGap.update(startRowCount, int64(state.TurnRows), int64(state.TurnMatches))
+		}
+		if startRowCount < getOpeningRows(&w.plan.Sources[index]) {
+			w.isSlotless = ListSlotless(w.plan, state)
+		}
+		w.passTurn()
+	}
+	return nil
+}
+
+// refillTurn loads the current source's next batch. If the source has ended or failed, its rows must come from
+// others, and they are asked for at once.
+func (w *Walk) refillTurn(startRowCount int64) error {
+	index := w.state.Turn
+	if !w.isLastBatch(index) {
+		err := w.loadBatch(index, w.forecastTurns)
+		if w.inputs[index].hasFailed {
+			w.forecastTurns()
+		}
+		return err
+	}
+	w.markExhausted(index)
+	w.isSlotless = ListSlotless(w.plan, w.state)
+	if startRowCount > 0 { // The forecast of a first turn already allows for an empty source.
+		w.forecastTurns()
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+// Package prefetch serves the merge's demands on all sources at once, within a lease of the node's memory.
+//
+// It decides when a request is sent, never which: each source's stream runs the same steps as it would if the
+// merge called it directly. Under pressure a stream pauses until the merge waits for it.
+package prefetch
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/limiter"
+	"github.com/fedsearch/fedsearch/internal/policy"
+	"github.com/fedsearch/fedsearch/internal/scan"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// The memory that a page is expected to take, measured as the growth of the process under load.
+const (
+	// pageOverheadBytes is the client's connection, the handler's stack, the plan, two states and two tokens.
+	pageOverheadBytes = 40 << 10
+	// requestOverheadBytes is a goroutine and the state of a stream and its request.
+	requestOverheadBytes = 8 << 10
+	// largeReplyOverheadBytes is the buffers and the decompressor of a reply that takes many reads.
+	largeReplyOverheadBytes = 64 << 10
+	// largeReplyBytes is the size from which a reply counts as large.
+	largeReplyBytes = 32 << 10
+	// bulkPageBytes is the transfer from which a page is in the bulk class.
+	bulkPageBytes = 2 << 20
+	// maxPageSpeculationBytes bounds what one page holds before its speculation pauses: four pages of maximum size.
+	maxPageSpeculationBytes = 16 << 20
+)
+
+// Source is one source of a page.
+type Source struct {
+	Definition scan.Definition
+	Position   scan.Position
+	// Earliest bounds the time of the first row, in a time order.
+	Earliest scan.Instant
+	Policy   *policy.Policy
+	RowSize  *RowSize
+	// MatchGap is the expected number of rows for each match.
+	MatchGap    float64
+	HasTimedOut bool
+}
+
+// Options configures a Prefetcher.
+type Options struct {
+	Limiter     *limiter.Limiter
+	CallerID    string
+	SourceCount int
+	// OpenSource is called at most once for each source, at its first demand. Its error is the source's failure.
+	OpenSource      func(index int) (Source, *source.Error)
+	AllowIncomplete bool
+	// IsExport puts the walk in the bulk class and lets it read further ahead.
+	IsExport bool
+}
+
+// Prefetcher implements merge.Reader. Its methods are called from one goroutine.
+type Prefetcher struct {
+	options Options
+	ctx     context.Context //nolint:containedctx // The Prefetcher lives for one request, and merge.Reader has no context.
+	cancel  context.CancelFunc
+	// workers is indexed by source. demanded lists the workers in the order of their first demands.
+	workers, demanded []*worker
+	// slowestLatency is the greatest typical latency of the sources that the first forecast asked.
+	slowestLatency time.Duration
+
+	// mutex guards the fields below and the queues of the workers.
+	mutex sync.Mutex
+	// lease is nil until the first call of Next.
+	lease                                       *limiter.Lease
+	leasedBytes, usedBytes, maxSpeculativeBytes int64
+	requestCount                                int
+}
+
+// New returns a Prefetcher whose requests end with ctx or with Stop.
+func New(ctx context.Context, options Options) *Prefetcher {
+	ctx, cancel := context.WithCancel(ctx)
+	return &Prefetcher{options: options, ctx: ctx, cancel: cancel, workers: make([]*worker, options.SourceCount)}
+}
+
+// Request implements merge.Reader. The first demands are held back until Next, and then admitted together.
+func (p *Prefetcher) Request(index int, demand scan.Demand) {
+	current := p.workers[index]
+	if current == nil {
+		current = newWorker(p, index)
+		p.workers[index], p.demanded = current, append(p.demanded, current)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current.demands = append(current.demands, demand)
+	if p.lease != nil {
+		current.start()
+	}
+}
+
+// Next implements merge.Reader. It returns limiter.ErrOverloaded if the node has no memory for the page.
+func (p *Prefetcher) Next(index int) (*scan.Batch, error) {
+	if p.lease == nil {
+		if err := p.admit(); err != nil {
+			return nil, err
+		}
+	}
+	if p.workers[index] == nil {
+		return nil, nil //nolint:nilnil // merge.Reader defines this result.
+	}
+	return p.workers[index].waitForBatch()
+}
+
+// admit leases the memory that the demands so far are expected to take, and starts to serve them.
+func (p *Prefetcher) admit() error {
+	heldBytes, transferredBytes := int64(0), int64(0)
+	for _, current := range p.demanded {
+		if current.failure == nil {
+			held, transferred := current.estimateBytes(current.demands[len(current.demands)-1])
+			heldBytes, transferredBytes = heldBytes+held, transferredBytes+transferred
+			p.slowestLatency = max(p.slowestLatency, current.source.Policy.GetLatency())
+		}
+	}
+	pageClass, maxSpeculativeBytes := limiter.Cheap, int64(maxPageSpeculationBytes)
+	if p.options.IsExport || transferredBytes >= bulkPageBytes {
+		pageClass = limiter.Bulk
+	}
+	if p.options.IsExport {
+		// An export holds its lease for minutes, so it is admitted with little and reads ahead with what is spare.
+		maxSpeculativeBytes, heldBytes = p.options.Limiter.GetBulkCapacity()*2/3, min(heldBytes, maxPageSpeculationBytes/4)
+	}
+	lease, err := p.options.Limiter.Admit(p.ctx, p.options.CallerID, pageClass, pageOverheadBytes+min(heldBytes, maxSpeculativeBytes))
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lease, p.leasedBytes, p.usedBytes, p.maxSpeculativeBytes = lease, lease.GetSize(), pageOverheadBytes, maxSpeculativeBytes
+	for _, current := range p.demanded {
+		current.start()
+	}
+	return nil
+}
+
+// reserve accounts for byteCount bytes, and reports whether the lease has them. The caller holds the mutex.
+func (p *Prefetcher) reserve(byteCount int64, isNeeded bool) bool {
+	if missing := p.usedBytes + byteCount - p.leasedBytes; missing > 0 {
+		if !isNeeded && p.usedBytes+byteCount > p.maxSpeculativeBytes || !p.lease.Grow(missing, isNeeded) {
+			return false
+		}
+		p.leasedBytes += missing
+	}
+	p.usedBytes += byteCount
+	return true
+}
+
+// ReleaseBatches accounts for consumed batches of byteCount bytes, and resumes the streams that had paused.
+func (p *Prefetcher) ReleaseBatches(byteCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.usedBytes -= int64(byteCount)
+	if p.lease == nil {
+		return
+	}
+	p.leasedBytes = p.lease.Yield(p.usedBytes)
+	for _, current := range p.demanded {
+		current.start()
+	}
+}
+
+// GetRequestCount returns the number of source requests so far, without retries and hedges.
+func (p *Prefetcher) GetRequestCount() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.requestCount
+}
+
+// GetFailure returns the failure of the source at index, if one has occurred by now.
+func (p *Prefetcher) GetFailure(index int) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.workers[index] == nil {
+		return nil
+	}
+	return p.workers[index].failure
+}
+
+// Stop cancels the requests in flight.
+func (p *Prefetcher) Stop() { p.cancel() }
+
+// Close stops the Prefetcher and returns its memory. The caller no longer holds any batch.
+func (p *Prefetcher) Close() {
+	p.Stop()
+	if p.lease != nil {
+		p.lease.Release()
+	}
+}

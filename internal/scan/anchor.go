@@ -1,0 +1,111 @@
+package scan
+
+import (
+	"context"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// maxShift bounds how many rows a position is searched for in each direction.
+	maxShift = 1000
+	// maxSearchReplies bounds the requests of that search.
+	maxSearchReplies = 24
+	// maxRelocations bounds consecutive searches, for a source that keeps changing meanwhile.
+	maxRelocations = 3
+)
+
+func (s *Stream) isSameShortHash(hash uint64, short uint32) bool {
+	return (uint32(hash)^short)<<(MaxHashWidth-s.HashWidth) == 0
+}
+
+func (s *Stream) hasLastID() bool { return s.Capabilities.OrderedByID && s.position.Guard.LastID != "" }
+
+// isAnchorMissing reports whether reply shows that the row before the position is not the one that was consumed.
+func (s *Stream) isAnchorMissing(reply *Reply) bool {
+	index := s.position.Skip - 1
+	switch {
+	case index < 0:
+		return false
+	case index >= int64(len(reply.hashes)):
+		return !reply.next.Valid
+	case s.hasLastID():
+		return reply.keys[index] != s.position.Guard.LastID
+	}
+	return !s.isSameShortHash(reply.hashes[index], s.position.Guard.Last)
+}
+
+// getMaxShift keeps the chance that another row in the searched range has the anchor's hash near 1 in 10,000.
+func (s *Stream) getMaxShift() int64 {
+	shift := min(maxShift, 4*int64(s.Capabilities.MaxPageSize))
+	if s.hasLastID() {
+		return shift
+	}
+	return min(shift, 1<<max(s.HashWidth-14, 0))
+}
+
+// relocate finds the position again after rows were inserted or deleted before it.
+func (s *Stream) relocate(ctx context.Context, mismatched *Reply) (*Batch, error) {
+	found, isFound, err := s.searchAnchor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isRestart := s.position.Cursor.Valid && len(mismatched.hashes) > 0 && s.isSameShortHash(mismatched.hashes[0], s.position.Guard.First)
+	hasMoved := isFound && (found.RowCount != s.position.RowCount || found.Guard.LastID != s.position.Guard.LastID)
+	switch {
+	case hasMoved && s.relocationCount < maxRelocations:
+	case isRestart:
+		return nil, source.Errorf(api.SourceCursorLoop, "the source served its first row again after row %d", s.position.RowCount)
+	default:
+		return nil, source.Errorf(api.SourceChanged,
+			"row %d, the last one consumed, was deleted or moved by more than %d rows", s.position.RowCount, s.getMaxShift())
+	}
+	s.relocationCount++
+	if IsAddressable(s.Capabilities.CursorType) {
+		found = s.addressAnchor(found)
+	}
+	return newEmptyBatch(found), nil
+}
+
+// searchAnchor reads the rows around the position and returns the position after the anchor row. In a source that
+// is ordered by id the last row up to the anchor's id serves as well, so the anchor itself may be gone.
+func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool, err error) {
+	expected, shift := s.position, s.getMaxShift()
+	start := s.lookback
+	if IsAddressable(s.Capabilities.CursorType) {
+		start = s.addressRow(expected, expected.RowCount-1-shift)
+	}
+	cursor, rowCount := start.Cursor, start.RowCount-start.Skip
+	found = Position{RowCount: rowCount, Cursor: cursor, Guard: expected.Guard}
+	// Without a row up to the anchor's id, only the start of the stream is known to precede the anchor.
+	isFound = s.hasLastID() && !cursor.Valid
+	for range maxSearchReplies {
+		reply, err := s.fetchHashes(ctx, cursor, int(expected.RowCount+shift+1-rowCount))
+		if err != nil {
+			return Position{}, false, err
+		}
+		for index, hash := range reply.hashes {
+			rowCount++
+			if s.hasLastID() {
+				if compareIDs(reply.keys[index], expected.Guard.LastID) > 0 {
+					return found, isFound, nil
+				}
+				found.Guard.LastID = reply.keys[index]
+			} else if distance := abs(rowCount - expected.RowCount); !s.isSameShortHash(hash, expected.Guard.Last) ||
+				distance > shift || isFound && distance > abs(found.RowCount-expected.RowCount) {
+				continue
+			}
+			found.RowCount, found.Cursor, found.Skip, found.Guard.Last, isFound = rowCount, cursor, int64(index+1), uint32(hash), true
+		}
+		if cursor = reply.next; !cursor.Valid {
+			return found, isFound, nil
+		}
+		if rowCount > expected.RowCount+shift {
+			break
+		}
+	}
+	return found, isFound && found.Guard.LastID == expected.Guard.LastID, nil
+}
+
+func abs(value int64) int64 { return max(value, -value) }

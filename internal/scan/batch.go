@@ -1,0 +1,74 @@
+package scan
+
+import "github.com/fedsearch/fedsearch/internal/source"
+
+// Batch is the part of one reply that lies after the stream's position. It may hold no rows.
+type Batch struct {
+	// RowCount counts the rows, whether or not they match.
+	RowCount int
+	Matches  []Match
+	// Instants holds the time of each row in a time order. It never decreases within a stream.
+	Instants []Instant
+	// IsReplay is true if the stream is still on its way from an earlier cursor back to its position.
+	IsReplay bool
+	// CursorExpired is true if the source refused the position's cursor, so that a replay starts.
+	CursorExpired bool
+	// ByteCount is the memory that is reserved for the batch.
+	ByteCount int
+
+	// start precedes the first row and holds the cursor of the request. end follows the last row.
+	start, end Position
+	// replyStart is the short hash of the first row of the reply, which may precede the batch.
+	replyStart uint32
+	hashes     []uint64
+	// ids is set for a source that is ordered by id, and cursors for a keyset source.
+	ids, cursors []string
+	checkpoint   checkpoint
+}
+
+// checkpoint is a cursor that lies inside a reply.
+type checkpoint struct {
+	cursor source.Cursor
+	// rowCount counts the rows of the stream that precede cursor.
+	rowCount int64
+}
+
+// newEmptyBatch returns a batch that changes only how position is reached.
+func newEmptyBatch(position Position) *Batch { return &Batch{start: position, end: position} }
+
+// GetStartRowCount returns the number of rows of the stream that precede the batch.
+func (b *Batch) GetStartRowCount() int64 { return b.start.RowCount }
+
+// GetPosition returns the position after the first rowCount rows of the batch.
+func (b *Batch) GetPosition(rowCount int) Position {
+	if rowCount == b.RowCount {
+		return b.end
+	}
+	position, _ := b.advance(rowCount)
+	return position
+}
+
+// advance computes the position after rowCount rows, and reports whether Guard.Extreme saw a row twice.
+func (b *Batch) advance(rowCount int) (position Position, hasRepeat bool) {
+	position = b.start
+	for _, hash := range b.hashes[:rowCount] {
+		hasRepeat = position.Guard.addRow(position.RowCount, hash) || hasRepeat
+		position.RowCount++
+	}
+	position.Skip += int64(rowCount)
+	if rowCount > 0 {
+		if b.start.Skip <= 1 { // A reply that is read again from a later row is already recorded.
+			position.Guard.ReplyStarts = [2]uint32{b.replyStart, position.Guard.ReplyStarts[0]}
+		}
+		if b.ids != nil {
+			position.Guard.LastID = b.ids[rowCount-1]
+		}
+		if b.cursors != nil {
+			position = position.moveCursor(source.NewCursor(b.cursors[rowCount-1]), 0)
+		}
+	}
+	if b.checkpoint.cursor.Valid && b.checkpoint.rowCount <= position.RowCount {
+		position = position.moveCursor(b.checkpoint.cursor, position.RowCount-b.checkpoint.rowCount)
+	}
+	return position, hasRepeat
+}

@@ -1,0 +1,51 @@
+package token
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+)
+
+// maxDecompressedSize is above the size of any query that the parser accepts, together with its plan.
+const maxDecompressedSize = 1 << 20
+
+var compressors = sync.Pool{New: func() any {
+	writer, _ := flate.NewWriter(nil, flate.BestCompression) // It fails only for an invalid level.
+	return writer
+}}
+
+type decompressor struct {
+	input  bytes.Reader
+	reader io.Reader
+	output bytes.Buffer
+}
+
+var decompressors = sync.Pool{New: func() any { return &decompressor{reader: flate.NewReader(nil)} }}
+
+func compress(data []byte) []byte {
+	writer, _ := compressors.Get().(*flate.Writer)
+	defer compressors.Put(writer)
+	var output bytes.Buffer
+	writer.Reset(&output)
+	_, _ = writer.Write(data) // Writes to a bytes.Buffer do not fail.
+	_ = writer.Close()
+	return output.Bytes()
+}
+
+func decompress(data []byte) (string, error) {
+	state, _ := decompressors.Get().(*decompressor)
+	defer decompressors.Put(state)
+	state.input.Reset(data)
+	state.output.Reset()
+	resetter, _ := state.reader.(flate.Resetter)
+	if err := resetter.Reset(&state.input, nil); err != nil {
+		return "", fmt.Errorf("reset decompressor: %w", err)
+	}
+	if _, err := state.output.ReadFrom(io.LimitReader(state.reader, maxDecompressedSize)); err != nil {
+		return "", fmt.Errorf("decompress: %w", err)
+	}
+	return state.output.String(), nil
+}

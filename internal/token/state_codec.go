@@ -1,0 +1,280 @@
+package token
+
+import (
+	"math/bits"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/merge"
+	"github.com/fedsearch/fedsearch/internal/plan"
+	"github.com/fedsearch/fedsearch/internal/scan"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/token/bitstream"
+	"github.com/fedsearch/fedsearch/internal/token/cursorpack"
+)
+
+// The widths of the fields of the state, in bits.
+const (
+	levelWidth         = 3
+	pageSizeWidth      = 10
+	rowCountWidthWidth = 6
+	// maxRowCountWidth allows 10^12 rows of one source, which is months of export.
+	maxRowCountWidth = 40
+	statusWidth      = 2
+	shortSkipWidth   = 5
+	extremeWidth     = 32
+	nanosWidth       = 10
+	burstinessWidth  = 8
+	boundShiftWidth  = 6
+	boundDeltaWidth  = 10
+
+	// statusAtEnd follows the values of merge.Status. It stands for an active source whose position is AtEnd.
+	statusAtEnd = 3
+	// shiftWalkStart and shiftWalkEnd are the shifts that stand for the bounds that are not times.
+	shiftWalkStart, shiftWalkEnd = 63, 62
+
+	maxRowOffset = 1<<50 - 2
+)
+
+// layout holds what the encoding of a source's state depends on.
+type layout struct {
+	plan  *plan.Plan
+	level level
+	// rowCountWidth is the width of the greatest row count.
+	rowCountWidth int
+	// boundBase is the time from which the bounds are measured.
+	boundBase int64
+}
+
+func isTime(micros int64) bool { return micros != scan.WalkStart && micros != scan.WalkEnd }
+
+type stateEncoder struct {
+	*bitstream.Writer
+	layout
+}
+
+type stateDecoder struct {
+	*bitstream.Reader
+	layout
+}
+
+func (e *stateEncoder) writeState(state *merge.State, isReduced []bool) {
+	for index := range state.Sources {
+		e.rowCountWidth = max(e.rowCountWidth, bits.Len64(uint64(state.Sources[index].Position.RowCount)))
+	}
+	e.WriteCount(state.RowOffset)
+	e.WriteCount(int64(state.Turn))
+	e.WriteBits(uint64(e.rowCountWidth), rowCountWidthWidth)
+	if e.plan.Order == api.OrderInterleave {
+		e.WriteCount(int64(state.TurnMatches))
+		e.WriteCount(int64(state.TurnRows))
+	} else {
+		e.writeWatermark(state)
+	}
+	for index := range state.Sources {
+		e.writeSource(&e.plan.Sources[index], &state.Sources[index], isReduced[index])
+	}
+}
+
+func (d *stateDecoder) readState() *merge.State {
+	state := &merge.State{Sources: make([]merge.SourceState, len(d.plan.Sources))}
+	state.RowOffset = d.ReadCount(maxRowOffset)
+	state.Turn = int(d.ReadCount(int64(len(state.Sources) - 1)))
+	if d.rowCountWidth = int(d.ReadBits(rowCountWidthWidth)); d.rowCountWidth > maxRowCountWidth {
+		d.Fail()
+	}
+	if d.plan.Order == api.OrderInterleave {
+		state.TurnMatches, state.TurnRows = int(d.ReadCount(merge.MaxTurnMatches)), int(d.ReadCount(maxSetting))
+	} else {
+		d.readWatermark(state)
+	}
+	for index := range state.Sources {
+		d.readSource(&d.plan.Sources[index], &state.Sources[index])
+	}
+	return state
+}
+
+func (e *stateEncoder) writeWatermark(state *merge.State) {
+	e.boundBase = state.Watermark.Instant.Micros
+	e.WriteBits(uint64(e.boundBase), 64)
+	e.WriteBits(uint64(state.Watermark.Instant.Nanos), nanosWidth)
+	e.WriteCount(int64(state.Watermark.SourceRank))
+	e.WriteBits(uint64(state.Burstiness), burstinessWidth)
+	if isTime(e.boundBase) {
+		return
+	}
+	e.boundBase = scan.WalkEnd
+	for index := range state.Sources {
+		if current := &state.Sources[index]; current.IsOwed() && isTime(current.Bound) {
+			e.boundBase = min(e.boundBase, current.Bound)
+		}
+	}
+	e.WriteBits(uint64(e.boundBase), 64)
+}
+
+func (d *stateDecoder) readWatermark(state *merge.State) {
+	d.boundBase = int64(d.ReadBits(64))
+	state.Watermark.Instant = scan.Instant{Micros: d.boundBase, Nanos: int16(d.ReadBits(nanosWidth))}
+	state.Watermark.SourceRank = int(d.ReadCount(int64(len(state.Sources) - 1)))
+	state.Burstiness = uint8(d.ReadBits(burstinessWidth))
+	if !isTime(d.boundBase) {
+		d.boundBase = int64(d.ReadBits(64))
+	}
+}
+
+func (e *stateEncoder) writeSource(planned *plan.Source, state *merge.SourceState, isReduced bool) {
+	position := &state.Position
+	if state.Status == merge.Active && position.AtEnd {
+		e.WriteBits(statusAtEnd, statusWidth)
+	} else {
+		e.WriteBits(uint64(state.Status), statusWidth)
+	}
+	e.WriteBits(uint64(position.RowCount), e.rowCountWidth)
+	if !state.IsOwed() {
+		return
+	}
+	e.WriteBool(state.HasTimedOut)
+	if planned.IsFiltered {
+		e.WriteBits(uint64(state.MatchGap), merge.GapWidth)
+	}
+	if e.plan.Order != api.OrderInterleave {
+		e.writeBound(state)
+	}
+	isReduced = isReduced || position.RowCount == 0 && !position.Cursor.Valid
+	if e.WriteBool(isReduced); isReduced {
+		e.WriteBits(uint64(position.Guard.Last), e.level.hashWidth*int(min(position.RowCount, 1)))
+		return
+	}
+	e.writeGuard(planned, &position.Guard)
+	if !scan.IsAddressable(planned.CursorType) {
+		e.WriteBool(state.IsRecovering)
+		e.writeCursor(position)
+	}
+}
+
+func (d *stateDecoder) readSource(planned *plan.Source, state *merge.SourceState) {
+	position := &state.Position
+	if status := d.ReadBits(statusWidth); status == statusAtEnd {
+		position.AtEnd = true
+	} else {
+		state.Status = merge.Status(status)
+	}
+	position.RowCount = int64(d.ReadBits(d.rowCountWidth))
+	if !state.IsOwed() {
+		return
+	}
+	position.Skip, state.HasTimedOut = position.RowCount, d.ReadBool()
+	if planned.IsFiltered {
+		state.MatchGap = merge.Gap(d.ReadBits(merge.GapWidth))
+	}
+	if d.plan.Order != api.OrderInterleave {
+		d.readBound(state)
+	}
+	if isReduced := d.ReadBool(); isReduced {
+		position.Guard.Last = uint32(d.ReadBits(d.level.hashWidth * int(min(position.RowCount, 1))))
+		return
+	}
+	position.Guard = d.readGuard(planned)
+	if !scan.IsAddressable(planned.CursorType) {
+		state.IsRecovering = d.ReadBool()
+		d.readCursor(position)
+	}
+}
+
+// writeBound rounds the bound down on a grid that is finer the nearer it is to boundBase. The grid is absolute, so
+// a bound that passes through many tokens is rounded only once.
+func (e *stateEncoder) writeBound(state *merge.SourceState) {
+	shift, delta := 0, int64(0)
+	switch {
+	case state.Bound == scan.WalkEnd:
+		shift = shiftWalkEnd
+	case state.Bound < e.boundBase:
+		shift = shiftWalkStart
+	default:
+		shift = max(bits.Len64(uint64(state.Bound-e.boundBase))-boundDeltaWidth, 0)
+		if (state.Bound>>shift-e.boundBase>>shift)>>boundDeltaWidth > 0 {
+			shift++
+		}
+		delta = state.Bound>>shift - e.boundBase>>shift
+	}
+	e.WriteBits(uint64(shift), boundShiftWidth)
+	e.WriteBits(uint64(delta), boundDeltaWidth)
+	e.WriteBool(state.HasHead && shift != shiftWalkStart)
+	e.WriteBits(uint64(state.Spacing), merge.GapWidth)
+}
+
+func (d *stateDecoder) readBound(state *merge.SourceState) {
+	shift, delta := d.ReadBits(boundShiftWidth), int64(d.ReadBits(boundDeltaWidth))
+	switch shift {
+	case shiftWalkStart:
+		state.Bound = scan.WalkStart
+	case shiftWalkEnd:
+		state.Bound = scan.WalkEnd
+	default:
+		state.Bound = max((d.boundBase>>shift+delta)<<shift, d.boundBase)
+	}
+	state.HasHead, state.Spacing = d.ReadBool(), merge.Gap(d.ReadBits(merge.GapWidth))
+}
+
+func (e *stateEncoder) writeGuard(planned *plan.Source, guard *scan.Guard) {
+	if planned.MaxIDBytes > 0 {
+		if e.WriteBool(guard.LastID != ""); guard.LastID != "" {
+			cursorpack.Write(e.Writer, guard.LastID)
+			return
+		}
+	}
+	for _, hash := range [...]uint32{guard.Last, guard.First, guard.ReplyStarts[0], guard.ReplyStarts[1]} {
+		e.WriteBits(uint64(hash), e.level.hashWidth)
+	}
+	if e.level.hashWidth > scan.MinHashWidth {
+		e.WriteBits(uint64(guard.Extreme), extremeWidth)
+	}
+}
+
+func (d *stateDecoder) readGuard(planned *plan.Source) (guard scan.Guard) {
+	if planned.MaxIDBytes > 0 && d.ReadBool() {
+		return scan.NewOrderedGuard(cursorpack.Read(d.Reader))
+	}
+	for _, hash := range [...]*uint32{&guard.Last, &guard.First, &guard.ReplyStarts[0], &guard.ReplyStarts[1]} {
+		*hash = uint32(d.ReadBits(d.level.hashWidth))
+	}
+	if d.level.hashWidth > scan.MinHashWidth {
+		guard.Extreme = uint32(d.ReadBits(extremeWidth))
+	}
+	return guard
+}
+
+func (e *stateEncoder) writeCursor(position *scan.Position) {
+	if e.WriteBool(position.Cursor.Valid); !position.Cursor.Valid {
+		return
+	}
+	cursorpack.Write(e.Writer, position.Cursor.Value)
+	if e.WriteBool(position.Skip > 0); position.Skip > 0 {
+		isLong := position.Skip >= 1<<shortSkipWidth
+		e.WriteBool(isLong)
+		e.WriteBits(uint64(position.Skip), e.getSkipWidth(isLong))
+	}
+	if e.WriteBool(position.EmptyRun.Length > 0); position.EmptyRun.Length > 0 {
+		e.WriteCount(position.EmptyRun.Length)
+		e.WriteBits(position.EmptyRun.CursorHash, scan.EmptyRunHashWidth)
+	}
+}
+
+func (d *stateDecoder) readCursor(position *scan.Position) {
+	if !d.ReadBool() {
+		return
+	}
+	position.Cursor, position.Skip = source.NewCursor(cursorpack.Read(d.Reader)), 0
+	if d.ReadBool() {
+		position.Skip = int64(d.ReadBits(d.getSkipWidth(d.ReadBool())))
+	}
+	if d.ReadBool() {
+		position.EmptyRun = scan.EmptyRun{Length: d.ReadCount(scan.MaxEmptyRunLength), CursorHash: d.ReadBits(scan.EmptyRunHashWidth)}
+	}
+}
+
+func (l *layout) getSkipWidth(isLong bool) int {
+	if isLong {
+		return l.rowCountWidth
+	}
+	return shortSkipWidth
+}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -115,6 +116,9 @@ func (s *Spec) validate(sourceCount int) error {
 	if minCount := max(len(s.Sources), 1); sourceCount < minCount || sourceCount > maxSourceCount {
 		return fmt.Errorf("source_count %d is outside %d to %d", sourceCount, minCount, maxSourceCount)
 	}
+	if s.MaxRoundTrip != 0 && s.MinRoundTrip > s.MaxRoundTrip {
+		return fmt.Errorf("min_round_trip %v exceeds max_round_trip %v", s.MinRoundTrip, s.MaxRoundTrip)
+	}
 	for _, override := range s.Overrides {
 		for _, index := range override.Indexes {
 			if index < 0 || index >= sourceCount {
@@ -126,26 +130,37 @@ func (s *Spec) validate(sourceCount int) error {
 }
 
 func (s *Spec) applySettings(source *Source, index int) error {
-	layers := []Settings{s.Defaults}
+	if err := applyLayer(source, s.Defaults); err != nil {
+		return fmt.Errorf("defaults: %w", err)
+	}
 	for _, override := range s.Overrides {
 		if slices.Contains(override.Indexes, index) || override.Every > 0 && index%override.Every == 0 {
-			layers = append(layers, override.Set)
+			if err := applyLayer(source, override.Set); err != nil {
+				return fmt.Errorf("overrides: %w", err)
+			}
 		}
 	}
 	if index < len(s.Sources) {
-		layers = append(layers, s.Sources[index])
-	}
-	for _, layer := range layers {
-		text, err := yaml.Marshal(layer)
-		if err != nil {
-			return err
-		}
-		if err := decodeStrictly(text, source); err != nil {
-			return err
+		if err := applyLayer(source, s.Sources[index]); err != nil {
+			return fmt.Errorf("sources: %w", err)
 		}
 	}
 	source.Name = cmp.Or(source.Name, fmt.Sprintf("%s-%02d", source.Dataset.Kind, index))
 	return source.Validate()
+}
+
+func applyLayer(source *Source, layer Settings) error {
+	text, err := yaml.Marshal(layer)
+	if err != nil {
+		return err
+	}
+	err = decodeStrictly(text, source)
+	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
+		// The line number refers to text, not to the user's file.
+		_, message, _ := strings.Cut(typeError.Errors[0], ": ")
+		return errors.New(message)
+	}
+	return err
 }
 
 // decodeStrictly rejects unknown keys, and leaves the fields of target that text does not name unchanged.

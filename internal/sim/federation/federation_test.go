@@ -1,0 +1,111 @@
+package federation
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+)
+
+func writeFile(t *testing.T, directory, name, text string) string {
+	t.Helper()
+	path := filepath.Join(directory, name)
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// checkFederation checks that the federation survives a save, and that the engine accepts its configuration.
+func checkFederation(t *testing.T, federation *Federation) {
+	t.Helper()
+	directory := t.TempDir()
+	path := filepath.Join(directory, "federation.yaml")
+	require.NoError(t, federation.Save(path))
+	loaded, err := Load(path)
+	require.NoError(t, err)
+	assert.Equal(t, fmt.Sprint(federation), fmt.Sprint(loaded))
+
+	text, err := federation.BuildEngineConfig(slices.Repeat([]string{"127.0.0.1:9000"}, len(federation.Sources)))
+	require.NoError(t, err)
+	engineConfig, err := config.Load(writeFile(t, directory, "fedsearch.yaml", string(text)))
+	require.NoError(t, err)
+	assert.Len(t, engineConfig.Sources, len(federation.Sources))
+}
+
+func TestPresetsSpanTheRoundTrips(t *testing.T) {
+	for _, preset := range Presets {
+		federation, err := (&Spec{Preset: preset}).Resolve()
+		require.NoError(t, err)
+		var roundTrips []time.Duration
+		for _, source := range federation.Sources {
+			roundTrips = append(roundTrips, source.Link.RoundTrip)
+		}
+		assert.Len(t, roundTrips, 60)
+		assert.Equal(t, 80*time.Millisecond, slices.Min(roundTrips))
+		assert.Equal(t, 300*time.Millisecond, slices.Max(roundTrips))
+		checkFederation(t, federation)
+	}
+}
+
+func TestLaterLayersOverrideEarlierOnes(t *testing.T) {
+	directory := t.TempDir()
+	federation, err := Load(writeFile(t, directory, "federation.yaml", "\ufeff"+`
+source_count: 4
+defaults: {max_page_size: 100, link: {loss_percent: 1}}
+overrides:
+  - {every: 2, set: {max_page_size: 20}}
+  - {indexes: [3], set: {kind: tickets}}
+sources:
+  - {name: first, max_page_size: 5, records_file: rows.jsonl}
+`))
+	require.NoError(t, err)
+	var actual []string
+	for _, source := range federation.Sources {
+		actual = append(actual, fmt.Sprint(source.Name, " ", source.MaxPageSize, source.Link.LossPercent, source.Link.RoundTrip > 0))
+	}
+	assert.Equal(t, []string{"first 5 1 true", "tickets-01 100 1 true", "documents-02 20 1 true", "tickets-03 100 1 true"}, actual)
+	assert.Equal(t, filepath.Join(directory, "rows.jsonl"), federation.Sources[0].RecordsFile)
+}
+
+func TestLoadNamesTheInvalidSetting(t *testing.T) {
+	for text, expected := range map[string]string{
+		"preset: big":                              `preset: "big" is not one of [uniform mixed uneven]`,
+		"source_cuont: 3":                          "field source_cuont not found",
+		"defaults: {page_size: 3}":                 "source 0: defaults: field page_size not found",
+		"defaults: {cursor_style: raw}":            "cursor_bytes 16 is less than 20",
+		"defaults: {link: {loss_percent: 101}}":    "loss_percent 101",
+		"defaults: {name: a}":                      `source 1: name "a" is already in use`,
+		"overrides: [{indexes: [60]}]":             "index 60 is outside 0 to 59",
+		"{min_round_trip: 2s, max_round_trip: 1s}": "min_round_trip 2s exceeds max_round_trip 1s",
+	} {
+		_, err := Load(writeFile(t, t.TempDir(), "federation.yaml", text))
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestRecordsDirectoryBecomesAFederation(t *testing.T) {
+	directory := t.TempDir()
+	_, err := BuildRecordsSpec(directory)
+	require.ErrorContains(t, err, "has no .jsonl")
+
+	writeFile(t, directory, "My Mail.JSONL", `{"note":"one","amount":1}`)
+	writeFile(t, directory, "My+Mail.jsonl", `{"note":"two words"}`)
+	writeFile(t, directory, "記録.ndjson", "")
+	writeFile(t, directory, "README.txt", "not records")
+	spec, err := BuildRecordsSpec(directory)
+	require.NoError(t, err)
+	federation, err := spec.Resolve()
+	require.NoError(t, err)
+	var actual []string
+	for _, source := range federation.Sources {
+		actual = append(actual, fmt.Sprint(source.Name, source.Fields))
+	}
+	assert.Equal(t, []string{"My-Mailmap[amount:number note:text]", "My-Mail-2map[note:text]", "recordsmap[]"}, actual)
+	checkFederation(t, federation)
+}

@@ -1,0 +1,53 @@
+package recordfile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func readText(t *testing.T, text string) ([]Row, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "rows.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return Read(path)
+}
+
+func TestReadAcceptsFilesAsPeopleSaveThem(t *testing.T) {
+	rows, err := readText(t, "\ufeff{\"id\":\"a\"}\r\n\r\n  \n{\"id\":9007199254740993,\"n\":1.50}\r\n{\"to\":\"<b>\"}")
+	require.NoError(t, err)
+	var actual []string
+	for _, row := range rows {
+		actual = append(actual, string(row.JSON))
+	}
+	assert.Equal(t, []string{`{"id":"a"}`, `{"id":"9007199254740993","n":1.50}`, `{"id":"5","to":"<b>"}`}, actual)
+}
+
+func TestReadErrorsNameTheLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"{}\n\n{\"id\":\n":             "rows.jsonl:3: expected one JSON object a line",
+		"[{}]":                         "rows.jsonl:1: expected one JSON object a line",
+		`{"id":"a"},`:                  "rows.jsonl:1: expected one JSON object a line: text follows the object at byte 11",
+		"{\"id\":\"7\"}\n{\"id\":7}":   "rows.jsonl:2: the id equals the id of line 1",
+		`{"id":[1]}`:                   `rows.jsonl:1: member "id" is neither`,
+		`{"id":"a","time":"3/1/2024"}`: `rows.jsonl:1: member "time" is not an RFC 3339`,
+		"\xff\xfe{\x00":                "UTF-16",
+	} {
+		_, err := readText(t, text)
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestFieldTypesSuitAllValues(t *testing.T) {
+	rows, err := readText(t, `{"time":"2024-03-01T08:00:00Z","n":1,"code":1,"note":"a","to":["a","b"],"title":"x","a b":1,"o":{},"z":null}
+{"n":2.5,"code":"x1","note":"two words","flag":true}`)
+	require.NoError(t, err)
+	types := FieldTypes{}
+	assert.Len(t, types.AddRows(rows), 7)
+	assert.Equal(t, FieldTypes{
+		"time": "time", "n": "number", "code": "keyword", "note": "text", "to": "keyword", "title": "text", "flag": "keyword",
+	}, types)
+}

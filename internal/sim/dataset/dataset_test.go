@@ -60,7 +60,7 @@ func TestPlantedTermsHaveExactFrequencies(t *testing.T) {
 			}
 		}
 		assert.Equal(t, expected, rowCount, word)
-		assert.False(t, strings.Contains(prose, word), "the corpus contains %q", word)
+		assert.Zero(t, strings.Count(prose, word), "occurrences of %q in the corpus", word)
 	}
 }
 

@@ -78,7 +78,7 @@ func applyMixedPreset(source *Source, index int) {
 		map[string]string{"text": PushdownInexact, "amount": PushdownNone},
 		map[string]string{"custodian": PushdownInexact, "text": PushdownNone},
 	)
-	source.ServiceTime = selectCyclically[time.Duration](index, 2, 5, 1, 10, 3, 20, 4) * time.Millisecond
+	source.ServiceTime = time.Duration(selectCyclically(index, 2, 5, 1, 10, 3, 20, 4)) * time.Millisecond
 	source.RequestsPerSecond = selectCyclically[float64](index, 0, 0, 0, 0, 0, 0, 0, 0, 500)
 	source.Encodings = selectCyclically(index/3, []string{"zstd", "gzip"}, []string{"gzip"}, nil)
 	source.HTTP2 = index%7 < 2

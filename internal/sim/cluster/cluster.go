@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 
@@ -17,9 +18,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
-
-// defaultSourceMaxProcs keeps the idle schedulers of 60 processes from spinning on every core.
-const defaultSourceMaxProcs = 2
 
 // Options describes a cluster.
 type Options struct {
@@ -30,7 +28,8 @@ type Options struct {
 	EngineBinary string
 	// EngineCount may be zero, for sources alone.
 	EngineCount int
-	// EngineMaxProcs and SourceMaxProcs set GOMAXPROCS. Zero means all cores for an engine and 2 for a source.
+	// EngineMaxProcs and SourceMaxProcs set GOMAXPROCS. Zero means all cores for an engine, and an equal share of
+	// them for a source, because idle schedulers spin (journal/simulator.md).
 	EngineMaxProcs, SourceMaxProcs int
 	// EngineArguments follow the arguments of "serve", and EngineEnvironment holds further NAME=VALUE entries.
 	EngineArguments, EngineEnvironment []string
@@ -60,6 +59,7 @@ type Cluster struct {
 	options   Options
 	group     *processGroup
 	processes []*Process
+	ports     portReservations
 	closeOnce sync.Once
 }
 
@@ -67,7 +67,7 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{options: options}
 	if err := c.start(ctx); err != nil {
-		return nil, errors.Join(err, c.Close())
+		return nil, errors.Join(cmp.Or(ctx.Err(), err), c.Close())
 	}
 	return c, nil
 }
@@ -81,6 +81,7 @@ func (c *Cluster) Close() (err error) {
 		for _, process := range c.processes {
 			err = errors.Join(err, process.Kill())
 		}
+		c.ports.releaseAll()
 		if c.options.Directory == "" {
 			err = errors.Join(err, os.RemoveAll(c.Directory))
 		}
@@ -152,20 +153,18 @@ func (c *Cluster) resolvePaths() (err error) {
 }
 
 func (c *Cluster) addProcesses(ctx context.Context) error {
-	var ports portReservations
-	defer ports.release()
 	for index := range c.options.Federation.Sources {
-		if err := c.addSource(index, ports.reserve(ctx, anyPort), ports.reserve(ctx, anyPort)); err != nil {
+		if err := c.addSource(index, c.ports.reserveAddress(ctx, anyPort), c.ports.reserveAddress(ctx, anyPort)); err != nil {
 			return err
 		}
 	}
 	for index := range c.options.EngineCount {
-		c.addEngine(index, ports.reserve(ctx, anyPort))
+		c.addEngine(index, c.ports.reserveAddress(ctx, anyPort))
 	}
 	if c.options.BalancerAddress != "" {
-		c.addBalancer(ports.reserve(ctx, c.options.BalancerAddress))
+		c.addBalancer(c.ports.reserveAddress(ctx, c.options.BalancerAddress))
 	}
-	return ports.err
+	return c.ports.err
 }
 
 func (c *Cluster) addProcess(name, address string, commandLine ...string) *Process {
@@ -189,7 +188,8 @@ func (c *Cluster) addSource(index int, address, adminAddress string) error {
 	process := c.addProcess(single.Sources[0].Name, address,
 		c.options.Binary, "sim", "source", "--federation", path, "--admin-listen", adminAddress)
 	process.LogPath = filepath.Join(c.Directory, fmt.Sprintf("source-%d.log", index))
-	process.environment = []string{formatMaxProcs(cmp.Or(c.options.SourceMaxProcs, defaultSourceMaxProcs))}
+	coreShare := max(runtime.GOMAXPROCS(0)/len(c.options.Federation.Sources), 1)
+	process.environment = []string{formatMaxProcs(cmp.Or(c.options.SourceMaxProcs, coreShare))}
 	process.readinessURL = "http://" + adminAddress + admin.CountersPath
 	c.Sources = append(c.Sources, &Source{Process: process, Admin: admin.NewClient(adminAddress)})
 	return single.Save(path)

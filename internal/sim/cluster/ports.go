@@ -8,28 +8,43 @@ import (
 
 const anyPort = "127.0.0.1:0"
 
-// portReservations holds listeners until all addresses of a cluster are chosen, so that they are distinct.
+// portReservations keeps the kernel from giving a cluster's ports to anyone else, also while a process is down.
+// It holds an accepted connection on each port but no listener, so a server that sets SO_REUSEADDR, as every Go
+// server does, can still listen there.
 type portReservations struct {
-	listeners []net.Listener
-	// err is the first failure of reserve.
+	connections []net.Conn
+	// err is the first failure of reserveAddress.
 	err error
 }
 
-// reserve returns address with its port resolved. After a failure it sets r.err and returns address unchanged.
-func (r *portReservations) reserve(ctx context.Context, address string) string {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil {
-		r.err = cmp.Or(r.err, err)
-		return address
-	}
-	r.listeners = append(r.listeners, listener)
-	host, _, _ := net.SplitHostPort(address)
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	return net.JoinHostPort(host, port)
+// reserveAddress returns address with its port resolved. After a failure it sets r.err and returns address.
+func (r *portReservations) reserveAddress(ctx context.Context, address string) string {
+	resolved, err := r.connectToSelf(ctx, address)
+	r.err = cmp.Or(r.err, err)
+	return cmp.Or(resolved, address)
 }
 
-func (r *portReservations) release() {
-	for _, listener := range r.listeners {
-		_ = listener.Close()
+func (r *portReservations) connectToSelf(ctx context.Context, address string) (resolved string, err error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return "", err
+	}
+	defer listener.Close()
+	client, err := new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	if err != nil {
+		return "", err
+	}
+	r.connections = append(r.connections, client)
+	server, err := listener.Accept()
+	if err != nil {
+		return "", err
+	}
+	r.connections = append(r.connections, server)
+	return listener.Addr().String(), nil
+}
+
+func (r *portReservations) releaseAll() {
+	for _, connection := range r.connections {
+		_ = connection.Close()
 	}
 }

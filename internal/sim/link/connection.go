@@ -42,8 +42,10 @@ type connection struct {
 	queuedBytes int
 	timer       *time.Timer
 	hasCapacity sync.Cond
-	isClosed    bool
-	writeErr    error
+	// requestRecoveryEnd is when the last lost packet from the client arrives. No reply leaves before it.
+	requestRecoveryEnd time.Time
+	isClosed           bool
+	writeErr           error
 }
 
 func newConnection(inner net.Conn, listener *Listener, handshakeEnd time.Time) *connection {
@@ -54,24 +56,27 @@ func newConnection(inner net.Conn, listener *Listener, handshakeEnd time.Time) *
 	return c
 }
 
-// Read returns late during the handshake, and when a packet from the client is lost.
+// Read waits for the handshake. A packet lost on its way from the client delays the replies instead of the read:
+// a sleeping reader would recover overlapping losses one after another, and TCP recovers them together.
 func (c *connection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	if byteCount == 0 {
 		return 0, err
 	}
+	time.Sleep(time.Until(c.handshakeEnd))
 	now := time.Now()
-	delay := max(c.handshakeEnd.Sub(now), 0)
 	if settings := c.listener.getActiveSettings(); settings.drawLoss(countPackets(byteCount)) {
 		// The client's next packet reveals the loss. The gap since its last packet estimates when that is sent.
 		gap := now.Sub(c.lastRead)
 		if gap >= settings.RoundTrip {
 			gap = minRetransmissionTimeout
 		}
-		delay += settings.RoundTrip + min(gap, minRetransmissionTimeout) + settings.drawRetransmissionLoss()
+		delay := settings.RoundTrip + min(gap, minRetransmissionTimeout) + settings.drawRetransmissionLoss()
+		c.mutex.Lock()
+		c.requestRecoveryEnd = getLater(c.requestRecoveryEnd, now.Add(delay))
+		c.mutex.Unlock()
 	}
-	time.Sleep(delay)
-	c.lastRead = now.Add(delay)
+	c.lastRead = now
 	return byteCount, err
 }
 
@@ -102,7 +107,7 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) enqueueSegment(settings *Settings, data []byte, latency time.Duration) {
 	next := segmentPool.Get().(*segment)
 	next.data = append(next.data[:0], data...)
-	next.arrival = c.listener.reserveBandwidth(settings, len(data)).Add(latency)
+	next.arrival = getLater(c.listener.reserveBandwidth(settings, len(data)), c.requestRecoveryEnd).Add(latency)
 	next.due = next.arrival
 	next.isTailLost = settings.drawLoss(1)
 	if next.isTailLost || settings.drawLoss(countPackets(len(data))-1) {

@@ -100,6 +100,17 @@ func TestLostTailBlocksTheNextWriteWhichRevealsIt(t *testing.T) {
 	})
 }
 
+func TestLostRequestsDelayTheReplyButNotEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := NewListener(&pipeListener{}, Settings{RoundTrip: roundTrip, LossPercent: 5})
+		client, server := connect(t, listener)
+		assert.Zero(t, measureReply(t, server, client, 1000*packetBytes))
+		listener.SetSettings(Settings{RoundTrip: roundTrip})
+		assert.GreaterOrEqual(t, measureReply(t, client, server, 1), 2*roundTrip)
+		assert.Equal(t, roundTrip, measureReply(t, client, server, 1))
+	})
+}
+
 func TestBytesArriveInOrderAndBeforeTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener := NewListener(&pipeListener{}, Settings{RoundTrip: roundTrip, Jitter: roundTrip, LossPercent: 10})

@@ -76,10 +76,7 @@ func (l *Listener) reserveBandwidth(settings *Settings, byteCount int) time.Time
 	duration := time.Duration(float64(8*byteCount) / settings.MegabitsPerSecond * float64(time.Microsecond))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.busyUntil.Before(now) {
-		l.busyUntil = now
-	}
-	l.busyUntil = l.busyUntil.Add(duration)
+	l.busyUntil = getLater(l.busyUntil, now).Add(duration)
 	return l.busyUntil
 }
 
@@ -98,3 +95,10 @@ func (s *Settings) drawRetransmissionLoss() time.Duration {
 }
 
 func countPackets(byteCount int) int { return (byteCount + packetBytes - 1) / packetBytes }
+
+func getLater(left, right time.Time) time.Time {
+	if left.After(right) {
+		return left
+	}
+	return right
+}

@@ -82,6 +82,7 @@ func applyMixedPreset(source *Source, index int) {
 	source.RequestsPerSecond = selectCyclically[float64](index, 0, 0, 0, 0, 0, 0, 0, 0, 500)
 	source.Encodings = selectCyclically(index/3, []string{"zstd", "gzip"}, []string{"gzip"}, nil)
 	source.HTTP2 = index%7 < 2
+	source.Engine = map[string]any{"count": index%6 != 5}
 	source.Link.Jitter = source.Link.RoundTrip / 50
 	source.Link.MegabitsPerSecond = selectCyclically[float64](index/2, 1000, 200, 500)
 }

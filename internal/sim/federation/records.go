@@ -45,7 +45,7 @@ func BuildRecordsSpec(directory string) (*Spec, error) {
 		name := buildSourceName(path, usedNames)
 		usedNames[name] = true
 		spec.Sources = append(spec.Sources, Settings{
-			"name": name, "records_file": path, "engine": map[string]any{"max_row_bytes": maxRowBytes},
+			"name": name, "records_file": path, "engine": map[string]any{"max_row_bytes": maxRowBytes, "count": true},
 		})
 	}
 	for index, names := range fieldNames {

@@ -1,0 +1,137 @@
+package report
+
+import (
+	"sync"
+	"time"
+)
+
+// Outcome classifies one page.
+type Outcome string
+
+// The outcomes of a page. Only OutcomeServed counts as a success.
+const (
+	OutcomeServed     Outcome = "served"
+	OutcomeIncomplete Outcome = "incomplete"
+	// OutcomeOverloaded is a 503.
+	OutcomeOverloaded Outcome = "overloaded"
+	// OutcomeRefused is any other problem body.
+	OutcomeRefused Outcome = "refused"
+	// OutcomeFailed means that no node answered before the page timeout.
+	OutcomeFailed Outcome = "failed"
+	// OutcomeWrong means that the oracle rejected the reply.
+	OutcomeWrong Outcome = "wrong"
+)
+
+// Outcomes lists every outcome in the order of the report.
+var Outcomes = []Outcome{OutcomeServed, OutcomeIncomplete, OutcomeOverloaded, OutcomeRefused, OutcomeFailed, OutcomeWrong}
+
+// Sample is the measurement of one page.
+type Sample struct {
+	// StartOffset is the time from the start of the measurement to the first attempt.
+	StartOffset time.Duration
+	// Latency runs from the first attempt to the last byte of the last attempt.
+	Latency time.Duration
+	Outcome Outcome
+	// ErrorCode says why the page was not served.
+	ErrorCode      string
+	RetryCount     int
+	RowCount       int
+	NeededRowCount int64
+	TokenLength    int
+}
+
+// Second holds the pages that started in one second of the measurement.
+type Second struct {
+	Served        Histogram `json:"served"`
+	UnservedCount int64     `json:"unserved_count"`
+}
+
+// Group accumulates the samples of one group of walks.
+type Group struct {
+	Name      string `json:"name"`
+	WalkCount int    `json:"walk_count"`
+	// FloorMilliseconds is the round trip to the slowest source that the group searches.
+	FloorMilliseconds float64               `json:"floor_ms"`
+	Latencies         map[Outcome]Histogram `json:"latencies"`
+	ErrorCounts       map[string]int64      `json:"error_counts"`
+	RetryCount        int64                 `json:"retry_count"`
+	RowCount          int64                 `json:"row_count"`
+	// NeededRowCount counts the rows that the sources must send, after the best pushdown, to deliver RowCount rows.
+	NeededRowCount int64    `json:"needed_row_count"`
+	LongestToken   int      `json:"longest_token"`
+	Timeline       []Second `json:"timeline"`
+
+	mutex sync.Mutex
+}
+
+// NewGroup returns a group without samples.
+func NewGroup(name string, walkCount int, floor time.Duration) *Group {
+	group := &Group{
+		Name:              name,
+		WalkCount:         walkCount,
+		FloorMilliseconds: float64(floor) / float64(time.Millisecond),
+		Latencies:         map[Outcome]Histogram{},
+		ErrorCounts:       map[string]int64{},
+	}
+	for _, outcome := range Outcomes {
+		group.Latencies[outcome] = Histogram{}
+	}
+	return group
+}
+
+// Add records sample, whose StartOffset must not be negative. It is safe for concurrent use.
+func (g *Group) Add(sample Sample) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.Latencies[sample.Outcome].Add(sample.Latency)
+	g.RetryCount += int64(sample.RetryCount)
+	g.RowCount += int64(sample.RowCount)
+	g.NeededRowCount += sample.NeededRowCount
+	g.LongestToken = max(g.LongestToken, sample.TokenLength)
+	second := g.getSecond(int(sample.StartOffset / time.Second))
+	if sample.Outcome == OutcomeServed {
+		second.Served.Add(sample.Latency)
+		return
+	}
+	second.UnservedCount++
+	g.ErrorCounts[sample.ErrorCode]++
+}
+
+// CountPages returns the number of pages with any of outcomes.
+func (g *Group) CountPages(outcomes ...Outcome) int64 {
+	var total int64
+	for _, outcome := range outcomes {
+		total += g.Latencies[outcome].Count()
+	}
+	return total
+}
+
+// CountUnservedPages returns the number of pages with any outcome but OutcomeServed.
+func (g *Group) CountUnservedPages() int64 {
+	return g.CountPages(Outcomes...) - g.CountPages(OutcomeServed)
+}
+
+func (g *Group) getSecond(index int) *Second {
+	for len(g.Timeline) <= index {
+		g.Timeline = append(g.Timeline, Second{Served: Histogram{}})
+	}
+	return &g.Timeline[index]
+}
+
+func (g *Group) merge(other *Group) {
+	g.WalkCount += other.WalkCount
+	g.FloorMilliseconds = max(g.FloorMilliseconds, other.FloorMilliseconds)
+	for _, outcome := range Outcomes {
+		addCounts(g.Latencies[outcome], other.Latencies[outcome])
+	}
+	addCounts(g.ErrorCounts, other.ErrorCounts)
+	g.RetryCount += other.RetryCount
+	g.RowCount += other.RowCount
+	g.NeededRowCount += other.NeededRowCount
+	g.LongestToken = max(g.LongestToken, other.LongestToken)
+	for index, otherSecond := range other.Timeline {
+		second := g.getSecond(index)
+		addCounts(second.Served, otherSecond.Served)
+		second.UnservedCount += otherSecond.UnservedCount
+	}
+}

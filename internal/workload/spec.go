@@ -1,0 +1,218 @@
+// Package workload drives a cluster with concurrent walks that a file describes, and checks every page.
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+)
+
+// Spec is the content of a workload file. docs/workloads.md describes each key.
+type Spec struct {
+	// Name is the file's name without its extension.
+	Name        string          `yaml:"-"`
+	Description string          `yaml:"description"`
+	Federation  federation.Spec `yaml:"federation"`
+	Engines     EngineSpec      `yaml:"engines"`
+	Seed        uint64          `yaml:"seed"`
+	WarmUp      time.Duration   `yaml:"warm_up"`
+	Duration    time.Duration   `yaml:"duration"`
+	// AttemptTimeout and PageTimeout are those of apiclient.Timeouts.
+	AttemptTimeout time.Duration `yaml:"attempt_timeout"`
+	PageTimeout    time.Duration `yaml:"page_timeout"`
+	Groups         []GroupSpec   `yaml:"groups"`
+	Faults         []FaultSpec   `yaml:"faults"`
+}
+
+// EngineSpec describes the engine nodes of a cluster that the workload starts.
+type EngineSpec struct {
+	Count int `yaml:"count"`
+	// Cores is the GOMAXPROCS of each node. Zero means all cores.
+	Cores    int  `yaml:"cores"`
+	Balancer bool `yaml:"balancer"`
+}
+
+// Mode says which requests a walk sends.
+type Mode string
+
+// The modes.
+const (
+	ModePages      Mode = "pages"
+	ModeFirstPages Mode = "first_pages"
+	ModeExport     Mode = "export"
+)
+
+// GroupSpec describes walks that behave alike and are reported together.
+type GroupSpec struct {
+	Name      string `yaml:"name"`
+	WalkCount int    `yaml:"walks"`
+	Mode      Mode   `yaml:"mode"`
+	// ThinkTime is the pause between a page and the next request.
+	ThinkTime       Range[time.Duration] `yaml:"think_time"`
+	StartPage       int                  `yaml:"start_page"`
+	PageSize        int                  `yaml:"page_size"`
+	Order           api.Order            `yaml:"order"`
+	AllowIncomplete bool                 `yaml:"allow_incomplete"`
+	// ReplayFraction is the fraction of pages that are requested a second time, by their bookmark.
+	ReplayFraction float64 `yaml:"replay_fraction"`
+	// Queries maps each query template to its weight.
+	Queries map[string]float64 `yaml:"queries"`
+	// VariantCount is the number of searches of each template. Their popularity follows Zipf's law.
+	VariantCount int `yaml:"variants"`
+	// SourceCount is the size of a search's subset of the sources. Zero means all.
+	SourceCount Range[int] `yaml:"source_count"`
+}
+
+// Range is a closed interval from which values are drawn uniformly.
+type Range[T int | time.Duration] struct {
+	Min T `yaml:"min"`
+	Max T `yaml:"max"`
+}
+
+func (r Range[T]) isValid() bool { return 0 <= r.Min && r.Min <= r.Max }
+
+// LoadSpec reads a workload file. Each of assignments, such as "engines.count=2", then replaces one value.
+func LoadSpec(path string, assignments ...string) (*Spec, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := ParseSpec(text, assignments...)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	spec.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	return spec, nil
+}
+
+// ParseSpec is LoadSpec for the content of a file.
+func ParseSpec(text []byte, assignments ...string) (*Spec, error) {
+	spec := &Spec{
+		Engines: EngineSpec{Count: 3},
+		WarmUp:  5 * time.Second, Duration: 15 * time.Second,
+		AttemptTimeout: 15 * time.Second, PageTimeout: 30 * time.Second,
+	}
+	if err := spec.decode(text); err != nil {
+		return nil, err
+	}
+	for _, assignment := range assignments {
+		if err := spec.assign(assignment); err != nil {
+			return nil, fmt.Errorf("assignment %q: %w", assignment, err)
+		}
+	}
+	for index := range spec.Groups {
+		spec.Groups[index].applyDefaults(index)
+	}
+	return spec, spec.validate()
+}
+
+// ScaleWalks changes the total number of walks to about walkCount, and keeps the proportions of the groups.
+func (s *Spec) ScaleWalks(walkCount int) {
+	total := 0
+	for _, group := range s.Groups {
+		total += group.WalkCount
+	}
+	for index := range s.Groups {
+		group := &s.Groups[index]
+		group.WalkCount = max(1, int(math.Round(float64(group.WalkCount)*float64(walkCount)/float64(total))))
+	}
+}
+
+// decode rejects unknown keys, and leaves the values that text does not name unchanged.
+func (s *Spec) decode(text []byte) error {
+	if len(bytes.TrimSpace(text)) == 0 {
+		return errors.New("the file is empty")
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	return decoder.Decode(s)
+}
+
+func (s *Spec) assign(assignment string) error {
+	path, value, ok := strings.Cut(assignment, "=")
+	if !ok {
+		return errors.New("expected KEY=VALUE")
+	}
+	for _, key := range slices.Backward(strings.Split(path, ".")) {
+		value = fmt.Sprintf("{%q: %s}", key, value)
+	}
+	return s.decode([]byte(value))
+}
+
+func (s *Spec) validate() error {
+	switch {
+	case len(s.Groups) == 0:
+		return errors.New("groups is empty")
+	case s.Engines.Count < 1 || s.Engines.Cores < 0:
+		return fmt.Errorf("engines: count %d must be positive and cores %d must not be negative", s.Engines.Count, s.Engines.Cores)
+	case s.Duration <= 0 || s.AttemptTimeout <= 0 || s.PageTimeout <= 0 || s.WarmUp < 0:
+		return errors.New("duration, attempt_timeout and page_timeout must be positive, and warm_up must not be negative")
+	}
+	names := map[string]bool{}
+	for _, group := range s.Groups {
+		if names[group.Name] {
+			return fmt.Errorf("group name %q is already in use", group.Name)
+		}
+		names[group.Name] = true
+		if err := group.validate(); err != nil {
+			return fmt.Errorf("group %q: %w", group.Name, err)
+		}
+	}
+	for index, fault := range s.Faults {
+		if err := fault.validate(); err != nil {
+			return fmt.Errorf("fault %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (g *GroupSpec) applyDefaults(index int) {
+	const defaultVariantCount = 20
+	g.Name = cmp.Or(g.Name, fmt.Sprintf("group-%d", index))
+	g.Mode = cmp.Or(g.Mode, ModePages)
+	g.StartPage = cmp.Or(g.StartPage, 1)
+	g.PageSize = cmp.Or(g.PageSize, api.DefaultPageSize)
+	g.Order = cmp.Or(g.Order, api.OrderInterleave)
+	g.VariantCount = cmp.Or(g.VariantCount, defaultVariantCount)
+}
+
+func (g *GroupSpec) validate() error {
+	switch {
+	case g.WalkCount < 1 || g.StartPage < 1 || g.VariantCount < 1:
+		return fmt.Errorf("walks %d, start_page %d and variants %d must be positive", g.WalkCount, g.StartPage, g.VariantCount)
+	case !slices.Contains([]Mode{ModePages, ModeFirstPages, ModeExport}, g.Mode):
+		return fmt.Errorf("mode %q is not pages, first_pages or export", g.Mode)
+	case !slices.Contains([]api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest}, g.Order):
+		return fmt.Errorf("order %q is not interleave, newest or oldest", g.Order)
+	case g.PageSize < 1 || g.PageSize > api.MaxPageSize:
+		return fmt.Errorf("page_size %d is outside 1 to %d", g.PageSize, api.MaxPageSize)
+	case !g.ThinkTime.isValid() || !g.SourceCount.isValid():
+		return errors.New("think_time and source_count need 0 <= min <= max")
+	case g.ReplayFraction < 0 || g.ReplayFraction > 1:
+		return fmt.Errorf("replay_fraction %v is outside 0 to 1", g.ReplayFraction)
+	case g.Mode == ModeFirstPages && g.StartPage > 1:
+		return errors.New("mode first_pages excludes start_page")
+	case g.Mode == ModeExport && (g.AllowIncomplete || g.ReplayFraction > 0):
+		return errors.New("mode export excludes allow_incomplete and replay_fraction")
+	case len(g.Queries) == 0:
+		return errors.New("queries is empty")
+	}
+	for query, weight := range g.Queries {
+		if !(weight > 0) {
+			return fmt.Errorf("query %q: weight %v is not positive", query, weight)
+		}
+	}
+	return nil
+}

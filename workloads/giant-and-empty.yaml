@@ -1,0 +1,12 @@
+description: Three giant sources; half of the others are empty and half are tiny.
+federation: {preset: uneven}
+engines: {count: 4, cores: 4}
+groups:
+  - name: pages
+    walks: 500
+    start_page: 10
+    queries:
+      "custodian:$custodian": 6
+      "custodian:$custodian time>=2023-01-01": 2
+      "custodian:$custodian heron": 1
+      "otter -custodian:$custodian": 1

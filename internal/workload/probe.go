@@ -45,8 +45,7 @@ func Probe(ctx context.Context, spec ProbeSpec, target *Target, schedule Schedul
 		return nil, err
 	}
 	spec.PagesPerSecond /= float64(schedule.countShards())
-	client := apiclient.NewHTTPClient()
-	client.Timeout = probeTimeout
+	client := &http.Client{Transport: apiclient.NewTransport(), Timeout: probeTimeout}
 	defer client.CloseIdleConnections()
 	sources, floor, err := spec.connectSources(ctx, target, client)
 	if err != nil {

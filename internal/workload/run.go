@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,8 @@ type Options struct {
 	HistoryPath string
 	// ReportProgress, if not nil, is told when a phase begins.
 	ReportProgress func(message string)
+	// Transport, if not nil, carries the requests to the engines in place of apiclient.NewTransport.
+	Transport http.RoundTripper
 }
 
 // driver holds what the walks of one run share.
@@ -49,7 +52,8 @@ func Run(ctx context.Context, spec *Spec, target *Target, options Options) (resu
 		return nil, err
 	}
 	d := &driver{spec: spec, target: target, schedule: options.Schedule}
-	d.client = apiclient.New(target.listEntryURLs(), apiclient.Timeouts{Attempt: spec.AttemptTimeout, Page: spec.PageTimeout})
+	timeouts := apiclient.Timeouts{Attempt: spec.AttemptTimeout, Page: spec.PageTimeout}
+	d.client = apiclient.New(target.listEntryURLs(), timeouts, cmp.Or(options.Transport, apiclient.NewTransport()))
 	defer d.client.Close()
 	if options.HistoryPath != "" {
 		if d.recorder, err = history.Create(options.HistoryPath, target.Federation.Sources); err != nil {

@@ -140,15 +140,32 @@ func (s *Spec) decode(text []byte) error {
 	return decoder.Decode(s)
 }
 
+// assign replaces one value in the YAML form of the spec, and decodes that form again.
 func (s *Spec) assign(assignment string) error {
-	path, value, ok := strings.Cut(assignment, "=")
+	path, valueText, ok := strings.Cut(assignment, "=")
 	if !ok {
 		return errors.New("expected KEY=VALUE")
 	}
-	for _, key := range slices.Backward(strings.Split(path, ".")) {
-		value = fmt.Sprintf("{%q: %s}", key, value)
+	var document map[string]any
+	var value any
+	text, err := yaml.Marshal(s)
+	if err := errors.Join(err, yaml.Unmarshal(text, &document), yaml.Unmarshal([]byte(valueText), &value)); err != nil {
+		return err
 	}
-	return s.decode([]byte(value))
+	parent, keys := document, strings.Split(path, ".")
+	for _, key := range keys[:len(keys)-1] {
+		if parent[key] == nil {
+			parent[key] = map[string]any{}
+		}
+		if parent, ok = parent[key].(map[string]any); !ok {
+			return fmt.Errorf("%s is not a mapping", key)
+		}
+	}
+	parent[keys[len(keys)-1]] = value
+	if text, err = yaml.Marshal(document); err != nil {
+		return err
+	}
+	return s.decode(text)
 }
 
 func (s *Spec) validate() error {

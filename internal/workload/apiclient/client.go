@@ -38,17 +38,17 @@ type Client struct {
 }
 
 // New returns a client for the engine nodes, or the balancers, at nodeURLs.
-func New(nodeURLs []string, timeouts Timeouts) *Client {
-	client := &Client{timeouts: timeouts, httpClient: NewHTTPClient()}
+func New(nodeURLs []string, timeouts Timeouts, transport http.RoundTripper) *Client {
+	client := &Client{timeouts: timeouts, httpClient: &http.Client{Transport: transport}}
 	for _, nodeURL := range nodeURLs {
 		client.nodeURLs = append(client.nodeURLs, strings.TrimRight(nodeURL, "/"))
 	}
 	return client
 }
 
-// NewHTTPClient returns a client that keeps every connection open and asks for no compression.
-func NewHTTPClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: math.MaxInt32, DisableCompression: true}}
+// NewTransport returns a transport that keeps every connection open and asks for no compression.
+func NewTransport() http.RoundTripper {
+	return &http.Transport{MaxIdleConnsPerHost: math.MaxInt32, DisableCompression: true}
 }
 
 // Close closes the idle connections.

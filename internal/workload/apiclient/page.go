@@ -53,6 +53,9 @@ func parsePage(body []byte) (*Page, error) {
 	for key, value := range document.ForEach {
 		switch key.Str {
 		case "rows":
+			if !value.IsArray() {
+				return nil, errors.New("rows is not an array")
+			}
 			for _, row := range value.ForEach {
 				page.Rows = append(page.Rows, parseRow(row))
 			}

@@ -107,6 +107,10 @@ func parseConfig(path string, data []byte) (*Config, error) {
 	if err := cmp.Or(c.validate(root), c.decodeSources(root.find("sources"))); err != nil {
 		return nil, err
 	}
+	// In mode none a caller is an IP address, which a whole office or a balancer can share.
+	if c.Auth.Mode == AuthModeOIDC && root.find("user_limits").isNull() {
+		c.UserLimits = Limits{MaxConcurrency: 32, RequestsPerSecond: 100}
+	}
 	for _, field := range []*string{&c.TokenKeyFile, &c.TLS.CertFile, &c.TLS.KeyFile} {
 		*field = resolvePath(path, *field)
 	}

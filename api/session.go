@@ -1,0 +1,9 @@
+package api
+
+// Session is the response of GET /v1/session: how the caller is authenticated.
+type Session struct {
+	// AuthMode is "none" or "oidc".
+	AuthMode string `json:"auth_mode"`
+	// User is the name to display. It is empty in mode none.
+	User string `json:"user,omitempty"`
+}

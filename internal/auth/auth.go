@@ -1,0 +1,70 @@
+// Package auth identifies the caller of a request and decides which sources the caller may read.
+package auth
+
+import (
+	"net/http"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// Identity is an authenticated caller.
+type Identity struct {
+	// ID is the provider's subject, or the client's IP address in mode none.
+	ID string
+	// Name is the name to display. It is empty in mode none.
+	Name string
+	// CanRead reports whether the caller may read the named source. Nil allows every source.
+	CanRead func(sourceName string) bool
+
+	expiresAt time.Time
+}
+
+// Authenticator implements one value of auth.mode. It is safe for concurrent use.
+type Authenticator interface {
+	// GetMode returns the value of auth.mode.
+	GetMode() string
+	// CheckOrigin refuses a request that a browser sent on behalf of another site.
+	CheckOrigin(request *http.Request) *api.Problem
+	// Authenticate returns the caller of request, or the reason for refusing it.
+	Authenticate(request *http.Request) (Identity, *api.Problem)
+}
+
+func checkCrossOrigin(protection *http.CrossOriginProtection, request *http.Request) *api.Problem {
+	if protection.Check(request) != nil {
+		return api.NewProblem(api.CodeForbidden, "cross-origin browser requests are not allowed")
+	}
+	return nil
+}
+
+// grantTable maps a group to the set of sources that its members may read.
+type grantTable map[string]map[string]bool
+
+func buildGrantTable(patternsByGroup map[string][]string, sourceNames []string) grantTable {
+	table := grantTable{}
+	for group, patterns := range patternsByGroup {
+		table[group] = map[string]bool{}
+		for _, pattern := range patterns {
+			for _, name := range sourceNames {
+				if matched, _ := path.Match(pattern, name); matched {
+					table[group][name] = true
+				}
+			}
+		}
+	}
+	return table
+}
+
+// selectGroups returns the groups that have a grant.
+func (t grantTable) selectGroups(groups []string) []string {
+	return slices.DeleteFunc(slices.Clone(groups), func(group string) bool { return t[group] == nil })
+}
+
+func (t grantTable) buildIdentity(caller user, expiresAt time.Time) Identity {
+	canRead := func(sourceName string) bool {
+		return slices.ContainsFunc(caller.Groups, func(group string) bool { return t[group][sourceName] })
+	}
+	return Identity{ID: caller.Subject, Name: caller.Name, CanRead: canRead, expiresAt: expiresAt}
+}

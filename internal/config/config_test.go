@@ -69,6 +69,9 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	for _, test := range []struct{ text, expected string }{
 		{"", "f.yaml: the file is empty"},
 		{header + "a: b: c\n", "f.yaml:3: invalid YAML"},
+		{header + "sources:\n\t- a\n", "line 4 is indented with a tab"},
+		{"listen:\u00A0a\n" + minimalText, "line 1 has a no-break space"},
+		{"```yaml\n" + minimalText, "line 1 is a Markdown code fence"},
 		{minimalText + "---\nlisten: x\n", "unexpected text after the first YAML document"},
 		{header + "fleetsize: 2\n" + sourceList, `f.yaml:3: unknown key "fleetsize"; did you mean "fleet_size"?`},
 		{header + "auth: {mode: none}\n", `f.yaml:3: duplicate key "auth", first set on line 2`},

@@ -97,6 +97,28 @@ func findValue(mapping *yaml.Node, key string) *yaml.Node {
 
 var syntaxErrorPattern = regexp.MustCompile(`^(?:yaml: )?(?:line (\d+): )?`)
 
+// syntaxHints describes the pasted or invisible characters that the parser's messages do not name.
+var syntaxHints = []struct {
+	pattern     *regexp.Regexp
+	description string
+}{
+	{regexp.MustCompile(`(?m)^ *\t`), "is indented with a tab instead of spaces"},
+	{regexp.MustCompile(`(?m)(^ *|:)\x{A0}`), "has a no-break space (U+00A0) instead of a space"},
+	{regexp.MustCompile("(?m)^```"), "is a Markdown code fence"},
+}
+
+func convertSyntaxError(file string, text []byte, err error) error {
+	match := syntaxErrorPattern.FindStringSubmatch(err.Error())
+	line, _ := strconv.Atoi(match[1])
+	message := "invalid YAML: " + strings.TrimPrefix(err.Error(), match[0])
+	for _, hint := range syntaxHints {
+		if location := hint.pattern.FindIndex(text); location != nil {
+			message += fmt.Sprintf("; line %d %s", 1+bytes.Count(text[:location[0]], []byte("\n")), hint.description)
+		}
+	}
+	return &Error{File: file, Line: line, Message: message}
+}
+
 // parseDocument returns the root of the YAML text with aliases, merge keys and ${NAME} references expanded.
 func parseDocument(file string, data []byte) (element, error) {
 	root := element{Node: &yaml.Node{}, file: file}
@@ -113,9 +135,7 @@ func parseDocument(file string, data []byte) (element, error) {
 	case errors.Is(err, io.EOF):
 		return root, root.errorf("the file is empty")
 	case err != nil:
-		match := syntaxErrorPattern.FindStringSubmatch(err.Error())
-		root.Line, _ = strconv.Atoi(match[1])
-		return root, root.errorf("invalid YAML: %s", strings.TrimPrefix(err.Error(), match[0]))
+		return root, convertSyntaxError(file, data, err)
 	}
 	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument.Content[0].Tag != nullTag) {
 		return root, root.withNode(&nextDocument).errorf("unexpected text after the first YAML document")

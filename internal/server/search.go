@@ -1,0 +1,61 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+)
+
+func handleSearch(x *exchange) error {
+	request, err := x.readRequest(searchMembers)
+	if err != nil {
+		return err
+	}
+	page, err := x.backend.Engine.Search(x.request.Context(), x.getCaller(), &request.SearchRequest)
+	if err != nil {
+		return err
+	}
+	defer page.Release()
+	if err := x.recordPage(page); err != nil {
+		return err
+	}
+	body := getBuffer()
+	defer body.release()
+	body.bytes = page.AppendJSON(body.bytes)
+	return x.writeBody(http.StatusOK, contentTypeJSON, body.bytes)
+}
+
+// recordPage audits and counts a page that is about to be sent. After an error the page must not be sent.
+func (x *exchange) recordPage(page *engine.Page) error {
+	if err := x.auditPage(page); err != nil {
+		return err
+	}
+	x.rowCount += len(page.Rows)
+	x.sourceRequestCount += page.SourceRequestCount
+	x.server.metrics.recordPage(page)
+	return nil
+}
+
+func handleExplain(x *exchange) error {
+	request, err := x.readRequest(explainMembers)
+	if err != nil {
+		return err
+	}
+	explanation, err := x.backend.Engine.Explain(x.request.Context(), x.getCaller(), request)
+	if err != nil {
+		return err
+	}
+	if err := x.auditExplanation(explanation); err != nil {
+		return err
+	}
+	return x.writeJSON(http.StatusOK, contentTypeJSON, explanation)
+}
+
+func handleSources(x *exchange) error {
+	return x.writeJSON(http.StatusOK, contentTypeJSON, x.backend.Engine.ListSources(x.getCaller()))
+}
+
+func handleSession(x *exchange) error {
+	return x.writeJSON(http.StatusOK, contentTypeJSON, api.Session{AuthMode: x.backend.Authenticator.GetMode(), User: x.identity.Name})
+}

@@ -77,6 +77,7 @@ func newRootCommand() *cobra.Command {
 		// One command a line, in alphabetical order.
 		newDemoCommand,
 		newKeygenCommand,
+		newServeCommand,
 		newSimCommand,
 		newWorkloadCommand,
 	} {

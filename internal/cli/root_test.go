@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestExitCodesAndOutput(t *testing.T) {
+	for _, test := range []struct {
+		commandLine    string
+		exitCode       int
+		stdout, stderr string
+	}{
+		{"--version", exitSuccess, "fedsearch version ", ""},
+		{"completion bash", exitSuccess, "bash completion", ""},
+		{"keygen", exitSuccess, "fsk1.", ""},
+		{"keygen extra", exitUsage, "", "fedsearch keygen --help"},
+		{"keygn", exitUsage, "", "Did you mean this?"},
+		{"serve", exitUsage, "", `"config" not set`},
+		{"serve --config missing.yaml", exitFailure, "", "missing.yaml"},
+	} {
+		var stdout, stderr strings.Builder
+		assert.Equal(t, test.exitCode, executeArguments(t.Context(), strings.Fields(test.commandLine), &stdout, &stderr), test.commandLine)
+		assert.Contains(t, stdout.String(), test.stdout)
+		assert.Contains(t, stderr.String(), test.stderr)
+	}
+}

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"os"
+	"runtime/debug"
+)
+
+// executableBytes estimates the resident pages of the binary, which the Go runtime's limit does not count.
+const executableBytes = 32 << 20
+
+// tuneGarbageCollector makes the collector run only when the process approaches memoryLimit. The live heap of a
+// node is small and its allocation rate is high, so collecting at twice the live heap would run many times a
+// second. GOGC and GOMEMLIMIT take precedence. See journal/request-path.md.
+func tuneGarbageCollector(memoryLimit int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(computeRuntimeLimit(memoryLimit))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(-1)
+	}
+}
+
+// computeRuntimeLimit leaves an eighth of memoryLimit for allocations made while a collection is running.
+func computeRuntimeLimit(memoryLimit int64) int64 {
+	return max(memoryLimit/2, memoryLimit-memoryLimit/8-executableBytes)
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"os"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+)
+
+// pollInterval is the period at which files are compared. Polling contents, unlike inotify, also sees the symlink
+// swap with which Kubernetes updates a mounted Secret, and changes on a network file system.
+const pollInterval = 500 * time.Millisecond
+
+// fileSet maps a path to the SHA-256 of its content. A file that cannot be read counts as empty.
+type fileSet map[string][sha256.Size]byte
+
+// add records the present content of a regular file, and returns path. A pipe, such as /dev/stdin, is skipped
+// because it can be read only once.
+func (f fileSet) add(path string) string {
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+		content, _ := os.ReadFile(path)
+		f[path] = sha256.Sum256(content)
+	}
+	return path
+}
+
+func (f fileSet) reread() fileSet {
+	current := make(fileSet, len(f))
+	for path := range f {
+		current.add(path)
+	}
+	return current
+}
+
+// watchFiles reloads on request, and when a file differs from loaded, until ctx is done.
+func (n *node) watchFiles(ctx context.Context, loaded fileSet) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	var previousPoll fileSet
+	retired := make(chan struct{})
+	close(retired)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.options.Reload:
+		case <-ticker.C:
+			// Two polls must agree, because the first half of a file that is being written can be valid.
+			poll := loaded.reread()
+			isStable := maps.Equal(poll, previousPoll)
+			if previousPoll = poll; !isStable || maps.Equal(poll, loaded) {
+				continue
+			}
+		}
+		loaded = fileSet{}
+		previous := n.current.Load()
+		next, err := n.rebuildGeneration(ctx, previous, loaded)
+		if err != nil {
+			n.reloadStatus.Set(0)
+			n.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
+			continue
+		}
+		n.activate(next)
+		retired = retireGeneration(previous, next, retired)
+		n.logger.Info("reloaded", "source_count", len(next.sourceByName))
+	}
+}
+
+// rebuildGeneration reads the files again and warms the new connectors.
+func (n *node) rebuildGeneration(ctx context.Context, previous *generation, files fileSet) (*generation, error) {
+	settings, err := n.loadConfig(files)
+	if err != nil {
+		return nil, err
+	}
+	if (settings.TLS == config.TLS{}) != (n.initialConfig.TLS == config.TLS{}) {
+		return nil, errors.New("adding or removing tls requires a restart")
+	}
+	if initial := n.initialConfig; settings.Listen != initial.Listen || settings.DebugListen != initial.DebugListen || settings.MemoryLimit != initial.MemoryLimit {
+		n.logger.Warn("a change of listen, debug_listen or memory_limit takes effect at the next restart")
+	}
+	next, err := n.buildGeneration(settings, previous, files)
+	if err != nil {
+		return nil, err
+	}
+	next.warm(ctx)
+	return next, nil
+}
+
+// retireGeneration closes previous once its requests have ended, and then closes the returned channel. It first
+// waits for olderRetired, because a request of an older generation may use a connector of previous.
+func retireGeneration(previous, next *generation, olderRetired <-chan struct{}) chan struct{} {
+	retired := make(chan struct{})
+	go func() {
+		defer close(retired)
+		previous.backend.WaitUntilUnused()
+		<-olderRetired
+		previous.close(next)
+	}()
+	return retired
+}

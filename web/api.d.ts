@@ -1,0 +1,88 @@
+// The JSON bodies that the page exchanges with the server. The Go package api defines them.
+
+declare namespace Api {
+  type Order = "interleave" | "newest" | "oldest";
+
+  interface SearchRequest {
+    query?: string;
+    sources?: string[];
+    order?: Order;
+    page_token?: string;
+    page_size?: number;
+    allow_incomplete?: boolean;
+    drop_sources?: string[];
+  }
+
+  interface Row {
+    source: string;
+    id: string;
+    fields: Record<string, unknown>;
+    late?: boolean;
+  }
+
+  interface SourceFailure {
+    source: string;
+    code: string;
+    detail: string;
+  }
+
+  interface PageInfo {
+    page_token: string;
+    next_page_token?: string;
+    row_offset: number;
+    stop_reason: "page_full" | "end" | "scan_limit" | "size_limit" | "recovering" | "unavailable";
+    complete: boolean;
+    unavailable_sources: SourceFailure[];
+    deferred_sources: string[];
+    rows_scanned: number;
+  }
+
+  interface Page extends PageInfo {
+    rows: Row[];
+  }
+
+  interface Problem {
+    code: string;
+    detail: string;
+    sources?: SourceFailure[];
+    position?: number;
+    retry_after_seconds?: number;
+  }
+
+  interface SourceInfo {
+    name: string;
+    type: string;
+    sortable: boolean;
+    fields: Record<string, { type: string; pushdown: string }>;
+  }
+
+  interface Term {
+    field?: string;
+    text: string;
+    prefix?: boolean;
+  }
+
+  interface SourceExplanation {
+    source: string;
+    searched: boolean;
+    status: string;
+    detail?: string;
+    pushed_filter?: string;
+    engine_filter?: string;
+    rows_scanned: number;
+    hits?: { count: number; exact: boolean };
+    failure?: SourceFailure;
+  }
+
+  interface Explanation {
+    query: string;
+    order: Order;
+    terms: Term[];
+    sources: SourceExplanation[];
+  }
+
+  interface Session {
+    auth_mode: "none" | "oidc";
+    user?: string;
+  }
+}

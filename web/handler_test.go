@@ -1,0 +1,56 @@
+package web
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func sendRequest(method, target, ifNoneMatch string) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(method, target, nil)
+	request.Header.Set("If-None-Match", ifNoneMatch)
+	recorder := httptest.NewRecorder()
+	NewHandler().ServeHTTP(recorder, request)
+	return recorder
+}
+
+func TestEveryResponseHasSecurityHeaders(t *testing.T) {
+	for _, test := range []struct {
+		method, target string
+		expectedStatus int
+	}{
+		{http.MethodGet, "/", http.StatusOK},
+		{http.MethodHead, "/?a=b", http.StatusOK},
+		{http.MethodGet, "/assets/app.js", http.StatusOK},
+		{http.MethodPost, "/", http.StatusMethodNotAllowed},
+		{http.MethodGet, "/assets/", http.StatusNotFound},
+		{http.MethodGet, "/assets/../handler.go", http.StatusNotFound},
+		{http.MethodGet, "/package.json", http.StatusNotFound},
+	} {
+		response := sendRequest(test.method, test.target, "")
+		assert.Equal(t, test.expectedStatus, response.Code, test.target)
+		assert.Contains(t, response.Header().Get("Content-Security-Policy"), "default-src 'none'", test.target)
+		assert.NotContains(t, response.Header().Get("Content-Security-Policy"), "unsafe", test.target)
+		assert.Equal(t, "nosniff", response.Header().Get("X-Content-Type-Options"), test.target)
+	}
+}
+
+func TestETagValidatesOnAnotherHandler(t *testing.T) {
+	etag := sendRequest(http.MethodGet, "/", "").Header().Get("ETag")
+	assert.Equal(t, http.StatusNotModified, sendRequest(http.MethodGet, "/", etag).Code)
+	assert.Equal(t, http.StatusOK, sendRequest(http.MethodGet, "/assets/app.js", etag).Code)
+}
+
+// A module that the page does not preload costs another round trip, after the module that imports it.
+func TestEveryAssetHasAContentTypeAndIsReferencedByThePage(t *testing.T) {
+	assets, err := loadAssets()
+	require.NoError(t, err)
+	for urlPath, file := range assets {
+		assert.NotEmpty(t, file.contentType, urlPath)
+		assert.Contains(t, string(assets["/"].content), path.Base(urlPath))
+	}
+}

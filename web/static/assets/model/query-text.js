@@ -1,0 +1,81 @@
+// The query language also accepts the quotes that editors substitute for the ASCII one.
+const QUOTES = '"“”„‟＂';
+const QUOTE = new RegExp(`[${QUOTES}«»]`);
+const QUOTED_TEXT = new RegExp(
+  [QUOTES, "«»"].map((quotes) => String.raw`[${quotes}](?:[^${quotes}\\]|\\.)*[${quotes}]`).join("|"),
+  "gs",
+);
+const DATE = String.raw`\d{4}-\d\d-\d\d`;
+const QUERY_WITH_RANGE = new RegExp(String.raw`^\((.*)\)(?: time>=(${DATE}))?(?: time<=(${DATE}))?$`, "s");
+
+/**
+ * @typedef {object} QueryParts
+ * @property {string} text What the user typed.
+ * @property {string} from The first UTC day as YYYY-MM-DD, or "".
+ * @property {string} to The last UTC day, or "".
+ */
+
+/**
+ * Reports whether text ends inside a quoted phrase.
+ * @param {string} text
+ */
+export function hasOpenQuote(text) {
+  return QUOTE.test(text.replace(QUOTED_TEXT, ""));
+}
+
+/**
+ * Reports whether text closes every quote and parenthesis that it opens, and no other.
+ * @param {string} text
+ */
+function isBalanced(text) {
+  let depth = 0;
+  for (const character of text.replace(QUOTED_TEXT, "")) {
+    if (character === "(") depth++;
+    if (character === ")" && --depth < 0) return false;
+  }
+  return depth === 0 && !hasOpenQuote(text);
+}
+
+/**
+ * Combines the text and the date range into one query. The parentheses keep an OR inside the range.
+ * Unbalanced text is returned alone for the server to refuse: parentheses would make "a) OR (b" valid.
+ * @param {QueryParts} parts
+ */
+export function composeQuery({ text, from, to }) {
+  const query = text.trim() ? text : "*";
+  if ((!from && !to) || !isBalanced(query)) return query;
+  return [`(${query})`, from && `time>=${from}`, to && `time<=${to}`].filter(Boolean).join(" ");
+}
+
+/**
+ * The inverse of composeQuery. Any other query becomes the text.
+ * @param {string} query
+ * @returns {QueryParts}
+ */
+export function splitQuery(query) {
+  const [, text = "", from = "", to = ""] = QUERY_WITH_RANGE.exec(query) ?? [];
+  const isComposed = [from, to].every((date) => !date || isCalendarDate(date)) && (from || to) && isBalanced(text);
+  return isComposed ? { text, from, to } : { text: query, from: "", to: "" };
+}
+
+/** @param {string} date */
+function isCalendarDate(date) {
+  return new Date(date).toJSON()?.startsWith(date) === true;
+}
+
+/**
+ * Returns the UTF-16 range of the token at fault in the text part of query, or undefined if the fault
+ * is in the date range. The range is empty for a fault at the end of the text.
+ * @param {string} query
+ * @param {number} position 1-based, in code points of query.
+ * @returns {{start: number, end: number} | undefined}
+ */
+export function locateError(query, position) {
+  const { text } = splitQuery(query);
+  const characters = [...text];
+  const index = position - (text === query ? 1 : 2);
+  if (index < 0 || index > characters.length) return undefined;
+  const start = characters.slice(0, index).join("").length;
+  const token = /^(?:[^\s():<>=]+|\S)/u.exec(text.slice(start))?.[0] ?? "";
+  return { start, end: start + token.length };
+}

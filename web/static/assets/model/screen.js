@@ -1,0 +1,172 @@
+import { getProblem } from "./client.js";
+
+export const SCREEN_ROW_COUNT = 50;
+
+/** The codes of sources that stay unreadable with this token, however often the request is retried. */
+const PERMANENT_CODES = new Set(["forbidden", "source_reconfigured", "unsupported_order"]);
+
+/**
+ * @typedef {(request: Api.SearchRequest, signal: AbortSignal) => Promise<Api.Page>} FetchPage
+ *
+ * @typedef {"paused" | "loading" | "refused" | "blocked" | "done"} ScreenStatus
+ * paused: more rows are due and no request is in flight. refused: the last request failed.
+ * blocked: only unavailable sources remain. done: the screen is full or the walk has ended.
+ */
+
+/** @param {Api.SourceFailure} failure */
+export function isPermanentFailure(failure) {
+  return PERMANENT_CODES.has(failure.code);
+}
+
+/**
+ * The rows that the user sees as one page. The server may end a page early, so a screen takes as many
+ * API pages as it needs.
+ *
+ * Invariant: #request asks for the row after the last of rows, and for no more rows than the screen lacks.
+ * The order of a walk does not depend on page size, so bookmark reproduces rows, and nextToken follows
+ * them exactly, however the requests were split, aborted or retried.
+ */
+export class Screen {
+  /** @type {ScreenStatus} */
+  status = "paused";
+  /** @type {Api.Row[]} */
+  rows = [];
+  /** @type {string | undefined} The token of the first row. A new query has none until its first response. */
+  bookmark;
+  /** @type {Api.PageInfo | undefined} */
+  lastPage;
+  /** @type {Api.Problem | undefined} Set while status is "refused". */
+  problem;
+  /** @type {Map<string, Api.SourceFailure>} The sources that any API page of this screen passed over. */
+  unavailableSources = new Map();
+  complete = true;
+  /** The number of rows that the walk delivered before this screen. */
+  rowOffset = 0;
+  responseCount = 0;
+
+  #request;
+  #fetchPage;
+  #onChange;
+  #abortController = new AbortController();
+  #requestBudget = 0;
+
+  /**
+   * @param {Api.SearchRequest} request A query or a page token.
+   * @param {FetchPage} fetchPage
+   * @param {(screen: Screen) => void} onChange
+   */
+  constructor(request, fetchPage, onChange) {
+    this.initialRequest = request;
+    this.bookmark = request.page_token;
+    this.#request = request;
+    this.#fetchPage = fetchPage;
+    this.#onChange = onChange;
+  }
+
+  get allowIncomplete() {
+    return this.#request.allow_incomplete === true;
+  }
+
+  /** The token of the following screen. It is undefined until this screen is full, and at the end of the walk. */
+  get nextToken() {
+    return this.rows.length === SCREEN_ROW_COUNT ? this.lastPage?.next_page_token : undefined;
+  }
+
+  get isLast() {
+    return this.status === "done" && this.nextToken === undefined;
+  }
+
+  /**
+   * Requests pages until the screen is done or fails. If it is already loading, only the budget changes.
+   * @param {number} requestBudget The most requests to send before the screen pauses.
+   */
+  load(requestBudget = Infinity) {
+    this.#requestBudget = requestBudget;
+    if (this.status === "loading" || this.status === "done") return;
+    this.#abortController = new AbortController();
+    this.problem = undefined;
+    this.#setStatus("loading");
+    void this.#fill(this.#abortController.signal);
+  }
+
+  /** Aborts the request in flight. A later load continues from the last response. */
+  stop() {
+    if (this.status !== "loading") return;
+    this.#abortController.abort();
+    // The rows scanned so far held no match, so a bookmark need not scan them again.
+    if (this.rows.length === 0) this.bookmark = this.#request.page_token;
+    this.#setStatus("paused");
+  }
+
+  /** Continues past sources that fail. Their positions stay in the token. */
+  passOverFailures() {
+    this.#request = { ...this.#request, allow_incomplete: true };
+    this.load();
+  }
+
+  /**
+   * Continues without the named sources for the rest of the walk.
+   * @param {string[]} sourceNames
+   */
+  dropSources(sourceNames) {
+    const names = new Set([...(this.#request.drop_sources ?? []), ...sourceNames]);
+    this.#request = { ...this.#request, drop_sources: [...names] };
+    this.load();
+  }
+
+  /** @param {AbortSignal} signal */
+  async #fill(signal) {
+    while (this.status === "loading" && !signal.aborted) {
+      const request = { ...this.#request, page_size: SCREEN_ROW_COUNT - this.rows.length };
+      this.#requestBudget--;
+      const result = await this.#fetchPage(request, signal).catch(getProblem);
+      if (signal.aborted) return;
+      if ("rows" in result) {
+        this.#appendPage(result);
+        this.#setStatus(this.#deriveStatus(result));
+      } else {
+        this.problem = result;
+        this.#setStatus("refused");
+      }
+    }
+  }
+
+  /** @param {Api.Page} page */
+  #appendPage({ rows, ...page }) {
+    // The bookmark skips leading pages without rows, so that it opens without their scan or recovery.
+    if (this.rows.length === 0 && (rows.length > 0 || !this.lastPage)) {
+      this.bookmark = page.page_token;
+      this.rowOffset = page.row_offset;
+    }
+    this.rows.push(...rows);
+    this.lastPage = page;
+    this.responseCount++;
+    this.complete &&= page.complete;
+    for (const failure of page.unavailable_sources) this.unavailableSources.set(failure.source, failure);
+    this.#request = { page_token: page.next_page_token, allow_incomplete: this.allowIncomplete };
+  }
+
+  /**
+   * @param {Api.Page} page
+   * @returns {ScreenStatus}
+   */
+  #deriveStatus(page) {
+    if (!page.next_page_token || this.rows.length === SCREEN_ROW_COUNT) return "done";
+    if (page.stop_reason === "unavailable") return listOwedSources(page).length > 0 ? "blocked" : "done";
+    return this.#requestBudget > 0 ? "loading" : "paused";
+  }
+
+  /** @param {ScreenStatus} status */
+  #setStatus(status) {
+    this.status = status;
+    this.#onChange(this);
+  }
+}
+
+/**
+ * Lists the unavailable sources of page that are still part of the walk.
+ * @param {Api.PageInfo} page
+ */
+export function listOwedSources(page) {
+  return page.unavailable_sources.filter((failure) => failure.code !== "dropped");
+}

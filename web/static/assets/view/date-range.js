@@ -1,0 +1,45 @@
+import { getElement } from "./dom.js";
+
+/** @typedef {{from: string, to: string}} Days The first and last UTC day. Either may be "". */
+
+/** The date range control. */
+export class DateRange {
+  #popover = getElement("date-range", HTMLFormElement);
+  #summary = getElement("date-summary", HTMLElement);
+  #fromInput = getElement("date-from", HTMLInputElement);
+  #toInput = getElement("date-to", HTMLInputElement);
+  /** @type {Days} */
+  #days = { from: "", to: "" };
+
+  /** @param {() => void} onApply */
+  constructor(onApply) {
+    /** @param {Days} days */
+    const applyDays = (days) => {
+      this.days = days;
+      this.#popover.hidePopover();
+      onApply();
+    };
+    this.#popover.addEventListener("beforetoggle", () => {
+      this.#fromInput.value = this.#toInput.min = this.#days.from;
+      this.#toInput.value = this.#days.to;
+    });
+    this.#fromInput.addEventListener("change", () => (this.#toInput.min = this.#fromInput.value));
+    this.#popover.addEventListener("reset", () => applyDays({ from: "", to: "" }));
+    this.#popover.addEventListener("submit", (event) => {
+      event.preventDefault();
+      applyDays({ from: this.#fromInput.value, to: this.#toInput.value });
+    });
+  }
+
+  get days() {
+    return this.#days;
+  }
+
+  set days({ from, to }) {
+    this.#days = { from, to };
+    if (from && to) this.#summary.textContent = `${from} to ${to}`;
+    else if (from || to) this.#summary.textContent = from ? `From ${from}` : `Until ${to}`;
+    else this.#summary.textContent = "Any time";
+    this.#summary.parentElement?.classList.toggle("active", Boolean(from || to));
+  }
+}

@@ -1,0 +1,120 @@
+import { listSuggestions } from "../model/completion.js";
+import { formatCount } from "../model/format.js";
+import { createElement, createMarkedText, getElement, selectOption } from "./dom.js";
+
+/** @typedef {import("../model/completion.js").Suggestion} Suggestion */
+
+/** The query input: a combobox that completes field names, and the error under it. */
+export class QueryBox {
+  #input = getElement("query", HTMLInputElement);
+  #listbox = getElement("suggestions", HTMLElement);
+  #error = getElement("query-error", HTMLElement);
+  /** @type {Suggestion[]} */
+  #suggestions = [];
+  #activeIndex = -1;
+  #getFields;
+
+  /** @param {() => import("../model/catalog.js").Field[]} getFields */
+  constructor(getFields) {
+    this.#getFields = getFields;
+    this.#input.addEventListener("input", () => this.#suggest(false));
+    this.#input.addEventListener("keydown", (event) => this.#handleKey(event));
+    for (const type of ["blur", "click"]) this.#input.addEventListener(type, () => this.closeSuggestions());
+    // A click on a suggestion must not take the focus from the input.
+    this.#listbox.addEventListener("mousedown", (event) => event.preventDefault());
+  }
+
+  get text() {
+    return this.#input.value;
+  }
+
+  set text(text) {
+    this.#input.value = text;
+  }
+
+  focus() {
+    this.#input.focus();
+    this.#input.select();
+  }
+
+  closeSuggestions() {
+    this.#showSuggestions([]);
+  }
+
+  /**
+   * Shows message, and marks range in a copy of the text and selects it in the input.
+   * @param {string} message
+   * @param {{start: number, end: number} | undefined} range
+   */
+  showError(message, range) {
+    const excerpt = range && createMarkedText({ text: this.text, ranges: [[range.start, range.end]] });
+    this.#error.replaceChildren(createElement("p", {}, message), excerpt ? createElement("code", {}, excerpt) : "");
+    this.#input.ariaInvalid = "true";
+    this.#input.focus();
+    if (range) this.#input.setSelectionRange(range.start, range.end);
+  }
+
+  clearError() {
+    this.#error.replaceChildren();
+    this.#input.ariaInvalid = null;
+  }
+
+  /** @param {boolean} allowEmptyPrefix */
+  #suggest(allowEmptyPrefix) {
+    const caret = this.#input.selectionStart ?? this.text.length;
+    this.#showSuggestions(listSuggestions(this.text, caret, this.#getFields(), allowEmptyPrefix));
+  }
+
+  /** @param {Suggestion[]} suggestions */
+  #showSuggestions(suggestions) {
+    this.#suggestions = suggestions;
+    this.#listbox.replaceChildren(...suggestions.map((suggestion, index) => this.#createOption(suggestion, index)));
+    this.#listbox.hidden = suggestions.length === 0;
+    this.#input.ariaExpanded = String(suggestions.length > 0);
+    this.#activate(-1);
+  }
+
+  /**
+   * @param {Suggestion} suggestion
+   * @param {number} index
+   */
+  #createOption(suggestion, index) {
+    const { type, sourceCount } = suggestion.field;
+    return createElement(
+      "li",
+      { id: `suggestion-${index}`, role: "option", onclick: () => this.#accept(suggestion) },
+      createElement("code", {}, suggestion.label),
+      createElement("span", { className: "muted" }, `${type} · ${formatCount(sourceCount, "source")}`),
+    );
+  }
+
+  /** @param {number} index */
+  #activate(index) {
+    this.#activeIndex = index;
+    selectOption(this.#input, this.#listbox, index);
+  }
+
+  /** @param {Suggestion} suggestion */
+  #accept({ text, caret }) {
+    this.text = text;
+    this.#input.setSelectionRange(caret, caret);
+    this.closeSuggestions();
+  }
+
+  /** @param {KeyboardEvent} event */
+  #handleKey(event) {
+    if (event.isComposing) return;
+    const count = this.#suggestions.length;
+    const active = this.#suggestions[this.#activeIndex];
+    if (["ArrowLeft", "ArrowRight", "Home", "End"].includes(event.key)) return this.closeSuggestions();
+
+    if (event.key === "ArrowDown" && count === 0) this.#suggest(true);
+    else if (event.key === "ArrowDown") this.#activate((this.#activeIndex + 1) % count);
+    else if (event.key === "ArrowUp" && count > 0) this.#activate((active ? this.#activeIndex : count) - 1);
+    else if (event.key === "Escape" && count > 0) this.closeSuggestions();
+    else if (event.key === "Escape") this.#input.blur();
+    else if ((event.key === "Enter" || event.key === "Tab") && active) this.#accept(active);
+    else return;
+    event.preventDefault();
+  }
+}

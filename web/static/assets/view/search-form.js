@@ -1,0 +1,88 @@
+import { listFields } from "../model/catalog.js";
+import { locateError } from "../model/query-text.js";
+import { buildFormValues, buildRequest } from "../model/search-request.js";
+import { DateRange } from "./date-range.js";
+import { getElement } from "./dom.js";
+import { QueryBox } from "./query-box.js";
+import { SourcePicker } from "./source-picker.js";
+
+/** The controls that define a search. */
+export class SearchForm {
+  /** True if the user has typed since the form was last filled or submitted. */
+  isEdited = false;
+
+  /** @type {Api.SourceInfo[]} */
+  #sources = [];
+  #queryBox = new QueryBox(() => listFields(this.#listSelectedSources()));
+  #orderSelect = getElement("order", HTMLSelectElement);
+  #sourcePicker;
+  #dateRange;
+
+  /**
+   * @param {object} handlers
+   * @param {() => void} handlers.onSubmit
+   * @param {() => void} handlers.onFilterChange Called when the sources, the date range or the order change.
+   */
+  constructor({ onSubmit, onFilterChange }) {
+    this.#sourcePicker = new SourcePicker(onFilterChange);
+    this.#dateRange = new DateRange(onFilterChange);
+    this.#orderSelect.addEventListener("change", onFilterChange);
+    const form = getElement("search-form", HTMLFormElement);
+    form.addEventListener("input", () => (this.isEdited = true));
+    form.addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#queryBox.closeSuggestions();
+      onSubmit();
+    });
+  }
+
+  /** @param {Api.SourceInfo[]} sources */
+  setSources(sources) {
+    this.#sources = sources;
+    this.#sourcePicker.setSources(sources);
+  }
+
+  focus() {
+    this.#queryBox.focus();
+  }
+
+  /** @param {string} text */
+  setText(text) {
+    this.#queryBox.text = text;
+  }
+
+  getRequest() {
+    return buildRequest({
+      text: this.#queryBox.text,
+      ...this.#dateRange.days,
+      sources: this.#sourcePicker.selection,
+      order: /** @type {Api.Order} */ (this.#orderSelect.value),
+    });
+  }
+
+  /** @param {Api.SearchRequest} request */
+  setRequest(request) {
+    const values = buildFormValues(request);
+    this.#queryBox.text = values.text;
+    this.#queryBox.clearError();
+    this.#dateRange.days = values;
+    this.#sourcePicker.selection = values.sources;
+    this.#orderSelect.value = values.order;
+    this.isEdited = false;
+  }
+
+  /**
+   * @param {string} query The query that was refused.
+   * @param {Api.Problem} problem
+   */
+  showError(query, { detail, position }) {
+    const range = position && !this.isEdited ? locateError(query, position) : undefined;
+    // The position in the message counts the parenthesis that a date range adds. The mark replaces it.
+    const message = range ? detail.replace(/ at position \d+$/, "") : detail;
+    this.#queryBox.showError(message, range);
+  }
+
+  #listSelectedSources() {
+    return this.#sources.filter(({ name }) => this.#sourcePicker.selection?.includes(name) ?? true);
+  }
+}

@@ -1,0 +1,20 @@
+/** While one of these has the focus, every key belongs to it. */
+const KEY_OWNERS = "input, select, dialog[open], :popover-open";
+
+/**
+ * Binds single keys to actions.
+ * @param {Record<string, () => void>} pageShortcuts Active anywhere outside KEY_OWNERS.
+ * @param {Record<string, () => void>} listShortcuts Active where the key has no native meaning to preserve:
+ *   in the list, or with nothing focused.
+ */
+export function bindShortcuts(pageShortcuts, listShortcuts) {
+  document.addEventListener("keydown", (event) => {
+    const { target, key } = event;
+    if (event.ctrlKey || event.metaKey || event.altKey || !(target instanceof Element)) return;
+    if (target.closest(KEY_OWNERS) || (key === "Escape" && document.querySelector(":popover-open"))) return;
+    const action = pageShortcuts[key] ?? (target.matches("body, #results, #rows") ? listShortcuts[key] : undefined);
+    if (!action) return;
+    event.preventDefault();
+    action();
+  });
+}

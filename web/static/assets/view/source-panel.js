@@ -1,0 +1,114 @@
+import { fetchExplanation, getProblem } from "../model/client.js";
+import { formatCount, formatNumber } from "../model/format.js";
+import { buildSourceReports } from "../model/source-report.js";
+import { createDefinition, createElement, createSourceLabel, getElement } from "./dom.js";
+
+/**
+ * @typedef {import("../model/screen.js").Screen} Screen
+ * @typedef {import("../model/source-report.js").SourceReport} SourceReport
+ */
+
+/**
+ * @param {string | undefined} filter
+ * @param {string} fallback
+ */
+function createFilter(filter, fallback) {
+  return filter ? createElement("code", {}, filter) : createElement("span", { className: "muted" }, fallback);
+}
+
+/**
+ * @param {SourceReport} report
+ * @param {boolean} isCounting
+ * @param {boolean} isLast
+ */
+function createReport({ explanation, statusLabel, severity, detail, hits }, isCounting, isLast) {
+  const missingHits = createElement("span", { className: "muted" }, isCounting ? "counting…" : "not available");
+  return createElement(
+    "li",
+    {},
+    createElement(
+      "p",
+      { className: "report-heading" },
+      createSourceLabel(explanation.source),
+      createElement("span", { className: `badge ${severity}` }, statusLabel),
+    ),
+    detail && createElement("p", { className: "muted", dir: "auto" }, detail),
+    explanation.searched &&
+      createElement(
+        "dl",
+        { className: "fields" },
+        createDefinition("Pushed to source", createFilter(explanation.pushed_filter, "nothing")),
+        createDefinition("Filtered in engine", createFilter(explanation.engine_filter, "nothing")),
+        createDefinition("Hits", hits || missingHits),
+        // The last page has no next token, so its scan is not part of the explanation.
+        !isLast && createDefinition("Rows scanned", formatNumber(explanation.rows_scanned)),
+      ),
+  );
+}
+
+/** The dialog that says how each source takes part in the current search. */
+export class SourcePanel {
+  #dialog = getElement("source-panel", HTMLDialogElement);
+  #summary = getElement("source-panel-summary", HTMLElement);
+  #content = getElement("source-reports", HTMLElement);
+  #abortController = new AbortController();
+
+  constructor() {
+    this.#dialog.addEventListener("close", () => this.#abortController.abort());
+  }
+
+  close() {
+    this.#dialog.close();
+  }
+
+  /**
+   * Shows the plan at once, then the hit counts, which cost each source a request.
+   * @param {Screen} screen
+   */
+  async open(screen) {
+    this.#abortController = new AbortController();
+    const { signal } = this.#abortController;
+    const token = screen.lastPage?.next_page_token ?? screen.lastPage?.page_token;
+    const request = token ? { page_token: token } : screen.initialRequest;
+    this.#summary.textContent = "Loading…";
+    this.#content.replaceChildren();
+    this.#dialog.showModal();
+    for (const count of [false, true]) {
+      const result = await fetchExplanation({ ...request, count }, signal).catch(getProblem);
+      if (signal.aborted) return;
+      if ("code" in result) {
+        this.#summary.textContent = `The ${count ? "hit counts" : "details"} could not be loaded: ${result.detail}`;
+        return;
+      }
+      this.#render(buildSourceReports(result, screen), !count, screen.isLast);
+    }
+  }
+
+  /**
+   * @param {SourceReport[]} reports
+   * @param {boolean} isCounting
+   * @param {boolean} isLast
+   */
+  #render(reports, isCounting, isLast) {
+    const searched = reports.filter(({ explanation }) => explanation.searched);
+    const unselected = reports.filter(({ explanation }) => explanation.status === "not_selected");
+    const leftOut = reports.filter((report) => !searched.includes(report) && !unselected.includes(report));
+    this.#summary.textContent = `${formatCount(searched.length, "source")} searched, ${reports.length - searched.length} left out`;
+    /**
+     * @param {string} title
+     * @param {SourceReport[]} group
+     */
+    const createGroup = (title, group) =>
+      group.length === 0
+        ? []
+        : [
+            createElement("h3", {}, title),
+            createElement("ul", { ariaLabel: title }, ...group.map((entry) => createReport(entry, isCounting, isLast))),
+          ];
+    this.#content.replaceChildren(
+      ...createGroup("Left out", leftOut),
+      ...createGroup("Searched", searched),
+      ...createGroup("Not selected", unselected),
+    );
+  }
+}

@@ -83,6 +83,6 @@ declare namespace Api {
 
   interface Session {
     auth_mode: "none" | "oidc";
-    user?: string;
+    user_name?: string;
   }
 }

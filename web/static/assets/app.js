@@ -112,7 +112,7 @@ class App {
         this.#search();
       });
       getElement("account", HTMLElement).hidden = session.auth_mode === "none";
-      getElement("user", HTMLElement).textContent = session.user ?? "";
+      getElement("user", HTMLElement).textContent = session.user_name ?? "";
     } catch (error) {
       this.#catalogProblem = getProblem(error);
       this.#signIn.handleProblem(this.#catalogProblem);

@@ -46,7 +46,6 @@ declare namespace Api {
     detail: string;
     sources?: SourceFailure[];
     position?: number;
-    retry_after_seconds?: number;
   }
 
   interface SourceInfo {

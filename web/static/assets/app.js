@@ -20,10 +20,11 @@ import { SourcePanel } from "./view/source-panel.js";
 
 /** Connects the model to the views. */
 class App {
-  #signIn = new SignIn(window);
+  #address = new Address(window);
+  #signIn = new SignIn(window, this.#address);
   #pager = new Pager({
     fetchPage,
-    address: new Address(window),
+    address: this.#address,
     trail: new Trail(sessionStorage),
     onChange: () => this.#handlePagerChange(),
   });
@@ -33,7 +34,7 @@ class App {
   });
   #resultList = new ResultList();
   #noticeList = new NoticeList((action) => this.#runAction(action));
-  #sourcePanel = new SourcePanel();
+  #sourcePanel = new SourcePanel((problem) => this.#signIn.handleProblem(problem));
   #bookmarkMenu = new BookmarkMenu(new BookmarkStore(localStorage), () => this.#pager.screen?.bookmark);
 
   /** @type {Api.SourceInfo[]} */
@@ -51,7 +52,7 @@ class App {
 
   start() {
     this.#bindControls();
-    this.#signIn.restoreFragment();
+    this.#signIn.restoreRequest();
     this.#pager.restoreFromAddress();
     void this.#loadCatalog();
     if (!this.#pager.screen) this.#form.focus();

@@ -27,11 +27,13 @@ function foldText(text) {
 
 /** @param {string} text */
 function splitWords(text) {
-  return Array.from(text.matchAll(WORD), (match) => ({
-    folded: foldText(match[0]),
-    start: match.index,
-    end: match.index + match[0].length,
-  }));
+  /** @type {Map<string, string>} Folding costs more than splitting, and most words of a long text repeat. */
+  const foldedWords = new Map();
+  return Array.from(text.matchAll(WORD), ({ 0: word, index }) => {
+    const folded = foldedWords.get(word) ?? foldText(word);
+    foldedWords.set(word, folded);
+    return { folded, start: index, end: index + word.length };
+  });
 }
 
 /**

@@ -1,26 +1,32 @@
-const FRAGMENT_KEY = "fedsearch.sign_in_fragment";
+const REQUEST_KEY = "fedsearch.sign_in_request";
 
 /**
- * Carries the URL fragment across sign-in. It waits in session storage, because a fragment on the
- * sign-in URL would follow the redirect to the identity provider's page.
+ * Carries the current request, a bookmark or a new query, across sign-in. It waits in session storage,
+ * because a fragment on the sign-in URL would follow the redirect to the identity provider's page.
  */
 export class SignIn {
   #window;
+  #address;
   /** True from the return of a sign-in until the server accepts the session. */
   #isUnconfirmed = false;
 
-  /** @param {{history: History, location: Location, sessionStorage: Storage}} window */
-  constructor(window) {
+  /**
+   * @param {{location: Location, sessionStorage: Storage}} window
+   * @param {import("./address.js").Address} address
+   */
+  constructor(window, address) {
     this.#window = window;
+    this.#address = address;
   }
 
-  /** Restores the fragment if this page load is the return from a sign-in. */
-  restoreFragment() {
-    const { history, location, sessionStorage } = this.#window;
-    const fragment = sessionStorage.getItem(FRAGMENT_KEY);
-    sessionStorage.removeItem(FRAGMENT_KEY);
-    this.#isUnconfirmed = fragment !== null;
-    if (fragment && !location.hash) history.replaceState(null, "", fragment);
+  /** Puts the request back into the address if this page load is the return from a sign-in. */
+  restoreRequest() {
+    const { sessionStorage } = this.#window;
+    const stored = sessionStorage.getItem(REQUEST_KEY);
+    sessionStorage.removeItem(REQUEST_KEY);
+    this.#isUnconfirmed = stored !== null;
+    const request = JSON.parse(stored ?? "null");
+    if (request && !this.#address.readRequest()) this.#address.replaceRequest(request);
   }
 
   confirmSession() {
@@ -37,7 +43,7 @@ export class SignIn {
 
   redirectToProvider() {
     const { location, sessionStorage } = this.#window;
-    sessionStorage.setItem(FRAGMENT_KEY, location.hash);
+    sessionStorage.setItem(REQUEST_KEY, JSON.stringify(this.#address.readRequest() ?? null));
     location.assign("/auth/login");
   }
 }

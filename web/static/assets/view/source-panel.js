@@ -52,8 +52,11 @@ export class SourcePanel {
   #summary = getElement("source-panel-summary", HTMLElement);
   #content = getElement("source-reports", HTMLElement);
   #abortController = new AbortController();
+  #onProblem;
 
-  constructor() {
+  /** @param {(problem: Api.Problem) => void} onProblem */
+  constructor(onProblem) {
+    this.#onProblem = onProblem;
     this.#dialog.addEventListener("close", () => this.#abortController.abort());
   }
 
@@ -78,6 +81,7 @@ export class SourcePanel {
       if (signal.aborted) return;
       if ("code" in result) {
         this.#summary.textContent = `The ${count ? "hit counts" : "details"} could not be loaded: ${result.detail}`;
+        this.#onProblem(result);
         return;
       }
       this.#render(buildSourceReports(result, screen), !count, screen.isLast);

@@ -73,7 +73,8 @@ func (n *normalizer) splitWords(text []byte) []byte {
 	if !isASCII(text) {
 		text = n.foldText(text)
 	}
-	words, previous := append(n.words[:0], ' '), classSeparator
+	n.words = append(n.words[:0], ' ')
+	words, previous := n.words, classSeparator
 	for len(text) > 0 {
 		if text[0] < utf8.RuneSelf {
 			if previous == classUnspaced {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -135,7 +136,7 @@ func FuzzParse(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		data = append(data[:len(data):len(data)], ' ')
+		data = append(slices.Clip(data), ' ')
 		expected, expectedLength, expectedErr := decodeFirstValue(data)
 		length, err := SkipValue(data)
 		if errors.Is(err, ErrTooDeep) {
@@ -193,7 +194,7 @@ func FuzzParseTime(f *testing.F) {
 			require.True(t, expected.Equal(actual))
 		} else if err == nil {
 			formatted, _ := expected.MarshalText()
-			require.False(t, string(formatted) == text, "valid timestamp was rejected")
+			require.NotEqual(t, text, string(formatted), "valid timestamp was rejected")
 		}
 	})
 }

@@ -23,13 +23,13 @@ func ParseTime(text []byte) (t time.Time, ok bool) {
 		return time.Time{}, false
 	}
 	clock, clockOK := decodeHoursAndMinutes(text[clockStart:])
-	seconds := time.Duration(decodeDigits(text[clockStart+6 : clockStart+8]))
+	seconds := decodeDigits(text[clockStart+6 : clockStart+8])
 	fraction, zone := cutFraction(text[clockStart+len(clockPattern):])
 	offset, offsetOK := parseOffset(zone)
 	if !clockOK || seconds > 59 || !offsetOK {
 		return time.Time{}, false
 	}
-	return t.Add(clock + seconds*time.Second + fraction - offset), true
+	return t.Add(clock + time.Duration(seconds)*time.Second + fraction - offset), true
 }
 
 // hasPattern reports whether text starts with pattern, in which '0' stands for any digit.

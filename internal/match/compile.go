@@ -30,7 +30,7 @@ func (c *compiler) compileFilter(filter query.Filter) node {
 	case query.KindAnd:
 		return c.compileAnd(filter.Children)
 	case query.KindOr:
-		return c.compileOr(filter.Children)
+		return c.compileGuardedOr(filter)
 	case query.KindPredicate:
 		return c.compilePredicates([]*query.Predicate{filter.Predicate})
 	default:
@@ -58,13 +58,58 @@ func (c *compiler) compileAnd(operands []query.Filter) node {
 	return andNode(sortByCost(nodes))
 }
 
+// compileGuardedOr puts a merged test before a long list such as (john smith) OR (jane doe), which would otherwise
+// visit every operand for every row.
+func (c *compiler) compileGuardedOr(filter query.Filter) node {
+	const minConjunctionCount = 5
+	conjunctionCount := 0
+	for _, operand := range filter.Children {
+		if operand.Kind == query.KindAnd {
+			conjunctionCount++
+		}
+	}
+	if conjunctionCount >= minConjunctionCount {
+		if required, ok := appendRequired(nil, filter); ok {
+			return andNode{c.compileOr(required), c.compileOr(filter.Children)}
+		}
+	}
+	return c.compileOr(filter.Children)
+}
+
+// appendRequired appends keyword and text predicates of which at least one is true whenever filter is. Of an AND it
+// takes the last operand that has such predicates, since a last name is rarer than a first name.
+func appendRequired(required []query.Filter, filter query.Filter) (extended []query.Filter, ok bool) {
+	switch filter.Kind {
+	case query.KindPredicate:
+		return append(required, filter), isMergeable(filter)
+	case query.KindAnd:
+		for _, operand := range slices.Backward(filter.Children) {
+			if extended, ok = appendRequired(required, operand); ok {
+				break
+			}
+		}
+	case query.KindOr:
+		extended = required
+		for _, operand := range filter.Children {
+			if extended, ok = appendRequired(extended, operand); !ok {
+				break
+			}
+		}
+	}
+	return extended, ok
+}
+
+func isMergeable(filter query.Filter) bool {
+	return filter.Kind == query.KindPredicate && (filter.Predicate.Type == query.Keyword || filter.Predicate.Type == query.Text)
+}
+
 // compileOr merges the keyword or text predicates of each field into one node.
 func (c *compiler) compileOr(operands []query.Filter) node {
 	var nodes []node
 	var groups [][]*query.Predicate
 	for _, operand := range operands {
 		predicate := operand.Predicate
-		if operand.Kind != query.KindPredicate || predicate.Type == query.Number || predicate.Type == query.Time {
+		if !isMergeable(operand) {
 			nodes = append(nodes, c.compileFilter(operand))
 			continue
 		}

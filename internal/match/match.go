@@ -36,9 +36,10 @@ type evaluation struct {
 	row     record.Record
 	isExact bool
 	// textStates is indexed like Matcher.textFields.
-	textStates []textState
-	normalizer normalizer
-	quotedID   []byte
+	textStates       []textState
+	signatureBuffers signatureBuffers
+	normalizer       normalizer
+	quotedID         []byte
 }
 
 // A pooled evaluation holds row text only until the garbage collector empties the pool.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/simd"
 )
 
 var testSchema = query.Schema{
@@ -86,8 +87,8 @@ func TestMatch(t *testing.T) {
 
 func TestMatchFindsTermAtEveryBlockOffset(t *testing.T) {
 	matcher := compileQuery(t, "transferred")
-	for offset := range 3 * blockSize {
-		for separator, expected := range map[string]bool{` `: true, `\n`: true, `\\`: true, `\ud83d\ude00`: true, `—`: true, `é`: false, `x`: false} {
+	for offset := range 3 * simd.BlockSize {
+		for separator, expected := range map[string]bool{` `: true, `\n`: true, `\\`: true, `\u002f`: true, `\\u002f`: false, `\ud83d\ude00`: true, `—`: true, `é`: false, `x`: false} {
 			row := parseRow(t, `"text":"`+strings.Repeat("x", offset)+separator+`Transferred"`)
 			require.Equal(t, expected, matcher.Match(row), "offset %d, separator %s", offset, separator)
 		}

@@ -5,18 +5,16 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/simd"
 )
 
 const (
-	// blockSize bytes are classified at once, one bit for each.
-	blockSize = 64
 	// maxKeyLength bytes of a run fit in one load.
-	maxKeyLength = 8
-	// blockStride leaves room for the key of a run that starts at the end of the stride.
-	blockStride = blockSize - maxKeyLength
+	maxKeyLength = simd.Margin
 
 	lowBits  = 0x0101010101010101
 	highBits = 0x8080808080808080
@@ -36,8 +34,10 @@ const (
 type signer struct {
 	// table is a Bloom filter with two hashes for each of the 64 bits: a key's bits are the AND of its two slots.
 	table [][2]uint64
-	// keyLimit has the bit whose index is the length of the longest key: that of the shortest prefix term.
-	keyLimit uint64
+	// heads spares the lookup of most runs.
+	heads simd.Heads
+	// keyMask selects the bytes of the longest key, which is as long as the shortest prefix term.
+	keyMask uint64
 	// hasKeylessNeedle is true if a needle has no run. Any non-ASCII letter may then start a match.
 	hasKeylessNeedle bool
 }
@@ -53,7 +53,7 @@ func (s *signer) addNeedles(needles []needle) []uint64 {
 			}
 		}
 	}
-	s.keyLimit = 1 << keyLength
+	s.keyMask = 1<<(8*keyLength) - 1
 	s.table = make([][2]uint64, min(max(1<<bits.Len(uint(keyCount*slotsPerKey)), minSlots), maxSlots))
 
 	signatures := make([]uint64, len(needles))
@@ -61,7 +61,9 @@ func (s *signer) addNeedles(needles []needle) []uint64 {
 	for index, current := range needles {
 		for run := range iterateRuns(current.text) {
 			var key [maxKeyLength]byte
-			first, second := getSlots(s.table, key[:], copy(key[:keyLength], run))
+			copy(key[:], run)
+			s.heads.Add(run[:min(len(run), keyLength)])
+			first, second := s.getSlots(s.readKey(key[:]))
 			*first, *second = *first|nextBit, *second|nextBit
 			signatures[index] |= nextBit
 			nextBit = bits.RotateLeft64(nextBit, 1)
@@ -88,70 +90,80 @@ func iterateRuns(text string) iter.Seq2[string, bool] {
 	}
 }
 
-// getSlots returns the slots of the key in the first keyLength bytes of text, which has at least maxKeyLength.
-func getSlots(table [][2]uint64, text []byte, keyLength int) (first, second *uint64) {
+// readKey returns the key of the run that starts text, which has at least maxKeyLength bytes.
+func (s *signer) readKey(text []byte) uint64 {
 	// Bit 5 turns a letter into lower case and is already set in a digit.
-	key := (binary.LittleEndian.Uint64(text) | 0x20*lowBits) << (uint(-8*keyLength) % 64)
-	high, low := bits.Mul64(key, hashMultiplier)
-	hash, mask := (high^low)*hashMultiplier, uint64(len(table)-1)
-	return &table[hash>>53&mask][0], &table[hash>>42&mask][1]
+	chunk := binary.LittleEndian.Uint64(text)
+	ascii := chunk &^ highBits
+	separators := (^(markRange(ascii|0x20*lowBits, 'a', 'z') | markRange(ascii, '0', '9')) | chunk) & highBits
+	return (chunk | 0x20*lowBits) & ((separators&-separators)>>7 - 1) & s.keyMask
 }
 
-func (s *signer) signValue(value []byte) (signature uint64) {
-	var padded [blockSize]byte
-	// carry is 1 if the byte before the block belongs to a run.
-	var carry uint64
-	for len(value) > 0 {
-		block := &padded
-		if len(value) >= blockSize {
-			block = (*[blockSize]byte)(value)
-		} else {
-			clear(padded[copy(padded[:], value):])
-		}
-		runs, specials := classifyBlock(block)
-		length := blockStride
-		if specials &= 1<<blockStride - 1; specials != 0 {
-			var ok bool
-			if runs, length, ok = s.skipSpecials(value, runs, specials, carry); !ok {
-				return fullSignature
+// markRange sets the high bit of each byte of ascii that lies between low and high, inclusive.
+func markRange(ascii, low, high uint64) uint64 {
+	return (ascii + (0x80-low)*lowBits) &^ (ascii + (0x7F-high)*lowBits)
+}
+
+func (s *signer) getSlots(key uint64) (first, second *uint64) {
+	hash, mask := key*hashMultiplier, uint64(len(s.table)-1)
+	return &s.table[hash>>53&mask][0], &s.table[hash>>42&mask][1]
+}
+
+// signatureBuffers is the working memory of signValue.
+type signatureBuffers struct {
+	padded []byte
+	masks  []uint64
+}
+
+// signValue may also sign text that only looks like the start of a run, which can add bits but never remove one.
+func (s *signer) signValue(value []byte, buffers *signatureBuffers) (signature uint64) {
+	blockCount := (len(value) + simd.BlockSize - 1) / simd.BlockSize
+	var zeros [simd.BlockSize + simd.Margin]byte
+	buffers.padded = append(append(append(buffers.padded[:0], zeros[:simd.Margin]...), value...), zeros[:]...)
+	buffers.masks = slices.Grow(buffers.masks[:0], blockCount)[:blockCount]
+	padded := buffers.padded
+	if !simd.MarkCandidates(buffers.masks, padded, &s.heads) {
+		return 0
+	}
+	for blockIndex, mask := range buffers.masks {
+		for ; mask != 0; mask &= mask - 1 {
+			index := simd.Margin + blockIndex*simd.BlockSize + bits.TrailingZeros64(mask)
+			if padded[index] >= utf8.RuneSelf || padded[index] == '\\' {
+				// MarkCandidates cannot tell that a run starts after an escape such as \u002f.
+				if index = s.skipCharacter(padded, index); index < 0 {
+					return fullSignature
+				}
 			}
+			first, second := s.getSlots(s.readKey(padded[index:]))
+			signature |= *first & *second
 		}
-		signature |= s.signRuns(block, runs, carry)
-		carry = runs >> (length - 1) & 1
-		value = value[min(length, len(value)):]
 	}
 	return signature
 }
 
-// signRuns returns the signature of the runs that start in the first blockStride bytes of block.
-func (s *signer) signRuns(block *[blockSize]byte, runs, carry uint64) (signature uint64) {
-	table, keyLimit := s.table, s.keyLimit
-	for starts := runs &^ (runs<<1 | carry) & (1<<blockStride - 1); starts != 0; starts &= starts - 1 {
-		start := bits.TrailingZeros64(starts)
-		first, second := getSlots(table, block[start:start+maxKeyLength], bits.TrailingZeros64(^runs>>start|keyLimit))
-		signature |= *first & *second
+// skipCharacter returns the index after the escape or non-ASCII character at index, or -1 if the signature must be
+// fullSignature.
+func (s *signer) skipCharacter(padded []byte, index int) int {
+	codePoint, length := utf8.DecodeRune(padded[index:])
+	if codePoint == '\\' {
+		if padded[index+1] != 'u' || isEscaped(padded, index) {
+			return index + 1
+		}
+		codePoint, length = record.DecodeEscape(padded[index:])
 	}
-	return signature
+	properties := getCharacter(codePoint)
+	altersRun := isASCIIWordCharacter(rune(padded[index-1])) && (properties.combines || properties.class == classIgnored)
+	if altersRun || properties.foldsToASCII || (s.hasKeylessNeedle && properties.class != classSeparator) {
+		return -1
+	}
+	return index + length
 }
 
-// skipSpecials decodes the escape or non-ASCII character at each bit of specials, and removes an escape's letters
-// and digits from runs. length counts the bytes of value that the block consumes, since the last character may
-// end after the stride. ok is false if the signature must be fullSignature.
-func (s *signer) skipSpecials(value []byte, runs, specials, carry uint64) (remainingRuns uint64, length int, ok bool) {
-	for specials != 0 {
-		start := bits.TrailingZeros64(specials)
-		codePoint, size := utf8.DecodeRune(value[start:])
-		if codePoint == '\\' {
-			codePoint, size = record.DecodeEscape(value[start:])
-		}
-		properties := getCharacter(codePoint)
-		followsRun := (runs<<1|carry)>>start&1 != 0
-		if properties.foldsToASCII || (s.hasKeylessNeedle && properties.class != classSeparator) ||
-			(followsRun && (properties.combines || properties.class == classIgnored)) {
-			return 0, 0, false
-		}
-		characterBits := uint64(1<<size-1) << start
-		runs, specials, length = runs&^characterBits, specials&^characterBits, start+size
+// isEscaped reports whether an odd number of backslashes precedes padded[index].
+func isEscaped(padded []byte, index int) bool {
+	start := index
+	for padded[start-1] == '\\' {
+		start--
 	}
-	return runs, max(length, blockStride), true
+	return (index-start)%2 == 1
 }

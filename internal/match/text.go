@@ -109,7 +109,7 @@ func (f *textField) hashHead(text []byte) uint32 {
 func (n *textNode) evaluate(state *evaluation) verdict {
 	field, cached := n.field, &state.textStates[n.field.index]
 	if !cached.hasSignature {
-		cached.signature, cached.hasSignature = field.signer.signValue(state.getValue(field.name)), true
+		cached.signature, cached.hasSignature = field.signer.signValue(state.getValue(field.name), &state.signatureBuffers), true
 	}
 	if cached.signature&n.signatureUnion == 0 || !n.mayMatch(cached.signature) {
 		return verdictFalse

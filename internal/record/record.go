@@ -78,7 +78,7 @@ func (r *Record) scanMembers(data []byte, index int) int {
 		return index + 1
 	}
 	for {
-		nameEnd, nameEscaped := scanString(data, index)
+		nameEnd, nameEscaped := scanName(data, index)
 		if nameEnd < 0 {
 			return nameEnd
 		}

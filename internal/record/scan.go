@@ -1,9 +1,6 @@
 package record
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "github.com/fedsearch/fedsearch/internal/simd"
 
 // Each scan function takes the index at which a token starts. It returns the index that follows the token, or one
 // of these negative values, so that the hot path carries no error interface.
@@ -66,8 +63,7 @@ func scanValue(data []byte, index, depth int) int {
 	}
 	switch data[index] {
 	case '"':
-		end, _ := scanString(data, index)
-		return end
+		return scanString(data, index)
 	case '{':
 		return scanContainer(data, index, depth+1, '}')
 	case '[':
@@ -93,7 +89,7 @@ func scanContainer(data []byte, index, depth int, closer byte) int {
 	}
 	for {
 		if closer == '}' {
-			if index, _ = scanString(data, index); index < 0 {
+			if index, _ = scanName(data, index); index < 0 {
 				return index
 			}
 			if index = scanSeparator(data, index, ':'); index < 0 {
@@ -159,39 +155,27 @@ func scanDigits(data []byte, start int) int {
 	return index
 }
 
-// scanString also reports whether the string contains an escape.
-func scanString(data []byte, index int) (end int, escaped bool) {
+// scanName scans a string that is probably short, and reports whether it contains an escape.
+func scanName(data []byte, index int) (end int, escaped bool) {
 	if index >= len(data) || data[index] != '"' {
 		return failAt(data, index), false
 	}
-	for index++; ; escaped = true {
-		index = findSpecial(data, index)
-		if index < len(data) && data[index] == '"' {
-			return index + 1, escaped
-		}
-		if index >= len(data) || data[index] != '\\' {
-			return failAt(data, index), false
-		}
-		if index = scanEscape(data, index); index < 0 {
-			return index, false
-		}
+	if end = simd.FindSpecial(data, index+1); end < len(data) && data[end] == '"' {
+		return end + 1, false
 	}
+	return scanString(data, index), true
 }
 
-// findSpecial returns the index of the first quote, backslash or control character from index on, or len(data).
-func findSpecial(data []byte, index int) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	for ; index+8 <= len(data); index += 8 {
-		// A subtraction sets the high bit of each byte that is below the subtrahend. XOR with 2 maps the quote
-		// to 0x20 and keeps control characters below it. A borrow only disturbs bytes after the first hit.
-		chunk := binary.LittleEndian.Uint64(data[index : index+8])
-		hits := (((chunk ^ 2*ones) - 0x21*ones) | ((chunk ^ '\\'*ones) - ones)) &^ chunk & highBits
-		if hits != 0 {
-			return index + bits.TrailingZeros64(hits)/8
+// scanString scans the string whose opening quote is data[index].
+func scanString(data []byte, index int) int {
+	for index++; index >= 0; index = scanEscape(data, index) {
+		index = simd.SkipText(data, index)
+		if index < len(data) && data[index] == '"' {
+			return index + 1
 		}
-	}
-	for index < len(data) && data[index] >= ' ' && data[index] != '"' && data[index] != '\\' {
-		index++
+		if index >= len(data) || data[index] != '\\' {
+			return failAt(data, index)
+		}
 	}
 	return index
 }

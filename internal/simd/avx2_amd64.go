@@ -1,0 +1,17 @@
+//go:build !purego
+
+package simd
+
+import "golang.org/x/sys/cpu"
+
+var hasAVX2 = cpu.X86.HasAVX2
+
+// skipTextAVX2 is SkipText, except that it stops without a result once at most vectorSize bytes remain.
+//
+//go:noescape
+func skipTextAVX2(data []byte, index int) int
+
+// markCandidatesAVX2 requires at least one mask, and Margin readable bytes around the blocks at text.
+//
+//go:noescape
+func markCandidatesAVX2(masks []uint64, text *byte, heads *Heads) bool

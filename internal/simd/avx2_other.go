@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package simd
+
+const hasAVX2 = false
+
+func skipTextAVX2([]byte, int) int { panic("AVX2 is not available") }
+
+func markCandidatesAVX2([]uint64, *byte, *Heads) bool { panic("AVX2 is not available") }

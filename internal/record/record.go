@@ -78,26 +78,32 @@ func (r *Record) scanMembers(data []byte, index int) int {
 		return index + 1
 	}
 	for {
-		nameEnd, nameEscaped := scanName(data, index)
-		if nameEnd < 0 {
-			return nameEnd
-		}
-		valueStart := scanSeparator(data, nameEnd, ':')
-		if valueStart < 0 {
+		var name []byte
+		// The first case is the second without escapes or white space, which is what nearly all sources send.
+		end := skipPlainName(data, index+1)
+		valueStart := end + len(`":`)
+		if valueStart < len(data) && data[index] == '"' && string(data[end:valueStart]) == `":` {
+			name, valueStart = data[index+1:end], skipSpace(data, valueStart)
+		} else if end, valueStart = scanName(data, index); valueStart >= 0 {
+			name = r.unescape(data[index+1 : end-1])
+		} else {
 			return valueStart
 		}
 		valueEnd := scanValue(data, valueStart, 1)
 		if valueEnd < 0 {
 			return valueEnd
 		}
-		name := data[index+1 : nameEnd-1]
-		if nameEscaped {
-			name = r.unescape(name)
-		}
 		if string(name) == "id" {
 			r.setID(data[valueStart:valueEnd])
 		} else {
-			r.Members = append(r.Members, Member{Name: name, Value: data[valueStart:valueEnd]})
+			// Appending a composite literal would copy it through the stack, which stalls store forwarding.
+			r.Members = append(r.Members, Member{})
+			member := &r.Members[len(r.Members)-1]
+			member.Name, member.Value = name, data[valueStart:valueEnd]
+		}
+		if valueEnd < len(data) && data[valueEnd] == ',' {
+			index = skipSpace(data, valueEnd+1)
+			continue
 		}
 		index = skipSpace(data, valueEnd)
 		if index < len(data) && data[index] == '}' {
@@ -114,13 +120,13 @@ func (r *Record) setID(value []byte) {
 		r.ID = nil
 		return
 	}
-	r.ID = value[1 : len(value)-1]
-	if bytes.IndexByte(r.ID, '\\') >= 0 {
-		r.ID = r.unescape(r.ID)
-	}
+	r.ID = r.unescape(value[1 : len(value)-1])
 }
 
 func (r *Record) unescape(content []byte) []byte {
+	if bytes.IndexByte(content, '\\') < 0 {
+		return content
+	}
 	start := len(r.unescaped)
 	r.unescaped = AppendUnescaped(r.unescaped, content)
 	return r.unescaped[start:]

@@ -89,10 +89,7 @@ func scanContainer(data []byte, index, depth int, closer byte) int {
 	}
 	for {
 		if closer == '}' {
-			if index, _ = scanName(data, index); index < 0 {
-				return index
-			}
-			if index = scanSeparator(data, index, ':'); index < 0 {
+			if _, index = scanName(data, index); index < 0 {
 				return index
 			}
 		}
@@ -155,15 +152,24 @@ func scanDigits(data []byte, start int) int {
 	return index
 }
 
-// scanName scans a string that is probably short, and reports whether it contains an escape.
-func scanName(data []byte, index int) (end int, escaped bool) {
+// skipPlainName returns the index of the first byte from index on that may end a name or start an escape. Names
+// repeat from row to row, so a processor predicts this loop and runs ahead, which it cannot do with a vector search.
+func skipPlainName(data []byte, index int) int {
+	for uint(index) < uint(len(data)) && data[index] > '"' && data[index] != '\\' {
+		index++
+	}
+	return index
+}
+
+// scanName scans a member's name and the colon after it. It also returns the index after the name's closing quote.
+func scanName(data []byte, index int) (nameEnd, valueStart int) {
 	if index >= len(data) || data[index] != '"' {
-		return failAt(data, index), false
+		return 0, failAt(data, index)
 	}
-	if end = simd.FindSpecial(data, index+1); end < len(data) && data[end] == '"' {
-		return end + 1, false
+	if nameEnd = scanString(data, index); nameEnd < 0 {
+		return 0, nameEnd
 	}
-	return scanString(data, index), true
+	return nameEnd, scanSeparator(data, nameEnd, ':')
 }
 
 // scanString scans the string whose opening quote is data[index].

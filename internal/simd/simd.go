@@ -36,8 +36,8 @@ func (h *Heads) Add(prefix string) {
 	}
 }
 
-// FindSpecial returns the index of the first quote, backslash or control character from index on, or len(data).
-func FindSpecial(data []byte, index int) int {
+// findSpecial returns the index of the first quote, backslash or control character from index on, or len(data).
+func findSpecial(data []byte, index int) int {
 	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
 	for ; index+8 <= len(data); index += 8 {
 		// A subtraction sets the high bit of each byte that is below the subtrahend. XOR with 2 maps the quote
@@ -54,7 +54,8 @@ func FindSpecial(data []byte, index int) int {
 	return index
 }
 
-// SkipText is FindSpecial, except that it also skips the escapes \n, \r and \t.
+// SkipText returns the index of the first quote, control character or escape other than \n, \r and \t from index on,
+// or len(data).
 func SkipText(data []byte, index int) int {
 	if hasAVX2 {
 		if index = skipTextAVX2(data, index); index+vectorSize < len(data) {
@@ -66,7 +67,7 @@ func SkipText(data []byte, index int) int {
 
 func skipTextPortable(data []byte, index int) int {
 	for ; ; index += 2 {
-		index = FindSpecial(data, index)
+		index = findSpecial(data, index)
 		if index+1 >= len(data) || data[index] != '\\' {
 			return index
 		}

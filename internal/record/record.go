@@ -52,6 +52,14 @@ type Record struct {
 // it. It does not allocate once the Record has held a row of the same shape. After an error the Record's
 // contents are unspecified.
 func (r *Record) Parse(data []byte) (length int, err error) {
+	if length, err = r.ParseFields(data); err == nil && r.ID == nil {
+		return 0, ErrMissingID
+	}
+	return length, err
+}
+
+// ParseFields is Parse for an object that need not have an id, such as the output of AppendFields.
+func (r *Record) ParseFields(data []byte) (length int, err error) {
 	start := skipSpace(data, 0)
 	if start == len(data) {
 		return 0, ErrIncomplete
@@ -63,9 +71,6 @@ func (r *Record) Parse(data []byte) (length int, err error) {
 	end := r.scanMembers(data, start)
 	if end < 0 {
 		return 0, convertFailure(end)
-	}
-	if r.ID == nil {
-		return 0, ErrMissingID
 	}
 	r.JSON = data[start:end]
 	return end, nil

@@ -51,6 +51,20 @@ func AppendUnescaped(buffer, content []byte) []byte {
 	}
 }
 
+// FormatValue returns a validated JSON value for display: the text of a string, "" for null or no value, and any
+// other value as JSON.
+func FormatValue(value []byte) string {
+	switch {
+	case len(value) == 0 || value[0] == 'n':
+		return ""
+	case value[0] == '"':
+		var storage [64]byte
+		return string(AppendUnescaped(storage[:0], value[1:len(value)-1]))
+	default:
+		return string(value)
+	}
+}
+
 // AppendString appends text as a JSON string literal. A byte that is not valid UTF-8 becomes U+FFFD.
 func AppendString(buffer []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"

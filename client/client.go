@@ -1,0 +1,139 @@
+// Package client calls the fedsearch HTTP API.
+//
+// Every request is stateless and safe to repeat, so the client retries transient failures, on whichever node the
+// balancer picks. A refusal by the server is an [*api.Problem], which errors.As extracts.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// The defaults of Options.
+const (
+	DefaultMaxAttempts = 4
+	DefaultIdleTimeout = 2 * time.Minute
+)
+
+// Options configures a Client. The zero value is ready to use.
+type Options struct {
+	// HTTPClient defaults to one that follows no redirect. For tokens that must be refreshed, pass the client of
+	// an oauth2.TokenSource. Leave its Timeout zero, since an export is one long response.
+	HTTPClient *http.Client
+	// BearerToken is sent with every request. It requires https unless the host is loopback.
+	BearerToken string
+	// MaxAttempts bounds the consecutive attempts that make no progress. 1 disables retries.
+	MaxAttempts int
+	// IdleTimeout fails an attempt that receives no byte for this long.
+	IdleTimeout time.Duration
+	// OnRetry, if set, is called before each wait for a retry.
+	OnRetry func(err error, delay time.Duration)
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	serverURL *url.URL
+	options   Options
+}
+
+// New returns a client of the node or balancer at serverURL, such as "https://search.example".
+func New(serverURL string, options Options) (*Client, error) {
+	parsed, err := url.Parse(serverURL)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+		return nil, errors.New("server URL must have the form http://HOST:PORT or https://HOST")
+	}
+	isLoopback := parsed.Hostname() == "localhost" || net.ParseIP(parsed.Hostname()).IsLoopback()
+	if options.BearerToken != "" && parsed.Scheme == "http" && !isLoopback {
+		return nil, fmt.Errorf("a bearer token requires https, because host %q is not loopback", parsed.Hostname())
+	}
+	if options.HTTPClient == nil {
+		options.HTTPClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	}
+	options.MaxAttempts = cmp.Or(options.MaxAttempts, DefaultMaxAttempts)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, DefaultIdleTimeout)
+	return &Client{serverURL: parsed, options: options}, nil
+}
+
+// Search returns one page.
+func (c *Client) Search(ctx context.Context, request api.SearchRequest) (*api.Page, error) {
+	page, err := call[api.Page](ctx, c, http.MethodPost, "v1/search", request)
+	if err == nil && page.StopReason == "" {
+		// Without this check, any JSON object would read as the end of the results.
+		return nil, errors.New("response is not a fedsearch page: it has no stop_reason")
+	}
+	return page, err
+}
+
+// Explain says how each source takes part in a query or in the walk of a token.
+func (c *Client) Explain(ctx context.Context, request api.ExplainRequest) (*api.Explanation, error) {
+	return call[api.Explanation](ctx, c, http.MethodPost, "v1/explain", request)
+}
+
+// ListSources returns the sources that the caller may read.
+func (c *Client) ListSources(ctx context.Context) (*api.SourceList, error) {
+	return call[api.SourceList](ctx, c, http.MethodGet, "v1/sources", nil)
+}
+
+func call[Response any](ctx context.Context, c *Client, method, path string, request any) (*Response, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		content, err := c.fetchBody(ctx, method, path, request)
+		if err == nil {
+			response := new(Response)
+			if err := json.Unmarshal(content, response); err != nil {
+				return nil, fmt.Errorf("decode response of /%s: %w", path, err)
+			}
+			return response, nil
+		}
+		if err := c.waitForRetry(ctx, err, attemptCount); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) fetchBody(ctx context.Context, method, path string, request any) ([]byte, error) {
+	body, err := c.sendRequest(ctx, method, path, request)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+// sendRequest makes one attempt and returns the body of a 200 response.
+func (c *Client) sendRequest(ctx context.Context, method, path string, request any) (io.ReadCloser, error) {
+	var content []byte
+	if request != nil {
+		var err error
+		if content, err = json.Marshal(request); err != nil {
+			return nil, err
+		}
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, method, c.serverURL.JoinPath(path).String(), bytes.NewReader(content))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set("Content-Type", "application/json")
+	if c.options.BearerToken != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.options.BearerToken)
+	}
+	response, err := doWithIdleTimeout(c.options.HTTPClient, httpRequest, c.options.IdleTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, decodeProblem(response)
+	}
+	return response.Body, nil
+}

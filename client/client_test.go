@@ -1,0 +1,189 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/apitest"
+)
+
+var zebraRequest = api.SearchRequest{Query: apitest.Query}
+
+// handlerTransport calls a handler without a socket, so that tests can run on the clock of synctest.
+type handlerTransport struct{ handler http.Handler }
+
+func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	h.handler.ServeHTTP(recorder, request)
+	if err := context.Cause(request.Context()); err != nil {
+		return nil, err
+	}
+	return recorder.Result(), nil
+}
+
+func newClient(t *testing.T, handler http.Handler, options client.Options) *client.Client {
+	t.Helper()
+	options.HTTPClient = &http.Client{Transport: handlerTransport{handler}}
+	server, err := client.New("https://search.test", options)
+	require.NoError(t, err)
+	return server
+}
+
+func replyText(status int, retryAfter, body string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Retry-After", retryAfter)
+		writer.WriteHeader(status)
+		_, _ = io.WriteString(writer, body)
+	}
+}
+
+func newSourceProblem(code api.SourceCode) *api.Problem {
+	problem := api.NewProblem(api.CodeSourceFailed, "source failed")
+	problem.Sources = []api.SourceFailure{{Source: "mail", Code: code}}
+	return problem
+}
+
+func collectExport(ctx context.Context, server *client.Client) (rows []api.Row, _ error) {
+	for batch, err := range server.Export(ctx, zebraRequest) {
+		if err != nil {
+			return rows, err
+		}
+		rows = append(rows, batch.Rows...)
+	}
+	return rows, nil
+}
+
+func TestNewRejectsInvalidOptions(t *testing.T) {
+	_, err := client.New("search.test:8080", client.Options{})
+	require.ErrorContains(t, err, "must have the form")
+	_, err = client.New("http://search.test", client.Options{BearerToken: "secret"})
+	require.ErrorContains(t, err, "requires https")
+	_, err = client.New("http://[::1]:8080", client.Options{BearerToken: "secret"})
+	require.NoError(t, err)
+}
+
+func TestSearchSendsBearerTokenAndRejectsForeignResponse(t *testing.T) {
+	server := newClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		assert.Equal(t, "Bearer secret", request.Header.Get("Authorization"))
+		replyText(http.StatusOK, "", "{}")(writer, request)
+	}), client.Options{BearerToken: "secret"})
+	_, err := server.Search(t.Context(), zebraRequest)
+	require.ErrorContains(t, err, "not a fedsearch page")
+}
+
+func TestSearchHonorsRetryAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, handler := time.Now(), apitest.NewHandler(1)
+		handler.Intercept(
+			replyText(http.StatusServiceUnavailable, start.Add(20*time.Second).UTC().Format(http.TimeFormat), "<html>"),
+			replyText(http.StatusTooManyRequests, "7", ""))
+		page, err := newClient(t, handler, client.Options{}).Search(t.Context(), zebraRequest)
+		require.NoError(t, err)
+		assert.Len(t, page.Rows, 1)
+		assert.WithinRange(t, time.Now(), start.Add(27*time.Second), start.Add(28*time.Second))
+	})
+}
+
+func TestSearchRetriesOnlyTransientFailures(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		handler      http.HandlerFunc
+		attemptCount int
+		message      string
+	}{
+		"source timeout":    {apitest.Reply(newSourceProblem(api.SourceTimeout)), client.DefaultMaxAttempts, "source_failed"},
+		"cursor loop":       {apitest.Reply(newSourceProblem(api.SourceCursorLoop)), 1, "source_failed"},
+		"invalid query":     {apitest.Reply(api.NewProblem(api.CodeInvalidQuery, "unclosed quote")), 1, "unclosed quote"},
+		"long Retry-After":  {replyText(http.StatusServiceUnavailable, "3600", ""), 1, "503"},
+		"unresponsive node": {func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }, client.DefaultMaxAttempts, "sent nothing for 2m"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			attemptCount := 1
+			_, err := newClient(t, scenario.handler, client.Options{OnRetry: func(error, time.Duration) { attemptCount++ }}).Search(t.Context(), zebraRequest)
+			require.ErrorContains(t, err, scenario.message, name)
+			assert.Equal(t, scenario.attemptCount, attemptCount, name)
+		})
+	}
+}
+
+func TestSearchStopsWaitingWhenContextEnds(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	server := newClient(t, replyText(http.StatusServiceUnavailable, "300", ""), client.Options{OnRetry: func(error, time.Duration) { cancel() }})
+	_, err := server.Search(ctx, zebraRequest)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestIterateRowsDoesNotEndSilentlyWhileSourceIsOwed(t *testing.T) {
+	handler := apitest.NewHandler(10)
+	handler.Intercept(nil,
+		apitest.Reply(api.PageInfo{StopReason: api.StopScanLimit, NextPageToken: apitest.FormatToken(3)}), nil,
+		apitest.Reply(api.PageInfo{StopReason: api.StopUnavailable, NextPageToken: "owed", UnavailableSources: newSourceProblem(api.SourceTimeout).Sources}))
+	var rows []api.Row
+	var problem *api.Problem
+	for row, err := range newClient(t, handler, client.Options{}).IterateRows(t.Context(), api.SearchRequest{Query: "*", AllowIncomplete: true}) {
+		if err != nil {
+			require.ErrorAs(t, err, &problem)
+		} else {
+			rows = append(rows, row)
+		}
+	}
+	assert.Equal(t, handler.Rows[:6], rows)
+	require.NotNil(t, problem)
+	assert.Equal(t, "mail", problem.Sources[0].Source)
+	assert.True(t, handler.ListRequests()[3].AllowIncomplete)
+}
+
+func TestExportResumesStreamCutAtEveryByte(t *testing.T) {
+	handler := apitest.NewHandler(7)
+	handler.Rows[4].Late, handler.Rows[5].ID = true, "a\"\n"
+	stream := httptest.NewRecorder()
+	apitest.Reply(handler.ListExportLines(0)...)(stream, nil)
+	synctest.Test(t, func(t *testing.T) {
+		server := newClient(t, handler, client.Options{})
+		for length := range stream.Body.Len() {
+			handler.Intercept(replyText(http.StatusOK, "", stream.Body.String()[:length]))
+			rows, err := collectExport(t.Context(), server)
+			require.NoError(t, err)
+			require.Equal(t, handler.Rows, rows, "cut after %d bytes", length)
+		}
+	})
+}
+
+func TestExportCountsOnlyConsecutiveFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := apitest.NewHandler(20)
+		failure := api.ExportLine{Error: newSourceProblem(api.SourceUnreachable)}
+		for rowOffset := 0; rowOffset < 12; rowOffset += apitest.BatchSize {
+			handler.Intercept(apitest.Reply(append(handler.ListExportLines(rowOffset)[:apitest.BatchSize+2], failure)...))
+		}
+		handler.Intercept(apitest.Reply(api.ExportLine{PageToken: apitest.FormatToken(12)}, failure))
+		rows, err := collectExport(t.Context(), newClient(t, handler, client.Options{MaxAttempts: 2}))
+		assert.Equal(t, failure.Error, err)
+		assert.Equal(t, handler.Rows[:12], rows)
+	})
+}
+
+func TestExportTimesOutStalledStream(t *testing.T) {
+	stalled := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		assert.NoError(t, json.NewEncoder(writer).Encode(api.ExportLine{PageToken: "a"}))
+		assert.NoError(t, http.NewResponseController(writer).Flush())
+		<-request.Context().Done()
+	}))
+	defer stalled.Close()
+	server, err := client.New(stalled.URL, client.Options{MaxAttempts: 1, IdleTimeout: 100 * time.Millisecond})
+	require.NoError(t, err)
+	_, err = collectExport(t.Context(), server)
+	require.ErrorContains(t, err, "sent nothing")
+}

@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"net/http/httptest"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/apitest"
+)
+
+// serverURL stands in for a node that has four matching rows and serves three a page.
+var serverURL = httptest.NewServer(apitest.NewHandler(4)).URL
+
+func ExampleClient_IterateRows() {
+	server, err := client.New(serverURL, client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	for row, err := range server.IterateRows(context.Background(), api.SearchRequest{Query: "zebra"}) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Println(row.Source, row.ID)
+	}
+	// Output:
+	// mail 0
+	// mail 1
+	// mail 2
+	// mail 3
+}
+
+// A token is the whole position, so another process can resume from it on any node.
+func ExampleClient_Search() {
+	server, err := client.New(serverURL, client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	first, err := server.Search(context.Background(), api.SearchRequest{Query: "zebra"})
+	if err != nil {
+		log.Fatal(err)
+	}
+	second, err := server.Search(context.Background(), api.SearchRequest{PageToken: first.NextPageToken})
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(second.RowOffset, second.StopReason, string(second.Rows[0].Fields))
+	// Output: 3 end {"time":"2024-03-01T08:00:00Z","subject":"Invoice 3"}
+}
+
+// To resume after a crash, store each batch's rows and its NextPageToken in one transaction.
+func ExampleClient_Export() {
+	server, err := client.New(serverURL, client.Options{MaxAttempts: 10})
+	if err != nil {
+		log.Fatal(err)
+	}
+	for batch, err := range server.Export(context.Background(), api.SearchRequest{Query: "zebra"}) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Println("rows:", len(batch.Rows), "last:", batch.NextPageToken == "")
+	}
+	// Output:
+	// rows: 3 last: false
+	// rows: 1 last: true
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// IteratePages yields each page from request to the end of the results, empty ones too. An error ends the
+// iteration, and the NextPageToken of the last page resumes it.
+//
+// With AllowIncomplete, a page whose stop reason is api.StopUnavailable is followed by a source_failed error that
+// names the sources which still have rows. So an iteration that ends without an error has read every source that
+// was not dropped.
+func (c *Client) IteratePages(ctx context.Context, request api.SearchRequest) iter.Seq2[*api.Page, error] {
+	return func(yield func(*api.Page, error) bool) {
+		for next := request; ; {
+			page, err := c.Search(ctx, next)
+			if !yield(page, err) || err != nil || page.NextPageToken == "" {
+				return
+			}
+			if page.StopReason == api.StopUnavailable {
+				problem := api.NewProblem(api.CodeSourceFailed, "only unavailable sources remain")
+				problem.Sources = page.UnavailableSources
+				yield(nil, problem)
+				return
+			}
+			next = continueRequest(request, page.NextPageToken)
+		}
+	}
+}
+
+// IterateRows yields each row of IteratePages.
+func (c *Client) IterateRows(ctx context.Context, request api.SearchRequest) iter.Seq2[api.Row, error] {
+	return func(yield func(api.Row, error) bool) {
+		for page, err := range c.IteratePages(ctx, request) {
+			if err != nil {
+				yield(api.Row{}, err)
+				return
+			}
+			for _, row := range page.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// continueRequest keeps only the options that a token does not hold.
+func continueRequest(request api.SearchRequest, pageToken string) api.SearchRequest {
+	return api.SearchRequest{PageToken: pageToken, AllowIncomplete: request.AllowIncomplete}
+}

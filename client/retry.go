@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+const (
+	initialBackoff = 250 * time.Millisecond
+	maxBackoff     = 30 * time.Second
+	// maxRetryAfterSeconds is the longest Retry-After that the client waits for. A longer one is returned as the error.
+	maxRetryAfterSeconds = 300
+)
+
+// CodeHTTPError is the code of a Problem made from a response that has no problem body, such as a balancer's.
+const CodeHTTPError api.ErrorCode = "http_error"
+
+func decodeProblem(response *http.Response) *api.Problem {
+	var problem api.Problem
+	if err := json.NewDecoder(io.LimitReader(response.Body, api.MaxRequestBytes)).Decode(&problem); err != nil || problem.Code == "" {
+		problem = api.Problem{Title: http.StatusText(response.StatusCode), Code: CodeHTTPError, Detail: "server answered " + response.Status}
+	}
+	problem.Status = response.StatusCode
+	retryAfter := response.Header.Get("Retry-After")
+	if seconds, err := strconv.Atoi(retryAfter); err == nil {
+		problem.RetryAfterSeconds = seconds
+	} else if date, err := http.ParseTime(retryAfter); err == nil {
+		problem.RetryAfterSeconds = int((time.Until(date) + time.Second - 1) / time.Second)
+	}
+	return &problem
+}
+
+// waitForRetry returns nil after the delay if a failed attempt is to be repeated, else the error to report.
+func (c *Client) waitForRetry(ctx context.Context, err error, attemptCount int) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if attemptCount >= c.options.MaxAttempts || !isTransient(err) {
+		return err
+	}
+	// The jitter keeps the clients of a failed node from returning at the same time.
+	backoff := min(initialBackoff<<min(attemptCount-1, 10), maxBackoff)
+	delay := backoff/2 + rand.N(backoff/2)
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.RetryAfterSeconds > 0 {
+		delay += time.Duration(problem.RetryAfterSeconds) * time.Second
+	}
+	if c.options.OnRetry != nil {
+		c.options.OnRetry(err, delay)
+	}
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func isTransient(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	if !ok {
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
+	}
+	hasLastingFault := slices.ContainsFunc(problem.Sources, func(failure api.SourceFailure) bool {
+		return !slices.Contains(transientSourceCodes, failure.Code)
+	})
+	return slices.Contains(transientStatuses, problem.Status) && !hasLastingFault && problem.RetryAfterSeconds <= maxRetryAfterSeconds
+}
+
+var (
+	transientStatuses = []int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
+	// A body that the network cut is an invalid response.
+	transientSourceCodes = []api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited, api.SourceInvalidResponse}
+)

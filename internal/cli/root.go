@@ -35,7 +35,7 @@ func Execute() int {
 
 func executeArguments(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
-	root.SetArgs(arguments)
+	root.SetArgs(moveQueryAfterFlags(root, arguments))
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	// An error is a usage error unless the flags and arguments were valid.
@@ -76,7 +76,9 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range []func() *cobra.Command{
 		// One command a line, in alphabetical order.
 		newDemoCommand,
+		newExportCommand,
 		newKeygenCommand,
+		newSearchCommand,
 		newServeCommand,
 		newSimCommand,
 		newWorkloadCommand,

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/terminal"
+)
+
+// takesQueryAnnotation marks a command whose argument is a query.
+const takesQueryAnnotation = "takes-query"
+
+// clientFlags holds the flags that search and export share.
+type clientFlags struct {
+	serverURL       string
+	bearerTokenPath string
+	retryCount      uint
+	order           string
+	request         api.SearchRequest
+}
+
+func (f *clientFlags) register(command *cobra.Command, defaultRetryCount uint) {
+	command.Annotations = map[string]string{takesQueryAnnotation: ""}
+	command.ValidArgsFunction = cobra.NoFileCompletions
+	flags := command.Flags()
+	flags.StringVar(&f.serverURL, "server", "", "`URL` of a node or balancer (default $FEDSEARCH_SERVER, else http://127.0.0.1:8080)")
+	flags.StringVar(&f.bearerTokenPath, "bearer-token-file", "", "`file` that holds the OIDC bearer token (default: the value of $FEDSEARCH_BEARER_TOKEN)")
+	flags.UintVar(&f.retryCount, "retries", defaultRetryCount, "consecutive retries of a transient failure")
+	flags.StringSliceVar(&f.request.Sources, "sources", nil, "comma-separated `names` of the sources to search (default: all that you may read)")
+	flags.StringVar(&f.order, "order", "", "interleave, newest or oldest (default interleave)")
+	flags.BoolVar(&f.request.AllowIncomplete, "allow-incomplete", false, "continue past a source that fails; its rows come later")
+	flags.StringSliceVar(&f.request.DropSources, "drop-sources", nil, "when resuming, comma-separated `names` of sources to leave out permanently")
+	orders := []string{string(api.OrderInterleave), string(api.OrderNewest), string(api.OrderOldest)}
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("order", cobra.FixedCompletions(orders, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func (f *clientFlags) buildRequest(arguments []string) api.SearchRequest {
+	request := f.request
+	request.Query, request.Order = strings.Join(arguments, ""), api.Order(strings.ToLower(f.order))
+	for _, names := range [][]string{request.Sources, request.DropSources} {
+		for index, name := range names {
+			names[index] = strings.TrimSpace(name)
+		}
+	}
+	return request
+}
+
+// buildClient returns a client that reports each retry on standard error, in place of progress.
+func (f *clientFlags) buildClient(command *cobra.Command, progress *terminal.Progress) (*client.Client, error) {
+	return f.buildClientWith(client.Options{MaxAttempts: int(f.retryCount) + 1, OnRetry: func(err error, delay time.Duration) {
+		progress.Clear()
+		command.PrintErrf("Retrying in %s after: %s\n", delay.Round(100*time.Millisecond), terminal.FormatError(err, ""))
+	}})
+}
+
+func (f *clientFlags) buildClientWith(options client.Options) (*client.Client, error) {
+	token := os.Getenv("FEDSEARCH_BEARER_TOKEN")
+	if f.bearerTokenPath != "" {
+		content, err := os.ReadFile(f.bearerTokenPath)
+		if err != nil {
+			return nil, fmt.Errorf("--bearer-token-file: %w", err)
+		}
+		token = strings.TrimPrefix(string(content), "\uFEFF")
+	}
+	options.BearerToken = strings.TrimSpace(token)
+	return client.New(cmp.Or(f.serverURL, os.Getenv("FEDSEARCH_SERVER"), "http://127.0.0.1:8080"), options)
+}
+
+// validateQueryArguments refuses several arguments. Joining them would turn "wire transfer", whose quotes the
+// shell has removed, into two independent words.
+func validateQueryArguments(_ *cobra.Command, arguments []string) error {
+	switch len(arguments) {
+	case 0:
+		return errors.New("missing QUERY; '*' matches every row")
+	case 1:
+		return nil
+	default:
+		return fmt.Errorf("expected one QUERY, got %d arguments; put the whole query in single quotes", len(arguments))
+	}
+}
+
+// moveQueryAfterFlags puts "--" before a query such as -draft, which would otherwise be read as shorthand flags.
+// The commands that take a query have no shorthand flag but -h.
+func moveQueryAfterFlags(root *cobra.Command, arguments []string) []string {
+	command, _, _ := root.Find(arguments)
+	if _, takesQuery := command.Annotations[takesQueryAnnotation]; !takesQuery || slices.Contains(arguments, "--") {
+		return arguments
+	}
+	var others, queries []string
+	isFlagValue := false
+	for _, argument := range arguments {
+		name, isLongFlag := strings.CutPrefix(argument, "--")
+		if !isFlagValue && !isLongFlag && strings.HasPrefix(argument, "-") && argument != "-h" {
+			queries = append(queries, argument)
+		} else {
+			others = append(others, argument)
+		}
+		flag := command.Flags().Lookup(name)
+		isFlagValue = !isFlagValue && isLongFlag && flag != nil && flag.NoOptDefVal == ""
+	}
+	if len(queries) == 0 {
+		return arguments
+	}
+	return slices.Concat(others, []string{"--"}, queries)
+}

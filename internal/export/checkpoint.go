@@ -1,0 +1,145 @@
+package export
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+const checkpointVersion = "fedsearch-export-checkpoint/1"
+
+// Search identifies an export. It does not name the server, because any node can resume a token.
+type Search struct {
+	Query string    `json:"query"`
+	Order api.Order `json:"order"`
+	// SelectedSources is sorted. It is empty for all the sources that the caller may read.
+	SelectedSources []string `json:"selected_sources,omitempty"`
+	Format          string   `json:"format"`
+}
+
+// Content identifies the bytes of an output file, or of a prefix of it.
+type Content struct {
+	ByteCount int64  `json:"byte_count"`
+	SHA256    string `json:"sha256"`
+}
+
+type checkpoint struct {
+	Version string `json:"version"`
+	Search
+	Content
+	StartedAt time.Time `json:"started_at"`
+	// PageToken continues after Content. It is empty at the start, and keeps its last value at the end.
+	PageToken string           `json:"page_token,omitempty"`
+	IsAtEnd   bool             `json:"at_end"`
+	RowCounts map[string]int64 `json:"row_counts"`
+	IsDropped map[string]bool  `json:"dropped_sources"`
+	// CSVFields names the fields that have a column.
+	CSVFields []string `json:"csv_fields,omitempty"`
+}
+
+func newCheckpoint(search Search) checkpoint {
+	return checkpoint{
+		Version: checkpointVersion, Search: search, StartedAt: time.Now().UTC().Truncate(time.Second),
+		Content:   Content{SHA256: hex.EncodeToString(sha256.New().Sum(nil))},
+		RowCounts: map[string]int64{}, IsDropped: map[string]bool{},
+	}
+}
+
+func (c *checkpoint) countRows() (rowCount int64) {
+	for _, sourceRowCount := range c.RowCounts {
+		rowCount += sourceRowCount
+	}
+	return rowCount
+}
+
+func (e *exporter) saveCheckpoint() error {
+	if err := e.output.Sync(); err != nil {
+		return err
+	}
+	e.state.SHA256, e.lastSaveTime = hex.EncodeToString(e.digest.Sum(nil)), time.Now()
+	return writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state)
+}
+
+// restoreState sets the state from the files of an earlier run. It returns the manifest if that run finished.
+func (e *exporter) restoreState(search Search) (*Manifest, error) {
+	saved, err := readJSONFile[checkpoint](GetCheckpointPath(e.OutputPath), checkpointVersion)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := readJSONFile[Manifest](GetManifestPath(e.OutputPath), manifestVersion)
+	if err != nil {
+		return nil, err
+	}
+	info, err := e.output.Stat()
+	switch {
+	case err != nil:
+		return nil, err
+	case saved != nil && (info.Size() > 0 || (saved.ByteCount == 0 && saved.isEqual(search))):
+		return nil, e.resumeFrom(saved, search)
+	case info.Size() == 0:
+		// The output is new, or the user deleted it to start again.
+		e.state = newCheckpoint(search)
+		if manifest != nil {
+			return nil, os.Remove(GetManifestPath(e.OutputPath))
+		}
+		return nil, nil
+	case manifest == nil:
+		return nil, e.refuseOutput("already exists and has no checkpoint or manifest")
+	case info.Size() != manifest.ByteCount:
+		return nil, e.refuseOutput("has changed since it was exported")
+	default:
+		return manifest, e.verifyOutput(manifest.Search, search, manifest.Content)
+	}
+}
+
+func (e *exporter) resumeFrom(saved *checkpoint, search Search) error {
+	if saved.RowCounts == nil || saved.IsDropped == nil || (saved.ByteCount > 0 && saved.PageToken == "" && !saved.IsAtEnd) {
+		return e.refuseOutput("has a damaged checkpoint")
+	}
+	if err := e.verifyOutput(saved.Search, search, saved.Content); err != nil {
+		return err
+	}
+	// A checkpoint of no bytes matches any file, so also require that the file starts as an export does.
+	expected := []byte(jsonLinePrefix)
+	if search.Format == formatCSV {
+		expected = []byte(csvHeaderPrefix)
+	}
+	actual, err := io.ReadAll(io.NewSectionReader(e.output, 0, int64(len(expected))))
+	if err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(expected, actual) {
+		return e.refuseOutput("is not the file that its checkpoint describes")
+	}
+	e.state, e.isStarted = *saved, true
+	return e.output.Truncate(saved.ByteCount)
+}
+
+func (s Search) isEqual(other Search) bool {
+	return s.Query == other.Query && s.Order == other.Order && s.Format == other.Format && slices.Equal(s.SelectedSources, other.SelectedSources)
+}
+
+// verifyOutput checks that the output belongs to the requested search and starts with content. It fills the digest.
+func (e *exporter) verifyOutput(saved, requested Search, content Content) error {
+	if !saved.isEqual(requested) {
+		return e.refuseOutput(fmt.Sprintf("holds the export of another search (query %q, order %s, sources %q)", saved.Query, saved.Order, saved.SelectedSources))
+	}
+	if _, err := io.Copy(e.digest, io.NewSectionReader(e.output, 0, content.ByteCount)); err != nil {
+		return err
+	}
+	if hex.EncodeToString(e.digest.Sum(nil)) != content.SHA256 {
+		return e.refuseOutput("has changed since it was exported")
+	}
+	return nil
+}
+
+func (e *exporter) refuseOutput(reason string) error {
+	return fmt.Errorf("output file %q %s; choose another path, or delete the file to start again", e.OutputPath, reason)
+}

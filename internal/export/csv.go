@@ -1,0 +1,176 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+const (
+	csvHeaderPrefix = "source,id"
+	// maxSampledFields bounds the columns that the first rows can add, for sources whose member names are data.
+	maxSampledFields = 200
+	// renamedFieldPrefix precedes the column name of a field that is called like a fixed column.
+	renamedFieldPrefix = "fields."
+	// formulaTriggers start a formula, in ASCII and in full width.
+	formulaTriggers = "=+-@＝＋－＠"
+)
+
+// appendCSVBatch appends the header before the first row. The header cannot change later, so the members that have
+// no column go into the last one, other_fields, as a JSON object.
+func (e *exporter) appendCSVBatch(ctx context.Context, buffer []byte, batch *client.Batch) (_ []byte, err error) {
+	hasLateColumn := e.state.Order != api.OrderInterleave
+	if e.state.ByteCount == 0 && (len(batch.Rows) > 0 || batch.NextPageToken == "") {
+		if e.state.CSVFields, err = e.chooseFields(ctx, batch.Rows); err != nil {
+			return nil, err
+		}
+		buffer = appendCSVHeader(buffer, e.state.CSVFields, hasLateColumn)
+	}
+	encoder := newCSVEncoder(e.state.CSVFields, hasLateColumn)
+	for _, row := range batch.Rows {
+		if buffer, err = encoder.appendRow(buffer, row); err != nil {
+			return nil, fmt.Errorf("fields of a row of source %q: %w", row.Source, err)
+		}
+	}
+	return buffer, nil
+}
+
+// chooseFields returns the sorted names of the fields that the selected sources declare or the first rows have.
+func (e *exporter) chooseFields(ctx context.Context, rows []api.Row) ([]string, error) {
+	list, err := e.server.ListSources(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the fields for the CSV header: %w", err)
+	}
+	names := map[string]bool{}
+	var parsed record.Record
+	for _, row := range rows {
+		if _, err := parsed.ParseFields(row.Fields); err != nil {
+			continue // appendRow reports it.
+		}
+		for _, member := range parsed.Members {
+			if len(names) < maxSampledFields {
+				names[string(member.Name)] = true
+			}
+		}
+	}
+	for _, source := range list.Sources {
+		if len(e.state.SelectedSources) == 0 || slices.Contains(e.state.SelectedSources, source.Name) {
+			for name := range source.Fields {
+				names[name] = true
+			}
+		}
+	}
+	delete(names, "id")
+	return slices.Sorted(maps.Keys(names)), nil
+}
+
+func appendCSVHeader(buffer []byte, fields []string, hasLateColumn bool) []byte {
+	buffer = append(buffer, csvHeaderPrefix...)
+	if hasLateColumn {
+		buffer = append(buffer, ",late"...)
+	}
+	for _, name := range fields {
+		if name == "source" || name == "late" || name == "other_fields" || strings.HasPrefix(name, renamedFieldPrefix) {
+			name = renamedFieldPrefix + name
+		}
+		buffer = appendTextCell(append(buffer, ','), []byte(name))
+	}
+	return append(buffer, ",other_fields\r\n"...)
+}
+
+type csvEncoder struct {
+	columnIndexes map[string]int
+	hasLateColumn bool
+	// The rest is working memory. values holds the JSON text of each column.
+	parsed, others record.Record
+	values         [][]byte
+	text           []byte
+}
+
+func newCSVEncoder(fields []string, hasLateColumn bool) *csvEncoder {
+	encoder := &csvEncoder{columnIndexes: map[string]int{}, hasLateColumn: hasLateColumn, values: make([][]byte, len(fields))}
+	for index, name := range fields {
+		encoder.columnIndexes[name] = index
+	}
+	return encoder
+}
+
+func (c *csvEncoder) appendRow(buffer []byte, row api.Row) ([]byte, error) {
+	if _, err := c.parsed.ParseFields(row.Fields); err != nil {
+		return nil, err
+	}
+	clear(c.values)
+	c.others.Members = c.others.Members[:0]
+	for _, member := range c.parsed.Members {
+		if index, ok := c.columnIndexes[string(member.Name)]; ok {
+			c.values[index] = member.Value
+		} else {
+			c.others.Members = append(c.others.Members, member)
+		}
+	}
+	buffer = appendTextCell(append(appendTextCell(buffer, []byte(row.Source)), ','), []byte(row.ID))
+	if c.hasLateColumn {
+		buffer = strconv.AppendBool(append(buffer, ','), row.Late)
+	}
+	for _, value := range c.values {
+		buffer = c.appendValueCell(append(buffer, ','), value)
+	}
+	if buffer = append(buffer, ','); len(c.others.Members) > 0 {
+		c.text = c.others.AppendFields(c.text[:0])
+		buffer = appendTextCell(buffer, c.text)
+	}
+	return append(buffer, "\r\n"...), nil
+}
+
+// appendValueCell leaves a number unquoted and unescaped: it cannot be a formula, even when it is negative.
+func (c *csvEncoder) appendValueCell(buffer, value []byte) []byte {
+	switch {
+	case value == nil || value[0] == 'n':
+		return buffer
+	case value[0] == '"':
+		c.text = record.AppendUnescaped(c.text[:0], value[1:len(value)-1])
+		return appendTextCell(buffer, c.text)
+	case value[0] == '[' || value[0] == '{':
+		return appendTextCell(buffer, value)
+	default:
+		return append(buffer, value...)
+	}
+}
+
+// appendTextCell always quotes, which encoding/csv cannot, so that a semicolon or tab in text does not look like
+// the start of another cell. It puts an apostrophe before a possible formula, and before an apostrophe, so that
+// removing one leading apostrophe always restores the text.
+func appendTextCell(buffer, text []byte) []byte {
+	buffer = append(buffer, '"')
+	if needsApostrophe(text) {
+		buffer = append(buffer, '\'')
+	}
+	for {
+		index := bytes.IndexByte(text, '"')
+		if index < 0 {
+			return append(append(buffer, text...), '"')
+		}
+		buffer, text = append(append(buffer, text[:index+1]...), '"'), text[index+1:]
+	}
+}
+
+func needsApostrophe(text []byte) bool {
+	if len(text) > 0 && (text[0] == '\'' || text[0] < ' ') {
+		return true
+	}
+	// Some spreadsheets trim a cell before they read it.
+	first, _ := utf8.DecodeRune(bytes.TrimLeftFunc(text, func(character rune) bool {
+		return unicode.IsSpace(character) || !unicode.IsGraphic(character)
+	}))
+	return strings.ContainsRune(formulaTriggers, first)
+}

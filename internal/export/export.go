@@ -1,0 +1,175 @@
+// Package export writes all the results of a query to a file, and resumes exactly after any interruption.
+//
+// Invariant: the checkpoint file describes a prefix of the output that is already on disk, and holds the token that
+// continues after it. A rerun verifies that prefix, truncates what follows, and continues from the token. The
+// manifest is written last, and replaces the checkpoint.
+package export
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+)
+
+// checkpointInterval bounds the rate of fsync calls, and the work that a crash loses.
+const checkpointInterval = 500 * time.Millisecond
+
+// The formats, named as their file extensions.
+const (
+	formatJSONL = "jsonl"
+	formatCSV   = "csv"
+)
+
+// Options describes an export.
+type Options struct {
+	// OutputPath ends in .jsonl or .csv.
+	OutputPath string
+	// Request has a Query. Its DropSources apply when the export resumes.
+	Request api.SearchRequest
+	// OnProgress, if set, receives the number of rows in the output: at the start, and after each batch.
+	OnProgress func(rowCount int64)
+}
+
+// GetManifestPath returns the path of the manifest of the export at outputPath.
+func GetManifestPath(outputPath string) string { return outputPath + ".manifest.json" }
+
+// GetCheckpointPath returns the path of the file that exists while the export at outputPath is unfinished.
+func GetCheckpointPath(outputPath string) string { return outputPath + ".checkpoint" }
+
+type exporter struct {
+	Options
+	server *client.Client
+	output *os.File
+	// digest has consumed the first state.ByteCount bytes of output.
+	digest hash.Hash
+	state  checkpoint
+	// isStarted is true once a checkpoint file for state exists.
+	isStarted    bool
+	lastSaveTime time.Time
+	buffer       []byte
+}
+
+// Run starts or resumes an export and returns its manifest. If the export is already finished, Run verifies the
+// output and changes nothing. It refuses to overwrite a file that is not part of the same export.
+func Run(ctx context.Context, server *client.Client, options Options) (manifest *Manifest, err error) {
+	format := strings.ToLower(strings.TrimPrefix(filepath.Ext(options.OutputPath), "."))
+	if format != formatJSONL && format != formatCSV {
+		return nil, fmt.Errorf("output file %q must end in .jsonl or .csv", options.OutputPath)
+	}
+	output, isCreated, err := openOutput(options.OutputPath)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, output.Close()) }()
+
+	e := &exporter{Options: options, server: server, output: output, digest: sha256.New()}
+	manifest, err = e.restoreState(Search{
+		Query:           options.Request.Query,
+		Order:           cmp.Or(options.Request.Order, api.OrderInterleave),
+		SelectedSources: slices.Compact(slices.Sorted(slices.Values(options.Request.Sources))),
+		Format:          format,
+	})
+	if err == nil && manifest == nil {
+		manifest, err = e.runToEnd(ctx)
+	}
+	if err != nil && isCreated && !e.isStarted {
+		err = errors.Join(err, os.Remove(options.OutputPath))
+	}
+	return manifest, err
+}
+
+func (e *exporter) runToEnd(ctx context.Context) (*Manifest, error) {
+	if !e.state.IsAtEnd {
+		err := e.copyRows(ctx)
+		if e.isStarted {
+			err = errors.Join(err, e.saveCheckpoint())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	manifest, err := e.buildManifest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeJSONFile(GetManifestPath(e.OutputPath), manifest); err != nil {
+		return nil, err
+	}
+	return manifest, os.Remove(GetCheckpointPath(e.OutputPath))
+}
+
+// buildRequest returns the request for the rows after the current state.
+func (e *exporter) buildRequest() api.SearchRequest {
+	if e.state.PageToken == "" {
+		return e.Request
+	}
+	return api.SearchRequest{PageToken: e.state.PageToken, AllowIncomplete: e.Request.AllowIncomplete, DropSources: e.Request.DropSources}
+}
+
+func (e *exporter) copyRows(ctx context.Context) error {
+	e.reportProgress()
+	for batch, err := range e.server.Export(ctx, e.buildRequest()) {
+		if err != nil {
+			return err
+		}
+		if !e.isStarted {
+			// The output may hold bytes only while a checkpoint claims it.
+			if err := writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state); err != nil {
+				return err
+			}
+			e.isStarted = true
+		}
+		if err := e.writeBatch(ctx, batch); err != nil {
+			return err
+		}
+		if time.Since(e.lastSaveTime) >= checkpointInterval {
+			if err := e.saveCheckpoint(); err != nil {
+				return err
+			}
+		}
+		e.reportProgress()
+	}
+	return nil
+}
+
+// writeBatch advances the state only if the whole batch was written.
+func (e *exporter) writeBatch(ctx context.Context, batch *client.Batch) (err error) {
+	if e.state.Format == formatCSV {
+		e.buffer, err = e.appendCSVBatch(ctx, e.buffer[:0], batch)
+	} else {
+		e.buffer = appendJSONLines(e.buffer[:0], batch.Rows)
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := e.output.WriteAt(e.buffer, e.state.ByteCount); err != nil {
+		return err
+	}
+	e.digest.Write(e.buffer)
+	e.state.ByteCount += int64(len(e.buffer))
+	for _, row := range batch.Rows {
+		e.state.RowCounts[row.Source]++
+	}
+	for _, name := range e.Request.DropSources {
+		e.state.IsDropped[name] = true
+	}
+	e.state.PageToken, e.state.IsAtEnd = cmp.Or(batch.NextPageToken, e.state.PageToken), batch.NextPageToken == ""
+	return nil
+}
+
+func (e *exporter) reportProgress() {
+	if e.OnProgress != nil {
+		e.OnProgress(e.state.countRows())
+	}
+}

@@ -1,0 +1,40 @@
+package terminal
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+func TestFormatTableAlignsWideTextAndRemovesControls(t *testing.T) {
+	table, err := FormatTable([]api.Row{
+		{Source: "mail", ID: "東京", Fields: json.RawMessage(`{"n":1,"time":"2024-03-01T09:00:00+01:00","subject":"a\r\n\u001b[2J\u009b\u202e"}`)},
+		{Source: "chat", ID: "\x07", Late: true, Fields: json.RawMessage(`{"text":"` + strings.Repeat("語", 1000) + `"}`)},
+	}, nil, 62)
+	require.NoError(t, err)
+	assert.Equal(t, ""+
+		"SOURCE       ID    TIME (UTC)           SUMMARY\n"+
+		"mail         東京  2024-03-01 08:00:00  a \uFFFD[2J\uFFFD\uFFFD | n=1\n"+
+		"chat (late)  \uFFFD                          語語語語語語語語語語…\n", table)
+}
+
+func TestWriteJSONEscapesTerminalControls(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, WriteJSON(&output, json.RawMessage("\"<\u009b\x7f\u202eé>\"")))
+	assert.Equal(t, `"<\u009b\u007f\u202eé>"`+"\n", output.String())
+}
+
+func TestFormatErrorPointsAtPosition(t *testing.T) {
+	problem := &api.Problem{Code: api.CodeInvalidQuery, Detail: "unclosed quote", Position: 4}
+	assert.Equal(t, "invalid_query: unclosed quote\n  東京 \"a\n       ^", FormatError(problem, "東京\n\"a"))
+
+	problem.Position = 501
+	lines := strings.Split(FormatError(problem, strings.Repeat("a", 500)+`"`+strings.Repeat("b", 500)), "\n")
+	assert.Len(t, []rune(lines[1]), 78)
+	assert.Equal(t, '"', []rune(lines[1])[strings.Index(lines[2], "^")])
+}

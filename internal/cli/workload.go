@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -129,4 +130,11 @@ func newAdminClients(addresses []string) (clients admin.Clients) {
 		clients = append(clients, admin.NewClient(address))
 	}
 	return clients
+}
+
+// delayGarbageCollection spends up to 2 GiB to make collections rare, because each one delays the replies that
+// arrive while it scans the stacks of thousands of walks.
+func delayGarbageCollection() {
+	debug.SetGCPercent(2000)
+	debug.SetMemoryLimit(2 << 30)
 }

@@ -54,6 +54,7 @@ func (f *workloadProbeFlags) runProbe(command *cobra.Command, _ []string) (err e
 		}
 		defer func() { err = errors.Join(err, target.Cluster.Close()) }()
 	}
+	delayGarbageCollection()
 	result, err := workload.Probe(command.Context(), f.spec, target, f.schedule)
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,9 +13,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/workload"
 	"github.com/fedsearch/fedsearch/internal/workload/report"
 )
-
-// loadGeneratorGCPercent trades memory for rare collections, each of which scans the stacks of thousands of walks.
-const loadGeneratorGCPercent = 400
 
 type workloadRunFlags struct {
 	options workload.Options
@@ -79,7 +75,7 @@ func (f *workloadRunFlags) runFiles(command *cobra.Command, paths []string) erro
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(loadGeneratorGCPercent)
+	delayGarbageCollection()
 	for _, spec := range specs {
 		f.options.ReportProgress = func(message string) { command.PrintErrf("%s: %s\n", spec.Name, message) }
 		result, runErr := f.runSpec(command.Context(), spec)

@@ -7,14 +7,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
 )
@@ -44,11 +41,6 @@ func New(nodeURLs []string, timeouts Timeouts, transport http.RoundTripper) *Cli
 		client.nodeURLs = append(client.nodeURLs, strings.TrimRight(nodeURL, "/"))
 	}
 	return client
-}
-
-// NewTransport returns a transport that keeps every connection open and asks for no compression.
-func NewTransport() http.RoundTripper {
-	return &http.Transport{MaxIdleConnsPerHost: math.MaxInt32, DisableCompression: true}
 }
 
 // Close closes the idle connections.
@@ -116,9 +108,7 @@ func (c *Client) attemptSearch(ctx context.Context, request *api.SearchRequest, 
 	reply.Latency = time.Since(reply.StartTime)
 	if reply.Page, err = parsePage(body.Bytes()); err != nil {
 		reply.Malformed = err.Error()
-		return nil
 	}
-	reply.Page.BodyDigest = xxh3.Hash(body.Bytes())
 	return nil
 }
 

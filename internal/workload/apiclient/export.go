@@ -80,6 +80,10 @@ func readExport(body io.Reader, emit func(*Reply)) *Reply {
 	}
 	// After a read error, Scan yields the partial line that precedes it.
 	for lines.Scan() && lines.Err() == nil {
+		if row, ok := parseCompactRow(lines.Bytes(), `{"row":`, "}"); ok {
+			rows = append(rows, row)
+			continue
+		}
 		line, err := parseJSON(lines.Bytes())
 		if err != nil {
 			return &Reply{Malformed: err.Error()}

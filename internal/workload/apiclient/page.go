@@ -36,7 +36,6 @@ type Page struct {
 func DigestFields(fields []byte) uint64 { return xxh3.Hash(fields) }
 
 // parseJSON validates data and returns a view of it. Strings taken from the view must be cloned to outlive data.
-// A load generator cannot afford encoding/json, which needs as much CPU for a page as the engine does.
 func parseJSON(data []byte) (gjson.Result, error) {
 	if !gjson.ValidBytes(data) {
 		return gjson.Result{}, errors.New("the body is not valid JSON")
@@ -44,12 +43,14 @@ func parseJSON(data []byte) (gjson.Result, error) {
 	return gjson.Parse(unsafe.String(unsafe.SliceData(data), len(data))), nil
 }
 
+// parsePage overwrites body.
 func parsePage(body []byte) (*Page, error) {
+	page := &Page{BodyDigest: xxh3.Hash(body)}
+	page.Rows, body = cutCompactRows(body)
 	document, err := parseJSON(body)
 	if err != nil {
 		return nil, err
 	}
-	page := &Page{Rows: make([]Row, 0, api.DefaultPageSize)}
 	for key, value := range document.ForEach {
 		switch key.Str {
 		case "rows":

@@ -141,6 +141,12 @@ func TestRunReportsDroppedSource(t *testing.T) {
 	assert.Contains(t, manifest.SourcesLeftOut, OmittedSource{Source: "chat", Reason: api.StatusDropped})
 }
 
+func TestRunReportsSourceThatEngineDropped(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.handler.Intercept(nil, apitest.Reply(api.Explanation{Sources: []api.SourceExplanation{{Source: "chat", Status: api.StatusDropped}}}))
+	assert.False(t, f.runExport().Complete)
+}
+
 func TestRunChangesNoFileWhenItRefuses(t *testing.T) {
 	unrelated := bytes.Repeat([]byte("notes\n"), 1000)
 	for _, scenario := range []struct {

@@ -40,7 +40,7 @@ type OmittedSource struct {
 func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 	// The token says which sources the walk had. The query would describe the sources of today.
 	request := e.buildRequest()
-	request.DropSources = nil
+	request.DropSources = slices.Sorted(maps.Keys(e.state.IsDropped))
 	explanation, err := e.server.Explain(ctx, api.ExplainRequest{SearchRequest: request})
 	if err != nil {
 		return nil, fmt.Errorf("list the searched sources for the manifest: %w", err)
@@ -51,7 +51,7 @@ func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 		RowCount: e.state.countRows(), RowCounts: maps.Clone(e.state.RowCounts),
 		Complete: len(e.state.IsDropped) == 0, SourcesLeftOut: []OmittedSource{},
 	}
-	for _, name := range slices.Sorted(maps.Keys(e.state.IsDropped)) {
+	for _, name := range request.DropSources {
 		manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: api.StatusDropped})
 	}
 	for _, source := range explanation.Sources {
@@ -60,6 +60,8 @@ func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 		case source.Searched:
 			manifest.RowCounts[source.Source] = e.state.RowCounts[source.Source]
 		default:
+			// The engine itself drops a source that cannot serve the order, if the request allows that.
+			manifest.Complete = manifest.Complete && source.Status != api.StatusDropped
 			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: source.Source, Reason: source.Status, Detail: source.Detail})
 		}
 	}

@@ -1,6 +1,9 @@
 package match
 
 import (
+	"math"
+	"unicode/utf8"
+
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -29,8 +32,13 @@ func (n *scalarNode) evaluate(state *evaluation) verdict {
 
 func newKeywordTest(predicates []*query.Predicate, buffers *normalizer) scalarTest {
 	needles := make(needleSet, len(predicates))
+	// Bit i is set if a keyword may start with a byte whose low five bits, the same in both ASCII cases, are i.
+	var initials uint32
 	for index, predicate := range predicates {
 		keyword := buffers.foldKeyword([]byte(predicate.Value))
+		if initials |= 1 << (keyword[0] % 32); predicate.Value == "" {
+			initials = math.MaxUint32
+		}
 		if predicate.Operator == query.OpPrefix {
 			keyword = keyword[:len(keyword)-1]
 		}
@@ -38,6 +46,10 @@ func newKeywordTest(predicates []*query.Predicate, buffers *normalizer) scalarTe
 	}
 	needles.buildIndex()
 	return func(text []byte, buffers *normalizer) bool {
+		// Only a character that is not ASCII can change the one before it.
+		if len(text) >= 2 && text[0]|text[1] < utf8.RuneSelf && initials>>(text[0]%32)&1 == 0 {
+			return false
+		}
 		return needles.findLongestPrefix(buffers.foldKeyword(text)) >= 0
 	}
 }

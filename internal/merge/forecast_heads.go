@@ -19,6 +19,9 @@ const (
 	burstinessScale = 64
 	// burstinessWeight is the number of past repeats that State.Burstiness remembers.
 	burstinessWeight = 48
+	// initialSpacingWeight is the number of rows of each source that the initial estimate of equal shares counts as,
+	// and maxSpacingWeight the number that SourceState.Spacing remembers.
+	initialSpacingWeight, maxSpacingWeight = 8, 96
 	// learningRows is the number of delivered rows after which State.Burstiness is fully trusted.
 	learningRows = 400
 )
@@ -74,7 +77,7 @@ func (m *timeMerge) forecastHeads() {
 		if rank == 0 && m.missCount > 0 { // This source has run out of rows, so it may be in a burst.
 			repeats = float64(rowCount)
 		}
-		m.requestRepeats(index, repeats, rowCount-headCount)
+		m.requestRepeats(index, repeats, rowCount-headCount, rowsBefore < float64(rowCount))
 		openShare += shares[index]
 		if state.HasHead && !state.HasTimedOut {
 			rowsBefore++
@@ -85,7 +88,7 @@ func (m *timeMerge) forecastHeads() {
 
 // requestRepeats asks the source at index for its head, for the rows that follow it within the page, of which
 // repeats are expected and fewer than maxMatches possible, and for one more that shows where its next page starts.
-func (m *timeMerge) requestRepeats(index int, repeats float64, maxMatches int) {
+func (m *timeMerge) requestRepeats(index int, repeats float64, maxMatches int, isLikely bool) {
 	if m.isLastBatch(index) {
 		return
 	}
@@ -101,7 +104,7 @@ func (m *timeMerge) requestRepeats(index int, repeats float64, maxMatches int) {
 		demand.MinMatches = int64(repeats) + 2
 	}
 	// The last row of a reply is seen but not consumed, so only a checkpoint lets an opaque cursor advance.
-	if state.Position.Skip > 0 && state.Position.Skip+demand.MinRows < int64(planned.Window) {
+	if isLikely && (state.HasHead || state.Position.Skip > 0) && state.Position.Skip+demand.MinRows < int64(planned.Window) {
 		demand.Checkpoint, demand.CheckpointRows = true, 1+int64(max(repeats-float64(2*math.Sqrt(repeats)), 0)*gap)
 	}
 	m.request(index, demand)
@@ -120,11 +123,11 @@ func (m *timeMerge) updateEstimates() {
 			continue
 		}
 		if rowCount > 0 && m.plan.Sources[index].IsFiltered {
-			state.MatchGap = state.MatchGap.update(max(state.Position.RowCount-rowCount, 0), rowCount, matchCount)
+			state.MatchGap = state.MatchGap.update(state.MatchGap.getWeight(max(state.Position.RowCount-rowCount, 0)), rowCount, matchCount)
 		}
 		if pageRows > 0 {
-			// The initial estimate of equal shares counts as eight rows of each source.
-			state.Spacing = state.Spacing.update(m.state.RowOffset-pageRows+8*int64(len(m.heads)), pageRows, matchCount)
+			weight := min(initialSpacingWeight+(m.state.RowOffset-pageRows)*gapScale/state.Spacing.getScaled(), maxSpacingWeight)
+			state.Spacing = state.Spacing.update(weight*gapScale, pageRows, matchCount)
 		}
 	}
 	burstiness := float64(int64(m.state.Burstiness)*burstinessWeight+repeats*burstinessScale) / (burstinessWeight + max(expectedRepeats, 0))

@@ -207,6 +207,9 @@ func (f *turnForecast) buildDemand(index int) scan.Demand {
 		demand.MinMatches, demand.MaxRows = 1, window-position.RowCount
 		demand.MinRows = max(demand.MinRows, min(int64(gap*openingRows/denseGap), demand.MaxRows))
 	}
+	if forecast.turnCount > 1 && (position.RowCount+demand.MinRows)%window != 0 {
+		demand.MinRows += demand.MinRows / 8 // The windows after the first depend on what that one holds.
+	}
 	// With several turns in one reply the page ends inside it, and the rows before the position would pile up.
 	if position.Skip >= max(minCheckpointSkip, demand.MinRows/2) && position.Skip+demand.MinRows < window {
 		demand.Checkpoint, demand.CheckpointRows = true, demand.MinRows*(forecast.turnCount-1)/forecast.turnCount/2

@@ -34,9 +34,8 @@ func (g Gap) getWeight(rowCount int64) int64 {
 	return min(rowCount*gapScale*gapScale/g.getScaled(), maxGapWeight*gapScale)
 }
 
-// update returns the estimate after eventCount events in rowCount more rows. It rested on priorRowCount rows.
-func (g Gap) update(priorRowCount, rowCount, eventCount int64) Gap {
-	weight := g.getWeight(priorRowCount)
+// update returns the estimate after eventCount events in rowCount more rows. It rested on weight scaled events.
+func (g Gap) update(weight, rowCount, eventCount int64) Gap {
 	expected := rowCount * gapScale / g.getScaled()
 	if eventCount > surpriseFactor*(expected+1) || expected > surpriseFactor*(eventCount+1) {
 		weight = 0

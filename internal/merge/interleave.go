@@ -83,10 +83,10 @@ func (w *Walk) continueTurn() error {
 	state, index := w.state, w.state.Turn
 	current, sourceState := &w.inputs[index], &state.Sources[index]
 	startRowCount := max(sourceState.Position.RowCount-int64(state.TurnRows), 0)
-	windowRows := w.getWindow(index, startRowCount, sourceState.MatchGap) - state.TurnRows
-	if windowRows > 0 && current.countBufferedRows() == 0 {
+	if current.countBufferedRows() == 0 {
 		return w.refillTurn(startRowCount)
 	}
+	windowRows := w.getWindow(index, startRowCount, sourceState.MatchGap) - state.TurnRows
 	rowCount, hasMatch := current.countRowsBeforeMatch()
 	rowCount = max(min(rowCount, windowRows), 0)
 	w.skipRows(index, rowCount)
@@ -99,7 +99,7 @@ func (w *Walk) continueTurn() error {
 	// A turn ends with the row that completes it, never later, so that a page boundary there changes nothing.
 	if rowCount >= windowRows || state.TurnMatches >= getMatchLimit(startRowCount) {
 		if w.plan.Sources[index].IsFiltered {
-			sourceState.MatchGap = sourceState.MatchGap.update(startRowCount, int64(state.TurnRows), int64(state.TurnMatches))
+			sourceState.MatchGap = sourceState.MatchGap.update(sourceState.MatchGap.getWeight(startRowCount), int64(state.TurnRows), int64(state.TurnMatches))
 		}
 		if startRowCount < getOpeningRows(&w.plan.Sources[index]) {
 			w.isSlotless = ListSlotless(w.plan, state)

@@ -30,8 +30,10 @@ func (i Instant) Compare(other Instant) int {
 func newInstant(rowTime time.Time, hasTime bool, order source.Order) Instant {
 	nanos := int16(rowTime.Nanosecond() % 1000)
 	switch {
+	case order == source.OrderNewest && hasTime && nanos > 0:
+		return Instant{Micros: -rowTime.UnixMicro() - 1, Nanos: 1000 - nanos}
 	case order == source.OrderNewest && hasTime:
-		return Instant{Micros: -rowTime.UnixMicro(), Nanos: 999 - nanos}
+		return Instant{Micros: -rowTime.UnixMicro()}
 	case order == source.OrderNewest:
 		return Instant{Micros: WalkEnd}
 	case hasTime:

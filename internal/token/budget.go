@@ -54,7 +54,7 @@ func (s sizing) getReducedWidth(order api.Order, planned *plan.Source) int {
 		width += merge.GapWidth
 	}
 	if order != api.OrderInterleave {
-		width += boundShiftWidth + boundDeltaWidth + 1 + merge.GapWidth
+		width += boundUnitWidth + boundDeltaWidth + 1 + merge.GapWidth
 	}
 	return width
 }

@@ -22,15 +22,9 @@ const (
 	statusWidth      = 2
 	shortSkipWidth   = 5
 	extremeWidth     = 32
-	nanosWidth       = 10
-	burstinessWidth  = 8
-	boundShiftWidth  = 6
-	boundDeltaWidth  = 10
 
 	// statusAtEnd follows the values of merge.Status. It stands for an active source whose position is AtEnd.
 	statusAtEnd = 3
-	// shiftWalkStart and shiftWalkEnd are the shifts that stand for the bounds that are not times.
-	shiftWalkStart, shiftWalkEnd = 63, 62
 
 	maxRowOffset = 1<<50 - 2
 )
@@ -44,8 +38,6 @@ type layout struct {
 	// boundBase is the time from which the bounds are measured.
 	boundBase int64
 }
-
-func isTime(micros int64) bool { return micros != scan.WalkStart && micros != scan.WalkEnd }
 
 type stateEncoder struct {
 	*bitstream.Writer
@@ -91,34 +83,6 @@ func (d *stateDecoder) readState() *merge.State {
 		d.readSource(&d.plan.Sources[index], &state.Sources[index])
 	}
 	return state
-}
-
-func (e *stateEncoder) writeWatermark(state *merge.State) {
-	e.boundBase = state.Watermark.Instant.Micros
-	e.WriteBits(uint64(e.boundBase), 64)
-	e.WriteBits(uint64(state.Watermark.Instant.Nanos), nanosWidth)
-	e.WriteCount(int64(state.Watermark.SourceRank))
-	e.WriteBits(uint64(state.Burstiness), burstinessWidth)
-	if isTime(e.boundBase) {
-		return
-	}
-	e.boundBase = scan.WalkEnd
-	for index := range state.Sources {
-		if current := &state.Sources[index]; current.IsOwed() && isTime(current.Bound) {
-			e.boundBase = min(e.boundBase, current.Bound)
-		}
-	}
-	e.WriteBits(uint64(e.boundBase), 64)
-}
-
-func (d *stateDecoder) readWatermark(state *merge.State) {
-	d.boundBase = int64(d.ReadBits(64))
-	state.Watermark.Instant = scan.Instant{Micros: d.boundBase, Nanos: int16(d.ReadBits(nanosWidth))}
-	state.Watermark.SourceRank = int(d.ReadCount(int64(len(state.Sources) - 1)))
-	state.Burstiness = uint8(d.ReadBits(burstinessWidth))
-	if !isTime(d.boundBase) {
-		d.boundBase = int64(d.ReadBits(64))
-	}
 }
 
 func (e *stateEncoder) writeSource(planned *plan.Source, state *merge.SourceState, isReduced bool) {
@@ -178,41 +142,6 @@ func (d *stateDecoder) readSource(planned *plan.Source, state *merge.SourceState
 		state.IsRecovering = d.ReadBool()
 		d.readCursor(position)
 	}
-}
-
-// writeBound rounds the bound down on a grid that is finer the nearer it is to boundBase. The grid is absolute, so
-// a bound that passes through many tokens is rounded only once.
-func (e *stateEncoder) writeBound(state *merge.SourceState) {
-	shift, delta := 0, int64(0)
-	switch {
-	case state.Bound == scan.WalkEnd:
-		shift = shiftWalkEnd
-	case state.Bound < e.boundBase:
-		shift = shiftWalkStart
-	default:
-		shift = max(bits.Len64(uint64(state.Bound-e.boundBase))-boundDeltaWidth, 0)
-		if (state.Bound>>shift-e.boundBase>>shift)>>boundDeltaWidth > 0 {
-			shift++
-		}
-		delta = state.Bound>>shift - e.boundBase>>shift
-	}
-	e.WriteBits(uint64(shift), boundShiftWidth)
-	e.WriteBits(uint64(delta), boundDeltaWidth)
-	e.WriteBool(state.HasHead && shift != shiftWalkStart)
-	e.WriteBits(uint64(state.Spacing), merge.GapWidth)
-}
-
-func (d *stateDecoder) readBound(state *merge.SourceState) {
-	shift, delta := d.ReadBits(boundShiftWidth), int64(d.ReadBits(boundDeltaWidth))
-	switch shift {
-	case shiftWalkStart:
-		state.Bound = scan.WalkStart
-	case shiftWalkEnd:
-		state.Bound = scan.WalkEnd
-	default:
-		state.Bound = max((d.boundBase>>shift+delta)<<shift, d.boundBase)
-	}
-	state.HasHead, state.Spacing = d.ReadBool(), merge.Gap(d.ReadBits(merge.GapWidth))
 }
 
 func (e *stateEncoder) writeGuard(planned *plan.Source, guard *scan.Guard) {

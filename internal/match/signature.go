@@ -44,7 +44,7 @@ type signer struct {
 
 // addNeedles builds the table and returns the signature of each needle, in order.
 func (s *signer) addNeedles(needles []needle) []uint64 {
-	const minSlots, maxSlots, slotsPerKey = 128, 2048, 4
+	const minSlots, maxSlots, slotsPerKey = 32, 2048, 4
 	keyLength, keyCount := maxKeyLength, 0
 	for _, current := range needles {
 		for run, isPrefix := range iterateRuns(current.text) {

@@ -10,9 +10,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
-// headFilterBits is the base-2 logarithm of the number of bits in textField.heads.
-const headFilterBits = 13
-
 // textField holds every term that a filter seeks in one text field, so that one pass over a value serves them all.
 type textField struct {
 	name string
@@ -25,7 +22,7 @@ type textField struct {
 	// signatures holds, by needle id, the bits that the signature of a value with that needle must have.
 	signatures []uint64
 	// heads is a Bloom filter of the needles' first bytes, as many as headMask selects.
-	heads    [1 << headFilterBits / 64]uint64
+	heads    []uint64
 	headMask uint32
 }
 
@@ -92,6 +89,7 @@ func (f *textField) buildIndexes() {
 	for _, current := range f.needles {
 		headLength = min(headLength, len(current.text))
 	}
+	f.heads = make([]uint64, 8+len(f.needles))
 	f.headMask = 1<<(8*headLength) - 1
 	for _, current := range f.needles {
 		var head [4]byte
@@ -102,8 +100,10 @@ func (f *textField) buildIndexes() {
 	f.needles.buildIndex()
 }
 
-func (f *textField) hashHead(text []byte) uint32 {
-	return (binary.LittleEndian.Uint32(text) & f.headMask) * (hashMultiplier >> 32) >> (32 - headFilterBits)
+// hashHead returns the index of a bit of heads.
+func (f *textField) hashHead(text []byte) uint64 {
+	hash := (binary.LittleEndian.Uint32(text) & f.headMask) * (hashMultiplier >> 32)
+	return uint64(hash) * uint64(64*len(f.heads)) >> 32
 }
 
 func (n *textNode) evaluate(state *evaluation) verdict {

@@ -1,0 +1,213 @@
+// Package native is the connector for sources that speak the native protocol, described in docs/sources/native.md.
+package native
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/httppool"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+)
+
+const (
+	// minCompressedReplyBytes is a little under TCP's initial congestion window of ten segments. A smaller reply
+	// arrives in one round trip without compression, which would double its CPU cost.
+	minCompressedReplyBytes = 12 << 10
+	initialRowBytes         = 500
+	typicalRequestBytes     = 256
+)
+
+var (
+	identityHeader    = newRequestHeader("identity")
+	compressionHeader = newRequestHeader("zstd, gzip")
+)
+
+func newRequestHeader(acceptEncoding string) http.Header {
+	return http.Header{"Content-Type": {"application/json"}, "Accept-Encoding": {acceptEncoding}, "User-Agent": {"fedsearch"}}
+}
+
+type connector struct {
+	options             *options
+	capabilities        source.Capabilities
+	client              *httppool.Client
+	authorizer          httpsource.Authorizer
+	searchURL, countURL *url.URL
+	// meanRowBytes is a moving average that predicts the size of a reply.
+	meanRowBytes atomic.Int64
+}
+
+// Open validates the settings of a native source and returns its connector.
+func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	o, err := decodeOptions(settings, max(environment.FleetSize, 1))
+	if err != nil {
+		return nil, err
+	}
+	baseURL, err := o.ParseURL(o.URL)
+	if err != nil {
+		return nil, settings.Errorf("url", "%v", err)
+	}
+	if baseURL.Path == "" {
+		baseURL.Path = "/"
+	}
+	tlsConfig, err := o.BuildTLSConfig(settings)
+	if err != nil {
+		return nil, settings.Errorf("", "%v", err)
+	}
+	authorizer, err := o.BuildAuthorizer(settings)
+	if err != nil {
+		return nil, settings.Errorf("", "%v", err)
+	}
+	c := &connector{
+		options:      o,
+		capabilities: o.buildCapabilities(settings),
+		authorizer:   authorizer,
+		searchURL:    baseURL.JoinPath("search"),
+		countURL:     baseURL.JoinPath("count"),
+		client: httppool.New(httppool.Options{
+			URL:              baseURL,
+			TLSConfig:        tlsConfig,
+			UnencryptedHTTP2: o.HTTP2,
+			WarmConnections:  o.WarmConnections,
+			MaxConnections:   o.MaxConnections,
+			DialTimeout:      environment.Timeout,
+		}),
+	}
+	c.meanRowBytes.Store(initialRowBytes)
+	if o.Projection {
+		return projectingConnector{c}, nil
+	}
+	return c, nil
+}
+
+func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
+
+func (c *connector) KeepWarm(ctx context.Context) { c.client.KeepWarm(ctx) }
+
+func (c *connector) Close() error {
+	c.client.Close()
+	return nil
+}
+
+func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	return c.search(ctx, &searchRequest{PageRequest: request}, yield)
+}
+
+// searchRequest is the body of POST /search.
+type searchRequest struct {
+	source.PageRequest
+	// fields and ids are sent unless nil.
+	fields, ids []string
+}
+
+func (r *searchRequest) encode(hasRowCursors bool) []byte {
+	body := append(make([]byte, 0, typicalRequestBytes), `{"filter":`...)
+	body = r.Filter.AppendJSON(body)
+	body = record.AppendString(append(body, `,"order":`...), string(r.Order))
+	body = append(body, `,"cursor":`...)
+	if r.Cursor.Valid {
+		body = record.AppendString(body, r.Cursor.Value)
+	} else {
+		body = append(body, "null"...)
+	}
+	body = strconv.AppendInt(append(body, `,"limit":`...), int64(r.Limit), 10)
+	if hasRowCursors {
+		body = append(body, `,"row_cursors":true`...)
+	}
+	body = appendStringArray(body, `,"fields":[`, r.fields)
+	body = appendStringArray(body, `,"ids":[`, r.ids)
+	return append(body, '}')
+}
+
+func appendStringArray(body []byte, opening string, values []string) []byte {
+	if values == nil {
+		return body
+	}
+	body = append(body, opening...)
+	for index, value := range values {
+		if index > 0 {
+			body = append(body, ',')
+		}
+		body = record.AppendString(body, value)
+	}
+	return append(body, ']')
+}
+
+// getMaxRowCount returns the most rows that a legal reply to a request with limit holds.
+func (c *connector) getMaxRowCount(limit int) int {
+	if c.capabilities.FixedPageSize {
+		return c.capabilities.MaxPageSize
+	}
+	return limit
+}
+
+func (c *connector) search(ctx context.Context, request *searchRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	limits := replyLimits{
+		maxRowCount:    c.getMaxRowCount(request.Limit),
+		maxRowBytes:    c.capabilities.MaxRowBytes,
+		maxCursorBytes: c.capabilities.MaxCursorBytes,
+		hasRowCursors:  c.capabilities.CursorType == source.CursorKeyset && request.ids == nil,
+	}
+	response, err := c.post(ctx, c.searchURL, c.selectHeader(limits.maxRowCount), request.encode(limits.hasRowCursors))
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	defer response.Body.Close()
+
+	reply, err := parseSearchReply(ctx, response, limits, yield)
+	if err == nil && reply.rowCount > 0 && request.fields == nil {
+		c.meanRowBytes.Store((7*c.meanRowBytes.Load() + int64(reply.rowBytes/reply.rowCount)) / 8)
+	}
+	return reply.nextCursor, err
+}
+
+func (c *connector) selectHeader(maxRowCount int) http.Header {
+	isLarge := int64(maxRowCount)*c.meanRowBytes.Load() >= minCompressedReplyBytes
+	if c.options.Compression == compressionAlways || (c.options.Compression == compressionAuto && isLarge) {
+		return compressionHeader
+	}
+	return identityHeader
+}
+
+// post returns a response with status 200, or a *source.Error.
+func (c *connector) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
+	if c.authorizer != nil {
+		header = header.Clone()
+		if err := c.authorizer.Authorize(ctx, header); err != nil {
+			return nil, err
+		}
+	}
+	response, err := c.client.Post(ctx, &httppool.Request{URL: address, Header: header, Body: body})
+	if err != nil {
+		return nil, httpsource.ClassifyTransportError(err)
+	}
+	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
+		_ = response.Body.Close()
+		if response.StatusCode == http.StatusUnauthorized {
+			httpsource.DiscardRejectedToken(c.authorizer, header)
+		}
+		return nil, failure
+	}
+	return response, nil
+}
+
+func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
+	if !c.options.Count {
+		return api.HitCount{}, errors.ErrUnsupported
+	}
+	body := append(filter.AppendJSON([]byte(`{"filter":`)), '}')
+	response, err := c.post(ctx, c.countURL, identityHeader, body)
+	if err != nil {
+		return api.HitCount{}, err
+	}
+	defer response.Body.Close()
+	return parseCountReply(response)
+}

@@ -1,0 +1,222 @@
+package native
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+)
+
+const (
+	windowBytes = 32 << 10
+	// A reply may hold baseOverheadBytes outside its rows, and for each row its indentation and its cursor.
+	baseOverheadBytes = 1 << 20
+	rowOverheadBytes  = 64
+	// maxCursorExpansion is the size of a byte as a JSON escape.
+	maxCursorExpansion = 6
+	maxCountReplyBytes = 64 << 10
+)
+
+// replyLimits describes the replies that are legal for one request.
+type replyLimits struct {
+	maxRowCount, maxRowBytes, maxCursorBytes int
+	hasRowCursors                            bool
+}
+
+// searchReply is what remains of a reply once its rows have been yielded.
+type searchReply struct {
+	nextCursor         source.Cursor
+	rowCount, rowBytes int
+}
+
+// replyParser parses the reply of POST /search while it streams.
+type replyParser struct {
+	replyState
+	body bodyReader
+	row  source.Row
+	// rowCursors holds the decoded row cursors end to end, and rowCursorEnds the end of each.
+	rowCursors    []byte
+	rowCursorEnds []int
+	window        [windowBytes]byte
+}
+
+// replyState is the part of a parser that is reset for each reply.
+type replyState struct {
+	replyLimits
+	searchReply
+	stream                             jsonStream
+	yield                              func(*source.Row) error
+	hasRows, hasNextCursor, hasCursors bool
+}
+
+var parserPool = sync.Pool{New: func() any { return new(replyParser) }}
+
+// parseSearchReply yields the rows of response. yield may run in a slot of parseGate, so it should not block.
+func parseSearchReply(ctx context.Context, response *http.Response, limits replyLimits, yield func(*source.Row) error) (searchReply, error) {
+	p := parserPool.Get().(*replyParser)
+	defer p.release()
+
+	overheadBudget := baseOverheadBytes + limits.maxRowCount*rowOverheadBytes
+	if limits.hasRowCursors {
+		overheadBudget += limits.maxRowCount * limits.maxCursorBytes * maxCursorExpansion
+	}
+	maxBytes := int64(limits.maxRowCount)*int64(limits.maxRowBytes) + 2*int64(overheadBudget)
+	if err := p.body.open(ctx, response, maxBytes); err != nil {
+		return searchReply{}, err
+	}
+	p.replyLimits, p.yield = limits, yield
+	p.stream = jsonStream{reader: &p.body, storage: p.window[:], overheadBudget: overheadBudget}
+	if err := p.parseObject(); err != nil {
+		return searchReply{}, err
+	}
+	return p.searchReply, nil
+}
+
+func (p *replyParser) release() {
+	p.body.close()
+	if len(p.stream.storage) > windowBytes {
+		// The row points into the enlarged storage, which the pool must not retain.
+		p.row = source.Row{}
+	}
+	p.replyState = replyState{}
+	p.row.Cursor, p.rowCursors, p.rowCursorEnds = nil, p.rowCursors[:0], p.rowCursorEnds[:0]
+	parserPool.Put(p)
+}
+
+func (p *replyParser) parseObject() error {
+	p.stream.skipByteOrderMark()
+	if err := p.stream.expect('{', "the reply is not a JSON object"); err != nil {
+		return err
+	}
+	if err := p.stream.readList('}', p.parseMember); err != nil {
+		return err
+	}
+	switch {
+	case !p.hasRows:
+		return newInvalidError(`the reply has no member "rows"`)
+	case !p.hasNextCursor:
+		return newInvalidError(`the reply has no member "next_cursor"`)
+	case len(p.rowCursorEnds) > p.rowCount:
+		return newInvalidError(`the reply has more "cursors" than "rows"`)
+	}
+	return p.stream.expectEnd()
+}
+
+func (p *replyParser) parseMember() error {
+	literal, err := p.stream.readOverhead()
+	if err != nil {
+		return err
+	}
+	var storage [16]byte
+	name, isString := appendStringValue(storage[:0], literal)
+	if !isString {
+		return newInvalidError(malformedDetail)
+	}
+	if err := p.stream.expect(':', malformedDetail); err != nil {
+		return err
+	}
+	switch {
+	case string(name) == "rows":
+		return p.parseArray(&p.hasRows, `the reply must have one array "rows"`, p.parseRow)
+	case string(name) == "cursors" && p.hasRowCursors:
+		return p.parseArray(&p.hasCursors, `the reply must have one array "cursors"`, p.parseRowCursor)
+	case string(name) == "next_cursor":
+		return p.parseNextCursor()
+	}
+	_, err = p.stream.readOverhead()
+	return err
+}
+
+func (p *replyParser) parseArray(isSeen *bool, detail string, parseElement func() error) error {
+	if *isSeen {
+		return newInvalidError(detail)
+	}
+	*isSeen = true
+	if err := p.stream.expect('[', detail); err != nil {
+		return err
+	}
+	return p.stream.readList(']', parseElement)
+}
+
+func (p *replyParser) parseRow() error {
+	text, err := p.stream.readValue(p.maxRowBytes, p.row.Parse)
+	if err != nil {
+		if errors.Is(err, errValueTooLarge) {
+			return source.Errorf(api.SourceOverlongPage, "a row exceeds max_row_bytes %d", p.maxRowBytes)
+		}
+		return err
+	}
+	if p.hasRowCursors {
+		if p.rowCount >= len(p.rowCursorEnds) {
+			return newInvalidError(`cursor_type keyset requires one of "cursors" for each row, before "rows"`)
+		}
+		start := 0
+		if p.rowCount > 0 {
+			start = p.rowCursorEnds[p.rowCount-1]
+		}
+		p.row.Cursor = p.rowCursors[start:p.rowCursorEnds[p.rowCount]]
+	}
+	p.rowCount++
+	p.rowBytes += len(text)
+	return p.yield(&p.row)
+}
+
+func (p *replyParser) parseRowCursor() error {
+	if len(p.rowCursorEnds) == p.maxRowCount {
+		return source.Errorf(api.SourceOverlongPage, "the reply has more than %d row cursors", p.maxRowCount)
+	}
+	literal, err := p.stream.readOverhead()
+	if err != nil {
+		return err
+	}
+	var isString bool
+	if p.rowCursors, isString = appendStringValue(p.rowCursors, literal); !isString {
+		return newInvalidError(`an element of "cursors" is not a string of valid UTF-8`)
+	}
+	p.rowCursorEnds = append(p.rowCursorEnds, len(p.rowCursors))
+	return nil
+}
+
+func (p *replyParser) parseNextCursor() error {
+	literal, err := p.stream.readOverhead()
+	if err != nil {
+		return err
+	}
+	var storage [64]byte
+	value, isString := appendStringValue(storage[:0], literal)
+	if p.hasNextCursor || (!isString && string(literal) != "null") {
+		return newInvalidError(`the reply must have one "next_cursor": null, or a string of valid UTF-8`)
+	}
+	p.hasNextCursor = true
+	p.nextCursor = source.Cursor{Value: string(value), Valid: isString}
+	return nil
+}
+
+// appendStringValue appends the text of a validated JSON value. It returns false unless that is a string that can
+// be sent back unchanged.
+func appendStringValue(buffer, literal []byte) ([]byte, bool) {
+	if literal[0] != '"' || !utf8.Valid(literal) {
+		return buffer, false
+	}
+	return record.AppendUnescaped(buffer, literal[1:len(literal)-1]), true
+}
+
+func parseCountReply(response *http.Response) (api.HitCount, error) {
+	var body bytes.Buffer
+	if err := httpsource.ReadBody(&body, response, maxCountReplyBytes); err != nil {
+		return api.HitCount{}, err
+	}
+	count := api.HitCount{Count: -1}
+	if err := json.Unmarshal(body.Bytes(), &count); err != nil || count.Count < 0 {
+		return api.HitCount{}, newInvalidError(`the reply is not an object whose "count" is a non-negative integer`)
+	}
+	return count, nil
+}

@@ -1,0 +1,90 @@
+package policy
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+)
+
+func TestLimitsAreDividedByFleetSize(t *testing.T) {
+	const latency, callCount = 100 * time.Millisecond, 10
+	for name, test := range map[string]struct {
+		limits           config.Limits
+		fleetSize        int
+		expectedDuration time.Duration
+	}{
+		"no limit":          {config.Limits{}, 200, latency},
+		"2.5 slots":         {config.Limits{MaxConcurrency: 10}, 4, 5 * latency},
+		"a quarter slot":    {config.Limits{MaxConcurrency: 50}, 200, (9*4 + 1) * latency},
+		"5 a second":        {config.Limits{RequestsPerSecond: 5}, 1, 9*time.Second/5 + latency},
+		"2.5 a second":      {config.Limits{RequestsPerSecond: 500}, 200, 8*time.Second*2/5 + latency},
+		"rate and one slot": {config.Limits{MaxConcurrency: 1, RequestsPerSecond: 100}, 1, callCount * latency},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPolicy(config.Source{Limits: test.limits, Hedging: config.HedgingOff}, test.fleetSize)
+			start := time.Now()
+			for _, result := range executeConcurrently(t, p, Call{}, newFakeSource(reply{latency: latency}), callCount) {
+				assert.Empty(t, result.code, name)
+			}
+			assert.InDelta(t, test.expectedDuration, time.Since(start), float64(time.Millisecond), name)
+		})
+	}
+}
+
+// recordGrantOrder queues calls behind a busy slot, runs whileQueued, and returns the callers in the order served.
+func recordGrantOrder(t *testing.T, whileQueued func(), calls ...Call) string {
+	p := newPolicy(config.Source{Limits: config.Limits{MaxConcurrency: 1}}, 1)
+	require.True(t, p.queue.tryAcquire())
+	var order strings.Builder
+	var waiters sync.WaitGroup
+	for _, call := range calls {
+		waiters.Go(func() {
+			_, err := Execute(t.Context(), p, call, func(context.Context) (int, error) { return order.WriteString(call.Caller) })
+			assert.NoError(t, err)
+		})
+		synctest.Wait()
+	}
+	whileQueued()
+	synctest.Wait()
+	p.queue.release(time.Now())
+	waiters.Wait()
+	return order.String()
+}
+
+func TestQueueOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, bulk := Call{Caller: "a"}, Call{Caller: "b"}, Call{Caller: "B", Bulk: true}
+		assert.Equal(t, "ababaa", recordGrantOrder(t, func() {}, a, a, a, a, b, b), "callers alternate")
+		assert.Equal(t, "aaaBaaaBa", recordGrantOrder(t, func() {}, append([]Call{bulk, bulk}, slices.Repeat([]Call{a}, 7)...)...))
+
+		needed := make(chan struct{})
+		speculative, promoted := Call{Caller: "s", Needed: make(chan struct{})}, Call{Caller: "p", Needed: needed}
+		assert.Equal(t, "pBs", recordGrantOrder(t, func() { close(needed) }, speculative, promoted, bulk))
+	})
+}
+
+func TestWaitersThatLeaveFreeTheirPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, s := newPolicy(config.Source{Limits: config.Limits{MaxConcurrency: 1}}, 1), newFakeSource(reply{})
+		require.True(t, p.queue.tryAcquire())
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, cancel)
+		_, err := Execute(ctx, p, Call{}, s.fetch)
+		require.ErrorIs(t, err, context.Canceled)
+		assert.Equal(t, outcome{api.SourceRateLimited, testTimeout}, execute(t, p, Call{}, s))
+
+		p.queue.release(time.Now())
+		assert.Equal(t, outcome{}, execute(t, p, Call{}, s))
+		assert.EqualValues(t, 1, s.requestCount.Load())
+	})
+}

@@ -10,7 +10,7 @@ to the network: about 330 ns a row, or 1.5 GB/s.
 
 One core of an AMD EPYC (Zen 5) virtual machine that other jobs shared; whole runs varied by a factor of two. So each
 figure here is the sum, over batches of 128 rows just copied into a buffer, of the best of 25 timings. Repeats agreed
-within 7%. `go test ./internal/match -bench Scan` runs the same queries without that filter and from main memory;
+within 10%. `go test ./internal/match -bench Scan` runs the same queries without that filter and from main memory;
 under load it gave figures 1.2 to 3 times these. Cells are ns a row for two inputs:
 
 - **generated**: 32,000 simulator mail rows, mean 502 bytes, with some escapes and non-ASCII text;
@@ -72,7 +72,7 @@ few terms. Without AVX2, C is slower than B for long lists, so a NEON version is
 - Three-valued evaluation lets the absent `zebra` decide `the zebra` before `the` is confirmed.
 - A merged test of the last names before the 100 pairs gained 2,096 to 1,425 and 1,984 to 529. Generated rows still
   visit the pairs often, because the simulator's surnames resemble the query's.
-- Rejecting a keyword by its first byte gained about 25 ns.
+- Rejecting a keyword by its first byte gained 17 to 36 ns.
 - A row that really contains the term pays for normalization, about 1 µs. A page delivers few such rows. So does a
   row whose text has `ß` or a decomposed accent, and any non-ASCII row when a term has no ASCII letter.
 

@@ -136,7 +136,8 @@ func (c *connection) detachContext() {
 func (c *connection) writeRequest(request *Request) error {
 	pooled := writeBufferPool.Get().(*[]byte)
 	defer writeBufferPool.Put(pooled)
-	buffer := append((*pooled)[:0], "POST "...)
+	buffer := (*pooled)[:0]
+	buffer = append(buffer, "POST "...)
 	buffer = append(buffer, request.URL.RequestURI()...)
 	buffer = append(buffer, " HTTP/1.1\r\nHost: "...)
 	buffer = append(buffer, request.URL.Host...)

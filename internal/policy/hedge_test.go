@@ -2,7 +2,6 @@ package policy
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -62,14 +61,14 @@ type linkModel struct {
 }
 
 func (m linkModel) drawLatency(random *rand.Rand, roundTrip time.Duration) time.Duration {
-	const minRetransmissionTimeout = 200 * time.Millisecond
+	const minRetransmissionTimeout, replyPacketCount = 200 * time.Millisecond, 4
 	latency := roundTrip + time.Duration(random.ExpFloat64()*float64(m.meanDelay))
 	for range 2 { // The request and the last packet of the reply are recovered by a timeout.
 		if random.Float64() < m.lossProbability {
 			latency += roundTrip + minRetransmissionTimeout
 		}
 	}
-	if random.Float64() > math.Pow(1-m.lossProbability, 3) { // The others are recovered by fast retransmit.
+	if random.Float64() < (replyPacketCount-1)*m.lossProbability { // The others are recovered by fast retransmit.
 		latency += roundTrip
 	}
 	return latency

@@ -75,7 +75,9 @@ func execute(t *testing.T, p *Policy, call Call, s *fakeSource) outcome {
 	if failure, ok := errors.AsType[*source.Error](err); ok {
 		return outcome{failure.Code, time.Since(start)}
 	}
-	assert.NoError(t, err)
+	if err != nil {
+		t.Errorf("expected nil or a *source.Error, got %v", err)
+	}
 	return outcome{elapsed: time.Since(start)}
 }
 

@@ -122,7 +122,7 @@ func (b *bodyReader) openDecoder(isZstd bool) error {
 func (b *bodyReader) Read(buffer []byte) (int, error) {
 	length, err := b.decoded.Read(buffer)
 	b.decodedBytes += length
-	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns io.EOF itself.
+	if err != nil && err != io.EOF {
 		return length, b.classifyError(err)
 	}
 	if gateErr := b.network.acquireSlotIf(b.decodedBytes > ungatedBytes); gateErr != nil {
@@ -159,7 +159,7 @@ func (b *bodyReader) close() {
 func (g *gatedReader) Read(buffer []byte) (int, error) {
 	g.releaseSlot()
 	length, err := g.body.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns io.EOF itself.
+	if err != nil && err != io.EOF {
 		g.err = err
 		return length, err
 	}

@@ -42,12 +42,12 @@ func parseRows(t testing.TB, body io.Reader, encoding string, limits replyLimits
 	return rows, reply.nextCursor, err
 }
 
-func requireFailure(t testing.TB, err error, code api.SourceCode) *source.Error {
+func requireFailure(t testing.TB, err error, code api.SourceCode) source.Error {
 	t.Helper()
 	failure, ok := errors.AsType[*source.Error](err)
 	require.True(t, ok, "expected a *source.Error, got %v", err)
 	require.Equal(t, code, failure.Code, failure.Detail)
-	return failure
+	return *failure
 }
 
 func compress(t testing.TB, encoding string, body io.Reader) []byte {
@@ -129,7 +129,7 @@ func TestParseRejectsEveryCutBody(t *testing.T) {
 		if encoding != "" {
 			body = compress(t, encoding, strings.NewReader(text))
 		}
-		for length := range len(body) {
+		for length := range body {
 			_, _, err := parseRows(t, bytes.NewReader(body[:length]), encoding, testLimits)
 			requireFailure(t, err, api.SourceInvalidResponse)
 		}

@@ -110,13 +110,13 @@ var syntaxHints = []struct {
 func convertSyntaxError(file string, text []byte, err error) error {
 	match := syntaxErrorPattern.FindStringSubmatch(err.Error())
 	line, _ := strconv.Atoi(match[1])
-	message := "invalid YAML: " + strings.TrimPrefix(err.Error(), match[0])
+	clauses := []string{"invalid YAML: " + strings.TrimPrefix(err.Error(), match[0])}
 	for _, hint := range syntaxHints {
 		if location := hint.pattern.FindIndex(text); location != nil {
-			message += fmt.Sprintf("; line %d %s", 1+bytes.Count(text[:location[0]], []byte("\n")), hint.description)
+			clauses = append(clauses, fmt.Sprintf("line %d %s", 1+bytes.Count(text[:location[0]], []byte("\n")), hint.description))
 		}
 	}
-	return &Error{File: file, Line: line, Message: message}
+	return &Error{File: file, Line: line, Message: strings.Join(clauses, "; ")}
 }
 
 // parseDocument returns the root of the YAML text with aliases, merge keys and ${NAME} references expanded.

@@ -140,23 +140,15 @@ func decodeSource(e element) (*Source, error) {
 func (s *Source) buildSchema(fieldByName map[string]fieldEntry) error {
 	for _, name := range slices.Sorted(maps.Keys(fieldByName)) {
 		entry, e := fieldByName[name], s.entry.find("fields", name)
-		entry.Pushdown = cmp.Or(entry.Pushdown, "none")
-		if err := cmp.Or(
-			checkRequired(e, name),
-			checkChoice(e.find("type"), &entry.Type, slices.Sorted(maps.Keys(fieldTypeByName))...),
-			checkChoice(e.find("pushdown"), &entry.Pushdown, slices.Sorted(maps.Keys(pushdownByName))...),
-		); err != nil {
+		fieldType, typeError := query.ParseFieldType(strings.ToLower(entry.Type))
+		pushdown, pushdownError := query.ParsePushdown(strings.ToLower(entry.Pushdown))
+		if err := cmp.Or(checkRequired(e, name), e.find("type").wrapError(typeError), e.find("pushdown").wrapError(pushdownError)); err != nil {
 			return err
 		}
-		s.Fields = append(s.Fields, query.Field{Name: name, Type: fieldTypeByName[entry.Type], Pushdown: pushdownByName[entry.Pushdown]})
+		s.Fields = append(s.Fields, query.Field{Name: name, Type: fieldType, Pushdown: pushdown})
 	}
 	return nil
 }
-
-var (
-	fieldTypeByName = map[string]query.FieldType{"keyword": query.Keyword, "text": query.Text, "number": query.Number, "time": query.Time}
-	pushdownByName  = map[string]query.Pushdown{"none": query.PushdownNone, "exact": query.PushdownExact, "inexact": query.PushdownInexact}
-)
 
 // DecodeOptions decodes the type-specific keys into target, a pointer to a struct with yaml tags. Fields whose
 // keys are absent keep their values. A key that is neither common nor declared by target is an error.

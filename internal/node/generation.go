@@ -23,7 +23,7 @@ import (
 const (
 	// warmupDelay is the time that new connection pools get before they serve: more than the TCP handshake with a
 	// source 300 ms away. It is fixed, so that a source that is down cannot keep a node out of service.
-	warmupDelay = 400 * time.Millisecond
+	warmupDelay         = 400 * time.Millisecond
 	keyFingerprintBytes = 4
 )
 

@@ -342,14 +342,14 @@ func requireWalk(t testing.TB, node *Engine, request api.SearchRequest) []string
 	return names
 }
 
-func requireSourceFailure(t testing.TB, err error, name string, code api.SourceCode) *api.Problem {
+func requireSourceFailure(t testing.TB, err error, name string, code api.SourceCode) api.SourceFailure {
 	t.Helper()
 	var problem *api.Problem
 	require.ErrorAs(t, err, &problem)
 	require.Equal(t, api.CodeSourceFailed, problem.Code, problem.Detail)
 	require.Equal(t, name, problem.Sources[0].Source)
 	require.Equal(t, code, problem.Sources[0].Code, problem.Detail)
-	return problem
+	return problem.Sources[0]
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

@@ -101,7 +101,7 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 }
 
 // listUnavailable returns the sources that were passed over, and those that the walk has dropped.
-func (r *walkRun) listUnavailable(failures []merge.Failure) []api.SourceFailure {
+func (r *walkRun) listUnavailable(failures []merge.SourceError) []api.SourceFailure {
 	walkPlan := r.token.Plan
 	unavailable := []api.SourceFailure{}
 	for _, failure := range failures {
@@ -129,7 +129,7 @@ func (r *walkRun) describeError(err error) error {
 	if errors.Is(err, limiter.ErrOverloaded) {
 		return newOverloadedProblem()
 	}
-	failure, isFailure := errors.AsType[*merge.Failure](err)
+	failure, isFailure := errors.AsType[*merge.SourceError](err)
 	if !isFailure {
 		return err
 	}

@@ -41,24 +41,36 @@ func (w *Walk) needsRecoveringPage(index int) bool {
 	return w.state.Sources[index].IsRecovering && w.inputs[index].recovery.replyCount >= MaxReplayReplies && w.options.ReadAhead == 0
 }
 
-// buildRecoveringPage discards the rows merged so far and keeps only the progress of the replays, so that a later
-// page has the original rows. The cursors of a bookmark are equally old, so all are replayed side by side.
-func (w *Walk) buildRecoveringPage() (Page, error) {
-	checksAllCursors := false
-	for index := range w.inputs {
-		checksAllCursors = checksAllCursors || w.inputs[index].recovery.isNew
+// anticipateRecovery starts the other replays as soon as that of the source at index turns out to be long.
+func (w *Walk) anticipateRecovery(index int) {
+	replay := &w.inputs[index].recovery
+	if replay.replyCount == 1 && replay.position.Skip >= int64((MaxReplayReplies-1)*w.plan.Sources[index].Window) {
+		w.requestReplays()
 	}
-	var candidates []int
+}
+
+// requestReplays asks for a row of each source that is recovering, and returns their indexes. The cursors of a
+// bookmark are equally old, so when one has just been found expired, all the others are tried too.
+func (w *Walk) requestReplays() (indexes []int) {
+	triesAllCursors := false
 	for index := range w.inputs {
-		state := &w.state.Sources[index]
-		isUnchecked := checksAllCursors && w.inputs[index].batch == nil && state.Position.Cursor.Valid &&
-			w.plan.Sources[index].CursorType == source.CursorOpaque
-		if state.IsOwed() && !w.inputs[index].hasFailed && w.inputs[index].rowCount == 0 && (state.IsRecovering || isUnchecked) {
-			candidates = append(candidates, index)
+		triesAllCursors = triesAllCursors || w.inputs[index].recovery.isNew
+	}
+	for index := range w.inputs {
+		current, state := &w.inputs[index], &w.state.Sources[index]
+		isUntried := triesAllCursors && current.batch == nil && state.Position.Cursor.Valid && w.plan.Sources[index].CursorType == source.CursorOpaque
+		if state.IsOwed() && !current.hasFailed && current.rowCount == 0 && (state.IsRecovering || isUntried) {
+			indexes = append(indexes, index)
 			w.request(index, scan.Demand{MinRows: 1})
 		}
 	}
-	for _, index := range candidates {
+	return indexes
+}
+
+// buildRecoveringPage discards the rows merged so far and keeps only the progress of the replays, so that a later
+// page has the original rows.
+func (w *Walk) buildRecoveringPage() (Page, error) {
+	for _, index := range w.requestReplays() {
 		if err := w.continueReplay(index); err != nil {
 			return Page{}, err
 		}

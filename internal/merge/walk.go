@@ -31,7 +31,7 @@ type Reader interface {
 
 // Options configures a Walk.
 type Options struct {
-	// AllowIncomplete passes over a source that fails. Otherwise the page fails with a *Failure.
+	// AllowIncomplete passes over a source that fails. Otherwise the page fails with a *SourceError.
 	AllowIncomplete bool
 	// ReadAhead, if positive, is the number of rows beyond each page that are requested, in whole source pages.
 	ReadAhead int
@@ -44,20 +44,20 @@ type Row struct {
 	IsLate bool
 }
 
-// Failure is the error of the source at SourceIndex.
-type Failure struct {
+// SourceError is the error of the source at SourceIndex.
+type SourceError struct {
 	SourceIndex int
 	Err         *source.Error
 }
 
-func (f *Failure) Error() string { return f.Err.Error() }
+func (f *SourceError) Error() string { return f.Err.Error() }
 
 // Page is the result of Walk.NextPage.
 type Page struct {
 	Rows       []Row
 	StopReason api.StopReason
 	// Failures lists the sources that the Walk has passed over.
-	Failures []Failure
+	Failures []SourceError
 	// Next is the state after Rows. It is valid until the next call of NextPage.
 	Next *State
 	// FreedBytes is the memory of the batches that were consumed to their end.
@@ -219,6 +219,7 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 		return w.passOver(index, err)
 	}
 	w.acceptBatch(index, batch)
+	w.anticipateRecovery(index)
 	return nil
 }
 
@@ -246,7 +247,7 @@ func (w *Walk) passOver(index int, err error) error {
 	if !isSourceError {
 		return err
 	}
-	failure := Failure{SourceIndex: index, Err: sourceError}
+	failure := SourceError{SourceIndex: index, Err: sourceError}
 	if !w.options.AllowIncomplete {
 		return &failure
 	}

@@ -3,7 +3,6 @@ package prefetch
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/fedsearch/fedsearch/internal/limiter"
 	"github.com/fedsearch/fedsearch/internal/policy"
@@ -117,11 +116,7 @@ func (w *worker) run(demand scan.Demand) {
 }
 
 func (w *worker) readBatch(demand scan.Demand) (batch *scan.Batch, err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // The value may hold row content, so only its type is reported.
-			err = fmt.Errorf("panic of type %T while reading a source", cause)
-		}
-	}()
+	defer scan.RecoverPanic(&err)
 	if batch, err = w.stream.Next(w.prefetcher.ctx, demand); err == nil {
 		w.source.RowSize.addBatch(batch)
 	} else if failure, ok := errors.AsType[*source.Error](err); ok && !errors.As(err, new(executeError)) {

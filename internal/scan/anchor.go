@@ -47,17 +47,19 @@ func (s *Stream) getMaxShift() int64 {
 
 // relocate finds the position again after rows were inserted or deleted before it.
 func (s *Stream) relocate(ctx context.Context, mismatched *Reply) (*Batch, error) {
+	// A source that ignores its cursor looks like one whose rows moved.
+	if s.position.RowCount > s.position.Skip && len(mismatched.hashes) > 0 &&
+		(s.hasLastID() || s.isSameShortHash(mismatched.hashes[0], s.position.Guard.First)) {
+		if err := s.confirmRestart(ctx, mismatched.hashes[0]); err != nil {
+			return nil, err
+		}
+	}
 	found, isFound, err := s.searchAnchor(ctx)
 	if err != nil {
 		return nil, err
 	}
-	isRestart := s.position.Cursor.Valid && len(mismatched.hashes) > 0 && s.isSameShortHash(mismatched.hashes[0], s.position.Guard.First)
 	hasMoved := isFound && (found.RowCount != s.position.RowCount || found.Guard.LastID != s.position.Guard.LastID)
-	switch {
-	case hasMoved && s.relocationCount < maxRelocations:
-	case isRestart:
-		return nil, source.Errorf(api.SourceCursorLoop, "the source served its first row again after row %d", s.position.RowCount)
-	default:
+	if !hasMoved || s.relocationCount == maxRelocations {
 		return nil, source.Errorf(api.SourceChanged,
 			"row %d, the last one consumed, was deleted or moved by more than %d rows", s.position.RowCount, s.getMaxShift())
 	}

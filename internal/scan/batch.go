@@ -18,9 +18,9 @@ type Batch struct {
 
 	// start precedes the first row and holds the cursor of the request. end follows the last row.
 	start, end Position
-	// replyStart is the short hash of the first row of the reply, which may precede the batch.
-	replyStart uint32
-	hashes     []uint64
+	// replyStarts is Guard.ReplyStarts once a row of the batch is consumed.
+	replyStarts [2]uint32
+	hashes      []uint64
 	// ids is set for a source that is ordered by id, and cursors for a keyset source.
 	ids, cursors []string
 	checkpoint   checkpoint
@@ -57,9 +57,7 @@ func (b *Batch) advance(rowCount int) (position Position, hasRepeat bool) {
 	}
 	position.Skip += int64(rowCount)
 	if rowCount > 0 {
-		if b.start.Skip <= 1 { // A reply that is read again from a later row is already recorded.
-			position.Guard.ReplyStarts = [2]uint32{b.replyStart, position.Guard.ReplyStarts[0]}
-		}
+		position.Guard.ReplyStarts = b.replyStarts
 		if b.ids != nil {
 			position.Guard.LastID = b.ids[rowCount-1]
 		}

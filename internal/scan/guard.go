@@ -68,7 +68,7 @@ func (g *Guard) addRow(rowCount int64, hash uint64) (isRepeat bool) {
 // alarm in the first rowCount. A cycle that began in the first quarter of the current epoch's start would have
 // fitted twice into the previous epoch.
 func countRowsBeforeAnyRepeat(rowCount int64) int64 {
-	if rowCount < firstEpochLength {
+	if rowCount < 2*firstEpochLength {
 		return 0
 	}
 	return 1 << (bits.Len64(uint64(rowCount)) - 1) / 4

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -73,7 +74,8 @@ type collector struct {
 }
 
 // collectReply runs one attempt of a request. A Reply keeps its byteCount reserved until its batch is released.
-func (s *Stream) collectReply(ctx context.Context, sent request) (*Reply, error) {
+func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err error) {
+	defer RecoverPanic(&err)
 	collected := &collector{stream: s, request: sent}
 	pageRequest := source.PageRequest{Filter: s.Pushed, Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit}
 	next, err := s.Connector.FetchPage(ctx, pageRequest, collected.addRow)
@@ -86,6 +88,14 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (*Reply, error)
 	}
 	collected.reply.next = next
 	return &collected.reply, nil
+}
+
+// RecoverPanic is deferred to turn a panic into *err, so that a reply that trips a parser fails one page and not
+// the node. The panic's value may hold row content, so only its type is reported.
+func RecoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("panic of type %T while reading a source", cause)
+	}
 }
 
 func (c *collector) addRow(row *source.Row) error {

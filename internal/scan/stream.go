@@ -192,7 +192,10 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	position.EmptyRun = EmptyRun{}
 	batch := &Batch{
 		RowCount: len(reply.hashes) - skip, Matches: reply.matches,
-		start: position, replyStart: uint32(reply.hashes[0]), hashes: reply.hashes[skip:], checkpoint: inner,
+		start: position, replyStarts: position.Guard.ReplyStarts, hashes: reply.hashes[skip:], checkpoint: inner,
+	}
+	if first := reply.hashes[0]; !s.isSameShortHash(first, batch.replyStarts[0]) { // Else the reply was read before.
+		batch.replyStarts = [2]uint32{uint32(first), batch.replyStarts[0]}
 	}
 	for index := range batch.Matches {
 		batch.Matches[index].Index -= skip

@@ -34,9 +34,9 @@ type sizing struct {
 }
 
 var (
-	// tightSizing decides whether every source gets a slot: a million rows from each at the last level. Only a walk
-	// that passes this with every cursor at its maximum has cursors omitted.
-	tightSizing = sizing{level: levels[len(levels)-1], rowCountWidth: 20, skipWidth: 2 + shortSkipWidth}
+	// tightSizing decides whether every source gets a slot: the last level, with the row counts of a walk that is
+	// 80,000 pages deep. Only a walk that passes this with every cursor at its maximum has cursors omitted.
+	tightSizing = sizing{level: levels[len(levels)-1], rowCountWidth: 16, skipWidth: 3}
 	// slotSizing sizes the slots of a walk that defers sources anyway.
 	slotSizing = sizing{level: levels[1], rowCountWidth: 32, skipWidth: 2 + 32}
 	// worstSizing holds for any walk.

@@ -1,0 +1,113 @@
+package limiter
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testMemoryLimit = 100 << 20
+	pageBytes       = 1 << 20
+)
+
+// fill admits pages of callerID until the next one would queue.
+func fill(t *testing.T, limiter *Limiter, callerID string, pageClass Class) (leases []*Lease) {
+	t.Helper()
+	for limiter.hasRoom(pageClass, pageBytes) {
+		lease, err := limiter.Admit(t.Context(), callerID, pageClass, pageBytes)
+		require.NoError(t, err)
+		leases = append(leases, lease)
+	}
+	return leases
+}
+
+// queue starts pageCount pages and returns the channel of their results.
+func queue(ctx context.Context, limiter *Limiter, callerID string, pageClass Class, pageCount int) chan error {
+	results := make(chan error, pageCount)
+	for range pageCount {
+		go func() {
+			_, err := limiter.Admit(ctx, callerID, pageClass, pageBytes)
+			results <- err
+		}()
+	}
+	synctest.Wait()
+	return results
+}
+
+func TestExcessIsRefusedAtOnceAndTheRestAfterMaxWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		require.Len(t, fill(t, limiter, "a", Cheap), capacityPercent)
+		results := queue(t.Context(), limiter, "a", Cheap, 2*capacityPercent+7)
+		require.Len(t, results, 7)
+		time.Sleep(MaxWait)
+		synctest.Wait()
+		require.Len(t, results, 2*capacityPercent+7)
+		for len(results) > 0 {
+			require.ErrorIs(t, <-results, ErrOverloaded)
+		}
+	})
+}
+
+func TestScansLeaveRoomForCheapPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		fill(t, limiter, "a", Bulk)
+		queue(t.Context(), limiter, "a", Bulk, 100)
+		require.Len(t, fill(t, limiter, "a", Cheap), capacityPercent-bulkPercent)
+	})
+}
+
+func TestCheapPagesDoNotStarveScans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		fill(t, limiter, "a", Cheap)
+		queue(t.Context(), limiter, "a", Cheap, 50)
+		results := queue(t.Context(), limiter, "b", Bulk, 2)
+		require.Len(t, results, 1)
+		require.NoError(t, <-results)
+	})
+}
+
+func TestLightCallerOvertakesAHeavyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		leases := fill(t, limiter, "heavy", Cheap)
+		heavy := queue(t.Context(), limiter, "heavy", Cheap, 2*capacityPercent)
+		light := queue(t.Context(), limiter, "light", Cheap, 1)
+		require.ErrorIs(t, <-heavy, ErrOverloaded)
+		leases[0].Release()
+		require.NoError(t, <-light)
+		require.Empty(t, heavy)
+	})
+}
+
+func TestSpeculationIsShedBeforeNeededReplies(t *testing.T) {
+	limiter := New(testMemoryLimit, nil)
+	leases := fill(t, limiter, "a", Cheap)
+	require.False(t, leases[0].Grow(pageBytes, false))
+	require.True(t, leases[0].Grow((overdraftPercent-capacityPercent)*pageBytes, true))
+	require.False(t, leases[0].Grow(pageBytes, true))
+}
+
+func TestNothingIsLeftAfterReleaseAndCancellation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		leases := fill(t, limiter, "a", Cheap)
+		ctx, cancel := context.WithCancel(t.Context())
+		results := queue(ctx, limiter, "b", Cheap, 1)
+		cancel()
+		require.ErrorIs(t, <-results, context.Canceled)
+		for _, lease := range leases {
+			lease.Release()
+			lease.Release()
+			require.False(t, lease.Grow(1, true))
+		}
+		require.Zero(t, limiter.getUsed())
+		require.Empty(t, limiter.classes[Cheap].callers)
+	})
+}

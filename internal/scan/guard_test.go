@@ -1,0 +1,47 @@
+package scan
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestExtremeRaisesNoAlarmOnDistinctRows(t *testing.T) {
+	random := rand.NewPCG(1, 2)
+	var guard Guard
+	for rowCount := range int64(100_000_000) {
+		if guard.addRow(rowCount, random.Uint64()) {
+			require.FailNow(t, "false alarm", "after %d rows", rowCount)
+		}
+	}
+}
+
+func TestExtremeCatchesEveryCycleWithinItsBound(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 2000 {
+		hashes := make([]uint64, 2+random.IntN(3000)>>random.IntN(8))
+		for index := range hashes {
+			hashes[index] = random.Uint64()
+		}
+		cycleStart, distinctCount := random.IntN(len(hashes)), int64(len(hashes))
+		var guard Guard
+		rowCount := int64(0)
+		for index := 0; !guard.addRow(rowCount, hashes[index]); rowCount++ {
+			if index++; index == len(hashes) {
+				index = cycleStart
+			}
+			if rowCount > 6*distinctCount+2*firstEpochLength {
+				require.FailNow(t, "cycle was not caught", "%d rows, then back to row %d", distinctCount, cycleStart)
+			}
+		}
+		require.LessOrEqual(t, countRowsBeforeAnyRepeat(rowCount), distinctCount)
+	}
+}
+
+func TestCompareIDs(t *testing.T) {
+	for _, ascending := range [][2]string{{"9", "10"}, {"-10", "-9"}, {"-1", "0"}, {"09", "010"}, {"9007199254740992", "9007199254740993"}, {"a10", "a9"}, {"10", "9a"}} {
+		require.Equal(t, -1, compareIDs(ascending[0], ascending[1]), ascending)
+		require.Equal(t, 1, compareIDs(ascending[1], ascending[0]), ascending)
+	}
+}

@@ -2,18 +2,44 @@ package merge
 
 import "github.com/fedsearch/fedsearch/api"
 
-// MaxTurnMatches is the length of a turn: the plain interleave gives each source one match, however far it lies.
-const MaxTurnMatches = 1
+// The turn rule. Every bound counts rows of one source's stream, so the order does not depend on the page size,
+// on timing, or on how a source splits its replies. Changing any of it requires a new token format version.
+// journal/turn-rule.md has the measurements behind the values.
+const (
+	// turnMatches is the length of an unfiltered turn, and the number of matches that a filtered window aims at.
+	turnMatches = 10
+	// MaxTurnMatches ends a filtered turn before its window does. It is well above turnMatches so that most
+	// turns end with their window, where a reply ends too and the cursor advances.
+	MaxTurnMatches = 2 * turnMatches
+)
 
-const unboundedRows = 1 << 20
-
-func getMatchLimit(int64) int { return MaxTurnMatches }
-
-func (w *Walk) getWindow(index int, startRowCount int64, _ Gap) int {
-	if w.isSlotless != nil && w.isSlotless[index] {
-		return int(getOpeningRows(&w.plan.Sources[index]) - startRowCount)
+// getMatchLimit returns the number of matches that ends a turn that starts after startRowCount rows. A source's
+// first turn has one row, so that the first page samples every source.
+func getMatchLimit(startRowCount int64) int {
+	if startRowCount == 0 {
+		return 1
 	}
-	return unboundedRows
+	return MaxTurnMatches
+}
+
+// getWindow returns the number of rows that ends a turn of the source at index that starts after startRowCount rows.
+func (w *Walk) getWindow(index int, startRowCount int64, gap Gap) int {
+	planned := &w.plan.Sources[index]
+	sourcePage := int64(planned.Window)
+	// A window that crossed a multiple of the source's page size would take two consecutive requests.
+	window := sourcePage - startRowCount%sourcePage
+	switch adaptive := gap.getScaled() * turnMatches / gapScale; {
+	case !planned.IsFiltered && planned.FixedPageSize:
+		window = min(window, turnMatches-startRowCount%sourcePage%turnMatches)
+	case !planned.IsFiltered:
+		window = turnMatches
+	case startRowCount > 0 && adaptive*3/2 < window:
+		window = adaptive
+	}
+	if w.isSlotless != nil && w.isSlotless[index] {
+		window = min(window, getOpeningRows(planned)-startRowCount)
+	}
+	return int(window)
 }
 
 // takesTurns reports whether the source at index gets a turn once it has consumed rowCount rows.

@@ -14,9 +14,9 @@ const (
 	// MaxPageBytes is the size of the rows at which a page ends with size_limit.
 	MaxPageBytes = 4 << 20
 	// MaxScannedRows is the number of rows, matching or not, at which a page ends with scan_limit.
-	MaxScannedRows = 10_000_000
+	MaxScannedRows = 120_000
 	// MaxMatchlessReplies is the number of one source's replies without a match that does the same.
-	MaxMatchlessReplies = 1000
+	MaxMatchlessReplies = 16
 )
 
 // Reader supplies the batches of each source, starting at the positions with which the Walk was created.

@@ -123,9 +123,15 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 	return batch, nil
 }
 
-// buildRequest returns the request that reads the whole source page at position.
-func (s *Stream) buildRequest(position Position, _ int64) request {
-	clamped := s.Capabilities.MaxPageSize
+// buildRequest returns the request that reads missingRows rows after position, or as many as one reply holds.
+func (s *Stream) buildRequest(position Position, missingRows int64) request {
+	limit := position.Skip + missingRows
+	if s.IsFiltered() && limit > int64(s.Capabilities.MaxPageSize) && position.Skip < int64(s.Window) {
+		// Ending at a multiple of Window keeps every later window inside one reply.
+		aligned := position.Skip + int64(s.Window) - position.RowCount%int64(s.Window)
+		limit = min(limit, aligned)
+	}
+	clamped := s.clampLimit(limit)
 	return request{cursor: position.Cursor, limit: clamped, retainFrom: int(min(position.Skip, int64(clamped)))}
 }
 

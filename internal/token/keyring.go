@@ -20,7 +20,7 @@ import (
 
 const (
 	// formatVersion is the first byte of a token. It fixes the layout and the turn rule.
-	formatVersion = 0
+	formatVersion = 1
 
 	keyPrefix   = "fsk1."
 	keySize     = 32

@@ -1,0 +1,170 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/merge"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// bookmarkAfter returns the request for the page that follows the first rowCount rows of the query "*".
+func bookmarkAfter(t *testing.T, node *Engine, rowCount int) api.SearchRequest {
+	t.Helper()
+	request := api.SearchRequest{Query: "*"}
+	for rowCount > 0 {
+		request.PageSize = new(min(rowCount, api.MaxPageSize))
+		page := requirePage(t, node, request)
+		request, rowCount = api.SearchRequest{PageToken: page.NextPageToken}, rowCount-len(page.Rows)
+	}
+	request.PageSize = new(api.DefaultPageSize)
+	return request
+}
+
+func expireCursors(sources []*testSource) {
+	for _, each := range sources {
+		each.update(func() { each.generation++ })
+	}
+}
+
+func TestExpiredCursorIsRecovered(t *testing.T) {
+	runOnFakeClock(t, "near the start, within the page", func(t *testing.T) {
+		sources := newTestSources(4, 1000, func(int, *testSource) {})
+		node := newTestEngine(t, sources)
+		bookmark := bookmarkAfter(t, node, 2000)
+		expected := requirePage(t, node, bookmark)
+		expireCursors(sources)
+		require.Equal(t, expected.Rows, requirePage(t, node, bookmark).Rows)
+	})
+	runOnFakeClock(t, "far from it, in all sources side by side", func(t *testing.T) {
+		sources := newTestSources(12, 3500, func(_ int, created *testSource) { created.latency = func() time.Duration { return roundTrip } })
+		node := newTestEngine(t, sources)
+		bookmark := bookmarkAfter(t, node, 36_000)
+		expected := requireWalk(t, node, bookmark)
+		expireCursors(sources)
+		start, page := time.Now(), requirePage(t, node, bookmark)
+		require.Equal(t, api.StopRecovering, page.StopReason)
+		for page.StopReason == api.StopRecovering {
+			require.Empty(t, page.Rows)
+			require.Equal(t, int64(36_000), page.RowOffset)
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		}
+		require.Len(t, page.Rows, api.DefaultPageSize)
+		require.Less(t, time.Since(start), 45*roundTrip, "one source's replay takes 30 round trips")
+		start = time.Now()
+		require.Equal(t, expected, append(listRowNames(page.Rows), requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})...))
+		require.Less(t, time.Since(start), time.Duration(len(expected)/api.DefaultPageSize+2*merge.MaxReplayReplies)*roundTrip)
+	})
+	runOnFakeClock(t, "after rows were deleted", func(t *testing.T) {
+		sources := newTestSources(1, 1000, func(int, *testSource) {})
+		node := newTestEngine(t, sources)
+		bookmark := bookmarkAfter(t, node, 505)
+		expected := requireWalk(t, node, bookmark)
+		sources[0].update(func() { sources[0].rows = sources[0].rows[30:] })
+		expireCursors(sources)
+		require.Equal(t, expected, requireWalk(t, node, bookmark))
+	})
+	runOnFakeClock(t, "unless every cursor expires at once", func(t *testing.T) {
+		sources := newTestSources(2, 1000, func(int, *testSource) {})
+		node := newTestEngine(t, sources)
+		bookmark := bookmarkAfter(t, node, 1000)
+		sources[1].intercept = func(reply *testReply) error {
+			if reply.request.Cursor.Valid {
+				return source.Errorf(api.SourceCursorExpired, "status 410")
+			}
+			return nil
+		}
+		_, err := search(t, node, bookmark)
+		requireSourceFailure(t, err, faultyName, api.SourceCursorExpired)
+	})
+}
+
+func TestChangeBeforeThePosition(t *testing.T) {
+	// The bookmark lies after 155 rows, inside the source page that starts at row 100.
+	changes := map[string]func(rows []testRow) []testRow{
+		"insertion": func(rows []testRow) []testRow {
+			return slices.Insert(rows, 120, testRow{key: 1201}, testRow{key: 1202})
+		},
+		"deletion":               func(rows []testRow) []testRow { return slices.Delete(rows, 110, 150) },
+		"deletion of the anchor": func(rows []testRow) []testRow { return slices.Delete(rows, 154, 155) },
+	}
+	for name, change := range changes {
+		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber, source.CursorKeyset} {
+			for _, isOrdered := range []bool{false, true} {
+				runOnFakeClock(t, fmt.Sprintf("%s, cursor type %d, ordered %t", name, cursorType, isOrdered), func(t *testing.T) {
+					changed := newTestSource(faultyName, 400, matchAll)
+					changed.capabilities.CursorType, changed.capabilities.OrderedByID = cursorType, isOrdered
+					changed.capabilities.FixedPageSize = cursorType != source.CursorOffset
+					node := newTestEngine(t, []*testSource{changed})
+					bookmark := bookmarkAfter(t, node, 155)
+					expected := requireWalk(t, node, bookmark)
+					changed.update(func() { changed.rows = change(changed.rows) })
+					names, _, err := walkUntilError(t, node, bookmark)
+					if name == "deletion of the anchor" && !isOrdered && cursorType != source.CursorKeyset {
+						requireSourceFailure(t, err, faultyName, api.SourceChanged)
+						require.Empty(t, names)
+						return
+					}
+					require.NoError(t, err)
+					require.Equal(t, expected, names)
+				})
+			}
+		}
+	}
+}
+
+func TestSourceThatIsDown(t *testing.T) {
+	newFederation := func() []*testSource {
+		return newTestSources(12, 300, func(_ int, created *testSource) { created.latency = func() time.Duration { return roundTrip } })
+	}
+	setLatency := func(slow *testSource, latency time.Duration) {
+		slow.update(func() { slow.latency = func() time.Duration { return latency } })
+	}
+	runOnFakeClock(t, "delays only the pages that need it", func(t *testing.T) {
+		sources := newFederation()
+		node := newTestEngine(t, sources)
+		bookmark := bookmarkAfter(t, node, 12+20)
+		setLatency(sources[1], time.Hour)
+		start := time.Now()
+		page := requirePage(t, node, bookmark)
+		require.Equal(t, roundTrip, time.Since(start))
+		_, _, err := walkUntilError(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		requireSourceFailure(t, err, faultyName, api.SourceTimeout)
+	})
+	runOnFakeClock(t, "costs one timeout for each walk, on any node, and is never the end", func(t *testing.T) {
+		sources := newFederation()
+		expected := requireWalk(t, newTestEngine(t, sources), api.SearchRequest{Query: "*"})
+		setLatency(sources[1], time.Hour)
+		var names []string
+		request, slowCount := api.SearchRequest{Query: "*", AllowIncomplete: true}, 0
+		for stopReason := api.StopPageFull; stopReason != api.StopUnavailable; {
+			start := time.Now()
+			page := requirePage(t, newTestEngine(t, sources), request)
+			if time.Since(start) >= testTimeout/2 {
+				slowCount++
+			}
+			require.NotEmpty(t, page.NextPageToken)
+			names, stopReason = append(names, listRowNames(page.Rows)...), page.StopReason
+			request = api.SearchRequest{PageToken: page.NextPageToken, AllowIncomplete: true}
+		}
+		require.Equal(t, 1, slowCount)
+		setLatency(sources[1], roundTrip)
+		require.ElementsMatch(t, expected, append(names, requireWalk(t, newTestEngine(t, sources), request)...))
+	})
+	runOnFakeClock(t, "fails an export after the rows of the others", func(t *testing.T) {
+		sources := newFederation()
+		setLatency(sources[1], time.Hour)
+		rowCount := 0
+		err := newTestEngine(t, sources).Export(t.Context(), Caller{}, &api.SearchRequest{Query: "*", AllowIncomplete: true}, func(page *Page) error {
+			rowCount += len(page.Rows)
+			return nil
+		})
+		requireSourceFailure(t, err, faultyName, api.SourceTimeout)
+		require.Equal(t, 11*300, rowCount)
+	})
+}

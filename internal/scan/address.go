@@ -37,6 +37,8 @@ func (s *Stream) checkNextCursor(sent source.Cursor, reply *Reply) error {
 		return nil
 	case reply.next == sent:
 		return source.Errorf(api.SourceCursorLoop, "next_cursor equals the cursor of the request")
+	case reply.next.Value == "":
+		return source.Errorf(api.SourceCursorLoop, "next_cursor is empty, which restarts the stream; the end is null")
 	case !IsAddressable(s.Capabilities.CursorType):
 		return checkPackedSize(reply.next.Value, "max_cursor_bytes", s.Capabilities.GetMaxCursorBytes(s.Order))
 	}
@@ -47,8 +49,6 @@ func (s *Stream) checkNextCursor(sent source.Cursor, reply *Reply) error {
 		expectedAdvance = 1
 	}
 	switch advance := nextAddress - address; {
-	case reply.next.Value == "":
-		return source.Errorf(api.SourceCursorLoop, "next_cursor is empty, which restarts the stream; the end is null")
 	case err != nil:
 		return source.Errorf(api.SourceInvalidResponse, "next_cursor is not a decimal number, as cursor_type requires")
 	case advance < expectedAdvance:

@@ -3,7 +3,7 @@ description: >
   Target: no broken promise.
 federation:
   preset: mixed
-  defaults: {row_count: 3000}
+  defaults: {row_count: 600}
   engine: {source_timeout: 2s}
 engines: {count: 4, cores: 2}
 duration: 20s

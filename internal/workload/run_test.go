@@ -172,11 +172,11 @@ func TestShardsSeekDeepStartsAndMerge(t *testing.T) {
 	engine := newReferenceEngine(t, sources, api.OrderOldest, matchAll)
 	var shallowPageCount atomic.Int64
 	engine.corrupt = func(page *api.Page) {
-		if len(page.Rows) == 10 && page.RowOffset < 10_200 {
+		if len(page.Rows) == 10 && page.RowOffset < 10_100 {
 			shallowPageCount.Add(1)
 		}
 	}
-	const group = `{walks: 5, start_page: 1021, page_size: 10, queries: {"*": 1}}`
+	const group = `{walks: 5, start_page: 1041, page_size: 10, queries: {"*": 1}}`
 	startTime := time.Date(2000, 1, 1, 0, 1, 0, 0, time.UTC) // One minute after the start of the fake clock.
 	var results []*report.Result
 	for shard := range 2 {

@@ -16,7 +16,8 @@ import (
 
 const (
 	// startSpread is the number of consecutive pages over which the walks of one search start. It covers two rounds
-	// of a 60-source interleave, so the walks load all sources evenly from their first request.
+	// of a 60-source interleave, so the walks load all sources evenly from their first request. As many pages
+	// before them are fetched at the group's page size, because larger pages leave cursors that cost more to resume.
 	startSpread = 24
 	// checkpointRows is the most rows between two checkpoints of an export.
 	checkpointRows  = 10_000
@@ -50,24 +51,35 @@ func (d *driver) seekStarts(ctx context.Context, walks []*walk) error {
 	if err != nil {
 		return err
 	}
-	seeks, ctx := errgroup.WithContext(ctx)
+	seeks, seekContext := errgroup.WithContext(ctx)
 	seeks.SetLimit(seekConcurrency)
 	for search, sharingWalks := range walksBySearch {
 		seeks.Go(func() error {
-			if err := d.seekSearch(ctx, sharingWalks); err != nil {
+			if err := d.seekSearch(seekContext, sharingWalks); err != nil {
 				return fmt.Errorf("seek to page %d of query %q: %w", sharingWalks[0].group.StartPage, search.Query, err)
 			}
 			return nil
 		})
 	}
-	return errors.Join(seeks.Wait(), restoreLinks())
+	if err := errors.Join(seeks.Wait(), restoreLinks()); err != nil || d.target.Cluster == nil {
+		return err
+	}
+	// Fresh nodes have seen no token, and keep neither the peak memory of the seek nor its latency estimates.
+	var restarts errgroup.Group
+	for _, engine := range d.target.Cluster.Engines {
+		restarts.Go(func() error { return engine.Restart(ctx) })
+	}
+	return restarts.Wait()
 }
 
 func (d *driver) seekSearch(ctx context.Context, walks []*walk) error {
 	group, current := walks[0].group, walks[0].start
-	for pageIndex := range min(len(walks), startSpread) {
+	for pageIndex := -startSpread; pageIndex < min(len(walks), startSpread); pageIndex++ {
 		if err := d.seekOffset(ctx, &current, int64(group.StartPage-1+pageIndex)*int64(group.PageSize)); err != nil {
 			return err
+		}
+		if pageIndex < 0 {
+			continue
 		}
 		d.recorder.RecordStart(current.search.Definition, current.token, current.state)
 		for index := pageIndex; index < len(walks); index += startSpread {

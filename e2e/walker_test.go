@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/workload/apiclient"
+	"github.com/fedsearch/fedsearch/internal/workload/oracle"
+)
+
+const (
+	// progressTimeout only ends a test that would otherwise hang.
+	progressTimeout = 60 * time.Second
+	retryDelay      = 50 * time.Millisecond
+	// maxPageCount ends a walk that would otherwise never end.
+	maxPageCount = 20_000
+)
+
+// walker pages through one search on random nodes. The oracle checks every reply.
+type walker struct {
+	t      *testing.T
+	client *apiclient.Client
+	search *oracle.Search
+
+	pageSize        int
+	allowIncomplete bool
+
+	token       string
+	state       oracle.State
+	isAtEnd     bool
+	pageCount   int
+	stopReasons map[api.StopReason]int
+}
+
+func (c *testCluster) startWalk(t *testing.T, definition oracle.Definition, pageSize int) *walker {
+	t.Helper()
+	search, err := c.oracle.Compile(definition)
+	require.NoError(t, err)
+	client := apiclient.New(c.ListEngineURLs(), apiclient.Timeouts{Attempt: progressTimeout, Page: progressTimeout}, apiclient.NewTransport())
+	t.Cleanup(client.Close)
+	return &walker{t: t, client: client, search: search, pageSize: pageSize, state: search.NewState(), stopReasons: map[api.StopReason]int{}}
+}
+
+// fetchPage sends one request, and advances if the reply is a page.
+func (w *walker) fetchPage() *apiclient.Reply {
+	w.t.Helper()
+	require.False(w.t, w.isAtEnd, "the walk has ended after %d rows", w.state.RowOffset)
+	request := w.search.BuildRequest(w.token)
+	request.PageSize, request.AllowIncomplete = &w.pageSize, w.allowIncomplete
+	reply := w.client.Search(w.t.Context(), request)
+	require.Empty(w.t, reply.Failure)
+	next, violation := w.search.CheckReply(w.state, request, reply)
+	require.Nil(w.t, violation, "%v", violation)
+	if page := reply.Page; page != nil {
+		require.LessOrEqual(w.t, len(page.NextPageToken), api.MaxTokenLength)
+		w.token, w.state, w.isAtEnd = page.NextPageToken, next, page.NextPageToken == ""
+		w.stopReasons[page.StopReason]++
+		w.pageCount++
+		require.Less(w.t, w.pageCount, maxPageCount)
+	}
+	return reply
+}
+
+// fetchPages fetches pageCount pages, or all that remain. None may be refused.
+func (w *walker) fetchPages(pageCount int) {
+	w.t.Helper()
+	for index := 0; index < pageCount && !w.isAtEnd; index++ {
+		require.Nil(w.t, w.fetchPage().Problem)
+	}
+}
+
+func (w *walker) fetchRemainingPages() {
+	w.t.Helper()
+	w.fetchPages(maxPageCount)
+}
+
+// fetchUntilRefused returns the first refusal. The walk must not end before it.
+func (w *walker) fetchUntilRefused() *api.Problem {
+	w.t.Helper()
+	for {
+		if problem := w.fetchPage().Problem; problem != nil {
+			return problem
+		}
+	}
+}
+
+// finishAfterRecovery walks to the end. It repeats refused requests, because a node may avoid a source for a
+// while after it has recovered.
+func (w *walker) finishAfterRecovery() {
+	w.t.Helper()
+	for deadline := time.Now().Add(progressTimeout); !w.isAtEnd; {
+		if reply := w.fetchPage(); reply.Page == nil || reply.Page.StopReason == api.StopUnavailable {
+			require.True(w.t, time.Now().Before(deadline), "the walk did not recover: %+v", reply.Problem)
+			time.Sleep(retryDelay)
+		}
+	}
+}

@@ -41,7 +41,7 @@ func StartPostgres(t testing.TB) *Postgres {
 
 // FormatDSN returns the connection string of a database.
 func (p *Postgres) FormatDSN(database string) string {
-	return fmt.Sprintf("postgres://postgres@%s/%s?sslmode=disable", p.Address(), database)
+	return fmt.Sprintf("postgres://postgres@%s/%s?sslmode=disable&client_encoding=UTF8", p.Address(), database)
 }
 
 // Connect opens a connection to a database for the duration of the test.

@@ -4,40 +4,221 @@
 package conformance
 
 import (
-	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/match"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// Subject is a configured source that holds the rows of ListDocuments and no others.
+// Subject is a configured source.
 type Subject struct {
 	Settings *config.Source
 	// Open is the constructor of the connector.
 	Open func(*config.Source, source.Environment) (source.Connector, error)
 }
 
-var environment = source.Environment{FleetSize: 1, Timeout: time.Minute}
+var environment = source.Environment{FleetSize: 1, Timeout: 30 * time.Second}
 
-// Run tests the connector of subject.
-func Run(t *testing.T, subject Subject) {
-	connector, err := subject.Open(subject.Settings, environment)
+// NewSubject parses a source entry.
+func NewSubject(t testing.TB, open func(*config.Source, source.Environment) (source.Connector, error), entry string) Subject {
+	t.Helper()
+	settings, err := config.ParseSource(entry)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, connector.Close()) }()
-	var rows []byte
-	request := source.PageRequest{Order: source.OrderSource, Limit: connector.Capabilities().MaxPageSize}
-	for more := true; more; more = request.Cursor.Valid {
-		request.Cursor, err = connector.FetchPage(t.Context(), request, func(row *source.Row) error {
-			rows = append(rows, row.JSON...)
-			return nil
-		})
-		require.NoError(t, err)
+	return Subject{Settings: settings, Open: open}
+}
+
+// OpenConnector returns a new connector, which is closed when the test ends.
+func (s Subject) OpenConnector(t testing.TB) source.Connector {
+	t.Helper()
+	connector, err := s.Open(s.Settings, environment)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, connector.Close()) })
+	return connector
+}
+
+// suite holds a subject and the rows of its unfiltered stream, which are the reference of the other tests.
+type suite struct {
+	Subject
+	capabilities source.Capabilities
+	rows         []Row
+}
+
+// Run tests the connector of a subject that holds the rows of ListDocuments and no others.
+func Run(t *testing.T, subject Subject) {
+	s := newSuite(t, subject)
+	t.Run("Documents", s.testDocuments)
+	s.runTests(t)
+}
+
+// RunOnAnyRows is Run for a subject that holds other rows.
+func RunOnAnyRows(t *testing.T, subject Subject) { newSuite(t, subject).runTests(t) }
+
+func newSuite(t *testing.T, subject Subject) *suite {
+	connector := subject.OpenConnector(t)
+	s := &suite{Subject: subject, capabilities: connector.Capabilities()}
+	s.rows = ReadRows(t, connector, source.PageRequest{})
+	require.NotEmpty(t, s.rows)
+	return s
+}
+
+func (s *suite) runTests(t *testing.T) {
+	for _, order := range s.listOrders() {
+		t.Run("PageSizes/"+string(order), func(t *testing.T) { s.testPageSizes(t, order) })
+		t.Run("Resume/"+string(order), func(t *testing.T) { s.testResume(t, order) })
 	}
-	for _, document := range ListDocuments() {
-		require.Equal(t, 1, bytes.Count(rows, []byte(formatMarker(document.Number))), document.Title)
+	if s.capabilities.Sortable {
+		t.Run("TimeOrders", s.testTimeOrders)
+	}
+	t.Run("Pushdown", s.testPushdown)
+	t.Run("Interruption", s.testInterruption)
+}
+
+func (s *suite) listOrders() []source.Order {
+	if s.capabilities.Sortable {
+		return []source.Order{source.OrderSource, source.OrderOldest, source.OrderNewest}
+	}
+	return []source.Order{source.OrderSource}
+}
+
+// testDocuments checks that each document is one row, in which its title can be found.
+func (s *suite) testDocuments(t *testing.T) {
+	documents := ListDocuments()
+	require.Len(t, s.rows, len(documents))
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(ListIDs(s.rows)))), len(documents), "distinct ids")
+	for _, document := range documents {
+		filter := BindQuery(t, quoteTerm(document.Title), s.capabilities.Schema)
+		assert.Len(t, selectRows(s.rows, filter), 1, document.Title)
 	}
 }
+
+func (s *suite) testPageSizes(t *testing.T, order source.Order) {
+	connector := s.OpenConnector(t)
+	expected := ReadRows(t, connector, source.PageRequest{Order: order})
+	require.ElementsMatch(t, listJSON(s.rows), listJSON(expected))
+	for _, limit := range []int{1, 2, 7, 50, len(expected) - 1, len(expected), len(expected) + 1} {
+		request := source.PageRequest{Order: order, Limit: min(max(1, limit), s.capabilities.MaxPageSize)}
+		require.Equal(t, listJSON(expected), listJSON(ReadRows(t, connector, request)), "limit %d", request.Limit)
+	}
+}
+
+// testResume continues on a connector that has seen no request: from the cursors of pages, and from those of rows.
+func (s *suite) testResume(t *testing.T, order source.Order) {
+	connector := s.OpenConnector(t)
+	request := source.PageRequest{Order: order, Limit: min(31, s.capabilities.MaxPageSize)}
+	expected := ReadRows(t, connector, request)
+	checkRemainder := func(rowCount int, cursor source.Cursor) {
+		t.Run(fmt.Sprintf("after %d", rowCount), func(t *testing.T) {
+			remainder := ReadRows(t, s.OpenConnector(t), source.PageRequest{Order: order, Cursor: cursor})
+			require.Equal(t, listJSON(expected[rowCount:]), listJSON(remainder))
+		})
+	}
+	for rowCount := 0; ; {
+		rows, next, err := FetchRows(t.Context(), connector, request)
+		require.NoError(t, err)
+		if rowCount += len(rows); !next.Valid {
+			break
+		}
+		checkRemainder(rowCount, next)
+		request.Cursor = next
+	}
+	if s.capabilities.CursorType == source.CursorKeyset {
+		for _, index := range []int{0, len(expected) / 3, len(expected) - 1} {
+			checkRemainder(index+1, source.NewCursor(expected[index].Cursor))
+		}
+	}
+}
+
+func (s *suite) testTimeOrders(t *testing.T) {
+	connector := s.OpenConnector(t)
+	oldest := ReadRows(t, connector, source.PageRequest{Order: source.OrderOldest})
+	assert.True(t, slices.IsSortedFunc(oldest, func(a, b Row) int {
+		aTime, aHasTime, aErr := a.GetTime()
+		bTime, bHasTime, bErr := b.GetTime()
+		require.NoError(t, cmp.Or(aErr, bErr))
+		switch {
+		case aHasTime == bHasTime:
+			return aTime.Compare(bTime)
+		case aHasTime:
+			return 1
+		default:
+			return -1
+		}
+	}), "oldest ascends by time, after the rows without one")
+	slices.Reverse(oldest)
+	assert.Equal(t, ListIDs(oldest), ListIDs(ReadRows(t, connector, source.PageRequest{Order: source.OrderNewest})))
+}
+
+// testPushdown holds the connector to its declarations: a pushed filter loses no match, and leaves no other row
+// unless the residual filter removes it.
+func (s *suite) testPushdown(t *testing.T) {
+	connector := s.OpenConnector(t)
+	orders := s.listOrders()
+	for index, text := range generateQueries(s.capabilities.Schema, s.rows) {
+		filter := BindQuery(t, text, s.capabilities.Schema)
+		pushed, residual := SplitFilter(connector, filter)
+		if pushed.Kind == query.KindTrue || pushed.Kind == query.KindFalse {
+			continue
+		}
+		request := source.PageRequest{Filter: pushed, Order: orders[index%len(orders)]}
+		// Small pages exercise the cursors of a filtered stream.
+		if index%10 == 0 {
+			request.Limit = min(len(s.rows)/8+1, s.capabilities.MaxPageSize)
+		}
+		returned := ReadRows(t, connector, request)
+		expected := ListIDs(selectRows(s.rows, filter))
+		assert.ElementsMatch(t, expected, ListIDs(selectRows(returned, residual)), "query %+q, order %s", text, request.Order)
+		if counter, ok := connector.(source.Counter); ok && index%10 == 1 {
+			checkCount(t, counter, pushed, len(returned))
+		}
+	}
+}
+
+func checkCount(t *testing.T, counter source.Counter, pushed query.Filter, rowCount int) {
+	count, err := counter.CountRows(t.Context(), pushed)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		require.NoError(t, err)
+		assert.EqualValues(t, rowCount, count.Count, "count of %s", pushed)
+	}
+}
+
+// testInterruption checks that a request that its caller ends leaves the connector usable.
+func (s *suite) testInterruption(t *testing.T) {
+	connector := s.OpenConnector(t)
+	request := source.PageRequest{Order: source.OrderSource, Limit: s.capabilities.MaxPageSize}
+	errStop := errors.New("stop")
+	for range 5 {
+		yieldCount := 0
+		_, err := connector.FetchPage(t.Context(), request, func(*source.Row) error {
+			yieldCount++
+			return errStop
+		})
+		require.Same(t, errStop, err)
+		require.Equal(t, 1, yieldCount)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _, err := FetchRows(ctx, connector, request)
+	require.Error(t, err)
+	require.Equal(t, listJSON(s.rows), listJSON(ReadRows(t, connector, request)))
+}
+
+func selectRows(rows []Row, filter query.Filter) []Row {
+	matcher := match.Compile(filter)
+	return slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !matcher.Match(&row.Record) })
+}
+
+var quoteEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+func quoteTerm(text string) string { return `"` + quoteEscaper.Replace(text) + `"` }

@@ -3,6 +3,7 @@ package conformance
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -72,6 +73,8 @@ func ListDocuments() []Document {
 	}
 	return documents
 }
+
+var markerPattern = regexp.MustCompile(`doc\d{4}`)
 
 func formatMarker(number int) string { return fmt.Sprintf("doc%04d", number) }
 

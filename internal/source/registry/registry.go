@@ -7,13 +7,19 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/imap"
 	"github.com/fedsearch/fedsearch/internal/source/native"
+	"github.com/fedsearch/fedsearch/internal/source/opensearch"
+	"github.com/fedsearch/fedsearch/internal/source/postgres"
 	"github.com/fedsearch/fedsearch/internal/suggest"
 )
 
 var openerByType = map[string]func(*config.Source, source.Environment) (source.Connector, error){
 	// One type a line, in alphabetical order.
-	"native": native.Open,
+	"imap":       imap.Open,
+	"native":     native.Open,
+	"opensearch": opensearch.Open,
+	"postgres":   postgres.Open,
 }
 
 // Open validates the type-specific settings and returns the connector. It performs no I/O with the source.

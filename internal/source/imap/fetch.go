@@ -1,0 +1,184 @@
+package imap
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/emersion/go-imap/v2"
+	"github.com/emersion/go-imap/v2/imapclient"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// bodyPrefixBytes of each message are fetched at once. They hold the text of nearly all mail, which precedes its
+	// attachments. Text beyond them costs one more round trip for the page.
+	bodyPrefixBytes = 64 << 10
+	// maxHeaderBytes holds thousands of recipients.
+	maxHeaderBytes = 256 << 10
+	// maxBatchBytes bounds the messages that a page holds in memory. A page that reaches it is short.
+	maxBatchBytes = 8 << 20
+)
+
+// messageItems uses BODY.PEEK, which does not set \Seen.
+var messageItems = &imap.FetchOptions{
+	UID:           true,
+	InternalDate:  true,
+	Envelope:      true,
+	BodyStructure: &imap.FetchItemBodyStructure{Extended: true},
+	BodySection: []*imap.FetchItemBodySection{
+		{Peek: true, Specifier: imap.PartSpecifierHeader, HeaderFields: []string{
+			"From", "To", "Cc", "Subject", "Date", "Message-ID", "Content-Type", "Content-Transfer-Encoding", "Content-Disposition",
+		}},
+		{Peek: true, Specifier: imap.PartSpecifierText, Partial: &imap.SectionPartial{Size: bodyPrefixBytes}},
+	},
+}
+
+// fetchedItems is the reply to FETCH for one message.
+type fetchedItems struct {
+	uid       imap.UID
+	arrival   time.Time
+	envelope  *imap.Envelope
+	structure imap.BodyStructure
+	// sections is keyed by formatSectionKey.
+	sections map[string][]byte
+}
+
+func formatSectionKey(specifier imap.PartSpecifier, part []int) string {
+	return fmt.Sprint(specifier, part)
+}
+
+// readItems keeps at most maxBytes of each section.
+func readItems(data *imapclient.FetchMessageData, maxBytes int) (fetchedItems, error) {
+	items := fetchedItems{sections: map[string][]byte{}}
+	for item := data.Next(); item != nil; item = data.Next() {
+		switch item := item.(type) {
+		case imapclient.FetchItemDataUID:
+			items.uid = item.UID
+		case imapclient.FetchItemDataInternalDate:
+			items.arrival = item.Time
+		case imapclient.FetchItemDataEnvelope:
+			items.envelope = item.Envelope
+		case imapclient.FetchItemDataBodyStructure:
+			items.structure = item.BodyStructure
+		case imapclient.FetchItemDataBodySection:
+			if item.Literal == nil {
+				continue
+			}
+			content, err := io.ReadAll(io.LimitReader(item.Literal, int64(maxBytes)))
+			if err != nil {
+				return items, err
+			}
+			items.sections[formatSectionKey(item.Section.Specifier, item.Section.Part)] = content
+		}
+	}
+	return items, nil
+}
+
+// receiveMessages calls handle for each message of the reply to command. It always consumes the whole reply, because
+// the client reads nothing else until then.
+func receiveMessages(command *imapclient.FetchCommand, maxBytes int, handle func(fetchedItems) error) error {
+	var failure error
+	for data := command.Next(); data != nil; data = command.Next() {
+		items, err := readItems(data, maxBytes)
+		if failure = cmp.Or(failure, classifyError("FETCH", err)); failure == nil {
+			failure = handle(items)
+		}
+	}
+	return cmp.Or(classifyError("FETCH", command.Close()), failure)
+}
+
+// batch collects the messages of one page. A server may send them in any order.
+type batch struct {
+	*session
+	// uids lists the requested messages in the order of the page, up to the first that did not fit.
+	// Each is in messageByUID unless it has been deleted.
+	uids         []imap.UID
+	isFull       bool
+	byteCount    int
+	messageByUID map[imap.UID]*message
+}
+
+func (s *session) newBatch() *batch { return &batch{session: s, messageByUID: map[imap.UID]*message{}} }
+
+func (b *batch) fetchMessages(uids []imap.UID) error {
+	if len(uids) == 0 || b.isFull {
+		return nil
+	}
+	start := len(b.uids)
+	b.uids = append(b.uids, uids...)
+	command := b.client.Fetch(imap.UIDSetNum(uids...), messageItems)
+	if err := receiveMessages(command, maxHeaderBytes, b.addMessage); err != nil {
+		return err
+	}
+	var messages []*message
+	for _, uid := range b.uids[start:] {
+		if message := b.messageByUID[uid]; message != nil {
+			messages = append(messages, message)
+		}
+	}
+	if err := b.fetchMissingText(messages); err != nil {
+		return err
+	}
+	for _, message := range messages {
+		if err := message.buildRow(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batch) addMessage(items fetchedItems) error {
+	index := slices.Index(b.uids, items.uid)
+	if index < 0 {
+		return nil
+	}
+	if items.structure == nil || items.envelope == nil {
+		// The client took an unsolicited update of the flags for the reply. This code is retried.
+		return source.Errorf(api.SourceUnreachable, "a reply to FETCH lacks the requested items")
+	}
+	added := parseMessage(items, b.options.TimeSource, b.capabilities.MaxRowBytes)
+	b.messageByUID[items.uid] = added
+	b.byteCount += added.estimateBytes()
+	for b.byteCount > maxBatchBytes && len(b.uids) > 1 {
+		last := b.uids[len(b.uids)-1]
+		if dropped := b.messageByUID[last]; dropped != nil {
+			b.byteCount -= dropped.estimateBytes()
+			delete(b.messageByUID, last)
+		}
+		b.uids, b.isFull = b.uids[:len(b.uids)-1], true
+	}
+	return nil
+}
+
+// fetchMissingText fetches, in one round trip, the text parts that were not in the prefix of their message.
+func (b *batch) fetchMissingText(messages []*message) error {
+	var commands []*imapclient.FetchCommand
+	for _, message := range messages {
+		if len(message.missingParts) == 0 {
+			continue
+		}
+		options := &imap.FetchOptions{UID: true}
+		for _, part := range message.missingParts {
+			options.BodySection = append(options.BodySection,
+				&imap.FetchItemBodySection{Peek: true, Part: part.path, Partial: &imap.SectionPartial{Size: int64(part.byteCount)}})
+		}
+		commands = append(commands, b.client.Fetch(imap.UIDSetNum(message.uid), options))
+	}
+	// The replies may come in any order, and each blocks the client until it is read.
+	var group errgroup.Group
+	for _, command := range commands {
+		group.Go(func() error {
+			return receiveMessages(command, computeMaxEncodedBytes(b.capabilities.MaxRowBytes), func(items fetchedItems) error {
+				b.messageByUID[items.uid].setParts(items.sections)
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}

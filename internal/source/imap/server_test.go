@@ -1,0 +1,146 @@
+//go:build connectors
+
+package imap
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/emersion/go-imap/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testserver"
+)
+
+type fixture struct {
+	*testserver.Dovecot
+	// entry is the source of the conformance data.
+	entry string
+}
+
+func openConnector(t *testing.T, entry string) source.Connector {
+	return conformance.NewSubject(t, Open, entry).OpenConnector(t)
+}
+
+func TestServer(t *testing.T) {
+	f := fixture{Dovecot: testserver.StartDovecot(t)}
+	f.entry = f.LoadDocuments(t)
+	for name, keys := range map[string]string{
+		"defaults": "",
+		"date":     "sortable: true\nserver_search: text\nsearch_window: 40",
+		"arrival":  "sortable: true\ntime_source: arrival\nmax_cursor_bytes: 8",
+	} {
+		t.Run("Conformance/"+name, func(t *testing.T) { conformance.Run(t, conformance.NewSubject(t, Open, f.entry+keys)) })
+	}
+	t.Run("Selectivity", f.testSelectivity)
+	t.Run("FlagsUnchanged", f.testFlagsUnchanged)
+	t.Run("Messages", f.testMessages)
+	t.Run("LargeMessages", f.testLargeMessages)
+	t.Run("Changes", f.testChanges)
+	t.Run("TLS", f.testTLS)
+	t.Run("Failures", f.testFailures)
+}
+
+// testSelectivity checks that the server does filter: SEARCH ALL would pass the conformance suite too.
+func (f fixture) testSelectivity(t *testing.T) {
+	connector := openConnector(t, f.entry+"server_search: text")
+	for _, text := range []string{"from:alice@example.com", "to:kar*", "subject:zebra", "message_id:77@example.com", "time>2030-01-01"} {
+		rowCount := len(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, text)))
+		assert.InDelta(t, 13, rowCount, 12, text)
+	}
+}
+
+func (f fixture) testFlagsUnchanged(t *testing.T) {
+	rows := conformance.ReadRows(t, openConnector(t, f.entry), source.PageRequest{})
+	status, err := f.Connect(t).Status("Documents", &imap.StatusOptions{NumUnseen: true}).Wait()
+	require.NoError(t, err)
+	assert.EqualValues(t, len(rows), *status.NumUnseen)
+}
+
+func (f fixture) testMessages(t *testing.T) {
+	samples := loadSamples(t)
+	var messages []string
+	for _, sample := range samples {
+		messages = append(messages, sample.message)
+	}
+	subject := conformance.NewSubject(t, Open, f.CreateMailbox(t, "Entwürfe und mehr", messages)+"sortable: true")
+	rows := conformance.ReadRows(t, subject.OpenConnector(t), source.PageRequest{})
+	require.Len(t, rows, len(samples))
+	for index, sample := range samples {
+		sample.checkRow(t, &rows[index].Record)
+	}
+	conformance.RunOnAnyRows(t, subject)
+}
+
+func (f fixture) testLargeMessages(t *testing.T) {
+	attachment := "--b\r\nContent-Type: application/pdf\r\nContent-Disposition: attachment; filename=big.pdf\r\n\r\n" +
+		strings.Repeat(strings.Repeat("A", 76)+"\r\n", 100_000)
+	const start, text, end = "Content-Type: multipart/mixed; boundary=b\r\n\r\n", "--b\r\n\r\nzebra\r\n", "--b--\r\n"
+	messages := []string{start + text + attachment + end, start + attachment + text + end}
+	messages = append(messages, slices.Repeat([]string{"Subject: log\r\n\r\n" + strings.Repeat("\"line\"\r\n", 400_000)}, 4)...)
+	connector := openConnector(t, f.CreateMailbox(t, "Large", messages))
+	rows := conformance.ReadRows(t, connector, source.PageRequest{})
+	require.Len(t, rows, len(messages))
+	for _, row := range rows[:2] {
+		assert.Contains(t, string(row.JSON), `"text":"zebra","attachments":["big.pdf"]}`)
+	}
+	for _, row := range rows[2:] {
+		assert.Equal(t, "true", string(row.GetValue("truncated")))
+		assert.Greater(t, len(row.GetValue("text")), 900_000)
+	}
+}
+
+func (f fixture) testChanges(t *testing.T) {
+	var messages []string
+	for index := range 60 {
+		messages = append(messages, fmt.Sprintf("Date: 1 Mar 2024 10:%02d:00 +0000\r\n\r\nbody\r\n", index/2))
+	}
+	connector := openConnector(t, f.CreateMailbox(t, "Changing", messages)+"sortable: true\nsearch_window: 8")
+	var requests []source.PageRequest
+	for _, order := range []source.Order{source.OrderSource, source.OrderOldest} {
+		_, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Order: order, Limit: 3})
+		require.NoError(t, err)
+		requests = append(requests, source.PageRequest{Order: order, Cursor: next, Limit: 2})
+	}
+
+	client := f.Connect(t)
+	_, err := client.Select("Changing", nil).Wait()
+	require.NoError(t, err)
+	deleted := imap.UIDSet{{Start: 3, Stop: 4}, {Start: 6, Stop: 57}, {Start: 60, Stop: 60}}
+	require.NoError(t, client.Store(deleted, &imap.StoreFlags{Op: imap.StoreFlagsAdd, Flags: []imap.Flag{imap.FlagDeleted}}, nil).Close())
+	require.NoError(t, client.UnselectAndExpunge().Wait())
+	for _, request := range requests {
+		assert.Equal(t, []string{"5", "58", "59"}, conformance.ListIDs(conformance.ReadRows(t, connector, request)), request.Order)
+	}
+
+	require.NoError(t, client.Rename("Changing", "Renamed", nil).Wait())
+	f.CreateMailbox(t, "Changing", messages[:10])
+	for _, request := range requests {
+		conformance.RequireFailure(t, connector, request, api.SourceChanged, "UIDVALIDITY")
+	}
+}
+
+func (f fixture) testTLS(t *testing.T) {
+	trust := fmt.Sprintf("tls: {ca_file: %q}", f.CertificateFile)
+	implicit := strings.Replace(f.entry, "imap://"+f.Address(), fmt.Sprintf("imaps://127.0.0.1:%d", f.TLSPort), 1)
+	for _, entry := range []string{f.entry + trust, implicit + trust} {
+		assert.Len(t, conformance.ReadRows(t, openConnector(t, entry), source.PageRequest{}), len(conformance.ListDocuments()))
+	}
+	for _, entry := range []string{implicit, f.entry + "tls: {server_name: example.com}"} {
+		conformance.RequireFailure(t, openConnector(t, entry), source.PageRequest{}, api.SourceUnreachable, "unknown authority")
+	}
+}
+
+func (f fixture) testFailures(t *testing.T) {
+	for _, test := range [][3]string{{testserver.MailPassword, "wrong", "check username and password"}, {"Documents", "Absent", "check the mailbox"}} {
+		connector := openConnector(t, strings.Replace(f.entry, test[0], test[1], 1))
+		conformance.RequireFailure(t, connector, source.PageRequest{}, api.SourceUnreachable, test[2])
+	}
+	assert.Empty(t, conformance.ReadRows(t, openConnector(t, f.CreateMailbox(t, "Empty", nil)), source.PageRequest{}))
+}

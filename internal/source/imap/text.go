@@ -1,0 +1,156 @@
+package imap
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	gomessage "github.com/emersion/go-message"
+	"github.com/emersion/go-message/textproto"
+
+	"github.com/fedsearch/fedsearch/internal/match"
+)
+
+// maxNestingDepth bounds the work on one message, which is its size times its depth.
+const maxNestingDepth = 16
+
+// isTextPart says whether a part belongs to the field "text". The contents of attachments do not.
+func isTextPart(mediaType, disposition string) bool {
+	return (strings.HasPrefix(mediaType, "text/") || mediaType == "message/rfc822") && !strings.EqualFold(disposition, "attachment")
+}
+
+// textExtractor collects the text of a body.
+type textExtractor struct {
+	texts []string
+	// partCount counts the whole text parts like BODYSTRUCTURE does: a forwarded message is one.
+	partCount int
+}
+
+func (e *textExtractor) joinText() string { return strings.Join(e.texts, "\n\n") }
+
+var (
+	mediaTypePattern = regexp.MustCompile(`^\s*([\w.+-]+/[\w.+-]+)`)
+	// parameterPattern also reads the headers that mime.ParseMediaType refuses.
+	parameterPattern = regexp.MustCompile(`(?i)[;\s](charset|boundary)\s*=\s*(?:"([^"]*)"|([^\s;"]+))`)
+	headerEndPattern = regexp.MustCompile(`(^|\n)\r?\n`)
+)
+
+func parseContentType(header textproto.Header) (mediaType string, parameters map[string]string) {
+	value := header.Get("Content-Type")
+	mediaType, parameters = "text/plain", map[string]string{}
+	if found := mediaTypePattern.FindStringSubmatch(value); found != nil {
+		mediaType = strings.ToLower(found[1])
+	}
+	for _, found := range parameterPattern.FindAllStringSubmatch(value, -1) {
+		parameters[strings.ToLower(found[1])] = cmp.Or(found[2], found[3])
+	}
+	return mediaType, parameters
+}
+
+// addEntity adds the text of a message or part. isComplete is false if body is only a prefix.
+func (e *textExtractor) addEntity(header textproto.Header, body []byte, isComplete bool, depth int) {
+	mediaType, parameters := parseContentType(header)
+	disposition, _, _ := strings.Cut(header.Get("Content-Disposition"), ";")
+	if strings.HasPrefix(mediaType, "multipart/") && depth < maxNestingDepth {
+		if e.addParts(body, parameters["boundary"], isComplete, depth) || !isComplete {
+			return
+		}
+		// The boundary never occurs, so the body is all there is to search.
+		mediaType = "text/plain"
+	}
+	if !isComplete || !isTextPart(mediaType, strings.TrimSpace(disposition)) {
+		return
+	}
+	e.partCount++
+	content := decodeTransferEncoding(header.Get("Content-Transfer-Encoding"), body)
+	switch {
+	case mediaType == "message/rfc822" && depth < maxNestingDepth:
+		e.addForwardedMessage(content, depth)
+	case mediaType == "text/html":
+		e.addHTML(convertHTML(decodeCharset(parameters["charset"], content)))
+	default:
+		e.addText(decodeCharset(parameters["charset"], content))
+	}
+}
+
+// addParts reports whether body has any part. It keeps the last part of a body that lacks its closing boundary.
+func (e *textExtractor) addParts(body []byte, boundary string, isComplete bool, depth int) (hasParts bool) {
+	reader := textproto.NewMultipartReader(bytes.NewReader(body), boundary)
+	for {
+		part, err := reader.NextPart()
+		if err != nil {
+			return hasParts
+		}
+		hasParts = true
+		content, err := io.ReadAll(part)
+		e.addEntity(part.Header, content, isComplete || err == nil, depth+1)
+	}
+}
+
+func (e *textExtractor) addForwardedMessage(content []byte, depth int) {
+	bodyStart := len(content)
+	if found := headerEndPattern.FindIndex(content); found != nil {
+		bodyStart = found[1]
+	}
+	header := parseHeader(content[:bodyStart])
+	var lines []string
+	for _, name := range []string{"From", "To", "Cc", "Date", "Subject"} {
+		if header.Has(name) {
+			lines = append(lines, name+": "+decodeHeader(header.Get(name)))
+		}
+	}
+	var nested textExtractor
+	nested.addText(strings.Join(lines, "\n"))
+	nested.addEntity(header, content[bodyStart:], true, depth+1)
+	e.addText(nested.joinText())
+}
+
+func (e *textExtractor) addText(text string) {
+	if text = strings.TrimSpace(strings.ReplaceAll(text, "\r\n", "\n")); text != "" {
+		e.texts = append(e.texts, text)
+	}
+}
+
+// addHTML leaves out an HTML part that only repeats the part before it. One with any other word is kept, because
+// the alternatives of a message may differ.
+func (e *textExtractor) addHTML(text string) {
+	if len(e.texts) > 0 {
+		previousWords := match.SplitWords(e.texts[len(e.texts)-1])
+		slices.Sort(previousWords)
+		isNew := func(word string) bool {
+			_, found := slices.BinarySearch(previousWords, word)
+			return !found
+		}
+		if !slices.ContainsFunc(match.SplitWords(text), isNew) {
+			return
+		}
+	}
+	e.addText(text)
+}
+
+// decodeTransferEncoding keeps a malformed line undecoded, such as the footer that a list server appends to base64.
+func decodeTransferEncoding(name string, body []byte) []byte {
+	var header gomessage.Header
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Transfer-Encoding", strings.TrimSpace(name))
+	decode := func(encoded []byte) ([]byte, error) {
+		entity, _ := gomessage.New(header, bytes.NewReader(encoded)) // An unknown encoding leaves the body as it is.
+		return io.ReadAll(entity.Body)
+	}
+	content, err := decode(body)
+	if err == nil {
+		return content
+	}
+	content = content[:0]
+	for line := range bytes.Lines(body) {
+		decoded, err := decode(line)
+		if err != nil {
+			decoded = append([]byte{'\n'}, line...)
+		}
+		content = append(content, decoded...)
+	}
+	return content
+}

@@ -1,0 +1,194 @@
+package opensearch
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+	"github.com/fedsearch/fedsearch/internal/source/keyset"
+)
+
+const (
+	// mappingRefreshInterval also keeps a connection open.
+	mappingRefreshInterval = 20 * time.Second
+	// maxMappingAge bounds how long a new index under a pattern can be searched with the mapping of the others.
+	maxMappingAge = time.Minute
+
+	mappingParameters = "filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid"
+)
+
+// property is the part of a field's mapping that decides what a query on it matches.
+type property struct {
+	Type        string              `json:"type"`
+	Analyzer    string              `json:"analyzer"`
+	Normalizer  string              `json:"normalizer"`
+	IgnoreAbove int                 `json:"ignore_above"`
+	Index       *bool               `json:"index"`
+	Enabled     *bool               `json:"enabled"`
+	Dynamic     any                 `json:"dynamic"`
+	Properties  map[string]property `json:"properties"`
+	Fields      map[string]property `json:"fields"`
+}
+
+type indexDescription struct {
+	Mappings property `json:"mappings"`
+	Settings struct {
+		Index struct {
+			Analysis struct {
+				Analyzer map[string]json.RawMessage `json:"analyzer"`
+			} `json:"analysis"`
+		} `json:"index"`
+	} `json:"settings"`
+}
+
+// indexedField says how one path is indexed. The zero value is a path on which no query is safe.
+type indexedField struct {
+	typeName     string
+	isSearchable bool
+	// keywordPath is the path, or one of its multi-fields, that holds each value unchanged as one term.
+	keywordPath string
+	// ignoreAbove is the length above which a value is missing from keywordPath, or zero.
+	ignoreAbove int
+	// textPath is the path, or one of its multi-fields, that has the standard analyzer.
+	textPath string
+}
+
+func (f indexedField) isDate() bool { return f.typeName == "date" || f.typeName == "date_nanos" }
+
+func (f indexedField) isInteger() bool { return integerBitsByType[f.typeName] > 0 }
+
+// mapping holds what is true of every index of the source.
+type mapping struct {
+	fieldByPath map[string]indexedField
+	// sortPath is the field whose doc values hold the ids.
+	sortPath     string
+	hasIntegerID bool
+	compareIDs   func(left, right string) int
+	loadTime     time.Time
+}
+
+// KeepWarm reloads the mapping before it expires, so that no page waits for it.
+func (c *connector) KeepWarm(ctx context.Context) {
+	for {
+		_, _ = c.reloadMapping(ctx) // The next request meets the same failure, and reports it.
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(mappingRefreshInterval):
+		}
+	}
+}
+
+func (c *connector) getMapping(ctx context.Context) (*mapping, error) {
+	if cached := c.mapping.Load(); cached != nil && time.Since(cached.loadTime) < maxMappingAge {
+		return cached, nil
+	}
+	return c.reloadMapping(ctx)
+}
+
+func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
+	results := c.mappingLoads.DoChan("", func() (any, error) {
+		// The load is shared, so it must not end with its first caller.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.environment.Timeout)
+		defer cancel()
+		var indexByName map[string]indexDescription
+		if err := c.fetchDocument(ctx, "", mappingParameters, nil, &indexByName); err != nil {
+			return nil, err
+		}
+		loaded, err := c.buildMapping(slices.Collect(maps.Values(indexByName)))
+		c.mapping.Store(loaded)
+		return loaded, err
+	})
+	select {
+	case result := <-results:
+		loaded, _ := result.Val.(*mapping)
+		return loaded, result.Err
+	case <-ctx.Done():
+		return nil, httpsource.ClassifyTransportError(ctx.Err())
+	}
+}
+
+func (c *connector) buildMapping(indexes []indexDescription) (*mapping, error) {
+	if len(indexes) == 0 {
+		return nil, source.Errorf(api.SourceInvalidResponse, "no index matches %q", c.options.Index)
+	}
+	m := &mapping{fieldByPath: map[string]indexedField{}, sortPath: c.options.IDField, compareIDs: strings.Compare, loadTime: time.Now()}
+	for _, member := range c.members {
+		m.fieldByPath[member.path] = describeCommonField(indexes, member.path)
+	}
+	switch id := describeCommonField(indexes, c.options.IDField); {
+	case id.isInteger():
+		m.hasIntegerID, m.compareIDs = true, keyset.CompareIntegers
+	case id.keywordPath != "":
+		m.sortPath = id.keywordPath
+	case c.options.IDField != "_id" && id.typeName != "keyword":
+		return nil, source.Errorf(api.SourceInvalidResponse,
+			"id_field %q is not a keyword or an integer of the same type in every index", c.options.IDField)
+	}
+	return m, nil
+}
+
+// describeCommonField merges what the indexes say of path. An index that lacks the path may still have it in its
+// documents, so its type is kept for sorting, but no query is safe. Indexes that disagree give the zero value.
+func describeCommonField(indexes []indexDescription, path string) indexedField {
+	var common indexedField
+	isUniform := true
+	for _, index := range indexes {
+		switch field := index.describeField(path); {
+		case field.typeName == "":
+			// A new index without documents has no dynamic fields yet, and will get those of the others.
+			isUniform = isUniform && index.isEmpty()
+		case common.typeName == "":
+			common = field
+		case field.typeName != common.typeName:
+			return indexedField{}
+		case field != common:
+			isUniform = false
+		}
+	}
+	if !isUniform {
+		return indexedField{typeName: common.typeName}
+	}
+	return common
+}
+
+func (d indexDescription) isEmpty() bool {
+	return len(d.Mappings.Properties) == 0 && d.Mappings.Dynamic == nil && !isFalse(d.Mappings.Enabled)
+}
+
+func isFalse(flag *bool) bool { return flag != nil && !*flag }
+
+func (d indexDescription) describeField(path string) indexedField {
+	current := d.Mappings
+	for name := range strings.SplitSeq(path, ".") {
+		if (current.Type != "" && current.Type != "object") || isFalse(current.Enabled) {
+			return indexedField{}
+		}
+		current = current.Properties[name]
+	}
+	field := indexedField{typeName: current.Type, isSearchable: !isFalse(current.Index)}
+	d.addRepresentation(&field, path, current)
+	for _, name := range slices.Sorted(maps.Keys(current.Fields)) {
+		d.addRepresentation(&field, path+"."+name, current.Fields[name])
+	}
+	return field
+}
+
+func (d indexDescription) addRepresentation(field *indexedField, path string, p property) {
+	customAnalyzers := d.Settings.Index.Analysis.Analyzer
+	hasStandardAnalyzer := customAnalyzers["standard"] == nil &&
+		(p.Analyzer == "standard" || (p.Analyzer == "" && customAnalyzers["default"] == nil))
+	switch {
+	case isFalse(p.Index):
+	case p.Type == "keyword" && p.Normalizer == "" && field.keywordPath == "":
+		field.keywordPath, field.ignoreAbove = path, p.IgnoreAbove
+	case p.Type == "text" && hasStandardAnalyzer && field.textPath == "":
+		field.textPath = path
+	}
+}

@@ -1,0 +1,229 @@
+// Package opensearch reads OpenSearch and Elasticsearch with search_after, in one round trip a page.
+//
+// It opens no scroll and no point in time: their ids do not fit in a token, and they hold state on the server.
+package opensearch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+	"github.com/fedsearch/fedsearch/internal/source/keyset"
+)
+
+const (
+	// maxResultWindow is the default of index.max_result_window, which bounds the size of a search.
+	maxResultWindow = 10_000
+	// maxDocumentBytes bounds a reply that is not a page.
+	maxDocumentBytes = 64 << 20
+)
+
+// object is a JSON object of a request.
+type object = map[string]any
+
+type options struct {
+	httpsource.Options `yaml:",inline"`
+
+	URL     string `yaml:"url"`
+	Index   string `yaml:"index"`
+	IDField string `yaml:"id_field"`
+	// Paths maps a member of a row to its path in a document. A member that is not a field is returned but not searched.
+	Paths map[string]string `yaml:"paths"`
+	// RegexpQueries must be false for a cluster that sets search.allow_expensive_queries to false.
+	RegexpQueries bool `yaml:"regexp_queries"`
+}
+
+// member is one member of a row, other than its id.
+type member struct {
+	name, path string
+	isTime     bool
+}
+
+type connector struct {
+	options      options
+	members      []member
+	capabilities source.Capabilities
+	environment  source.Environment
+	indexURL     *url.URL
+	client       *http.Client
+
+	mapping      atomic.Pointer[mapping]
+	mappingLoads singleflight.Group
+}
+
+// Open returns the connector of a source of type opensearch.
+func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	c := &connector{options: options{RegexpQueries: true}, environment: environment}
+	if err := settings.DecodeOptions(&c.options); err != nil {
+		return nil, err
+	}
+	clusterURL, err := c.options.ParseURL(c.options.URL)
+	switch {
+	case err != nil:
+		return nil, settings.Errorf("url", "%v", err)
+	case strings.Trim(c.options.Index, ".") == "" || strings.ContainsAny(c.options.Index, `/\?#% `):
+		return nil, settings.Errorf("index", "expected the name of an index, alias or data stream, or a pattern")
+	case c.options.IDField == "":
+		return nil, settings.Errorf("id_field", "a value is required: a unique keyword or integer field, or _id")
+	case settings.MaxPageSize >= maxResultWindow:
+		return nil, settings.Errorf("max_page_size", "expected at most %d", maxResultWindow-1)
+	}
+	c.indexURL = clusterURL.JoinPath(c.options.Index)
+	c.members = c.listMembers(settings.Fields)
+	cursorFormat := fmt.Sprintf("opensearch %q %q %q", c.options.Index, c.options.IDField, c.findPath(keyset.TimeField))
+	// What the cluster can match depends on the mapping, which the planner does not know. Every clause is
+	// therefore a superset, down to match_all.
+	if c.capabilities, err = keyset.NewCapabilities(settings, query.PushdownInexact, cursorFormat); err != nil {
+		return nil, err
+	}
+	if c.client, err = c.options.BuildClient(settings, environment); err != nil {
+		return nil, settings.Errorf("", "%v", err)
+	}
+	return c, nil
+}
+
+func (c *connector) findPath(name string) string {
+	if name == "id" {
+		return c.options.IDField
+	}
+	return cmp.Or(c.options.Paths[name], name)
+}
+
+// listMembers returns the fields, then the other members of Paths.
+func (c *connector) listMembers(fields query.Schema) []member {
+	var members []member
+	for _, field := range fields {
+		members = append(members, member{name: field.Name, path: c.findPath(field.Name), isTime: field.Type == query.Time})
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.options.Paths)) {
+		if _, isField := fields.Find(name); !isField {
+			members = append(members, member{name: name, path: c.findPath(name)})
+		}
+	}
+	return members
+}
+
+func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
+
+func (c *connector) Close() error {
+	c.client.CloseIdleConnections()
+	return nil
+}
+
+func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	after, err := keyset.DecodeCursor(request)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	mapping, err := c.getMapping(ctx)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	body, err := c.buildSearch(mapping, request, after)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	response, err := c.send(ctx, "_search", searchParameters, body)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	defer response.Body.Close()
+	reader := hitReader{
+		connector: c, mapping: mapping, order: request.Order, yield: yield,
+		page: keyset.NewPage(request, after, c.capabilities, mapping.compareIDs),
+	}
+	if err := reader.readReply(response.Body); err != nil {
+		return source.Cursor{}, err
+	}
+	return reader.page.GetNextCursor(), nil
+}
+
+func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
+	mapping, err := c.getMapping(ctx)
+	if err != nil {
+		return api.HitCount{}, err
+	}
+	var reply struct {
+		Count  int64        `json:"count"`
+		Shards *shardCounts `json:"_shards"`
+	}
+	if err := c.fetchDocument(ctx, "_count", "", object{"query": c.buildQuery(mapping, filter)}, &reply); err != nil {
+		return api.HitCount{}, err
+	}
+	return api.HitCount{Count: reply.Count, Exact: filter.Kind == query.KindTrue}, reply.Shards.checkComplete()
+}
+
+// send returns a reply with status 200. A nil body makes a GET.
+func (c *connector) send(ctx context.Context, endpoint, parameters string, body object) (*http.Response, error) {
+	address := c.indexURL.JoinPath(endpoint)
+	address.RawQuery = parameters
+	method, encoded := http.MethodGet, new(bytes.Buffer)
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(encoded).Encode(body); err != nil {
+			return nil, source.Errorf(api.SourceReconfigured, "the cursor does not fit the type of id_field")
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, address.String(), encoded)
+	if err != nil {
+		return nil, httpsource.ClassifyTransportError(err)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, httpsource.ClassifyTransportError(err)
+	}
+	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
+		defer response.Body.Close()
+		failure.Detail += describeErrorType(response)
+		// The mapping may have changed.
+		c.mapping.Store(nil)
+		return nil, failure
+	}
+	return response, nil
+}
+
+var errorTypePattern = regexp.MustCompile(`"type" ?: ?"([a-z_]{1,60}_exception)"`)
+
+// describeErrorType names the exception of an error reply. Its reason is left out, because it may quote a value.
+func describeErrorType(response *http.Response) string {
+	const maxBytes = 4 << 10
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxBytes)) // The status alone is enough.
+	if found := errorTypePattern.FindSubmatch(body); found != nil {
+		return fmt.Sprintf(" (%s)", found[1])
+	}
+	return ""
+}
+
+func (c *connector) fetchDocument(ctx context.Context, endpoint, parameters string, body object, target any) error {
+	response, err := c.send(ctx, endpoint, parameters, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var document bytes.Buffer
+	if err := httpsource.ReadBody(&document, response, maxDocumentBytes); err != nil {
+		return err
+	}
+	if json.Unmarshal(document.Bytes(), target) != nil {
+		return errMalformedReply
+	}
+	return nil
+}

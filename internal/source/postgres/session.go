@@ -1,0 +1,131 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+)
+
+const closeTimeout = time.Second
+
+// configureTransaction precedes the statements of every request, in the same implicit transaction. Nothing is kept
+// in the session, so a pooler in transaction mode works. JIT compilation costs more than a page.
+const configureTransaction = `SELECT set_config('transaction_read_only', 'on', true), set_config('TimeZone', 'UTC', true),
+set_config('DateStyle', 'ISO', true), set_config('jit', 'off', true), set_config('statement_timeout', $1, true)`
+
+// statement is SQL text with its parameters in text format. Every value of a query or a cursor is a parameter.
+type statement struct {
+	text       string
+	parameters [][]byte
+}
+
+// bind adds a parameter and returns its placeholder.
+func (s *statement) bind(value string) string {
+	s.parameters = append(s.parameters, []byte(value))
+	return "$" + strconv.Itoa(len(s.parameters))
+}
+
+// session is a connection, with the table as it was when the connection was opened. A statement that fails
+// after a change of the table closes the session, so the next one sees the change.
+type session struct {
+	connection *pgconn.PgConn
+	timeout    time.Duration
+	table      *table
+}
+
+func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Config) (*session, error) {
+	connection, err := pgconn.ConnectConfig(ctx, connectionConfig)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	s := &session{connection: connection, timeout: c.timeout}
+	if s.table, err = s.describeTable(ctx, c.options, c.members); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *session) Ping(ctx context.Context) error { return classifyError(s.connection.Ping(ctx)) }
+
+func (s *session) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_ = s.connection.Close(ctx) // The socket is closed whatever the result.
+}
+
+// execute runs statements in one round trip, and calls readRow with the binary values of each row. The statements are
+// unnamed, so each is planned for its parameters. After an error the session must be closed.
+func (s *session) execute(ctx context.Context, readRow func(values [][]byte) error, statements ...statement) error {
+	var batch pgconn.Batch
+	batch.ExecParams(configureTransaction, [][]byte{strconv.AppendInt(nil, s.timeout.Milliseconds(), 10)}, nil, nil, nil)
+	for _, statement := range statements {
+		batch.ExecParams(statement.text, statement.parameters, nil, nil, []int16{pgtype.BinaryFormatCode})
+	}
+	results := s.connection.ExecBatch(ctx, &batch)
+	for index := 0; results.NextResult(); index++ {
+		rows := results.ResultReader()
+		for rows.NextRow() {
+			if index == 0 {
+				continue
+			}
+			if err := readRow(rows.Values()); err != nil {
+				return err
+			}
+		}
+		if _, err := rows.Close(); err != nil {
+			return classifyError(err)
+		}
+	}
+	return classifyError(results.Close())
+}
+
+// failureBySQLState is keyed by a code or by its two-character class.
+var failureBySQLState = map[string]source.Error{
+	"08":    {Code: api.SourceUnreachable, Detail: "the connection failed"},
+	"22":    {Code: api.SourceInvalidResponse, Detail: "a value cannot be converted to the type of its field"},
+	"28":    {Code: api.SourceUnreachable, Detail: "the server refused the credentials in dsn"},
+	"3D":    {Code: api.SourceUnreachable, Detail: "the database in dsn does not exist"},
+	"40":    {Code: api.SourceUnreachable, Detail: "the query conflicted with another transaction or with recovery"},
+	"42":    {Code: api.SourceInvalidResponse, Detail: "the types of the columns do not fit id_column and fields"},
+	"53":    {Code: api.SourceUnreachable, Detail: "the server lacks resources"},
+	"57":    {Code: api.SourceUnreachable, Detail: "the server is shutting down or starting"},
+	"25006": {Code: api.SourceInvalidResponse, Detail: "reading the table would write to the database"},
+	"42501": {Code: api.SourceInvalidResponse, Detail: "the user lacks the privilege to read the table"},
+	"42703": {Code: api.SourceUnreachable, Detail: "a column was removed or renamed"},
+	"42P01": {Code: api.SourceUnreachable, Detail: "the table was removed or renamed"},
+	"53300": {Code: api.SourceRateLimited, Detail: "the server has no free connection; lower limits.max_concurrency"},
+	"57014": {Code: api.SourceTimeout, Detail: "the query was canceled; it may lack an index"},
+}
+
+// classifyError leaves out the server's message, which may quote a value.
+func classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
+		return source.Errorf(api.SourceOverlongPage, "a row exceeds max_row_bytes")
+	}
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		return httpsource.ClassifyTransportError(err)
+	}
+	failure, ok := failureBySQLState[serverError.Code]
+	if !ok {
+		failure, ok = failureBySQLState[fmt.Sprintf("%.2s", serverError.Code)]
+	}
+	if !ok {
+		failure = source.Error{Code: api.SourceInvalidResponse, Detail: "the query failed"}
+	}
+	return source.Errorf(failure.Code, "%s (SQLSTATE %.5s)", failure.Detail, serverError.Code)
+}

@@ -1,0 +1,137 @@
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/keyset"
+	"github.com/fedsearch/fedsearch/internal/suggest"
+)
+
+// describeColumns returns one column a row, as JSON. A domain is described by its base type.
+const describeColumns = `
+SELECT json_build_object(
+  'Table', a.attrelid::regclass::text,
+  'Name', a.attname,
+  'IsNullable', NOT a.attnotnull,
+  'IsArray', base.typcategory = 'A',
+  'TypeName', coalesce(element.typname, base.typname),
+  'IsDeterministic', coalesce(c.collisdeterministic, true))
+FROM pg_attribute a
+JOIN pg_type declared ON declared.oid = a.atttypid
+JOIN pg_type base ON base.oid = coalesce(nullif(declared.typbasetype, 0), declared.oid)
+LEFT JOIN pg_type element ON element.oid = base.typelem AND base.typcategory = 'A'
+LEFT JOIN pg_collation c ON c.oid = a.attcollation
+WHERE a.attrelid = coalesce(to_regclass($1), to_regclass($2)) AND a.attnum > 0 AND NOT a.attisdropped`
+
+// column is one row of describeColumns.
+type column struct {
+	// Table is quoted and qualified as needed.
+	Table string
+	Name  string
+	// TypeName is the type of the column, or of its elements.
+	TypeName                             string
+	IsNullable, IsArray, IsDeterministic bool
+}
+
+func (c column) quoteName() string { return pgx.Identifier{c.Name}.Sanitize() }
+
+func (c column) hasType(names ...string) bool { return slices.Contains(names, c.TypeName) }
+
+func (c column) isInteger() bool { return c.hasType("int2", "int4", "int8") }
+
+func (c column) isTemporal() bool { return c.hasType("timestamptz", "timestamp", "date") }
+
+// table is the configured table, resolved against the catalog.
+type table struct {
+	id     column
+	fields []field
+	// compareIDs is nil unless the ids are integers.
+	compareIDs func(left, right string) int
+	isUTF8     bool
+}
+
+func (t *table) findField(name string) field {
+	return t.fields[slices.IndexFunc(t.fields, func(f field) bool { return f.name == name })]
+}
+
+func (s *session) describeTable(ctx context.Context, options options, members []member) (*table, error) {
+	describe := statement{text: describeColumns}
+	exactName, foldedName := parseName(options.Table)
+	describe.bind(exactName.Sanitize())
+	describe.bind(foldedName.Sanitize())
+	columns := columnSet{}
+	err := s.execute(ctx, func(values [][]byte) error {
+		var described column
+		if json.Unmarshal(values[0], &described) != nil {
+			return source.Errorf(api.SourceInvalidResponse, "the description of a column is malformed")
+		}
+		columns[described.Name] = described
+		return nil
+	}, describe)
+	if err != nil {
+		return nil, err
+	}
+	if len(columns) == 0 {
+		return nil, source.Errorf(api.SourceInvalidResponse, "table %q does not exist", options.Table)
+	}
+
+	t := &table{isUTF8: s.connection.ParameterStatus("server_encoding") == "UTF8"}
+	if t.id, err = columns.findColumn(options.IDColumn); err != nil {
+		return nil, err
+	}
+	if t.id.isInteger() && !t.id.IsArray {
+		t.compareIDs = keyset.CompareIntegers
+	}
+	for _, member := range members {
+		described, err := columns.findColumn(member.columnName)
+		if err != nil {
+			return nil, err
+		}
+		if member.fieldType == query.Time && !described.isTemporal() && !described.hasType("text", "varchar", "json", "jsonb") {
+			return nil, source.Errorf(api.SourceInvalidResponse, "field %q is a time, but its column has the type %s; "+
+				"convert it in a view", member.name, described.TypeName)
+		}
+		t.fields = append(t.fields, field{member: member, column: described})
+	}
+	return t, nil
+}
+
+var namePartPattern = regexp.MustCompile(`"(?:[^"]|"")+"|[^.]+`)
+
+// parseName splits a qualified name. Parts without quotes are taken as written in exact, and in lower case, as SQL
+// reads them, in folded.
+func parseName(name string) (exact, folded pgx.Identifier) {
+	for _, part := range namePartPattern.FindAllString(name, -1) {
+		if len(part) > 2 && part[0] == '"' && part[len(part)-1] == '"' {
+			part = strings.ReplaceAll(part[1:len(part)-1], `""`, `"`)
+			exact, folded = append(exact, part), append(folded, part)
+		} else {
+			exact, folded = append(exact, part), append(folded, strings.ToLower(part))
+		}
+	}
+	return exact, folded
+}
+
+// columnSet holds the columns of a table by name.
+type columnSet map[string]column
+
+func (s columnSet) findColumn(name string) (column, error) {
+	exact, folded := parseName(name)
+	for _, candidate := range []pgx.Identifier{exact, folded} {
+		if found, ok := s[strings.Join(candidate, ".")]; ok {
+			return found, nil
+		}
+	}
+	return column{}, source.Errorf(api.SourceInvalidResponse, "column %q does not exist%s",
+		name, suggest.FormatHint(name, slices.Sorted(maps.Keys(s))))
+}

@@ -22,17 +22,19 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+// Opener is the constructor of a connector.
+type Opener = func(*config.Source, source.Environment) (source.Connector, error)
+
 // Subject is a configured source.
 type Subject struct {
 	Settings *config.Source
-	// Open is the constructor of the connector.
-	Open func(*config.Source, source.Environment) (source.Connector, error)
+	Open     Opener
 }
 
 var environment = source.Environment{FleetSize: 1, Timeout: 30 * time.Second}
 
 // NewSubject parses a source entry.
-func NewSubject(t testing.TB, open func(*config.Source, source.Environment) (source.Connector, error), entry string) Subject {
+func NewSubject(t testing.TB, open Opener, entry string) Subject {
 	t.Helper()
 	settings, err := config.ParseSource(entry)
 	require.NoError(t, err)
@@ -83,6 +85,7 @@ func (s *suite) runTests(t *testing.T) {
 	}
 	t.Run("Pushdown", s.testPushdown)
 	t.Run("Interruption", s.testInterruption)
+	t.Run("Engine", s.testEngine)
 }
 
 func (s *suite) listOrders() []source.Order {
@@ -222,3 +225,15 @@ func selectRows(rows []Row, filter query.Filter) []Row {
 var quoteEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 func quoteTerm(text string) string { return `"` + quoteEscaper.Replace(text) + `"` }
+
+// CheckRejections checks that open refuses each key of errorByEntry, the type-specific keys of a source entry, with an
+// error that contains its value and not the word "secret".
+func CheckRejections(t *testing.T, open Opener, errorByEntry map[string]string) {
+	t.Helper()
+	for entry, expected := range errorByEntry {
+		_, err := open(NewSubject(t, open, "{name: test, type: test, "+entry+"}").Settings, environment)
+		if assert.ErrorContains(t, err, expected, entry) {
+			assert.NotContains(t, err.Error(), "secret")
+		}
+	}
+}

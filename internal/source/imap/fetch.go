@@ -70,7 +70,7 @@ func readItems(data *imapclient.FetchMessageData, maxBytes int) (fetchedItems, e
 			if item.Literal == nil {
 				continue
 			}
-			content, err := io.ReadAll(io.LimitReader(item.Literal, int64(maxBytes)))
+			content, err := readLiteral(item.Literal, maxBytes)
 			if err != nil {
 				return items, err
 			}
@@ -80,13 +80,30 @@ func readItems(data *imapclient.FetchMessageData, maxBytes int) (fetchedItems, e
 	return items, nil
 }
 
-// receiveMessages calls handle for each message of the reply to command. It always consumes the whole reply, because
-// the client reads nothing else until then.
+// readLiteral consumes the whole literal, and returns its first maxBytes.
+func readLiteral(literal imap.LiteralReader, maxBytes int) ([]byte, error) {
+	content := make([]byte, min(literal.Size(), int64(maxBytes)))
+	if _, err := io.ReadFull(literal, content); err != nil {
+		return nil, err
+	}
+	skipped, err := io.Copy(io.Discard, literal)
+	if err == nil && int64(len(content))+skipped < literal.Size() {
+		err = io.ErrUnexpectedEOF
+	}
+	return content, err
+}
+
+// receiveMessages calls handle for each message of the reply to command. It consumes the whole reply even if handle
+// fails, because the client reads nothing else until then.
 func receiveMessages(command *imapclient.FetchCommand, maxBytes int, handle func(fetchedItems) error) error {
 	var failure error
 	for data := command.Next(); data != nil; data = command.Next() {
 		items, err := readItems(data, maxBytes)
-		if failure = cmp.Or(failure, classifyError("FETCH", err)); failure == nil {
+		if err != nil {
+			// The connection is lost. Closing the command would read the literal again, in a race with the client.
+			return classifyError("FETCH", err)
+		}
+		if failure == nil {
 			failure = handle(items)
 		}
 	}

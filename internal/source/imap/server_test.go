@@ -24,10 +24,6 @@ type fixture struct {
 	entry string
 }
 
-func openConnector(t *testing.T, entry string) source.Connector {
-	return conformance.NewSubject(t, Open, entry).OpenConnector(t)
-}
-
 func TestServer(t *testing.T) {
 	f := fixture{Dovecot: testserver.StartDovecot(t)}
 	f.entry = f.LoadDocuments(t)

@@ -24,11 +24,7 @@ type Page struct {
 // NewPage starts the reply to request, which resumes after the key after. compareIDs is the store's order of ids,
 // or nil where only the store knows it, as with a collation; then only equal neighbors are detected.
 func NewPage(request source.PageRequest, after *Key, capabilities source.Capabilities, compareIDs func(left, right string) int) *Page {
-	page := &Page{request: request, maxCursorBytes: capabilities.MaxTimeCursorBytes, compareIDs: compareIDs, previous: after}
-	if request.Order == source.OrderSource {
-		page.maxCursorBytes = capabilities.MaxCursorBytes
-	}
-	return page
+	return &Page{request: request, maxCursorBytes: capabilities.GetMaxCursorBytes(request.Order), compareIDs: compareIDs, previous: after}
 }
 
 // CountRequestedRows returns the number of rows to ask the store for.

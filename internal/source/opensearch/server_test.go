@@ -24,6 +24,13 @@ func (f fixture) newSubject(t *testing.T, keys string) conformance.Subject {
 
 func TestServer(t *testing.T) {
 	f := fixture{testserver.StartOpenSearch(t)}
+	t.Run("Conformance", f.testConformance)
+	t.Run("Selectivity", f.testSelectivity)
+	t.Run("SeveralIndexes", f.testSeveralIndexes)
+	t.Run("Failures", f.testFailures)
+}
+
+func (f fixture) testConformance(t *testing.T) {
 	for index, properties := range map[string]string{
 		"dynamic": `"amount": {"type": "float"}`,
 		"typed": `"id": {"type": "long"}, "custodian": {"type": "keyword"}, "tags": {"type": "keyword", "ignore_above": 6},
@@ -32,11 +39,11 @@ func TestServer(t *testing.T) {
 			"custodian": {"type": "keyword", "normalizer": "lowercase"}, "amount": {"type": "double"}`,
 	} {
 		entry := f.LoadDocuments(t, index, properties)
-		t.Run("Conformance/"+index, func(t *testing.T) { conformance.Run(t, conformance.NewSubject(t, Open, entry)) })
+		t.Run(index, func(t *testing.T) {
+			t.Parallel()
+			conformance.Run(t, conformance.NewSubject(t, Open, entry))
+		})
 	}
-	t.Run("Selectivity", f.testSelectivity)
-	t.Run("SeveralIndexes", f.testSeveralIndexes)
-	t.Run("Failures", f.testFailures)
 }
 
 // testSelectivity checks that the cluster does filter: match_all would pass the conformance suite too.

@@ -43,11 +43,10 @@ func (p Pattern) ComputeMaxBytes() int {
 func (p Pattern) FormatRegexp() string {
 	var expression strings.Builder
 	for _, segment := range p {
-		var singleCharacters string
-		var branches []string
+		var singleCharacters, branches []string
 		for _, alternative := range segment {
 			if utf8.RuneCountInString(alternative) == 1 {
-				singleCharacters += alternative
+				singleCharacters = append(singleCharacters, alternative)
 				continue
 			}
 			var branch strings.Builder
@@ -56,8 +55,8 @@ func (p Pattern) FormatRegexp() string {
 			}
 			branches = append(branches, branch.String())
 		}
-		if singleCharacters != "" {
-			branches = append(branches, formatClass(singleCharacters))
+		if singleCharacters != nil {
+			branches = append(branches, formatClass(strings.Join(singleCharacters, "")))
 		}
 		if len(branches) == 1 {
 			expression.WriteString(branches[0])

@@ -1,0 +1,117 @@
+package connpool
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+var errUnreachable = source.Errorf(api.SourceUnreachable, "connection reset")
+
+// fakeServer is also each of its connections.
+type fakeServer struct {
+	openCount, dialCount atomic.Int64
+	isFailing            atomic.Bool
+}
+
+func (s *fakeServer) Ping(context.Context) error {
+	if s.isFailing.Load() {
+		return errUnreachable
+	}
+	return nil
+}
+
+func (s *fakeServer) Close() { s.openCount.Add(-1) }
+
+func runWithPool(t *testing.T, test func(*testing.T, *fakeServer, *Pool[*fakeServer])) {
+	synctest.Test(t, func(t *testing.T) {
+		server := new(fakeServer)
+		pool, err := New(Size{Max: 4, Warm: 2}, func(context.Context) (*fakeServer, error) {
+			server.openCount.Add(1)
+			server.dialCount.Add(1)
+			return server, nil
+		})
+		require.NoError(t, err)
+		test(t, server, pool)
+		pool.Close()
+		assert.Zero(t, server.openCount.Load())
+	})
+}
+
+// fetchRowAfter yields one row after delay, and gives the request the timeout.
+func fetchRowAfter(ctx context.Context, pool *Pool[*fakeServer], delay, timeout time.Duration, rowCount *atomic.Int64) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	yield := func(*source.Row) error {
+		rowCount.Add(1)
+		return nil
+	}
+	_, err := FetchPage(ctx, pool, yield, func(ctx context.Context, server *fakeServer, emit func(*source.Row)) (source.Cursor, error) {
+		select {
+		case <-time.After(delay):
+			emit(new(source.Row))
+			return source.Cursor{}, server.Ping(ctx)
+		case <-ctx.Done():
+			return source.Cursor{}, ctx.Err()
+		}
+	})
+	return err
+}
+
+func TestAbandonedRequest(t *testing.T) {
+	for delay, expectedOpenCount := range map[time.Duration]int64{drainTimeout / 2: 1, time.Hour: 0} {
+		runWithPool(t, func(t *testing.T, server *fakeServer, pool *Pool[*fakeServer]) {
+			var rowCount atomic.Int64
+			start := time.Now()
+			require.ErrorContains(t, fetchRowAfter(t.Context(), pool, delay, time.Millisecond, &rowCount), "timeout")
+			assert.Equal(t, time.Millisecond, time.Since(start))
+			time.Sleep(2 * drainTimeout)
+			assert.Zero(t, rowCount.Load())
+			assert.Equal(t, expectedOpenCount, server.openCount.Load())
+		})
+	}
+}
+
+func TestPoolGrowsToMaxAndShrinksToWarm(t *testing.T) {
+	runWithPool(t, func(t *testing.T, server *fakeServer, pool *Pool[*fakeServer]) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go pool.KeepWarm(ctx)
+		synctest.Wait()
+		assert.EqualValues(t, 2, server.openCount.Load())
+
+		var rowCount atomic.Int64
+		var group sync.WaitGroup
+		for range 10 {
+			group.Go(func() { assert.NoError(t, fetchRowAfter(ctx, pool, time.Second, time.Minute, &rowCount)) })
+		}
+		group.Wait()
+		assert.EqualValues(t, 10, rowCount.Load())
+		time.Sleep(5*maintenanceInterval + time.Second)
+		assert.EqualValues(t, 2, server.openCount.Load())
+		assert.EqualValues(t, 4, server.dialCount.Load())
+
+		server.isFailing.Store(true)
+		require.Same(t, errUnreachable, fetchRowAfter(ctx, pool, 0, time.Minute, &rowCount))
+		synctest.Wait()
+		assert.Zero(t, server.openCount.Load(), "one broken connection discards the others")
+	})
+}
+
+func TestDivideSize(t *testing.T) {
+	defaults := Size{Max: 16, Warm: 4}
+	assert.Equal(t, defaults, DivideSize(defaults, new(config.Source), source.Environment{FleetSize: 1}))
+	assert.Equal(t, Size{Max: 1}, DivideSize(defaults, new(config.Source), source.Environment{FleetSize: 200}))
+	limited := &config.Source{Limits: config.Limits{MaxConcurrency: 400}}
+	assert.Equal(t, Size{Max: 2, Warm: 2}, DivideSize(defaults, limited, source.Environment{FleetSize: 200}))
+}

@@ -1,0 +1,96 @@
+package opensearch
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/source/keyset"
+)
+
+const (
+	completeShards = `"timed_out": false, "_shards": {"total": 2, "successful": 2, "failed": 0}`
+	oneHit         = `"hits": {"hits": [{"_source": {"owner": {"name": "Ann"}}, "sort": [9007199254740993]}]}`
+	fieldKeys      = ", index: cases, id_field: key, paths: {owner: owner.name}, fields: {owner: {type: keyword}}"
+)
+
+func TestInvalidConfiguration(t *testing.T) {
+	conformance.CheckRejections(t, Open, map[string]string{
+		"url: 'http://user:secret@127.0.0.1'" + fieldKeys:           "credentials.basic",
+		"url: 'http://127.0.0.1', index: ../_all, id_field: key":    "index",
+		"url: 'http://127.0.0.1', index: cases":                     "id_field",
+		"url: 'http://127.0.0.1', max_page_size: 10000" + fieldKeys: "at most 9999",
+	})
+}
+
+func openWithReply(t testing.TB, status int, reply string) source.Connector {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body := `{"cases": {"mappings": {"properties": {"key": {"type": "long"}}}}}`
+		if request.Method == http.MethodPost {
+			writer.WriteHeader(status)
+			body = reply
+		}
+		_, _ = io.WriteString(writer, body)
+	}))
+	t.Cleanup(server.Close)
+	return conformance.NewSubject(t, Open, "{name: test, type: opensearch, url: '"+server.URL+"'"+fieldKeys+"}").OpenConnector(t)
+}
+
+func TestReply(t *testing.T) {
+	rows := conformance.ReadRows(t, openWithReply(t, http.StatusOK, "{"+completeShards+","+oneHit+"}"), source.PageRequest{})
+	require.Len(t, rows, 1)
+	assert.Equal(t, `{"id":"9007199254740993","owner":"Ann"}`, string(rows[0].JSON))
+}
+
+func TestFaultyReplies(t *testing.T) {
+	for reply, expected := range map[string]api.SourceCode{
+		`{` + oneHit + `, "_shards": {"total": 2, "successful": 1, "failed": 1}}`:      api.SourceUnreachable,
+		`{` + oneHit + `, "_shards": {"total": 2, "successful": 1, "failed": 0}}`:      api.SourceUnreachable,
+		`{` + completeShards + `, "_clusters": {"total": 2, "successful": 1}}`:         api.SourceUnreachable,
+		`{` + strings.Replace(completeShards, "false", "true", 1) + `,` + oneHit + `}`: api.SourceTimeout,
+		`{` + completeShards + `,` + oneHit:                                            api.SourceInvalidResponse,
+		`{` + completeShards + `} {}`:                                                  api.SourceInvalidResponse,
+		`{` + completeShards + `, "hits": {"hits": [{"sort": [1.5]}]}}`:                api.SourceInvalidResponse,
+		`{` + completeShards + `, "hits": {"hits": [{"sort": [2]}, {"sort": [1]}]}}`:   api.SourceCursorLoop,
+		`{` + completeShards + `, "extra": "` + strings.Repeat("x", 2<<20) + `"}`:      api.SourceOverlongPage,
+		`{}`:     api.SourceInvalidResponse,
+		`<html>`: api.SourceInvalidResponse,
+	} {
+		conformance.RequireFailure(t, openWithReply(t, http.StatusOK, reply), source.PageRequest{}, expected, "")
+	}
+}
+
+func TestErrorReplyIsNotQuoted(t *testing.T) {
+	connector := openWithReply(t, http.StatusTooManyRequests, `{"error": {"type": "rejected_execution_exception", "reason": "secret"}}`)
+	_, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{})
+	require.EqualError(t, err, "rate_limited: HTTP status 429 (rejected_execution_exception)")
+}
+
+func FuzzReply(f *testing.F) {
+	f.Add("{" + completeShards + "," + oneHit + "}")
+	c := openWithReply(f, http.StatusOK, "").(*connector)
+	f.Fuzz(func(t *testing.T, reply string) {
+		request := source.PageRequest{Order: source.OrderSource, Limit: 10}
+		reader := hitReader{
+			connector: c, mapping: &mapping{hasIntegerID: true}, order: request.Order,
+			page: keyset.NewPage(request, nil, c.capabilities, keyset.CompareIntegers),
+			yield: func(row *source.Row) error {
+				_, err := new(record.Record).Parse(row.JSON)
+				require.NoError(t, err)
+				return nil
+			},
+		}
+		if err := reader.readReply(strings.NewReader(reply)); err != nil {
+			require.ErrorAs(t, err, new(*source.Error))
+		}
+	})
+}

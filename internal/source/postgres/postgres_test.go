@@ -1,0 +1,35 @@
+package postgres
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+)
+
+func TestInvalidConfiguration(t *testing.T) {
+	const valid = "dsn: 'postgres://reader:secret@127.0.0.1/db', table: t, id_column: id"
+	conformance.CheckRejections(t, Open, map[string]string{
+		"table: t, id_column: id":                                                  "dsn",
+		"dsn: 'host=127.0.0.1', id_column: id":                                     "table",
+		"dsn: 'postgres://reader:secret%zz@127.0.0.1/db', table: t, id_column: id": "percent-encoded",
+		valid + ", columns: {id: key}":                                             "always holds id_column",
+		valid + ", sortable: true":                                                 `a field "time"`,
+		valid + ", colums: {}":                                                     `"columns"`,
+	})
+}
+
+func TestSplitFilter(t *testing.T) {
+	connector := conformance.NewSubject(t, Open,
+		"name: test\ntype: postgres\ndsn: host=127.0.0.1\ntable: t\nid_column: id\n"+conformance.FieldsYAML).OpenConnector(t)
+	for text, expected := range map[string][2]string{
+		"custodian:José NOT amount>5":       {"custodian:José AND NOT amount>5", ""},
+		"custodian:ali* NOT title:zebra":    {"custodian:ali*", "custodian:ali* AND NOT title:zebra"},
+		"custodian:Việt":                    {"", "custodian:Việt"},
+		"time>2024-03-01T08:00:00.0000001Z": {"", "time>2024-03-01T08:00:00.0000001Z"},
+	} {
+		pushed, residual := conformance.SplitFilter(connector, conformance.BindQuery(t, text, connector.Capabilities().Schema))
+		assert.Equal(t, expected, [2]string{pushed.String(), residual.String()})
+	}
+}

@@ -55,8 +55,9 @@ func TestOAuth2TokenLifetime(t *testing.T) {
 		authorizer.(*oauth2Authorizer).client.Transport = endpoint
 		assertToken := func(expected string, expectedWait time.Duration) {
 			header, startTime := http.Header{}, time.Now()
-			assert.NoError(t, authorizer.Authorize(t.Context(), header))
-			assert.Equal(t, "Bearer "+expected, header.Get("Authorization"))
+			if assert.NoError(t, authorizer.Authorize(t.Context(), header)) {
+				assert.Equal(t, "Bearer "+expected, header.Get("Authorization"))
+			}
 			assert.Equal(t, expectedWait, time.Since(startTime))
 		}
 

@@ -1,0 +1,116 @@
+package rest
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const timeKeysetEntry = `
+max_page_size: 12
+request: {query: {limit: "{limit}", offset: "{offset}", after_id: "{key}", sort: "{order}", from: "{time.from}", to: "{time.to}"}}
+paging: {type: keyset}
+orders: {oldest: asc, newest: desc}
+filter: {time_format: unix}
+response: {rows: rows, total: total}
+fields: {title: {type: text}, time: {type: time, pushdown: inexact}}
+`
+
+// startTimeKeysetAPI serves *documents. Like Redmine it sorts by microseconds, shows seconds, and widens a lower
+// bound by a second.
+func startTimeKeysetAPI(t *testing.T, documents *[]document) *mockAPI {
+	return startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		parameters := request.URL.Query()
+		matches := filterDocuments(*documents, func(entry document) bool {
+			return entry.Number > readInteger(request, "after_id") &&
+				entry.Time.After(time.Unix(int64(readInteger(request, "from"))-1, 0)) &&
+				(!parameters.Has("to") || !entry.Time.After(time.Unix(int64(readInteger(request, "to")), 0)))
+		})
+		if parameters.Has("sort") {
+			matches = sortByTime(matches, parameters.Get("sort") == "desc")
+		}
+		rows := mapSlice(sliceWindow(matches, readInteger(request, "offset"), readInteger(request, "limit")), func(entry document) object {
+			return object{"id": entry.Number, "title": entry.Title, "time": entry.Time.Format(time.RFC3339)}
+		})
+		return object{"rows": rows, "total": len(matches)}
+	})
+}
+
+// generateDocuments returns rows whose times fall in secondCount consecutive seconds, unrelated to their ids.
+func generateDocuments(random *rand.Rand, rowCount, secondCount int) []document {
+	documents := make([]document, rowCount)
+	for index := range documents {
+		documents[index] = document{Number: index + 1, Time: time.Unix(1_700_000_000+random.Int64N(int64(secondCount)), random.Int64N(3)*3e8)}
+	}
+	return documents
+}
+
+func listNumbers(documents []document) []string {
+	return mapSlice(documents, func(entry document) string { return strconv.Itoa(entry.Number) })
+}
+
+func TestConformanceOfTimeKeyset(t *testing.T) {
+	documents := listTimedDocuments()
+	runConformance(t, startTimeKeysetAPI(t, &documents).url, timeKeysetEntry)
+}
+
+func TestTimeKeysetResumesAfterEveryRowOfLargeTies(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var documents []document
+	opened := openConnector(t, startTimeKeysetAPI(t, &documents).url, timeKeysetEntry)
+	for _, secondCount := range []int{1, 2, 5, 40} {
+		documents = generateDocuments(random, 40, secondCount)
+		for _, order := range []source.Order{source.OrderOldest, source.OrderNewest} {
+			expected := listNumbers(sortByTime(documents, order == source.OrderNewest))
+			rows, err := walkRows(t, opened, source.PageRequest{Order: order, Limit: 1})
+			require.NoError(t, err)
+			require.Equal(t, expected, listIDs(rows))
+			for index, row := range rows {
+				remaining, err := walkRows(t, opened, source.PageRequest{Order: order, Cursor: row.cursor, Limit: 1 + random.IntN(12)})
+				require.NoError(t, err)
+				require.Equal(t, expected[index+1:], listIDs(remaining), "%d seconds, %s, after row %d", secondCount, order, index)
+			}
+		}
+	}
+}
+
+func TestTimeKeysetIsExactOrRefusesAfterDeletions(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var documents []document
+	opened := openConnector(t, startTimeKeysetAPI(t, &documents).url, timeKeysetEntry)
+	exactCount := 0
+	for range 100 {
+		documents = generateDocuments(random, 30, 1+random.IntN(60))
+		rows, err := walkRows(t, opened, source.PageRequest{Order: source.OrderNewest})
+		require.NoError(t, err)
+		index := random.IntN(len(rows))
+		documents = filterDocuments(documents, func(document) bool { return random.IntN(5) > 0 })
+		surviving := listNumbers(documents)
+		documents = append(documents, document{Number: 99, Time: time.Unix(1_800_000_000, 0)})
+
+		remaining, err := walkRows(t, opened, source.PageRequest{Order: source.OrderNewest, Cursor: rows[index].cursor})
+		if err != nil {
+			requireFailure(t, err, api.SourceChanged, "")
+			continue
+		}
+		exactCount++
+		require.Equal(t, slices.DeleteFunc(listIDs(rows[index+1:]), func(id string) bool { return !slices.Contains(surviving, id) }), listIDs(remaining))
+	}
+	assert.Greater(t, exactCount, 75)
+}
+
+func TestKeysetRejectsKeysThatDoNotIncrease(t *testing.T) {
+	mock := startConstantAPI(t, http.StatusOK, `{"rows": [{"id": 9}, {"id": 10}]}`)
+	rows, err := walkRows(t, openConnector(t, mock.url, keysetPaging+plainResponse+commonEntry), source.PageRequest{})
+	requireFailure(t, err, api.SourceCursorLoop, "ignores the key condition")
+	assert.Equal(t, []string{"9", "10"}, listIDs(rows))
+}

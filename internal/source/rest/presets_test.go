@@ -1,0 +1,218 @@
+package rest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// presetEntries holds the least that each preset needs.
+var presetEntries = map[string]string{
+	"gitea":      "preset: gitea\nvariables: {owner: reader, repository: records}\n",
+	"graph_mail": "preset: graph_mail\nvariables: {mailbox: alice@example.com}\n",
+	"jira":       "preset: jira\n",
+	"redmine":    "preset: Redmine\n",
+	"servicenow": "preset: servicenow\n",
+}
+
+func TestEveryPresetOpens(t *testing.T) {
+	require.Equal(t, listPresetNames(), slices.Sorted(maps.Keys(presetEntries)))
+	for name, entry := range presetEntries {
+		field, _ := openConnector(t, "https://records.example", entry).Capabilities().Schema.Find("text")
+		assert.Equal(t, query.Field{Name: "text", Type: query.Text}, field, name)
+	}
+}
+
+func TestEntryOverridesPreset(t *testing.T) {
+	mock := startConstantAPI(t, http.StatusOK, `{"issues": [{"id": 1, "category": {"name": "a"}}], "total_count": 1}`)
+	opened := openConnector(t, mock.url+"/tracker/", `
+preset: redmine
+max_page_size: 25
+request: {query: {status_id: closed}}
+response: {fields: {category: category.name}}
+fields: {category: {type: keyword}, time: {type: time}}`)
+	rows, _, err := fetchRows(t, opened, source.PageRequest{Filter: buildPushedFilter(t, opened, "time>2024-03-01")})
+	require.NoError(t, err)
+	assert.Equal(t, `{"id":"1","category":"a"}`, rows[0].json)
+	assert.Equal(t, "/tracker/issues.json?limit=25&offset=0&sort=id&status_id=closed", mock.requests[0].RequestURI)
+}
+
+// filterByBounds keeps the documents within the conditions that pattern finds. It captures an operator, of which
+// ">=" and "ge" are lower bounds, and a literal.
+func filterByBounds(documents []document, conditions, pattern string, parse func(string) time.Time) []document {
+	for _, condition := range regexp.MustCompile(pattern).FindAllStringSubmatch(conditions, -1) {
+		bound, isLower := parse(condition[2]), condition[1] == ">=" || condition[1] == "ge"
+		documents = filterDocuments(documents, func(entry document) bool { return entry.Time.Before(bound) != isLower })
+	}
+	return documents
+}
+
+// startJira returns pages that are shorter than maxResults, and tokens that hold a clock value and bind the JQL and
+// the limit. A token whose clock value is 0 has expired.
+func startJira(t *testing.T) *mockAPI {
+	clock := 0
+	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		jql, token := request.FormValue("jql"), request.FormValue("nextPageToken")
+		binding := fmt.Sprint(request.FormValue("maxResults"), len(jql))
+		var offset, tokenClock int
+		_, _ = fmt.Sscanf(token, "%d-%d", &offset, &tokenClock)
+		if token != "" && (tokenClock == 0 || !strings.HasSuffix(token, binding)) {
+			writer.WriteHeader(http.StatusBadRequest)
+			return object{"errorMessages": []string{"The next page token is invalid or expired."}}
+		}
+		matches := filterByBounds(listTimedDocuments(), jql, `(?:created|updated) (>=|<) (\d+)`, func(literal string) time.Time {
+			milliseconds, _ := strconv.ParseInt(literal, 10, 64)
+			return time.UnixMilli(milliseconds)
+		})
+		issues := mapSlice(sliceWindow(sortByTime(matches, strings.HasSuffix(jql, "DESC")), offset, 37), func(entry document) object {
+			created := entry.Time.Format("2006-01-02T15:04:05.000-0700")
+			return object{"id": strconv.Itoa(10_000 + entry.Number), "key": fmt.Sprint("REC-", entry.Number), "fields": object{
+				"summary": entry.Title, "description": entry.Body, "labels": entry.Tags, "assignee": nil, "created": created, "updated": created,
+			}}
+		})
+		reply := object{"issues": issues, "isLast": true, "warnings": []any{}}
+		if clock++; offset+len(issues) < len(matches) {
+			reply["isLast"], reply["nextPageToken"] = false, fmt.Sprintf("%d-%d-%s", offset+len(issues), clock, binding)
+		}
+		return reply
+	})
+}
+
+func TestJira(t *testing.T) {
+	mock := startJira(t)
+	runConformance(t, mock.url, presetEntries["jira"])
+
+	opened := openConnector(t, mock.url, presetEntries["jira"])
+	_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("37-0-marker")})
+	requireFailure(t, err, api.SourceCursorExpired, "page token")
+	_, err = opened.(source.Counter).CountRows(t.Context(), query.Filter{})
+	require.ErrorIs(t, err, errors.ErrUnsupported)
+
+	for _, testCase := range []struct {
+		status               int
+		body, expectedDetail string
+	}{
+		{http.StatusGone, `{}`, "removed"},
+		{http.StatusOK, `{"issues": [], "isLast": true, "warnings": [{"message": "marker"}]}`, "truncated"},
+		{http.StatusOK, `{"issues": [], "isLast": false}`, "paging.next"},
+	} {
+		opened = openConnector(t, startConstantAPI(t, testCase.status, testCase.body).url, presetEntries["jira"])
+		_, _, err = fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("marker")})
+		requireFailure(t, err, api.SourceInvalidResponse, testCase.expectedDetail)
+	}
+}
+
+// startGraph counts in $skip the store items that it examined, of which two in three are not messages. The first
+// page is empty.
+func startGraph(t *testing.T) *mockAPI {
+	const leadingItemCount = 1486
+	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		conditions, skip := request.FormValue("$filter"), readInteger(request, "$skip")
+		if !strings.HasPrefix(conditions, "receivedDateTime ") || !strings.Contains(request.Header.Get("Prefer"), `body-content-type="text"`) {
+			writer.WriteHeader(http.StatusBadRequest)
+			return object{"error": object{"code": "InefficientFilter"}}
+		}
+		matches := filterByBounds(listTimedDocuments(), conditions, `receivedDateTime (ge|lt) (\S+)`, func(literal string) time.Time {
+			bound, _ := time.Parse(time.RFC3339, literal)
+			return bound
+		})
+		matches = sortByTime(matches, request.FormValue("$orderby") == "receivedDateTime desc")
+		offset, limit := max(skip-leadingItemCount, 0)/3, min(readInteger(request, "$top"), skip)
+		messages := mapSlice(sliceWindow(matches, offset, limit), func(entry document) object {
+			return object{
+				"id": fmt.Sprintf("AAMk+/%d==", entry.Number), "subject": entry.Title, "body": object{"content": entry.Body},
+				"from":             object{"emailAddress": object{"address": entry.Custodian}},
+				"toRecipients":     []object{{"emailAddress": object{"address": "bob@example.com"}}},
+				"receivedDateTime": entry.Time.UTC().Format(time.RFC3339),
+			}
+		})
+		reply := object{"value": messages}
+		if request.FormValue("$count") == "true" {
+			reply["@odata.count"] = len(matches)
+		}
+		if end := offset + len(messages); end < len(matches) {
+			reply["@odata.nextLink"] = fmt.Sprintf("http://%s%s?%%24top=50&%%24skip=%d", request.Host, request.URL.Path, leadingItemCount+3*end)
+		}
+		return reply
+	})
+}
+
+func TestGraphMail(t *testing.T) {
+	mock := startGraph(t)
+	runConformance(t, mock.url, presetEntries["graph_mail"])
+	assert.Equal(t, "/v1.0/users/alice@example.com/messages", mock.requests[0].URL.Path)
+	hits, err := openConnector(t, mock.url, presetEntries["graph_mail"]).(source.Counter).CountRows(t.Context(), query.Filter{})
+	require.NoError(t, err)
+	assert.Equal(t, api.HitCount{Count: 130}, hits)
+}
+
+// startServiceNow applies the limit before access control, which hides 25 rows before every 40th document and blanks
+// one of them. It reads time literals in the zone UTC+13.
+func startServiceNow(t *testing.T) *mockAPI {
+	const hiddenRowCount = 25
+	var records []document
+	for index, entry := range listTimedDocuments() {
+		if index%40 == 0 {
+			for range hiddenRowCount {
+				records = append(records, document{Number: len(records), Time: entry.Time})
+			}
+		}
+		entry.Number = len(records)
+		records = append(records, entry)
+	}
+	formatID := func(entry document) string { return fmt.Sprintf("%032x", entry.Number*1000) }
+	keyPattern := regexp.MustCompile(`sys_id>(\w+)\^`)
+	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		conditions := request.FormValue("sysparm_query")
+		matches := filterByBounds(records, conditions, `sys_\w+_on(>=|<)([^^]+)`, func(literal string) time.Time {
+			bound, _ := time.ParseInLocation(time.DateTime, literal, time.FixedZone("", 13*3600))
+			return bound
+		})
+		if key := keyPattern.FindStringSubmatch(conditions); key != nil {
+			matches = filterDocuments(matches, func(entry document) bool { return formatID(entry) > key[1] })
+		}
+		offset, limit := readInteger(request, "sysparm_offset"), readInteger(request, "sysparm_limit")
+		result := []object{}
+		for _, entry := range sliceWindow(matches, offset, limit) {
+			if created := entry.Time.UTC().Format(time.DateTime); entry.Title != "" {
+				result = append(result, object{
+					"sys_id": formatID(entry), "short_description": entry.Title, "description": entry.Body,
+					"opened_by.user_name": entry.Custodian, "sys_created_on": created, "sys_updated_on": created,
+				})
+			} else if entry.Number%hiddenRowCount == 0 {
+				result = append(result, object{})
+			}
+		}
+		writer.Header().Set("X-Total-Count", strconv.Itoa(len(matches)))
+		if offset+limit < len(matches) {
+			writer.Header().Set("Link", fmt.Sprintf(`</incident?sysparm_fields=a,b&sysparm_offset=%d>;rel="next"`, offset+limit))
+		}
+		return object{"result": result}
+	})
+}
+
+func TestServiceNow(t *testing.T) {
+	runConformance(t, startServiceNow(t).url, presetEntries["servicenow"]+"max_page_size: 20")
+
+	for body, expectedCode := range map[string]api.SourceCode{
+		`{"result": [{"sys_id": "a1"}, ""], "error": {"message": "marker"}, "status": "failure"}`: api.SourceUnreachable,
+		`{"result": [{"sys_id": "a1^NQmarker"}]}`:                                                 api.SourceInvalidResponse,
+	} {
+		_, _, err := fetchRows(t, openConnector(t, startConstantAPI(t, http.StatusOK, body).url, presetEntries["servicenow"]), source.PageRequest{})
+		requireFailure(t, err, expectedCode, "")
+	}
+}

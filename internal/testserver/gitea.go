@@ -1,0 +1,86 @@
+//go:build connectors
+
+package testserver
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+)
+
+const giteaConfiguration = `
+[server]
+HTTP_ADDR = 127.0.0.1
+HTTP_PORT = %d
+DISABLE_SSH = true
+OFFLINE_MODE = true
+ENABLE_GZIP = true
+[database]
+DB_TYPE = sqlite3
+SQLITE_JOURNAL_MODE = WAL
+[security]
+INSTALL_LOCK = true
+[cron.update_checker]
+ENABLED = false
+[indexer]
+ISSUE_INDEXER_TYPE = db
+[log]
+LEVEL = Warn
+`
+
+// Gitea is a running Gitea with the private repository reader/records.
+type Gitea struct {
+	*Instance
+	// Token is an access token of the user "reader".
+	Token string
+}
+
+// StartGitea starts Gitea on SQLite, with one issue for each document. Every third issue is closed.
+func StartGitea(t testing.TB, documents []conformance.Document) *Gitea {
+	t.Helper()
+	server := &Gitea{Instance: NewInstance(t, "gitea")}
+	program := FindInstalledPath(t, filepath.Join(FindCondaPrefix(t, "gitea"), "bin", "gitea"))
+	server.Environment = []string{"GITEA_WORK_DIR=" + server.Directory}
+	server.WriteFile("custom/conf/app.ini", fmt.Sprintf(giteaConfiguration, server.Port))
+	server.RunProgram(program, "migrate")
+	server.RunProgram(program, "admin", "user", "create", "--username", "reader", "--email", "reader@example.com",
+		"--random-password", "--must-change-password=false")
+	output := strings.Fields(server.RunProgram(program, "admin", "user", "generate-access-token", "--username", "reader",
+		"--scopes", "all", "--raw"))
+	server.Token = output[len(output)-1]
+	server.StartServer(server.NewHTTPProbe("/api/healthz"), program, "web")
+
+	server.createResource("/user/repos", map[string]any{"name": "records", "private": true})
+	for _, document := range documents {
+		server.CreateIssue(document)
+	}
+	return server
+}
+
+// CreateIssue adds document to the repository. Gitea sets the time of an issue itself.
+func (g *Gitea) CreateIssue(document conformance.Document) {
+	g.createResource("/repos/reader/records/issues",
+		map[string]any{"title": document.Title, "body": document.Body, "closed": document.Number%3 == 0})
+}
+
+func (g *Gitea) createResource(path string, body any) {
+	encodedBody, err := json.Marshal(body)
+	require.NoError(g.t, err)
+	request, err := http.NewRequestWithContext(g.t.Context(), http.MethodPost, "http://"+g.Address()+"/api/v1"+path,
+		bytes.NewReader(encodedBody))
+	require.NoError(g.t, err)
+	request.Header.Set("Authorization", "Bearer "+g.Token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(g.t, err)
+	require.NoError(g.t, response.Body.Close())
+	require.Equal(g.t, http.StatusCreated, response.StatusCode, "POST %s", path)
+}

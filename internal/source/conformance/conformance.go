@@ -190,9 +190,14 @@ func (s *suite) testPushdown(t *testing.T) {
 
 func checkCount(t *testing.T, counter source.Counter, pushed query.Filter, rowCount int) {
 	count, err := counter.CountRows(t.Context(), pushed)
-	if !errors.Is(err, errors.ErrUnsupported) {
-		require.NoError(t, err)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return
+	}
+	require.NoError(t, err)
+	if count.Exact {
 		assert.EqualValues(t, rowCount, count.Count, "count of %s", pushed)
+	} else {
+		assert.GreaterOrEqual(t, count.Count, int64(rowCount), "estimated count of %s", pushed)
 	}
 }
 
@@ -203,10 +208,14 @@ func (s *suite) testInterruption(t *testing.T) {
 	errStop := errors.New("stop")
 	for range 5 {
 		yieldCount := 0
-		_, err := connector.FetchPage(t.Context(), request, func(*source.Row) error {
-			yieldCount++
-			return errStop
-		})
+		var err error
+		// The first pages may be empty.
+		for next, hasMore := request, true; hasMore; hasMore = err == nil && next.Cursor.Valid {
+			next.Cursor, err = connector.FetchPage(t.Context(), next, func(*source.Row) error {
+				yieldCount++
+				return errStop
+			})
+		}
 		require.Same(t, errStop, err)
 		require.Equal(t, 1, yieldCount)
 	}

@@ -2,6 +2,7 @@
 package registry
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/native"
 	"github.com/fedsearch/fedsearch/internal/source/opensearch"
 	"github.com/fedsearch/fedsearch/internal/source/postgres"
+	"github.com/fedsearch/fedsearch/internal/source/rest"
+	"github.com/fedsearch/fedsearch/internal/source/runahead"
 	"github.com/fedsearch/fedsearch/internal/suggest"
 )
 
@@ -20,6 +23,7 @@ var openerByType = map[string]func(*config.Source, source.Environment) (source.C
 	"native":     native.Open,
 	"opensearch": opensearch.Open,
 	"postgres":   postgres.Open,
+	"rest":       rest.Open,
 }
 
 // Open validates the type-specific settings and returns the connector. It performs no I/O with the source.
@@ -29,5 +33,13 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		hint := suggest.FormatHint(settings.Type, slices.Sorted(maps.Keys(openerByType)))
 		return nil, settings.Errorf("type", "unknown type %q%s", settings.Type, hint)
 	}
-	return open(settings, environment)
+	connector, err := open(settings, environment)
+	if err != nil || settings.LoopGuard != config.LoopGuardRunAhead {
+		return connector, err
+	}
+	guarded, err := runahead.Wrap(connector)
+	if err != nil {
+		return nil, errors.Join(settings.Errorf("loop_guard", "%v", err), connector.Close())
+	}
+	return guarded, nil
 }

@@ -43,15 +43,12 @@ func (w *Writer) WriteBool(value bool) {
 	w.WriteBits(bit, 1)
 }
 
-// WriteCount writes a non-negative value as an exponential Golomb code of GetCountWidth(value) bits.
+// WriteCount writes a non-negative value as an exponential Golomb code: 1 bit for zero, 2 more for each doubling.
 func (w *Writer) WriteCount(value int64) {
 	width := bits.Len64(uint64(value) + 1)
 	w.WriteBits(0, width-1)
 	w.WriteBits(uint64(value)+1, width)
 }
-
-// GetCountWidth returns the number of bits that WriteCount writes for value.
-func GetCountWidth(value int64) int { return 2*bits.Len64(uint64(value)+1) - 1 }
 
 // Finish pads the stream with zero bits to a whole byte and returns it.
 func (w *Writer) Finish() []byte {
@@ -79,6 +76,11 @@ func (r *Reader) ReadBits(width int) uint64 {
 	if width > 32 {
 		high := r.ReadBits(width - 32)
 		return high<<32 | r.ReadBits(32)
+	}
+	if r.pendingCount < width && len(r.data) >= 4 {
+		r.pending = r.pending<<32 | uint64(binary.BigEndian.Uint32(r.data))
+		r.pendingCount += 32
+		r.data = r.data[4:]
 	}
 	for r.pendingCount < width {
 		if len(r.data) == 0 {

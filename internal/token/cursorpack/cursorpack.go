@@ -156,13 +156,16 @@ func Read(reader *bitstream.Reader) string {
 	length := int(reader.ReadBits(lengthWidth))
 	var scratch [1 << shortLengthWidth]byte
 	body := append(scratch[:0], make([]byte, length)...)
-	radix := uint32(len(selected.characters))
+	radix, shift := uint32(len(selected.characters)), selected.groupWidths[1]
 	for start := 0; start < length; start += selected.groupSize {
 		count := min(selected.groupSize, length-start)
 		group := uint32(reader.ReadBits(selected.groupWidths[count]))
 		for offset := start + count - 1; offset >= start; offset-- {
-			body[offset] = selected.characters[group%radix]
-			group /= radix
+			if radix == 10 { // A division by a variable would cost more than the rest of opening a token.
+				body[offset], group = selected.characters[group%10], group/10
+			} else {
+				body[offset], group = selected.characters[group&(radix-1)], group>>shift
+			}
 		}
 	}
 	return string(append(body, selected.suffix...))

@@ -70,6 +70,7 @@ func TestMisbehavingSourceIsNamedAndTheWalkIsWholeAfterRecovery(t *testing.T) {
 		{"offset-skip", "cursor_style: offset", admin.Fault{Kind: admin.FaultOffsetSkip}, invalid},
 		{"repeated-cursor", "", admin.Fault{Kind: admin.FaultRepeatedCursor}, loop},
 		{"cycle-2", fixedPages, admin.Fault{Kind: admin.FaultCycle, Count: 2}, loop},
+		{"cycle-3-ordered", fixedPages + ", ordered_by_id: true", admin.Fault{Kind: admin.FaultCycle, Count: 3}, loop},
 		{"cycle-50-ordered", fixedPages + ", ordered_by_id: true, mint_cursors: true", admin.Fault{Kind: admin.FaultCycle, Count: 50}, loop},
 		{"cycle-50-run-ahead", fixedPages + ", engine: {loop_guard: run_ahead}", admin.Fault{Kind: admin.FaultCycle, Count: 50}, loop},
 		{"first-page", "mint_cursors: true", admin.Fault{Kind: admin.FaultFirstPage}, loop},

@@ -71,6 +71,7 @@ func listFaultCases() []faultCase {
 		{name: "cursor longer than declared", code: api.SourceOverlongPage,
 			fault: fromRow100(func(reply *testReply) { reply.cursor = source.NewCursor(strings.Repeat("?", 25)) })},
 		{name: "same cursor again", fault: fromRow100(func(reply *testReply) { reply.cursor = reply.request.Cursor }), code: api.SourceCursorLoop},
+		{name: "empty-string cursor", fault: fromRow100(func(reply *testReply) { reply.cursor = source.NewCursor("") }), code: api.SourceCursorLoop},
 		{name: "same page under new cursors", configure: usePagesOfTen, fault: goBackAt(100, 110), code: api.SourceCursorLoop},
 		{name: "cycle of 2 pages", configure: usePagesOfTen, fault: goBackAt(100, 120), code: api.SourceCursorLoop},
 		{name: "cycle of 3 pages", configure: usePagesOfTen, fault: goBackAt(100, 130), code: api.SourceCursorLoop, mayRepeat: true},
@@ -126,25 +127,8 @@ func (c faultCase) check(t *testing.T, request api.SearchRequest) {
 		require.Less(t, len(names), 4*distinctCount)
 		return
 	}
-	if c.code == api.SourceCursorLoop && faulty.capabilities.CursorType == source.CursorOpaque {
-		// The token holds the cursor that leads back. When it expires, the position is found by its row count.
-		faulty.update(func() { faulty.generation++ })
-	}
 	faulty.update(func() { faulty.intercept = nil })
 	require.Equal(t, expected, append(names, requireWalk(t, node, request)...))
-}
-
-func TestEmptyStringCursorThatRestartsIsALoop(t *testing.T) {
-	sources := newTestSources(2, 95, func(int, *testSource) {})
-	sources[1].intercept = func(reply *testReply) error {
-		if reply.end == 95 {
-			reply.cursor = source.NewCursor("")
-		}
-		return nil
-	}
-	names, _, err := walkUntilError(t, newTestEngine(t, sources), api.SearchRequest{Query: "*", PageSize: new(1)})
-	requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
-	require.Len(t, names, 190)
 }
 
 func TestEmptyReplies(t *testing.T) {

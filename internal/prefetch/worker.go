@@ -43,6 +43,7 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 		created.failure = err
 		return created
 	}
+	opened.Definition.IsOptional = prefetcher.options.AllowIncomplete
 	created.source = opened
 	created.stream = scan.NewStream(opened.Definition, created, opened.Position, opened.Earliest)
 	return created

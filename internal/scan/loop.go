@@ -18,7 +18,7 @@ const (
 )
 
 // checkProgress rejects a batch that repeats rows of the stream, or that is out of order.
-func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, hasRepeat bool) error {
+func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, hasRepeat bool) (err error) {
 	if batch.ids != nil {
 		return s.checkIDOrder(batch.ids)
 	}
@@ -31,11 +31,15 @@ func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, 
 	if s.seen == nil || len(s.seen) > maxSeenRows {
 		s.seen = make(map[uint64]struct{}, batch.RowCount)
 	}
-	// A repeat is never retried, so seen need not be restored for it.
 	if addHashes(s.seen, batch.hashes) {
-		return s.newCycleError()
+		err = s.newCycleError()
+	} else {
+		err = s.checkTimeOrder(batch)
 	}
-	return s.checkTimeOrder(batch)
+	if err != nil {
+		s.seen = nil // It holds rows that the stream did not return.
+	}
+	return err
 }
 
 // addHashes adds hashes to set, and reports whether one of them was already there.
@@ -98,7 +102,7 @@ func (s *Stream) checkSuspectRows(ctx context.Context, batch *Batch, reply *Repl
 	guard := &batch.start.Guard
 	// Comparing this many rows keeps the chance of a needless probe below 1 in 16,000 replies.
 	depth := min(batch.RowCount, 1<<max(s.HashWidth-16, 0))
-	isSuspect := s.isBeforeBound(batch)
+	isSuspect := s.isRepaired || s.isBeforeBound(batch)
 	for _, hash := range batch.hashes[:depth] {
 		if s.isSameShortHash(hash, guard.First) {
 			if err := s.confirmRestart(ctx, hash); err != nil {

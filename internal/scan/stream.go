@@ -32,6 +32,8 @@ type Definition struct {
 	Window int
 	// HashWidth is the number of valid bits in the short hashes of the start position.
 	HashWidth int
+	// IsOptional is true if the page can go on without this source.
+	IsOptional bool
 }
 
 // IsFiltered reports whether the stream can hold rows that do not match.
@@ -68,6 +70,8 @@ type Stream struct {
 	// isCursorFresh is true if position.Cursor is from a replay that this stream started.
 	isCursorFresh   bool
 	relocationCount int
+	// isRepaired is true if position.Cursor replaces one that led back, and has yet to yield a row.
+	isRepaired bool
 	windows         windowQueue
 }
 
@@ -116,9 +120,12 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 	batch, err := s.buildBatch(ctx, reply, inner)
 	if err != nil {
 		s.Transport.Release(reply.byteCount)
-		return nil, err
+		if batch, err = s.repairCursor(ctx, err); err != nil {
+			return nil, err
+		}
+	} else {
+		batch.ByteCount = reply.byteCount
 	}
-	batch.ByteCount = reply.byteCount
 	s.commit(batch)
 	return batch, nil
 }
@@ -252,7 +259,7 @@ func (s *Stream) commit(batch *Batch) {
 		return
 	}
 	// An export can pause for longer than a cursor lives, so a replay that yielded rows may be repeated.
-	s.isCursorFresh, s.relocationCount = false, 0
+	s.isCursorFresh, s.isRepaired, s.relocationCount = false, false, 0
 	if batch.Instants != nil {
 		s.instant = batch.Instants[batch.RowCount-1]
 	}

@@ -12,6 +12,7 @@ import (
 // output it draws nothing. Only SetTotal is safe for concurrent use.
 type Progress struct {
 	output      io.Writer
+	isTerminal  bool
 	description string
 	total       atomic.Int64
 	// bar was built for barTotal rows, or is nil.
@@ -21,7 +22,8 @@ type Progress struct {
 
 // NewProgress returns a Progress that draws nothing before the first Update.
 func NewProgress(output io.Writer, description string) *Progress {
-	return &Progress{output: output, description: description}
+	_, isTerminal := GetWidth(output)
+	return &Progress{output: output, isTerminal: isTerminal, description: description}
 }
 
 // SetTotal sets the expected number of rows. It may be an estimate.
@@ -29,7 +31,7 @@ func (p *Progress) SetTotal(rowCount int64) { p.total.Store(rowCount) }
 
 // Update shows that rowCount rows are done.
 func (p *Progress) Update(rowCount int64) {
-	if _, isTerminal := GetWidth(p.output); !isTerminal {
+	if !p.isTerminal {
 		return
 	}
 	total := p.total.Load()
@@ -41,7 +43,7 @@ func (p *Progress) Update(rowCount int64) {
 		p.barTotal, p.bar = total, progressbar.NewOptions64(total,
 			progressbar.OptionSetWriter(p.output), progressbar.OptionSetDescription(p.description),
 			progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"),
-			progressbar.OptionSetWidth(20), progressbar.OptionThrottle(100*time.Millisecond),
+			progressbar.OptionShowTotalBytes(total > 0), progressbar.OptionSetWidth(20), progressbar.OptionThrottle(100*time.Millisecond),
 			progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionSetRenderBlankState(true))
 	}
 	// A failure to draw must not stop the work.

@@ -38,3 +38,20 @@ func TestFormatErrorPointsAtPosition(t *testing.T) {
 	assert.Len(t, []rune(lines[1]), 78)
 	assert.Equal(t, '"', []rune(lines[1])[strings.Index(lines[2], "^")])
 }
+
+func TestProgressShowsBarWhileTotalHolds(t *testing.T) {
+	var output strings.Builder
+	progress := NewProgress(&output, "Exporting")
+	progress.Update(1)
+	require.Empty(t, output.String())
+
+	progress.isTerminal = true
+	progress.SetTotal(200)
+	progress.Update(200)
+	assert.Contains(t, output.String(), "200/200")
+
+	output.Reset()
+	progress.Update(300)
+	assert.NotContains(t, output.String(), "/200")
+	assert.Contains(t, output.String(), "Exporting")
+}

@@ -4,6 +4,7 @@ package terminal
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -70,6 +71,9 @@ func WriteJSON(output io.Writer, value any) error {
 
 // FormatError returns the message of err, then a line for each failed source, or a caret under the fault in query.
 func FormatError(err error, query string) string {
+	if errors.Is(err, context.Canceled) {
+		return "interrupted"
+	}
 	message := Sanitize(err.Error())
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		message += FormatFailures(problem.Sources) + formatCaret(query, problem.Position)

@@ -50,6 +50,9 @@ func (w *Writer) WriteCount(value int64) {
 	w.WriteBits(uint64(value)+1, width)
 }
 
+// GetCountWidth returns the number of bits that WriteCount writes for value.
+func GetCountWidth(value int64) int { return 2*bits.Len64(uint64(value)+1) - 1 }
+
 // Finish pads the stream with zero bits to a whole byte and returns it.
 func (w *Writer) Finish() []byte {
 	w.WriteBits(0, -w.pendingCount&7)

@@ -31,6 +31,9 @@ type Plan struct {
 	Sources []Source
 	// SlotBudget is the number of token bits that the sources' positions share, or zero if all of them fit.
 	SlotBudget int
+
+	// splits memoizes splitQuery, so a Plan is not safe for concurrent use.
+	splits []split
 }
 
 // Source is one source as the walk uses it.
@@ -148,17 +151,10 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	capabilities := connector.Capabilities()
 	capabilities.CursorType = planned.CursorType
 	capabilities.OrderedByID = capabilities.OrderedByID && planned.MaxIDBytes > 0
-	classifier, hasClassifier := connector.(source.PredicateClassifier)
-	pushed, residual := query.Split(p.Query.Bind(planned.Schema), func(predicate *query.Predicate) query.Pushdown {
-		field, _ := planned.Schema.Find(predicate.Field)
-		if hasClassifier && field.Pushdown != query.PushdownNone {
-			return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
-		}
-		return field.Pushdown
-	}, capabilities.ConjunctionsOnly)
+	filters := p.splitQuery(planned.Schema, connector, capabilities.ConjunctionsOnly)
 	return scan.Definition{
-		Connector: connector, Capabilities: capabilities, Order: p.GetSourceOrder(),
-		Pushed: pushed, Residual: residual, Window: planned.Window,
+		Connector: connector, Capabilities: capabilities, Order: p.GetSourceOrder(), Window: planned.Window,
+		Pushed: filters.pushed, Residual: filters.residual, GetMatcher: filters.getMatcher,
 	}
 }
 

@@ -28,6 +28,8 @@ type Definition struct {
 	Capabilities     source.Capabilities
 	Order            source.Order
 	Pushed, Residual query.Filter
+	// GetMatcher, if set, returns Residual compiled, so that streams can share it.
+	GetMatcher func() *match.Matcher
 	// Window is the number of rows at whose multiples the requests of a filtered stream end.
 	Window int
 	// HashWidth is the number of valid bits in the short hashes of the start position.
@@ -72,13 +74,15 @@ type Stream struct {
 	relocationCount int
 	// isRepaired is true if position.Cursor replaces one that led back, and has yet to yield a row.
 	isRepaired bool
-	windows         windowQueue
+	windows    windowQueue
 }
 
 // NewStream returns a stream that starts at position. In a time order, no row precedes earliest.
 func NewStream(definition Definition, transport Transport, position Position, earliest Instant) *Stream {
 	stream := &Stream{Definition: definition, Transport: transport, position: position, instant: earliest}
-	if definition.Residual.Kind != query.KindTrue {
+	if definition.GetMatcher != nil {
+		stream.matcher = definition.GetMatcher()
+	} else if definition.Residual.Kind != query.KindTrue {
 		stream.matcher = match.Compile(definition.Residual)
 	}
 	if IsAddressable(definition.Capabilities.CursorType) && !position.AtEnd {

@@ -1,0 +1,103 @@
+import assert from "node:assert/strict";
+import { after, before } from "node:test";
+import { chromium } from "playwright-core";
+import { Demo, getProgramPath } from "./demo.js";
+
+/** Bounds a wait for something that never happens. No test depends on how long a step takes. */
+const TIMEOUT_MILLISECONDS = 60_000;
+
+export function launchBrowser() {
+  return chromium.launch({ executablePath: getProgramPath("CHROMIUM") });
+}
+
+/**
+ * Starts a demo and a browser for the tests of one file.
+ * @param {object} [federation]
+ */
+export function setUpSuite(federation) {
+  const demo = new Demo();
+  /** @type {import("playwright-core").Browser} */
+  let browser;
+  before(async () => {
+    await demo.start(federation);
+    browser = await launchBrowser();
+  });
+  after(() => Promise.all([browser?.close(), demo.close()]));
+
+  /**
+   * Opens url in a new browser profile. An uncaught error or a policy violation fails the test.
+   * @param {import("node:test").TestContext} context
+   * @param {string} [url]
+   */
+  async function openPage(context, url = demo.url) {
+    const page = await browser.newPage({ viewport: { width: 1360, height: 800 } });
+    page.setDefaultTimeout(TIMEOUT_MILLISECONDS);
+    /** @type {string[]} */
+    const errors = [];
+    page.on("pageerror", (error) => errors.push(String(error)));
+    page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && errors.push(message.text()));
+    context.after(async () => {
+      await page.close();
+      assert.deepEqual(errors, []);
+    });
+    await page.goto(url);
+    return new SearchPage(page);
+  }
+  return { demo, openPage };
+}
+
+/** The actions of a user on the search page. */
+export class SearchPage {
+  /** @param {import("playwright-core").Page} page */
+  constructor(page) {
+    this.page = page;
+    this.queryBox = page.getByRole("combobox", { name: "Query" });
+    this.rows = page.locator("#rows > li");
+    this.detail = page.getByRole("region", { name: "Selected row" });
+  }
+
+  /** @param {string} query */
+  async search(query) {
+    await this.queryBox.fill(query);
+    await this.queryBox.press("Enter");
+  }
+
+  /** @param {string | RegExp} name */
+  clickButton(name) {
+    return this.page.getByRole("button", { name, exact: true }).click();
+  }
+
+  /** @param {string | RegExp} text A string must be the whole text of an element. */
+  waitForText(text) {
+    return this.page.getByText(text, { exact: true }).filter({ visible: true }).first().waitFor();
+  }
+
+  /** @param {string[]} sourceNames */
+  async selectSources(...sourceNames) {
+    await this.clickButton("All sources");
+    await this.page.getByRole("checkbox").first().waitFor();
+    await this.clickButton("Clear");
+    for (const name of sourceNames) await this.page.getByRole("checkbox", { name }).check();
+    await this.clickButton(/^Use \d+ source/);
+  }
+
+  /**
+   * Waits for the row range, and then asserts that the list shows the expected rows of a generated source.
+   * @param {string} range
+   * @param {Api.Row[]} expectedRows
+   */
+  async assertRows(range, expectedRows) {
+    await this.waitForText(range);
+    const actual = await this.rows.evaluateAll((rows) =>
+      rows.map((row) =>
+        [".source-label", ".row-title", ".row-time"].map((part) => row.querySelector(part)?.textContent),
+      ),
+    );
+    const expected = expectedRows.map(({ source, fields }) => [
+      source,
+      fields.subject ?? fields.title,
+      String(fields.time).slice(0, 16).replace("T", " "),
+    ]);
+    assert.deepEqual(actual, expected);
+  }
+}

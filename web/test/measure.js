@@ -1,0 +1,93 @@
+// Times the page against the demo, from a user's action to the frame that shows the expected rows.
+
+import { setTimeout } from "node:timers/promises";
+import { Demo } from "./browser/demo.js";
+import { launchBrowser, SearchPage } from "./browser/search-page.js";
+
+const RUN_COUNT = 7;
+const READING_MILLISECONDS = 1000;
+const QUERY = "custodian:alice";
+/** The round trips between the browser and the engine. */
+const LATENCIES_MILLISECONDS = [0, 50];
+
+/**
+ * Runs in the page. It records in milliseconds how long after the last input, or after the start of the
+ * navigation, each row range was painted.
+ */
+function recordDurations() {
+  let inputTime = 0;
+  for (const type of ["click", "keydown"]) addEventListener(type, (event) => (inputTime = event.timeStamp), true);
+  let lastTitle = "";
+  new MutationObserver(() => {
+    const { title } = document;
+    if (title === lastTitle) return;
+    lastTitle = title;
+    requestAnimationFrame(() =>
+      window.setTimeout(() => Object.assign(window, { painted: { title, duration: performance.now() - inputTime } })),
+    );
+  }).observe(document, { childList: true, subtree: true });
+}
+
+const demo = new Demo();
+const browser = await launchBrowser();
+/** @type {Map<string, number[]>} */
+const durations = new Map();
+
+/**
+ * @param {number} latency
+ * @param {string} bookmarkUrl
+ */
+async function measureRun(latency, bookmarkUrl) {
+  const page = await browser.newPage();
+  const user = new SearchPage(page);
+  await page.addInitScript(recordDurations);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Network.enable");
+  await session.send("Network.emulateNetworkConditions", {
+    offline: false,
+    latency,
+    downloadThroughput: -1,
+    uploadThroughput: -1,
+  });
+  /** @type {[name: string, action: () => Promise<unknown>, range: string][]} */
+  const steps = [
+    ["bookmark, empty cache", () => page.goto(bookmarkUrl), "Rows 10,001 to 10,050"],
+    ["first search", () => user.search(QUERY), "Rows 1 to 50"],
+    ["Next", () => user.clickButton("Next page"), "Rows 51 to 100"],
+    ["Previous", () => user.clickButton("Previous page"), "Rows 1 to 50"],
+    ["bookmark", () => page.goto("about:blank").then(() => page.goto(bookmarkUrl)), "Rows 10,001 to 10,050"],
+  ];
+  for (const [name, action, range] of steps) {
+    await action();
+    const duration = await page.waitForFunction((expected) => {
+      const painted = Reflect.get(window, "painted");
+      return painted?.title.startsWith(`${expected} `) && painted.duration;
+    }, range);
+    const key = `${name} (${latency} ms to the engine)`;
+    durations.set(key, [...(durations.get(key) ?? []), await duration.jsonValue()]);
+    await setTimeout(READING_MILLISECONDS);
+  }
+  await page.close();
+}
+
+try {
+  await demo.start();
+  const { nextToken } = await demo.fetchRows({ query: QUERY }, 10_000);
+  for (let run = 0; run < RUN_COUNT; run++) {
+    const startTime = performance.now();
+    await demo.fetchRows({ page_token: nextToken }, 50);
+    durations.set("the bookmark through the API", [
+      ...(durations.get("the bookmark through the API") ?? []),
+      performance.now() - startTime,
+    ]);
+    for (const latency of LATENCIES_MILLISECONDS) await measureRun(latency, `${demo.url}/#page_token=${nextToken}`);
+  }
+  for (const [name, values] of durations) {
+    values.sort((left, right) => left - right);
+    console.log(
+      `${name}: median ${values[RUN_COUNT >> 1].toFixed(0)} ms, worst ${values[RUN_COUNT - 1].toFixed(0)} ms`,
+    );
+  }
+} finally {
+  await Promise.all([browser.close(), demo.close()]);
+}

@@ -2,6 +2,7 @@ package httppool
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -22,6 +24,9 @@ const (
 	// An abandoned response is read to its end within these bounds, which is cheaper than a new connection.
 	maxDrainBytes = 64 << 10
 	drainTimeout  = 2 * time.Second
+	// interruptGrace lets a cancelled request read the bytes that have already arrived. A read that fails inside
+	// a response loses the connection, and the replies to a request and to its duplicate often arrive together.
+	interruptGrace = 5 * time.Millisecond
 	// readBufferSize holds a typical response in one read. Larger reads of a body bypass the buffer.
 	readBufferSize = 8 << 10
 )
@@ -53,6 +58,8 @@ type connection struct {
 	// watchResult receives the outcome of the readPrefix of a watch.
 	watchResult chan error
 
+	// isReceiving is true from the first byte of a response to the next request.
+	isReceiving   atomic.Bool
 	stopInterrupt func() bool
 	interrupted   chan struct{}
 }
@@ -101,26 +108,34 @@ func (c *connection) send(ctx context.Context, request *Request) error {
 		c.pool.discard(c)
 		return io.ErrUnexpectedEOF
 	}
+	c.isReceiving.Store(false)
 	c.stopInterrupt = context.AfterFunc(ctx, c.interrupt)
 	err := c.writeRequest(request)
-	isWritten := err == nil
-	if isWritten {
-		if err = c.waitForPrefix(); err == nil {
+	isIntact := err == nil
+	if isIntact {
+		err = c.waitForPrefix()
+		c.isReceiving.Store(err == nil)
+		if err == nil && ctx.Err() == nil {
 			return nil
 		}
+		isIntact = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
 	c.detachContext()
-	if isWritten && errors.Is(err, os.ErrDeadlineExceeded) && errors.Is(ctx.Err(), context.Canceled) {
+	if isIntact && errors.Is(ctx.Err(), context.Canceled) {
 		go c.drainResponse()
 	} else {
 		c.pool.discard(c)
 	}
-	return err
+	return cmp.Or(err, ctx.Err())
 }
 
 // interrupt fails the pending read or write without closing the socket.
 func (c *connection) interrupt() {
-	_ = c.socket.SetDeadline(time.Unix(1, 0))
+	deadline := time.Now()
+	if c.isReceiving.Load() {
+		deadline = deadline.Add(interruptGrace)
+	}
+	_ = c.socket.SetDeadline(deadline)
 	c.interrupted <- struct{}{}
 }
 
@@ -209,7 +224,7 @@ func (c *connection) readResponse() (*http.Response, error) {
 // drainResponse reads the response to a cancelled request.
 func (c *connection) drainResponse() {
 	_ = c.socket.SetDeadline(time.Now().Add(drainTimeout))
-	if c.readPrefix() != nil {
+	if !c.isReceiving.Load() && c.readPrefix() != nil {
 		c.pool.discard(c)
 	} else if response, err := c.readResponse(); err == nil { //nolint:bodyclose // drain ends the exchange.
 		response.Body.(*responseBody).drain()

@@ -58,21 +58,17 @@ func (c projectingConnector) FetchPage(ctx context.Context, request source.PageR
 	return nextCursor, page.yieldRows(yield)
 }
 
-// selectFields returns nil where projection cannot pay: the reply is small, or the filter reads all of the text.
+// selectFields returns nil where projection cannot pay: the reply is small, or the filter reads text, which
+// is most of a row.
 func (c projectingConnector) selectFields(request source.PageRequest) []string {
 	fields := request.Residual.ListFields()
 	if len(fields) == 0 || int64(c.getMaxRowCount(request.Limit))*c.meanRowBytes.Load() < minProjectedReplyBytes {
 		return nil
 	}
-	var readsText, omitsText bool
 	for _, field := range c.capabilities.Schema {
-		if field.Type == query.Text {
-			isRead := slices.Contains(fields, field.Name)
-			readsText, omitsText = readsText || isRead, omitsText || !isRead
+		if field.Type == query.Text && slices.Contains(fields, field.Name) {
+			return nil
 		}
-	}
-	if readsText && !omitsText {
-		return nil
 	}
 	if request.Order != source.OrderSource && !slices.Contains(fields, "time") {
 		fields = append(fields, "time")

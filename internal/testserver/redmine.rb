@@ -31,4 +31,8 @@ JSON.parse(File.read('documents.json')).each_slice(500) do |documents|
   end)
 end
 
-Rack::Handler::WEBrick.run(Rack::Deflater.new(Rails.application), Host: '127.0.0.1', Port: ARGV[0].to_i, AccessLog: [])
+# WEBrick writes the header and the body separately, so Nagle's algorithm would delay each reply by 40 ms.
+disable_nagle = ->(socket) { socket.setsockopt(:TCP, :NODELAY, true) }
+Rails.logger.level = :warn
+Rack::Handler::WEBrick.run(Rack::Deflater.new(Rails.application),
+                           Host: '127.0.0.1', Port: ARGV[0].to_i, AccessLog: [], AcceptCallback: disable_nagle)

@@ -70,6 +70,10 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 	case pagingKeyset:
 		capabilities.CursorType, capabilities.FixedPageSize = source.CursorKeyset, false
 		capabilities.MaxCursorBytes, capabilities.MaxTimeCursorBytes = c.getMaxKeyCursorBytes(), maxTimeCursorBytes
+		if capabilities.Sortable {
+			// A full page in a time order must fit in one reply together with the rows that are read again.
+			capabilities.MaxPageSize -= min(seekOverhead, c.maxPageSize/4)
+		}
 	}
 	capabilities.CursorFormat = fmt.Sprintf("rest %s %q %q %q %q", c.Paging.Type, c.Request.Path, c.Variables, c.Paging.Key, c.Orders[source.OrderSource])
 	if capabilities.FixedPageSize {

@@ -75,7 +75,7 @@ func TestTimeKeysetResumesAfterEveryRowOfLargeTies(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, listIDs(rows))
 			for index, row := range rows {
-				remaining, err := walkRows(t, opened, source.PageRequest{Order: order, Cursor: row.cursor, Limit: 1 + random.IntN(12)})
+				remaining, err := walkRows(t, opened, source.PageRequest{Order: order, Cursor: row.cursor, Limit: 1 + random.IntN(9)})
 				require.NoError(t, err)
 				require.Equal(t, expected[index+1:], listIDs(remaining), "%d seconds, %s, after row %d", secondCount, order, index)
 			}

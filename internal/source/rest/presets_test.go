@@ -63,8 +63,8 @@ func filterByBounds(documents []document, conditions, pattern string, parse func
 
 // startJira returns pages that are shorter than maxResults, and tokens that hold a clock value and bind the JQL and
 // the limit. A token whose clock value is 0 has expired.
-func startJira(t *testing.T) *mockAPI {
-	clock := 0
+func startJira(t *testing.T, clockStep int) *mockAPI {
+	clock := 1
 	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
 		jql, token := request.FormValue("jql"), request.FormValue("nextPageToken")
 		binding := fmt.Sprint(request.FormValue("maxResults"), len(jql))
@@ -85,7 +85,7 @@ func startJira(t *testing.T) *mockAPI {
 			}}
 		})
 		reply := object{"issues": issues, "isLast": true, "warnings": []any{}}
-		if clock++; offset+len(issues) < len(matches) {
+		if clock += clockStep; offset+len(issues) < len(matches) {
 			reply["isLast"], reply["nextPageToken"] = false, fmt.Sprintf("%d-%d-%s", offset+len(issues), clock, binding)
 		}
 		return reply
@@ -93,11 +93,14 @@ func startJira(t *testing.T) *mockAPI {
 }
 
 func TestJira(t *testing.T) {
-	mock := startJira(t)
-	runConformance(t, mock.url, presetEntries["jira"])
+	// The suite compares page tokens, which are equal only if the source answers identically.
+	runConformance(t, startJira(t, 0).url, presetEntries["jira"])
 
-	opened := openConnector(t, mock.url, presetEntries["jira"])
-	_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("37-0-marker")})
+	opened := openConnector(t, startJira(t, 1).url, presetEntries["jira"])
+	rows, err := walkRows(t, opened, source.PageRequest{})
+	require.NoError(t, err)
+	assert.Len(t, rows, len(listTimedDocuments()))
+	_, _, err = fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("37-0-marker")})
 	requireFailure(t, err, api.SourceCursorExpired, "page token")
 	_, err = opened.(source.Counter).CountRows(t.Context(), query.Filter{})
 	require.ErrorIs(t, err, errors.ErrUnsupported)

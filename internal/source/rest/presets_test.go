@@ -41,14 +41,14 @@ func TestEntryOverridesPreset(t *testing.T) {
 	mock := startConstantAPI(t, http.StatusOK, `{"issues": [{"id": 1, "category": {"name": "a"}}], "total_count": 1}`)
 	opened := openConnector(t, mock.url+"/tracker/", `
 preset: redmine
-max_page_size: 25
+max_page_size: 40
 request: {query: {status_id: closed}}
 response: {fields: {category: category.name}}
 fields: {category: {type: keyword}, time: {type: time}}`)
 	rows, _, err := fetchRows(t, opened, source.PageRequest{Filter: buildPushedFilter(t, opened, "time>2024-03-01")})
 	require.NoError(t, err)
 	assert.Equal(t, `{"id":"1","category":"a"}`, rows[0].json)
-	assert.Equal(t, "/tracker/issues.json?limit=25&offset=0&sort=id&status_id=closed", mock.requests[0].RequestURI)
+	assert.Equal(t, "/tracker/issues.json?limit=32&offset=0&sort=id&status_id=closed", mock.requests[0].RequestURI)
 }
 
 // filterByBounds keeps the documents within the conditions that pattern finds. It captures an operator, of which

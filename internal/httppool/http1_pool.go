@@ -31,7 +31,7 @@ var processConnectionCount atomic.Int64
 type http1Pool struct {
 	options           Options
 	onNegotiatedHTTP2 func()
-	dialContext       context.Context //nolint:containedctx // It is the lifetime of the pool.
+	dialContext       context.Context
 	cancelDials       context.CancelFunc
 
 	mutex sync.Mutex

@@ -61,7 +61,7 @@ func (p *Policy) planHedges(call Call) (hedgePlan, bool) {
 // hedgedRound is one request and its duplicates. The original runs on the caller's goroutine and each hedge on
 // that of a timer, so a request that is answered in time starts no goroutine.
 type hedgedRound[T any] struct {
-	ctx     context.Context //nolint:containedctx // The timer's callback has no other way to receive it.
+	ctx     context.Context
 	cancel  context.CancelFunc
 	policy  *Policy
 	call    Call

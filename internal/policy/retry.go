@@ -98,7 +98,7 @@ func computeRetryDelay(code api.SourceCode, retryCount int) time.Duration {
 	for range retryCount {
 		delay *= 3
 	}
-	return delay/2 + rand.N(delay/2) //nolint:gosec // Jitter needs no secure randomness.
+	return delay/2 + rand.N(delay/2)
 }
 
 // getTransientFailure returns err as a failure of the source if another attempt may succeed.

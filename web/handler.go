@@ -1,10 +1,11 @@
-// Package web serves the search page. The files under static/ are embedded and served as they are.
+// Package web serves the search page. The files under static/ are embedded, with no build step.
 package web
 
 import (
 	"bytes"
 	"crypto/sha256"
 	"embed"
+	"encoding/hex"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -14,10 +15,12 @@ import (
 	"time"
 )
 
-//go:embed static
-var staticFiles embed.FS
-
-const staticDirectory = "static"
+var (
+	//go:embed static/index.html
+	pageHTML string
+	//go:embed static/assets
+	assetFiles embed.FS
+)
 
 // contentSecurityPolicy allows only the embedded files and the API of the same origin.
 // Trusted Types with no policy make every assignment of a string to an HTML sink throw.
@@ -43,49 +46,81 @@ var contentTypes = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-type asset struct {
+// assetPrefix starts the URL of every file but the page. The handler inserts a version after it.
+const assetPrefix = "/assets/"
+
+// file is one embedded file. Its entity tag depends only on its content, so every node of a build agrees on it.
+type file struct {
 	content     []byte
 	contentType string
-	// etag depends only on content, so that every node of one build validates a cached copy.
-	etag string
+	etag        string
 }
 
-// handler maps URL paths to assets.
-type handler map[string]asset
+func newFile(name string, content []byte) *file {
+	return &file{content, contentTypes[path.Ext(name)], `"` + hashContent(content) + `"`}
+}
 
-// NewHandler returns a handler that serves the page at "/" and its files under "/assets/".
+func hashContent(content []byte) string {
+	digest := sha256.Sum256(content)
+	return hex.EncodeToString(digest[:8])
+}
+
+type handler struct {
+	page *file
+	// assets is indexed by the path under static/assets.
+	assets map[string]*file
+	// version is a hash of all assets. With it in their URLs a browser caches them without revalidation.
+	version string
+}
+
+// NewHandler returns a handler that serves the page at "/" and its files under "/assets/VERSION/".
 // Any other path gets 404, and any method other than GET and HEAD gets 405.
 func NewHandler() http.Handler {
-	assets, err := loadAssets()
+	h, err := loadHandler()
 	if err != nil {
 		panic(fmt.Sprintf("web: read embedded files: %v", err))
 	}
-	return assets
+	return h
 }
 
-func loadAssets() (handler, error) {
-	assets := handler{}
-	err := fs.WalkDir(staticFiles, staticDirectory, func(name string, entry fs.DirEntry, err error) error {
+func loadHandler() (*handler, error) {
+	const assetDirectory = "static/assets"
+	h := &handler{assets: map[string]*file{}}
+	var manifest []byte
+	err := fs.WalkDir(assetFiles, assetDirectory, func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		content, err := staticFiles.ReadFile(name)
-		if err != nil {
-			return err
-		}
-		digest := sha256.Sum256(content)
-		urlPath := strings.TrimSuffix(strings.TrimPrefix(name, staticDirectory), "index.html")
-		assets[urlPath] = asset{content, contentTypes[path.Ext(name)], fmt.Sprintf(`"%x"`, digest[:12])}
-		return nil
+		content, err := assetFiles.ReadFile(name)
+		asset := newFile(name, content)
+		h.assets[strings.TrimPrefix(name, assetDirectory+"/")] = asset
+		manifest = append(manifest, name+asset.etag...)
+		return err
 	})
-	return assets, err
+	h.version = hashContent(manifest)
+	h.page = newFile("index.html", []byte(strings.ReplaceAll(pageHTML, assetPrefix, assetPrefix+h.version+"/")))
+	return h, err
 }
 
-func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+// findFile returns nil for an unknown path. During a rolling upgrade a page may name the version of another node,
+// so an asset is served under any version, but is immutable only under its own.
+func (h *handler) findFile(urlPath string) (found *file, isImmutable bool) {
+	if urlPath == "/" {
+		return h.page, false
+	}
+	versionedName, isAsset := strings.CutPrefix(urlPath, assetPrefix)
+	if !isAsset {
+		return nil, false
+	}
+	version, name, _ := strings.Cut(versionedName, "/")
+	return h.assets[name], version == h.version
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	maps.Copy(header, securityHeaders)
-	file, found := h[request.URL.Path]
-	if !found {
+	found, isImmutable := h.findFile(request.URL.Path)
+	if found == nil {
 		http.NotFound(writer, request)
 		return
 	}
@@ -94,8 +129,12 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "method must be GET or HEAD", http.StatusMethodNotAllowed)
 		return
 	}
-	header.Set("Cache-Control", "no-cache")
-	header.Set("Content-Type", file.contentType)
-	header.Set("ETag", file.etag)
-	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(file.content))
+	cacheControl := "no-cache"
+	if isImmutable {
+		cacheControl = "max-age=31536000, immutable"
+	}
+	header.Set("Cache-Control", cacheControl)
+	header.Set("Content-Type", found.contentType)
+	header.Set("ETag", found.etag)
+	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(found.content))
 }

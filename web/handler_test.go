@@ -3,7 +3,6 @@ package web
 import (
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,7 +24,7 @@ func TestEveryResponseHasSecurityHeaders(t *testing.T) {
 	}{
 		{http.MethodGet, "/", http.StatusOK},
 		{http.MethodHead, "/?a=b", http.StatusOK},
-		{http.MethodGet, "/assets/app.js", http.StatusOK},
+		{http.MethodGet, "/assets/any/app.js", http.StatusOK},
 		{http.MethodPost, "/", http.StatusMethodNotAllowed},
 		{http.MethodGet, "/assets/", http.StatusNotFound},
 		{http.MethodGet, "/assets/../handler.go", http.StatusNotFound},
@@ -42,15 +41,27 @@ func TestEveryResponseHasSecurityHeaders(t *testing.T) {
 func TestETagValidatesOnAnotherHandler(t *testing.T) {
 	etag := sendRequest(http.MethodGet, "/", "").Header().Get("ETag")
 	assert.Equal(t, http.StatusNotModified, sendRequest(http.MethodGet, "/", etag).Code)
-	assert.Equal(t, http.StatusOK, sendRequest(http.MethodGet, "/assets/app.js", etag).Code)
+	assert.Equal(t, http.StatusOK, sendRequest(http.MethodGet, "/assets/any/app.js", etag).Code)
 }
 
 // A module that the page does not preload costs another round trip, after the module that imports it.
 func TestEveryAssetHasAContentTypeAndIsReferencedByThePage(t *testing.T) {
-	assets, err := loadAssets()
+	h, err := loadHandler()
 	require.NoError(t, err)
-	for urlPath, file := range assets {
-		assert.NotEmpty(t, file.contentType, urlPath)
-		assert.Contains(t, string(assets["/"].content), path.Base(urlPath))
+	for name, asset := range h.assets {
+		assert.NotEmpty(t, asset.contentType, name)
+		assert.Contains(t, string(h.page.content), assetPrefix+h.version+"/"+name)
+	}
+}
+
+func TestOnlyAssetsOfTheOwnVersionAreImmutable(t *testing.T) {
+	h, err := loadHandler()
+	require.NoError(t, err)
+	for target, expected := range map[string]string{
+		"/":                                 "no-cache",
+		"/assets/other/app.js":              "no-cache",
+		assetPrefix + h.version + "/app.js": "max-age=31536000, immutable",
+	} {
+		assert.Equal(t, expected, sendRequest(http.MethodGet, target, "").Header().Get("Cache-Control"), target)
 	}
 }

@@ -121,6 +121,15 @@ test("a scan without matches shows progress, stops and continues", async (contex
   await progress.filter({ hasNotText: stoppedText }).waitFor();
 });
 
+test("a search can be stopped before its first response", async (context) => {
+  const user = await openPage(context);
+  await user.page.route("**/v1/search", () => {}, { times: 1 });
+  await user.search("*");
+  await user.clickButton("Stop");
+  await user.clickButton("Continue");
+  await user.waitForText("Rows 1 to 50");
+});
+
 test("a sparse scan fills the page as rows come, and its bookmark is exact", async (context) => {
   const query = "zebra custodian:alice";
   const { rows } = await demo.fetchRows({ query, sources: ["archive"] }, 50);
@@ -130,6 +139,7 @@ test("a sparse scan fills the page as rows come, and its bookmark is exact", asy
   let requestCount = 0;
   await user.page.route("**/v1/search", (route) => ++requestCount === 2 || route.continue());
   await user.search(query);
+  await user.waitForText("Scanning");
   await user.clickButton("Stop");
   const partialCount = await user.rows.count();
   assert.ok(partialCount > 1 && partialCount < 50, `${partialCount} rows after one request`);

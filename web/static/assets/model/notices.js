@@ -12,7 +12,7 @@ import { isPermanentFailure, listOwedSources } from "./screen.js";
  * @property {string[]} [sourceNames]
  *
  * @typedef {object} Notice
- * @property {"problem" | "progress" | "incomplete" | "deferred"} id
+ * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred"} id
  * @property {"error" | "warning" | "info"} severity
  * @property {string} title
  * @property {string} text
@@ -52,6 +52,10 @@ const UNRETRYABLE_CODES = new Set(["invalid_request", "invalid_token", "token_bu
 
 /** @type {Action} */
 const RETRY = { kind: "retry", label: "Retry" };
+/** @type {Action} */
+const STOP = { kind: "stop", label: "Stop" };
+/** @type {Action} */
+const CONTINUE = { kind: "retry", label: "Continue" };
 
 /** @param {Api.SourceFailure} failure */
 export function getFailureLabel(failure) {
@@ -149,20 +153,17 @@ function describeBlock({ status, lastPage }) {
  * @returns {Notice | undefined}
  */
 function describeProgress({ status, lastPage, rows }) {
-  const isStopped = status === "paused";
-  if (!isStopped && !(status === "loading" && lastPage)) return undefined;
-  const scanned = formatCount(lastPage?.rows_scanned ?? 0, "row");
-  const isRecovering = lastPage?.stop_reason === "recovering";
-  const activity = isRecovering ? "Finding your position again" : "Scanning";
-  return {
-    id: "progress",
-    severity: "info",
-    title: isStopped ? "Stopped" : activity,
-    text: isRecovering
-      ? "A source's cursor has expired. The same rows follow once it is recovered."
-      : `${scanned} scanned so far, ${rows.length} found for this page.`,
-    actions: [isStopped ? { kind: "retry", label: "Continue" } : { kind: "stop", label: "Stop" }],
-  };
+  if (status !== "paused" && status !== "loading") return undefined;
+  let [title, text] = ["Searching", "The sources have not answered yet."];
+  if (lastPage?.stop_reason === "recovering") {
+    title = "Finding your position again";
+    text = "A source's cursor has expired. The same rows follow once it is recovered.";
+  } else if (lastPage) {
+    title = "Scanning";
+    text = `${formatCount(lastPage.rows_scanned, "row")} scanned so far, ${rows.length} found for this page.`;
+  }
+  if (status === "paused") return { id: "progress", severity: "info", title: "Stopped", text, actions: [CONTINUE] };
+  return { id: lastPage ? "progress" : "waiting", severity: "info", title, text, actions: [STOP] };
 }
 
 /**

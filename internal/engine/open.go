@@ -32,6 +32,9 @@ func (e *Engine) openWalk(caller Caller, request *api.SearchRequest) (*openedWal
 	if err := validateRequest(request); err != nil {
 		return nil, err
 	}
+	if e.limiter.CheckQueue(caller.ID) != nil {
+		return nil, newOverloadedProblem()
+	}
 	current := &openedWalk{engine: e, caller: caller, text: strings.TrimSpace(request.PageToken)}
 	var err error
 	isChanged := true

@@ -64,8 +64,8 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	definition.HashWidth = w.token.GetHashWidth()
 	return prefetch.Source{
 		Definition: definition, Position: state.Position, Earliest: scan.Instant{Micros: state.Bound},
-		Policy: bound.Policy, RowSize: &bound.rowSize,
-		MatchGap: state.EstimateMatchGap(&w.token.Plan.Sources[index]), HasTimedOut: state.HasTimedOut,
+		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,
+		Footprint: prefetch.Footprint{RowSize: &bound.rowSize, MatchGap: state.EstimateMatchGap(&w.token.Plan.Sources[index])},
 	}, nil
 }
 

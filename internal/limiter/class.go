@@ -6,7 +6,8 @@ import "container/list"
 type class struct {
 	capacity int64
 	// used counts the bytes of leases, and queued those that waiters ask for.
-	used, queued int64
+	used, queued                int64
+	waiterCount, maxWaiterCount int
 	// callers holds every caller with a lease or a waiter. waiting holds those with a waiter.
 	callers map[string]*caller
 	waiting map[*caller]struct{}
@@ -28,8 +29,8 @@ type waiter struct {
 	isAdmitted bool
 }
 
-func newClass(capacity int64) class {
-	return class{capacity: capacity, callers: map[string]*caller{}, waiting: map[*caller]struct{}{}}
+func newClass(capacity int64, maxWaiterCount int) class {
+	return class{capacity: capacity, maxWaiterCount: maxWaiterCount, callers: map[string]*caller{}, waiting: map[*caller]struct{}{}}
 }
 
 func (c *class) acquireCaller(id string) *caller {
@@ -61,16 +62,26 @@ func (c *class) enqueue(pending *waiter) {
 	c.waiting[owner] = struct{}{}
 	c.queued += pending.lease.granted
 	owner.queued += pending.lease.granted
-	for c.queued > 2*c.capacity {
-		heaviest := pending.lease.caller
-		for candidate := range c.waiting {
-			if heaviest.queued == 0 || candidate.used+candidate.queued > heaviest.used+heaviest.queued {
-				heaviest = candidate
-			}
-		}
-		newest, _ := heaviest.waiters.Back().Value.(*waiter)
+	for c.waiterCount++; c.queued > 2*c.capacity || c.waiterCount > c.maxWaiterCount; {
+		newest, _ := c.selectHeaviest(owner).waiters.Back().Value.(*waiter)
 		c.dequeue(newest)
 	}
+}
+
+// isNearlyFull reports whether the queue has no room for another waiter of average size.
+func (c *class) isNearlyFull() bool {
+	return c.waiterCount > 0 && (c.waiterCount >= c.maxWaiterCount || c.queued+c.queued/int64(c.waiterCount) > 2*c.capacity)
+}
+
+// selectHeaviest returns the waiting caller that holds and asks for the most. preferred wins a tie.
+func (c *class) selectHeaviest(preferred *caller) *caller {
+	heaviest := preferred
+	for candidate := range c.waiting {
+		if heaviest.queued == 0 || candidate.used+candidate.queued > heaviest.used+heaviest.queued {
+			heaviest = candidate
+		}
+	}
+	return heaviest
 }
 
 // dequeue removes pending if it is still queued, and wakes it.
@@ -81,6 +92,7 @@ func (c *class) dequeue(pending *waiter) {
 	owner := pending.lease.caller
 	owner.waiters.Remove(pending.element)
 	pending.element = nil
+	c.waiterCount--
 	c.queued -= pending.lease.granted
 	if owner.queued -= pending.lease.granted; owner.queued == 0 {
 		delete(c.waiting, owner)

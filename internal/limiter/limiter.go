@@ -27,6 +27,11 @@ const (
 	// bulkBytesPerCore bounds the bulk class on a node with few cores. It amounts to a scan backlog of a fraction of
 	// a second, so that admitted scans finish long before source_timeout.
 	bulkBytesPerCore = 64 << 20
+	// queuePercent bounds what the queued pages of each class hold, at PageOverheadBytes each.
+	queuePercent = 6
+
+	// PageOverheadBytes is what a page holds before it has sent a request: its plan, two states and a token.
+	PageOverheadBytes = 40 << 10
 	// MaxWait bounds the time that a page is queued.
 	MaxWait = time.Second
 )
@@ -58,8 +63,9 @@ type Limiter struct {
 // New returns the limiter of a process that may use memoryLimit bytes.
 func New(memoryLimit int64, registerer prometheus.Registerer) *Limiter {
 	limiter := &Limiter{capacity: memoryLimit * capacityPercent / 100, overdraft: memoryLimit * overdraftPercent / 100}
-	limiter.classes[Cheap] = newClass(limiter.capacity)
-	limiter.classes[Bulk] = newClass(min(memoryLimit*bulkPercent/100, int64(runtime.GOMAXPROCS(0))*bulkBytesPerCore))
+	maxWaiterCount := int(memoryLimit * queuePercent / 100 / PageOverheadBytes)
+	limiter.classes[Cheap] = newClass(limiter.capacity, maxWaiterCount)
+	limiter.classes[Bulk] = newClass(min(memoryLimit*bulkPercent/100, int64(runtime.GOMAXPROCS(0))*bulkBytesPerCore), maxWaiterCount)
 	limiter.registerMetrics(registerer)
 	return limiter
 }
@@ -73,6 +79,19 @@ func (l *Limiter) hasWaiters() bool { return l.classes[Cheap].queued+l.classes[B
 
 func (l *Limiter) hasRoom(pageClass Class, byteCount int64) bool {
 	return l.getUsed()+byteCount <= l.capacity && l.classes[pageClass].used+byteCount <= l.classes[pageClass].capacity
+}
+
+// CheckQueue returns ErrOverloaded if not even a cheap page of the caller would be queued. It lets a saturated node
+// refuse a request before it has spent any time on it.
+func (l *Limiter) CheckQueue(callerID string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := &l.classes[Cheap]
+	if owner := queue.callers[callerID]; owner != nil && queue.isNearlyFull() && queue.selectHeaviest(owner) == owner {
+		l.metrics.refusals[Cheap].Inc()
+		return ErrOverloaded
+	}
+	return nil
 }
 
 // Admit returns a lease of up to byteCount bytes. It returns ErrOverloaded at once if the queue is full, or after

@@ -15,21 +15,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// The memory that a page is expected to take, measured as the growth of the process under load.
-const (
-	// pageOverheadBytes is the client's connection, the handler's stack, the plan, two states and two tokens.
-	pageOverheadBytes = 40 << 10
-	// requestOverheadBytes is a goroutine and the state of a stream and its request.
-	requestOverheadBytes = 8 << 10
-	// largeReplyOverheadBytes is the buffers and the decompressor of a reply that takes many reads.
-	largeReplyOverheadBytes = 64 << 10
-	// largeReplyBytes is the size from which a reply counts as large.
-	largeReplyBytes = 32 << 10
-	// bulkPageBytes is the transfer from which a page is in the bulk class.
-	bulkPageBytes = 2 << 20
-	// maxPageSpeculationBytes bounds what one page holds before its speculation pauses: four pages of maximum size.
-	maxPageSpeculationBytes = 16 << 20
-)
+// maxPageSpeculationBytes bounds what one page holds before its speculation pauses: four pages of maximum size.
+const maxPageSpeculationBytes = 16 << 20
 
 // Source is one source of a page.
 type Source struct {
@@ -38,9 +25,7 @@ type Source struct {
 	// Earliest bounds the time of the first row, in a time order.
 	Earliest scan.Instant
 	Policy   *policy.Policy
-	RowSize  *RowSize
-	// MatchGap is the expected number of rows for each match.
-	MatchGap    float64
+	Footprint
 	HasTimedOut bool
 }
 
@@ -49,7 +34,7 @@ type Options struct {
 	Limiter     *limiter.Limiter
 	CallerID    string
 	SourceCount int
-	// OpenSource is called at most once for each source, at its first demand. Its error is the source's failure.
+	// OpenSource describes a source that has a demand. Its error is the source's failure.
 	OpenSource      func(index int) (Source, *source.Error)
 	AllowIncomplete bool
 	// IsExport puts the walk in the bulk class and lets it read further ahead.
@@ -61,17 +46,25 @@ type Prefetcher struct {
 	options Options
 	ctx     context.Context //nolint:containedctx // The Prefetcher lives for one request, and merge.Reader has no context.
 	cancel  context.CancelFunc
+	// firstDemands holds the demands until the page is admitted, so that a queued page holds little.
+	firstDemands []indexedDemand
 	// workers is indexed by source. demanded lists the workers in the order of their first demands.
 	workers, demanded []*worker
 	// slowestLatency is the greatest typical latency of the sources that the first forecast asked.
 	slowestLatency time.Duration
 
-	// mutex guards the fields below and the queues of the workers.
-	mutex sync.Mutex
 	// lease is nil until the first call of Next.
-	lease                                       *limiter.Lease
+	lease *limiter.Lease
+
+	// mutex guards the fields below and the queues of the workers.
+	mutex                                       sync.Mutex
 	leasedBytes, usedBytes, maxSpeculativeBytes int64
 	requestCount                                int
+}
+
+type indexedDemand struct {
+	index  int
+	demand scan.Demand
 }
 
 // New returns a Prefetcher whose requests end with ctx or with Stop.
@@ -82,6 +75,10 @@ func New(ctx context.Context, options Options) *Prefetcher {
 
 // Request implements merge.Reader. The first demands are held back until Next, and then admitted together.
 func (p *Prefetcher) Request(index int, demand scan.Demand) {
+	if p.lease == nil {
+		p.firstDemands = append(p.firstDemands, indexedDemand{index, demand})
+		return
+	}
 	current := p.workers[index]
 	if current == nil {
 		current = newWorker(p, index)
@@ -90,9 +87,7 @@ func (p *Prefetcher) Request(index int, demand scan.Demand) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current.demands = append(current.demands, demand)
-	if p.lease != nil {
-		current.start()
-	}
+	current.start()
 }
 
 // Next implements merge.Reader. It returns limiter.ErrOverloaded if the node has no memory for the page.
@@ -111,11 +106,11 @@ func (p *Prefetcher) Next(index int) (*scan.Batch, error) {
 // admit leases the memory that the demands so far are expected to take, and starts to serve them.
 func (p *Prefetcher) admit() error {
 	heldBytes, transferredBytes := int64(0), int64(0)
-	for _, current := range p.demanded {
-		if current.failure == nil {
-			held, transferred := current.estimateBytes(current.demands[len(current.demands)-1])
+	for _, first := range p.firstDemands {
+		if opened, err := p.options.OpenSource(first.index); err == nil {
+			held, transferred := opened.estimateBytes(opened.Definition.EstimateRows(&opened.Position, first.demand.MinRows))
 			heldBytes, transferredBytes = heldBytes+held, transferredBytes+transferred
-			p.slowestLatency = max(p.slowestLatency, current.source.Policy.GetLatency())
+			p.slowestLatency = max(p.slowestLatency, opened.Policy.GetLatency())
 		}
 	}
 	pageClass, maxSpeculativeBytes := limiter.Cheap, int64(maxPageSpeculationBytes)
@@ -126,15 +121,13 @@ func (p *Prefetcher) admit() error {
 		// An export holds its lease for minutes, so it is admitted with little and reads ahead with what is spare.
 		maxSpeculativeBytes, heldBytes = p.options.Limiter.GetBulkCapacity()*2/3, min(heldBytes, maxPageSpeculationBytes/4)
 	}
-	lease, err := p.options.Limiter.Admit(p.ctx, p.options.CallerID, pageClass, pageOverheadBytes+min(heldBytes, maxSpeculativeBytes))
+	lease, err := p.options.Limiter.Admit(p.ctx, p.options.CallerID, pageClass, limiter.PageOverheadBytes+min(heldBytes, maxSpeculativeBytes))
 	if err != nil {
 		return err
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.lease, p.leasedBytes, p.usedBytes, p.maxSpeculativeBytes = lease, lease.GetSize(), pageOverheadBytes, maxSpeculativeBytes
-	for _, current := range p.demanded {
-		current.start()
+	p.lease, p.leasedBytes, p.usedBytes, p.maxSpeculativeBytes = lease, lease.GetSize(), limiter.PageOverheadBytes, maxSpeculativeBytes
+	for _, first := range p.firstDemands {
+		p.Request(first.index, first.demand)
 	}
 	return nil
 }

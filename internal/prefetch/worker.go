@@ -19,9 +19,11 @@ var errShed = errors.New("speculation was shed")
 
 // worker runs the stream of one source. It has a goroutine only while it has a request to send.
 type worker struct {
-	prefetcher *Prefetcher
-	source     Source
-	stream     *scan.Stream
+	prefetcher  *Prefetcher
+	policy      *policy.Policy
+	footprint   Footprint
+	hasTimedOut bool
+	stream      *scan.Stream
 	// needed is closed when the merge first waits for this source. updated signals a change of the fields below.
 	needed, updated chan struct{}
 
@@ -44,20 +46,9 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 		return created
 	}
 	opened.Definition.IsOptional = prefetcher.options.AllowIncomplete
-	created.source = opened
+	created.policy, created.footprint, created.hasTimedOut = opened.Policy, opened.Footprint, opened.HasTimedOut
 	created.stream = scan.NewStream(opened.Definition, created, opened.Position, opened.Earliest)
 	return created
-}
-
-// estimateBytes returns the memory that serving demand holds, and the bytes that it transfers.
-func (w *worker) estimateBytes(demand scan.Demand) (held, transferred int64) {
-	rowCount, rowBytes := w.stream.EstimateRows(demand), w.source.RowSize.getBytes()
-	matchCount := int64(float64(rowCount)/w.source.MatchGap) + 1
-	held = requestOverheadBytes + rowCount*scan.RowOverheadBytes + min(matchCount, rowCount)*(rowBytes+scan.MatchOverheadBytes)
-	if transferred = rowCount * rowBytes; transferred >= largeReplyBytes {
-		held += largeReplyOverheadBytes
-	}
-	return held, transferred
 }
 
 // start runs the stream if it has a step to take. The caller holds the mutex.
@@ -79,7 +70,7 @@ func (w *worker) beginStep() (demand scan.Demand, hasStep bool) {
 	if w.failure != nil || len(w.demands) == 0 || len(w.batches) >= maxQueuedBatches {
 		return scan.Demand{}, false
 	}
-	held, transferred := w.estimateBytes(w.demands[0])
+	held, transferred := w.footprint.estimateBytes(w.stream.EstimateNextRows(w.demands[0]))
 	held = min(held, maxPageSpeculationBytes/16)
 	if !w.prefetcher.reserve(held, w.isNeeded()) {
 		if w.isNeeded() {
@@ -119,9 +110,9 @@ func (w *worker) run(demand scan.Demand) {
 func (w *worker) readBatch(demand scan.Demand) (batch *scan.Batch, err error) {
 	defer scan.RecoverPanic(&err)
 	if batch, err = w.stream.Next(w.prefetcher.ctx, demand); err == nil {
-		w.source.RowSize.addBatch(batch)
+		w.footprint.RowSize.addBatch(batch)
 	} else if failure, ok := errors.AsType[*source.Error](err); ok && !errors.As(err, new(executeError)) {
-		w.source.Policy.RecordFailure(failure.Code)
+		w.policy.RecordFailure(failure.Code)
 	}
 	return batch, err
 }
@@ -162,10 +153,10 @@ func (w *worker) Execute(ctx context.Context, attempt func(context.Context) (*sc
 	prefetcher.requestCount++
 	isBulk := w.isBulk
 	prefetcher.mutex.Unlock()
-	reply, err := policy.Execute(ctx, w.source.Policy, policy.Call{
+	reply, err := policy.Execute(ctx, w.policy, policy.Call{
 		Caller: prefetcher.options.CallerID, Bulk: isBulk, Needed: w.needed,
-		AllowIncomplete: prefetcher.options.AllowIncomplete, Suspect: w.source.HasTimedOut,
-		Slack: max(prefetcher.slowestLatency-w.source.Policy.GetLatency(), 0),
+		AllowIncomplete: prefetcher.options.AllowIncomplete, Suspect: w.hasTimedOut,
+		Slack: max(prefetcher.slowestLatency-w.policy.GetLatency(), 0),
 	}, attempt)
 	if err != nil {
 		return nil, executeError{err}

@@ -105,10 +105,21 @@ func (s *Stream) CountMissingRows(demand Demand) int64 {
 	return 0
 }
 
-// EstimateRows returns about how many rows the source sends to serve demand.
-func (s *Stream) EstimateRows(demand Demand) int64 {
-	missingRows := s.CountMissingRows(demand)
-	return max(missingRows, int64(s.buildRequest(s.position, missingRows).limit))
+// EstimateRows returns about how many rows the source sends for missingRows rows after position.
+func (d *Definition) EstimateRows(position *Position, missingRows int64) int64 {
+	if !IsAddressable(d.Capabilities.CursorType) {
+		missingRows += min(position.Skip, int64(d.Window))
+	}
+	return max(missingRows, int64(d.clampLimit(missingRows)))
+}
+
+// EstimateNextRows returns about how many rows are in flight during the next call of Next.
+func (s *Stream) EstimateNextRows(demand Demand) int64 {
+	rowCount := s.EstimateRows(&s.position, s.CountMissingRows(demand))
+	if IsAddressable(s.Capabilities.CursorType) {
+		return rowCount
+	}
+	return min(rowCount, int64(s.Capabilities.MaxPageSize))
 }
 
 // Next reads one batch toward demand, which must have missing rows. After an error the stream is unchanged, so
@@ -146,11 +157,11 @@ func (s *Stream) buildRequest(position Position, missingRows int64) request {
 	return request{cursor: position.Cursor, limit: clamped, retainFrom: int(min(position.Skip, int64(clamped)))}
 }
 
-func (s *Stream) clampLimit(limit int64) int {
-	if s.Capabilities.FixedPageSize {
-		return s.Capabilities.MaxPageSize
+func (d *Definition) clampLimit(limit int64) int {
+	if d.Capabilities.FixedPageSize {
+		return d.Capabilities.MaxPageSize
 	}
-	return int(min(limit, int64(s.Capabilities.MaxPageSize)))
+	return int(min(limit, int64(d.Capabilities.MaxPageSize)))
 }
 
 // fetchNext returns the next reply, and the checkpoint inside it if demand asks for one.

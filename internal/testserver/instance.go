@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -200,13 +201,20 @@ func (i *Instance) NewHTTPProbe(path string) func() error {
 	}
 }
 
-// FindFreePort returns a loopback port on which nothing listens.
+// FindFreePort returns a loopback port on which nothing listens. It is below the ephemeral range of Linux, so that no
+// outgoing connection takes it while a server starts.
 func FindFreePort(t testing.TB) int {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().(*net.TCPAddr).Port
+	const firstPort, portCount, maxAttempts = 12_000, 20_000, 100
+	for range maxAttempts {
+		port := firstPort + rand.IntN(portCount)
+		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
+			require.NoError(t, listener.Close())
+			return port
+		}
+	}
+	require.FailNow(t, "no loopback port is free")
+	return 0
 }
 
 // FindCondaPrefix returns the directory in which scripts/test-connectors installed a conda-forge package.

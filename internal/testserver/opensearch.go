@@ -64,7 +64,7 @@ func (o *OpenSearch) Send(t testing.TB, method, path, body string) {
 	reply, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.Less(t, response.StatusCode, http.StatusMultipleChoices, "%.1000s", reply)
-	require.NotContains(t, string(reply), `"errors":true`)
+	require.NotContains(t, fmt.Sprintf("%.1000s", reply), `"errors":true`)
 }
 
 // IndexDocuments adds JSON documents to an index and makes them visible.
@@ -75,7 +75,8 @@ func (o *OpenSearch) IndexDocuments(t testing.TB, index string, documents []stri
 }
 
 // LoadDocuments creates an index of three shards with the conformance data, and returns the source entry for it.
-// The mapping is dynamic except for properties, which are JSON members.
+// The mapping is dynamic except for properties, which are JSON members. They must include "amount", for which
+// the shards would infer different types.
 func (o *OpenSearch) LoadDocuments(t testing.TB, index, properties string) string {
 	t.Helper()
 	o.Send(t, http.MethodPut, "/"+index,

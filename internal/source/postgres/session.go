@@ -35,11 +35,11 @@ func (s *statement) bind(value string) string {
 	return "$" + strconv.Itoa(len(s.parameters))
 }
 
-// session is a connection, with the table as it was when the connection was opened. A statement that fails
-// after a change of the table closes the session, so the next one sees the change.
+// session is a connection, with the table as it was at the last Ping. A statement that fails after a change of the
+// table closes the session, so the next one sees the change.
 type session struct {
 	connection *pgconn.PgConn
-	timeout    time.Duration
+	connector  *connector
 	table      *table
 }
 
@@ -48,15 +48,19 @@ func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Co
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	s := &session{connection: connection, timeout: c.timeout}
-	if s.table, err = s.describeTable(ctx, c.options, c.members); err != nil {
+	s := &session{connection: connection, connector: c}
+	if err := s.Ping(ctx); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *session) Ping(ctx context.Context) error { return classifyError(s.connection.Ping(ctx)) }
+// Ping reads the description of the table, which costs no more round trips than an empty statement.
+func (s *session) Ping(ctx context.Context) (err error) {
+	s.table, err = s.describeTable(ctx, s.connector.options, s.connector.members)
+	return err
+}
 
 func (s *session) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
@@ -68,7 +72,7 @@ func (s *session) Close() {
 // unnamed, so each is planned for its parameters. After an error the session must be closed.
 func (s *session) execute(ctx context.Context, readRow func(values [][]byte) error, statements ...statement) error {
 	var batch pgconn.Batch
-	batch.ExecParams(configureTransaction, [][]byte{strconv.AppendInt(nil, s.timeout.Milliseconds(), 10)}, nil, nil, nil)
+	batch.ExecParams(configureTransaction, [][]byte{strconv.AppendInt(nil, s.connector.timeout.Milliseconds(), 10)}, nil, nil, nil)
 	for _, statement := range statements {
 		batch.ExecParams(statement.text, statement.parameters, nil, nil, []int16{pgtype.BinaryFormatCode})
 	}

@@ -19,9 +19,10 @@ const (
 	// maxWordsPerPhrase words of a phrase are nearly as selective as all of them.
 	maxWordsPerPhrase = 3
 
-	// irregularTermRegexp matches the terms of the standard analyzer that may hold only a part of a word, because it
-	// cuts a token at 255 UTF-16 code units, and those with an irregular character.
-	irregularTermRegexp = ".{127}.*|.*" + spelling.IrregularCharacters + ".*"
+	// longTermRegexp matches the terms that may hold only a part of a word: the standard analyzer cuts a token at 255
+	// UTF-16 code units. It is a clause of its own, because its union with irregularTermRegexp is slow to compile.
+	longTermRegexp      = ".{127}.*"
+	irregularTermRegexp = ".*" + spelling.IrregularCharacters + ".*"
 )
 
 var integerBitsByType = map[string]int{"byte": 8, "short": 16, "integer": 32, "long": 64}
@@ -129,7 +130,7 @@ func (b *queryBuilder) buildTextClause(path string, predicate *query.Predicate) 
 			}
 		}
 	}
-	return buildOr(buildAnd(clauses), buildRegexpClause(path, irregularTermRegexp))
+	return buildOr(buildAnd(clauses), buildRegexpClause(path, longTermRegexp), buildRegexpClause(path, irregularTermRegexp))
 }
 
 // listTermRegexps returns expressions that each match a term of every text that has word.

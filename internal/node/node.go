@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/daemon"
 	"github.com/fedsearch/fedsearch/internal/limiter"
 	"github.com/fedsearch/fedsearch/internal/policy"
 	"github.com/fedsearch/fedsearch/internal/server"
@@ -56,7 +56,7 @@ type node struct {
 // Run serves until ctx is done, then drains. It changes settings of the whole process: the garbage collector's
 // and the core dump limit.
 func Run(ctx context.Context, options Options) error {
-	if err := disableCoreDumps(); err != nil {
+	if err := daemon.DisableCoreDumps(); err != nil {
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
 	n := &node{options: options}
@@ -91,7 +91,7 @@ func (n *node) initialize(files fileSet) (err error) {
 	if n.listenAddress, err = net.ResolveTCPAddr("tcp", n.initialConfig.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
-	tuneGarbageCollector(n.initialConfig.MemoryLimit)
+	daemon.TuneGarbageCollector(n.initialConfig.MemoryLimit)
 	registry := n.buildRegistry()
 	n.limiter = limiter.New(n.initialConfig.MemoryLimit, registry)
 	n.policyMetrics = policy.NewMetrics(registry)
@@ -116,12 +116,8 @@ func (n *node) loadConfig(files fileSet) (*config.Config, error) {
 }
 
 func (n *node) buildRegistry() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry := daemon.NewRegistry(n.options.Version)
 	factory := promauto.With(registry)
-	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "fedsearch_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": n.options.Version},
-	}).Set(1)
 	n.reloadStatus = factory.NewGauge(prometheus.GaugeOpts{
 		Name: "fedsearch_config_last_reload_successful", Help: "0 while the node serves an old configuration because the files are invalid.",
 	})
@@ -146,13 +142,11 @@ func (n *node) serve(ctx context.Context, listener net.Listener, files fileSet) 
 		n.watchFiles(ctx, files)
 	}()
 
-	httpServer := n.newHTTPServer()
-	failure := make(chan error, 1)
-	go func() { failure <- httpServer.serve(listener) }()
-	select {
-	case err := <-failure:
+	httpServer := daemon.NewHTTPServer(n.server, n.buildTLSConfig(), n.logger)
+	if err := httpServer.Serve(ctx, listener); err != nil {
 		return err
-	case <-ctx.Done():
-		return n.drain(httpServer, listener)
 	}
+	n.server.AdvancePhase(server.PhaseDraining)
+	settings := &n.current.Load().config
+	return httpServer.Drain(listener, settings.DrainDelay, settings.SourceTimeout)
 }

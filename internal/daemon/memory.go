@@ -1,4 +1,4 @@
-package node
+package daemon
 
 import (
 	"os"
@@ -8,10 +8,10 @@ import (
 // executableBytes estimates the resident pages of the binary, which the Go runtime's limit does not count.
 const executableBytes = 32 << 20
 
-// tuneGarbageCollector makes the collector run only when the process approaches memoryLimit. The live heap of a
-// node is small and its allocation rate is high, so collecting at twice the live heap would run many times a
+// TuneGarbageCollector makes the collector run only when the process approaches memoryLimit. The live heap of a
+// server is small and its allocation rate is high, so collecting at twice the live heap would run many times a
 // second. GOGC and GOMEMLIMIT take precedence. See journal/request-path.md.
-func tuneGarbageCollector(memoryLimit int64) {
+func TuneGarbageCollector(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(computeRuntimeLimit(memoryLimit))
 	}

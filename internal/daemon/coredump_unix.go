@@ -1,14 +1,14 @@
 //go:build unix
 
-package node
+package daemon
 
 import (
 	"os"
 	"syscall"
 )
 
-// disableCoreDumps keeps the rows in memory from reaching a disk after a crash.
-func disableCoreDumps() error {
+// DisableCoreDumps keeps the rows in memory from reaching a disk after a crash.
+func DisableCoreDumps() error {
 	// Linux ignores the limit when core_pattern is a pipe. The filter then leaves all memory out of the dump.
 	// Other systems have no such file.
 	_ = os.WriteFile("/proc/self/coredump_filter", []byte("0"), 0)

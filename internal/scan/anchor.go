@@ -90,7 +90,7 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 		for index, hash := range reply.hashes {
 			rowCount++
 			if s.hasLastID() {
-				if compareIDs(reply.keys[index], expected.Guard.LastID) > 0 {
+				if CompareIDs(reply.keys[index], expected.Guard.LastID) > 0 {
 					return found, isFound, nil
 				}
 				found.Guard.LastID = reply.keys[index]

@@ -40,22 +40,27 @@ func newEmptyBatch(position Position) *Batch { return &Batch{start: position, en
 func (b *Batch) GetStartRowCount() int64 { return b.start.RowCount }
 
 // GetPosition returns the position after the first rowCount rows of the batch.
-func (b *Batch) GetPosition(rowCount int) Position {
+func (b *Batch) GetPosition(rowCount int) Position { return b.AdvancePosition(b.start, rowCount) }
+
+// AdvancePosition is GetPosition in time proportional to the rows after earlier, a position of the same batch.
+func (b *Batch) AdvancePosition(earlier Position, rowCount int) Position {
 	if rowCount == b.RowCount {
 		return b.end
 	}
-	position, _ := b.advance(rowCount)
+	position, _ := b.advance(earlier, rowCount)
 	return position
 }
 
-// advance computes the position after rowCount rows, and reports whether Guard.Extreme saw a row twice.
-func (b *Batch) advance(rowCount int) (position Position, hasRepeat bool) {
-	position = b.start
-	for _, hash := range b.hashes[:rowCount] {
+// GetRowHash returns the hash of the id of the row at index.
+func (b *Batch) GetRowHash(index int) uint64 { return b.hashes[index] }
+
+// advance moves position behind the first rowCount rows, and reports whether Guard.Extreme saw a row twice.
+func (b *Batch) advance(position Position, rowCount int) (_ Position, hasRepeat bool) {
+	for _, hash := range b.hashes[position.RowCount-b.start.RowCount : rowCount] {
 		hasRepeat = position.Guard.addRow(position.RowCount, hash) || hasRepeat
 		position.RowCount++
+		position.Skip++
 	}
-	position.Skip += int64(rowCount)
 	if rowCount > 0 {
 		position.Guard.ReplyStarts = b.replyStarts
 		if b.ids != nil {

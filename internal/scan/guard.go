@@ -96,8 +96,8 @@ func (r *EmptyRun) addReply(cursor string) error {
 	return nil
 }
 
-// compareIDs orders two integers by value, and any other pair bytewise.
-func compareIDs(left, right string) int {
+// CompareIDs orders two integers by value, and any other pair bytewise.
+func CompareIDs(left, right string) int {
 	leftDigits, leftSign := parseInteger(left)
 	rightDigits, rightSign := parseInteger(right)
 	if leftSign == 0 || rightSign == 0 {

@@ -41,7 +41,7 @@ func TestExtremeCatchesEveryCycleWithinItsBound(t *testing.T) {
 
 func TestCompareIDs(t *testing.T) {
 	for _, ascending := range [][2]string{{"9", "10"}, {"-10", "-9"}, {"-1", "0"}, {"09", "010"}, {"9007199254740992", "9007199254740993"}, {"a10", "a9"}, {"10", "9a"}} {
-		require.Equal(t, -1, compareIDs(ascending[0], ascending[1]), ascending)
-		require.Equal(t, 1, compareIDs(ascending[1], ascending[0]), ascending)
+		require.Equal(t, -1, CompareIDs(ascending[0], ascending[1]), ascending)
+		require.Equal(t, 1, CompareIDs(ascending[1], ascending[0]), ascending)
 	}
 }

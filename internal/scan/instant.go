@@ -42,3 +42,14 @@ func newInstant(rowTime time.Time, hasTime bool, order source.Order) Instant {
 		return Instant{Micros: WalkStart}
 	}
 }
+
+// GetTime is the inverse of newInstant.
+func (i Instant) GetTime(order source.Order) (rowTime time.Time, hasTime bool) {
+	switch {
+	case i.Micros == WalkStart || i.Micros == WalkEnd:
+		return time.Time{}, false
+	case order == source.OrderNewest:
+		return time.UnixMicro(-i.Micros).Add(-time.Duration(i.Nanos)).UTC(), true
+	}
+	return time.UnixMicro(i.Micros).Add(time.Duration(i.Nanos)).UTC(), true
+}

@@ -63,7 +63,7 @@ func (s *Stream) newCycleError() error {
 func (s *Stream) checkIDOrder(ids []string) error {
 	previous := s.position.Guard.LastID
 	for index, id := range ids {
-		if previous != "" && compareIDs(previous, id) >= 0 {
+		if previous != "" && CompareIDs(previous, id) >= 0 {
 			return source.Errorf(api.SourceCursorLoop, "the id of row %d does not increase, as ordered_by requires", s.position.RowCount+int64(index)+1)
 		}
 		previous = id

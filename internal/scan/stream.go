@@ -148,8 +148,9 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 // buildRequest returns the request that reads missingRows rows after position, or as many as one reply holds.
 func (s *Stream) buildRequest(position Position, missingRows int64) request {
 	limit := position.Skip + missingRows
-	if s.IsFiltered() && limit > int64(s.Capabilities.MaxPageSize) && position.Skip < int64(s.Window) {
-		// Ending at a multiple of Window keeps every later window inside one reply.
+	if s.IsFiltered() && !s.Capabilities.ProgressMarkers && limit > int64(s.Capabilities.MaxPageSize) && position.Skip < int64(s.Window) {
+		// Ending at a multiple of Window keeps every later window inside one reply. The windows of a gateway are
+		// far smaller than its replies, and its cursor advances with every row.
 		aligned := position.Skip + int64(s.Window) - position.RowCount%int64(s.Window)
 		limit = min(limit, aligned)
 	}
@@ -231,7 +232,7 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 		batch.ids = reply.keys[skip:]
 	}
 	var hasRepeat bool
-	batch.end, hasRepeat = batch.advance(batch.RowCount)
+	batch.end, hasRepeat = batch.advance(batch.start, batch.RowCount)
 	if !reply.isTruncated {
 		batch.end = batch.end.moveCursor(reply.next, 0)
 	}

@@ -1,0 +1,86 @@
+# Round trips of the connectors
+
+A page's floor is one round trip to its source. The clients of these protocols spend more by default: a pool pings
+before use, a driver prepares before it executes, and IMAP needs the result of SEARCH before it can FETCH.
+
+## Method
+
+Real servers behind a proxy with a 100 ms round trip and no bandwidth cap, and a real engine process. The host had 32
+cores and a load average of about 25 from other work, and OpenSearch was limited to 2, so service times are high.
+
+```sh
+scripts/test-connectors -run '^$' -bench Resume -benchtime 12x ./internal/testserver
+```
+
+The benchmark resumes pages of 10 rows from another node's tokens, on the 130 conformance documents. Each cell is the
+mean of 12 pages in ms, for two runs. In brackets are the second run's exchanges a page. Parallel requests and hedges
+each count, so only the time shows how many were in sequence.
+
+| source | `*` | `time>=2024-03-01` | three words, OR | `*`, newest |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | 104, 104 (1.0) | 104, 104 (1.0) | 105, 105 (1.0) | 104, 104 (1.0) |
+| OpenSearch | 121, 118 (1.0) | 120, 118 (1.0) | 669 before the fix below, 204 (1.8) | 114, 114 (1.0) |
+| Dovecot | 109, 107 (1.0) | 127, 127 (1.5) | 111, 111 (1.0) | 235, 235 (3.4) |
+| Redmine | 158, 156 (1.0) | 196, 179 (1.0) | 257, 183 (1.1) | 223, 189 (1.1) |
+| Gitea | 199, 171 (1.3) | 186, 152 (1.3) | 199, 171 (2.9) | not sortable |
+
+One run on larger data: the SpamAssassin public corpus (6,046 messages) in Dovecot, and 20 copies of its rows, cut to
+1,000 characters, in PostgreSQL (indexes on the id and the time only) and OpenSearch (before the fix below). Pages of
+10, in ms: the first page, then the median and the worst of up to 10 more.
+
+| query | PostgreSQL | OpenSearch | Dovecot |
+| --- | --- | --- | --- |
+| `*` | 108, 103, 104 | 302, 120, 142 | 231, 123, 123 |
+| one sender | 230, 104, 109 | 369, 119, 125 | 260, 131, 376 |
+| `time>=2002-09-01` | 104, 104, 104 | 298, 124, 223 | 276, 125, 128 |
+| a word in 2.4% of the messages | 806, 112, 116 | 528, 252, 409 | 2,761, 405, 2,258 |
+| `*`, newest | 105, 105, 108 | 132, 120, 129 | 277, 277, 390 |
+
+## PostgreSQL
+
+The settings, the read-only flag and the unnamed statement are one pipelined batch. The pool never pings before use;
+one broken connection discards the others, so that the retry connects again. The table is described when a connection
+opens. A request that its caller abandons drains for up to 1 s, because closing its connection would cost the next page
+a handshake. With the documented indexes a page in the middle of 200,000 rows reads under 200 blocks in every order,
+which a test asserts.
+
+## IMAP: the cursor lists the next matches
+
+`SEARCH RETURN (SAVE)` and `FETCH $` would pipeline, but go-imap v2 does not send SAVE, and the saved set has no limit.
+A position needs only 8 of the 24 bytes of a cursor. The other 16 now hold the UIDs of the next matches, as runs. A
+message never changes and a new one gets a higher UID, so the list stays true. A page fetches those UIDs while its
+SEARCH finds the next ones.
+
+| median on the corpus, ms | without the list (`max_cursor_bytes: 8`) | with it |
+| --- | --- | --- |
+| `*`, 10 rows | 226 | 123 |
+| `*`, 50 rows | 239 | 127 |
+| one sender, 10 rows | 249 | 131 |
+| `time>=2002-09-01`, 50 rows | 251 | 138 |
+
+Sixteen bytes hold about 16 scattered matches, so a page of 50 rare matches from one mailbox still takes two round trips.
+
+## OpenSearch: one regular expression took 34 ms to compile
+
+Three words on two fields of 130 documents took 669 ms. Timed alone, `.{127}.*|.*[irregular].*`, which accompanies each
+word, took 39.8 ms a search against 6.1 ms for a literal. Its two branches alone take 7.7 and 6.2 ms. As two clauses the
+page takes 204 ms.
+
+## What remains
+
+**A word search over IMAP** downloads the messages, 100 a request, because the server's text search loses matches
+(connector-pushdown.md). For the 2.4% word:
+
+| setting | first page | median | worst | bytes a page |
+| --- | --- | --- | --- | --- |
+| default | 2,598 ms | 379 ms | 2,105 ms | 2.7 MB |
+| `max_page_size: 500` | 2,380 ms | 283 ms | 723 ms | 5.0 MB |
+| `server_search: text` | 1,298 ms | 369 ms | 486 ms | 0.3 MB |
+
+500 did not become the default: it raised the first page of a time range from 275 KB to 1.8 MB, and one request may then
+carry 32 MB. This case is what a gateway is for.
+
+**The first page of an inexact filter** asked for a whole window although nearly every row matched: 888 KB and 806 ms
+in PostgreSQL, against 112 ms for later pages.
+
+**A time order over IMAP** is SORT and then FETCH.

@@ -7,7 +7,7 @@ import { launchBrowser, SearchPage } from "./browser/search-page.js";
 const RUN_COUNT = 7;
 const READING_MILLISECONDS = 1000;
 const QUERY = "custodian:alice";
-/** The round trips between the browser and the engine. */
+/** The least time that the browser lets each request take. Chromium does not add it to a slower request. */
 const LATENCIES_MILLISECONDS = [0, 50];
 
 /**
@@ -63,7 +63,7 @@ async function measureRun(latency, bookmarkUrl) {
       const painted = Reflect.get(window, "painted");
       return painted?.title.startsWith(`${expected} `) && painted.duration;
     }, range);
-    const key = `${name} (${latency} ms to the engine)`;
+    const key = `${name} (requests of at least ${latency} ms)`;
     durations.set(key, [...(durations.get(key) ?? []), await duration.jsonValue()]);
     await setTimeout(READING_MILLISECONDS);
   }

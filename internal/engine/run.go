@@ -55,6 +55,7 @@ func (w *openedWalk) checkSource(index int) *source.Error {
 	return w.token.Plan.CheckSource(index, &w.sources[index].capabilities)
 }
 
+// openSource is called before the merge has consumed any row of the source, so its state is still the token's.
 func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	if err := w.checkSource(index); err != nil {
 		return prefetch.Source{}, err
@@ -73,6 +74,13 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 	merged, err := r.merge.NextPage(pageSize)
 	if err != nil {
 		return nil, r.describeError(err)
+	}
+	if merged.StopReason == api.StopRecovering {
+		if err := r.open(); err != nil {
+			return nil, err
+		}
+		merged.Next = r.token.State
+		r.merge.ApplyRecovery(merged.Next)
 	}
 	walkPlan := r.token.Plan
 	page := &Page{

@@ -29,8 +29,8 @@ type waiter struct {
 	isAdmitted bool
 }
 
-func newClass(capacity int64, maxWaiterCount int) class {
-	return class{capacity: capacity, maxWaiterCount: maxWaiterCount, callers: map[string]*caller{}, waiting: map[*caller]struct{}{}}
+func newClass(maxWaiterCount int) class {
+	return class{maxWaiterCount: maxWaiterCount, callers: map[string]*caller{}, waiting: map[*caller]struct{}{}}
 }
 
 func (c *class) acquireCaller(id string) *caller {

@@ -17,7 +17,7 @@ import (
 
 // The shares of memory_limit, in percent. The rest is for the garbage collector, connections and the program.
 const (
-	// capacityPercent is what pages are admitted against.
+	// capacityPercent is the most that pages are admitted against. TrackProcess may lower it.
 	capacityPercent = 45
 	// overdraftPercent bounds growth for the replies that admitted pages wait for.
 	overdraftPercent = 55
@@ -53,25 +53,34 @@ const (
 
 // Limiter is safe for concurrent use.
 type Limiter struct {
-	capacity, overdraft int64
-	metrics             metrics
+	memoryLimit, maxBulkCapacity int64
+	metrics                      metrics
 
-	mutex   sync.Mutex
-	classes [classCount]class
+	mutex               sync.Mutex
+	capacity, overdraft int64
+	classes             [classCount]class
 }
 
 // New returns the limiter of a process that may use memoryLimit bytes.
 func New(memoryLimit int64, registerer prometheus.Registerer) *Limiter {
-	limiter := &Limiter{capacity: memoryLimit * capacityPercent / 100, overdraft: memoryLimit * overdraftPercent / 100}
-	maxWaiterCount := int(memoryLimit * queuePercent / 100 / PageOverheadBytes)
-	limiter.classes[Cheap] = newClass(limiter.capacity, maxWaiterCount)
-	limiter.classes[Bulk] = newClass(min(memoryLimit*bulkPercent/100, int64(runtime.GOMAXPROCS(0))*bulkBytesPerCore), maxWaiterCount)
+	limiter := &Limiter{memoryLimit: memoryLimit}
+	limiter.maxBulkCapacity = min(limiter.getShare(bulkPercent), int64(runtime.GOMAXPROCS(0))*bulkBytesPerCore)
+	maxWaiterCount := int(limiter.getShare(queuePercent) / PageOverheadBytes)
+	limiter.classes = [classCount]class{newClass(maxWaiterCount), newClass(maxWaiterCount)}
+	limiter.setCapacity(limiter.getShare(capacityPercent))
 	limiter.registerMetrics(registerer)
 	return limiter
 }
 
-// GetBulkCapacity returns the bytes that all bulk pages share.
-func (l *Limiter) GetBulkCapacity() int64 { return l.classes[Bulk].capacity }
+func (l *Limiter) getShare(percent int64) int64 { return l.memoryLimit * percent / 100 }
+
+func (l *Limiter) setCapacity(capacity int64) {
+	l.capacity, l.overdraft = capacity, capacity+l.getShare(overdraftPercent-capacityPercent)
+	l.classes[Cheap].capacity, l.classes[Bulk].capacity = capacity, min(capacity*bulkPercent/capacityPercent, l.maxBulkCapacity)
+}
+
+// GetBulkCapacity returns the most bytes that all bulk pages share.
+func (l *Limiter) GetBulkCapacity() int64 { return l.maxBulkCapacity }
 
 func (l *Limiter) getUsed() int64 { return l.classes[Cheap].used + l.classes[Bulk].used }
 
@@ -98,8 +107,8 @@ func (l *Limiter) CheckQueue(callerID string) error {
 // MaxWait.
 func (l *Limiter) Admit(ctx context.Context, callerID string, pageClass Class, byteCount int64) (*Lease, error) {
 	queue := &l.classes[pageClass]
-	pending := &waiter{lease: Lease{limiter: l, class: pageClass, granted: min(byteCount, queue.capacity/2)}}
 	l.mutex.Lock()
+	pending := &waiter{lease: Lease{limiter: l, class: pageClass, granted: min(byteCount, queue.capacity/2)}}
 	pending.lease.caller = queue.acquireCaller(callerID)
 	if queue.queued == 0 && l.hasRoom(pageClass, pending.lease.granted) {
 		queue.charge(pending.lease.caller, pending.lease.granted)

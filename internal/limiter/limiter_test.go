@@ -111,3 +111,15 @@ func TestNothingIsLeftAfterReleaseAndCancellation(t *testing.T) {
 		require.Empty(t, limiter.classes[Cheap].callers)
 	})
 }
+
+func TestMemoryOutsideLeasesLowersTheCapacity(t *testing.T) {
+	limiter := New(testMemoryLimit, nil)
+	for range 30 {
+		limiter.adjustCapacity(30 * pageBytes)
+	}
+	require.Len(t, fill(t, limiter, "a", Cheap), livePercent-30)
+	for range 5 {
+		limiter.adjustCapacity(limiter.getUsed())
+	}
+	require.Len(t, fill(t, limiter, "a", Cheap), capacityPercent-(livePercent-30))
+}

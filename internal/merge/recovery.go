@@ -1,9 +1,9 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -12,13 +12,20 @@ import (
 // farther from the start of its source takes recovering pages.
 const MaxReplayReplies = 10
 
-// recovery follows the replay of a source whose cursor had expired before the Walk consumed any of its rows.
+// recovery follows the replay of one source.
 type recovery struct {
 	replyCount int
-	// position is the Walk's start position with the newest cursor of the replay. It is nil without a replay.
-	position *scan.Position
+	// position is the Walk's start position with the newest cursor of the replay.
+	position scan.Position
 	// isNew is true if the expiry was discovered by this Walk.
 	isNew bool
+}
+
+func (i *input) countReplayReplies() int {
+	if i.recovery == nil {
+		return 0
+	}
+	return i.recovery.replyCount
 }
 
 func (w *Walk) trackRecovery(index int, batch *scan.Batch) {
@@ -28,8 +35,8 @@ func (w *Walk) trackRecovery(index int, batch *scan.Batch) {
 	}
 	state.IsRecovering = batch.IsReplay
 	if current.rowCount == 0 {
-		position := batch.GetPosition(0)
-		current.recovery.position = &position
+		current.recovery = cmp.Or(current.recovery, &recovery{})
+		current.recovery.position = batch.GetPosition(0)
 		current.recovery.isNew = current.recovery.isNew || batch.CursorExpired
 		current.recovery.replyCount++
 	}
@@ -38,13 +45,13 @@ func (w *Walk) trackRecovery(index int, batch *scan.Batch) {
 // needsRecoveringPage reports whether the page gives up waiting for the replay of the source at index.
 // A Walk that reads ahead has no bookmarked page to reproduce, so it ends its pages with scan_limit instead.
 func (w *Walk) needsRecoveringPage(index int) bool {
-	return w.state.Sources[index].IsRecovering && w.inputs[index].recovery.replyCount >= MaxReplayReplies && w.options.ReadAhead == 0
+	return w.state.Sources[index].IsRecovering && w.inputs[index].countReplayReplies() >= MaxReplayReplies && w.options.ReadAhead == 0
 }
 
 // anticipateRecovery starts the other replays as soon as that of the source at index turns out to be long.
 func (w *Walk) anticipateRecovery(index int) {
-	replay := &w.inputs[index].recovery
-	if replay.replyCount == 1 && replay.position.Skip >= int64((MaxReplayReplies-1)*w.plan.Sources[index].Window) {
+	replay := w.inputs[index].recovery
+	if replay != nil && replay.replyCount == 1 && replay.position.Skip >= int64((MaxReplayReplies-1)*w.plan.Sources[index].Window) {
 		w.requestReplays()
 	}
 }
@@ -54,7 +61,7 @@ func (w *Walk) anticipateRecovery(index int) {
 func (w *Walk) requestReplays() (indexes []int) {
 	triesAllCursors := false
 	for index := range w.inputs {
-		triesAllCursors = triesAllCursors || w.inputs[index].recovery.isNew
+		triesAllCursors = triesAllCursors || w.inputs[index].recovery != nil && w.inputs[index].recovery.isNew
 	}
 	for index := range w.inputs {
 		current, state := &w.inputs[index], &w.state.Sources[index]
@@ -67,28 +74,30 @@ func (w *Walk) requestReplays() (indexes []int) {
 	return indexes
 }
 
-// buildRecoveringPage discards the rows merged so far and keeps only the progress of the replays, so that a later
-// page has the original rows.
-func (w *Walk) buildRecoveringPage() (Page, error) {
+// continueReplays advances all replays for a page that is recovering.
+func (w *Walk) continueReplays() error {
 	for _, index := range w.requestReplays() {
 		if err := w.continueReplay(index); err != nil {
-			return Page{}, err
+			return err
 		}
 	}
-	next := w.start.Clone()
+	return nil
+}
+
+// ApplyRecovery copies the progress of the replays into start, a copy of the state at which the Walk began. That is
+// the state after a recovering page: the rows merged so far are discarded, so that a later page has the original rows.
+func (w *Walk) ApplyRecovery(start *State) {
 	for index := range w.inputs {
-		if position := w.inputs[index].recovery.position; position != nil {
-			next.Sources[index].Position = *position
-			next.Sources[index].IsRecovering = w.state.Sources[index].IsRecovering
+		if replay := w.inputs[index].recovery; replay != nil {
+			start.Sources[index].Position, start.Sources[index].IsRecovering = replay.position, w.state.Sources[index].IsRecovering
 		}
 	}
-	return Page{StopReason: api.StopRecovering, Next: next}, nil
 }
 
 // continueReplay loads batches of the source at index until its replay ends or has used its replies. The failure
 // of the source is left to the page that needs its rows.
 func (w *Walk) continueReplay(index int) error {
-	for w.inputs[index].recovery.replyCount < MaxReplayReplies {
+	for w.inputs[index].countReplayReplies() < MaxReplayReplies {
 		batch, err := w.reader.Next(index)
 		if _, isSourceError := errors.AsType[*source.Error](err); isSourceError {
 			return nil

@@ -6,8 +6,6 @@
 package merge
 
 import (
-	"slices"
-
 	"github.com/fedsearch/fedsearch/internal/plan"
 	"github.com/fedsearch/fedsearch/internal/scan"
 )
@@ -76,13 +74,6 @@ func NewState(walkPlan *plan.Plan) *State {
 		}
 	}
 	return state
-}
-
-// Clone returns a deep copy.
-func (s *State) Clone() *State {
-	clone := *s
-	clone.Sources = slices.Clone(s.Sources)
-	return &clone
 }
 
 // Drop removes the remaining rows of the source at index from the walk.

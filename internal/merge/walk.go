@@ -58,7 +58,7 @@ type Page struct {
 	StopReason api.StopReason
 	// Failures lists the sources that the Walk has passed over.
 	Failures []SourceError
-	// Next is the state after Rows. It is valid until the next call of NextPage.
+	// Next is the state after Rows. It is nil for a page that is recovering; see Walk.ApplyRecovery.
 	Next *State
 	// FreedBytes is the memory of the batches that were consumed to their end.
 	FreedBytes int
@@ -67,7 +67,6 @@ type Page struct {
 // Walk produces consecutive pages from a state.
 type Walk struct {
 	plan    *plan.Plan
-	start   *State
 	state   *State
 	reader  Reader
 	options Options
@@ -87,19 +86,19 @@ type input struct {
 	// batch is nil until the first one is loaded. offset and matchIndex locate its next row and its next match.
 	batch              *scan.Batch
 	offset, matchIndex int
-	// rowCount and matchCount count what the Walk consumed. requested is the sum of its demands.
-	rowCount, matchCount int64
-	requested            scan.Demand
-	hasFailed            bool
+	// rowCount and matchCount count what the Walk consumed. requestedRows is how far its demands reach.
+	rowCount, matchCount, requestedRows int64
+	// recovery is nil unless the source's cursor had expired before the Walk consumed any of its rows.
+	recovery *recovery
 	// matchlessReplies counts within the page in progress.
-	matchlessReplies int
-	recovery         recovery
+	matchlessReplies int32
+	hasFailed        bool
 }
 
-// NewWalk returns a Walk that starts at state, which it does not modify.
+// NewWalk returns a Walk that starts at state, which it advances in place.
 func NewWalk(walkPlan *plan.Plan, state *State, reader Reader, options Options) *Walk {
 	return &Walk{
-		plan: walkPlan, start: state, state: state.Clone(), reader: reader, options: options,
+		plan: walkPlan, state: state, reader: reader, options: options,
 		inputs: make([]input, len(state.Sources)), isSlotless: ListSlotless(walkPlan, state),
 	}
 }
@@ -119,7 +118,7 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 		return Page{}, err
 	}
 	if w.page.StopReason == api.StopRecovering {
-		return w.buildRecoveringPage()
+		return Page{StopReason: api.StopRecovering}, w.continueReplays()
 	}
 	for index := range w.inputs {
 		if current := &w.inputs[index]; current.batch != nil && w.state.Sources[index].Status == Active {
@@ -268,8 +267,8 @@ func (w *Walk) request(index int, demand scan.Demand) {
 	demand.MinRows += current.rowCount
 	demand.MaxRows += current.rowCount
 	demand.MinMatches += current.matchCount
-	if demand.MinRows > current.requested.MinRows {
-		current.requested = demand
+	if demand.MinRows > current.requestedRows {
+		current.requestedRows = demand.MinRows
 		w.reader.Request(index, demand)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,6 +26,7 @@ const (
 	MatchOverheadBytes = 128
 
 	reservationStep = 64 << 10
+	maxChunkBytes   = 8 << 10
 )
 
 // Match is a row that passed the residual filter.
@@ -69,6 +71,7 @@ type collector struct {
 	stream  *Stream
 	request request
 	reply   Reply
+	chunk   []byte
 
 	rowCount, scannedBytes, retainedBytes, reservedBytes int
 }
@@ -117,8 +120,7 @@ func (c *collector) addRow(row *source.Row) error {
 		return err
 	}
 	if index >= c.request.retainFrom && !row.Excluded && (c.stream.matcher == nil || c.stream.matcher.Match(&row.Record)) {
-		fields := row.AppendFields(make([]byte, 0, len(row.JSON)))
-		c.reply.matches = append(c.reply.matches, Match{Index: index, ID: string(row.ID), Fields: fields})
+		c.reply.matches = append(c.reply.matches, Match{Index: index, ID: string(row.ID), Fields: c.copyFields(row)})
 		c.retainedBytes += len(row.JSON)
 		c.reply.byteCount += len(row.JSON) + MatchOverheadBytes
 	}
@@ -126,6 +128,20 @@ func (c *collector) addRow(row *source.Row) error {
 		return nil
 	}
 	return c.reserve()
+}
+
+// copyFields returns the fields of row in memory that it shares with the rows after it, if those are likely to match.
+func (c *collector) copyFields(row *source.Row) []byte {
+	if cap(c.chunk)-len(c.chunk) < len(row.JSON) {
+		expectedRows := 0
+		if c.stream.matcher == nil {
+			expectedRows = c.request.limit - c.rowCount
+		}
+		c.chunk = slices.Grow([]byte(nil), len(row.JSON)+min(expectedRows*c.scannedBytes/c.rowCount*3/4, maxChunkBytes))
+	}
+	start := len(c.chunk)
+	c.chunk = row.AppendFields(c.chunk)
+	return slices.Clip(c.chunk[start:])
 }
 
 func (c *collector) checkLimits(row *source.Row) error {

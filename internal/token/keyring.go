@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 	"golang.org/x/text/encoding/unicode"
@@ -34,6 +35,13 @@ const (
 )
 
 var encoding = base64.RawURLEncoding.Strict()
+
+var scratchPool = sync.Pool{New: func() any { return new([api.MaxTokenLength + 1]byte) }}
+
+// getScratch returns a buffer that holds a token in any of its forms.
+func getScratch() *[api.MaxTokenLength + 1]byte {
+	return scratchPool.Get().(*[api.MaxTokenLength + 1]byte)
+}
 
 // KeyRing holds the token keys. The first key seals, and every key opens. It is safe for concurrent use.
 type KeyRing struct {
@@ -134,8 +142,9 @@ func (r *KeyRing) encrypt(payload []byte) (string, error) {
 		return "", fmt.Errorf("encrypt token: %w", err)
 	}
 	// The header is one whole base64 group, so the two parts can be encoded separately.
-	text := make([]byte, 0, encoding.EncodedLen(headerSize+len(ciphertext)))
-	return string(encoding.AppendEncode(encoding.AppendEncode(text, first.header), ciphertext)), nil
+	scratch := getScratch()
+	defer scratchPool.Put(scratch)
+	return string(encoding.AppendEncode(encoding.AppendEncode(scratch[:0], first.header), ciphertext)), nil
 }
 
 // decrypt returns the payload of token, and whether the first key sealed it.
@@ -143,7 +152,9 @@ func (r *KeyRing) decrypt(token string) (payload []byte, isCurrent bool, err err
 	if len(token) > api.MaxTokenLength {
 		return nil, false, fmt.Errorf("it has %d characters, and a token has at most %d", len(token), api.MaxTokenLength)
 	}
-	sealed, err := encoding.DecodeString(token)
+	scratch := getScratch()
+	defer scratchPool.Put(scratch)
+	sealed, err := encoding.AppendDecode(scratch[:0], []byte(token))
 	if err != nil || len(sealed) < headerSize+sivSize {
 		return nil, false, errors.New("it is truncated or is not base64url text")
 	}

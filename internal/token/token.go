@@ -54,7 +54,9 @@ func (t *Token) GetHashWidth() int { return levels[t.levelIndex].hashWidth }
 
 // Seal returns the token text of state, which is t.State or a later state of the same walk.
 func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
-	payload, err := t.encode(state)
+	scratch := getScratch()
+	defer scratchPool.Put(scratch)
+	payload, err := t.encode(scratch[:0], state)
 	if err != nil {
 		return "", err
 	}
@@ -75,15 +77,14 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	return opened, nil
 }
 
-// encode returns the payload at the first level that fits. If none does, it omits cursors, cheapest to recover
+// encode writes to buffer the payload at the first level that fits. If none does, it omits cursors, cheapest to recover
 // first, which costs later pages time but no row.
-func (t *Token) encode(state *merge.State) ([]byte, error) {
+func (t *Token) encode(buffer []byte, state *merge.State) ([]byte, error) {
 	isReduced := merge.ListSlotless(t.Plan, state)
 	if isReduced == nil {
 		isReduced = make([]bool, len(state.Sources))
 	}
 	isReduced[state.Turn] = false
-	buffer := make([]byte, 0, maxPayloadSize)
 	for levelIndex := t.levelIndex; levelIndex < len(levels); levelIndex++ {
 		if buffer = t.appendPayload(buffer[:0], state, levelIndex, isReduced); len(buffer) <= maxPayloadSize {
 			return buffer, nil

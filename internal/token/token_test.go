@@ -148,7 +148,7 @@ func FuzzDecode(f *testing.F) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		walkPlan := generatePlan(random)
 		if created, err := New(walkPlan, merge.NewState(walkPlan), 50); err == nil {
-			payload, err := created.encode(generateWorstState(random, walkPlan))
+			payload, err := created.encode(nil, generateWorstState(random, walkPlan))
 			require.NoError(f, err)
 			f.Add(payload)
 		}
@@ -160,7 +160,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if encoded, err := opened.encode(opened.State); err == nil {
+		if encoded, err := opened.encode(nil, opened.State); err == nil {
 			reopened, err := decode(encoded, directory)
 			require.NoError(t, err)
 			require.Equal(t, opened.State.CountRowsScanned(), reopened.State.CountRowsScanned())

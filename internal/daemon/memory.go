@@ -6,21 +6,24 @@ import (
 )
 
 // executableBytes estimates the resident pages of the binary, which the Go runtime's limit does not count.
-const executableBytes = 32 << 20
+const executableBytes = 20 << 20
 
-// TuneGarbageCollector makes the collector run only when the process approaches memoryLimit. The live heap of a
-// server is small and its allocation rate is high, so collecting at twice the live heap would run many times a
-// second. GOGC and GOMEMLIMIT take precedence. See journal/request-path.md.
+// garbagePercent lets the heap grow to five times the live heap.
+const garbagePercent = 400
+
+// TuneGarbageCollector lets the collector use the memory below memoryLimit. The live heap of a server is small
+// and its allocation rate is high, so collecting at twice the live heap would run many times a second.
+// GOGC and GOMEMLIMIT take precedence. See journal/request-path.md.
 func TuneGarbageCollector(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(computeRuntimeLimit(memoryLimit))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(-1)
+		debug.SetGCPercent(garbagePercent)
 	}
 }
 
-// computeRuntimeLimit leaves an eighth of memoryLimit for allocations made while a collection is running.
+// computeRuntimeLimit leaves a sixteenth of memoryLimit for allocations made while a collection is running.
 func computeRuntimeLimit(memoryLimit int64) int64 {
-	return max(memoryLimit/2, memoryLimit-memoryLimit/8-executableBytes)
+	return max(memoryLimit/2, memoryLimit-memoryLimit/16-executableBytes)
 }

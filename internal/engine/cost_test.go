@@ -82,6 +82,10 @@ func listCostCases() []costCase {
 		{name: "half", rowCount: 1000, query: "tag:hit", matchRate: 0.5, configure: setPageSize(1000, source.CursorOpaque), maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRowsPerNeeded: 2},
 		{name: "half, text", rowCount: 1000, query: "zebra", matchRate: 0.5, configure: setPageSize(1000, source.CursorOpaque), maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRowsPerNeeded: 2},
 		{name: "half, 3 sources", sourceCount: 3, rowCount: 20_000, query: "tag:hit", matchRate: 0.5, configure: setPageSize(1000, source.CursorOpaque), maxRoundTripsP99: 1},
+		{name: "inexact, one source", sourceCount: 1, rowCount: 20_000, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, configure: func(index int, created *testSource) {
+			setPageSize(1000, source.CursorKeyset)(index, created)
+			created.setPushdown(query.PushdownInexact)
+		}},
 		{name: "1 in 20", rowCount: 8000, query: "tag:hit", matchRate: 0.05, configure: setPageSize(1000, source.CursorOpaque), maxFirstRoundTrips: 2, maxRoundTripsP99: 1},
 		{name: "1 in 500", rowCount: 100_000, pageCount: 150, query: "zebra", matchRate: 0.002, configure: setPageSize(1000, source.CursorOpaque), maxFirstRoundTrips: 2, maxRoundTripsP99: 1, maxRowsPerNeeded: 1.6},
 		{name: "1 in 500, pages of 100", rowCount: 60_000, pageCount: 100, query: "zebra", matchRate: 0.002, maxRoundTripsP99: 7},

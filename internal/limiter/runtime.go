@@ -9,7 +9,7 @@ import (
 const (
 	// livePercent is the share of memory_limit that live memory may reach. Above about two thirds the garbage
 	// collector runs without pause, pages slow down, more of them pile up, and the node never recovers.
-	livePercent = 58
+	livePercent = 56
 	// minCapacityPercent keeps a node serving whatever else holds its memory.
 	minCapacityPercent = 10
 

@@ -16,8 +16,10 @@ const (
 	turnMargin = 2.75
 	// openingChance is the assumed chance that a source's first turn yields a row.
 	openingChance = 0.5
-	// sparseGap and denseGap are the assumed rows for each match before anything is known.
-	sparseGap, denseGap = 500, 3
+	// maxTurnExcess ends a forecast whose estimates are too uncertain to ever reach that margin.
+	maxTurnExcess = 2.5
+	// sparseGap, denseGap and prefilteredGap are the assumed rows for each match before anything is known.
+	sparseGap, denseGap, prefilteredGap = 500, 3, 1.125
 	// openingRows is the first request to a filtered source that is assumed dense.
 	openingRows = 24
 	// maxForecastWindows bounds the windows that are asked of one source.
@@ -84,6 +86,7 @@ func isYoung(weight int64) bool { return weight > gapScale*3/4 && weight < gapSc
 
 func (f *turnForecast) isSufficient() bool {
 	return f.expected-float64(turnMargin*math.Sqrt(f.variance)) > float64(f.rowCount)-1 ||
+		f.expected > float64(maxTurnExcess*float64(f.rowCount))+turnMatches ||
 		f.scannedRows >= MaxScannedRows+f.walk.options.ReadAhead
 }
 
@@ -183,8 +186,11 @@ func (s *SourceState) EstimateMatchGap(planned *plan.Source) float64 {
 }
 
 func guessGap(planned *plan.Source) float64 {
-	if planned.IsSparse {
+	switch {
+	case planned.IsSparse:
 		return sparseGap
+	case planned.IsPrefiltered:
+		return prefilteredGap
 	}
 	return denseGap
 }

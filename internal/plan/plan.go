@@ -51,8 +51,8 @@ type Source struct {
 	FixedPageSize bool
 	// IsFiltered is true if the stream can hold rows that do not match.
 	IsFiltered bool
-	// IsSparse is a guess, for the first requests only, that few of its rows match.
-	IsSparse bool
+	// IsSparse and IsPrefiltered are guesses, for the first requests only, that few or nearly all of its rows match.
+	IsSparse, IsPrefiltered bool
 	// IsEmpty is true if the query is false for every row, because it requires a field that the source lacks.
 	IsEmpty bool
 	// SlotWidth is the share of Plan.SlotBudget that the source's position takes.
@@ -102,6 +102,10 @@ func (p *Plan) buildSource(index int, input Input) {
 	planned.IsEmpty = definition.Pushed.Kind == query.KindFalse || definition.Residual.Kind == query.KindFalse
 	planned.IsFiltered = definition.IsFiltered()
 	planned.IsSparse = requiresText(definition.Residual) && !requiresText(definition.Pushed)
+	pushedFields := definition.Pushed.ListFields()
+	planned.IsPrefiltered = planned.IsFiltered && !slices.ContainsFunc(definition.Residual.ListFields(), func(field string) bool {
+		return !slices.Contains(pushedFields, field)
+	})
 }
 
 func selectWindow(capabilities *source.Capabilities) int {

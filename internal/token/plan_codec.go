@@ -32,11 +32,11 @@ var sourceColumns = []sourceColumn{
 	{func(s *plan.Source) int { return int(s.FormatHash) }, func(s *plan.Source, value int) { s.FormatHash = uint8(value) }},
 	{
 		func(s *plan.Source) int {
-			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.CursorType)<<4
+			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.CursorType)<<4 | packFlags(s.IsPrefiltered)<<6
 		},
 		func(s *plan.Source, value int) {
 			s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty = value&1 != 0, value&2 != 0, value&4 != 0, value&8 != 0
-			s.CursorType = source.CursorType(value >> 4 & 3)
+			s.CursorType, s.IsPrefiltered = source.CursorType(value>>4&3), value>>6&1 != 0
 		},
 	},
 }

@@ -73,6 +73,14 @@ type configEntry struct {
 // Load reads and validates the file at path. The type-specific keys of a source are validated when its
 // connector is opened. A fault in the content is an *Error.
 func Load(path string) (*Config, error) {
+	data, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseConfig(path, data)
+}
+
+func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration: %w", err)
@@ -82,7 +90,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration: %w", err)
 	}
-	return parseConfig(path, data)
+	return data, nil
 }
 
 func parseConfig(path string, data []byte) (*Config, error) {
@@ -121,11 +129,22 @@ func parseConfig(path string, data []byte) (*Config, error) {
 }
 
 func (c *Config) validate(root element) error {
-	if (c.TLS.CertFile == "") != (c.TLS.KeyFile == "") {
-		return root.find("tls").errorf("cert_file and key_file must be set together")
-	}
 	if c.TokenKeyFile == "" {
 		return root.find("token_key_file").errorf("a value is required; create the file with `fedsearch keygen > token.keys`")
+	}
+	return cmp.Or(
+		c.validateProcess(root),
+		checkAddress(root.find("debug_listen"), c.DebugListen),
+		checkRange(root.find("fleet_size"), c.FleetSize, 1, maxFleetSize),
+		c.UserLimits.validate(root.find("user_limits")),
+		c.Auth.validate(root.find("auth")),
+	)
+}
+
+// validateProcess checks the keys that a gateway has too.
+func (c *Config) validateProcess(root element) error {
+	if (c.TLS.CertFile == "") != (c.TLS.KeyFile == "") {
+		return root.find("tls").errorf("cert_file and key_file must be set together")
 	}
 	if c.MemoryLimit < minMemoryLimit || c.MemoryLimit > maxMemoryLimit {
 		return root.find("memory_limit").errorf("%d bytes is out of range; expected 32MiB to 4TiB", c.MemoryLimit)
@@ -133,13 +152,9 @@ func (c *Config) validate(root element) error {
 	return cmp.Or(
 		checkRequired(root.find("listen"), c.Listen),
 		checkAddress(root.find("listen"), c.Listen),
-		checkAddress(root.find("debug_listen"), c.DebugListen),
 		checkChoice(root.find("log_level"), &c.LogLevel, "debug", "info", "warn", "error"),
 		checkRange(root.find("drain_delay"), c.DrainDelay, 0, 10*time.Minute),
 		checkRange(root.find("source_timeout"), c.SourceTimeout, time.Millisecond, time.Hour),
-		checkRange(root.find("fleet_size"), c.FleetSize, 1, maxFleetSize),
-		c.UserLimits.validate(root.find("user_limits")),
-		c.Auth.validate(root.find("auth")),
 	)
 }
 

@@ -47,10 +47,14 @@ type connector struct {
 
 // Open validates the settings of a native source and returns its connector.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
-	o, err := decodeOptions(settings, max(environment.FleetSize, 1))
+	o, err := decodeOptions(settings, max(environment.FleetSize, 1), options{CursorType: "opaque"})
 	if err != nil {
 		return nil, err
 	}
+	return openConnector(settings, environment, o, o.buildCapabilities(settings))
+}
+
+func openConnector(settings *config.Source, environment source.Environment, o *options, capabilities source.Capabilities) (source.Connector, error) {
 	baseURL, err := o.ParseURL(o.URL)
 	if err != nil {
 		return nil, settings.Errorf("url", "%v", err)
@@ -68,7 +72,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c := &connector{
 		options:      o,
-		capabilities: o.buildCapabilities(settings),
+		capabilities: capabilities,
 		authorizer:   authorizer,
 		searchURL:    baseURL.JoinPath("search"),
 		countURL:     baseURL.JoinPath("count"),
@@ -108,7 +112,7 @@ type searchRequest struct {
 	fields, ids []string
 }
 
-func (r *searchRequest) encode(hasRowCursors bool) []byte {
+func (r *searchRequest) encode(limits replyLimits) []byte {
 	body := append(make([]byte, 0, typicalRequestBytes), `{"filter":`...)
 	body = r.Filter.AppendJSON(body)
 	body = record.AppendString(append(body, `,"order":`...), string(r.Order))
@@ -119,8 +123,11 @@ func (r *searchRequest) encode(hasRowCursors bool) []byte {
 		body = append(body, "null"...)
 	}
 	body = strconv.AppendInt(append(body, `,"limit":`...), int64(r.Limit), 10)
-	if hasRowCursors {
+	if limits.hasRowCursors {
 		body = append(body, `,"row_cursors":true`...)
+	}
+	if limits.hasMarkers {
+		body = append(body, `,"progress_markers":true`...)
 	}
 	body = appendStringArray(body, `,"fields":[`, r.fields)
 	body = appendStringArray(body, `,"ids":[`, r.ids)
@@ -155,8 +162,9 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 		maxRowBytes:    c.capabilities.MaxRowBytes,
 		maxCursorBytes: c.capabilities.MaxCursorBytes,
 		hasRowCursors:  c.capabilities.CursorType == source.CursorKeyset && request.ids == nil,
+		hasMarkers:     c.capabilities.ProgressMarkers,
 	}
-	response, err := c.post(ctx, c.searchURL, c.selectHeader(limits.maxRowCount), request.encode(limits.hasRowCursors))
+	response, err := c.post(ctx, c.searchURL, c.selectHeader(limits.maxRowCount), request.encode(limits))
 	if err != nil {
 		return source.Cursor{}, err
 	}
@@ -190,6 +198,9 @@ func (c *connector) post(ctx context.Context, address *url.URL, header http.Head
 		return nil, httpsource.ClassifyTransportError(err)
 	}
 	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
+		if c.capabilities.ProgressMarkers {
+			readGatewayFailure(response, failure)
+		}
 		_ = response.Body.Close()
 		if response.StatusCode == http.StatusUnauthorized {
 			httpsource.DiscardRejectedToken(c.authorizer, header)

@@ -58,9 +58,11 @@ type options struct {
 	MaxConnections  int  `yaml:"max_connections"`
 }
 
-func decodeOptions(settings *config.Source, fleetSize int) (*options, error) {
+// decodeOptions takes the defaults of cursor_type and count from typeDefaults.
+func decodeOptions(settings *config.Source, fleetSize int, typeDefaults options) (*options, error) {
 	o := &options{
-		CursorType:      "opaque",
+		CursorType:      typeDefaults.CursorType,
+		Count:           typeDefaults.Count,
 		MaxIDBytes:      defaultMaxIDBytes,
 		Compression:     compressionAuto,
 		WarmConnections: min(max(fleetWarmConnections/fleetSize, minNodeWarmConnections), maxNodeWarmConnections),

@@ -28,7 +28,7 @@ const (
 // replyLimits describes the replies that are legal for one request.
 type replyLimits struct {
 	maxRowCount, maxRowBytes, maxCursorBytes int
-	hasRowCursors                            bool
+	hasRowCursors, hasMarkers                bool
 }
 
 // searchReply is what remains of a reply once its rows have been yielded.
@@ -45,16 +45,18 @@ type replyParser struct {
 	// rowCursors holds the decoded row cursors end to end, and rowCursorEnds the end of each.
 	rowCursors    []byte
 	rowCursorEnds []int
-	window        [windowBytes]byte
+	// isMarker has an element for each row cursor once "markers" has been read.
+	isMarker []bool
+	window   [windowBytes]byte
 }
 
 // replyState is the part of a parser that is reset for each reply.
 type replyState struct {
 	replyLimits
 	searchReply
-	stream                             jsonStream
-	yield                              func(*source.Row) error
-	hasRows, hasNextCursor, hasCursors bool
+	stream                                            jsonStream
+	yield                                             func(*source.Row) error
+	hasRows, hasNextCursor, hasCursors, hasMarkerList bool
 }
 
 var parserPool = sync.Pool{New: func() any { return new(replyParser) }}
@@ -88,6 +90,7 @@ func (p *replyParser) release() {
 	}
 	p.replyState = replyState{}
 	p.row.Cursor, p.rowCursors, p.rowCursorEnds = nil, p.rowCursors[:0], p.rowCursorEnds[:0]
+	p.row.Excluded, p.isMarker = false, p.isMarker[:0]
 	parserPool.Put(p)
 }
 
@@ -128,6 +131,8 @@ func (p *replyParser) parseMember() error {
 		return p.parseArray(&p.hasRows, `the reply must have one array "rows"`, p.parseRow)
 	case string(name) == "cursors" && p.hasRowCursors:
 		return p.parseArray(&p.hasCursors, `the reply must have one array "cursors"`, p.parseRowCursor)
+	case string(name) == "markers" && p.hasMarkers:
+		return p.parseMarkers()
 	case string(name) == "next_cursor":
 		return p.parseNextCursor()
 	}
@@ -163,6 +168,12 @@ func (p *replyParser) parseRow() error {
 			start = p.rowCursorEnds[p.rowCount-1]
 		}
 		p.row.Cursor = p.rowCursors[start:p.rowCursorEnds[p.rowCount]]
+	}
+	if p.hasMarkers {
+		if p.rowCount >= len(p.isMarker) {
+			return newInvalidError(markersDetail)
+		}
+		p.row.Excluded = p.isMarker[p.rowCount]
 	}
 	p.rowCount++
 	p.rowBytes += len(text)
@@ -213,6 +224,9 @@ func parseCountReply(response *http.Response) (api.HitCount, error) {
 	var body bytes.Buffer
 	if err := httpsource.ReadBody(&body, response, maxCountReplyBytes); err != nil {
 		return api.HitCount{}, err
+	}
+	if string(bytes.TrimSpace(body.Bytes())) == "null" {
+		return api.HitCount{}, errors.ErrUnsupported
 	}
 	count := api.HitCount{Count: -1}
 	if err := json.Unmarshal(body.Bytes(), &count); err != nil || count.Count < 0 {

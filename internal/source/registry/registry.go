@@ -19,6 +19,7 @@ import (
 
 var openerByType = map[string]func(*config.Source, source.Environment) (source.Connector, error){
 	// One type a line, in alphabetical order.
+	"gateway":    native.OpenGateway,
 	"imap":       imap.Open,
 	"native":     native.Open,
 	"opensearch": opensearch.Open,

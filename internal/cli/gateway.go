@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/gateway"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var configPath, listen, publicURL string
+	command := &cobra.Command{
+		Use:   "gateway --config FILE",
+		Short: "Serve sources to the engine from their own site",
+		Long: "Run connectors and filters beside their sources, and serve the matches in the native protocol.\n\n" +
+			"On SIGTERM or SIGINT the gateway finishes the requests in flight and exits.",
+		Example: "  fedsearch gateway --config gateway.yaml\n" +
+			"  fedsearch gateway --config gateway.yaml --print-sources https://gateway.example:8443",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.LoadGateway(configPath)
+			if err != nil {
+				return err
+			}
+			settings.Listen = cmp.Or(listen, settings.Listen)
+			opened, err := gateway.New(settings, getVersion(), command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			if command.Flags().Changed("print-sources") {
+				return opened.WriteEngineSources(command.OutOrStdout(), publicURL)
+			}
+			return opened.Run(command.Context())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "the gateway's configuration `FILE`")
+	flags.StringVar(&listen, "listen", "", "listen on `HOST:PORT` instead of the configured address")
+	flags.StringVar(&publicURL, "print-sources", "", "print the engine's source entries for a gateway that it reaches at `URL`, and exit")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	cobra.CheckErr(command.MarkFlagFilename("config", "yaml", "yml"))
+	return command
+}

@@ -1,0 +1,227 @@
+package gateway
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/admin"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/sim/link"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/source/registry"
+)
+
+// sourceKinds has one source for each form of the gateway's cursor, and for each way in which replies are cut.
+var sourceKinds = map[string]struct {
+	settings federation.Settings
+	keys     string
+}{
+	"opaque":  {federation.Settings{"short_page_fraction": 0.3, "empty_page_fraction": 0.1}, ""},
+	"ordered": {federation.Settings{}, "ordered_by: id\n"},
+	"fixed":   {federation.Settings{"fixed_page_size": true}, "fixed_page_size: true\n"},
+	"offset":  {federation.Settings{"cursor_style": "offset"}, "cursor_type: offset\n"},
+	"keyset":  {federation.Settings{}, "cursor_type: keyset\n"},
+}
+
+// forEachSourceKind runs test on sources with pages of 40 rows, whose simulator settings extend shared.
+func forEachSourceKind(t *testing.T, shared federation.Settings, fields string, test func(t *testing.T, entry string)) {
+	for name, kind := range sourceKinds {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			settings := federation.Settings{"max_page_size": 40, "sortable": true}
+			maps.Copy(settings, shared)
+			maps.Copy(settings, kind.settings)
+			test(t, serveLocalSource(t, newSimulator(t, settings), kind.keys+"max_page_size: 40\nsortable: true\ncount: true\n"+fields))
+		})
+	}
+}
+
+func TestConformance(t *testing.T) {
+	var lines strings.Builder
+	for _, document := range conformance.ListDocuments() {
+		lines.WriteString(document.FormatJSON() + "\n")
+	}
+	settings := federation.Settings{
+		"records_file": writeFile(t, "rows.jsonl", lines.String()),
+		"fields":       map[string]string{"title": "text", "body": "text", "custodian": "keyword", "tags": "keyword", "amount": "number", "time": "time"},
+	}
+	fields := strings.ReplaceAll(conformance.FieldsYAML, "keyword}", "keyword, pushdown: exact}")
+	forEachSourceKind(t, settings, fields, func(t *testing.T, entry string) {
+		// An estimated count may be too low, which the suite does not allow.
+		conformance.Run(t, conformance.NewSubject(t, registry.Open, startGateway(t, "", entry).entry+"count: false"))
+	})
+}
+
+func TestWalkHasTheRowsOfADirectWalk(t *testing.T) {
+	forEachSourceKind(t, federation.Settings{"row_count": 3000, "missing_time_fraction": 0.05}, mailFields, func(t *testing.T, entry string) {
+		direct, indirect := newEngine(t, entry), newEngine(t, startGateway(t, "max_scan_requests: 4", entry).entry)
+		for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest} {
+			for _, text := range []string{"zebra", "otter", "heron"} {
+				expected := newWalk(direct, text, order, 1000).readRows(t, math.MaxInt)
+				require.NotEmpty(t, expected)
+				assert.Equal(t, expected, newWalk(indirect, text, order, len(expected)/9+1).readRows(t, math.MaxInt), "%s, %s", text, order)
+			}
+		}
+	})
+}
+
+func TestOrderDependsOnNeitherPageSizeNorReplySize(t *testing.T) {
+	var expected []string
+	entry := serveLocalSource(t, newSimulator(t, federation.Settings{"row_count": 20_000}), mailFields)
+	for pageSize, keys := range map[int]string{1: "max_scan_requests: 4", 7: "", 1000: "max_scan_requests: 100"} {
+		remote := startGateway(t, keys, entry).entry
+		rows := newWalk(newEngine(t, remote, remote+"max_page_size: 5"), "zebra", "", pageSize).readRows(t, math.MaxInt)
+		if expected == nil {
+			expected = rows
+		}
+		assert.Equal(t, expected, rows, "page size %d", pageSize)
+	}
+}
+
+func TestSourceWithoutMatchHoldsUpNoOther(t *testing.T) {
+	var requestCount atomic.Int64
+	simulator := newSimulator(t, federation.Settings{"max_page_size": 100})
+	matchless := serveLocalSource(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		simulator.ServeHTTP(writer, request)
+	}), "fields: {custodian: {type: text}}")
+	current := newWalk(newEngine(t, startGateway(t, "", matchless).entry, serveLocalSource(t, simulator, mailFields)), "heron", "", 50)
+	assert.GreaterOrEqual(t, len(current.readRows(t, 250)), 250)
+	assert.Equal(t, 5, current.pageCount, "every page is full")
+	assert.Less(t, requestCount.Load(), int64(600), "of the million pages that the source has")
+}
+
+func TestSparsePageMovesAHundredthOfTheBytes(t *testing.T) {
+	simulator, directLink := newSimulator(t, federation.Settings{}), listen(t, link.Settings{Off: true})
+	keys := "max_page_size: 1000\n" + mailFields
+	remote := startGateway(t, "", serveLocalSource(t, simulator, keys))
+	expected := newWalk(newEngine(t, serveSource(t, simulator, directLink, keys)), "zebra", "", 50).readRows(t, 150)
+	assert.Equal(t, expected[:150], newWalk(newEngine(t, remote.entry+"compression: off"), "zebra", "", 50).readRows(t, 150)[:150])
+	assert.Greater(t, directLink.WrittenBytes.Load(), 100*remote.link.WrittenBytes.Load())
+}
+
+func TestMarkersRevealOnlyAHashAndOnlyOnRequest(t *testing.T) {
+	remote := startGateway(t, "", serveLocalSource(t, newSimulator(t, federation.Settings{}), mailFields))
+	connector := openConnector(t, remote.entry)
+	request := conformance.NewRequest(t, connector, "unicorn")
+	request.Limit = 10
+	markerCount := 0
+	_, err := connector.FetchPage(t.Context(), request, func(row *source.Row) error {
+		markerCount++
+		assert.True(t, row.Excluded)
+		assert.Regexp(t, `^\{"id":"~[0-9a-z]+"\}$`, string(row.JSON))
+		return nil
+	})
+	require.NoError(t, err)
+	assert.Equal(t, 10, markerCount)
+
+	rows, next, err := conformance.FetchRows(t.Context(), openConnector(t, strings.Replace(remote.entry, "type: gateway", "type: native", 1)), request)
+	require.NoError(t, err)
+	assert.Empty(t, rows)
+	assert.True(t, next.Valid)
+}
+
+func TestFailuresKeepTheirCode(t *testing.T) {
+	for _, test := range []struct {
+		fault    admin.Fault
+		expected api.SourceCode
+	}{
+		{admin.Fault{Kind: admin.FaultSlow}, api.SourceTimeout},
+		{admin.Fault{Kind: admin.FaultServerError}, api.SourceUnreachable},
+		{admin.Fault{Kind: admin.FaultRateLimited, Delay: time.Hour}, api.SourceRateLimited},
+		{admin.Fault{Kind: admin.FaultOverlongPage}, api.SourceOverlongPage},
+		{admin.Fault{Kind: admin.FaultMalformedBody}, api.SourceInvalidResponse},
+		{admin.Fault{Kind: admin.FaultRepeatedCursor}, api.SourceCursorLoop},
+		{admin.Fault{Kind: admin.FaultFirstPage}, api.SourceCursorLoop},
+		{admin.Fault{Kind: admin.FaultCycle}, api.SourceCursorLoop},
+		{admin.Fault{Kind: admin.FaultEmptyCycle}, api.SourceCursorLoop},
+	} {
+		t.Run(string(test.fault.Kind), func(t *testing.T) {
+			t.Parallel()
+			simulator := newSimulator(t, federation.Settings{})
+			current := newWalk(newEngine(t, startGateway(t, "source_timeout: 2s", serveLocalSource(t, simulator, mailFields)).entry), "*", "", 10)
+			current.readRows(t, 30)
+			require.NoError(t, simulator.SetFaults(test.fault))
+			var err error
+			for err == nil && current.pageCount < 20 {
+				err = current.readPage(t.Context())
+			}
+			var problem *api.Problem
+			require.ErrorAs(t, err, &problem)
+			assert.Equal(t, test.expected, problem.Sources[0].Code, problem.Sources[0].Detail)
+			assert.Len(t, slices.Compact(slices.Sorted(slices.Values(current.rows))), len(current.rows), "no row is repeated")
+		})
+	}
+}
+
+func TestPositionSurvivesExpiryAndMovedRows(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind  string
+		fault admin.Fault
+	}{
+		"expiry":    {"opaque", admin.Fault{Kind: admin.FaultExpiredCursors}},
+		"deletion":  {"offset", admin.Fault{Kind: admin.FaultDeletedRows, Rows: []int{3, 4}}},
+		"insertion": {"offset", admin.Fault{Kind: admin.FaultInsertedRows, Rows: []int{3}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulator := newSimulator(t, sourceKinds[test.kind].settings)
+			node := newEngine(t, startGateway(t, "max_scan_requests: 4", serveLocalSource(t, simulator, sourceKinds[test.kind].keys+mailFields)).entry)
+			expected := newWalk(node, "otter", "", 50).readRows(t, 200)[:200]
+			current := newWalk(node, "otter", "", 50)
+			current.readRows(t, 100)
+			require.NoError(t, simulator.SetFaults(test.fault))
+			assert.Equal(t, expected, current.readRows(t, 200)[:200])
+		})
+	}
+}
+
+func TestLostPositionIsReported(t *testing.T) {
+	simulator := newSimulator(t, sourceKinds["offset"].settings)
+	entry := serveLocalSource(t, simulator, mailFields)
+	connector := openConnector(t, startGateway(t, "", entry+"cursor_type: offset").entry)
+	_, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Limit: 10})
+	require.NoError(t, err)
+	resumed := source.PageRequest{Cursor: next}
+
+	conformance.RequireFailure(t, openConnector(t, startGateway(t, "", entry).entry), resumed, api.SourceReconfigured, "cursor settings")
+	require.NoError(t, simulator.SetFaults(admin.Fault{Kind: admin.FaultDeletedRows, Rows: []int{9}}))
+	conformance.RequireFailure(t, connector, resumed, api.SourceChanged, "row 10")
+
+	alwaysExpired := serveLocalSource(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGone) }), "")
+	conformance.RequireFailure(t, openConnector(t, startGateway(t, "", alwaysExpired).entry), source.PageRequest{}, api.SourceCursorExpired, "recovered")
+}
+
+func TestCount(t *testing.T) {
+	fields := "count: true\nmax_page_size: 1000\n" + strings.Replace(mailFields, "keyword", "keyword, pushdown: exact", 1)
+	countRows := func(rowCount int, keys, text string) (api.HitCount, error) {
+		connector := openConnector(t, startGateway(t, "", serveLocalSource(t, newSimulator(t, federation.Settings{"row_count": rowCount}), keys)).entry)
+		return connector.(source.Counter).CountRows(t.Context(), conformance.NewRequest(t, connector, text).Filter)
+	}
+	count, err := countRows(64_000, fields, "*")
+	require.NoError(t, err)
+	assert.Equal(t, api.HitCount{Count: 64_000, Exact: true}, count)
+
+	count, err = countRows(64_000, fields, "otter")
+	require.NoError(t, err)
+	assert.False(t, count.Exact)
+	assert.InEpsilon(t, 3200, count.Count, 0.25)
+
+	count, err = countRows(300, mailFields, "NOT unicorn")
+	require.NoError(t, err)
+	assert.Equal(t, api.HitCount{Count: 300, Exact: true}, count)
+
+	_, err = countRows(64_000, mailFields, "otter")
+	assert.ErrorIs(t, err, errors.ErrUnsupported)
+}

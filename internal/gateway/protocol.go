@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const maxRequestBytes = 1 << 20
+
+// request is the body of POST /search, and with only Filter that of POST /count.
+type request struct {
+	Filter          json.RawMessage `json:"filter"`
+	Order           source.Order    `json:"order"`
+	Cursor          *string         `json:"cursor"`
+	Limit           int             `json:"limit"`
+	RowCursors      bool            `json:"row_cursors"`
+	ProgressMarkers bool            `json:"progress_markers"`
+}
+
+// decodeRequest returns an *api.Problem that quotes nothing of the body, since that holds search terms.
+func decodeRequest(writer http.ResponseWriter, httpRequest *http.Request) (*request, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, api.NewProblem(api.CodeRequestTooLarge, "the body exceeds %d bytes", maxRequestBytes)
+	}
+	decoded := &request{Order: source.OrderSource}
+	if err != nil || json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), decoded) != nil {
+		return nil, api.NewProblem(api.CodeInvalidRequest,
+			"the body is not a JSON object with the members filter, order (a string), cursor (a string or null) and limit (an integer)")
+	}
+	return decoded, nil
+}
+
+func (r *request) validateSearch(isSortable bool) error {
+	switch {
+	case r.Limit < 1:
+		return api.NewProblem(api.CodeInvalidRequest, "limit is %d, expected 1 or more", r.Limit)
+	case r.Order != source.OrderSource && r.Order != source.OrderNewest && r.Order != source.OrderOldest:
+		return api.NewProblem(api.CodeInvalidRequest, `order is %.64q, expected "source", "newest" or "oldest"`, r.Order)
+	case r.Order != source.OrderSource && !isSortable:
+		return source.Errorf(api.SourceReconfigured, "the source is not sortable in the gateway's configuration")
+	}
+	return nil
+}
+
+// reply is the result of one scan.
+type reply struct {
+	rows []replyRow
+	// nextCursor is empty at the end of the stream.
+	nextCursor string
+	// scannedRowCount and matchCount count what was read from the source, which may extend beyond rows.
+	scannedRowCount, matchCount int64
+}
+
+type replyRow struct {
+	id string
+	// fields is a JSON object without the id.
+	fields   []byte
+	cursor   string
+	isMarker bool
+}
+
+// write sends the body of POST /search, with the optional members that asked requests.
+func (r *reply) write(output io.Writer, asked *request) error {
+	writer := bufio.NewWriter(output) // It keeps its first error for Flush.
+	writeArray := func(name string, appendElement func(buffer []byte, index int) []byte) {
+		_, _ = writer.WriteString(`"` + name + `":[`)
+		var buffer []byte
+		separator := ""
+		for index := range r.rows {
+			if buffer = appendElement(append(buffer[:0], separator...), index); len(buffer) > len(separator) {
+				_, _ = writer.Write(buffer)
+				separator = ","
+			}
+		}
+		_, _ = writer.WriteString("],")
+	}
+	_ = writer.WriteByte('{')
+	if asked.RowCursors {
+		writeArray("cursors", r.appendCursor)
+	}
+	if asked.ProgressMarkers {
+		writeArray("markers", r.appendMarkerIndex)
+	}
+	writeArray("rows", r.appendRow)
+	nextCursor := "null"
+	if r.nextCursor != "" {
+		nextCursor = strconv.Quote(r.nextCursor)
+	}
+	_, _ = writer.WriteString(`"next_cursor":` + nextCursor + "}")
+	return writer.Flush()
+}
+
+func (r *reply) appendCursor(buffer []byte, index int) []byte {
+	return record.AppendString(buffer, r.rows[index].cursor)
+}
+
+func (r *reply) appendMarkerIndex(buffer []byte, index int) []byte {
+	if !r.rows[index].isMarker {
+		return buffer
+	}
+	return strconv.AppendInt(buffer, int64(index), 10)
+}
+
+func (r *reply) appendRow(buffer []byte, index int) []byte {
+	row := &r.rows[index]
+	buffer = record.AppendString(append(buffer, `{"id":`...), row.id)
+	if len(row.fields) > len("{}") {
+		buffer = append(buffer, ',')
+	}
+	return append(buffer, row.fields[1:]...)
+}

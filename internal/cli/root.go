@@ -75,8 +75,10 @@ func newRootCommand() *cobra.Command {
 	}
 	for _, newCommand := range []func() *cobra.Command{
 		// One command a line, in alphabetical order.
+		newCheckCommand,
 		newDemoCommand,
 		newExportCommand,
+		newGatewayCommand,
 		newKeygenCommand,
 		newSearchCommand,
 		newServeCommand,

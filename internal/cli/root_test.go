@@ -19,6 +19,8 @@ func TestExitCodesAndOutput(t *testing.T) {
 		{"keygen extra", exitUsage, "", "fedsearch keygen --help"},
 		{"keygn", exitUsage, "", "Did you mean this?"},
 		{"serve", exitUsage, "", `"config" not set`},
+		{"check --config missing.yaml --json", exitFailure, `"severity":"fault"`, "fault count 1"},
+		{"gateway --config missing.yaml", exitFailure, "", "missing.yaml"},
 		{"serve --config missing.yaml", exitFailure, "", "missing.yaml"},
 	} {
 		var stdout, stderr strings.Builder

@@ -107,8 +107,15 @@ func SplitFilter(connector source.Connector, filter query.Filter) (pushed, resid
 // NewRequest returns the first request that the engine would send for a query.
 func NewRequest(t testing.TB, connector source.Connector, text string) source.PageRequest {
 	t.Helper()
-	pushed, _ := SplitFilter(connector, BindQuery(t, text, connector.Capabilities().Schema))
-	return source.PageRequest{Filter: pushed, Order: source.OrderSource}
+	pushed, residual := SplitFilter(connector, BindQuery(t, text, connector.Capabilities().Schema))
+	return source.PageRequest{Filter: pushed, Residual: residual, Order: source.OrderSource}
+}
+
+// SearchIDs returns the ids of the rows that the engine would deliver for a query.
+func SearchIDs(t testing.TB, connector source.Connector, text string) []string {
+	t.Helper()
+	request := NewRequest(t, connector, text)
+	return ListIDs(selectRows(ReadRows(t, connector, request), request.Residual))
 }
 
 // ListIDs returns the ids of rows, in order.

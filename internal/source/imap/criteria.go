@@ -78,14 +78,13 @@ func buildOr(operands ...imap.SearchCriteria) imap.SearchCriteria {
 // buildTimeCriteria accepts every message whose time is between earliest and latest. A zero time is no bound.
 func (c *connector) buildTimeCriteria(earliest, latest time.Time) imap.SearchCriteria {
 	since, before := roundBound(earliest, -zoneMargin), roundBound(latest, day+zoneMargin)
-	byArrival := imap.SearchCriteria{Since: since, Before: before}
 	if c.options.TimeSource == timeFromArrival {
-		return byArrival
+		return imap.SearchCriteria{Since: since, Before: before}
 	}
-	// The time of a message without a valid Date header is its arrival. Without the test for that, a range that
-	// includes the day on which an archive was imported would accept all of it.
-	byArrival.Not = []imap.SearchCriteria{{SentSince: time.Unix(0, 0).UTC().Add(2 * day)}}
-	return buildOr(imap.SearchCriteria{SentSince: since, SentBefore: before}, byArrival)
+	// A message whose Date header the server cannot read may have any time: parseDate is more lenient than a server,
+	// and falls back on the arrival. A bound on the arrival would also accept all of an archive imported in the range.
+	undated := imap.SearchCriteria{Not: []imap.SearchCriteria{{SentSince: time.Unix(0, 0).UTC().Add(2 * day)}}}
+	return buildOr(imap.SearchCriteria{SentSince: since, SentBefore: before}, undated)
 }
 
 // roundBound returns the date of bound plus margin, or no bound outside the years that 32-bit servers accept.

@@ -136,16 +136,23 @@ func parseMessageID(value string) string {
 }
 
 var (
-	datePattern = regexp.MustCompile(`(?i)^\s*(?:[a-z]{3}\s*,\s*)?(\d{1,2})\s+([a-z]{3})[a-z]*\s+(\d{4}|\d\d)\s+` +
+	datePattern = regexp.MustCompile(`(?i)^\s*(?:[^\s,]+\s*,\s*)?(\d{1,2})\s+([a-z]{3})\S*\s+(\d{4}|\d\d)\s+` +
 		`(\d{1,2})\s*[:.]\s*(\d\d)(?:\s*[:.]\s*(\d\d))?(?:\s+([^\s(]*)|\(|$)`)
-	numericZonePattern = regexp.MustCompile(`^([-+])(\d\d)(\d\d)$`)
+	commentPattern = regexp.MustCompile(`\((?:[^()\\]|\\.)*\)`)
+	// numericZonePattern excludes offsets beyond zoneMargin.
+	numericZonePattern = regexp.MustCompile(`^([-+])([01]\d|2[0-3])([0-5]\d)$`)
 	monthNames         = strings.Fields("jan feb mar apr may jun jul aug sep oct nov dec")
 	hoursByZoneName    = map[string]int{"EDT": -4, "EST": -5, "CDT": -5, "CST": -6, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8}
 )
 
 // parseDate reads a date of RFC 5322, with its obsolete forms, from 1970 on. An unknown zone is UTC, as in the SORT of
 // RFC 5256. Package net/mail would look up the name of a zone in the node's own zone.
+//
+// It must accept every date that the server does, or a search by date omits the message.
 func parseDate(value string) (date time.Time, ok bool) {
+	for depth := 0; depth < maxNestingDepth && strings.Contains(value, ")"); depth++ {
+		value = commentPattern.ReplaceAllString(value, " ")
+	}
 	parts := datePattern.FindStringSubmatch(value)
 	if parts == nil {
 		return time.Time{}, false

@@ -38,6 +38,7 @@ func TestServer(t *testing.T) {
 	t.Run("FlagsUnchanged", f.testFlagsUnchanged)
 	t.Run("Messages", f.testMessages)
 	t.Run("LargeMessages", f.testLargeMessages)
+	t.Run("MalformedDates", f.testMalformedDates)
 	t.Run("Changes", f.testChanges)
 	t.Run("TLS", f.testTLS)
 	t.Run("Failures", f.testFailures)
@@ -89,6 +90,25 @@ func (f fixture) testLargeMessages(t *testing.T) {
 	for _, row := range rows[2:] {
 		assert.Equal(t, "true", string(row.GetValue("truncated")))
 		assert.Greater(t, len(row.GetValue("text")), 900_000)
+	}
+}
+
+// testMalformedDates has headers that only one of the server and a strict or lenient parser accepts.
+func (f fixture) testMalformedDates(t *testing.T) {
+	var messages []string
+	for _, date := range []string{
+		`1 Mar 2002 08:00:00 "GMT"`, "1 Mar 2002 08:00:00 [CET]", "1 Mar 2002 08:00:00 , GMT", "1 Mar 2002 08.00.00 +0100",
+		"Fri, (day (nested)) 1 Mar 2002 08:00:00 +0000", "1 Mar 2002 08:00:00 (zone) -0500", "1 Mar. 2002 08:00:00 +0000",
+		"1 Mar2 2002 08:00:00 +0000", "Vié, 1 Mar 2002 08:00:00 +0000", "Sa1, 1 Mar 2002 08:00:00 +0000", "1 Mar 2002 08:00:61 +0000",
+		"1 Mar 2002 08:00:00.123 +0000", "1 Mar 2002 08:00:00+0100", "1 Mar 2002 08:00:00 +9959", "1 Mar 1960 08:00:00 +0000",
+		"1 Mar 2002 24:00:00 +0000", "31 Feb 2002 08:00:00 +0000", "1 Mar 2002 08:00:00 (open", "1 Mar 2002 08:00:00;", "1 Mar 2002",
+	} {
+		messages = append(messages, "Date: "+date+"\r\n\r\nbody\r\n")
+	}
+	entry := f.CreateMailbox(t, "Dates", messages)
+	pushed, unpushed := openConnector(t, entry), openConnector(t, entry+"server_search: none")
+	for _, text := range []string{"time:2002-03-01", "time<2002-02-27", "time>2020-01-01"} {
+		assert.Equal(t, conformance.SearchIDs(t, unpushed, text), conformance.SearchIDs(t, pushed, text), text)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -19,11 +20,12 @@ const (
 	// bodyPrefixBytes of each message are fetched at once. They hold the text of nearly all mail, which precedes its
 	// attachments. Text beyond them costs one more round trip for the page.
 	bodyPrefixBytes = 64 << 10
-	// maxHeaderBytes holds thousands of recipients.
-	maxHeaderBytes = 256 << 10
 	// maxBatchBytes bounds the messages that a page holds in memory. A page that reaches it is short.
 	maxBatchBytes = 8 << 20
 )
+
+// errMissingItems means that the client took an unsolicited update of the flags for the reply. Its code is retried.
+var errMissingItems = source.Errorf(api.SourceUnreachable, "a reply to FETCH lacks the requested items")
 
 // messageItems uses BODY.PEEK, which does not set \Seen.
 var messageItems = &imap.FetchOptions{
@@ -47,13 +49,15 @@ type fetchedItems struct {
 	structure imap.BodyStructure
 	// sections is keyed by formatSectionKey.
 	sections map[string][]byte
+	// isOverlong is true if sections were cut.
+	isOverlong bool
 }
 
 func formatSectionKey(specifier imap.PartSpecifier, part []int) string {
 	return fmt.Sprint(specifier, part)
 }
 
-// readItems keeps at most maxBytes of each section.
+// readItems keeps at most maxBytes of all sections.
 func readItems(data *imapclient.FetchMessageData, maxBytes int) (fetchedItems, error) {
 	items := fetchedItems{sections: map[string][]byte{}}
 	for item := data.Next(); item != nil; item = data.Next() {
@@ -67,12 +71,14 @@ func readItems(data *imapclient.FetchMessageData, maxBytes int) (fetchedItems, e
 		case imapclient.FetchItemDataBodyStructure:
 			items.structure = item.BodyStructure
 		case imapclient.FetchItemDataBodySection:
-			if item.Literal == nil {
-				continue
-			}
-			content, err := readLiteral(item.Literal, maxBytes)
-			if err != nil {
-				return items, err
+			var content []byte
+			if item.Literal != nil {
+				var err error
+				if content, err = readLiteral(item.Literal, maxBytes); err != nil {
+					return items, err
+				}
+				maxBytes -= len(content)
+				items.isOverlong = items.isOverlong || int64(len(content)) < item.Literal.Size()
 			}
 			items.sections[formatSectionKey(item.Section.Specifier, item.Section.Part)] = content
 		}
@@ -95,7 +101,8 @@ func readLiteral(literal imap.LiteralReader, maxBytes int) ([]byte, error) {
 
 // receiveMessages calls handle for each message of the reply to command. It consumes the whole reply even if handle
 // fails, because the client reads nothing else until then.
-func receiveMessages(command *imapclient.FetchCommand, maxBytes int, handle func(fetchedItems) error) error {
+func (s *session) receiveMessages(command *imapclient.FetchCommand, handle func(fetchedItems) error) error {
+	maxBytes := computeMaxFetchedBytes(s.capabilities.MaxRowBytes)
 	var failure error
 	for data := command.Next(); data != nil; data = command.Next() {
 		items, err := readItems(data, maxBytes)
@@ -103,7 +110,11 @@ func receiveMessages(command *imapclient.FetchCommand, maxBytes int, handle func
 			// The connection is lost. Closing the command would read the literal again, in a race with the client.
 			return classifyError("FETCH", err)
 		}
-		if failure == nil {
+		switch {
+		case failure != nil:
+		case items.isOverlong:
+			failure = source.Errorf(api.SourceOverlongPage, "the header or the text of a message exceeds %d bytes; raise max_row_bytes", maxBytes)
+		default:
 			failure = handle(items)
 		}
 	}
@@ -113,6 +124,7 @@ func receiveMessages(command *imapclient.FetchCommand, maxBytes int, handle func
 // batch collects the messages of one page. A server may send them in any order.
 type batch struct {
 	*session
+	residual query.Filter
 	// uids lists the requested messages in the order of the page, up to the first that did not fit.
 	// Each is in messageByUID unless it has been deleted.
 	uids         []imap.UID
@@ -121,7 +133,9 @@ type batch struct {
 	messageByUID map[imap.UID]*message
 }
 
-func (s *session) newBatch() *batch { return &batch{session: s, messageByUID: map[imap.UID]*message{}} }
+func (s *session) newBatch(residual query.Filter) *batch {
+	return &batch{session: s, residual: residual, messageByUID: map[imap.UID]*message{}}
+}
 
 func (b *batch) fetchMessages(uids []imap.UID) error {
 	if len(uids) == 0 || b.isFull {
@@ -130,7 +144,7 @@ func (b *batch) fetchMessages(uids []imap.UID) error {
 	start := len(b.uids)
 	b.uids = append(b.uids, uids...)
 	command := b.client.Fetch(imap.UIDSetNum(uids...), messageItems)
-	if err := receiveMessages(command, maxHeaderBytes, b.addMessage); err != nil {
+	if err := b.receiveMessages(command, b.addMessage); err != nil {
 		return err
 	}
 	var messages []*message
@@ -143,7 +157,7 @@ func (b *batch) fetchMessages(uids []imap.UID) error {
 		return err
 	}
 	for _, message := range messages {
-		if err := message.buildRow(); err != nil {
+		if err := message.finishRow(b.capabilities.MaxRowBytes, b.residual); err != nil {
 			return err
 		}
 	}
@@ -156,8 +170,7 @@ func (b *batch) addMessage(items fetchedItems) error {
 		return nil
 	}
 	if items.structure == nil || items.envelope == nil {
-		// The client took an unsolicited update of the flags for the reply. This code is retried.
-		return source.Errorf(api.SourceUnreachable, "a reply to FETCH lacks the requested items")
+		return errMissingItems
 	}
 	added := parseMessage(items, b.options.TimeSource, b.capabilities.MaxRowBytes)
 	b.messageByUID[items.uid] = added
@@ -182,8 +195,7 @@ func (b *batch) fetchMissingText(messages []*message) error {
 		}
 		options := &imap.FetchOptions{UID: true}
 		for _, part := range message.missingParts {
-			options.BodySection = append(options.BodySection,
-				&imap.FetchItemBodySection{Peek: true, Part: part.path, Partial: &imap.SectionPartial{Size: int64(part.byteCount)}})
+			options.BodySection = append(options.BodySection, &part.section)
 		}
 		commands = append(commands, b.client.Fetch(imap.UIDSetNum(message.uid), options))
 	}
@@ -191,10 +203,7 @@ func (b *batch) fetchMissingText(messages []*message) error {
 	var group errgroup.Group
 	for _, command := range commands {
 		group.Go(func() error {
-			return receiveMessages(command, computeMaxEncodedBytes(b.capabilities.MaxRowBytes), func(items fetchedItems) error {
-				b.messageByUID[items.uid].setParts(items.sections)
-				return nil
-			})
+			return b.receiveMessages(command, func(items fetchedItems) error { return b.messageByUID[items.uid].setParts(items.sections) })
 		})
 	}
 	return group.Wait()

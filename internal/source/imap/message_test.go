@@ -3,6 +3,7 @@ package imap
 import (
 	"encoding/hex"
 	"encoding/json"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"strings"
@@ -14,7 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/match"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
 )
 
 // sample is one entry of testdata/messages.txt.
@@ -65,10 +69,33 @@ func FuzzMessage(f *testing.F) {
 				formatSectionKey(imap.PartSpecifierText, nil):   []byte(body),
 			},
 		}, timeFromDate, maxRowBytes)
-		require.NoError(t, m.buildRow())
+		require.NoError(t, m.finishRow(maxRowBytes, query.Filter{}))
 		require.LessOrEqual(t, len(m.row.JSON), maxRowBytes)
 		require.True(t, json.Valid(m.row.JSON) && utf8.Valid(m.row.JSON))
 	})
+}
+
+func TestShortenedRowMatchesLikeTheMessage(t *testing.T) {
+	const maxRowBytes = 8 << 10
+	random := rand.New(rand.NewPCG(1, 2))
+	terms := []string{"wire", "transfer", "wire transfer", "zebra", "zebras", "送金"}
+	for range 100 {
+		var text strings.Builder
+		for range 4 {
+			text.WriteString(strings.Repeat([]string{"filler ", "\"é\"\n", "記録"}[random.IntN(3)], random.IntN(2000)))
+			text.WriteString(" " + terms[random.IntN(len(terms))] + " ")
+		}
+		content := rowContent{uid: 1, text: text.String()}
+		var whole, shortened record.Record
+		require.NoError(t, content.encode(&whole))
+		for _, queryText := range []string{`"wire transfer"`, "zebra", "-zebra", "zebr* 送金", "wire -zebras"} {
+			filter := conformance.BindQuery(t, queryText, schema)
+			require.NoError(t, content.buildRow(&shortened, maxRowBytes, filter))
+			require.LessOrEqual(t, len(shortened.JSON), maxRowBytes)
+			matcher := match.Compile(filter)
+			require.Equal(t, matcher.Match(&whole), matcher.Match(&shortened), queryText)
+		}
+	}
 }
 
 func TestParseDate(t *testing.T) {

@@ -38,6 +38,7 @@ func TestServer(t *testing.T) {
 	t.Run("FlagsUnchanged", f.testFlagsUnchanged)
 	t.Run("Messages", f.testMessages)
 	t.Run("LargeMessages", f.testLargeMessages)
+	t.Run("TextBeyondLimits", f.testTextBeyondLimits)
 	t.Run("MalformedDates", f.testMalformedDates)
 	t.Run("Changes", f.testChanges)
 	t.Run("TLS", f.testTLS)
@@ -91,6 +92,42 @@ func (f fixture) testLargeMessages(t *testing.T) {
 		assert.Equal(t, "true", string(row.GetValue("truncated")))
 		assert.Greater(t, len(row.GetValue("text")), 900_000)
 	}
+}
+
+// testTextBeyondLimits searches for words that follow more text, parts or attachments than a row or a request holds.
+func (f fixture) testTextBeyondLimits(t *testing.T) {
+	formatMultipart := func(boundary string, parts ...string) string {
+		delimiter := "\r\n--" + boundary
+		return "Content-Type: multipart/mixed; boundary=" + boundary + "\r\n" + delimiter + "\r\n" +
+			strings.Join(parts, delimiter+"\r\n") + delimiter + "--\r\n"
+	}
+	const forward, tail = "Content-Type: message/rfc822\r\n\r\n", "\r\nwire transfer"
+	formatLines := func(count int) string { return strings.Repeat("filler text line\r\n", count) }
+	attachment := "Content-Type: application/pdf\r\n\r\n" + formatLines(100_000)
+	chain := tail
+	for depth := range 12 {
+		chain = formatMultipart(fmt.Sprintf("b%02d", depth), forward+chain)
+	}
+	messages := []string{
+		"\r\n" + formatLines(10_000) + tail,
+		formatMultipart("a", append(slices.Repeat([]string{"\r\n" + formatLines(50)}, 100), tail)...),
+		formatMultipart("a", forward+formatMultipart("b", attachment, tail)),
+		formatMultipart("a", attachment, forward+"Subject: wire transfer\r\n\r\n"),
+		formatMultipart("a", "Content-Type: text/csv; name=large.csv\r\n\r\n"+formatLines(100_000), tail),
+		formatMultipart("a", forward+formatMultipart("b", "no colon\r\n\r\n", tail)),
+		"Content-Type: multipart/mixed; boundary=absent\r\n\r\n" + formatLines(5000) + tail,
+		"To: " + strings.Repeat("recipient@example.com,\r\n ", 12_000) + "last@example.com\r\nSubject: wire transfer\r\n\r\n",
+		chain,
+	}
+	const limit = "max_row_bytes: 32KiB"
+	connector := openConnector(t, f.CreateMailbox(t, "Long", messages)+limit)
+	assert.Equal(t, strings.Fields("1 2 3 4 5 6 7 8 9"), conformance.SearchIDs(t, connector, `"wire transfer"`))
+	assert.Empty(t, conformance.SearchIDs(t, connector, "NOT transfer"))
+	conformance.RequireFailure(t, connector, conformance.NewRequest(t, connector, "to:last@example.com"), api.SourceOverlongPage, "max_row_bytes")
+
+	connector = openConnector(t, f.CreateMailbox(t, "Too long", []string{"Subject: log\r\n\r\n" + formatLines(100_000)})+limit)
+	assert.Equal(t, []string{"1"}, conformance.SearchIDs(t, connector, "subject:log"))
+	conformance.RequireFailure(t, connector, conformance.NewRequest(t, connector, "zebra"), api.SourceOverlongPage, "max_row_bytes")
 }
 
 // testMalformedDates has headers that only one of the server and a strict or lenient parser accepts.

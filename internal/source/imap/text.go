@@ -25,7 +25,7 @@ func isTextPart(mediaType, disposition string) bool {
 // textExtractor collects the text of a body.
 type textExtractor struct {
 	texts []string
-	// partCount counts the whole text parts like BODYSTRUCTURE does: a forwarded message is one.
+	// partCount counts the whole text parts like bodyLayout does.
 	partCount int
 }
 
@@ -68,7 +68,9 @@ func (e *textExtractor) addEntity(header textproto.Header, body []byte, isComple
 	content := decodeTransferEncoding(header.Get("Content-Transfer-Encoding"), body)
 	switch {
 	case mediaType == "message/rfc822" && depth < maxNestingDepth:
-		e.addForwardedMessage(content, depth)
+		if nestedCount := e.addForwardedMessage(content, depth); !isTransferEncoded(header.Get("Content-Transfer-Encoding")) {
+			e.partCount += nestedCount
+		}
 	case mediaType == "text/html":
 		e.addHTML(convertHTML(decodeCharset(parameters["charset"], content)))
 	default:
@@ -90,14 +92,17 @@ func (e *textExtractor) addParts(body []byte, boundary string, isComplete bool, 
 	}
 }
 
-func (e *textExtractor) addForwardedMessage(content []byte, depth int) {
+var forwardedFieldNames = []string{"From", "To", "Cc", "Date", "Subject"}
+
+// addForwardedMessage returns the number of text parts in the message.
+func (e *textExtractor) addForwardedMessage(content []byte, depth int) (partCount int) {
 	bodyStart := len(content)
 	if found := headerEndPattern.FindIndex(content); found != nil {
 		bodyStart = found[1]
 	}
 	header := parseHeader(content[:bodyStart])
 	var lines []string
-	for _, name := range []string{"From", "To", "Cc", "Date", "Subject"} {
+	for _, name := range forwardedFieldNames {
 		if header.Has(name) {
 			lines = append(lines, name+": "+decodeHeader(header.Get(name)))
 		}
@@ -106,6 +111,7 @@ func (e *textExtractor) addForwardedMessage(content []byte, depth int) {
 	nested.addText(strings.Join(lines, "\n"))
 	nested.addEntity(header, content[bodyStart:], true, depth+1)
 	e.addText(nested.joinText())
+	return nested.partCount
 }
 
 func (e *textExtractor) addText(text string) {

@@ -9,6 +9,7 @@ import (
 	"github.com/emersion/go-imap/v2/imapclient"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -53,7 +54,7 @@ func (p *timePage) fetchSpan(span time.Duration, emit func(*source.Row)) (source
 	if err != nil || (span > 0 && len(uids) <= p.request.Limit) {
 		return source.Cursor{}, err
 	}
-	batch := p.newBatch()
+	batch := p.newBatch(p.request.Residual)
 	if err := batch.fetchMessages(uids[:min(len(uids), p.request.Limit)]); err != nil {
 		return source.Cursor{}, err
 	}
@@ -131,7 +132,7 @@ func (p *timePage) skipThroughCursor(uids []imap.UID) ([]imap.UID, error) {
 	}
 	var err error
 	index, _ := slices.BinarySearchFunc(uids, p.after, func(uid imap.UID, after position) int {
-		batch := p.newBatch()
+		batch := p.newBatch(query.Filter{})
 		if err = cmp.Or(err, batch.fetchMessages([]imap.UID{uid})); err != nil || batch.messageByUID[uid] == nil {
 			err = cmp.Or(err, error(errDeletedDuringPage))
 			return 0

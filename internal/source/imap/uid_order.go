@@ -22,7 +22,7 @@ func (s *session) fetchPageByUID(request source.PageRequest, after position, emi
 	criteria := s.buildCriteria(request.Filter)
 	criteria.UID = []imap.UIDSet{{window}}
 	search := s.sendSearch(criteria, imap.SearchOptions{ReturnAll: true})
-	batch := s.newBatch()
+	batch := s.newBatch(request.Residual)
 	knownCount := min(len(after.upcoming), request.Limit)
 	fetchErr := batch.fetchMessages(after.upcoming[:knownCount])
 	mailbox, err := waitForMailbox(examine, after)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"io"
 	"regexp"
-	"slices"
 	"strings"
 
 	gomessage "github.com/emersion/go-message"
@@ -120,21 +119,13 @@ func (e *textExtractor) addText(text string) {
 	}
 }
 
-// addHTML leaves out an HTML part that only repeats the part before it. One with any other word is kept, because
-// the alternatives of a message may differ.
+// addHTML leaves out an HTML part whose words occur in the part before it in the same sequence. Any other part may
+// hold a word or a phrase that its alternative lacks.
 func (e *textExtractor) addHTML(text string) {
-	if len(e.texts) > 0 {
-		previousWords := match.SplitWords(e.texts[len(e.texts)-1])
-		slices.Sort(previousWords)
-		isNew := func(word string) bool {
-			_, found := slices.BinarySearch(previousWords, word)
-			return !found
-		}
-		if !slices.ContainsFunc(match.SplitWords(text), isNew) {
-			return
-		}
+	joinWords := func(text string) string { return " " + strings.Join(match.SplitWords(text), " ") + " " }
+	if len(e.texts) == 0 || !strings.Contains(joinWords(e.texts[len(e.texts)-1]), joinWords(text)) {
+		e.addText(text)
 	}
-	e.addText(text)
 }
 
 // decodeTransferEncoding keeps a malformed line undecoded, such as the footer that a list server appends to base64.

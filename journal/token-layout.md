@@ -16,12 +16,15 @@ would be deferred because of states that never occur together.
 
 **Elastic (chosen).** Split the state into what the order depends on (row counts, gaps, the turn), which is small and always
 kept, and what only saves time or sharpens a guard. The second kind is shed in a fixed sequence when the token would overflow:
-hash bits, source names, the epoch guard, and last the cursors themselves, since a row count and a replay can stand in for
+hash bits, source names, and last the cursors themselves, since a row count and a replay can stand in for
 any cursor. The size bound then needs only the last form to fit. That also covers a case that no reservation could: an operator
 who raises `max_cursor_bytes` in mid-walk.
 
 The first threshold for "every source gets a slot" assumed 20-bit row counts and 7-bit skips. It refused `newest` over 60 sources
-with random 12-letter names and 60 different page sizes by 13 bytes. With the fallback behind it, 16 bits are enough.
+with random 12-letter names and 60 different page sizes by 13 bytes. With the fallback behind it, 15 bits are enough.
+
+The last form first omitted the epoch guard. The independent check then walked 68 sources past 6,000 duplicates of a 40-row
+cycle without an error, so that form now keeps 24 bits of it and gives up the older reply start instead.
 
 ## Smaller decisions
 

@@ -170,6 +170,16 @@ func TestBookmarkSurvivesReconfiguration(t *testing.T) {
 		slices.Reverse(sources)
 		require.Equal(t, expected, requireWalk(t, newTestEngine(t, sources), bookmark))
 	})
+	t.Run("ordered_by removed", func(t *testing.T) {
+		sources := newTestSources(2, 200, func(_ int, created *testSource) {
+			created.capabilities.OrderedByID, created.capabilities.FixedPageSize = true, true
+		})
+		node := newTestEngine(t, sources)
+		request := bookmarkAfter(t, node, 50)
+		rows := requireWalk(t, node, request)
+		sources[1].capabilities.OrderedByID = false
+		require.Equal(t, rows, requireWalk(t, newTestEngine(t, sources), request))
+	})
 	t.Run("key rotation", func(t *testing.T) {
 		node, newKey := newTestEngine(t, newFederation()), token.GenerateKey()
 		var err error

@@ -118,12 +118,14 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 			return err
 		}
 		run.prefetcher.ReleaseBatches(page.freedBytes)
-		if page.StopReason == api.StopEnd {
-			return nil
+		if page.StopReason != api.StopEnd && page.StopReason != api.StopUnavailable {
+			continue
 		}
-		if page.StopReason == api.StopUnavailable {
+		// A stream has no other way to say that it lacks a source that its caller did not drop.
+		if slices.ContainsFunc(page.UnavailableSources, func(failure api.SourceFailure) bool { return failure.Code != api.SourceDropped }) {
 			return newSourceProblem(page.UnavailableSources)
 		}
+		return nil
 	}
 }
 

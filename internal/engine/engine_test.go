@@ -40,6 +40,8 @@ func TestUnsortableSourceMakesEveryPageIncomplete(t *testing.T) {
 	page := requirePage(t, node, bookmarkOf(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, AllowIncomplete: true}))
 	require.False(t, page.Complete)
 	require.Equal(t, []api.SourceFailure{newUnsortableFailure(faultyName, api.OrderNewest)}, page.UnavailableSources)
+	err := node.Export(t.Context(), Caller{}, &api.SearchRequest{PageToken: page.PageToken}, func(*Page) error { return nil })
+	requireSourceFailure(t, err, faultyName, api.SourceUnsupportedOrder)
 }
 
 func TestEveryPageIsAuthorized(t *testing.T) {

@@ -78,6 +78,9 @@ func listFaultCases() []faultCase {
 		{name: "cycle of 50 pages", configure: usePagesOfTen, fault: goBackAt(100, 600), code: api.SourceCursorLoop, mayRepeat: true},
 		{name: "cycle of 50 pages with ordered_by", configure: orderByID, fault: goBackAt(100, 600), code: api.SourceCursorLoop},
 		{name: "restart after 600 rows", configure: mint, fault: goBackAt(0, 600), code: api.SourceCursorLoop},
+		{name: "restart through a leading empty reply", fault: goBackAt(0, 600), code: api.SourceCursorLoop, configure: func(faulty *testSource) {
+			faulty.emptyReplies = map[int]int{0: 1}
+		}},
 		{name: "last row served again", configure: mint, fault: fromRow100(func(reply *testReply) { reply.start, reply.end, reply.next = reply.start-1, reply.end-1, reply.end-1 }), code: api.SourceCursorLoop},
 		{name: "first page for ever", configure: mint, code: api.SourceCursorLoop, fault: func(reply *testReply) error {
 			reply.start, reply.end = 0, reply.end-reply.start
@@ -202,12 +205,39 @@ func TestUnsortedSourceIsRejected(t *testing.T) {
 	requireSourceFailure(t, err, faultyName, api.SourceInvalidResponse)
 }
 
-func TestRowsWithoutATimeMayFollowInOrderOldest(t *testing.T) {
-	sources := newTestSources(2, 6, func(int, *testSource) {})
-	sources[0].rows[1].time, sources[0].rows = time.Time{}, sources[0].rows[:2]
-	for _, pageSize := range []int{1, 50} {
-		names := requireWalk(t, newTestEngine(t, sources), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
-		require.Len(t, names, 8)
-		require.Equal(t, 7, slices.Index(names, "source-000/20"))
+func TestRowsWithoutATimeMaySortAsTheNewest(t *testing.T) {
+	sources := newTestSources(2, 30, func(int, *testSource) {})
+	for index := 10; index < 30; index++ {
+		sources[0].rows[index].time = time.Time{}
+	}
+	for _, pageSize := range []int{1, 7, 50} {
+		node := newTestEngine(t, sources)
+		oldest := requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
+		require.Len(t, oldest, 60)
+		require.Equal(t, 40, slices.Index(oldest, "source-000/110"))
+		slices.Reverse(oldest)
+		require.Equal(t, oldest, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: &pageSize}))
+	}
+}
+
+func TestLargeRowsInEverySourceFitInMemory(t *testing.T) {
+	sources := newTestSources(20, 5, func(_ int, created *testSource) {
+		for index := range created.rows {
+			created.rows[index].padding = 900_000
+		}
+	})
+	page := requirePage(t, newLimitedEngine(t, sources, 128<<20), api.SearchRequest{Query: "*", Order: api.OrderNewest})
+	require.Equal(t, api.StopSizeLimit, page.StopReason)
+}
+
+func TestCursorThatLeadsBackOnceRepeatsNoRow(t *testing.T) {
+	for _, distance := range []int{1, 5, 30} {
+		sources := newTestSources(1, 300, func(int, *testSource) {})
+		node := newTestEngine(t, sources)
+		expected := requireWalk(t, node, api.SearchRequest{Query: "*"})
+		sources[0].update(func() { sources[0].intercept = goBackAt(100-distance, 100) })
+		bookmark := bookmarkAfter(t, node, 100)
+		sources[0].update(func() { sources[0].intercept = nil })
+		require.Equal(t, expected[100:], requireWalk(t, node, bookmark))
 	}
 }

@@ -52,7 +52,11 @@ func (w *openedWalk) checkSource(index int) *source.Error {
 	case w.sources[index] == nil:
 		return source.Errorf(api.SourceReconfigured, "it is no longer configured")
 	}
-	return w.token.Plan.CheckSource(index, &w.sources[index].capabilities)
+	bound, walkPlan := w.sources[index], w.token.Plan
+	if _, isWrapper := bound.Connector.(source.CursorWrapper); isWrapper {
+		return walkPlan.CheckSource(index, new(walkPlan.SelectConnector(index, bound.Connector).Capabilities()))
+	}
+	return walkPlan.CheckSource(index, &bound.capabilities)
 }
 
 // openSource is called before the merge has consumed any row of the source, so its state is still the token's.

@@ -27,6 +27,9 @@ const (
 	// interruptGrace lets a cancelled request read the bytes that have already arrived. A read that fails inside
 	// a response loses the connection, and the replies to a request and to its duplicate often arrive together.
 	interruptGrace = 5 * time.Millisecond
+	// maxDrainCount bounds the connections of a pool that wait for such a response, so that clients that abort
+	// their requests cannot make a node hold thousands at a slow source.
+	maxDrainCount = 128
 	// readBufferSize holds a typical response in one read. Larger reads of a body bypass the buffer.
 	readBufferSize = 8 << 10
 )
@@ -121,7 +124,8 @@ func (c *connection) send(ctx context.Context, request *Request) error {
 		isIntact = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
 	c.detachContext()
-	if isIntact && errors.Is(ctx.Err(), context.Canceled) {
+	if isIntact && errors.Is(ctx.Err(), context.Canceled) && c.pool.drainCount.Load() < maxDrainCount {
+		c.pool.drainCount.Add(1)
 		go c.drainResponse()
 	} else {
 		c.pool.discard(c)
@@ -223,6 +227,7 @@ func (c *connection) readResponse() (*http.Response, error) {
 
 // drainResponse reads the response to a cancelled request.
 func (c *connection) drainResponse() {
+	defer c.pool.drainCount.Add(-1)
 	_ = c.socket.SetDeadline(time.Now().Add(drainTimeout))
 	if !c.isReceiving.Load() && c.readPrefix() != nil {
 		c.pool.discard(c)

@@ -33,6 +33,7 @@ type http1Pool struct {
 	onNegotiatedHTTP2 func()
 	dialContext       context.Context
 	cancelDials       context.CancelFunc
+	drainCount        atomic.Int64
 
 	mutex sync.Mutex
 	// idle is a stack. Reusing the most recent connection keeps a few of them busy enough that the server's

@@ -151,15 +151,25 @@ func (p *Plan) GetSourceOrder() source.Order {
 // Define returns the stream of the source at index. It uses the capabilities that the plan pinned, so that the
 // pushed filter, and with it the meaning of each cursor, stays the same when the source gains others.
 func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
-	planned := &p.Sources[index]
+	planned, connector := &p.Sources[index], p.SelectConnector(index, connector)
 	capabilities := connector.Capabilities()
 	capabilities.CursorType = planned.CursorType
 	capabilities.OrderedByID = capabilities.OrderedByID && planned.MaxIDBytes > 0
 	filters := p.splitQuery(planned.Schema, connector, capabilities.ConjunctionsOnly)
 	return scan.Definition{
-		Connector: connector, Capabilities: capabilities, Order: p.GetSourceOrder(), Window: planned.Window,
+		Connector: connector, Capabilities: capabilities, Order: p.GetSourceOrder(), Window: planned.Window, SourceCount: len(p.Sources),
 		Pushed: filters.pushed, Residual: filters.residual, GetMatcher: filters.getMatcher,
 	}
+}
+
+// SelectConnector returns connector, or the one inside it if the walk began before a guard was wrapped around that.
+func (p *Plan) SelectConnector(index int, connector source.Connector) source.Connector {
+	if wrapper, isWrapper := connector.(source.CursorWrapper); isWrapper {
+		if inner := wrapper.Unwrap().Capabilities(); hashFormat(&inner) == p.Sources[index].FormatHash {
+			return wrapper.Unwrap()
+		}
+	}
+	return connector
 }
 
 // CheckSource returns a source_reconfigured error if the source at index can no longer serve the walk.

@@ -49,7 +49,7 @@ func (s *Stream) getMaxShift() int64 {
 func (s *Stream) relocate(ctx context.Context, mismatched *Reply) (*Batch, error) {
 	// A source that ignores its cursor looks like one whose rows moved.
 	if s.position.RowCount > s.position.Skip && len(mismatched.hashes) > 0 &&
-		(s.hasLastID() || s.isSameShortHash(mismatched.hashes[0], s.position.Guard.First)) {
+		s.isSameShortHash(mismatched.hashes[0], s.position.Guard.First) {
 		if err := s.confirmRestart(ctx, mismatched.hashes[0]); err != nil {
 			return nil, err
 		}
@@ -92,6 +92,9 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 			if s.hasLastID() {
 				if CompareIDs(reply.keys[index], expected.Guard.LastID) > 0 {
 					return found, isFound, nil
+				}
+				if found.Skip > 0 && CompareIDs(reply.keys[index], found.Guard.LastID) <= 0 {
+					return Position{}, false, newIDOrderError(rowCount)
 				}
 				found.Guard.LastID = reply.keys[index]
 			} else if distance := abs(rowCount - expected.RowCount); !s.isSameShortHash(hash, expected.Guard.Last) ||

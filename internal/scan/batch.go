@@ -7,7 +7,7 @@ type Batch struct {
 	// RowCount counts the rows, whether or not they match.
 	RowCount int
 	Matches  []Match
-	// Instants holds the time of each row in a time order. It never decreases within a stream.
+	// Instants holds the time of each row in a time order.
 	Instants []Instant
 	// IsReplay is true if the stream is still on its way from an earlier cursor back to its position.
 	IsReplay bool
@@ -24,6 +24,7 @@ type Batch struct {
 	// ids is set for a source that is ordered by id, and cursors for a keyset source.
 	ids, cursors []string
 	checkpoint   checkpoint
+	rankMask     uint32
 }
 
 // checkpoint is a cursor that lies inside a reply.
@@ -57,7 +58,7 @@ func (b *Batch) GetRowHash(index int) uint64 { return b.hashes[index] }
 // advance moves position behind the first rowCount rows, and reports whether Guard.Extreme saw a row twice.
 func (b *Batch) advance(position Position, rowCount int) (_ Position, hasRepeat bool) {
 	for _, hash := range b.hashes[position.RowCount-b.start.RowCount : rowCount] {
-		hasRepeat = position.Guard.addRow(position.RowCount, hash) || hasRepeat
+		hasRepeat = position.Guard.addRow(position.RowCount, hash, b.rankMask) || hasRepeat
 		position.RowCount++
 		position.Skip++
 	}

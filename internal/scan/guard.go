@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"strings"
 
@@ -14,7 +15,7 @@ import (
 const (
 	// MaxHashWidth is the number of bits in a short hash that no token has truncated.
 	MaxHashWidth = 32
-	// MinHashWidth is the fewest bits that a token keeps of a short hash. It then omits Guard.Extreme.
+	// MinHashWidth is the fewest bits that a token keeps of a short hash. It then also shortens Guard.Extreme.
 	MinHashWidth = 12
 	// EmptyRunHashWidth is the number of bits in EmptyRun.CursorHash.
 	EmptyRunHashWidth = 48
@@ -53,12 +54,22 @@ func rankHash(hash uint64) uint32 {
 	return uint32(zeroCount)<<27 | uint32(^(hash<<(zeroCount+1))>>37)
 }
 
+// GetRankWidth returns the number of leading bits of Guard.Extreme that go with short hashes of hashWidth bits.
+func GetRankWidth(hashWidth int) int {
+	if hashWidth == MinHashWidth {
+		return 24
+	}
+	return 32
+}
+
+func getRankMask(hashWidth int) uint32 { return math.MaxUint32 << (32 - GetRankWidth(hashWidth)) }
+
 // addRow records the row that follows rowCount others, and reports whether it repeats the epoch's extreme row.
-func (g *Guard) addRow(rowCount int64, hash uint64) (isRepeat bool) {
+func (g *Guard) addRow(rowCount int64, hash uint64, rankMask uint32) (isRepeat bool) {
 	if rowCount >= firstEpochLength && rowCount&(rowCount-1) == 0 {
 		g.Extreme = 0
 	}
-	rank := rankHash(hash)
+	rank := rankHash(hash) & rankMask
 	isRepeat = rank == g.Extreme && rank != 0
 	g.Last, g.Extreme = uint32(hash), max(g.Extreme, rank)
 	return isRepeat

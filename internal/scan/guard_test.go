@@ -11,7 +11,7 @@ func TestExtremeRaisesNoAlarmOnDistinctRows(t *testing.T) {
 	random := rand.NewPCG(1, 2)
 	var guard Guard
 	for rowCount := range int64(100_000_000) {
-		if guard.addRow(rowCount, random.Uint64()) {
+		if guard.addRow(rowCount, random.Uint64(), getRankMask(MaxHashWidth)) {
 			require.FailNow(t, "false alarm", "after %d rows", rowCount)
 		}
 	}
@@ -27,7 +27,7 @@ func TestExtremeCatchesEveryCycleWithinItsBound(t *testing.T) {
 		cycleStart, distinctCount := random.IntN(len(hashes)), int64(len(hashes))
 		var guard Guard
 		rowCount := int64(0)
-		for index := 0; !guard.addRow(rowCount, hashes[index]); rowCount++ {
+		for index := 0; !guard.addRow(rowCount, hashes[index], getRankMask(MinHashWidth)); rowCount++ {
 			if index++; index == len(hashes) {
 				index = cycleStart
 			}

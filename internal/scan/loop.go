@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -15,7 +16,14 @@ const (
 	// probeReplyCount is the number of further replies that are read to confirm a suspected loop. The first two
 	// repeat the limit of the suspect request, since a source may loop only at certain cursors.
 	probeReplyCount = 5
+	// maxCheckedReplayPages bounds the replay that errAnchorRepeated starts.
+	maxCheckedReplayPages = 12
 )
+
+// errAnchorRepeated means that a cursor seems to lead to rows that were consumed, although the source does not
+// loop. An opaque cursor that is really an offset does so after an insertion. Only a replay can tell this from a
+// chance match of the hash, and it also finds the position again.
+var errAnchorRepeated = errors.New("the anchor row may have been served again")
 
 // checkProgress rejects a batch that repeats rows of the stream, or that is out of order.
 func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, hasRepeat bool) (err error) {
@@ -24,6 +32,9 @@ func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, 
 	}
 	if hasRepeat {
 		return s.newCycleError()
+	}
+	if err := s.placeTimelessRows(ctx, batch, reply); err != nil {
+		return err
 	}
 	if err := s.checkSuspectRows(ctx, batch, reply); err != nil {
 		return err
@@ -51,44 +62,26 @@ func addHashes(set map[uint64]struct{}, hashes []uint64) (hasDuplicate bool) {
 	return len(set) != expectedSize
 }
 
-// newCycleError reports a cycle that may be longer than the guards that act before a duplicate.
+// newCycleError reports a cycle, which may have gone unnoticed for a while if it is long.
 func (s *Stream) newCycleError() error {
 	var rowOffset int64
-	if !s.IsFiltered() && s.HashWidth > MinHashWidth { // Only then is each source row a row of the walk, and Extreme kept.
+	if !s.IsFiltered() { // Only then is each source row a row of the walk.
 		rowOffset = countRowsBeforeAnyRepeat(s.position.RowCount)
 	}
 	return source.Errorf(api.SourceCursorLoop, "the source repeats its rows in a cycle; they may have repeated from row_offset %d", rowOffset)
+}
+
+func newIDOrderError(rowNumber int64) error {
+	return source.Errorf(api.SourceCursorLoop, "the id of row %d does not increase, as ordered_by requires", rowNumber)
 }
 
 func (s *Stream) checkIDOrder(ids []string) error {
 	previous := s.position.Guard.LastID
 	for index, id := range ids {
 		if previous != "" && CompareIDs(previous, id) >= 0 {
-			return source.Errorf(api.SourceCursorLoop, "the id of row %d does not increase, as ordered_by requires", s.position.RowCount+int64(index)+1)
+			return newIDOrderError(s.position.RowCount + int64(index) + 1)
 		}
 		previous = id
-	}
-	return nil
-}
-
-// checkTimeOrder rejects a time that precedes the previous row's. In the order "oldest" it moves rows without a
-// time to the end of the walk if the source serves them after the others, as SQL databases do.
-func (s *Stream) checkTimeOrder(batch *Batch) error {
-	previous := s.instant
-	for index := range batch.Instants {
-		instant := &batch.Instants[index]
-		if instant.Micros == WalkStart && previous.Micros != WalkStart {
-			instant.Micros = WalkEnd
-		}
-		// The stream's first row is compared with a bound, not with a row; checkSuspectRows has judged that.
-		if instant.Compare(previous) < 0 && (index > 0 || s.rowCount > 0) {
-			code := api.SourceInvalidResponse
-			if index == 0 {
-				code = api.SourceCursorLoop
-			}
-			return source.Errorf(code, "row %d is out of the order %q", s.position.RowCount+int64(index)+1, s.Order)
-		}
-		previous = *instant
 	}
 	return nil
 }
@@ -112,21 +105,33 @@ func (s *Stream) checkSuspectRows(ctx context.Context, batch *Batch, reply *Repl
 		isSuspect = isSuspect || s.isSameShortHash(hash, guard.Last) ||
 			s.isSameShortHash(hash, guard.ReplyStarts[0]) || s.isSameShortHash(hash, guard.ReplyStarts[1])
 	}
-	if !isSuspect {
+	anchorIndex := s.findShortHash(batch.hashes, guard.Last)
+	if !isSuspect && (anchorIndex < 0 || s.findShortHash(batch.hashes[:anchorIndex], guard.ReplyStarts[0]) < 0) {
 		return nil
 	}
-	return s.confirmCycle(ctx, batch, reply)
+	if err := s.confirmCycle(ctx, batch, reply); err != nil {
+		return err
+	}
+	if anchorIndex >= 0 && s.position.Skip == 0 && !s.isCursorFresh && s.Capabilities.CursorType == source.CursorOpaque &&
+		s.position.RowCount <= maxCheckedReplayPages*int64(s.Capabilities.MaxPageSize) {
+		return errAnchorRepeated
+	}
+	return nil
+}
+
+func (s *Stream) findShortHash(hashes []uint64, short uint32) int {
+	return slices.IndexFunc(hashes, func(hash uint64) bool { return s.isSameShortHash(hash, short) })
 }
 
 // isBeforeBound reports whether the stream's first row has a time that the walk has passed for this source.
 func (s *Stream) isBeforeBound(batch *Batch) bool {
-	return s.rowCount == 0 && batch.Instants != nil && batch.Instants[0].Micros != WalkStart && batch.Instants[0].Compare(s.instant) < 0
+	return s.rowCount == 0 && batch.Instants != nil && batch.Instants[0].Micros != WalkStart && s.instant.Micros != WalkEnd && batch.Instants[0].Compare(s.instant) < 0
 }
 
 // confirmRestart returns an error if the row with hash is the stream's first row.
 func (s *Stream) confirmRestart(ctx context.Context, hash uint64) error {
 	var cursor source.Cursor
-	for range probeReplyCount {
+	for range maxLapReplies {
 		reply, err := s.fetchHashes(ctx, cursor, 1)
 		switch {
 		case err != nil:
@@ -143,7 +148,7 @@ func (s *Stream) confirmRestart(ctx context.Context, hash uint64) error {
 
 // confirmCycle reads on from a suspect batch, and returns an error if the source is serving rows again.
 func (s *Stream) confirmCycle(ctx context.Context, batch *Batch, reply *Reply) error {
-	loopError := source.Errorf(api.SourceCursorLoop, "the source went back to rows that it served before row %d", s.position.RowCount)
+	loopError := s.newCycleError()
 	// A source that went back passes the anchor row again. That is proof if the suspicion rests on a time, or on
 	// another hash that is too wide to match together with the anchor's by chance.
 	isBehind := s.isBeforeBound(batch)

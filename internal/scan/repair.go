@@ -57,8 +57,9 @@ func preferLoop(loop, err error) error {
 // anchor row. The number is zero if the anchor is not found.
 func (s *Stream) searchLap(ctx context.Context) (cursor source.Cursor, rowCount int, err error) {
 	guard, seen := &s.position.Guard, map[uint64]struct{}{}
-	// One short hash would match too often in this many rows, so the first row of the anchor's reply must come
-	// before it, unless the cursor leads back by just one row.
+	// Beyond this many rows one short hash would match by chance too often, so the first row of the anchor's reply
+	// must then come before it.
+	maxUnconfirmedRows := 1 << (s.HashWidth - MinHashWidth)
 	hasReplyStart := false
 	cursor = s.position.Cursor
 	maxReplies := maxLapReplies
@@ -77,7 +78,7 @@ func (s *Stream) searchLap(ctx context.Context) (cursor source.Cursor, rowCount 
 		} else {
 			for index, hash := range reply.hashes {
 				hasReplyStart = hasReplyStart || s.isSameShortHash(hash, guard.ReplyStarts[0])
-				if s.isSameShortHash(hash, guard.Last) && (hasReplyStart || len(seen)+index == 0) {
+				if s.isSameShortHash(hash, guard.Last) && (hasReplyStart || len(seen)+index < maxUnconfirmedRows) {
 					return cursor, index + 1, nil
 				}
 			}

@@ -17,6 +17,8 @@ const (
 	// maxRetainedBytes bounds the matches that one reply keeps, give or take a row. It equals the size limit of a
 	// page, so that more could not be delivered anyway.
 	maxRetainedBytes = 4 << 20
+	// maxWalkRetainedBytes does so for one reply of every source together, which is what a merge may have to hold.
+	maxWalkRetainedBytes = 48 << 20
 	// maxScannedBytes bounds the rows that one reply transfers, so that large rows cannot exhaust the timeout.
 	maxScannedBytes = 32 << 20
 
@@ -25,8 +27,9 @@ const (
 	// MatchOverheadBytes is the memory that a match takes besides its content.
 	MatchOverheadBytes = 128
 
-	reservationStep = 64 << 10
-	maxChunkBytes   = 8 << 10
+	maxEmptyOffsetReplies = 3
+	reservationStep       = 64 << 10
+	maxChunkBytes         = 8 << 10
 )
 
 // Match is a row that passed the residual filter.
@@ -49,6 +52,8 @@ type Reply struct {
 	// next follows the last row that the source sent. If isTruncated, this Reply holds only the leading rows.
 	next        source.Cursor
 	isTruncated bool
+	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.
+	reducedRowCount int
 
 	byteCount int
 }
@@ -74,6 +79,10 @@ type collector struct {
 	chunk   []byte
 
 	rowCount, scannedBytes, retainedBytes, reservedBytes int
+}
+
+func (d *Definition) getMaxRetainedBytes() int {
+	return min(maxRetainedBytes, maxWalkRetainedBytes/max(d.SourceCount, 1))
 }
 
 // collectReply runs one attempt of a request. A Reply keeps its byteCount reserved until its batch is released.
@@ -107,7 +116,7 @@ func (c *collector) addRow(row *source.Row) error {
 	}
 	index := c.rowCount
 	c.rowCount++
-	if index > 0 && (c.retainedBytes >= maxRetainedBytes || c.scannedBytes >= maxScannedBytes && !c.stream.Capabilities.FixedPageSize) {
+	if index > 0 && (c.retainedBytes >= c.stream.getMaxRetainedBytes() || c.scannedBytes >= maxScannedBytes && !c.stream.Capabilities.FixedPageSize) {
 		if !c.stream.Capabilities.FixedPageSize {
 			return &oversizedError{acceptedRowCount: index}
 		}
@@ -207,7 +216,7 @@ func (c *collector) reserve() error {
 // fetchReply sends a request and validates the reply's cursor. A reply that is too large is asked for again with
 // a smaller limit, because rows are only used from a reply that was validated to its end.
 func (s *Stream) fetchReply(ctx context.Context, sent request) (*Reply, error) {
-	for {
+	for limit, emptyCount := sent.limit, 0; ; {
 		attempted := sent
 		reply, err := s.Transport.Execute(ctx, func(ctx context.Context) (*Reply, error) { return s.collectReply(ctx, attempted) })
 		if oversized, ok := errors.AsType[*oversizedError](err); ok {
@@ -217,9 +226,17 @@ func (s *Stream) fetchReply(ctx context.Context, sent request) (*Reply, error) {
 		if err != nil {
 			return nil, err
 		}
+		// An empty reply is legal, but an offset then stays as it is. Only its persistence makes it a loop.
+		if s.Capabilities.CursorType == source.CursorOffset && len(reply.hashes) == 0 && reply.next.Valid && reply.next == sent.cursor && emptyCount < maxEmptyOffsetReplies {
+			emptyCount++
+			continue
+		}
 		if err := s.checkNextCursor(sent.cursor, reply); err != nil {
 			s.Transport.Release(reply.byteCount)
 			return nil, err
+		}
+		if sent.limit < limit {
+			reply.reducedRowCount = max(sent.limit-sent.retainFrom, 1)
 		}
 		return reply, nil
 	}

@@ -32,6 +32,8 @@ type Definition struct {
 	GetMatcher func() *match.Matcher
 	// Window is the number of rows at whose multiples the requests of a filtered stream end.
 	Window int
+	// SourceCount is the number of streams that the reader may hold at once. They share a bound on memory.
+	SourceCount int
 	// HashWidth is the number of valid bits in the short hashes of the start position.
 	HashWidth int
 	// IsOptional is true if the page can go on without this source.
@@ -72,6 +74,8 @@ type Stream struct {
 	// isCursorFresh is true if position.Cursor is from a replay that this stream started.
 	isCursorFresh   bool
 	relocationCount int
+	// maxNewRows, if positive, bounds the rows of a request, because a reply was too large.
+	maxNewRows int64
 	// isRepaired is true if position.Cursor replaces one that led back, and has yet to yield a row.
 	isRepaired bool
 	windows    windowQueue
@@ -87,6 +91,9 @@ func NewStream(definition Definition, transport Transport, position Position, ea
 	}
 	if IsAddressable(definition.Capabilities.CursorType) && !position.AtEnd {
 		stream.position = stream.addressAnchor(position)
+	}
+	if !definition.Capabilities.OrderedByID {
+		stream.position.Guard.LastID = ""
 	}
 	stream.lookback = stream.position
 	return stream
@@ -135,11 +142,19 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 	batch, err := s.buildBatch(ctx, reply, inner)
 	if err != nil {
 		s.Transport.Release(reply.byteCount)
+		if errors.Is(err, errAnchorRepeated) {
+			return s.rewind(), nil
+		}
 		if batch, err = s.repairCursor(ctx, err); err != nil {
 			return nil, err
 		}
 	} else {
 		batch.ByteCount = reply.byteCount
+	}
+	if reply.reducedRowCount > 0 {
+		s.maxNewRows = int64(max(reply.reducedRowCount*3/4, 1))
+	} else if reply.byteCount < s.getMaxRetainedBytes()/4 {
+		s.maxNewRows = min(2*s.maxNewRows, int64(s.Capabilities.MaxPageSize))
 	}
 	s.commit(batch)
 	return batch, nil
@@ -147,6 +162,9 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 
 // buildRequest returns the request that reads missingRows rows after position, or as many as one reply holds.
 func (s *Stream) buildRequest(position Position, missingRows int64) request {
+	if s.maxNewRows > 0 {
+		missingRows = min(missingRows, s.maxNewRows)
+	}
 	limit := position.Skip + missingRows
 	if s.IsFiltered() && !s.Capabilities.ProgressMarkers && limit > int64(s.Capabilities.MaxPageSize) && position.Skip < int64(s.Window) {
 		// Ending at a multiple of Window keeps every later window inside one reply. The windows of a gateway are
@@ -202,7 +220,7 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	if err := s.checkPageAlignment(position, reply); err != nil {
 		return nil, err
 	}
-	if !position.Cursor.Valid && replyLength > 0 {
+	if position.Skip == position.RowCount && replyLength > 0 {
 		position.Guard.First = uint32(reply.hashes[0])
 	}
 	if s.isAnchorMissing(reply) {
@@ -216,6 +234,7 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	batch := &Batch{
 		RowCount: len(reply.hashes) - skip, Matches: reply.matches,
 		start: position, replyStarts: position.Guard.ReplyStarts, hashes: reply.hashes[skip:], checkpoint: inner,
+		rankMask: getRankMask(s.HashWidth),
 	}
 	if first := reply.hashes[0]; !s.isSameShortHash(first, batch.replyStarts[0]) { // Else the reply was read before.
 		batch.replyStarts = [2]uint32{uint32(first), batch.replyStarts[0]}
@@ -258,11 +277,17 @@ func (s *Stream) startReplay(failure *source.Error) (*Batch, error) {
 	if s.isCursorFresh || !s.position.Cursor.Valid || s.Capabilities.CursorType != source.CursorOpaque {
 		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
 	}
+	batch := s.rewind()
+	batch.CursorExpired = true
+	return batch, nil
+}
+
+func (s *Stream) rewind() *Batch {
 	batch := newEmptyBatch(s.position.Rewind())
-	batch.IsReplay, batch.CursorExpired = true, true
+	batch.IsReplay = true
 	s.commit(batch)
 	s.lookback, s.isCursorFresh = s.position, true
-	return batch, nil
+	return batch
 }
 
 // commit moves the stream to the end of batch.

@@ -39,6 +39,12 @@ type Counter interface {
 	CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error)
 }
 
+// CursorWrapper is implemented by a connector that extends the cursors of another one.
+type CursorWrapper interface {
+	// Unwrap returns the inner connector, which serves the walks that began without the wrapper.
+	Unwrap() Connector
+}
+
 // Warmer is implemented by a connector that can open connections before the first request.
 type Warmer interface {
 	// KeepWarm maintains the connection pool until ctx is done.

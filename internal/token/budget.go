@@ -14,6 +14,8 @@ const (
 	maxPayloadWidth = 8 * maxPayloadSize
 	// globalWidth bounds the section lengths, the fields that are not per source, and one run of empty replies.
 	globalWidth = 32 + 1 + levelWidth + pageSizeWidth + 31 + 101 + 21 + rowCountWidthWidth + 170 + 41 + scan.EmptyRunHashWidth + 7
+	// usualGlobalBytes is what these take without an empty run, before the billionth row.
+	usualGlobalBytes = 24
 )
 
 // level says how much a token keeps of what it can do without. Each token uses the first level that fits.
@@ -27,6 +29,14 @@ type level struct {
 
 var levels = []level{{scan.MaxHashWidth, true}, {24, true}, {20, true}, {16, true}, {16, false}, {scan.MinHashWidth, false}}
 
+// countHashes returns the number of short hashes in a guard. The last level omits the older reply start.
+func (l level) countHashes() int {
+	if l.hashWidth == scan.MinHashWidth {
+		return 3
+	}
+	return 4
+}
+
 // sizing is an assumption about how far a walk has come, from which the size of its positions follows.
 type sizing struct {
 	level
@@ -35,8 +45,8 @@ type sizing struct {
 
 var (
 	// tightSizing decides whether every source gets a slot: the last level, with the row counts of a walk that is
-	// 80,000 pages deep. Only a walk that passes this with every cursor at its maximum has cursors omitted.
-	tightSizing = sizing{level: levels[len(levels)-1], rowCountWidth: 16, skipWidth: 3}
+	// 40,000 pages deep. Only a walk that passes this with every cursor at its maximum has cursors omitted.
+	tightSizing = sizing{level: levels[len(levels)-1], rowCountWidth: 15, skipWidth: 3}
 	// slotSizing sizes the slots of a walk that defers sources anyway.
 	slotSizing = sizing{level: levels[1], rowCountWidth: 32, skipWidth: 2 + 32}
 	// worstSizing holds for any walk.
@@ -64,10 +74,7 @@ func (s sizing) getSlotWidth(planned *plan.Source) int {
 	if planned.IsEmpty {
 		return 0
 	}
-	width := 3 * s.hashWidth
-	if s.hashWidth > scan.MinHashWidth {
-		width += extremeWidth
-	}
+	width := (s.countHashes()-1)*s.hashWidth + scan.GetRankWidth(s.hashWidth)
 	if planned.MaxIDBytes > 0 {
 		width = 1 + max(width, cursorpack.GetMaxWidth(planned.MaxIDBytes)-s.hashWidth)
 	}
@@ -117,7 +124,7 @@ func (e *BudgetError) Error() string {
 func (t *Token) GetUsage() Usage {
 	reducedWidth, totalSlotWidth, _ := tightSizing.measure(t.Plan)
 	return Usage{
-		FixedBytes:    globalWidth/8 + 1 + len(t.encodedPlan) + len(t.roster.shorten(t.Plan).encoded),
+		FixedBytes:    usualGlobalBytes + len(t.encodedPlan) + len(t.roster.shorten(t.Plan).encoded),
 		PositionBytes: (reducedWidth + totalSlotWidth + 7) / 8,
 		CapacityBytes: maxPayloadSize,
 	}
@@ -130,7 +137,7 @@ func (t *Token) reserveSlots() error {
 	freeWidth := 8 * (usage.CapacityBytes - usage.FixedBytes)
 	fitsAllSources := 8*usage.PositionBytes <= freeWidth
 	reducedWidth, _, maxSlotWidth := worstSizing.measure(t.Plan)
-	if reducedWidth+maxSlotWidth > freeWidth || !fitsAllSources && t.Plan.Order != api.OrderInterleave {
+	if globalWidth+reducedWidth+maxSlotWidth > freeWidth+8*usualGlobalBytes || !fitsAllSources && t.Plan.Order != api.OrderInterleave {
 		usage.PositionBytes = max(usage.PositionBytes, (reducedWidth+maxSlotWidth+7)/8)
 		return &BudgetError{Usage: usage, Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
 	}

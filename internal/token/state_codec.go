@@ -21,7 +21,6 @@ const (
 	maxRowCountWidth = 40
 	statusWidth      = 2
 	shortSkipWidth   = 5
-	extremeWidth     = 32
 
 	// statusAtEnd follows the values of merge.Status. It stands for an active source whose position is AtEnd.
 	statusAtEnd = 3
@@ -144,6 +143,13 @@ func (d *stateDecoder) readSource(planned *plan.Source, state *merge.SourceState
 	}
 }
 
+// listHashes returns the short hashes of guard that the level keeps, followed by nil.
+func (l level) listHashes(guard *scan.Guard) [4]*uint32 {
+	hashes := [...]*uint32{&guard.Last, &guard.First, &guard.ReplyStarts[0], &guard.ReplyStarts[1]}
+	clear(hashes[l.countHashes():])
+	return hashes
+}
+
 func (e *stateEncoder) writeGuard(planned *plan.Source, guard *scan.Guard) {
 	if planned.MaxIDBytes > 0 {
 		if e.WriteBool(guard.LastID != ""); guard.LastID != "" {
@@ -151,24 +157,26 @@ func (e *stateEncoder) writeGuard(planned *plan.Source, guard *scan.Guard) {
 			return
 		}
 	}
-	for _, hash := range [...]uint32{guard.Last, guard.First, guard.ReplyStarts[0], guard.ReplyStarts[1]} {
-		e.WriteBits(uint64(hash), e.level.hashWidth)
+	for _, hash := range e.level.listHashes(guard) {
+		if hash != nil {
+			e.WriteBits(uint64(*hash), e.level.hashWidth)
+		}
 	}
-	if e.level.hashWidth > scan.MinHashWidth {
-		e.WriteBits(uint64(guard.Extreme), extremeWidth)
-	}
+	rankWidth := scan.GetRankWidth(e.level.hashWidth)
+	e.WriteBits(uint64(guard.Extreme>>(32-rankWidth)), rankWidth)
 }
 
 func (d *stateDecoder) readGuard(planned *plan.Source) (guard scan.Guard) {
 	if planned.MaxIDBytes > 0 && d.ReadBool() {
 		return scan.NewOrderedGuard(cursorpack.Read(d.Reader))
 	}
-	for _, hash := range [...]*uint32{&guard.Last, &guard.First, &guard.ReplyStarts[0], &guard.ReplyStarts[1]} {
-		*hash = uint32(d.ReadBits(d.level.hashWidth))
+	for _, hash := range d.level.listHashes(&guard) {
+		if hash != nil {
+			*hash = uint32(d.ReadBits(d.level.hashWidth))
+		}
 	}
-	if d.level.hashWidth > scan.MinHashWidth {
-		guard.Extreme = uint32(d.ReadBits(extremeWidth))
-	}
+	rankWidth := scan.GetRankWidth(d.level.hashWidth)
+	guard.Extreme = uint32(d.ReadBits(rankWidth) << (32 - rankWidth))
 	return guard
 }
 

@@ -41,6 +41,8 @@ func Wrap(inner source.Connector) (source.Connector, error) {
 	return &connector{Connector: inner, inner: capabilities}, nil
 }
 
+func (c *connector) Unwrap() source.Connector { return c.Connector }
+
 func (c *connector) Capabilities() source.Capabilities {
 	capabilities := c.inner
 	capabilities.MaxCursorBytes = getMaxPairBytes(c.inner.MaxCursorBytes)

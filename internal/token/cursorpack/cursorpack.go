@@ -38,6 +38,8 @@ var alphabets = []*alphabet{
 	newAlphabet("0123456789", "", 3),
 	newAlphabet("0123456789abcdef", "", 8),
 	newAlphabet("0123456789ABCDEF", "", 8),
+	newAlphabet("0123456789abcdef-", "", 7),
+	newAlphabet("0123456789ABCDEF-", "", 7),
 	newAlphabet(base64Common+"-_", "", 5),
 	newAlphabet(base64Common+"-_", "=", 5),
 	newAlphabet(base64Common+"-_", "==", 5),
@@ -116,7 +118,7 @@ func Fits(value string, maxBytes int) bool {
 
 // GetMaxWidth returns an upper bound on the bits that Write takes for a value that Fits in maxBytes.
 func GetMaxWidth(maxBytes int) int {
-	// Decimal digits take 10 bits for three, 0.35% more than their information, and the last one is rounded up.
+	// A group takes up to 1.4% more bits than its information, and the last character is rounded up.
 	characterBits := 8*maxBytes + maxBytes/32 + 5
 	return alphabetWidth + 1 + getLengthWidth(maxBytes*5/2+1) + characterBits
 }
@@ -161,8 +163,8 @@ func Read(reader *bitstream.Reader) string {
 		count := min(selected.groupSize, length-start)
 		group := uint32(reader.ReadBits(selected.groupWidths[count]))
 		for offset := start + count - 1; offset >= start; offset-- {
-			if radix == 10 { // A division by a variable would cost more than the rest of opening a token.
-				body[offset], group = selected.characters[group%10], group/10
+			if radix&(radix-1) != 0 { // Dividing in every case would cost more than the rest of opening a token.
+				body[offset], group = selected.characters[group%radix], group/radix
 			} else {
 				body[offset], group = selected.characters[group&(radix-1)], group>>shift
 			}

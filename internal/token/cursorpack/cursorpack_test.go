@@ -26,7 +26,7 @@ func packAndUnpack(t *testing.T, value string) (byteCount int) {
 }
 
 func FuzzValueIsPreserved(f *testing.F) {
-	for _, value := range []string{"", "=", "===", "0", "007", "a+b/c=", "a-b_c==", "a+b-c", "a%2Bb", "00ff", "00FF", "0fF", "QR==", "\x00\xff", "é="} {
+	for _, value := range []string{"", "=", "===", "0", "007", "a+b/c=", "a-b_c==", "a+b-c", "a%2Bb", "00ff", "00FF", "0fF", "QR==", "550e8400-e29b-41d4-a716-446655440000", "\x00\xff", "é="} {
 		f.Add(value)
 	}
 	f.Fuzz(func(t *testing.T, value string) {
@@ -52,7 +52,9 @@ func TestEncodedValuesCountAtTheirDecodedSize(t *testing.T) {
 			data[0] = 0xfb
 			value := encode(data)
 			require.True(t, cursorpack.Fits(value, size), "%s, %d bytes", name, size)
-			require.False(t, cursorpack.Fits(value, size-1), "%s, %d bytes", name, size)
+			if size > 3 { // A shorter value may also be valid in a denser alphabet.
+				require.False(t, cursorpack.Fits(value, size-1), "%s, %d bytes", name, size)
+			}
 			require.LessOrEqual(t, packAndUnpack(t, value), (cursorpack.GetMaxWidth(size)+7)/8, "%s, %d bytes", name, size)
 		}
 	}

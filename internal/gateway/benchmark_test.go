@@ -48,7 +48,7 @@ func BenchmarkSparsePage(b *testing.B) {
 	for _, test := range []struct {
 		sourceCount, pageSize, matchlessCount int
 		encodings                             []string
-	}{{1, 1000, 0, nil}, {1, 1000, 0, []string{"gzip"}}, {10, 1000, 0, nil}, {10, 100, 0, nil}, {10, 100, 0, []string{"gzip"}}, {11, 1000, 1, nil}} {
+	}{{1, 1000, 0, nil}, {1, 1000, 0, []string{"gzip"}}, {10, 1000, 0, nil}, {10, 1000, 0, []string{"gzip"}}, {10, 100, 0, nil}, {10, 100, 0, []string{"gzip"}}, {11, 1000, 1, nil}} {
 		for _, route := range []string{"direct", "gateway"} {
 			name := fmt.Sprintf("sources=%d/matchless=%d/page=%d/encodings=%v/%s", test.sourceCount, test.matchlessCount, test.pageSize, test.encodings, route)
 			b.Run(name, func(b *testing.B) {

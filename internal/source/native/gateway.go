@@ -32,7 +32,7 @@ var forwardedCodes = []api.SourceCode{
 // OpenGateway returns the connector of a source of type gateway: a native source with exact pushdown on every
 // field, a cursor for each row, and progress markers.
 func OpenGateway(settings *config.Source, environment source.Environment) (source.Connector, error) {
-	o, err := decodeOptions(settings, max(environment.FleetSize, 1), options{CursorType: "keyset", Count: true})
+	o, err := decodeOptions(settings, max(environment.FleetSize, 1), options{CursorType: "keyset", Count: true, Compression: compressionAlways})
 	switch {
 	case err != nil:
 		return nil, err

@@ -47,7 +47,7 @@ type connector struct {
 
 // Open validates the settings of a native source and returns its connector.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
-	o, err := decodeOptions(settings, max(environment.FleetSize, 1), options{CursorType: "opaque"})
+	o, err := decodeOptions(settings, max(environment.FleetSize, 1), options{CursorType: "opaque", Compression: compressionAuto})
 	if err != nil {
 		return nil, err
 	}

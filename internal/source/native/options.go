@@ -58,13 +58,13 @@ type options struct {
 	MaxConnections  int  `yaml:"max_connections"`
 }
 
-// decodeOptions takes the defaults of cursor_type and count from typeDefaults.
+// decodeOptions takes the defaults of cursor_type, count and compression from typeDefaults.
 func decodeOptions(settings *config.Source, fleetSize int, typeDefaults options) (*options, error) {
 	o := &options{
 		CursorType:      typeDefaults.CursorType,
 		Count:           typeDefaults.Count,
 		MaxIDBytes:      defaultMaxIDBytes,
-		Compression:     compressionAuto,
+		Compression:     typeDefaults.Compression,
 		WarmConnections: min(max(fleetWarmConnections/fleetSize, minNodeWarmConnections), maxNodeWarmConnections),
 		MaxConnections:  max(fleetMaxConnections/fleetSize, minNodeMaxConnections),
 	}

@@ -119,6 +119,15 @@ func TestJira(t *testing.T) {
 	}
 }
 
+func TestJiraRefusesAnonymousResult(t *testing.T) {
+	mock := startAPI(t, func(writer http.ResponseWriter, _ *http.Request) any {
+		writer.Header().Set("X-Seraph-Loginreason", "AUTHENTICATED_FAILED")
+		return `{"issues": [], "isLast": true}`
+	})
+	_, err := walkRows(t, openConnector(t, mock.url, presetEntries["jira"]), source.PageRequest{})
+	requireFailure(t, err, api.SourceInvalidResponse, "credentials")
+}
+
 // startGraph counts in $skip the store items that it examined, of which two in three are not messages. The first
 // page is empty.
 func startGraph(t *testing.T) *mockAPI {

@@ -37,6 +37,9 @@ response:
   rows: issues
   time_format: 2006-01-02T15:04:05Z0700
   errors:
+    # With an expired or wrong token, Jira searches as an anonymous user and answers 200.
+    - {path: "header:X-Seraph-LoginReason", contains: failed, detail: "access denied; check the source's credentials"}
+    - {path: "header:X-Seraph-LoginReason", contains: denied, detail: "access denied; check the source's credentials"}
     - {path: warnings, detail: "Jira attached warnings, which can mean a truncated result"}
     - {path: errorMessages, detail: Jira reported an error}
     - {status: 400, path: errorMessages, contains: token, code: cursor_expired, detail: Jira refused the page token}

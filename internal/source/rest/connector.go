@@ -67,9 +67,12 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 		capabilities.CursorType, capabilities.FixedPageSize = source.CursorOffset, !c.usesPlaceholder(placeholderLimit)
 	case pagingPage:
 		capabilities.CursorType, capabilities.FixedPageSize = source.CursorPageNumber, true
-	case pagingKeyset:
+	case pagingKeyset, pagingTime:
 		capabilities.CursorType, capabilities.FixedPageSize = source.CursorKeyset, false
 		capabilities.MaxCursorBytes, capabilities.MaxTimeCursorBytes = c.getMaxKeyCursorBytes(), maxTimeCursorBytes
+		if c.Paging.Type == pagingTime {
+			capabilities.MaxCursorBytes = maxTimeCursorBytes
+		}
 		if capabilities.Sortable {
 			// A full page in a time order must fit in one reply together with the rows that are read again.
 			capabilities.MaxPageSize -= min(seekOverhead, c.maxPageSize/4)
@@ -90,9 +93,12 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		return c.fetchByCursor(ctx, request, yield)
 	case c.isAddressable():
 		return c.fetchByAddress(ctx, request, yield)
-	case request.Order == source.OrderSource:
+	case request.Order != source.OrderSource:
+		return c.fetchByTime(ctx, request, yield)
+	case c.Paging.Type == pagingKeyset:
 		return c.fetchByKey(ctx, request, yield)
 	default:
+		request.Order = source.OrderOldest
 		return c.fetchByTime(ctx, request, yield)
 	}
 }

@@ -70,7 +70,10 @@ func (c *connector) fetchByKey(ctx context.Context, request source.PageRequest, 
 		return source.Cursor{}, err
 	}
 	if len(read.items) == 0 && !read.isLast {
-		return c.passHiddenRows(position, read)
+		if position.hiddenRowCount, err = c.readOffsetAfterHiddenRows(position.hiddenRowCount, read); err != nil {
+			return source.Cursor{}, err
+		}
+		return source.NewCursor(string(position.encode())), nil
 	}
 	read.truncateItems(request.Limit)
 	emitter := rowEmitter{connector: c, yield: yield}
@@ -131,15 +134,14 @@ func (c *connector) isKeyAfter(key, previousKey string) bool {
 	return number > previousNumber
 }
 
-// passHiddenRows returns the cursor after an empty page that is not the last, whose next link holds an offset.
-func (c *connector) passHiddenRows(position keyCursor, read *page) (source.Cursor, error) {
+// readOffsetAfterHiddenRows returns the offset in the next link of an empty page at sentOffset that is not the last.
+func (c *connector) readOffsetAfterHiddenRows(sentOffset int64, read *page) (int64, error) {
 	if !c.canPassHiddenRows() {
-		return source.Cursor{}, newResultCapError()
+		return 0, newResultCapError()
 	}
 	offset, err := strconv.ParseInt(read.next, 10, 64)
-	if err != nil || offset <= position.hiddenRowCount || offset > maxHiddenRows {
-		return source.Cursor{}, newInvalidReplyError("after an empty page, paging.next gives no greater offset up to %d", maxHiddenRows)
+	if err != nil || offset <= sentOffset || offset > maxHiddenRows {
+		return 0, newInvalidReplyError("after an empty page, paging.next gives no greater offset up to %d", maxHiddenRows)
 	}
-	position.hiddenRowCount = offset
-	return source.NewCursor(string(position.encode())), nil
+	return offset, nil
 }

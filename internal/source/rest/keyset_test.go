@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,6 +107,13 @@ func TestTimeKeysetIsExactOrRefusesAfterDeletions(t *testing.T) {
 		require.Equal(t, slices.DeleteFunc(listIDs(rows[index+1:]), func(id string) bool { return !slices.Contains(surviving, id) }), listIDs(remaining))
 	}
 	assert.Greater(t, exactCount, 75)
+}
+
+func TestTimeKeysetRejectsUnsortedRows(t *testing.T) {
+	mock := startConstantAPI(t, http.StatusOK,
+		`{"rows": [{"id": 1, "time": "2024-03-02T00:00:00Z"}, {"id": 2, "time": "2024-03-01T00:00:00Z"}], "total": 2}`)
+	_, err := walkRows(t, openConnector(t, mock.url, strings.Replace(timeKeysetEntry, "type: keyset", "type: time", 1)), source.PageRequest{})
+	requireFailure(t, err, api.SourceInvalidResponse, "not sorted by time")
 }
 
 func TestKeysetRejectsKeysThatDoNotIncrease(t *testing.T) {

@@ -31,7 +31,8 @@ const (
 type timeCursor struct {
 	time   time.Time
 	idHash uint32
-	// offset is a lower bound on the number of rows between the time bound and the anchor.
+	// offset is a lower bound on the number of rows between the time bound and the anchor. It stays one where
+	// the API's offset also counts items that it does not return.
 	offset int64
 }
 
@@ -67,11 +68,12 @@ func (c *connector) fetchByTime(ctx context.Context, request source.PageRequest,
 		}
 		c.seekToAnchor(sent, anchor, request.Order)
 	}
-	read, err := c.readPage(ctx, sent)
+	read, err := c.readNonEmptyPage(ctx, sent)
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	cursors, err := c.buildTimeCursors(read, anchor)
+	anchor.offset = sent.offset
+	cursors, err := c.buildTimeCursors(read, anchor, request.Order)
 	if err != nil {
 		return source.Cursor{}, err
 	}
@@ -103,6 +105,19 @@ func (c *connector) fetchByTime(ctx context.Context, request source.PageRequest,
 	return read.buildCursor(string(last)), nil
 }
 
+// readNonEmptyPage advances sent.offset past the empty pages whose next link holds an offset.
+func (c *connector) readNonEmptyPage(ctx context.Context, sent *call) (*page, error) {
+	for {
+		read, err := c.readPage(ctx, sent)
+		if err != nil || len(read.items) > 0 || read.isLast {
+			return read, err
+		}
+		if sent.offset, err = c.readOffsetAfterHiddenRows(sent.offset, read); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // resumeAtAnchor returns the cursor of anchor, unless replies are too short to hold both it and another row.
 func resumeAtAnchor(anchor timeCursor, previous source.Cursor) (source.Cursor, error) {
 	next := source.NewCursor(string(anchor.encode()))
@@ -122,10 +137,7 @@ func (c *connector) seekToAnchor(sent *call, anchor timeCursor, order source.Ord
 }
 
 // buildTimeCursors returns the cursor after each row of a page that was requested with anchor.
-func (c *connector) buildTimeCursors(read *page, anchor timeCursor) ([]timeCursor, error) {
-	if len(read.items) == 0 && !read.isLast {
-		return nil, newResultCapError()
-	}
+func (c *connector) buildTimeCursors(read *page, anchor timeCursor, order source.Order) ([]timeCursor, error) {
 	cursors := make([]timeCursor, len(read.items))
 	var precedingRowCount int64
 	for index, item := range read.items {
@@ -134,6 +146,8 @@ func (c *connector) buildTimeCursors(read *page, anchor timeCursor) ([]timeCurso
 			return nil, err
 		}
 		switch {
+		case index > 0 && isLaterInOrder(cursors[index-1].time, instant, order):
+			return nil, newInvalidReplyError("the rows are not sorted by time; check orders.%s", order)
 		case instant.Equal(anchor.time): // The next request has the same bound as this one.
 			precedingRowCount = anchor.offset + int64(index)
 		case index > 0 && instant.Equal(cursors[index-1].time):
@@ -144,6 +158,13 @@ func (c *connector) buildTimeCursors(read *page, anchor timeCursor) ([]timeCurso
 		cursors[index] = timeCursor{time: instant, idHash: uint32(xxh3.HashString(c.readID(item))), offset: max(precedingRowCount-tieOverlap, 0)}
 	}
 	return cursors, nil
+}
+
+func isLaterInOrder(instant, other time.Time, order source.Order) bool {
+	if order == source.OrderNewest {
+		return instant.Before(other)
+	}
+	return instant.After(other)
 }
 
 // findSuccessor returns the index of the first row after anchor, or -1 if anchor can only lie in a later page.
@@ -158,7 +179,7 @@ func findSuccessor(rows []timeCursor, anchor timeCursor, order source.Order, isL
 				return index + 1, nil
 			}
 			mayHaveTies = true
-		} else if row.time.After(anchor.time) == (order == source.OrderOldest) {
+		} else if isLaterInOrder(row.time, anchor.time, order) {
 			break
 		}
 	}

@@ -29,6 +29,7 @@ const (
 	pagingOffset = "offset"
 	pagingPage   = "page"
 	pagingKeyset = "keyset"
+	pagingTime   = "time"
 )
 
 // The values of paging.end. A short page is not among them, because a clamped limit would pass for the end.

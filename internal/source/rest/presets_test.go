@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -130,7 +131,7 @@ func TestJiraRefusesAnonymousResult(t *testing.T) {
 
 // startGraph counts in $skip the store items that it examined, of which two in three are not messages. The first
 // page is empty.
-func startGraph(t *testing.T) *mockAPI {
+func startGraph(t *testing.T, documents *[]document) *mockAPI {
 	const leadingItemCount = 1486
 	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
 		conditions, skip := request.FormValue("$filter"), readInteger(request, "$skip")
@@ -138,12 +139,15 @@ func startGraph(t *testing.T) *mockAPI {
 			writer.WriteHeader(http.StatusBadRequest)
 			return object{"error": object{"code": "InefficientFilter"}}
 		}
-		matches := filterByBounds(listTimedDocuments(), conditions, `receivedDateTime (ge|lt) (\S+)`, func(literal string) time.Time {
+		matches := filterByBounds(*documents, conditions, `receivedDateTime (ge|lt) (\S+)`, func(literal string) time.Time {
 			bound, _ := time.Parse(time.RFC3339, literal)
 			return bound
 		})
 		matches = sortByTime(matches, request.FormValue("$orderby") == "receivedDateTime desc")
-		offset, limit := max(skip-leadingItemCount, 0)/3, min(readInteger(request, "$top"), skip)
+		offset, limit := (max(skip-leadingItemCount, 0)+2)/3, readInteger(request, "$top")
+		if skip == 0 {
+			limit = 0
+		}
 		messages := mapSlice(sliceWindow(matches, offset, limit), func(entry document) object {
 			return object{
 				"id": fmt.Sprintf("AAMk+/%d==", entry.Number), "subject": entry.Title, "body": object{"content": entry.Body},
@@ -164,12 +168,41 @@ func startGraph(t *testing.T) *mockAPI {
 }
 
 func TestGraphMail(t *testing.T) {
-	mock := startGraph(t)
+	mock := startGraph(t, new(listTimedDocuments()))
 	runConformance(t, mock.url, presetEntries["graph_mail"])
 	assert.Equal(t, "/v1.0/users/alice@example.com/messages", mock.requests[0].URL.Path)
 	hits, err := openConnector(t, mock.url, presetEntries["graph_mail"]).(source.Counter).CountRows(t.Context(), query.Filter{})
 	require.NoError(t, err)
 	assert.Equal(t, api.HitCount{Count: 130}, hits)
+}
+
+func TestGraphMailIsExactOrRefusesAfterChanges(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	var documents []document
+	opened := openConnector(t, startGraph(t, &documents).url, presetEntries["graph_mail"]+"max_page_size: 8")
+	exactCount := 0
+	for index := range 60 {
+		documents = generateDocuments(random, 40, []int{2, 60, 1000}[index%3])
+		request := source.PageRequest{Order: []source.Order{source.OrderSource, source.OrderNewest}[index%2]}
+		original, err := walkRows(t, opened, request)
+		require.NoError(t, err)
+		require.Len(t, original, len(documents))
+		rowCount := 1 + random.IntN(len(original))
+
+		documents = filterDocuments(documents, func(document) bool { return random.IntN(5) > 0 })
+		surviving, err := walkRows(t, opened, request)
+		require.NoError(t, err)
+		expected := slices.DeleteFunc(listIDs(original[rowCount:]), func(id string) bool { return !slices.Contains(listIDs(surviving), id) })
+		request.Cursor = original[rowCount-1].cursor
+		remaining, err := walkRows(t, opened, request)
+		if err != nil {
+			requireFailure(t, err, api.SourceChanged, "")
+			continue
+		}
+		exactCount++
+		require.Equal(t, expected, listIDs(remaining))
+	}
+	assert.Greater(t, exactCount, 35)
 }
 
 // startServiceNow applies the limit before access control, which hides 25 rows before every 40th document and blanks

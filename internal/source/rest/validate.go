@@ -22,6 +22,7 @@ var placeholdersByPagingType = map[string][]string{
 	pagingOffset: {placeholderOffset},
 	pagingPage:   {placeholderPage},
 	pagingKeyset: {placeholderKey, placeholderNextKey},
+	pagingTime:   {placeholderOffset},
 }
 
 // validator checks that the options of a connector are consistent.
@@ -148,7 +149,9 @@ func (v validator) checkOrders() error {
 			string(source.OrderSource), string(source.OrderOldest), string(source.OrderNewest)))
 	}
 	if !v.isSortable() {
-		return cmp.Or(err, v.requireThat(!v.settings.Sortable, "sortable", "requires orders.oldest and orders.newest"))
+		return cmp.Or(err,
+			v.requireThat(!v.settings.Sortable, "sortable", "requires orders.oldest and orders.newest"),
+			v.requireThat(v.Paging.Type != pagingTime, "paging.type", "time requires orders.oldest and orders.newest"))
 	}
 	timeField, _ := v.schema.Find(timeFieldName)
 	canSeek := v.usesPlaceholder(placeholderOffset) && v.usesPlaceholder(formatPlaceholderName(timeFieldName, boundFrom)) &&
@@ -156,7 +159,7 @@ func (v validator) checkOrders() error {
 	return cmp.Or(err,
 		v.requireThat(v.usesPlaceholder(placeholderOrder), "orders", `no template holds "{order}"`),
 		v.requireThat(timeField.Type == query.Time, "orders", `time orders require the field "time" of type time`),
-		v.requireThat(canSeek || v.Paging.Type != pagingKeyset, "orders",
-			"with paging.type keyset, time orders require templates that hold {time.from}, {time.to} and {offset}"),
+		v.requireThat(canSeek || v.hasOpaqueCursor() || v.isAddressable(), "orders",
+			"with paging.type %s, time orders require templates that hold {time.from}, {time.to} and {offset}", v.Paging.Type),
 	)
 }

@@ -4,7 +4,6 @@ type: rest
 url: https://graph.microsoft.com
 # Graph allows 1,000, but large pages with bodies end in HTTP status 504.
 max_page_size: 50
-max_cursor_bytes: 4
 request:
   path: /v1.0/users/{mailbox}/messages
   headers:
@@ -15,11 +14,10 @@ request:
     $filter: "{filter}"
     $orderby: receivedDateTime {order}
     $top: "{limit}"
-    $skip: "{cursor}"
+    $skip: "{offset}"
     $count: "{count}"
-# $skip counts the store items that Graph examined, not rows, so it is a cursor and not an offset.
-paging: {type: link, next: \@odata\.nextLink, link_parameter: $skip}
-# In ascending order, new mail does not shift a stored $skip.
+# A stored $skip shifts when mail arrives or is deleted, so it only passes messages with the time of the last row.
+paging: {type: time, next: \@odata\.nextLink, link_parameter: $skip}
 orders: {source: asc, oldest: asc, newest: desc}
 filter:
   syntax: odata

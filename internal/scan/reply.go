@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -79,6 +80,17 @@ type collector struct {
 	chunk   []byte
 
 	rowCount, scannedBytes, retainedBytes, reservedBytes int
+	// bufferedBytes is what the connector has reserved for itself.
+	bufferedBytes atomic.Int64
+}
+
+// Reserve implements source.MemoryAccount.
+func (c *collector) Reserve(byteCount int) error {
+	err := c.stream.Transport.Reserve(byteCount)
+	if err == nil {
+		c.bufferedBytes.Add(int64(byteCount))
+	}
+	return err
 }
 
 func (d *Definition) getMaxRetainedBytes() int {
@@ -89,8 +101,12 @@ func (d *Definition) getMaxRetainedBytes() int {
 func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err error) {
 	defer RecoverPanic(&err)
 	collected := &collector{stream: s, request: sent}
-	pageRequest := source.PageRequest{Filter: s.Pushed, Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit}
-	next, err := s.Connector.FetchPage(ctx, pageRequest, collected.addRow)
+	next, err := s.Connector.FetchPage(ctx, source.PageRequest{
+		Filter: s.Pushed, Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit, Memory: collected,
+	}, collected.addRow)
+	if bufferedBytes := collected.bufferedBytes.Load(); bufferedBytes > 0 {
+		s.Transport.Release(int(bufferedBytes))
+	}
 	if err == nil {
 		err = collected.reserve()
 	}

@@ -83,6 +83,14 @@ type PageRequest struct {
 	// Residual is an optional hint: the filter that the caller applies to the rows. A connector may yield a row
 	// that fails it with only the id, the fields that it reads and, in a time order, the time.
 	Residual query.Filter
+	// Memory, if set, is charged by a connector that buffers a reply. The charge ends when FetchPage returns.
+	Memory MemoryAccount
+}
+
+// MemoryAccount charges buffers to the node's limiter. It is safe for concurrent use.
+type MemoryAccount interface {
+	// Reserve accounts for byteCount more bytes. FetchPage returns its error unchanged.
+	Reserve(byteCount int) error
 }
 
 // Row is one row of a reply. It and the bytes that it points to are valid only during the call of yield.

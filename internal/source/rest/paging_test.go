@@ -2,6 +2,7 @@ package rest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -140,6 +141,29 @@ func TestLargeRowsLowerTheLimit(t *testing.T) {
 	assert.Len(t, rows, len(conformance.ListDocuments()))
 	_, err = walkRows(t, openConnector(t, address, pagePaging+response+commonEntry), source.PageRequest{})
 	requireFailure(t, err, api.SourceOverlongPage, "response.max_bytes 2048")
+}
+
+// memoryBudget refuses the reservations beyond its value.
+type memoryBudget int
+
+var errNoMemory = errors.New("no memory")
+
+func (b *memoryBudget) Reserve(byteCount int) error {
+	if *b -= memoryBudget(byteCount); *b < 0 {
+		return errNoMemory
+	}
+	return nil
+}
+
+func TestBufferedReplyIsReserved(t *testing.T) {
+	const bodyBytes = 1 << 20
+	mock := startConstantAPI(t, http.StatusOK, `{"rows": [{"id": 1, "unmapped": "`+strings.Repeat("x", bodyBytes)+`"}]}`)
+	opened := openConnector(t, mock.url, cursorPaging+plainResponse+commonEntry)
+	_, _, err := fetchRows(t, opened, source.PageRequest{Memory: new(memoryBudget(bodyBytes))})
+	require.Same(t, errNoMemory, err)
+	rows, _, err := fetchRows(t, opened, source.PageRequest{Memory: new(memoryBudget(3 * bodyBytes))})
+	require.NoError(t, err)
+	assert.Len(t, rows, 1)
 }
 
 func TestFaultyReplies(t *testing.T) {

@@ -1,7 +1,6 @@
 package rest
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
@@ -38,13 +36,13 @@ type reply struct {
 }
 
 // readReply returns the reply in response, or the failure that its status or its body reports.
-func (c *connector) readReply(response *http.Response, hasCursor bool) (*reply, error) {
+func (c *connector) readReply(response *http.Response, hasCursor bool, memory source.MemoryAccount) (*reply, error) {
 	maxBytes := int64(c.Response.MaxBytes)
 	statusFailure := httpsource.ClassifyStatus(response.StatusCode, response.Header)
 	if statusFailure != nil {
 		maxBytes = maxErrorBodyBytes
 	}
-	body, bodyErr := readJSON(response, maxBytes)
+	body, bodyErr := readJSON(response, maxBytes, memory)
 	received := &reply{header: response.Header, body: body}
 	if failure := c.matchErrorRules(response.StatusCode, received, hasCursor); failure != nil {
 		if statusFailure != nil {
@@ -59,18 +57,6 @@ func (c *connector) readReply(response *http.Response, hasCursor bool) (*reply, 
 		statusFailure.Code = api.SourceInvalidResponse
 	}
 	return nil, statusFailure
-}
-
-func readJSON(response *http.Response, maxBytes int64) (gjson.Result, error) {
-	var buffer bytes.Buffer
-	if err := httpsource.ReadBody(&buffer, response, maxBytes); err != nil {
-		return gjson.Result{}, err
-	}
-	text := bytes.TrimSpace(bytes.TrimPrefix(buffer.Bytes(), []byte("\uFEFF")))
-	if length, err := record.SkipValue(text); err != nil || length != len(text) {
-		return gjson.Result{}, newInvalidReplyError("the reply is not one complete JSON value")
-	}
-	return gjson.ParseBytes(text), nil
 }
 
 // matchErrorRules returns the failure of the first rule that matches, or nil. Only a cursor that was sent can expire.

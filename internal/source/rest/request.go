@@ -23,11 +23,12 @@ type call struct {
 	// offset counts the rows that match the request and precede its reply. An opaque cursor leaves it unknown.
 	offset int64
 	values bindings
+	memory source.MemoryAccount
 }
 
 // newCall returns the call for the start of the stream of request.
 func (c *connector) newCall(request source.PageRequest) *call {
-	sent := &call{predicates: listPredicates(request.Filter), limit: request.Limit, values: bindings{}}
+	sent := &call{predicates: listPredicates(request.Filter), limit: request.Limit, values: bindings{}, memory: request.Memory}
 	if c.capabilities.FixedPageSize || !c.usesPlaceholder(placeholderLimit) {
 		sent.limit = c.maxPageSize
 	}
@@ -125,5 +126,5 @@ func (c *connector) exchangeOnce(ctx context.Context, sent *call) (*reply, error
 	}
 	defer response.Body.Close()
 	_, hasCursor := sent.values[placeholderCursor]
-	return c.readReply(response, hasCursor)
+	return c.readReply(response, hasCursor, sent.memory)
 }

@@ -52,6 +52,11 @@ func (c *connector) readMainReply(ctx context.Context, request source.PageReques
 			if byteCount >= maxBufferedBytes && !c.inner.FixedPageSize {
 				return errBufferFull
 			}
+			if request.Memory != nil {
+				if err := request.Memory.Reserve(len(row.JSON)); err != nil {
+					return err
+				}
+			}
 			byteCount += len(row.JSON)
 			reply.rows = append(reply.rows, bytes.Clone(row.JSON))
 			return nil

@@ -78,7 +78,7 @@ type Dovecot struct {
 // StartDovecot starts a server with an empty INBOX.
 func StartDovecot(t testing.TB) *Dovecot {
 	t.Helper()
-	server := &Dovecot{Instance: NewInstance(t, "dovecot"), TLSPort: FindFreePort(t)}
+	server := &Dovecot{Instance: NewInstance(t, "dovecot"), TLSPort: ReservePort(t)}
 	server.writeCertificate(t)
 	group, err := user.LookupGroupId(server.Account.Gid)
 	require.NoError(t, err)

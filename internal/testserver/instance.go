@@ -57,7 +57,7 @@ func NewInstance(t testing.TB, name string) *Instance {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 
-	instance := &Instance{Directory: directory, Port: FindFreePort(t), t: t, name: name}
+	instance := &Instance{Directory: directory, Port: ReservePort(t), t: t, name: name}
 	instance.selectAccount()
 	instance.grantOwnership(directory)
 	return instance
@@ -201,14 +201,21 @@ func (i *Instance) NewHTTPProbe(path string) func() error {
 	}
 }
 
-// FindFreePort returns a loopback port on which nothing listens. It is below the ephemeral range of Linux, so that no
-// outgoing connection takes it while a server starts.
-func FindFreePort(t testing.TB) int {
+// ReservePort returns a loopback TCP port on which nothing listens. It is below the ephemeral range of Linux, so that no
+// outgoing connection takes it while a server starts. The UDP port of that number is held until the test ends, as a
+// lock against other calls in this and other test processes.
+func ReservePort(t testing.TB) int {
 	t.Helper()
 	const firstPort, portCount, maxAttempts = 12_000, 20_000, 100
 	for range maxAttempts {
 		port := firstPort + rand.IntN(portCount)
-		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+		lock, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", address)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { require.NoError(t, lock.Close()) })
+		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address); err == nil {
 			require.NoError(t, listener.Close())
 			return port
 		}

@@ -41,7 +41,7 @@ transport.port: %d
 path.data: %s
 path.logs: %s
 cluster.routing.allocation.disk.threshold_enabled: false
-`, server.Port, FindFreePort(t), server.MakeDirectory("data"), server.MakeDirectory("logs")))
+`, server.Port, ReservePort(t), server.MakeDirectory("data"), server.MakeDirectory("logs")))
 	server.Environment = []string{
 		"OPENSEARCH_JAVA_HOME=" + filepath.Join(prefix, "lib", "jvm"),
 		"OPENSEARCH_PATH_CONF=" + server.MakeDirectory("config"),

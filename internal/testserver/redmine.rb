@@ -7,7 +7,6 @@ ActiveRecord::MigrationContext.new(Rails.root.join('db/migrate').to_s, ActiveRec
 ActiveRecord::Base.descendants.each(&:reset_column_information)
 Redmine::DefaultData::Loader.load('en')
 Setting.rest_api_enabled = '1'
-Setting.login_required = '1'
 
 # The zone is far from UTC, so that a time filter that depends on it returns wrong rows.
 reader = User.find_by!(login: 'admin')

@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 // timeFieldName is the member by which the time orders sort.
@@ -23,10 +24,11 @@ type connector struct {
 	*options
 	client *http.Client
 	// endpoint is the address of every request. Replies contribute parameter values to later requests, never addresses.
-	endpoint        *url.URL
-	placeholderUses map[string]placeholderUse
-	members         []memberMapping
-	capabilities    source.Capabilities
+	endpoint         *url.URL
+	placeholderUses  map[string]placeholderUse
+	members          []memberMapping
+	capabilities     source.Capabilities
+	credentialsCheck credentialsCheck
 }
 
 // Open validates the settings of a source of type rest and returns its connector.
@@ -47,6 +49,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, settings.Errorf("", "%v", err)
 	}
 	c.endpoint = c.buildEndpoint(baseURL)
+	if c.Request.CredentialsCheck != "" && c.Credentials != (httpsource.Credentials{}) {
+		c.credentialsCheck.address = baseURL.JoinPath(c.Request.CredentialsCheck)
+	}
 	c.capabilities = c.buildCapabilities(settings)
 	return c, nil
 }

@@ -73,6 +73,8 @@ type requestOptions struct {
 	Query   map[string]alternatives `yaml:"query"`
 	Headers map[string]string       `yaml:"headers"`
 	Body    map[string]any          `yaml:"body"`
+	// CredentialsCheck is the path of a resource that only an authenticated user can read.
+	CredentialsCheck string `yaml:"credentials_check"`
 }
 
 type responseOptions struct {

@@ -52,6 +52,21 @@ fields: {category: {type: keyword}, time: {type: time}}`)
 	assert.Equal(t, "/tracker/issues.json?limit=32&offset=0&sort=id&status_id=closed", mock.requests[0].RequestURI)
 }
 
+func TestRedmineRefusesAnonymousResult(t *testing.T) {
+	mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		if request.URL.Path == "/users/current.json" && request.Header.Get("Authorization") != "Bearer valid" {
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+		return `{"issues": [], "total_count": 0}`
+	})
+	for _, credentials := range []string{"", "credentials: {bearer: {token: valid}}"} {
+		_, err := walkRows(t, openConnector(t, mock.url, presetEntries["redmine"]+credentials), source.PageRequest{})
+		require.NoError(t, err)
+	}
+	_, err := walkRows(t, openConnector(t, mock.url, presetEntries["redmine"]+"credentials: {bearer: {token: marker}}"), source.PageRequest{})
+	requireFailure(t, err, api.SourceInvalidResponse, "check the source's credentials")
+}
+
 // filterByBounds keeps the documents within the conditions that pattern finds. It captures an operator, of which
 // ">=" and "ge" are lower bounds, and a literal.
 func filterByBounds(documents []document, conditions, pattern string, parse func(string) time.Time) []document {

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,14 @@ func (c *connector) bindPlaceholders(sent *call) bindings {
 	return values
 }
 
+func (c *connector) buildHeader() http.Header {
+	header := http.Header{"Accept": {"application/json"}, "User-Agent": {"fedsearch"}}
+	for name, text := range c.Request.Headers {
+		header.Set(name, text)
+	}
+	return header
+}
+
 func (c *connector) buildRequest(ctx context.Context, sent *call) (*http.Request, error) {
 	values := c.bindPlaceholders(sent)
 	address := *c.endpoint
@@ -76,19 +85,16 @@ func (c *connector) buildRequest(ctx context.Context, sent *call) (*http.Request
 	}
 	address.RawQuery = parameters.Encode()
 
-	header := http.Header{"Accept": {"application/json"}, "User-Agent": {"fedsearch"}}
+	header := c.buildHeader()
 	var body []byte
 	if c.Request.Method == http.MethodPost {
 		var err error
 		if body, err = expandBody(c.Request.Body, values); err != nil {
 			return nil, fmt.Errorf("encode request.body: %w", err)
 		}
-		header.Set("Content-Type", "application/json")
+		header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), "application/json"))
 		// A nil value is not sent. It lets net/http repeat the request if the server had closed the idle connection.
-		header["Idempotency-Key"] = nil
-	}
-	for name, text := range c.Request.Headers {
-		header.Set(name, text)
+		header["Idempotency-Key"] = header.Values("Idempotency-Key")
 	}
 	request, err := http.NewRequestWithContext(ctx, c.Request.Method, address.String(), bytes.NewReader(body))
 	if err != nil {
@@ -103,7 +109,9 @@ func (c *connector) buildRequest(ctx context.Context, sent *call) (*http.Request
 func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 	canLowerLimit := !c.capabilities.FixedPageSize && c.usesPlaceholder(placeholderLimit)
 	for {
+		waitForCheck := c.startCredentialsCheck(ctx)
 		received, err := c.exchangeOnce(ctx, sent)
+		err = cmp.Or(err, waitForCheck())
 		failure, isFailure := errors.AsType[*source.Error](err)
 		if !isFailure || failure.Code != api.SourceOverlongPage {
 			return received, err

@@ -6,6 +6,8 @@ max_cursor_bytes: 4
 variables: {project: ""}
 request:
   path: /issues.json
+  # With a wrong key, Redmine returns the public issues unless it requires a login.
+  credentials_check: /users/current.json
   query:
     # Without this, Redmine returns only open issues.
     status_id: "*"

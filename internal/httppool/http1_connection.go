@@ -21,8 +21,9 @@ import (
 const (
 	// maxStaleRetryCount bounds the repeats of a request whose connection the server had closed.
 	maxStaleRetryCount = 2
-	// An abandoned response is read to its end within these bounds, which is cheaper than a new connection.
-	maxDrainBytes = 64 << 10
+	// An abandoned response is read to its end within these bounds, which is cheaper than a new connection:
+	// that would take five more round trips of slow start for the next reply of a scan.
+	maxDrainBytes = 2 << 20
 	drainTimeout  = 2 * time.Second
 	// interruptGrace lets a cancelled request read the bytes that have already arrived. A read that fails inside
 	// a response loses the connection, and the replies to a request and to its duplicate often arrive together.

@@ -2,6 +2,7 @@ package limiter
 
 import (
 	"context"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,4 +123,15 @@ func TestMemoryOutsideLeasesLowersTheCapacity(t *testing.T) {
 		limiter.adjustCapacity(limiter.getUsed())
 	}
 	require.Len(t, fill(t, limiter, "a", Cheap), capacityPercent-(livePercent-30))
+}
+
+func TestProcessIsMeasuredAfterEachCollection(t *testing.T) {
+	limiter := New(1<<10, nil) // The test binary alone holds more than this.
+	limiter.TrackProcess(t.Context())
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		limiter.mutex.Lock()
+		defer limiter.mutex.Unlock()
+		return limiter.capacity == limiter.getShare(minCapacityPercent)
+	}, time.Minute, time.Millisecond)
 }

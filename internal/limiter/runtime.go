@@ -2,8 +2,8 @@ package limiter
 
 import (
 	"context"
+	"runtime"
 	runtimemetrics "runtime/metrics"
-	"time"
 )
 
 const (
@@ -12,24 +12,20 @@ const (
 	livePercent = 56
 	// minCapacityPercent keeps a node serving whatever else holds its memory.
 	minCapacityPercent = 10
-
-	samplingInterval = 20 * time.Millisecond
 )
 
-// TrackProcess lowers the capacity by the memory that no lease covers, until ctx is done. That is mostly the
+// TrackProcess starts to lower the capacity by the memory that no lease covers, until ctx is done. That is the
 // connections of clients and to sources, which number thousands exactly when the node is short of memory.
 // It is measured after each garbage collection, so it also corrects the estimates of the leases.
 func (l *Limiter) TrackProcess(ctx context.Context) {
-	samples := []runtimemetrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	ticker := time.NewTicker(samplingInterval)
-	defer ticker.Stop()
-	for cycleCount := uint64(0); ctx.Err() == nil; <-ticker.C {
-		if runtimemetrics.Read(samples[:1]); samples[0].Value.Uint64() != cycleCount {
-			runtimemetrics.Read(samples)
-			cycleCount = samples[0].Value.Uint64()
-			l.adjustCapacity(int64(samples[1].Value.Uint64() + samples[2].Value.Uint64()))
+	// The cleanup of an unreachable object runs after the next collection. Polling would wake an idle node.
+	runtime.AddCleanup(new(*byte), func(ctx context.Context) {
+		samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+		runtimemetrics.Read(samples)
+		if l.adjustCapacity(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())); ctx.Err() == nil {
+			l.TrackProcess(ctx)
 		}
-	}
+	}, ctx)
 }
 
 func (l *Limiter) adjustCapacity(liveBytes int64) {

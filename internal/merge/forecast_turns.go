@@ -12,8 +12,8 @@ import (
 // with float64, which forbids a fused multiply-add.
 const (
 	// turnMargin is the number of standard deviations by which the expected matches exceed the page. It leaves
-	// about 3 pages in 1,000 short, which then take a second round trip.
-	turnMargin = 2.75
+	// about 1 page in 1,000 short, which then takes a second round trip.
+	turnMargin = 3.0
 	// openingChance is the assumed chance that a source's first turn yields a row.
 	openingChance = 0.5
 	// maxTurnExcess ends a forecast whose estimates are too uncertain to ever reach that margin.

@@ -66,7 +66,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer func() { n.current.Load().close(nil) }()
-	go n.limiter.TrackProcess(ctx)
+	n.limiter.TrackProcess(ctx)
 
 	listener, err := net.ListenTCP("tcp", n.listenAddress)
 	if err != nil {

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// minCompressedReplyBytes is a little under TCP's initial congestion window of ten segments. A smaller reply
-	// arrives in one round trip without compression, which would double its CPU cost.
-	minCompressedReplyBytes = 12 << 10
+	// minCompressedReplyBytes is a little over one packet. Each further packet can be lost, and a sender that paces
+	// delays it by about 8 ms on a link of 300 ms. See journal/real-machines.md.
+	minCompressedReplyBytes = 2 << 10
 	initialRowBytes         = 500
 	typicalRequestBytes     = 256
 )

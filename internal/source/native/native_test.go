@@ -101,7 +101,7 @@ func TestRequestFollowsTheProtocol(t *testing.T) {
 	}, mailFields+"\ncredentials: {bearer: {token: t}}")
 
 	for expected, request := range map[string]source.PageRequest{
-		`identity|{"filter":null,"order":"source","cursor":null,"limit":10}`: firstRequest,
+		`identity|{"filter":null,"order":"source","cursor":null,"limit":2}`: {Order: source.OrderSource, Limit: 2},
 		`zstd, gzip|{"filter":{"field":"custodian","op":"eq","value":"alice"},"order":"newest","cursor":"\"+%2B","limit":100}`: {
 			Filter: bindFilter(t, opened, "custodian:alice"), Order: source.OrderNewest, Cursor: source.NewCursor(`"+%2B`), Limit: 100,
 		},

@@ -17,8 +17,12 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/native"
 )
 
-// baseLeaseBytes is the memory of a request before it holds any row: its goroutines, parser and compressor.
-const baseLeaseBytes = 256 << 10
+const (
+	// baseLeaseBytes is the memory of a request besides its rows: its goroutines, parser and compressor.
+	baseLeaseBytes = 512 << 10
+	// expectedRowBytes is leased for each row at admission, so that overload queues a request instead of aborting it.
+	expectedRowBytes = 1 << 10
+)
 
 // upstream is a source that the gateway serves. All requests share its connections and its limits.
 type upstream struct {
@@ -54,8 +58,12 @@ func (u *upstream) admit(ctx context.Context, memory *limiter.Limiter, callerID 
 	if x.call.Bulk {
 		class = limiter.Bulk
 	}
-	x.lease, err = memory.Admit(ctx, callerID, class, baseLeaseBytes)
-	return x, err
+	rowBytes := int64(min(max(asked.Limit, 0), native.GatewayPageSize)) * expectedRowBytes
+	if x.lease, err = memory.Admit(ctx, callerID, class, baseLeaseBytes+rowBytes); err != nil {
+		return nil, err
+	}
+	x.spareBytes = max(x.lease.GetSize()-baseLeaseBytes, 0)
+	return x, nil
 }
 
 // search returns the reply to the request, after at most maxRequestCount requests to the source.

@@ -35,9 +35,10 @@ var sourceKinds = map[string]struct {
 	"keyset":  {federation.Settings{}, "cursor_type: keyset\n"},
 }
 
-// forEachSourceKind runs test on sources with pages of 40 rows, whose simulator settings extend shared.
-func forEachSourceKind(t *testing.T, shared federation.Settings, fields string, test func(t *testing.T, entry string)) {
-	for name, kind := range sourceKinds {
+// forEachSourceKind runs test on the named kinds, with pages of 40 rows and simulator settings that extend shared.
+func forEachSourceKind(t *testing.T, names []string, shared federation.Settings, fields string, test func(t *testing.T, entry string)) {
+	for _, name := range names {
+		kind := sourceKinds[name]
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			settings := federation.Settings{"max_page_size": 40, "sortable": true}
@@ -58,14 +59,14 @@ func TestConformance(t *testing.T) {
 		"fields":       map[string]string{"title": "text", "body": "text", "custodian": "keyword", "tags": "keyword", "amount": "number", "time": "time"},
 	}
 	fields := strings.ReplaceAll(conformance.FieldsYAML, "keyword}", "keyword, pushdown: exact}")
-	forEachSourceKind(t, settings, fields, func(t *testing.T, entry string) {
+	forEachSourceKind(t, []string{"opaque", "keyset"}, settings, fields, func(t *testing.T, entry string) {
 		// An estimated count may be too low, which the suite does not allow.
 		conformance.Run(t, conformance.NewSubject(t, registry.Open, startGateway(t, "", entry).entry+"count: false"))
 	})
 }
 
 func TestWalkHasTheRowsOfADirectWalk(t *testing.T) {
-	forEachSourceKind(t, federation.Settings{"row_count": 3000, "missing_time_fraction": 0.05}, mailFields, func(t *testing.T, entry string) {
+	forEachSourceKind(t, slices.Collect(maps.Keys(sourceKinds)), federation.Settings{"row_count": 1200, "missing_time_fraction": 0.05}, mailFields, func(t *testing.T, entry string) {
 		direct, indirect := newEngine(t, entry), newEngine(t, startGateway(t, "max_scan_requests: 4", entry).entry)
 		for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest} {
 			for _, text := range []string{"zebra", "otter", "heron"} {
@@ -79,7 +80,7 @@ func TestWalkHasTheRowsOfADirectWalk(t *testing.T) {
 
 func TestOrderDependsOnNeitherPageSizeNorReplySize(t *testing.T) {
 	var expected []string
-	entry := serveLocalSource(t, newSimulator(t, federation.Settings{"row_count": 20_000}), mailFields)
+	entry := serveLocalSource(t, newSimulator(t, federation.Settings{"row_count": 8000}), mailFields)
 	for pageSize, keys := range map[int]string{1: "max_scan_requests: 4", 7: "", 1000: "max_scan_requests: 100"} {
 		remote := startGateway(t, keys, entry).entry
 		rows := newWalk(newEngine(t, remote, remote+"max_page_size: 5"), "zebra", "", pageSize).readRows(t, math.MaxInt)

@@ -24,11 +24,11 @@ var storedCursors = []struct {
 	position   scan.Position
 	text       string
 }{
-	{source.CursorKeyset, false, scan.Position{Cursor: longestCursor}, "n71kJ_____g"},
+	{source.CursorKeyset, false, scan.Position{Cursor: longestCursor}, "n71sJ_____g"},
 	{source.CursorKeyset, false, scan.Position{AtEnd: true}, "n72A"},
 	{source.CursorOffset, false, scan.Position{RowCount: 1 << 39, Skip: 1 << 39, Guard: fullGuard}, "FKdAAAAAAAAAAIAAAQAAAf________-A"},
-	{source.CursorOpaque, false, scan.Position{RowCount: 900, Cursor: longestCursor, Skip: 7, Guard: fullGuard}, "AlxkJ_____gAAAAAOAAAABwgAAAIAAAQAAAf________-A"},
-	{source.CursorOpaque, true, scan.Position{RowCount: 900, Cursor: longestCursor, Guard: scan.NewOrderedGuard(strings.Repeat("~", 30))}, "_ltkJ_____gAAAAAAAAAABwknn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fg"},
+	{source.CursorOpaque, false, scan.Position{RowCount: 900, Cursor: longestCursor, Skip: 7, Guard: fullGuard}, "AlxsJ_____gAAAAAOAAAABwgAAAIAAAQAAAf________-A"},
+	{source.CursorOpaque, true, scan.Position{RowCount: 900, Cursor: longestCursor, Guard: scan.NewOrderedGuard(strings.Repeat("~", 30))}, "_ltsJ_____gAAAAAAAAAABwlnn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fg"},
 }
 
 func defineStream(cursorType source.CursorType, isOrdered bool) *scan.Definition {

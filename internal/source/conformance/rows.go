@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/plan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -94,14 +95,7 @@ func BindQuery(t testing.TB, text string, schema query.Schema) query.Filter {
 
 // SplitFilter divides filter between connector and the engine.
 func SplitFilter(connector source.Connector, filter query.Filter) (pushed, residual query.Filter) {
-	capabilities := connector.Capabilities()
-	return query.Split(filter, func(predicate *query.Predicate) query.Pushdown {
-		field, _ := capabilities.Schema.Find(predicate.Field)
-		if classifier, ok := connector.(source.PredicateClassifier); ok {
-			return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
-		}
-		return field.Pushdown
-	}, capabilities.ConjunctionsOnly)
+	return plan.SplitFilter(filter, connector.Capabilities().Schema, connector)
 }
 
 // NewRequest returns the first request that the engine would send for a query.

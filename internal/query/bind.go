@@ -62,10 +62,14 @@ func (b *binder) bindToTextFields(term *term) Filter {
 }
 
 func (b *binder) bindText(field Field, term *term) Filter {
-	if term.isPrefix {
+	switch {
+	case term.hasFinalWildcard():
+		return b.addPredicate(field, OpMatchPrefix, term.plainText[:term.wildcardIndex])
+	case term.isPrefix:
 		return b.addPredicate(field, OpMatchPrefix, term.plainText)
+	default:
+		return b.addPredicate(field, OpMatch, term.plainText)
 	}
-	return b.addPredicate(field, OpMatch, term.plainText)
 }
 
 // bindKeyword accepts both spellings of a value such as O’Brien, since an editor may have changed the apostrophe.

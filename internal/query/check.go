@@ -7,6 +7,8 @@ import (
 	"github.com/agnivade/levenshtein"
 )
 
+const innerWildcardMessage = "* is allowed only after the last word of a phrase"
+
 // Check returns an *Error for the first term whose field no schema declares, or that suits none of the types with
 // which the schemas declare its field.
 func (q *Query) Check(schemas []Schema) error {
@@ -48,6 +50,8 @@ func (t *term) findMismatch(fieldType FieldType) string {
 		return "* applies only to keywords and text"
 	case fieldType == Text && !t.hasWord:
 		return "expected a letter or digit"
+	case fieldType == Text && t.hasInnerWildcard():
+		return innerWildcardMessage
 	case fieldType == Number && t.number == "":
 		return "expected a number such as 1000, -2.5 or 1e6"
 	case fieldType == Time && t.start == nil:

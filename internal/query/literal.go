@@ -24,6 +24,9 @@ type literal struct {
 	plainText string
 	isPrefix  bool
 	hasWord   bool
+	// wildcardIndex is the index in plainText of the first * that ends a word inside quotes, or -1. Such a * is part of
+	// a keyword. Text has no punctuation to match, so there it can only mean a prefix.
+	wildcardIndex int
 	// number is a JSON number literal, or empty if text is not a number.
 	number string
 	// start is the timestamp, or the start of the date. It is nil if text is neither.
@@ -49,6 +52,7 @@ func parseLiteral(text string, isPrefix bool) literal {
 		parsed.text = norm.NFC.String(text)
 		parsed.plainText = typographyReplacer.Replace(parsed.text)
 	}
+	parsed.wildcardIndex = findWildcard(parsed.plainText)
 	if parsed.start = parseInstant(text); parsed.start == nil {
 		parsed.number = formatNumber(text)
 	} else if len(text) == len(time.DateOnly) {
@@ -56,6 +60,26 @@ func parseLiteral(text string, isPrefix bool) literal {
 	}
 	return parsed
 }
+
+// findWildcard returns the index of the first * between a word and a space or the end of text, or -1.
+func findWildcard(text string) int {
+	previous := ' '
+	for index, character := range text {
+		if character == '*' && (IsWordCharacter(previous) || unicode.IsMark(previous)) && (index+1 == len(text) || text[index+1] == ' ') {
+			return index
+		}
+		previous = character
+	}
+	return -1
+}
+
+// hasFinalWildcard reports whether l has the form "wire trans*".
+func (l *literal) hasFinalWildcard() bool {
+	return l.wildcardIndex >= 0 && l.wildcardIndex == len(l.plainText)-1
+}
+
+// hasInnerWildcard reports whether l has the form "wir* transfer", which a text field cannot match.
+func (l *literal) hasInnerWildcard() bool { return l.wildcardIndex >= 0 && !l.hasFinalWildcard() }
 
 // IsWordCharacter reports whether character is a letter or a digit. A word is a run of these, each with its
 // combining marks.

@@ -254,6 +254,9 @@ func (p *parser) parseTerm(current scope) (node, error) {
 	if parsed.field == "" && !parsed.hasWord {
 		return node{}, p.fail(start, "term %q has no letter or digit", text)
 	}
+	if parsed.field == "" && parsed.hasInnerWildcard() {
+		return node{}, p.fail(start, innerWildcardMessage)
+	}
 	p.terms = append(p.terms, parsed)
 	return node{kind: KindPredicate, term: parsed}, nil
 }

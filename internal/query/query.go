@@ -70,7 +70,7 @@ type term struct {
 func (q *Query) ListTerms() []api.Term {
 	terms := make([]api.Term, 0, len(q.terms))
 	for _, term := range q.terms {
-		listed := api.Term{Field: term.field, Text: term.plainText, Prefix: term.isPrefix}
+		listed := api.Term{Field: term.field, Text: term.plainText, Prefix: term.isPrefix || term.hasFinalWildcard()}
 		if !term.isNegated && term.operator == OpEqual && !slices.Contains(terms, listed) {
 			terms = append(terms, listed)
 		}

@@ -121,6 +121,7 @@ func TestListTermsAndFields(t *testing.T) {
 	assert.Equal(t, []api.Term{{Text: "a", Prefix: true}, {Text: "d e"}, {Field: "custodian", Text: "f"}}, parsed.ListTerms())
 	assert.Equal(t, []string{"amount", "custodian", "subject", "text"}, parsed.Bind(testSchema).ListFields())
 	assert.Len(t, parsed.SelectFields(testSchema), 4)
+	assert.Equal(t, []api.Term{{Text: "wire trans*", Prefix: true}}, mustParse(t, `"wire trans*"`).ListTerms())
 }
 
 func TestParseNames(t *testing.T) {

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -58,7 +56,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err := cmp.Or(settings.DecodeOptions(&c.options), c.options.validate(settings)); err != nil {
 		return nil, err
 	}
-	connectionConfig, err := pgconn.ParseConfig(c.options.DSN)
+	connectionConfig, err := parseDSN(c.options.DSN)
 	if err != nil {
 		// The text of err repeats the connection string, and cannot mask a password that it could not parse.
 		return nil, settings.Errorf("dsn", "expected postgres://user:password@host:port/database, with special "+

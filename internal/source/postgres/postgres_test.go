@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 )
@@ -18,6 +19,25 @@ func TestInvalidConfiguration(t *testing.T) {
 		valid + ", sortable: true":                                                 `a field "time"`,
 		valid + ", colums: {}":                                                     `"columns"`,
 	})
+}
+
+func TestRemoteHostRequiresVerifiedTLS(t *testing.T) {
+	t.Setenv("PGSSLMODE", "")
+	for dsn, isVerified := range map[string]bool{
+		"postgres://reader:secret@db.example:5432/tickets":       true,
+		"postgres://reader@db.example/tickets?connect_timeout=3": true,
+		"postgresql://reader@127.0.0.1,db.example/tickets":       true,
+		"host=db.example dbname=tickets":                         true,
+		"postgres://reader@db.example/tickets?sslmode=disable":   false,
+		"host=db.example dbname=tickets sslmode = require":       false,
+		"postgres://reader@localhost/tickets":                    false,
+		"postgres://reader@/tickets?host=/var/run/postgresql":    false,
+	} {
+		parsed, err := parseDSN(dsn)
+		require.NoError(t, err, dsn)
+		assert.Equal(t, "tickets", parsed.Database, dsn)
+		assert.Equal(t, isVerified, parsed.TLSConfig != nil && !parsed.TLSConfig.InsecureSkipVerify, dsn)
+	}
 }
 
 func TestSplitFilter(t *testing.T) {

@@ -35,6 +35,10 @@ func TestServer(t *testing.T) {
 	t.Run("UnusualValues", f.testUnusualValues)
 	t.Run("Latin1", f.testLatin1)
 	t.Run("Failures", f.testFailures)
+	t.Run("ServerWithoutTLS", func(t *testing.T) {
+		subject := conformance.NewSubject(t, Open, strings.Replace(entry, "sslmode=disable", "sslmode=verify-full", 1))
+		conformance.RequireFailure(t, subject.OpenConnector(t), source.PageRequest{}, api.SourceUnreachable, "sslmode=disable")
+	})
 	t.Run("LostConnections", f.testLostConnections)
 	t.Run("LargeTable", f.testLargeTable)
 }

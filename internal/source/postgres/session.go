@@ -2,9 +2,11 @@ package postgres
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -46,7 +48,7 @@ type session struct {
 func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Config) (*session, error) {
 	connection, err := pgconn.ConnectConfig(ctx, connectionConfig)
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, classifyConnectError(err)
 	}
 	s := &session{connection: connection, connector: c}
 	if err := s.Ping(ctx); err != nil {
@@ -110,6 +112,18 @@ var failureBySQLState = map[string]source.Error{
 	"42P01": {Code: api.SourceUnreachable, Detail: "the table was removed or renamed"},
 	"53300": {Code: api.SourceRateLimited, Detail: "the server has no free connection; lower limits.max_concurrency"},
 	"57014": {Code: api.SourceTimeout, Detail: "the query was canceled; it may lack an index"},
+}
+
+// classifyConnectError names the settings of dsn for a failure of TLS.
+func classifyConnectError(err error) error {
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return source.Errorf(api.SourceUnreachable, "the TLS certificate cannot be verified; set sslrootcert or sslmode in dsn")
+	}
+	// The driver has no type for this error.
+	if strings.Contains(err.Error(), "server refused TLS") && !strings.Contains(err.Error(), "SQLSTATE") {
+		return source.Errorf(api.SourceUnreachable, "the server does not offer TLS; enable it, or set sslmode=disable in dsn")
+	}
+	return classifyError(err)
 }
 
 // classifyError leaves out the server's message, which may quote a value.

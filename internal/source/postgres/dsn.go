@@ -1,0 +1,41 @@
+package postgres
+
+import (
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+)
+
+var (
+	sslModePattern = regexp.MustCompile(`(^|[\s?&])sslmode\s*=`)
+	urlPattern     = regexp.MustCompile(`^postgres(ql)?://`)
+)
+
+// parseDSN defaults to sslmode=verify-full if a host is remote. The default of libpq, prefer, accepts any certificate
+// and falls back on plain text.
+func parseDSN(dsn string) (*pgconn.Config, error) {
+	parsed, err := pgconn.ParseConfig(dsn)
+	if err != nil || sslModePattern.MatchString(dsn) || os.Getenv("PGSSLMODE") != "" {
+		return parsed, err
+	}
+	isRemote := func(server *pgconn.FallbackConfig) bool {
+		network, _ := pgconn.NetworkAddress(server.Host, server.Port)
+		return network != "unix" && !config.IsLoopbackHost(server.Host)
+	}
+	if !isRemote(&pgconn.FallbackConfig{Host: parsed.Host}) && !slices.ContainsFunc(parsed.Fallbacks, isRemote) {
+		return parsed, nil
+	}
+	separator := " "
+	if urlPattern.MatchString(dsn) {
+		// A password may hold a question mark.
+		if separator = "?"; strings.Contains(dsn[strings.Index(dsn, "@")+1:], "?") {
+			separator = "&"
+		}
+	}
+	return pgconn.ParseConfig(strings.TrimRight(dsn, "&") + separator + "sslmode=verify-full")
+}

@@ -6,6 +6,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 )
 
+// scalarsPath selects the scalars of a JSON value at any depth. In the text of an object, an escape such as \n would
+// become part of the next word.
+const scalarsPath = `strict $.** ? (@.type() != "object" && @.type() != "array")`
+
 // field is a member with its column. A row shows the value that a condition compares, so that the server and the
 // engine agree whatever the type of the column.
 type field struct {
@@ -23,7 +27,7 @@ func (f field) formatElements() string {
 	case f.column.IsArray:
 		return fmt.Sprintf("(SELECT unnest(%s)) AS elements(element)", name)
 	case f.isJSON():
-		return fmt.Sprintf("(SELECT jsonb_path_query(%s::jsonb, 'lax $[*]') #>> '{}') AS elements(element)", name)
+		return fmt.Sprintf("(SELECT jsonb_path_query(%s::jsonb, '%s') #>> '{}') AS elements(element)", name, scalarsPath)
 	default:
 		return ""
 	}
@@ -42,6 +46,9 @@ func (f field) formatCast(value string) string {
 	case f.fieldType == query.Number:
 		// A direct cast would round a float to 15 digits.
 		return value + "::text::numeric"
+	case f.column.hasType("inet"):
+		// A cast would append the netmask to the address of a host.
+		return "abbrev(" + value + ")"
 	case !f.column.IsDeterministic:
 		return value + `::text COLLATE "C"`
 	default:
@@ -72,7 +79,7 @@ func (f field) formatJSON() string {
 	}
 	array := fmt.Sprintf("to_json(ARRAY(SELECT %s FROM %s))", f.formatOutput("element"), elements)
 	if f.isJSON() {
-		return fmt.Sprintf("CASE jsonb_typeof(%s::jsonb) WHEN 'array' THEN %[2]s ELSE %[2]s -> 0 END", name, array)
+		return fmt.Sprintf("CASE WHEN jsonb_typeof(%s::jsonb) IN ('array', 'object') THEN %[2]s ELSE %[2]s -> 0 END", name, array)
 	}
 	return fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %s END", name, array)
 }

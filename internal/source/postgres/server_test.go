@@ -33,6 +33,7 @@ func TestServer(t *testing.T) {
 	t.Run("Conformance", func(t *testing.T) { conformance.Run(t, conformance.NewSubject(t, Open, entry)) })
 	t.Run("ColumnTypes", f.testColumnTypes)
 	t.Run("UnusualValues", f.testUnusualValues)
+	t.Run("StructuredValues", f.testStructuredValues)
 	t.Run("Latin1", f.testLatin1)
 	t.Run("Failures", f.testFailures)
 	t.Run("ServerWithoutTLS", func(t *testing.T) {
@@ -83,6 +84,17 @@ fields: {id: {type: number}, state: {type: keyword}, done: {type: keyword}, rank
 	rows := conformance.ReadRows(t, subject.OpenConnector(t), source.PageRequest{})
 	assert.Equal(t, `{"id":"-1.5","big":123456789012345678901234567890.5,"done":"true","grid":[1,2,3,null],"rank":"7",`+
 		`"ratio":0.30000000000000004,"state":"Open","time":"2024-03-01T07:00:00.000001Z","details":{"a": [1]}}`, string(rows[0].JSON))
+	conformance.RunOnAnyRows(t, subject)
+}
+
+func (f fixture) testStructuredValues(t *testing.T) {
+	f.Execute(t, `CREATE TABLE structured (id int, details json, address inet);
+		INSERT INTO structured VALUES (1, '{"notes": [{"text": "first\nzebra"}, null], "count": 7}', '10.0.0.1'), (2, '{}', '10.0.0.0/8')`)
+	subject := f.newSubject(t, "table: structured\nid_column: id\nfields: {details: {type: text}, address: {type: keyword}}")
+	connector := subject.OpenConnector(t)
+	for _, text := range []string{"zebra", "address:10.0.0.1", `NOT address:"10.0.0.0/8"`} {
+		assert.Equal(t, []string{"1"}, conformance.SearchIDs(t, connector, text), text)
+	}
 	conformance.RunOnAnyRows(t, subject)
 }
 

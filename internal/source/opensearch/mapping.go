@@ -32,6 +32,8 @@ type property struct {
 	Index       *bool               `json:"index"`
 	Enabled     *bool               `json:"enabled"`
 	Dynamic     any                 `json:"dynamic"`
+	CopyTo      []string            `json:"copy_to"`
+	Source      sourceFilter        `json:"_source"`
 	Properties  map[string]property `json:"properties"`
 	Fields      map[string]property `json:"fields"`
 }
@@ -121,6 +123,14 @@ func (c *connector) buildMapping(indexes []indexDescription) (*mapping, error) {
 	m := &mapping{fieldByPath: map[string]indexedField{}, sortPath: c.options.IDField, compareIDs: strings.Compare, loadTime: time.Now()}
 	for _, member := range c.members {
 		m.fieldByPath[member.path] = describeCommonField(indexes, member.path)
+		if member.name == "id" || m.hasIndexedTime(member) {
+			continue
+		}
+		for _, index := range indexes {
+			if cause := index.explainAbsence(member.path); cause != "" {
+				return nil, source.Errorf(api.SourceInvalidResponse, "the values of %q are not in _source, because it is %s", member.path, cause)
+			}
+		}
 	}
 	switch id := describeCommonField(indexes, c.options.IDField); {
 	case id.isInteger():

@@ -8,7 +8,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
 )
 
-const searchParameters = "allow_partial_search_results=false&allow_no_indices=false" +
+// searchParameters makes a closed index under a pattern a failure. By default its documents are left out.
+const searchParameters = "allow_partial_search_results=false&allow_no_indices=false&expand_wildcards=open,closed" +
 	"&filter_path=timed_out,_shards,_clusters,hits.hits._source,hits.hits.fields,hits.hits.sort"
 
 // timeFormat renders a doc value in RFC 3339, whatever the format of the field.

@@ -79,6 +79,13 @@ func (f fixture) testSeveralIndexes(t *testing.T) {
 
 func (f fixture) testFailures(t *testing.T) {
 	f.IndexDocuments(t, "faulty", []string{`{"same": 1, "name": "a", "number": 1}`, `{"same": 1, "body": "` + strings.Repeat("x ", 50_000) + `"}`})
+	f.Send(t, http.MethodPut, "/derived", `{"mappings": {"_source": {"excludes": ["content"]}, "properties": {"all": {"type": "text"},
+		"title": {"type": "text", "copy_to": "all", "fields": {"raw": {"type": "keyword"}}}, "name": {"type": "alias", "path": "title"}}}}`)
+	for _, index := range []string{"archive-1", "archive-2"} {
+		f.IndexDocuments(t, index, []string{`{}`})
+	}
+	f.Send(t, http.MethodPost, "/archive-1/_close", "")
+	const derived = "index: derived\nid_field: _id\nfields: {body: {type: text}}\npaths:\n  body: "
 	for _, test := range []struct {
 		keys   string
 		code   api.SourceCode
@@ -86,6 +93,11 @@ func (f fixture) testFailures(t *testing.T) {
 	}{
 		{"index: absent\nid_field: id", api.SourceInvalidResponse, "index_not_found_exception"},
 		{"index: absent-*\nid_field: id", api.SourceInvalidResponse, "no index matches"},
+		{"index: archive-*\nid_field: _id", api.SourceInvalidResponse, "index_closed_exception"},
+		{derived + "content.text", api.SourceInvalidResponse, "left out by the mapping"},
+		{derived + "title.raw", api.SourceInvalidResponse, "a multi-field"},
+		{derived + "name", api.SourceInvalidResponse, "an alias"},
+		{derived + "all", api.SourceInvalidResponse, "copy_to"},
 		{"index: faulty\nid_field: absent", api.SourceInvalidResponse, "is not a keyword or an integer"},
 		{"index: faulty\nid_field: same", api.SourceCursorLoop, "must be unique"},
 		{"index: faulty\nid_field: name", api.SourceInvalidResponse, "lacks id_field"},

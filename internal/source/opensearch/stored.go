@@ -1,0 +1,55 @@
+package opensearch
+
+import (
+	"path"
+	"slices"
+	"strings"
+)
+
+// sourceFilter is the member _source of a mapping.
+type sourceFilter struct {
+	Includes []string `json:"includes"`
+	Excludes []string `json:"excludes"`
+}
+
+// explainAbsence says why documents can match on fieldPath without showing its values, or returns "". The engine would
+// reject those matches, because it filters the rows again.
+func (d indexDescription) explainAbsence(fieldPath string) string {
+	filter := d.Mappings.Source
+	if matchesAnyPattern(filter.Excludes, fieldPath) || (len(filter.Includes) > 0 && !matchesAnyPattern(filter.Includes, fieldPath)) {
+		return "left out by the mapping"
+	}
+	current := d.Mappings
+	for name := range strings.SplitSeq(fieldPath, ".") {
+		if _, isMultiField := current.Fields[name]; isMultiField {
+			return "a multi-field; name its parent in paths"
+		}
+		current = current.Properties[name]
+	}
+	switch {
+	case current.Type == "alias":
+		return "an alias; name its target in paths"
+	case d.Mappings.copiesTo(fieldPath):
+		return "a target of copy_to; declare the fields that are copied"
+	default:
+		return ""
+	}
+}
+
+// matchesAnyPattern reports whether a wildcard pattern matches fieldPath or an object that holds it.
+func matchesAnyPattern(patterns []string, fieldPath string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		isMatch, _ := path.Match(pattern, fieldPath) // A malformed pattern matches nothing.
+		isInside, _ := path.Match(pattern+".*", fieldPath)
+		return isMatch || isInside
+	})
+}
+
+func (p property) copiesTo(fieldPath string) bool {
+	for _, child := range p.Properties {
+		if slices.Contains(child.CopyTo, fieldPath) || child.copiesTo(fieldPath) {
+			return true
+		}
+	}
+	return false
+}

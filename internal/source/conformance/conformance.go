@@ -29,6 +29,8 @@ type Opener = func(*config.Source, source.Environment) (source.Connector, error)
 type Subject struct {
 	Settings *config.Source
 	Open     Opener
+	// IsSlow selects fewer requests, for a server whose connector also runs the whole suite against a mock.
+	IsSlow bool
 }
 
 var environment = source.Environment{FleetSize: 1, Timeout: 30 * time.Second}
@@ -110,7 +112,11 @@ func (s *suite) testPageSizes(t *testing.T, order source.Order) {
 	connector := s.OpenConnector(t)
 	expected := ReadRows(t, connector, source.PageRequest{Order: order})
 	require.ElementsMatch(t, listJSON(s.rows), listJSON(expected))
-	for _, limit := range []int{1, 2, 7, 50, len(expected) - 1, len(expected), len(expected) + 1} {
+	limits := []int{1, 2, 7, 50, len(expected) - 1, len(expected), len(expected) + 1}
+	if s.IsSlow {
+		limits = limits[2:]
+	}
+	for _, limit := range limits {
 		request := source.PageRequest{Order: order, Limit: min(max(1, limit), s.capabilities.MaxPageSize)}
 		require.Equal(t, listJSON(expected), listJSON(ReadRows(t, connector, request)), "limit %d", request.Limit)
 	}
@@ -171,7 +177,7 @@ func (s *suite) testPushdown(t *testing.T) {
 	for index, text := range generateQueries(s.capabilities.Schema, s.rows) {
 		filter := BindQuery(t, text, s.capabilities.Schema)
 		pushed, residual := SplitFilter(connector, filter)
-		if pushed.Kind == query.KindTrue || pushed.Kind == query.KindFalse {
+		if pushed.Kind == query.KindTrue || pushed.Kind == query.KindFalse || (s.IsSlow && index%7 > 1) {
 			continue
 		}
 		request := source.PageRequest{Filter: pushed, Order: orders[index%len(orders)]}

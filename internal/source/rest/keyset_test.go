@@ -31,10 +31,9 @@ fields: {title: {type: text}, time: {type: time, pushdown: inexact}}
 func startTimeKeysetAPI(t *testing.T, documents *[]document) *mockAPI {
 	return startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
 		parameters := request.URL.Query()
+		afterID, from, to := readInteger(request, "after_id"), int64(readInteger(request, "from")), int64(readInteger(request, "to"))
 		matches := filterDocuments(*documents, func(entry document) bool {
-			return entry.Number > readInteger(request, "after_id") &&
-				entry.Time.After(time.Unix(int64(readInteger(request, "from"))-1, 0)) &&
-				(!parameters.Has("to") || !entry.Time.After(time.Unix(int64(readInteger(request, "to")), 0)))
+			return entry.Number > afterID && entry.Time.After(time.Unix(from-1, 0)) && (to == 0 || !entry.Time.After(time.Unix(to, 0)))
 		})
 		if parameters.Has("sort") {
 			matches = sortByTime(matches, parameters.Get("sort") == "desc")
@@ -60,11 +59,13 @@ func listNumbers(documents []document) []string {
 }
 
 func TestConformanceOfTimeKeyset(t *testing.T) {
+	t.Parallel()
 	documents := listTimedDocuments()
 	runConformance(t, startTimeKeysetAPI(t, &documents).url, timeKeysetEntry)
 }
 
 func TestTimeKeysetResumesAfterEveryRowOfLargeTies(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	var documents []document
 	opened := openConnector(t, startTimeKeysetAPI(t, &documents).url, timeKeysetEntry)
@@ -85,6 +86,7 @@ func TestTimeKeysetResumesAfterEveryRowOfLargeTies(t *testing.T) {
 }
 
 func TestTimeKeysetIsExactOrRefusesAfterDeletions(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	var documents []document
 	opened := openConnector(t, startTimeKeysetAPI(t, &documents).url, timeKeysetEntry)

@@ -150,7 +150,7 @@ func requireFailure(t testing.TB, err error, expectedCode api.SourceCode, expect
 }
 
 func readInteger(request *http.Request, name string) int {
-	number, _ := strconv.Atoi(request.URL.Query().Get(name))
+	number, _ := strconv.Atoi(request.FormValue(name))
 	return number
 }
 

@@ -70,6 +70,7 @@ const (
 )
 
 func TestConformanceOfPagingStyles(t *testing.T) {
+	t.Parallel()
 	for name, entry := range map[string]string{
 		"cursor":            cursorPaging + plainResponse,
 		"cursor with flag":  cursorRequest + "paging: {type: cursor, next: mark, has_more: has_more, variable_limit: true}\n" + plainResponse,

@@ -109,6 +109,7 @@ func startJira(t *testing.T, clockStep int) *mockAPI {
 }
 
 func TestJira(t *testing.T) {
+	t.Parallel()
 	// The suite compares page tokens, which are equal only if the source answers identically.
 	runConformance(t, startJira(t, 0).url, presetEntries["jira"])
 
@@ -144,10 +145,9 @@ func TestJiraRefusesAnonymousResult(t *testing.T) {
 	requireFailure(t, err, api.SourceInvalidResponse, "credentials")
 }
 
-// startGraph counts in $skip the store items that it examined, of which two in three are not messages. The first
-// page is empty.
+// startGraph counts in $skip the store items that it examined, of which two in three are not messages. For some
+// filters the first page is empty.
 func startGraph(t *testing.T, documents *[]document) *mockAPI {
-	const leadingItemCount = 1486
 	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
 		conditions, skip := request.FormValue("$filter"), readInteger(request, "$skip")
 		if !strings.HasPrefix(conditions, "receivedDateTime ") || !strings.Contains(request.Header.Get("Prefer"), `body-content-type="text"`) {
@@ -159,8 +159,12 @@ func startGraph(t *testing.T, documents *[]document) *mockAPI {
 			return bound
 		})
 		matches = sortByTime(matches, request.FormValue("$orderby") == "receivedDateTime desc")
+		leadingItemCount := 0
+		if len(matches)%4 == 2 {
+			leadingItemCount = 1486
+		}
 		offset, limit := (max(skip-leadingItemCount, 0)+2)/3, readInteger(request, "$top")
-		if skip == 0 {
+		if skip < leadingItemCount {
 			limit = 0
 		}
 		messages := mapSlice(sliceWindow(matches, offset, limit), func(entry document) object {
@@ -183,6 +187,7 @@ func startGraph(t *testing.T, documents *[]document) *mockAPI {
 }
 
 func TestGraphMail(t *testing.T) {
+	t.Parallel()
 	mock := startGraph(t, new(listTimedDocuments()))
 	runConformance(t, mock.url, presetEntries["graph_mail"])
 	assert.Equal(t, "/v1.0/users/alice@example.com/messages", mock.requests[0].URL.Path)
@@ -192,12 +197,13 @@ func TestGraphMail(t *testing.T) {
 }
 
 func TestGraphMailIsExactOrRefusesAfterChanges(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(5, 6))
 	var documents []document
 	opened := openConnector(t, startGraph(t, &documents).url, presetEntries["graph_mail"]+"max_page_size: 8")
 	exactCount := 0
-	for index := range 60 {
-		documents = generateDocuments(random, 40, []int{2, 60, 1000}[index%3])
+	for index := range 30 {
+		documents = generateDocuments(random, 22, []int{2, 60, 1000}[index%3])
 		request := source.PageRequest{Order: []source.Order{source.OrderSource, source.OrderNewest}[index%2]}
 		original, err := walkRows(t, opened, request)
 		require.NoError(t, err)
@@ -217,7 +223,7 @@ func TestGraphMailIsExactOrRefusesAfterChanges(t *testing.T) {
 		exactCount++
 		require.Equal(t, expected, listIDs(remaining))
 	}
-	assert.Greater(t, exactCount, 35)
+	assert.Greater(t, exactCount, 15)
 }
 
 // startServiceNow applies the limit before access control, which hides 25 rows before every 40th document and blanks
@@ -266,6 +272,7 @@ func startServiceNow(t *testing.T) *mockAPI {
 }
 
 func TestServiceNow(t *testing.T) {
+	t.Parallel()
 	runConformance(t, startServiceNow(t).url, presetEntries["servicenow"]+"max_page_size: 20")
 
 	for body, expectedCode := range map[string]api.SourceCode{

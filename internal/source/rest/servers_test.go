@@ -3,6 +3,11 @@
 package rest
 
 import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -22,6 +27,26 @@ func formatGiteaEntry(server *testserver.Gitea) string {
 	return presetEntries["gitea"] + "credentials: {bearer: {token: " + server.Token + "}}\n"
 }
 
+// startCachingProxy sends each distinct GET to the server at address once. The conformance suite repeats most of its
+// requests, and these servers spend up to 300 ms on one.
+func startCachingProxy(t *testing.T, address string) string {
+	target, err := url.Parse(address)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	replyByURI := map[string]*httptest.ResponseRecorder{}
+	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		reply := replyByURI[request.RequestURI]
+		if reply == nil {
+			reply = httptest.NewRecorder()
+			proxy.ServeHTTP(reply, request.WithContext(t.Context()))
+			replyByURI[request.RequestURI] = reply
+		}
+		maps.Copy(writer.Header(), reply.Header())
+		writer.WriteHeader(reply.Code)
+		return reply.Body.String()
+	}).url
+}
+
 // requireWholeSource checks that a walk and a count both cover the documents, closed issues included.
 func requireWholeSource(t *testing.T, opened source.Connector) {
 	t.Helper()
@@ -37,7 +62,9 @@ func requireWholeSource(t *testing.T, opened source.Connector) {
 func TestRedmine(t *testing.T) {
 	t.Parallel()
 	address := "http://" + testserver.StartRedmine(t, conformance.ListDocuments()).Address()
-	t.Run("conformance", func(t *testing.T) { runConformance(t, address, redmineEntry) })
+	t.Run("conformance", func(t *testing.T) {
+		conformance.Run(t, conformance.Subject{Settings: parseSettings(t, startCachingProxy(t, address), redmineEntry), Open: Open, IsSlow: true})
+	})
 	t.Run("clamped limit", func(t *testing.T) {
 		requireWholeSource(t, openConnector(t, address, redmineEntry+"max_page_size: 500"))
 	})
@@ -61,7 +88,7 @@ func TestGitea(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartGitea(t, conformance.ListDocuments())
 	address, entry := "http://"+server.Address(), formatGiteaEntry(server)
-	t.Run("conformance", func(t *testing.T) { runConformance(t, address, entry) })
+	t.Run("conformance", func(t *testing.T) { runConformance(t, startCachingProxy(t, address), entry) })
 	t.Run("closed issues", func(t *testing.T) { requireWholeSource(t, openConnector(t, address, entry)) })
 	t.Run("clamped limit", func(t *testing.T) {
 		_, err := walkRows(t, openConnector(t, address, entry+"max_page_size: 100"), source.PageRequest{})

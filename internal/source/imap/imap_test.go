@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/emersion/go-imap/v2"
@@ -139,6 +140,21 @@ func TestFaultyServer(t *testing.T) {
 		server := scriptedServer{uids: []imap.UID{5}, editReply: strings.NewReplacer(test.original, test.replacement).Replace}
 		conformance.RequireFailure(t, server.openConnector(t), source.PageRequest{}, test.expected, "")
 	}
+}
+
+func TestResumeAfterLostConnection(t *testing.T) {
+	var isDown atomic.Bool
+	connector := scriptedServer{uids: []imap.UID{5, 6}, editReply: func(reply string) string {
+		if isDown.Swap(false) {
+			return "* BYE shutting down\r\n*"
+		}
+		return reply
+	}}.openConnector(t)
+	_, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Limit: 1})
+	require.NoError(t, err)
+	isDown.Store(true)
+	conformance.RequireFailure(t, connector, source.PageRequest{Cursor: next}, api.SourceUnreachable, "")
+	assert.Equal(t, []string{"6"}, conformance.ListIDs(conformance.ReadRows(t, connector, source.PageRequest{Cursor: next})))
 }
 
 func FuzzCursor(f *testing.F) {

@@ -98,6 +98,11 @@ func TestShortenedRowMatchesLikeTheMessage(t *testing.T) {
 	}
 }
 
+func TestReplyWithoutRequestedPartIsRetried(t *testing.T) {
+	m := message{missingParts: []textPart{{section: imap.FetchItemBodySection{Part: []int{2}}}}}
+	require.ErrorIs(t, m.setParts(map[string][]byte{}), errMissingItems)
+}
+
 func TestParseDate(t *testing.T) {
 	for value, expected := range map[string]string{
 		"Fri, 1 Mar 2024 00:30:00 +1400":  "2024-02-29T10:30:00Z",

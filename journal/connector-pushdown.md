@@ -33,7 +33,8 @@ selectors, which the matcher ignores, are now a separate condition that accepts 
 - **An imported mailbox defeated the date filter.** A message without a valid Date header has its arrival time, so the
   first criteria were "sent in range OR arrived in range". The test mailbox's arrival dates are later than its Date
   headers, and `time>2002-09-30` returned all 6,046 messages for 931 matches. With "and has no valid sent date" it
-  returns 997. A server that reads a Date header that we reject can now omit that message from the range of its arrival.
+  returns 997. A server that reads a Date header that we reject can now omit that message from the range of its arrival
+  (connector-review.md narrows this).
   On the corpus, Dovecot's SORT and our parser put all messages in the same order.
 - **OpenSearch 3.5 did not answer** within six minutes during a walk by a `date_nanos` field whose missing values sorted
   as the smallest long. Missing values of that type now sort as 0.

@@ -31,6 +31,9 @@ The presets for Gitea and ServiceNow, the credentials code and the run-ahead cur
 
 Passages are elements of an array, because any separator in one string either lets a phrase match across it or is a word.
 
+On the SpamAssassin public corpus, all 6,046 messages are read in each order. Three date ranges and two text queries give the
+same counts with pushdown on and off, and with `max_row_bytes: 16KiB`.
+
 ## Graph
 
 An overlap with a stored `$skip` was rejected on paper: rows do not show their index among the store items, so no overlap

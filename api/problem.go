@@ -67,7 +67,7 @@ type SourceFailure struct {
 }
 
 // Problem is an RFC 9457 error body.
-type Problem struct {
+type Problem struct { //nolint:errname // RFC 9457 names it, and clients also use it as a plain body.
 	Title   string          `json:"title"`
 	Status  int             `json:"status"`
 	Code    ErrorCode       `json:"code"`

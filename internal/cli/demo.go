@@ -34,7 +34,7 @@ func newDemoCommand() *cobra.Command {
 			return demo.Run(command.Context(), options, command.OutOrStdout())
 		},
 	}
-	sources.register(command, federation.PresetMixed)
+	sources.register(command, federation.PresetDemo)
 	flags := command.Flags()
 	flags.StringVar(&options.BalancerAddress, "listen", "127.0.0.1:8080", "`HOST:PORT` of the balancer")
 	flags.IntVar(&options.EngineCount, "engines", 3, "number of engine nodes")

@@ -53,6 +53,19 @@ func TestPresetsSpanTheRoundTrips(t *testing.T) {
 	}
 }
 
+func TestDemoPresetScansOnlySmallSources(t *testing.T) {
+	federation, err := (&Spec{Preset: PresetDemo}).Resolve()
+	require.NoError(t, err)
+	scannedRowCount := 0
+	for _, source := range federation.Sources {
+		if source.FieldPushdown["text"] == PushdownNone {
+			scannedRowCount += source.Dataset.RowCount
+		}
+	}
+	assert.Positive(t, scannedRowCount)
+	assert.Less(t, scannedRowCount, 50_000)
+}
+
 func TestLaterLayersOverrideEarlierOnes(t *testing.T) {
 	directory := t.TempDir()
 	federation, err := Load(writeFile(t, directory, "federation.yaml", "\ufeff"+`
@@ -75,7 +88,7 @@ sources:
 
 func TestLoadNamesTheInvalidSetting(t *testing.T) {
 	for text, expected := range map[string]string{
-		"preset: big":                              `preset: "big" is not one of [uniform mixed uneven]`,
+		"preset: big":                              `preset: "big" is not one of [uniform mixed demo uneven]`,
 		"source_cuont: 3":                          "field source_cuont not found",
 		"defaults: {page_size: 3}":                 "source 0: defaults: field page_size not found",
 		"defaults: {cursor_style: raw}":            "cursor_bytes 16 is less than 20",

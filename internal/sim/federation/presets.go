@@ -2,6 +2,7 @@ package federation
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -19,12 +20,15 @@ const (
 	PresetUniform Preset = "uniform"
 	// PresetMixed sources differ in size, paging, cursors, pushdown, service time, compression and link.
 	PresetMixed Preset = "mixed"
+	// PresetDemo is PresetMixed in which only small sources have small pages or fields without pushdown, so that a
+	// search without matches ends.
+	PresetDemo Preset = "demo"
 	// PresetUneven is PresetUniform with one giant source in 20. Half of the others are empty and half are tiny.
 	PresetUneven Preset = "uneven"
 )
 
 // Presets lists every Preset.
-var Presets = []Preset{PresetUniform, PresetMixed, PresetUneven}
+var Presets = []Preset{PresetUniform, PresetMixed, PresetDemo, PresetUneven}
 
 func (s *Spec) buildPresetSources(sourceCount int) []Source {
 	random := rand.New(rand.NewPCG(s.Seed, 0))
@@ -49,6 +53,8 @@ func (s *Spec) buildPresetSources(sourceCount int) []Source {
 		switch s.Preset {
 		case PresetMixed:
 			applyMixedPreset(&sources[index], index)
+		case PresetDemo:
+			applyDemoPreset(&sources[index], index)
 		case PresetUneven:
 			applyUnevenPreset(&sources[index], index)
 		case PresetUniform:
@@ -85,6 +91,17 @@ func applyMixedPreset(source *Source, index int) {
 	source.Engine = map[string]any{"count": index%6 != 5}
 	source.Link.Jitter = source.Link.RoundTrip / 50
 	source.Link.MegabitsPerSecond = selectCyclically[float64](index/2, 1000, 200, 500)
+}
+
+// applyDemoPreset makes one source in four small. A scan of such a source takes at most three full pages.
+func applyDemoPreset(source *Source, index int) {
+	applyMixedPreset(source, index)
+	if index%4 == 1 {
+		source.Dataset.RowCount = 3 * source.MaxPageSize
+		return
+	}
+	source.MaxPageSize = 1000
+	maps.DeleteFunc(source.FieldPushdown, func(_, pushdown string) bool { return pushdown == PushdownNone })
 }
 
 func applyUnevenPreset(source *Source, index int) {

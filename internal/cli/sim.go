@@ -25,12 +25,12 @@ func newSimCommand() *cobra.Command {
 }
 
 // federationFlags selects the simulated sources.
-type federationFlags struct{ path, recordsDirectory, preset string }
+type federationFlags struct{ path, recordsPath, preset string }
 
 func (f *federationFlags) register(command *cobra.Command, defaultPreset federation.Preset) {
 	flags := command.Flags()
 	flags.StringVar(&f.path, "federation", "", "federation `FILE` that describes the sources")
-	flags.StringVar(&f.recordsDirectory, "records", "", "`DIRECTORY` whose .jsonl files are the sources")
+	flags.StringVar(&f.recordsPath, "records", "", "`PATH` of a JSON Lines file, or of a directory whose .jsonl files are the sources")
 	flags.StringVar(&f.preset, "preset", string(defaultPreset), fmt.Sprintf("60 generated sources, one of %v", federation.Presets))
 	command.MarkFlagsMutuallyExclusive("federation", "records", "preset")
 }
@@ -40,8 +40,8 @@ func (f *federationFlags) loadFederation() (_ *federation.Federation, err error)
 		return federation.Load(f.path)
 	}
 	spec := &federation.Spec{Preset: federation.Preset(f.preset)}
-	if f.recordsDirectory != "" {
-		if spec, err = federation.BuildRecordsSpec(f.recordsDirectory); err != nil {
+	if f.recordsPath != "" {
+		if spec, err = federation.BuildRecordsSpec(f.recordsPath); err != nil {
 			return nil, err
 		}
 	}

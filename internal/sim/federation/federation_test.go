@@ -122,3 +122,12 @@ func TestRecordsDirectoryBecomesAFederation(t *testing.T) {
 	assert.Equal(t, []string{"My-Mailmap[amount:number note:text]", "My-Mail-2map[note:text]", "recordsmap[]"}, actual)
 	checkFederation(t, federation)
 }
+
+func TestRecordsFileBecomesOneSource(t *testing.T) {
+	directory := t.TempDir()
+	writeFile(t, directory, "other.jsonl", "{}")
+	spec, err := BuildRecordsSpec(writeFile(t, directory, "notes.jsonl", `{"note":"one"}`))
+	require.NoError(t, err)
+	require.Len(t, spec.Sources, 1)
+	assert.Equal(t, "notes", spec.Sources[0]["name"])
+}

@@ -21,10 +21,10 @@ const (
 
 var invalidNameCharacters = regexp.MustCompile(`^[^A-Za-z0-9]+|[^A-Za-z0-9._-]+`)
 
-// BuildRecordsSpec returns a spec with one source for each .jsonl or .ndjson file in directory. It validates every
-// file, and infers one type for each field from the values in all of them.
-func BuildRecordsSpec(directory string) (*Spec, error) {
-	paths, err := listRecordFiles(directory)
+// BuildRecordsSpec returns a spec with one source for the file at recordsPath, or for each .jsonl or .ndjson file in
+// that directory. It validates every file, and infers one type for each field from the values in all of them.
+func BuildRecordsSpec(recordsPath string) (*Spec, error) {
+	paths, err := listRecordFiles(recordsPath)
 	if err != nil {
 		return nil, err
 	}
@@ -56,12 +56,15 @@ func BuildRecordsSpec(directory string) (*Spec, error) {
 	return spec, nil
 }
 
-func listRecordFiles(directory string) ([]string, error) {
-	directory, err := filepath.Abs(directory)
+func listRecordFiles(path string) ([]string, error) {
+	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(directory)
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		return []string{path}, nil
+	}
+	entries, err := os.ReadDir(path)
 	if err != nil {
 		return nil, err
 	}
@@ -69,11 +72,11 @@ func listRecordFiles(directory string) ([]string, error) {
 	for _, entry := range entries {
 		extension := strings.ToLower(filepath.Ext(entry.Name()))
 		if (extension == ".jsonl" || extension == ".ndjson") && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
-			paths = append(paths, filepath.Join(directory, entry.Name()))
+			paths = append(paths, filepath.Join(path, entry.Name()))
 		}
 	}
 	if len(paths) == 0 {
-		return nil, fmt.Errorf("directory %s has no .jsonl or .ndjson file", directory)
+		return nil, fmt.Errorf("directory %s has no .jsonl or .ndjson file", path)
 	}
 	return paths, nil
 }

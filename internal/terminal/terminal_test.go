@@ -2,7 +2,10 @@ package terminal
 
 import (
 	"encoding/json"
+	"net"
+	"net/url"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -54,4 +57,9 @@ func TestProgressShowsBarWhileTotalHolds(t *testing.T) {
 	progress.Update(300)
 	assert.NotContains(t, output.String(), "/200")
 	assert.Contains(t, output.String(), "Exporting")
+}
+
+func TestFormatErrorExplainsARefusedConnection(t *testing.T) {
+	refused := &net.OpError{Op: "dial", Addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 8080}, Err: syscall.ECONNREFUSED}
+	assert.Contains(t, FormatError(&url.Error{Op: "Post", Err: refused}, ""), "no server listens on 127.0.0.1:8080; check --server")
 }

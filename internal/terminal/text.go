@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strings"
+	"syscall"
 	"unicode"
 
 	"github.com/mattn/go-runewidth"
@@ -73,6 +75,9 @@ func WriteJSON(output io.Writer, value any) error {
 func FormatError(err error, query string) string {
 	if errors.Is(err, context.Canceled) {
 		return "interrupted"
+	}
+	if dialError, ok := errors.AsType[*net.OpError](err); ok && errors.Is(dialError, syscall.ECONNREFUSED) {
+		return fmt.Sprintf("no server listens on %s; check --server, or start one with fedsearch demo or fedsearch serve", dialError.Addr)
 	}
 	message := Sanitize(err.Error())
 	if problem, ok := errors.AsType[*api.Problem](err); ok {

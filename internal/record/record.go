@@ -24,7 +24,7 @@ var (
 	ErrTooDeep     = fmt.Errorf("JSON nesting exceeds %d levels", MaxDepth)
 	ErrNotObject   = errors.New("row is not a JSON object")
 	ErrMissingID   = errors.New(`row has no member "id" of type string`)
-	ErrInvalidTime = errors.New(`member "time" is not an RFC 3339 timestamp`)
+	ErrInvalidTime = errors.New(`member "time" is not an RFC 3339 timestamp such as 2024-03-01T08:00:00Z`)
 )
 
 // Member is one top-level member of a row.

@@ -12,12 +12,14 @@ import (
 	"text/template"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/fedsearch/fedsearch/internal/sim/cluster"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
 var instructions = template.Must(template.New("instructions").Parse(
-	`Ready in {{.Elapsed}}: {{.SourceCount}} sources at {{.MinRoundTrip}} to {{.MaxRoundTrip}}, {{.EngineCount}} engine nodes and a balancer.
+	`Ready in {{.Elapsed}}: {{.Sources}} at {{.MinRoundTrip}}{{if ne .MinRoundTrip .MaxRoundTrip}} to {{.MaxRoundTrip}}{{end}}, {{.Engines}} and a balancer.
 
 Open {{.URL}} in a browser, or search:
 
@@ -47,7 +49,8 @@ const processTableName = "processes.tsv"
 // Run starts a cluster with a balancer, prints instructions to output, and stops the cluster when ctx is done.
 func Run(ctx context.Context, options cluster.Options, output io.Writer) (err error) {
 	startTime := time.Now()
-	fmt.Fprintf(output, "Starting %d sources and %d engine nodes...\n", len(options.Federation.Sources), options.EngineCount)
+	fmt.Fprintf(output, "Starting %s and %s...\n",
+		english.Plural(len(options.Federation.Sources), "source", ""), english.Plural(options.EngineCount, "engine node", ""))
 	running, err := cluster.Start(ctx, options)
 	if err != nil {
 		return err
@@ -94,10 +97,10 @@ func printInstructions(output io.Writer, running *cluster.Cluster, sources []fed
 	}
 	return instructions.Execute(output, map[string]any{
 		"Elapsed":      elapsed.Round(10 * time.Millisecond),
-		"SourceCount":  len(sources),
+		"Sources":      english.Plural(len(sources), "source", ""),
 		"MinRoundTrip": minRoundTrip,
 		"MaxRoundTrip": maxRoundTrip,
-		"EngineCount":  len(running.Engines),
+		"Engines":      english.Plural(len(running.Engines), "engine node", ""),
 		"URL":          running.Balancer.GetURL(),
 		"Query":        query,
 		"Program":      os.Args[0],

@@ -27,7 +27,7 @@ at page sizes 1 and 7 a two-page cycle then delivered a duplicate.
 ## A bad cursor in the token
 
 A reply can hold good rows and a cursor that leads back. The page is served, and the token is poisoned: it stayed refused after
-the source was mended. The black-box tests found this.
+the source was fixed. The end-to-end tests found this.
 
 - *Replay from the start*, as for an expired cursor. It costs the depth of the walk before a still-looping source can even be
   reported, and with `allow_incomplete` it would hold up every other source. Not built.

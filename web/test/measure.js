@@ -71,7 +71,7 @@ async function measureRun(latency, bookmarkUrl) {
 }
 
 try {
-  await demo.start();
+  await demo.start({ preset: "mixed" });
   const { nextToken } = await demo.fetchRows({ query: QUERY }, 10_000);
   for (let run = 0; run < RUN_COUNT; run++) {
     const startTime = performance.now();

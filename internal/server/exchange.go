@@ -110,6 +110,9 @@ func (x *exchange) reportError(err error) {
 	case x.status != 0:
 	case isConnected:
 		x.writeProblem()
+		if x.problem.Code == api.CodeRequestTooLarge {
+			x.discardBody()
+		}
 	default:
 		x.status = statusClientClosed
 		// A client that closed only its sending side would otherwise read an empty response with status 200.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -19,6 +20,10 @@ const (
 	// maxLargeBodyCount slots. A request with a token is always small.
 	smallBodyBytes    = 8 << 10
 	maxLargeBodyCount = 16
+
+	// The bounds on reading a body that was refused as too large.
+	maxDiscardedBytes = 16 << 20
+	discardTimeout    = 2 * time.Second
 
 	jsonWhitespace = " \t\r\n"
 	byteOrderMark  = "\uFEFF"
@@ -75,6 +80,14 @@ func (x *exchange) readRequest(members []member) (*api.ExplainRequest, error) {
 		x.searchRequest = &request.SearchRequest
 	}
 	return request, err
+}
+
+// discardBody sends the response and then reads the rest of the request. Closing a connection with unread data
+// resets it, and a client that is still sending would see the reset instead of the response.
+func (x *exchange) discardBody() {
+	if x.flush() == nil && http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, x.request.Body, maxDiscardedBytes) // The response is complete either way.
+	}
 }
 
 func newTooLargeProblem() *api.Problem {

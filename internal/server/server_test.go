@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bufio"
 	"compress/gzip"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -161,5 +163,23 @@ func TestCompressionIsNegotiated(t *testing.T) {
 		actual, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		assert.Equal(t, expected, string(actual))
+	}
+}
+
+func TestClientThatSendsAWholeLargeBodyBeforeReadingGets413(t *testing.T) {
+	server := httptest.NewServer(newFixture())
+	defer server.Close()
+	for _, closesConnection := range []bool{true, false} {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		defer connection.Close()
+		request, err := http.NewRequest(http.MethodPost, server.URL+"/v1/search", strings.NewReader(strings.Repeat(" ", maxDiscardedBytes/2)))
+		require.NoError(t, err)
+		request.Close = closesConnection
+		require.NoError(t, request.Write(connection))
+		response, err := http.ReadResponse(bufio.NewReader(connection), request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/rawconn"
 )
 
 const (
@@ -70,7 +72,7 @@ func (s *HTTPServer) countConnection(_ net.Conn, state http.ConnState) {
 
 // Serve returns the failure of listener, or nil once ctx is done. It then goes on serving until Drain.
 func (s *HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
-	failure := make(chan error, 1)
+	failure, listener := make(chan error, 1), rawconn.WrapListener(listener)
 	go func() {
 		if s.server.TLSConfig != nil {
 			failure <- s.server.ServeTLS(listener, "", "")

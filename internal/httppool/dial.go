@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+
+	"github.com/fedsearch/fedsearch/internal/rawconn"
 )
 
 const (
@@ -23,17 +25,22 @@ var (
 func (o *Options) dial(ctx context.Context, protocol string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.DialTimeout)
 	defer cancel()
-	if o.URL.Scheme == "http" {
-		return new(net.Dialer).DialContext(ctx, "tcp", o.formatAddress())
-	}
-
-	dialer := tls.Dialer{Config: o.TLSConfig.Clone()}
-	dialer.Config.NextProtos = []string{protocolHTTP2, protocolHTTP1}
-	socket, err := dialer.DialContext(ctx, "tcp", o.formatAddress())
+	opened, err := new(net.Dialer).DialContext(ctx, "tcp", o.formatAddress())
 	if err != nil {
 		return nil, err
 	}
-	if cmp.Or(socket.(*tls.Conn).ConnectionState().NegotiatedProtocol, protocolHTTP1) == protocol {
+	if opened = rawconn.Wrap(opened); o.URL.Scheme == "http" {
+		return opened, nil
+	}
+
+	config := o.TLSConfig.Clone()
+	config.ServerName, config.NextProtos = cmp.Or(config.ServerName, o.URL.Hostname()), []string{protocolHTTP2, protocolHTTP1}
+	socket := tls.Client(opened, config)
+	if err := socket.HandshakeContext(ctx); err != nil {
+		_ = opened.Close()
+		return nil, err
+	}
+	if cmp.Or(socket.ConnectionState().NegotiatedProtocol, protocolHTTP1) == protocol {
 		return socket, nil
 	}
 	_ = socket.Close()

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/fedsearch/fedsearch/internal/rawconn"
 	"github.com/fedsearch/fedsearch/internal/sim/httpserve"
 )
 
@@ -56,7 +57,7 @@ func New(ctx context.Context, addresses []string) http.Handler {
 
 // Serve serves New(ctx, addresses) on listener until ctx is done.
 func Serve(ctx context.Context, listener net.Listener, addresses []string) error {
-	return httpserve.ServeUntilDone(ctx, &http.Server{Handler: New(ctx, addresses)}, listener)
+	return httpserve.ServeUntilDone(ctx, &http.Server{Handler: New(ctx, addresses)}, rawconn.WrapListener(listener))
 }
 
 // RoundTrip tries each node at most once, the ready ones first.

@@ -127,7 +127,7 @@ func (c *connection) deliverSegments() {
 	for buffers := c.collectDueSegments(); len(buffers) > 0; buffers = c.collectDueSegments() {
 		segmentCount := len(buffers)
 		c.mutex.Unlock()
-		_, err := buffers.WriteTo(c.Conn)
+		err := c.writeBuffers(buffers)
 		c.mutex.Lock()
 		if err != nil {
 			c.writeErr, segmentCount = err, len(c.queue)
@@ -144,6 +144,16 @@ func (c *connection) deliverSegments() {
 	} else if c.isClosed {
 		_ = c.closeInner() // Close has already returned.
 	}
+}
+
+// writeBuffers uses Write for a single buffer, because a vectored write bypasses package rawconn.
+func (c *connection) writeBuffers(buffers net.Buffers) (err error) {
+	if len(buffers) == 1 {
+		_, err = c.Conn.Write(buffers[0])
+	} else {
+		_, err = buffers.WriteTo(c.Conn)
+	}
+	return err
 }
 
 func (c *connection) collectDueSegments() net.Buffers {

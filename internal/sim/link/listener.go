@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/rawconn"
 )
 
 const (
@@ -56,7 +58,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if settings.drawLoss(2 * settings.HandshakeRoundTrips) {
 		handshake += synRetransmissionTimeout
 	}
-	return newConnection(inner, l, time.Now().Add(handshake)), nil
+	return newConnection(rawconn.Wrap(inner), l, time.Now().Add(handshake)), nil
 }
 
 // getActiveSettings returns the zero value while the link is off.

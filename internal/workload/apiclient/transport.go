@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+
+	"github.com/fedsearch/fedsearch/internal/rawconn"
 )
 
 // transport is an HTTP/1.1 client that does all its work on the caller's goroutine, and keeps every connection.
@@ -48,6 +50,7 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened = rawconn.Wrap(opened)
 	return t.exchange(&connection{Conn: opened, reader: bufio.NewReader(opened)}, request)
 }
 

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	windowBytes = 32 << 10
+	// windowBytes is the most that one read takes. Each read of a large reply gives up its slot of parseGate, and
+	// at 32 KiB those handoffs were a quarter of a saturated node's CPU time.
+	windowBytes = 128 << 10
 	// A reply may hold baseOverheadBytes outside its rows, and for each row its indentation and its cursor.
 	baseOverheadBytes = 1 << 20
 	rowOverheadBytes  = 64

@@ -1,7 +1,7 @@
 description: >
   A third of the nodes are killed at peak, behind the balancer.
   Target: p99 at most 700 ms, no wrong page.
-engines: {count: 6, cores: 3, balancer: true}
+engines: {count: 9, cores: 4, balancer: true}
 warm_up: 8s
 groups:
   - name: pages
@@ -14,4 +14,4 @@ groups:
       "custodian:$custodian heron": 1
       "otter -custodian:$custodian": 1
 faults:
-  - {at: 4s, for: 6s, action: kill, engines: [0, 3]}
+  - {at: 4s, for: 6s, action: kill, engines: [0, 3, 6]}

@@ -8,4 +8,17 @@ groups:
   - name: scans
     walks: 48
     start_page: 10
-    queries: {"text:zebra": 3, "text:zebra time>=2023-01-01": 1}
+    # Each time bound starts at other rows, so the walks do not all request the same few pages.
+    queries:
+      "text:zebra": 1
+      "text:zebra time>=2021-03-01": 1
+      "text:zebra time>=2021-06-01": 1
+      "text:zebra time>=2021-09-01": 1
+      "text:zebra time>=2021-12-01": 1
+      "text:zebra time>=2022-03-01": 1
+      "text:zebra time>=2022-06-01": 1
+      "text:zebra time>=2022-09-01": 1
+      "text:zebra time>=2022-12-01": 1
+      "text:zebra time>=2023-03-01": 1
+      "text:zebra time>=2023-06-01": 1
+      "text:zebra time>=2023-09-01": 1

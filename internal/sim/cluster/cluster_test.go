@@ -78,6 +78,7 @@ func TestNodesCanBeKilledRestartedAndPaused(t *testing.T) {
 	assert.Equal(t, strconv.Itoa(second.GetPID()), postText(t, running.Balancer.GetURL(), ""))
 	require.NoError(t, first.Restart(t.Context()))
 	require.NoError(t, second.Pause())
+	require.NoError(t, second.Pause(), "a second pause must not wait for another stop")
 	assert.Equal(t, strconv.Itoa(first.GetPID()), postText(t, running.Balancer.GetURL(), ""))
 	require.NoError(t, second.Resume())
 	assert.Equal(t, strconv.Itoa(second.GetPID()), postText(t, second.GetURL(), ""))

@@ -45,6 +45,8 @@ type Process struct {
 type execution struct {
 	process *os.Process
 	exited  chan struct{}
+	// isPaused is guarded by Process.mutex.
+	isPaused bool
 }
 
 // GetURL returns the base URL of the process.
@@ -59,11 +61,25 @@ func (p *Process) Kill() error { return p.stop(syscall.SIGKILL) }
 // Terminate sends SIGTERM and waits for the exit.
 func (p *Process) Terminate() error { return p.stop(syscall.SIGTERM) }
 
-// Pause sends SIGSTOP. The kernel still accepts connections for the process.
-func (p *Process) Pause() error { return p.getExecution().process.Signal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP and waits until every thread has stopped. The kernel still accepts connections for the process.
+func (p *Process) Pause() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.current.process.Signal(syscall.SIGSTOP); err != nil || p.current.isPaused {
+		return err
+	}
+	p.current.isPaused = true
+	_, err := syscall.Wait4(p.current.process.Pid, nil, syscall.WUNTRACED, nil)
+	return err
+}
 
 // Resume sends SIGCONT.
-func (p *Process) Resume() error { return p.getExecution().process.Signal(syscall.SIGCONT) }
+func (p *Process) Resume() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.current.isPaused = false
+	return p.current.process.Signal(syscall.SIGCONT)
+}
 
 // Restart kills the process if it is running, starts it on the same address, and waits until it is ready.
 func (p *Process) Restart(ctx context.Context) error {

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// ungatedBytes of each reply, about 50 microseconds of parsing, need no slot of parseGate.
+	// A reply needs no slot of parseGate until more than ungatedBytes, about 50 microseconds of parsing, have arrived.
 	ungatedBytes = 32 << 10
 	// maxBufferedEncodedBytes of a compressed reply are received before a decoder is taken. A decoder holds up to
 	// maxZstdWindowBytes, so only replies larger than this keep one while they wait on the network.

@@ -241,7 +241,7 @@ func TestGateIsHeldForParsingAndNotForReading(t *testing.T) {
 	body := strings.NewReader(buildReply(1000))
 	response := newResponse(readerFunc(func(buffer []byte) (int, error) {
 		assert.Empty(t, parseGate)
-		return body.Read(buffer)
+		return body.Read(buffer[:min(len(buffer), ungatedBytes)])
 	}), "")
 	defer response.Body.Close()
 	var slotCounts []int

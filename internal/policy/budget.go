@@ -1,13 +1,18 @@
 package policy
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // tokenScale is the fixed-point scale of a budget's balance.
 const tokenScale = 1000
 
-// budget is a token bucket that calls fill instead of time. It bounds extra requests to a ratio of the calls.
+// budget is a token bucket that calls fill. It bounds extra requests to a ratio of the calls.
 type budget struct {
-	balance            atomic.Int64
+	balance atomic.Int64
+	// refillTime is the Unix time in nanoseconds of the last refill.
+	refillTime         atomic.Int64
 	increment, maximum int64
 }
 
@@ -22,6 +27,18 @@ func newBudget(ratio float64, burst int64) *budget {
 func (b *budget) deposit() {
 	if b.balance.Load() < b.maximum {
 		b.balance.Add(b.increment)
+	}
+}
+
+// refill raises the balance to one token, at most once in each interval. Where calls are rare, deposits alone would
+// take many minutes to make up for one bad second.
+func (b *budget) refill(interval time.Duration) {
+	if b.hasToken() {
+		return
+	}
+	now, last := time.Now().UnixNano(), b.refillTime.Load()
+	if now-last >= int64(interval) && b.refillTime.CompareAndSwap(last, now) {
+		b.balance.Store(tokenScale)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	// budget is spent, only requests that are far overdue are hedged.
 	spuriousHedgeRatio = 0.004
 	spuriousHedgeBurst = 3
+	// spuriousHedgeInterval allows a node that sends a source few requests one spurious hedge this often.
+	spuriousHedgeInterval = 15 * time.Second
 
 	maxHedgeCount       = 2
 	minHedgeSampleCount = 4
@@ -46,6 +48,7 @@ func (p *Policy) planHedges(call Call) (hedgePlan, bool) {
 	}
 	p.hedgeBudget.deposit()
 	p.spuriousHedgeBudget.deposit()
+	p.spuriousHedgeBudget.refill(spuriousHedgeInterval)
 
 	overdue := max(estimate.median+max(estimate.median/10, 4*estimate.spread), minHedgeDelay)
 	// A late hedge ends overdue-Slack after the page's slowest reply. A fifth of the page's latency is tolerated.

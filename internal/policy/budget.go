@@ -1,18 +1,13 @@
 package policy
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "sync/atomic"
 
 // tokenScale is the fixed-point scale of a budget's balance.
 const tokenScale = 1000
 
-// budget is a token bucket that calls fill. It bounds extra requests to a ratio of the calls.
+// budget is a token bucket that calls fill instead of time. It bounds extra requests to a ratio of the calls.
 type budget struct {
-	balance atomic.Int64
-	// refillTime is the Unix time in nanoseconds of the last refill.
-	refillTime         atomic.Int64
+	balance            atomic.Int64
 	increment, maximum int64
 }
 
@@ -23,24 +18,19 @@ func newBudget(ratio float64, burst int64) *budget {
 	return b
 }
 
-// deposit credits one call. Concurrent deposits may exceed the maximum by one increment each.
-func (b *budget) deposit() {
-	if b.balance.Load() < b.maximum {
-		b.balance.Add(b.increment)
+// deposit credits one call.
+func (b *budget) deposit() { b.credit(b.increment) }
+
+func (b *budget) credit(amount int64) {
+	for balance := b.balance.Load(); balance < b.maximum; balance = b.balance.Load() {
+		if b.balance.CompareAndSwap(balance, min(balance+amount, b.maximum)) {
+			return
+		}
 	}
 }
 
-// refill raises the balance to one token, at most once in each interval. Where calls are rare, deposits alone would
-// take many minutes to make up for one bad second.
-func (b *budget) refill(interval time.Duration) {
-	if b.hasToken() {
-		return
-	}
-	now, last := time.Now().UnixNano(), b.refillTime.Load()
-	if now-last >= int64(interval) && b.refillTime.CompareAndSwap(last, now) {
-		b.balance.Store(tokenScale)
-	}
-}
+// refund credits a whole token.
+func (b *budget) refund() { b.credit(tokenScale) }
 
 // withdraw takes one token if there is one.
 func (b *budget) withdraw() bool {

@@ -18,8 +18,6 @@ const (
 	// budget is spent, only requests that are far overdue are hedged.
 	spuriousHedgeRatio = 0.004
 	spuriousHedgeBurst = 3
-	// spuriousHedgeInterval allows a node that sends a source few requests one spurious hedge this often.
-	spuriousHedgeInterval = 15 * time.Second
 
 	maxHedgeCount       = 2
 	minHedgeSampleCount = 4
@@ -38,6 +36,8 @@ type hedgePlan struct {
 	// firstDelay precedes the first late hedge, and interval each further one.
 	firstDelay, interval time.Duration
 	median               time.Duration
+	// isSteady is true if latencies vary so little that twice the median means a lost packet.
+	isSteady bool
 }
 
 // planHedges returns false if call must not be hedged.
@@ -48,7 +48,6 @@ func (p *Policy) planHedges(call Call) (hedgePlan, bool) {
 	}
 	p.hedgeBudget.deposit()
 	p.spuriousHedgeBudget.deposit()
-	p.spuriousHedgeBudget.refill(spuriousHedgeInterval)
 
 	overdue := max(estimate.median+max(estimate.median/10, 4*estimate.spread), minHedgeDelay)
 	// A late hedge ends overdue-Slack after the page's slowest reply. A fifth of the page's latency is tolerated.
@@ -58,7 +57,8 @@ func (p *Policy) planHedges(call Call) (hedgePlan, bool) {
 	}
 	// The slack is shared by the hedges, so that the second is in time too if the first is also lost.
 	firstDelay := max(overdue, call.Slack-overdue)
-	return hedgePlan{isEarly: isEarly, firstDelay: firstDelay, interval: overdue, median: estimate.median}, true
+	isSteady := estimate.spread < estimate.median/8
+	return hedgePlan{isEarly: isEarly, firstDelay: firstDelay, interval: overdue, median: estimate.median, isSteady: isSteady}, true
 }
 
 // hedgedRound is one request and its duplicates. The original runs on the caller's goroutine and each hedge on
@@ -92,12 +92,17 @@ func runHedged[T any](
 		return runAttempt(ctx, p, call, attempt)
 	}
 	round := &hedgedRound[T]{ctx: ctx, cancel: cancel, policy: p, call: call, plan: plan, attempt: attempt}
+	startTime := time.Now()
 	round.start()
 	value, err := runAttempt(ctx, p, call, attempt)
 	firstHedgeTime := round.stop()
 	if err == nil {
 		if !firstHedgeTime.IsZero() && time.Since(firstHedgeTime) < plan.median/2 {
 			p.spuriousHedgeBudget.charge()
+		} else if plan.isSteady && time.Since(startTime) >= 2*plan.median {
+			// A retransmission, which an earlier hedge would have beaten. One of 200 nodes sends a source so few
+			// requests that deposits alone would take twelve minutes to allow hedges again.
+			p.spuriousHedgeBudget.refund()
 		}
 		return value, nil
 	}
@@ -152,11 +157,13 @@ func (r *hedgedRound[T]) admitLateHedge() bool {
 		r.scheduleTimer(now, 2*lag)
 		return false
 	}
-	if !r.policy.hedgeBudget.hasToken() || !r.admitHedge() {
+	if hasToken := r.policy.hedgeBudget.withdraw(); !hasToken || !r.admitHedge() {
+		if hasToken {
+			r.policy.hedgeBudget.refund()
+		}
 		r.scheduleTimer(now, r.plan.interval)
 		return false
 	}
-	r.policy.hedgeBudget.charge()
 	r.lateHedgeCount++
 	if r.lateHedgeCount == 1 {
 		r.firstHedgeTime = now

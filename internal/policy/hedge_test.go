@@ -53,6 +53,18 @@ func TestHedgesStayWithinTheBudgetWhenTheSourceStalls(t *testing.T) {
 	})
 }
 
+func TestLostPacketRestoresPromptHedging(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newTrainedPolicy(config.HedgingLate, roundTrip)
+		for range spuriousHedgeBurst {
+			p.spuriousHedgeBudget.charge()
+		}
+		retransmitted, normal := reply{latency: 3 * roundTrip}, reply{latency: roundTrip}
+		assert.Equal(t, outcome{elapsed: retransmitted.latency}, execute(t, p, Call{}, newFakeSource(retransmitted, normal)))
+		assert.Equal(t, outcome{elapsed: 2*roundTrip + roundTrip/10}, execute(t, p, Call{}, newFakeSource(retransmitted, normal)))
+	})
+}
+
 // linkModel draws the latency of one exchange: a request of one packet and a reply of four.
 type linkModel struct {
 	lossProbability float64

@@ -77,7 +77,7 @@ func (p *prober) addAdvice(change, format string, arguments ...any) {
 	p.findings.addAdvice(p.settings.Name, change, format, arguments...)
 }
 
-// addFailure reports that activity failed with err. A failure that a retry could mend overrides change.
+// addFailure reports that activity failed with err. A failure that a retry could repair overrides change.
 func (p *prober) addFailure(activity, change string, err error) {
 	failure, isFailure := errors.AsType[*source.Error](err)
 	if !isFailure { // The text of an unknown error may hold row content.

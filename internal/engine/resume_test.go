@@ -73,12 +73,14 @@ func TestExpiredCursorIsRecovered(t *testing.T) {
 		sources := newTestSources(2, 1000, func(int, *testSource) {})
 		node := newTestEngine(t, sources)
 		bookmark := bookmarkAfter(t, node, 1000)
-		sources[1].intercept = func(reply *testReply) error {
-			if reply.request.Cursor.Valid {
-				return source.Errorf(api.SourceCursorExpired, "status 410")
+		sources[1].update(func() {
+			sources[1].intercept = func(reply *testReply) error {
+				if reply.request.Cursor.Valid {
+					return source.Errorf(api.SourceCursorExpired, "status 410")
+				}
+				return nil
 			}
-			return nil
-		}
+		})
 		_, err := search(t, node, bookmark)
 		requireSourceFailure(t, err, faultyName, api.SourceCursorExpired)
 	})

@@ -10,7 +10,7 @@ import (
 )
 
 // A cursor that leads back looks like any other until it is used, and by then a token may hold it. That token
-// would stay refused after the source is mended. So a stream that meets a loop reads on from the bad cursor until
+// would stay refused after the source is repaired. So a stream that meets a loop reads on from the bad cursor until
 // it passes the anchor row again, and takes the cursor that the source gives there now. A source that still loops
 // gives a bad one again, and the page is refused.
 
@@ -19,12 +19,13 @@ const (
 	maxLapReplies = 64
 	// maxOptionalLapReplies does so where the other sources' rows would wait for the search on every page.
 	maxOptionalLapReplies = 4
+	// maxRebuildReplies bounds the depth, in source pages, from which rebuildCursor reads again.
+	maxRebuildReplies = 128
 )
 
 // repairCursor returns an empty batch with a new cursor for the position, or cause if there is none.
 func (s *Stream) repairCursor(ctx context.Context, cause error) (*Batch, error) {
-	failure, isFailure := errors.AsType[*source.Error](cause)
-	if !isFailure || failure.Code != api.SourceCursorLoop || s.isRepaired ||
+	if !isLoop(cause) || s.isRepaired ||
 		s.Capabilities.CursorType != source.CursorOpaque || !s.position.Cursor.Valid || s.position.Skip > 0 {
 		return nil, cause
 	}
@@ -43,6 +44,38 @@ func (s *Stream) repairCursor(ctx context.Context, cause error) (*Batch, error) 
 	}
 	s.isRepaired = true
 	return newEmptyBatch(position), nil
+}
+
+// rebuildCursor answers a loop that a wrapper's guard reports. The state of that guard is in the cursor and may date
+// from before the source was repaired, so the stream is read again from its start. That must finish within this
+// call: a token from the middle of it could hold such a cursor again. It returns cause if the position is not found.
+func (s *Stream) rebuildCursor(ctx context.Context, cause error) (*Batch, error) {
+	_, isWrapped := s.Connector.(source.CursorWrapper)
+	rowCount := s.position.RowCount
+	if !isWrapped || !isLoop(cause) || s.isRepaired || !s.position.Cursor.Valid || rowCount == 0 || s.IsOptional ||
+		rowCount > maxRebuildReplies*int64(s.Capabilities.MaxPageSize) {
+		return nil, cause
+	}
+	position := s.position.Rewind()
+	for range 2 * maxRebuildReplies {
+		reply, err := s.fetchHashes(ctx, position.Cursor, int(position.Skip))
+		if err != nil || !reply.next.Valid {
+			return nil, preferLoop(cause, err)
+		}
+		if position.Skip <= int64(len(reply.hashes)) { // The next request reads this reply again and checks the anchor.
+			s.isRepaired = true
+			batch := newEmptyBatch(position)
+			s.commit(batch)
+			return batch, nil
+		}
+		position = position.moveCursor(reply.next, position.Skip-int64(len(reply.hashes)))
+	}
+	return nil, cause
+}
+
+func isLoop(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && failure.Code == api.SourceCursorLoop
 }
 
 // preferLoop returns loop unless err is a failure of the node and not of the source.

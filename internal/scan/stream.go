@@ -137,7 +137,7 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 		return s.startReplay(failure)
 	}
 	if err != nil {
-		return nil, err
+		return s.rebuildCursor(ctx, err)
 	}
 	batch, err := s.buildBatch(ctx, reply, inner)
 	if err != nil {

@@ -186,6 +186,9 @@ func (c walkCost) String() string {
 
 // TestPageCost holds the number of consecutive round trips and the load on the sources. With -v it prints them.
 func TestPageCost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
+	}
 	for _, current := range listCostCases() {
 		current.sourceCount, current.pageSize, current.pageCount = cmp.Or(current.sourceCount, 60), cmp.Or(current.pageSize, 50), cmp.Or(current.pageCount, 300)
 		current.query = cmp.Or(current.query, matchQuery)

@@ -95,7 +95,11 @@ func TestSimulation(t *testing.T) {
 		(*scenario).checkResumeAfterEveryRow, (*scenario).checkPrefetchChangesNoByte, (*scenario).checkRefusedPagesLoseNothing,
 		(*scenario).checkIncompletePagesLoseNothing, (*scenario).checkExportCheckpoints,
 	}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	endSeed := *firstSeed + *seedCount
+	if testing.Short() {
+		endSeed = *firstSeed + *seedCount/10
+	}
+	for seed := *firstSeed; seed < endSeed; seed++ {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

@@ -35,3 +35,11 @@ the source was fixed. The end-to-end tests found this.
   no token state. The last request ends exactly at that row, so a source that still loops gives its bad cursor again.
 
 `run-ahead-cursor.md` has the guard that catches every cycle before a duplicate.
+
+## A cursor that leads back once
+
+A reply that holds the anchor's short hash, from a source that does not loop, is either an overlap or chance. The first fix
+restarted the stream to find out. With short replies that replay crossed a page boundary, the next page met the same chance match
+and restarted again, and a walk over 68 healthy sources never ended. The repeated independent check found it. The replay is now only
+a question, asked within one step: is the row at the anchor's row count a different one with the same short hash? The position
+moves only if it is not.

@@ -241,3 +241,16 @@ func TestCursorThatLeadsBackOnceRepeatsNoRow(t *testing.T) {
 		require.Equal(t, expected[100:], requireWalk(t, node, bookmark))
 	}
 }
+
+// With this many sources the token keeps 12 bits of each hash, so chance matches are frequent.
+func TestChanceMatchesOfShortHashesStallNoWalk(t *testing.T) {
+	sources := newTestSources(68, 1200, func(index int, created *testSource) {
+		created.shorten = func(_, rowCount int) int { return min(rowCount, 10) }
+		for row := range created.rows {
+			created.rows[row].key += index * 100_000
+		}
+	})
+	names := requireWalk(t, newTestEngine(t, sources), api.SearchRequest{Query: "*", PageSize: new(500)})
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(names))), 68*1200)
+	require.Len(t, names, 68*1200)
+}

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -16,14 +15,7 @@ const (
 	// probeReplyCount is the number of further replies that are read to confirm a suspected loop. The first two
 	// repeat the limit of the suspect request, since a source may loop only at certain cursors.
 	probeReplyCount = 5
-	// maxCheckedReplayPages bounds the replay that errAnchorRepeated starts.
-	maxCheckedReplayPages = 12
 )
-
-// errAnchorRepeated means that a cursor seems to lead to rows that were consumed, although the source does not
-// loop. An opaque cursor that is really an offset does so after an insertion. Only a replay can tell this from a
-// chance match of the hash, and it also finds the position again.
-var errAnchorRepeated = errors.New("the anchor row may have been served again")
 
 // checkProgress rejects a batch that repeats rows of the stream, or that is out of order.
 func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, hasRepeat bool) (err error) {
@@ -112,11 +104,10 @@ func (s *Stream) checkSuspectRows(ctx context.Context, batch *Batch, reply *Repl
 	if err := s.confirmCycle(ctx, batch, reply); err != nil {
 		return err
 	}
-	if anchorIndex >= 0 && s.position.Skip == 0 && !s.isCursorFresh && s.Capabilities.CursorType == source.CursorOpaque &&
-		s.position.RowCount <= maxCheckedReplayPages*int64(s.Capabilities.MaxPageSize) {
-		return errAnchorRepeated
+	if anchorIndex < 0 || s.position.Skip > 0 || s.Capabilities.CursorType != source.CursorOpaque {
+		return nil
 	}
-	return nil
+	return s.confirmOverlap(ctx, batch.hashes[anchorIndex], anchorIndex)
 }
 
 func (s *Stream) findShortHash(hashes []uint64, short uint32) int {
@@ -125,7 +116,7 @@ func (s *Stream) findShortHash(hashes []uint64, short uint32) int {
 
 // isBeforeBound reports whether the stream's first row has a time that the walk has passed for this source.
 func (s *Stream) isBeforeBound(batch *Batch) bool {
-	return s.rowCount == 0 && batch.Instants != nil && batch.Instants[0].Micros != WalkStart && s.instant.Micros != WalkEnd && batch.Instants[0].Compare(s.instant) < 0
+	return s.rowCount == 0 && batch.Instants != nil && batch.Instants[0].Micros != WalkStart && batch.Instants[0].Compare(s.instant) < 0
 }
 
 // confirmRestart returns an error if the row with hash is the stream's first row.

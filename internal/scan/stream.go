@@ -142,8 +142,8 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 	batch, err := s.buildBatch(ctx, reply, inner)
 	if err != nil {
 		s.Transport.Release(reply.byteCount)
-		if errors.Is(err, errAnchorRepeated) {
-			return s.rewind(), nil
+		if overlap, ok := errors.AsType[*overlapError](err); ok {
+			return s.skipOverlap(overlap), nil
 		}
 		if batch, err = s.repairCursor(ctx, err); err != nil {
 			return nil, err
@@ -277,17 +277,11 @@ func (s *Stream) startReplay(failure *source.Error) (*Batch, error) {
 	if s.isCursorFresh || !s.position.Cursor.Valid || s.Capabilities.CursorType != source.CursorOpaque {
 		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
 	}
-	batch := s.rewind()
-	batch.CursorExpired = true
-	return batch, nil
-}
-
-func (s *Stream) rewind() *Batch {
 	batch := newEmptyBatch(s.position.Rewind())
-	batch.IsReplay = true
+	batch.IsReplay, batch.CursorExpired = true, true
 	s.commit(batch)
 	s.lookback, s.isCursorFresh = s.position, true
-	return batch
+	return batch, nil
 }
 
 // commit moves the stream to the end of batch.

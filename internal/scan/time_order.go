@@ -58,13 +58,12 @@ func (s *Stream) isTimeAhead(ctx context.Context, instants []Instant, cursor sou
 	return false, nil
 }
 
-// checkTimeOrder rejects a time that precedes the previous row's. A time may follow rows without one that were
-// taken for the end of the stream; it is then delivered as late.
+// checkTimeOrder rejects a time that precedes the previous row's.
 func (s *Stream) checkTimeOrder(batch *Batch) error {
 	previous := s.instant
 	for index, instant := range batch.Instants {
 		// The stream's first row is compared with a bound, not with a row; checkSuspectRows has judged that.
-		if instant.Compare(previous) < 0 && previous.Micros != WalkEnd && (index > 0 || s.rowCount > 0) {
+		if instant.Compare(previous) < 0 && (index > 0 || s.rowCount > 0) {
 			code := api.SourceInvalidResponse
 			if index == 0 {
 				code = api.SourceCursorLoop

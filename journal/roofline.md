@@ -13,9 +13,16 @@ engines under `fedsearch workload run`. [docs/performance.md](../docs/performanc
 | engine CPU | 6 HTTP exchanges: 260 µs of system calls | 13 ms to parse and match 38,000 rows at 330 ns, and 8 ms to copy them from the kernel |
 
 5,000 walks without think time ask for 5,000 / 0.3 s = 16,700 pages/s. On one machine that leaves 32 / 16,700 = 1.9 ms
-of CPU a page for all processes. At 10,000 pages/s they took 0.97 ms (engines), 1.25 ms (60 simulated sources) and 0.41 ms
-(load generator), so the machine saturates near 12,000 pages/s. Engines at their target of 500 µs would not change that
-verdict: the sum would be 2.2 ms.
+of CPU a page for all processes:
+
+| Run | Pages/s | Engines | 60 simulated sources | Load generator | Sum |
+| --- | --- | --- | --- | --- | --- |
+| before the changes below, 4 nodes | 10,000 | 0.97 ms | 1.25 ms | 0.41 ms | 2.6 ms |
+| after them, 8 nodes, best of three | 15,700 | 0.84 ms | 0.67 ms | 0.31 ms | 1.8 ms |
+| worst of three | 11,500 | 1.07 ms | 0.87 ms | 0.41 ms | 2.4 ms |
+
+The machine was 84 to 92% busy in each. So the load just fits in the best run, with no slack for a p99 near the floor.
+Equal runs differ by 30% in CPU a page, presumably with the host's other tenants.
 
 ## Where a page's CPU goes
 
@@ -36,7 +43,7 @@ The engine alone takes 200 µs in a hot loop (`BenchmarkResume`). A node resumes
 caches. No item is above a fifth, and removing the collector, all allocation, stack growth and header parsing together would
 leave about 750 µs. On this hardware 500 µs needs an event loop without a goroutine for each request. That was not built.
 
-A lightly loaded node costs more a page, 2.1 to 2.5 ms at 200 pages/s, since nearly every reply wakes an idle thread.
+A lightly loaded node costs more a page, 1.4 to 2.5 ms at 200 pages/s, since nearly every reply wakes an idle thread.
 
 A 1-in-500 page took 49 ms on lightly loaded nodes: parsing 26%, `read` 17%, matching 15%, the scheduler 13%, sending
 requests and parsing headers 9%, the loop guard 3%. The first three alone are 28 ms, above the target of 25. What would reach

@@ -113,4 +113,21 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 	return found, isFound && found.Guard.LastID == expected.Guard.LastID, nil
 }
 
+// replayToAnchor reads the stream from its start. It returns the reply that holds the row at the position's row count,
+// and the position with that reply's cursor. The reply is nil if that row is not within maxReplies replies.
+func (s *Stream) replayToAnchor(ctx context.Context, maxReplies int) (Position, *Reply, error) {
+	position := s.position.Rewind()
+	if position.Skip == 0 || position.Skip > int64(maxReplies*s.Capabilities.MaxPageSize) {
+		return Position{}, nil, nil
+	}
+	for ; maxReplies > 0 && !position.AtEnd; maxReplies-- {
+		reply, err := s.fetchHashes(ctx, position.Cursor, int(position.Skip))
+		if err != nil || position.Skip <= int64(len(reply.hashes)) {
+			return position, reply, err
+		}
+		position = position.moveCursor(reply.next, position.Skip-int64(len(reply.hashes)))
+	}
+	return Position{}, nil, nil
+}
+
 func abs(value int64) int64 { return max(value, -value) }

@@ -15,26 +15,14 @@ func (*overlapError) Error() string { return "the cursor leads to rows that were
 // confirmOverlap returns an overlapError unless the row at index of the reply, which has hash, matches the anchor's
 // short hash by chance. In that case a replay finds another such row where the anchor should be.
 func (s *Stream) confirmOverlap(ctx context.Context, hash uint64, index int) error {
-	position := s.position.Rewind()
-	if position.Skip > maxOverlapReplies*int64(s.Capabilities.MaxPageSize) {
+	position, reply, err := s.replayToAnchor(ctx, maxOverlapReplies)
+	if reply == nil {
+		return err
+	}
+	if anchor := reply.hashes[position.Skip-1]; anchor != hash && s.isSameShortHash(anchor, position.Guard.Last) {
 		return nil
 	}
-	for range maxOverlapReplies {
-		reply, err := s.fetchHashes(ctx, position.Cursor, int(position.Skip))
-		if err != nil {
-			return err
-		}
-		if position.Skip <= int64(len(reply.hashes)) {
-			if anchor := reply.hashes[position.Skip-1]; anchor != hash && s.isSameShortHash(anchor, position.Guard.Last) {
-				return nil
-			}
-			return &overlapError{rowCount: int64(index) + 1}
-		}
-		if position = position.moveCursor(reply.next, position.Skip-int64(len(reply.hashes))); position.AtEnd {
-			break
-		}
-	}
-	return nil
+	return &overlapError{rowCount: int64(index) + 1}
 }
 
 // skipOverlap returns the empty batch that moves the position past the repeated rows.

@@ -19,7 +19,7 @@ const (
 	maxLapReplies = 64
 	// maxOptionalLapReplies does so where the other sources' rows would wait for the search on every page.
 	maxOptionalLapReplies = 4
-	// maxRebuildReplies bounds the depth, in source pages, from which rebuildCursor reads again.
+	// maxRebuildReplies bounds the replay of rebuildCursor.
 	maxRebuildReplies = 128
 )
 
@@ -51,26 +51,17 @@ func (s *Stream) repairCursor(ctx context.Context, cause error) (*Batch, error) 
 // call: a token from the middle of it could hold such a cursor again. It returns cause if the position is not found.
 func (s *Stream) rebuildCursor(ctx context.Context, cause error) (*Batch, error) {
 	_, isWrapped := s.Connector.(source.CursorWrapper)
-	rowCount := s.position.RowCount
-	if !isWrapped || !isLoop(cause) || s.isRepaired || !s.position.Cursor.Valid || rowCount == 0 || s.IsOptional ||
-		rowCount > maxRebuildReplies*int64(s.Capabilities.MaxPageSize) {
+	if !isWrapped || !isLoop(cause) || s.isRepaired || !s.position.Cursor.Valid || s.IsOptional {
 		return nil, cause
 	}
-	position := s.position.Rewind()
-	for range 2 * maxRebuildReplies {
-		reply, err := s.fetchHashes(ctx, position.Cursor, int(position.Skip))
-		if err != nil || !reply.next.Valid {
-			return nil, preferLoop(cause, err)
-		}
-		if position.Skip <= int64(len(reply.hashes)) { // The next request reads this reply again and checks the anchor.
-			s.isRepaired = true
-			batch := newEmptyBatch(position)
-			s.commit(batch)
-			return batch, nil
-		}
-		position = position.moveCursor(reply.next, position.Skip-int64(len(reply.hashes)))
+	position, reply, err := s.replayToAnchor(ctx, maxRebuildReplies)
+	if reply == nil {
+		return nil, preferLoop(cause, err)
 	}
-	return nil, cause
+	s.isRepaired = true
+	batch := newEmptyBatch(position) // The next request reads that reply again and checks the anchor.
+	s.commit(batch)
+	return batch, nil
 }
 
 func isLoop(err error) bool {

@@ -43,3 +43,9 @@ restarted the stream to find out. With short replies that replay crossed a page 
 and restarted again, and a walk over 68 healthy sources never ended. The repeated independent check found it. The replay is now only
 a question, asked within one step: is the row at the anchor's row count a different one with the same short hash? The position
 moves only if it is not.
+
+After a two-page cycle was repaired, a token with 16-bit hashes still delivered the two pages again: the probe found no cycle any
+more, and one short hash was not trusted. Both reply starts and the anchor in sequence now count as proof.
+
+What remains is a cycle that leads back to the middle of a reply, by more rows than the next reply holds. No stored hash is in that
+reply, so its rows repeat before the error.

@@ -254,3 +254,17 @@ func TestChanceMatchesOfShortHashesStallNoWalk(t *testing.T) {
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(names))), 68*1200)
 	require.Len(t, names, 68*1200)
 }
+
+func TestCursorTwoRepliesBackIsRepairedWithShortHashes(t *testing.T) {
+	sources := newTestSources(60, 300, func(_ int, created *testSource) {
+		created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 10, true
+		created.setCursorBytes(30) // The token then has no room for hashes of 32 bits.
+	})
+	node := newTestEngine(t, sources)
+	expected := requireWalk(t, node, api.SearchRequest{Query: "*", PageSize: new(1000)})
+	sources[1].update(func() { sources[1].intercept = goBackAt(260, 280) })
+	names, request, err := walkUntilError(t, node, api.SearchRequest{Query: "*", PageSize: new(10)})
+	requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
+	sources[1].update(func() { sources[1].intercept = nil })
+	require.Equal(t, expected, append(names, requireWalk(t, node, request)...))
+}

@@ -169,11 +169,20 @@ func (s *Stream) confirmCycle(ctx context.Context, batch *Batch, reply *Reply) e
 			return err
 		}
 		hashes = reply.hashes
+		trustsAnchor = trustsAnchor || probeIndex == 0 && s.repeatsBothReplyStarts(batch, hashes)
 	}
 	if isBehind {
 		return loopError
 	}
 	return nil
+}
+
+// repeatsBothReplyStarts reports whether batch and the reply after it start as the last two replies did. Together with
+// the anchor's these are three hashes, which do not match by chance even at 16 bits.
+func (s *Stream) repeatsBothReplyStarts(batch *Batch, nextHashes []uint64) bool {
+	starts := batch.start.Guard.ReplyStarts
+	return s.HashWidth > MinHashWidth && len(nextHashes) > 0 &&
+		s.isSameShortHash(batch.hashes[0], starts[1]) && s.isSameShortHash(nextHashes[0], starts[0])
 }
 
 func (s *Stream) hasReplyStart(batch *Batch) bool {

@@ -25,16 +25,13 @@ type level struct {
 	hashWidth int
 	// keepsNames keeps the source names even if their hashes are shorter, so that a retired source can be named.
 	keepsNames bool
+	// hashCount is the number of short hashes in a guard. Without the fourth, a cycle of two replies is caught late.
+	hashCount int
 }
 
-var levels = []level{{scan.MaxHashWidth, true}, {24, true}, {20, true}, {16, true}, {16, false}, {scan.MinHashWidth, false}}
-
-// countHashes returns the number of short hashes in a guard. The last level omits the older reply start.
-func (l level) countHashes() int {
-	if l.hashWidth == scan.MinHashWidth {
-		return 3
-	}
-	return 4
+var levels = []level{
+	{scan.MaxHashWidth, true, 4}, {24, true, 4}, {20, true, 4}, {16, true, 4},
+	{16, false, 4}, {scan.MinHashWidth, false, 4}, {scan.MinHashWidth, false, 3},
 }
 
 // sizing is an assumption about how far a walk has come, from which the size of its positions follows.
@@ -74,7 +71,7 @@ func (s sizing) getSlotWidth(planned *plan.Source) int {
 	if planned.IsEmpty {
 		return 0
 	}
-	width := (s.countHashes()-1)*s.hashWidth + scan.GetRankWidth(s.hashWidth)
+	width := (s.hashCount-1)*s.hashWidth + scan.GetRankWidth(s.hashWidth)
 	if planned.MaxIDBytes > 0 {
 		width = 1 + max(width, cursorpack.GetMaxWidth(planned.MaxIDBytes)-s.hashWidth)
 	}

@@ -146,7 +146,7 @@ func (d *stateDecoder) readSource(planned *plan.Source, state *merge.SourceState
 // listHashes returns the short hashes of guard that the level keeps, followed by nil.
 func (l level) listHashes(guard *scan.Guard) [4]*uint32 {
 	hashes := [...]*uint32{&guard.Last, &guard.First, &guard.ReplyStarts[0], &guard.ReplyStarts[1]}
-	clear(hashes[l.countHashes():])
+	clear(hashes[l.hashCount:])
 	return hashes
 }
 

@@ -40,7 +40,7 @@ type streamStart struct {
 func (p *prober) readStream(ctx context.Context, filter query.Filter, order source.Order) (_ streamStart, err error) {
 	defer scan.RecoverPanic(&err)
 	definition := plan.DefineStream(p.connector, filter, order)
-	definition.Residual = filter
+	definition.Residual, definition.GetMatcher = filter, plan.CompileOnce(filter)
 	stream := scan.NewStream(definition, transport{p.policy}, scan.Position{}, scan.Instant{Micros: scan.WalkStart})
 	start := streamStart{matchingIDs: map[string]bool{}}
 	for range streamBatchCount {

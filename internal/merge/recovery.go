@@ -30,14 +30,14 @@ func (i *input) countReplayReplies() int {
 
 func (w *Walk) trackRecovery(index int, batch *scan.Batch) {
 	current, state := &w.inputs[index], &w.state.Sources[index]
-	if !batch.CursorExpired && !state.IsRecovering {
+	if !batch.StartsReplay && !state.IsRecovering {
 		return
 	}
 	state.IsRecovering = batch.IsReplay
 	if current.rowCount == 0 {
 		current.recovery = cmp.Or(current.recovery, &recovery{})
 		current.recovery.position = batch.GetPosition(0)
-		current.recovery.isNew = current.recovery.isNew || batch.CursorExpired
+		current.recovery.isNew = current.recovery.isNew || batch.StartsReplay
 		current.recovery.replyCount++
 	}
 }

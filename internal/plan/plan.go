@@ -158,7 +158,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	filters := p.splitQuery(planned.Schema, connector, capabilities.ConjunctionsOnly)
 	return scan.Definition{
 		Connector: connector, Capabilities: capabilities, Order: p.GetSourceOrder(), Window: planned.Window, SourceCount: len(p.Sources),
-		Pushed: filters.pushed, Residual: filters.residual, GetMatcher: filters.getMatcher,
+		Pushed: filters.pushed, Residual: filters.residual, GetMatcher: filters.getMatcher, IsWalk: true,
 	}
 }
 

@@ -15,8 +15,7 @@ type split struct {
 	schema           query.Schema
 	conjunctionsOnly bool
 	pushed, residual query.Filter
-	// getMatcher is nil if residual accepts every row.
-	getMatcher func() *match.Matcher
+	getMatcher       func() *match.Matcher
 }
 
 // splitQuery divides the query between connector and the engine. Most sources of a federation declare the same
@@ -29,14 +28,19 @@ func (p *Plan) splitQuery(schema query.Schema, connector source.Connector, conju
 		}
 	}
 	pushed, residual := SplitFilter(p.Query.Bind(schema), schema, connector)
-	created := split{schema: schema, conjunctionsOnly: conjunctionsOnly, pushed: pushed, residual: residual}
-	if residual.Kind != query.KindTrue {
-		created.getMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(residual) })
-	}
+	created := split{schema: schema, conjunctionsOnly: conjunctionsOnly, pushed: pushed, residual: residual, getMatcher: CompileOnce(residual)}
 	if !hasClassifier {
 		p.splits = append(p.splits, created)
 	}
 	return created
+}
+
+// CompileOnce returns the scan.Definition.GetMatcher of residual.
+func CompileOnce(residual query.Filter) func() *match.Matcher {
+	if residual.Kind == query.KindTrue {
+		return func() *match.Matcher { return nil }
+	}
+	return sync.OnceValue(func() *match.Matcher { return match.Compile(residual) })
 }
 
 // SplitFilter divides filter between connector, whose fields push as much as schema says, and its caller.
@@ -58,6 +62,7 @@ func DefineStream(connector source.Connector, filter query.Filter, order source.
 	pushed, residual := SplitFilter(filter, capabilities.Schema, connector)
 	return scan.Definition{
 		Connector: connector, Capabilities: capabilities, Order: order,
-		Pushed: pushed, Residual: residual, Window: selectWindow(&capabilities), HashWidth: scan.MaxHashWidth,
+		Pushed: pushed, Residual: residual, GetMatcher: CompileOnce(residual),
+		Window: selectWindow(&capabilities), HashWidth: scan.MaxHashWidth,
 	}
 }

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -20,6 +21,19 @@ func (s *Stream) isSameShortHash(hash uint64, short uint32) bool {
 	return (uint32(hash)^short)<<(MaxHashWidth-s.HashWidth) == 0
 }
 
+func (s *Stream) findShortHash(hashes []uint64, short uint32) int {
+	return slices.IndexFunc(hashes, func(hash uint64) bool { return s.isSameShortHash(hash, short) })
+}
+
+// isAnchor reports whether the row with hash agrees with all that the stream knows of the row before its position.
+func (s *Stream) isAnchor(hash uint64) bool {
+	if s.anchorHash != 0 {
+		return hash == s.anchorHash
+	}
+	history := s.position.Guard.History.Truncate(AnchorHistoryLength)
+	return s.isSameShortHash(hash, s.position.Guard.Last) && history.countMatches([]uint64{hash}) == len(history)
+}
+
 func (s *Stream) hasLastID() bool { return s.Capabilities.OrderedByID && s.position.Guard.LastID != "" }
 
 // isAnchorMissing reports whether reply shows that the row before the position is not the one that was consumed.
@@ -33,27 +47,21 @@ func (s *Stream) isAnchorMissing(reply *Reply) bool {
 	case s.hasLastID():
 		return reply.keys[index] != s.position.Guard.LastID
 	}
-	return !s.isSameShortHash(reply.hashes[index], s.position.Guard.Last)
+	return !s.isAnchor(reply.hashes[index])
 }
 
 // getMaxShift keeps the chance that another row in the searched range has the anchor's hash near 1 in 10,000.
 func (s *Stream) getMaxShift() int64 {
 	shift := min(maxShift, 4*int64(s.Capabilities.MaxPageSize))
-	if s.hasLastID() {
+	if s.hasLastID() || s.anchorHash != 0 {
 		return shift
 	}
-	return min(shift, 1<<max(s.HashWidth-14, 0))
+	anchorWidth := s.HashWidth + FingerprintWidth*min(len(s.position.Guard.History), AnchorHistoryLength)
+	return min(shift, 1<<max(anchorWidth-14, 0))
 }
 
 // relocate finds the position again after rows were inserted or deleted before it.
-func (s *Stream) relocate(ctx context.Context, mismatched *Reply) (*Batch, error) {
-	// A source that ignores its cursor looks like one whose rows moved.
-	if s.position.RowCount > s.position.Skip && len(mismatched.hashes) > 0 &&
-		s.isSameShortHash(mismatched.hashes[0], s.position.Guard.First) {
-		if err := s.confirmRestart(ctx, mismatched.hashes[0]); err != nil {
-			return nil, err
-		}
-	}
+func (s *Stream) relocate(ctx context.Context) (*Batch, error) {
 	found, isFound, err := s.searchAnchor(ctx)
 	if err != nil {
 		return nil, err
@@ -97,7 +105,7 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 					return Position{}, false, newIDOrderError(rowCount)
 				}
 				found.Guard.LastID = reply.keys[index]
-			} else if distance := abs(rowCount - expected.RowCount); !s.isSameShortHash(hash, expected.Guard.Last) ||
+			} else if distance := abs(rowCount - expected.RowCount); !s.isAnchor(hash) ||
 				distance > shift || isFound && distance > abs(found.RowCount-expected.RowCount) {
 				continue
 			}
@@ -111,23 +119,6 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 		}
 	}
 	return found, isFound && found.Guard.LastID == expected.Guard.LastID, nil
-}
-
-// replayToAnchor reads the stream from its start. It returns the reply that holds the row at the position's row count,
-// and the position with that reply's cursor. The reply is nil if that row is not within maxReplies replies.
-func (s *Stream) replayToAnchor(ctx context.Context, maxReplies int) (Position, *Reply, error) {
-	position := s.position.Rewind()
-	if position.Skip == 0 || position.Skip > int64(maxReplies*s.Capabilities.MaxPageSize) {
-		return Position{}, nil, nil
-	}
-	for ; maxReplies > 0 && !position.AtEnd; maxReplies-- {
-		reply, err := s.fetchHashes(ctx, position.Cursor, int(position.Skip))
-		if err != nil || position.Skip <= int64(len(reply.hashes)) {
-			return position, reply, err
-		}
-		position = position.moveCursor(reply.next, position.Skip-int64(len(reply.hashes)))
-	}
-	return Position{}, nil, nil
 }
 
 func abs(value int64) int64 { return max(value, -value) }

@@ -11,8 +11,8 @@ type Batch struct {
 	Instants []Instant
 	// IsReplay is true if the stream is still on its way from an earlier cursor back to its position.
 	IsReplay bool
-	// CursorExpired is true if the source refused the position's cursor, so that a replay starts.
-	CursorExpired bool
+	// StartsReplay is true if the position's cursor has expired or cannot be trusted.
+	StartsReplay bool
 	// ByteCount is the memory that is reserved for the batch.
 	ByteCount int
 
@@ -25,6 +25,11 @@ type Batch struct {
 	ids, cursors []string
 	checkpoint   checkpoint
 	rankMask     uint32
+	// maxHistoryLength bounds Guard.History.
+	maxHistoryLength int
+	// nextCursor, if valid, follows the anchor directly. The stream goes on from it, but the batch's position does not
+	// hold it: should it lead back, the next token still has a cursor that does not.
+	nextCursor source.Cursor
 }
 
 // checkpoint is a cursor that lies inside a reply.
@@ -57,13 +62,15 @@ func (b *Batch) GetRowHash(index int) uint64 { return b.hashes[index] }
 
 // advance moves position behind the first rowCount rows, and reports whether Guard.Extreme saw a row twice.
 func (b *Batch) advance(position Position, rowCount int) (_ Position, hasRepeat bool) {
-	for _, hash := range b.hashes[position.RowCount-b.start.RowCount : rowCount] {
+	hashes := b.hashes[position.RowCount-b.start.RowCount : rowCount]
+	for _, hash := range hashes {
 		hasRepeat = position.Guard.addRow(position.RowCount, hash, b.rankMask) || hasRepeat
 		position.RowCount++
 		position.Skip++
 	}
-	if rowCount > 0 {
+	if len(hashes) > 0 {
 		position.Guard.ReplyStarts = b.replyStarts
+		position.Guard.History = position.Guard.History.addRows(hashes, b.maxHistoryLength)
 		if b.ids != nil {
 			position.Guard.LastID = b.ids[rowCount-1]
 		}

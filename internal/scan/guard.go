@@ -41,6 +41,8 @@ type Guard struct {
 	// twice. Unlike the fixed row of Brent's algorithm, a running maximum is compared with few competitors, so 32
 	// bits give about 2 false alarms in a million walks of 100 million rows. See journal/loop-guards.md.
 	Extreme uint32
+	// History recognizes recent rows wherever a reply starts, and widens Last.
+	History History
 }
 
 // NewOrderedGuard returns the guard of a source that is ordered by id, which needs nothing but the last one.

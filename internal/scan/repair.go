@@ -3,113 +3,104 @@ package scan
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A cursor that leads back looks like any other until it is used, and by then a token may hold it. That token
-// would stay refused after the source is repaired. So a stream that meets a loop reads on from the bad cursor until
-// it passes the anchor row again, and takes the cursor that the source gives there now. A source that still loops
-// gives a bad one again, and the page is refused.
-
 const (
-	// maxLapReplies bounds that search. A cursor that leads further back cannot be repaired.
-	maxLapReplies = 64
-	// maxOptionalLapReplies does so where the other sources' rows would wait for the search on every page.
-	maxOptionalLapReplies = 4
+	// maxConfirmReplies bounds the replay of confirmAnchor, which chance matches of a short hash also cause.
+	maxConfirmReplies = 24
 	// maxRebuildReplies bounds the replay of rebuildCursor.
 	maxRebuildReplies = 128
 )
 
-// repairCursor returns an empty batch with a new cursor for the position, or cause if there is none.
-func (s *Stream) repairCursor(ctx context.Context, cause error) (*Batch, error) {
-	if !isLoop(cause) || s.isRepaired ||
-		s.Capabilities.CursorType != source.CursorOpaque || !s.position.Cursor.Valid || s.position.Skip > 0 {
-		return nil, cause
+// answerFetchError returns the batch that replaces a cursor that the source or a wrapper has refused, or else cause.
+func (s *Stream) answerFetchError(ctx context.Context, cause error) (*Batch, error) {
+	failure, isFailure := errors.AsType[*source.Error](cause)
+	_, isWrapped := s.Connector.(source.CursorWrapper)
+	switch {
+	case isFailure && failure.Code == api.SourceCursorExpired:
+		if s.isCursorFresh || !s.position.Cursor.Valid || s.Capabilities.CursorType != source.CursorOpaque {
+			return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
+		}
+		return s.startReplay(), nil
+	case isWrapped && isLoop(cause) && !s.isRepaired && s.position.Cursor.Valid && !s.IsOptional:
+		return s.rebuildCursor(ctx, cause)
 	}
-	cursor, rowCount, err := s.searchLap(ctx)
-	if err != nil || rowCount == 0 {
-		return nil, preferLoop(cause, err)
+	return nil, cause
+}
+
+// startReplay returns the batch after which the stream is read from its start, up to the position's row count.
+func (s *Stream) startReplay() *Batch {
+	batch := newEmptyBatch(s.position.Rewind())
+	batch.IsReplay, batch.StartsReplay = true, true
+	s.isCursorFresh, s.isCursorStored, s.canRewind = true, false, false
+	return batch
+}
+
+// skipLap returns the batch that moves the position behind anchor. The next request ends at that row, as did the one
+// that gave the bad cursor, so a source that still loops gives it again and the page is refused.
+func (s *Stream) skipLap(anchor *anchorCandidate) *Batch {
+	position := s.position.moveCursor(anchor.cursor, int64(anchor.skip))
+	position.RowCount, position.EmptyRun = max(position.RowCount, position.Skip), EmptyRun{}
+	s.isRepaired, s.anchorHash = true, anchor.hash
+	return newEmptyBatch(position)
+}
+
+// confirmAnchor returns the evidence for the anchor of current after a replay to the position's row count. The evidence
+// is unchanged if that is too far, or if the rows before the position have moved in a way that shows nothing.
+func (s *Stream) confirmAnchor(ctx context.Context, current *lap) (evidence int, err error) {
+	position, reply, err := s.replayToRow(ctx, s.position.RowCount, maxConfirmReplies)
+	if reply == nil {
+		return current.anchor.evidence, err
 	}
-	// This request ends where the one that gave the bad cursor did.
-	reply, err := s.fetchHashes(ctx, cursor, rowCount)
-	if err != nil {
-		return nil, preferLoop(cause, err)
+	if hash := reply.hashes[position.Skip-1]; hash == current.anchor.hash {
+		return certainEvidence, nil
+	} else if s.isAnchor(hash) || hash == current.hashes[0] { // A chance match, or the anchor has left its position.
+		return 0, nil
 	}
-	position := s.position.moveCursor(cursor, int64(rowCount))
-	if len(reply.hashes) == rowCount && reply.next.Valid {
-		position = s.position.moveCursor(reply.next, 0)
+	// A cursor that is really an offset keeps its row count when an insertion moves the anchor past it.
+	position, reply, err = s.replayToRow(ctx, s.position.RowCount+1, maxConfirmReplies+1)
+	if reply != nil && reply.hashes[position.Skip-1] == current.hashes[0] {
+		return certainEvidence, nil
 	}
-	s.isRepaired = true
-	return newEmptyBatch(position), nil
+	return current.anchor.evidence, err
 }
 
 // rebuildCursor answers a loop that a wrapper's guard reports. The state of that guard is in the cursor and may date
 // from before the source was repaired, so the stream is read again from its start. That must finish within this
 // call: a token from the middle of it could hold such a cursor again. It returns cause if the position is not found.
 func (s *Stream) rebuildCursor(ctx context.Context, cause error) (*Batch, error) {
-	_, isWrapped := s.Connector.(source.CursorWrapper)
-	if !isWrapped || !isLoop(cause) || s.isRepaired || !s.position.Cursor.Valid || s.IsOptional {
-		return nil, cause
-	}
-	position, reply, err := s.replayToAnchor(ctx, maxRebuildReplies)
+	position, reply, err := s.replayToRow(ctx, s.position.RowCount, maxRebuildReplies)
 	if reply == nil {
 		return nil, preferLoop(cause, err)
 	}
 	s.isRepaired = true
-	batch := newEmptyBatch(position) // The next request reads that reply again and checks the anchor.
-	s.commit(batch)
-	return batch, nil
+	return newEmptyBatch(position), nil // The next request reads that reply again and checks the anchor.
 }
 
-func isLoop(err error) bool {
-	failure, isFailure := errors.AsType[*source.Error](err)
-	return isFailure && failure.Code == api.SourceCursorLoop
+// replayToRow reads the stream from its start. It returns the reply that holds the row with rowNumber, which counts
+// from 1, and the position after that row with the reply's cursor. The reply is nil if maxReplies do not reach it.
+func (s *Stream) replayToRow(ctx context.Context, rowNumber int64, maxReplies int) (Position, *Reply, error) {
+	if rowNumber == 0 || rowNumber > int64(maxReplies*s.Capabilities.MaxPageSize) {
+		return Position{}, nil, nil
+	}
+	position := Position{RowCount: rowNumber, Guard: s.position.Guard}.Rewind()
+	for ; maxReplies > 0 && !position.AtEnd; maxReplies-- {
+		reply, err := s.fetchHashes(ctx, position.Cursor, int(position.Skip))
+		if err != nil || position.Skip <= int64(len(reply.hashes)) {
+			return position, reply, err
+		}
+		position = position.moveCursor(reply.next, position.Skip-int64(len(reply.hashes)))
+	}
+	return Position{}, nil, nil
 }
 
-// preferLoop returns loop unless err is a failure of the node and not of the source.
-func preferLoop(loop, err error) error {
-	if _, isSourceError := errors.AsType[*source.Error](err); err == nil || isSourceError {
-		return loop
+// preferLoop returns loopError, if there is one, unless err is a failure of the node and not of the source.
+func preferLoop(loopError, err error) error {
+	if _, isSourceError := errors.AsType[*source.Error](err); loopError != nil && (err == nil || isSourceError) {
+		return loopError
 	}
 	return err
-}
-
-// searchLap reads from the position's cursor, and returns a cursor and the number of rows from it through the
-// anchor row. The number is zero if the anchor is not found.
-func (s *Stream) searchLap(ctx context.Context) (cursor source.Cursor, rowCount int, err error) {
-	guard, seen := &s.position.Guard, map[uint64]struct{}{}
-	// Beyond this many rows one short hash would match by chance too often, so the first row of the anchor's reply
-	// must then come before it.
-	maxUnconfirmedRows := 1 << (s.HashWidth - MinHashWidth)
-	hasReplyStart := false
-	cursor = s.position.Cursor
-	maxReplies := maxLapReplies
-	if s.IsOptional {
-		maxReplies = maxOptionalLapReplies
-	}
-	for range maxReplies {
-		reply, err := s.fetchHashes(ctx, cursor, s.Capabilities.MaxPageSize)
-		if err != nil {
-			return cursor, 0, err
-		}
-		if s.hasLastID() {
-			if index := slices.Index(reply.keys, guard.LastID); index >= 0 {
-				return cursor, index + 1, nil
-			}
-		} else {
-			for index, hash := range reply.hashes {
-				hasReplyStart = hasReplyStart || s.isSameShortHash(hash, guard.ReplyStarts[0])
-				if s.isSameShortHash(hash, guard.Last) && (hasReplyStart || len(seen)+index < maxUnconfirmedRows) {
-					return cursor, index + 1, nil
-				}
-			}
-		}
-		if cursor = reply.next; !cursor.Valid || addHashes(seen, reply.hashes) {
-			break
-		}
-	}
-	return cursor, 0, nil
 }

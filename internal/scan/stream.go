@@ -2,10 +2,10 @@ package scan
 
 import (
 	"context"
-	"errors"
 	"slices"
 
-	"github.com/fedsearch/fedsearch/api"
+	"github.com/zeebo/xxh3"
+
 	"github.com/fedsearch/fedsearch/internal/match"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -28,7 +28,7 @@ type Definition struct {
 	Capabilities     source.Capabilities
 	Order            source.Order
 	Pushed, Residual query.Filter
-	// GetMatcher, if set, returns Residual compiled, so that streams can share it.
+	// GetMatcher returns Residual compiled, or nil if that accepts every row. Streams can share the result.
 	GetMatcher func() *match.Matcher
 	// Window is the number of rows at whose multiples the requests of a filtered stream end.
 	Window int
@@ -36,6 +36,8 @@ type Definition struct {
 	SourceCount int
 	// HashWidth is the number of valid bits in the short hashes of the start position.
 	HashWidth int
+	// IsWalk is true if positions are stored in a page token, which keeps Guard.History and a Skip after any cursor.
+	IsWalk bool
 	// IsOptional is true if the page can go on without this source.
 	IsOptional bool
 }
@@ -70,7 +72,12 @@ type Stream struct {
 	// instant is the time of the last row, or before the first one a lower bound on its time.
 	instant Instant
 	// seen holds the hashes of the most recent rows that the stream returned.
-	seen map[uint64]struct{}
+	seen hashSet
+	// anchorHash is the whole hash of the row before position, or zero if only the Guard tells of that row.
+	anchorHash uint64
+	// isCursorStored is true while position.Cursor derives from the start position's, and has yet to show a row that
+	// confirms it. canRewind says whether a replay may then replace it.
+	isCursorStored, canRewind bool
 	// isCursorFresh is true if position.Cursor is from a replay that this stream started.
 	isCursorFresh   bool
 	relocationCount int
@@ -83,17 +90,18 @@ type Stream struct {
 
 // NewStream returns a stream that starts at position. In a time order, no row precedes earliest.
 func NewStream(definition Definition, transport Transport, position Position, earliest Instant) *Stream {
-	stream := &Stream{Definition: definition, Transport: transport, position: position, instant: earliest}
-	if definition.GetMatcher != nil {
-		stream.matcher = definition.GetMatcher()
-	} else if definition.Residual.Kind != query.KindTrue {
-		stream.matcher = match.Compile(definition.Residual)
+	stream := &Stream{
+		Definition: definition, Transport: transport, matcher: definition.GetMatcher(), position: position, instant: earliest,
+		// A replay leaves a cursor behind the anchor only within a run of empty replies, so this ends after one replay.
+		isCursorStored: true, canRewind: position.EmptyRun.Length == 0,
 	}
 	if IsAddressable(definition.Capabilities.CursorType) && !position.AtEnd {
 		stream.position = stream.addressAnchor(position)
 	}
 	if !definition.Capabilities.OrderedByID {
 		stream.position.Guard.LastID = ""
+	} else if stream.hasLastID() {
+		stream.anchorHash = xxh3.HashString(position.Guard.LastID)
 	}
 	stream.lookback = stream.position
 	return stream
@@ -133,24 +141,19 @@ func (s *Stream) EstimateNextRows(demand Demand) int64 {
 // the call can be repeated. Requests for later batches may outlive the call, until ctx is done.
 func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 	reply, inner, err := s.fetchNext(ctx, demand)
-	if failure, ok := errors.AsType[*source.Error](err); ok && failure.Code == api.SourceCursorExpired {
-		return s.startReplay(failure)
-	}
 	if err != nil {
-		return s.rebuildCursor(ctx, err)
+		batch, err := s.answerFetchError(ctx, err)
+		if err == nil {
+			s.commit(batch)
+		}
+		return batch, err
 	}
 	batch, err := s.buildBatch(ctx, reply, inner)
 	if err != nil {
 		s.Transport.Release(reply.byteCount)
-		if overlap, ok := errors.AsType[*overlapError](err); ok {
-			return s.skipOverlap(overlap), nil
-		}
-		if batch, err = s.repairCursor(ctx, err); err != nil {
-			return nil, err
-		}
-	} else {
-		batch.ByteCount = reply.byteCount
+		return nil, err
 	}
+	batch.ByteCount = reply.byteCount
 	if reply.reducedRowCount > 0 {
 		s.maxNewRows = int64(max(reply.reducedRowCount*3/4, 1))
 	} else if reply.byteCount < s.getMaxRetainedBytes()/4 {
@@ -186,6 +189,13 @@ func (d *Definition) clampLimit(limit int64) int {
 // fetchNext returns the next reply, and the checkpoint inside it if demand asks for one.
 func (s *Stream) fetchNext(ctx context.Context, demand Demand) (*Reply, checkpoint, error) {
 	missingRows := s.CountMissingRows(demand)
+	if s.isRepaired && s.position.Skip > 0 {
+		missingRows = 0
+	} else if s.position.Skip == 0 && len(s.position.Guard.History) > AnchorHistoryLength && (s.batchCount == 0 || !s.IsFiltered()) {
+		// Fewer rows would often be in the history by chance, and a further round trip would have to refute that. The
+		// later requests of a filtered stream are exact, or its cursor would never return to the end of a window.
+		missingRows = max(missingRows, minComparedRows)
+	}
 	sent := s.buildRequest(s.position, missingRows)
 	if IsAddressable(s.Capabilities.CursorType) {
 		reply, err := s.fetchWindow(ctx, sent, missingRows)
@@ -223,8 +233,18 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	if position.Skip == position.RowCount && replyLength > 0 {
 		position.Guard.First = uint32(reply.hashes[0])
 	}
-	if s.isAnchorMissing(reply) {
-		return s.relocate(ctx, reply)
+	isAnchorMissing := s.isAnchorMissing(reply)
+	// A source that ignores its cursor looks like one whose rows moved, or like one that is being replayed.
+	if (isAnchorMissing || replyLength < position.Skip) && position.RowCount > position.Skip {
+		if err := s.checkRestart(ctx, reply.hashes[:min(replyLength, 1)]); err != nil {
+			return nil, err
+		}
+	}
+	if isAnchorMissing {
+		return s.relocate(ctx)
+	}
+	if position.Skip > 0 && position.Skip <= replyLength {
+		s.confirmCursor(reply.hashes[position.Skip-1])
 	}
 	if replyLength <= position.Skip {
 		return s.skipReply(position, reply)
@@ -234,7 +254,7 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	batch := &Batch{
 		RowCount: len(reply.hashes) - skip, Matches: reply.matches,
 		start: position, replyStarts: position.Guard.ReplyStarts, hashes: reply.hashes[skip:], checkpoint: inner,
-		rankMask: getRankMask(s.HashWidth),
+		rankMask: getRankMask(s.HashWidth), maxHistoryLength: s.getMaxHistoryLength(),
 	}
 	if first := reply.hashes[0]; !s.isSameShortHash(first, batch.replyStarts[0]) { // Else the reply was read before.
 		batch.replyStarts = [2]uint32{uint32(first), batch.replyStarts[0]}
@@ -255,7 +275,7 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	if !reply.isTruncated {
 		batch.end = batch.end.moveCursor(reply.next, 0)
 	}
-	return batch, s.checkProgress(ctx, batch, reply, hasRepeat)
+	return s.checkProgress(ctx, batch, reply, hasRepeat)
 }
 
 // skipReply returns the batch of a reply that holds no row after position.
@@ -267,26 +287,28 @@ func (s *Stream) skipReply(position Position, reply *Reply) (*Batch, error) {
 			return nil, err
 		}
 	}
-	batch := newEmptyBatch(position.moveCursor(reply.next, position.Skip-int64(len(reply.hashes))))
+	skip := position.Skip - int64(len(reply.hashes))
+	if skip == 0 && position.Skip > 0 && reply.next.Valid {
+		return &Batch{start: position, end: position, nextCursor: reply.next}, nil
+	}
+	batch := newEmptyBatch(position.moveCursor(reply.next, skip))
 	batch.IsReplay = batch.end.Skip > 0
 	return batch, nil
 }
 
-// startReplay answers an expired cursor by reading the stream from its start, up to the position's row count.
-func (s *Stream) startReplay(failure *source.Error) (*Batch, error) {
-	if s.isCursorFresh || !s.position.Cursor.Valid || s.Capabilities.CursorType != source.CursorOpaque {
-		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
-	}
-	batch := newEmptyBatch(s.position.Rewind())
-	batch.IsReplay, batch.CursorExpired = true, true
-	s.commit(batch)
-	s.lookback, s.isCursorFresh = s.position, true
-	return batch, nil
+// confirmCursor records that the stream has read the anchor, whose hash is anchorHash.
+func (s *Stream) confirmCursor(anchorHash uint64) {
+	s.anchorHash, s.isCursorStored, s.canRewind = anchorHash, false, false
 }
 
 // commit moves the stream to the end of batch.
 func (s *Stream) commit(batch *Batch) {
 	s.lookback, s.position = s.position, batch.end
+	if batch.StartsReplay {
+		s.lookback = s.position
+	} else if batch.nextCursor.Valid {
+		s.position = s.position.moveCursor(batch.nextCursor, 0)
+	}
 	s.rowCount += int64(batch.RowCount)
 	s.matchCount += int64(len(batch.Matches))
 	s.batchCount++
@@ -295,6 +317,7 @@ func (s *Stream) commit(batch *Batch) {
 	}
 	// An export can pause for longer than a cursor lives, so a replay that yielded rows may be repeated.
 	s.isCursorFresh, s.isRepaired, s.relocationCount = false, false, 0
+	s.confirmCursor(batch.hashes[batch.RowCount-1])
 	if batch.Instants != nil {
 		s.instant = batch.Instants[batch.RowCount-1]
 	}

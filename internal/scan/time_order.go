@@ -8,8 +8,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// maxLeadingTimelessRows bounds the look-ahead of isTimeAhead.
-const maxLeadingTimelessRows = 1000
+// maxTimelessRows bounds the rows and the replies that isTimeAhead reads in one order.
+const maxTimelessRows = 1000
 
 func hasTime(instant Instant) bool { return instant.Micros != WalkStart && instant.Micros != WalkEnd }
 
@@ -39,21 +39,31 @@ func (s *Stream) placeTimelessRows(ctx context.Context, batch *Batch, reply *Rep
 	return nil
 }
 
-// isTimeAhead reports whether a row with a time is among the next maxLeadingTimelessRows, which start with instants.
+// isTimeAhead reports whether a row with a time follows instants and cursor in the order "newest". If the source
+// has such a row, the opposite order starts with one, unless the source puts rows without a time first in both.
 func (s *Stream) isTimeAhead(ctx context.Context, instants []Instant, cursor source.Cursor) (bool, error) {
-	remaining := maxLeadingTimelessRows
-	for range maxLeadingTimelessRows {
-		if slices.ContainsFunc(instants[:min(len(instants), remaining)], hasTime) {
-			return true, nil
-		}
-		if remaining -= len(instants); remaining <= 0 || !cursor.Valid {
-			break
-		}
-		reply, err := s.fetchHashes(ctx, cursor, remaining)
+	if isFound := slices.ContainsFunc(instants, hasTime); isFound || !cursor.Valid {
+		return isFound, nil
+	}
+	opposite := &Stream{Definition: s.Definition, Transport: s.Transport}
+	opposite.Order = source.OrderOldest
+	if isFound, err := opposite.searchTime(ctx, source.Cursor{}, 1); isFound || err != nil {
+		return isFound, err
+	}
+	return s.searchTime(ctx, cursor, maxTimelessRows-len(instants))
+}
+
+// searchTime reports whether one of the rowCount rows at cursor has a time.
+func (s *Stream) searchTime(ctx context.Context, cursor source.Cursor, rowCount int) (bool, error) {
+	for replyCount := 0; rowCount > 0 && replyCount < maxTimelessRows; replyCount++ {
+		reply, err := s.fetchHashes(ctx, cursor, rowCount)
 		if err != nil {
 			return false, err
 		}
-		instants, cursor = reply.instants, reply.next
+		if isFound := slices.ContainsFunc(reply.instants, hasTime); isFound || !reply.next.Valid {
+			return isFound, nil
+		}
+		cursor, rowCount = reply.next, rowCount-len(reply.instants)
 	}
 	return false, nil
 }
@@ -62,7 +72,7 @@ func (s *Stream) isTimeAhead(ctx context.Context, instants []Instant, cursor sou
 func (s *Stream) checkTimeOrder(batch *Batch) error {
 	previous := s.instant
 	for index, instant := range batch.Instants {
-		// The stream's first row is compared with a bound, not with a row; checkSuspectRows has judged that.
+		// The stream's first row is compared with a bound, not with a row; checkLap judges that.
 		if instant.Compare(previous) < 0 && (index > 0 || s.rowCount > 0) {
 			code := api.SourceInvalidResponse
 			if index == 0 {

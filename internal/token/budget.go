@@ -27,11 +27,14 @@ type level struct {
 	keepsNames bool
 	// hashCount is the number of short hashes in a guard. Without the fourth, a cycle of two replies is caught late.
 	hashCount int
+	// minHistoryLength makes up the anchor's hash to scan.MaxHashWidth bits. A token that has no room for that takes the
+	// next level, since the other short hashes only raise a suspicion. No level gives up the names for it.
+	minHistoryLength int
 }
 
 var levels = []level{
-	{scan.MaxHashWidth, true, 4}, {24, true, 4}, {20, true, 4}, {16, true, 4},
-	{16, false, 4}, {scan.MinHashWidth, false, 4}, {scan.MinHashWidth, false, 3},
+	{scan.MaxHashWidth, true, 4, 0}, {24, true, 4, 2}, {20, true, 4, 3}, {16, true, 4, 0},
+	{16, false, 4, 0}, {scan.MinHashWidth, false, 4, 0}, {scan.MinHashWidth, false, 3, 0},
 }
 
 // sizing is an assumption about how far a walk has come, from which the size of its positions follows.

@@ -85,8 +85,9 @@ func (t *Token) encode(buffer []byte, state *merge.State) ([]byte, error) {
 		isReduced = make([]bool, len(state.Sources))
 	}
 	isReduced[state.Turn] = false
+	var fits bool
 	for levelIndex := t.levelIndex; levelIndex < len(levels); levelIndex++ {
-		if buffer = t.appendPayload(buffer[:0], state, levelIndex, isReduced); len(buffer) <= maxPayloadSize {
+		if buffer, fits = t.appendPayload(buffer[:0], state, levelIndex, isReduced); fits {
 			return buffer, nil
 		}
 	}
@@ -99,14 +100,14 @@ func (t *Token) encode(buffer []byte, state *merge.State) ([]byte, error) {
 	})
 	for _, index := range indexes {
 		isReduced[index] = index != state.Turn
-		if buffer = t.appendPayload(buffer[:0], state, len(levels)-1, isReduced); len(buffer) <= maxPayloadSize {
+		if buffer, fits = t.appendPayload(buffer[:0], state, len(levels)-1, isReduced); fits {
 			return buffer, nil
 		}
 	}
 	return nil, ErrTooLarge
 }
 
-func (t *Token) appendPayload(buffer []byte, state *merge.State, levelIndex int, isReduced []bool) []byte {
+func (t *Token) appendPayload(buffer []byte, state *merge.State, levelIndex int, isReduced []bool) (payload []byte, fits bool) {
 	names := t.roster
 	if !levels[levelIndex].keepsNames {
 		names = names.shorten(t.Plan)
@@ -119,7 +120,8 @@ func (t *Token) appendPayload(buffer []byte, state *merge.State, levelIndex int,
 	writer.WriteCount(int64(t.Plan.SlotBudget))
 	encoder := stateEncoder{Writer: writer, layout: layout{plan: t.Plan, level: levels[levelIndex]}}
 	encoder.writeState(state, isReduced)
-	return writer.Finish()
+	fits = writer.GetWidth() <= maxPayloadWidth && encoder.writeHistories(state) >= encoder.level.minHistoryLength
+	return writer.Finish(), fits
 }
 
 func decode(payload []byte, directory *Directory) (*Token, error) {
@@ -140,7 +142,8 @@ func decode(payload []byte, directory *Directory) (*Token, error) {
 		assignSlotWidths(walkPlan)
 	}
 	decoder := stateDecoder{Reader: reader, layout: layout{plan: walkPlan, level: levels[opened.levelIndex]}}
-	if opened.State = decoder.readState(); reader.Err() != nil {
+	opened.State = decoder.readState()
+	if decoder.readHistories(opened.State); reader.Err() != nil {
 		return nil, errMalformed
 	}
 	return opened, nil

@@ -53,6 +53,9 @@ func (w *Writer) WriteCount(value int64) {
 // GetCountWidth returns the number of bits that WriteCount writes for value.
 func GetCountWidth(value int64) int { return 2*bits.Len64(uint64(value)+1) - 1 }
 
+// GetWidth returns the number of bits in the stream, including those of the buffer that it appends to.
+func (w *Writer) GetWidth() int { return 8*len(w.data) + w.pendingCount }
+
 // Finish pads the stream with zero bits to a whole byte and returns it.
 func (w *Writer) Finish() []byte {
 	w.WriteBits(0, -w.pendingCount&7)
@@ -117,6 +120,9 @@ func (r *Reader) ReadCount(maximum int64) int64 {
 	}
 	return value
 }
+
+// IsAtEnd reports whether nothing but the padding of Finish can remain.
+func (r *Reader) IsAtEnd() bool { return 8*len(r.data)+r.pendingCount < 8 }
 
 // Fail marks the stream as malformed.
 func (r *Reader) Fail() { *r = Reader{err: ErrMalformed} }

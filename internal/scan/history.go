@@ -1,0 +1,88 @@
+package scan
+
+import (
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// FingerprintWidth is the number of bits in an element of a History.
+	FingerprintWidth = 4
+	// AnchorHistoryLength is the number of fingerprints of the anchor, the last row before a position.
+	AnchorHistoryLength = 4
+	// MinHistoryLength is the shortest History that is worth more than its anchor: two turns of the interleave.
+	MinHistoryLength = 20 + AnchorHistoryLength - 1
+	// MaxHistoryLength covers two source pages of the default size.
+	MaxHistoryLength = 2000 + AnchorHistoryLength - 1
+
+	// minComparedRows is the shortest run of rows that is rarely in a full History by chance: 1 time in 500.
+	minComparedRows = 5
+	// maxComparedRows bounds that run, so that a row inserted earlier in a reply does not hide a repeat.
+	maxComparedRows = 8
+)
+
+// History holds fingerprints of the rows before a position, one in each byte and oldest first. The anchor has
+// AnchorHistoryLength of them and every other row has one. Any suffix of a History is a History, so a token keeps as
+// much as it has room for. Fingerprints take bits of the hash that short hashes do not.
+type History string
+
+func getFingerprint(hash uint64, index int) byte {
+	return byte(hash>>(MaxHashWidth+index*FingerprintWidth)) & (1<<FingerprintWidth - 1)
+}
+
+func appendFingerprints(buffer []byte, hashes []uint64) []byte {
+	for _, hash := range hashes {
+		buffer = append(buffer, getFingerprint(hash, 0))
+	}
+	return buffer
+}
+
+// Truncate returns the newest maxLength fingerprints.
+func (h History) Truncate(maxLength int) History { return h[max(len(h)-maxLength, 0):] }
+
+// addRows returns the history after hashes, which is not empty, with at most maxLength fingerprints.
+func (h History) addRows(hashes []uint64, maxLength int) History {
+	if maxLength == 0 {
+		return ""
+	}
+	hashes = hashes[max(len(hashes)-maxLength, 0):]
+	kept := h[:max(len(h)-AnchorHistoryLength+1, 0)].Truncate(maxLength - len(hashes))
+	buffer := appendFingerprints(append(make([]byte, 0, len(kept)+len(hashes)+AnchorHistoryLength), kept...), hashes)
+	for index := 1; index < AnchorHistoryLength; index++ {
+		buffer = append(buffer, getFingerprint(hashes[len(hashes)-1], index))
+	}
+	return History(buffer).Truncate(maxLength)
+}
+
+// countMatches returns how many of the newest fingerprints agree with a stream that ends with hashes.
+func (h History) countMatches(hashes []uint64) int {
+	other, count := History("").addRows(hashes, len(h)), 0
+	for count < len(other) && other[len(other)-1-count] == h[len(h)-1-count] {
+		count++
+	}
+	return count
+}
+
+// hasRun reports whether the last rows of hashes may be consecutive rows before the anchor.
+func (h History) hasRun(hashes []uint64) bool {
+	var buffer [maxComparedRows]byte
+	run := appendFingerprints(buffer[:0], hashes[max(len(hashes)-maxComparedRows, 0):])
+	return len(h) > AnchorHistoryLength && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(run))
+}
+
+// hasUncheckedCursors reports whether a cursor can lead back without the connector or an address showing it. A
+// gateway may stand in front of such a source, but only a walk can store a position inside a gateway's reply.
+func (d *Definition) hasUncheckedCursors() bool {
+	return d.Capabilities.CursorType == source.CursorOpaque || d.Capabilities.ProgressMarkers && d.IsWalk
+}
+
+func (d *Definition) getMaxHistoryLength() int {
+	switch pageSize := d.Capabilities.MaxPageSize; {
+	case !d.IsWalk || !d.hasUncheckedCursors() || d.Capabilities.OrderedByID:
+		return 0
+	case pageSize < minComparedRows: // Nearly every reply would be in a long history by chance.
+		return 2*pageSize + AnchorHistoryLength - 1
+	}
+	return MaxHistoryLength
+}

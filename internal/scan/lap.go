@@ -1,0 +1,198 @@
+package scan
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A cursor that leads back looks like any other until it is used, and by then a token may hold it. If it does lead
+// back, then reading on from it passes the anchor again. The rows up to there are a lap. Short hashes and fingerprints
+// only say when to look for one, and how likely a row is to be the anchor.
+
+// Evidence is in bits: a healthy reply shows evidence of n or more about once in 2^n.
+const (
+	// suspectEvidence justifies further requests. More would miss short cycles, and less would delay over 1% of the
+	// pages that read 60 sources.
+	suspectEvidence = 16
+	// probableEvidence justifies a replay of any length.
+	probableEvidence = 28
+	// certainEvidence justifies skipping rows.
+	certainEvidence = 44
+
+	// loopEvidence is the worth of knowing that the rows repeat, and lateEvidence that of a time that has passed.
+	loopEvidence, lateEvidence = 24, 16
+)
+
+const (
+	// maxLapReplies bounds a lap. A cursor that leads further back is replaced by a replay.
+	maxLapReplies = 64
+	// maxWeakLapReplies does so while chance is the likelier explanation.
+	maxWeakLapReplies = 6
+	// lapGrowth is the factor by which the limits of such a lap grow.
+	lapGrowth = 4
+)
+
+// lap holds the rows that follow the stream's position, and the likeliest anchor among them.
+type lap struct {
+	stream *Stream
+	// isLoop is true if the rows are known to repeat.
+	isLoop bool
+	hashes []uint64
+	// seen is nil while there is one reply, which the stream has checked for duplicates.
+	seen         hashSet
+	hasDuplicate bool
+	replyCount   int
+	// hasReplyStart is true if the first rows have the short hash of the first row of a recent reply.
+	hasReplyStart bool
+	// lateRowCount counts the rows whose time the walk has passed. They repeat, or were inserted since.
+	lateRowCount int
+	anchor       anchorCandidate
+}
+
+// anchorCandidate is a row of a lap that may be the anchor. Its evidence is zero if there is none.
+type anchorCandidate struct {
+	hash     uint64
+	evidence int
+	// The row ends the first skip rows at cursor, in the lap's reply with replyNumber.
+	cursor            source.Cursor
+	skip, replyNumber int
+}
+
+// checkLap returns batch unless its cursor led back. loopError is nil unless that is already known.
+func (s *Stream) checkLap(ctx context.Context, batch *Batch, reply *Reply, loopError error) (*Batch, error) {
+	isRepairable := s.hasUncheckedCursors() && s.position.Cursor.Valid && s.position.Skip == 0 && !s.isRepaired
+	if loopError != nil && !isRepairable {
+		return nil, loopError
+	}
+	current := lap{stream: s, isLoop: loopError != nil}
+	if err := current.read(ctx, reply); err != nil {
+		return nil, preferLoop(loopError, err)
+	}
+	evidence := current.anchor.evidence
+	if loopError == nil && (evidence >= certainEvidence || current.hasDuplicate || current.replyCount == maxLapReplies) {
+		loopError = s.newCycleError()
+	}
+	if isRepairable && evidence > 0 && evidence < certainEvidence && !current.hasDuplicate {
+		var err error
+		if evidence, err = s.confirmAnchor(ctx, &current); err != nil {
+			return nil, preferLoop(loopError, err)
+		}
+	}
+	switch {
+	case isRepairable && evidence >= certainEvidence:
+		return s.skipLap(&current.anchor), nil
+	case isRepairable && s.canRewind && !current.hasDuplicate && (loopError != nil || evidence >= probableEvidence):
+		return s.startReplay(), nil
+	case loopError != nil:
+		return nil, loopError
+	}
+	return batch, nil
+}
+
+// read adds reply, which answers the stream's cursor, and the replies after it for as long as they may repeat.
+func (l *lap) read(ctx context.Context, reply *Reply) (err error) {
+	stream := l.stream
+	cursor, skip := stream.position.Cursor, int(stream.position.Skip)
+	for l.addReply(cursor, reply, skip); l.isOpen(); l.addReply(cursor, reply, skip) {
+		limit := lapGrowth * (len(l.hashes) + 2)
+		if l.isLoop {
+			limit = stream.Capabilities.MaxPageSize
+		}
+		if reply.isTruncated { // Its cursor follows rows that it does not hold.
+			*l = lap{stream: stream, isLoop: l.isLoop}
+		} else if cursor, skip = reply.next, 0; !cursor.Valid {
+			break
+		}
+		if reply, err = stream.fetchHashes(ctx, cursor, limit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addReply adds the rows of reply after the first skip.
+func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
+	stream, guard := l.stream, &l.stream.position.Guard
+	startIndex, hashes := len(l.hashes), reply.hashes[min(skip, len(reply.hashes)):]
+	if l.replyCount++; l.replyCount == 1 {
+		leading := hashes[:min(len(hashes), stream.getCompareDepth())]
+		l.hashes, l.hasReplyStart = slices.Clip(hashes), skip == 0 &&
+			(stream.findShortHash(leading, guard.ReplyStarts[0]) >= 0 || stream.findShortHash(leading, guard.ReplyStarts[1]) >= 0)
+	} else {
+		if l.seen == nil {
+			l.seen = hashSet{}
+			l.hasDuplicate = !l.seen.addDistinct(l.hashes)
+		}
+		l.hashes, l.hasDuplicate = append(l.hashes, hashes...), l.hasDuplicate || !l.seen.addDistinct(hashes)
+	}
+	if stream.position.Skip == 0 {
+		for _, instant := range reply.instants {
+			if hasTime(instant) && instant.Compare(stream.instant) < 0 {
+				l.lateRowCount++
+			}
+		}
+	}
+	for index, hash := range hashes {
+		if !stream.isAnchor(hash) {
+			continue
+		}
+		if evidence := l.measureEvidence(startIndex + index); evidence > l.anchor.evidence && evidence >= min(suspectEvidence, stream.HashWidth) {
+			l.anchor = anchorCandidate{hash: hash, evidence: evidence, cursor: cursor, skip: skip + index + 1, replyNumber: l.replyCount}
+		}
+	}
+}
+
+// measureEvidence returns the evidence that the row at index, which passes Stream.isAnchor, is the anchor and ends a
+// run of consumed rows. A match that was searched for among n rows is worth log2(n) bits less.
+func (l *lap) measureEvidence(index int) int {
+	stream, guard := l.stream, &l.stream.position.Guard
+	if stream.hasLastID() {
+		return certainEvidence
+	}
+	matchCount := guard.History.countMatches(l.hashes[:index+1])
+	evidence := stream.HashWidth + FingerprintWidth*matchCount - bits.Len(uint(index))
+	switch {
+	case stream.anchorHash != 0:
+		evidence = certainEvidence
+	case l.isLoop:
+		evidence += loopEvidence
+	case l.lateRowCount > 0:
+		evidence += lateEvidence
+	}
+	isRun := max(matchCount-AnchorHistoryLength, 0) >= min(index, minComparedRows)
+	for _, start := range guard.ReplyStarts {
+		if startIndex := stream.findShortHash(l.hashes[:index], start); startIndex >= 0 {
+			evidence, isRun = evidence+max(stream.HashWidth-bits.Len(uint(startIndex)), 0), true
+		}
+	}
+	// The anchor alone may have moved ahead, as an edited row can, and the rows before it are then new.
+	switch {
+	case isRun:
+		return evidence
+	case matchCount < len(guard.History):
+		return min(evidence, probableEvidence-1)
+	}
+	return min(evidence, certainEvidence-1)
+}
+
+// isOpen reports whether the next reply can still show a repeat.
+func (l *lap) isOpen() bool {
+	stream, rowCount := l.stream, len(l.hashes)
+	hasRun := stream.position.Guard.History.hasRun(l.hashes)
+	switch {
+	case l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.replyCount == maxLapReplies:
+		return false
+	case l.isLoop:
+		return stream.isCursorStored // A cursor that the source has just given needs no repair: the source still loops.
+	case l.lateRowCount > 0 && l.lateRowCount >= rowCount-1, hasRun && rowCount >= maxComparedRows:
+		return true
+	case l.anchor.replyNumber == l.replyCount: // In a cycle, the reply after the anchor repeats the first.
+		return true
+	}
+	// A token rounds its time down, so the anchor can follow the last late row at some distance.
+	isWeaklyOpen := hasRun || l.hasReplyStart && rowCount <= 2*stream.Capabilities.MaxPageSize || l.lateRowCount > 0 && rowCount < 2*l.lateRowCount+16
+	return isWeaklyOpen && l.replyCount < maxWeakLapReplies
+}

@@ -66,6 +66,9 @@ func buildFederationCases() map[string]federationCase {
 		"60 ordered sources": {request: api.SearchRequest{Query: ordinaryQuery}, sources: build(60, func(_ int, created *testSource) {
 			created.capabilities.OrderedByID = true
 		})},
+		"3 sources with histories": {request: api.SearchRequest{Query: ordinaryQuery}, sources: newTestSources(3, 1000, func(index int, created *testSource) {
+			created.capabilities.CursorType = []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorOpaque}[index]
+		})},
 		"every cursor type, oldest": {request: api.SearchRequest{Query: matchQuery, Order: api.OrderOldest}, sources: build(8, func(index int, created *testSource) {
 			created.capabilities.CursorType, created.capabilities.FixedPageSize = source.CursorType(index%4), index%4 == 3 || index == 0
 		})},

@@ -75,6 +75,11 @@ func listCostCases() []costCase {
 			created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 25, true
 		}},
 		{name: "pushed, one source", sourceCount: 1, rowCount: 20_000, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRequests: 1, maxRowsPerNeeded: 1.01},
+		{name: "pushed, 13 sources", sourceCount: 13, rowCount: 12_000, pageCount: 3000, configure: makeIDsDistinct, maxRoundTripsP99: 1, maxRequests: 6.01, maxRowsPerNeeded: 1.11},
+		{name: "pushed, 3 sources, pages of 1", sourceCount: 3, rowCount: 500, pageSize: 1, pageCount: 1000, maxRoundTripsP99: 1},
+		{name: "pushed, 3 sources, short replies", sourceCount: 3, rowCount: 6000, configure: func(index int, created *testSource) {
+			created.shorten = func(start, rowCount int) int { return 1 + newRandom(uint64(start+index)).IntN(rowCount) }
+		}},
 		{name: "pushed, a third empty", rowCount: 600, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, configure: func(index int, created *testSource) {
 			created.rows = created.rows[:len(created.rows)*min(index%3, 1)]
 		}},
@@ -91,6 +96,7 @@ func listCostCases() []costCase {
 		{name: "1 in 500, pages of 100", rowCount: 60_000, pageCount: 100, query: "zebra", matchRate: 0.002, maxRoundTripsP99: 7},
 		{name: "1 in 500, offset pages of 100", rowCount: 60_000, pageCount: 100, query: "zebra", matchRate: 0.002, configure: setPageSize(100, source.CursorOffset), maxRoundTripsP99: 2},
 		{name: "newest", rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorOpaque, evenGap), maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRowsPerNeeded: 6},
+		{name: "newest, 20 sources", sourceCount: 20, rowCount: 4000, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorOpaque, evenGap), maxRoundTripsP99: 1, maxRowsPerNeeded: 6},
 		{name: "newest, keysets", rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorKeyset, evenGap), maxRoundTripsP99: 1, maxRowsPerNeeded: 6},
 		{name: "newest, offsets", rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorOffset, evenGap), maxRoundTripsP99: 1, maxRowsPerNeeded: 6},
 		{name: "newest, strict turns", rowCount: 500, order: api.OrderNewest, maxRoundTripsP99: 1, maxRowsPerNeeded: 6},

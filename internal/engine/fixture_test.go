@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -35,8 +36,8 @@ const (
 var baseTime = time.Date(2024, 3, 1, 0, 0, 0, 0, time.UTC)
 
 type testRow struct {
-	// key orders the rows of a source, and is the id.
-	key     int
+	// key orders the rows of a source, and is the id unless that is set.
+	key, id int
 	isMatch bool
 	// time is zero for a row without one.
 	time    time.Time
@@ -219,7 +220,7 @@ type servedRow struct {
 }
 
 func (r testRow) appendJSON(buffer []byte) []byte {
-	buffer = strconv.AppendInt(append(buffer, `{"id":"`...), int64(r.key), 10)
+	buffer = strconv.AppendInt(append(buffer, `{"id":"`...), int64(cmp.Or(r.id, r.key)), 10)
 	if r.isMatch {
 		buffer = append(buffer, `","tag":"hit","text":"zebra`...)
 	} else {

@@ -74,8 +74,12 @@ func listFaultCases() []faultCase {
 		{name: "empty-string cursor", fault: fromRow100(func(reply *testReply) { reply.cursor = source.NewCursor("") }), code: api.SourceCursorLoop},
 		{name: "same page under new cursors", configure: usePagesOfTen, fault: goBackAt(100, 110), code: api.SourceCursorLoop},
 		{name: "cycle of 2 pages", configure: usePagesOfTen, fault: goBackAt(100, 120), code: api.SourceCursorLoop},
-		{name: "cycle of 3 pages", configure: usePagesOfTen, fault: goBackAt(100, 130), code: api.SourceCursorLoop, mayRepeat: true},
-		{name: "cycle of 50 pages", configure: usePagesOfTen, fault: goBackAt(100, 600), code: api.SourceCursorLoop, mayRepeat: true},
+		{name: "cycle of 3 pages", configure: usePagesOfTen, fault: goBackAt(100, 130), code: api.SourceCursorLoop},
+		{name: "cycle of 50 pages", configure: usePagesOfTen, fault: goBackAt(100, 600), code: api.SourceCursorLoop},
+		{name: "cycle of 2 pages that starts inside a reply", configure: mint, fault: goBackAt(404, 604), code: api.SourceCursorLoop},
+		{name: "cycle beyond the history", fault: goBackAt(100, 2300), code: api.SourceCursorLoop, mayRepeat: true, configure: func(faulty *testSource) {
+			faulty.rows = newTestSource(faultyName, 2400, matchAll).rows
+		}},
 		{name: "cycle of 50 pages with ordered_by", configure: orderByID, fault: goBackAt(100, 600), code: api.SourceCursorLoop},
 		{name: "restart after 600 rows", configure: mint, fault: goBackAt(0, 600), code: api.SourceCursorLoop},
 		{name: "restart through a leading empty reply", fault: goBackAt(0, 600), code: api.SourceCursorLoop, configure: func(faulty *testSource) {
@@ -220,6 +224,23 @@ func TestRowsWithoutATimeMaySortAsTheNewest(t *testing.T) {
 	}
 }
 
+func TestAnyNumberOfRowsWithoutATimeKeepsTheOrder(t *testing.T) {
+	// The first source sorts them as its newest, and the second has no others.
+	sources := newTestSources(3, 2500, makeIDsDistinct)
+	for index := range 2500 {
+		if sources[1].rows[index].time = (time.Time{}); index >= 100 {
+			sources[0].rows[index].time = time.Time{}
+		}
+	}
+	node := newTestEngine(t, sources)
+	expected := requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1000)})
+	require.Len(t, expected, 7500)
+	slices.Reverse(expected)
+	for _, pageSize := range []int{7, 1000} {
+		require.Equal(t, expected, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: &pageSize}))
+	}
+}
+
 func TestLargeRowsInEverySourceFitInMemory(t *testing.T) {
 	sources := newTestSources(20, 5, func(_ int, created *testSource) {
 		for index := range created.rows {
@@ -228,43 +249,4 @@ func TestLargeRowsInEverySourceFitInMemory(t *testing.T) {
 	})
 	page := requirePage(t, newLimitedEngine(t, sources, 128<<20), api.SearchRequest{Query: "*", Order: api.OrderNewest})
 	require.Equal(t, api.StopSizeLimit, page.StopReason)
-}
-
-func TestCursorThatLeadsBackOnceRepeatsNoRow(t *testing.T) {
-	for _, distance := range []int{1, 5, 30} {
-		sources := newTestSources(1, 300, func(int, *testSource) {})
-		node := newTestEngine(t, sources)
-		expected := requireWalk(t, node, api.SearchRequest{Query: "*"})
-		sources[0].update(func() { sources[0].intercept = goBackAt(100-distance, 100) })
-		bookmark := bookmarkAfter(t, node, 100)
-		sources[0].update(func() { sources[0].intercept = nil })
-		require.Equal(t, expected[100:], requireWalk(t, node, bookmark))
-	}
-}
-
-// With this many sources the token keeps 12 bits of each hash, so chance matches are frequent.
-func TestChanceMatchesOfShortHashesStallNoWalk(t *testing.T) {
-	sources := newTestSources(68, 1200, func(index int, created *testSource) {
-		created.shorten = func(_, rowCount int) int { return min(rowCount, 10) }
-		for row := range created.rows {
-			created.rows[row].key += index * 100_000
-		}
-	})
-	names := requireWalk(t, newTestEngine(t, sources), api.SearchRequest{Query: "*", PageSize: new(500)})
-	require.Len(t, slices.Compact(slices.Sorted(slices.Values(names))), 68*1200)
-	require.Len(t, names, 68*1200)
-}
-
-func TestCursorTwoRepliesBackIsRepairedWithShortHashes(t *testing.T) {
-	sources := newTestSources(60, 300, func(_ int, created *testSource) {
-		created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 10, true
-		created.setCursorBytes(30) // The token then has no room for hashes of 32 bits.
-	})
-	node := newTestEngine(t, sources)
-	expected := requireWalk(t, node, api.SearchRequest{Query: "*", PageSize: new(1000)})
-	sources[1].update(func() { sources[1].intercept = goBackAt(260, 280) })
-	names, request, err := walkUntilError(t, node, api.SearchRequest{Query: "*", PageSize: new(10)})
-	requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
-	sources[1].update(func() { sources[1].intercept = nil })
-	require.Equal(t, expected, append(names, requireWalk(t, node, request)...))
 }

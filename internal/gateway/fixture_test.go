@@ -143,9 +143,10 @@ func newEngine(t testing.TB, entries ...string) *engine.Engine {
 
 // walk is a client's position in a search.
 type walk struct {
-	node    *engine.Engine
-	request api.SearchRequest
-	isAtEnd bool
+	node       *engine.Engine
+	request    api.SearchRequest
+	isAtEnd    bool
+	stopReason api.StopReason
 	// rows holds the source and the id of each row so far.
 	rows                    []string
 	pageCount, requestCount int
@@ -165,6 +166,7 @@ func (w *walk) readPage(ctx context.Context) error {
 		w.rows = append(w.rows, row.Source+"/"+row.ID)
 	}
 	w.request, w.isAtEnd = api.SearchRequest{PageToken: page.NextPageToken}, page.NextPageToken == ""
+	w.stopReason = page.StopReason
 	w.pageCount, w.requestCount = w.pageCount+1, w.requestCount+page.SourceRequestCount
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
+	"github.com/fedsearch/fedsearch/internal/sim/simsource"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/source/registry"
@@ -186,6 +187,32 @@ func TestPositionSurvivesExpiryAndMovedRows(t *testing.T) {
 			assert.Equal(t, expected, current.readRows(t, 200)[:200])
 		})
 	}
+}
+
+func TestExpiredBookmarkGivesItsOriginalPage(t *testing.T) {
+	var simulators []*simsource.Server
+	var entries []string
+	for range 2 {
+		simulator := newSimulator(t, federation.Settings{"row_count": 20_000, "max_page_size": 20})
+		simulators = append(simulators, simulator)
+		entries = append(entries, startGateway(t, "max_scan_requests: 4", serveLocalSource(t, simulator, "max_page_size: 20\n"+mailFields)).entry)
+	}
+	current := newWalk(newEngine(t, entries...), "*", "", 1000)
+	current.readRows(t, 8000)
+	current.request.PageSize = new(50)
+	resumed := *current
+	resumed.rows = nil
+	require.NoError(t, current.readPage(t.Context()))
+	for _, simulator := range simulators {
+		require.NoError(t, simulator.SetFaults(admin.Fault{Kind: admin.FaultExpiredCursors}))
+	}
+	require.NoError(t, resumed.readPage(t.Context()))
+	require.Equal(t, api.StopRecovering, resumed.stopReason)
+	for resumed.stopReason == api.StopRecovering {
+		require.NoError(t, resumed.readPage(t.Context()))
+	}
+	assert.Equal(t, current.rows[8000:], resumed.rows)
+	assert.LessOrEqual(t, resumed.pageCount-current.pageCount, 6, "each source takes 50 replies, and both replay side by side")
 }
 
 func TestLostPositionIsReported(t *testing.T) {

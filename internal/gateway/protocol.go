@@ -57,6 +57,8 @@ type reply struct {
 	rows []replyRow
 	// nextCursor is empty at the end of the stream.
 	nextCursor string
+	// isRecovering is true if the reply has no rows because a replay is under way.
+	isRecovering bool
 	// scannedRowCount and matchCount count what was read from the source, which may extend beyond rows.
 	scannedRowCount, matchCount int64
 }
@@ -92,6 +94,9 @@ func (r *reply) write(output io.Writer, asked *request) error {
 		writeArray("markers", r.appendMarkerIndex)
 	}
 	writeArray("rows", r.appendRow)
+	if r.isRecovering {
+		_, _ = writer.WriteString(`"recovering":true,`)
+	}
 	nextCursor := "null"
 	if r.nextCursor != "" {
 		nextCursor = strconv.Quote(r.nextCursor)

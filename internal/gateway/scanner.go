@@ -48,6 +48,7 @@ func (s *scanner) readReply(ctx context.Context, maxRequestCount int) (_ *reply,
 			return nil, err
 		}
 		s.addBatch(batch)
+		s.reply.isRecovering = batch.IsReplay && len(s.reply.rows) == 0
 	}
 	if !s.position.AtEnd {
 		s.reply.nextCursor = s.codec.encode(s.position)

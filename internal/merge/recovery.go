@@ -30,14 +30,15 @@ func (i *input) countReplayReplies() int {
 
 func (w *Walk) trackRecovery(index int, batch *scan.Batch) {
 	current, state := &w.inputs[index], &w.state.Sources[index]
-	if !batch.StartsReplay && !state.IsRecovering {
+	if !batch.IsCursorLost && !state.IsRecovering {
 		return
 	}
+	isNew := !state.IsRecovering
 	state.IsRecovering = batch.IsReplay
 	if current.rowCount == 0 {
 		current.recovery = cmp.Or(current.recovery, &recovery{})
 		current.recovery.position = batch.GetPosition(0)
-		current.recovery.isNew = current.recovery.isNew || batch.StartsReplay
+		current.recovery.isNew = current.recovery.isNew || isNew
 		current.recovery.replyCount++
 	}
 }
@@ -64,8 +65,10 @@ func (w *Walk) requestReplays() (indexes []int) {
 		triesAllCursors = triesAllCursors || w.inputs[index].recovery != nil && w.inputs[index].recovery.isNew
 	}
 	for index := range w.inputs {
-		current, state := &w.inputs[index], &w.state.Sources[index]
-		isUntried := triesAllCursors && current.batch == nil && state.Position.Cursor.Valid && w.plan.Sources[index].CursorType == source.CursorOpaque
+		current, state, planned := &w.inputs[index], &w.state.Sources[index], &w.plan.Sources[index]
+		// The plan shows a gateway, whose source's cursor can expire, only as a filtered keyset source.
+		canExpire := planned.CursorType == source.CursorOpaque || planned.CursorType == source.CursorKeyset && planned.IsFiltered
+		isUntried := triesAllCursors && current.batch == nil && state.Position.Cursor.Valid && canExpire
 		if state.IsOwed() && !current.hasFailed && current.rowCount == 0 && (state.IsRecovering || isUntried) {
 			indexes = append(indexes, index)
 			w.request(index, scan.Demand{MinRows: 1})

@@ -52,7 +52,12 @@ func (s *Stream) isAnchorMissing(reply *Reply) bool {
 
 // getMaxShift keeps the chance that another row in the searched range has the anchor's hash near 1 in 10,000.
 func (s *Stream) getMaxShift() int64 {
-	shift := min(maxShift, 4*int64(s.Capabilities.MaxPageSize))
+	// The search starts that far back if it can. Otherwise all its requests lead forward.
+	pageCount := int64(maxSearchReplies - 4)
+	if IsAddressable(s.Capabilities.CursorType) {
+		pageCount = 4
+	}
+	shift := min(maxShift, pageCount*int64(s.Capabilities.MaxPageSize))
 	if s.hasLastID() || s.anchorHash != 0 {
 		return shift
 	}
@@ -60,21 +65,31 @@ func (s *Stream) getMaxShift() int64 {
 	return min(shift, 1<<max(anchorWidth-14, 0))
 }
 
-// relocate finds the position again after rows were inserted or deleted before it.
-func (s *Stream) relocate(ctx context.Context) (*Batch, error) {
+// relocate finds the position again after reply showed that the anchor is not where it was.
+func (s *Stream) relocate(ctx context.Context, reply *Reply) (*Batch, error) {
+	isAddressable := IsAddressable(s.Capabilities.CursorType)
 	found, isFound, err := s.searchAnchor(ctx)
 	if err != nil {
 		return nil, err
 	}
-	hasMoved := isFound && (found.RowCount != s.position.RowCount || found.Guard.LastID != s.position.Guard.LastID)
-	if !hasMoved || s.relocationCount == maxRelocations {
+	if !isFound || isAddressable { // A source that ignores its cursor looks like one whose rows moved.
+		if err := s.checkSkippedRestart(ctx, reply); err != nil {
+			return nil, err
+		}
+	}
+	switch isRepeated := s.relocationCount == maxRelocations; {
+	case isFound && isRepeated && !isAddressable: // The anchor is there, but the cursors on the way to it lead elsewhere.
+		return nil, s.newCycleError()
+	case !isFound || isRepeated:
 		return nil, source.Errorf(api.SourceChanged,
-			"row %d, the last one consumed, was deleted or moved by more than %d rows", s.position.RowCount, s.getMaxShift())
+			"row %d, the last one consumed, was deleted, left its neighbors, or moved by more than %d rows", s.position.RowCount, s.getMaxShift())
+	case isAddressable:
+		found = s.addressAnchor(found)
+	case found.Cursor.Valid && !s.isReplaying && found.RowCount > s.position.RowCount:
+		// The cursor may have led back. The row count decides the turns, so that must not change it.
+		found.RowCount = max(s.position.RowCount, found.Skip)
 	}
 	s.relocationCount++
-	if IsAddressable(s.Capabilities.CursorType) {
-		found = s.addressAnchor(found)
-	}
 	return newEmptyBatch(found), nil
 }
 
@@ -90,13 +105,18 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 	found = Position{RowCount: rowCount, Cursor: cursor, Guard: expected.Guard}
 	// Without a row up to the anchor's id, only the start of the stream is known to precede the anchor.
 	isFound = s.hasLastID() && !cursor.Valid
+	hashes, seen := []uint64(nil), hashSet{}
 	for range maxSearchReplies {
 		reply, err := s.fetchHashes(ctx, cursor, int(expected.RowCount+shift+1-rowCount))
 		if err != nil {
 			return Position{}, false, err
 		}
+		// The replies of an addressable source overlap if rows are inserted meanwhile.
+		if !IsAddressable(s.Capabilities.CursorType) && !seen.addDistinct(reply.hashes) {
+			return Position{}, false, s.newCycleError()
+		}
 		for index, hash := range reply.hashes {
-			rowCount++
+			rowCount, hashes = rowCount+1, append(hashes, hash)
 			if s.hasLastID() {
 				if CompareIDs(reply.keys[index], expected.Guard.LastID) > 0 {
 					return found, isFound, nil
@@ -106,7 +126,8 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 				}
 				found.Guard.LastID = reply.keys[index]
 			} else if distance := abs(rowCount - expected.RowCount); !s.isAnchor(hash) ||
-				distance > shift || isFound && distance > abs(found.RowCount-expected.RowCount) {
+				distance > shift || isFound && distance > abs(found.RowCount-expected.RowCount) ||
+				!expected.Guard.History.hasPredecessors(hashes, rowCount) {
 				continue
 			}
 			found.RowCount, found.Cursor, found.Skip, found.Guard.Last, isFound = rowCount, cursor, int64(index+1), uint32(hash), true

@@ -11,8 +11,8 @@ type Batch struct {
 	Instants []Instant
 	// IsReplay is true if the stream is still on its way from an earlier cursor back to its position.
 	IsReplay bool
-	// StartsReplay is true if the position's cursor has expired or cannot be trusted.
-	StartsReplay bool
+	// IsCursorLost is true if the replay replaces a cursor that has expired or cannot be trusted.
+	IsCursorLost bool
 	// ByteCount is the memory that is reserved for the batch.
 	ByteCount int
 

@@ -20,6 +20,8 @@ const (
 	minComparedRows = 5
 	// maxComparedRows bounds that run, so that a row inserted earlier in a reply does not hide a repeat.
 	maxComparedRows = 8
+	// predecessorCount is the run that must precede an anchor that has moved. Other rows match it 1 time in 240.
+	predecessorCount = 3
 )
 
 // History holds fingerprints of the rows before a position, one in each byte and oldest first. The anchor has
@@ -71,6 +73,18 @@ func (h History) hasRun(hashes []uint64) bool {
 	return len(h) > AnchorHistoryLength && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(run))
 }
 
+// hasPredecessors reports whether the anchor, which ends hashes and is now row rowNumber, still follows recent rows.
+// If it moved alone, as an edited row can, then to go on from it would skip or repeat the rows that it passed.
+func (h History) hasPredecessors(hashes []uint64, rowNumber int64) bool {
+	if len(h) < AnchorHistoryLength+predecessorCount {
+		return true
+	}
+	if len(hashes) > predecessorCount { // Rows directly before the anchor may have been deleted.
+		return h.Truncate(MinHistoryLength).hasRun(hashes[len(hashes)-1-predecessorCount : len(hashes)-1])
+	}
+	return rowNumber > 1 && h.countMatches(hashes) == len(hashes)+AnchorHistoryLength-1
+}
+
 // hasUncheckedCursors reports whether a cursor can lead back without the connector or an address showing it. A
 // gateway may stand in front of such a source, but only a walk can store a position inside a gateway's reply.
 func (d *Definition) hasUncheckedCursors() bool {
@@ -79,7 +93,11 @@ func (d *Definition) hasUncheckedCursors() bool {
 
 func (d *Definition) getMaxHistoryLength() int {
 	switch pageSize := d.Capabilities.MaxPageSize; {
-	case !d.IsWalk || !d.hasUncheckedCursors() || d.Capabilities.OrderedByID:
+	case !d.IsWalk || d.Capabilities.OrderedByID:
+		return 0
+	case IsAddressable(d.Capabilities.CursorType):
+		return MinHistoryLength
+	case !d.hasUncheckedCursors():
 		return 0
 	case pageSize < minComparedRows: // Nearly every reply would be in a long history by chance.
 		return 2*pageSize + AnchorHistoryLength - 1

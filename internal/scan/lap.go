@@ -47,6 +47,9 @@ type lap struct {
 	replyCount   int
 	// hasReplyStart is true if the first rows have the short hash of the first row of a recent reply.
 	hasReplyStart bool
+	// hasRun is true if the last rows are in the history, and runRowCount counts the rows that were found there.
+	hasRun      bool
+	runRowCount int
 	// lateRowCount counts the rows whose time the walk has passed. They repeat, or were inserted since.
 	lateRowCount int
 	anchor       anchorCandidate
@@ -72,7 +75,7 @@ func (s *Stream) checkLap(ctx context.Context, batch *Batch, reply *Reply, loopE
 		return nil, preferLoop(loopError, err)
 	}
 	evidence := current.anchor.evidence
-	if loopError == nil && (evidence >= certainEvidence || current.hasDuplicate || current.replyCount == maxLapReplies) {
+	if loopError == nil && current.isConclusive() {
 		loopError = s.newCycleError()
 	}
 	if isRepairable && evidence > 0 && evidence < certainEvidence && !current.hasDuplicate {
@@ -128,6 +131,11 @@ func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
 		}
 		l.hashes, l.hasDuplicate = append(l.hashes, hashes...), l.hasDuplicate || !l.seen.addDistinct(hashes)
 	}
+	// Rows that follow the anchor in its own reply followed no cursor, so a short run among them is left to chance.
+	isCompared := stream.hasUncheckedCursors() && (stream.position.Skip == 0 || len(l.hashes) >= maxComparedRows)
+	if l.hasRun = isCompared && guard.History.hasRun(l.hashes); l.hasRun {
+		l.runRowCount += min(len(hashes), maxComparedRows)
+	}
 	if stream.position.Skip == 0 {
 		for _, instant := range reply.instants {
 			if hasTime(instant) && instant.Compare(stream.instant) < 0 {
@@ -178,21 +186,27 @@ func (l *lap) measureEvidence(index int) int {
 	return min(evidence, certainEvidence-1)
 }
 
-// isOpen reports whether the next reply can still show a repeat.
+// isConclusive reports whether the rows repeat beyond doubt, whether or not the anchor is among them.
+func (l *lap) isConclusive() bool {
+	return l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.runRowCount >= 2*maxComparedRows ||
+		l.lateRowCount > 0 && l.replyCount == maxLapReplies
+}
+
+// isOpen reports whether the next reply can still show a repeat, or the anchor.
 func (l *lap) isOpen() bool {
-	stream, rowCount := l.stream, len(l.hashes)
-	hasRun := stream.position.Guard.History.hasRun(l.hashes)
+	rowCount := len(l.hashes)
 	switch {
 	case l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.replyCount == maxLapReplies:
 		return false
 	case l.isLoop:
-		return stream.isCursorStored // A cursor that the source has just given needs no repair: the source still loops.
-	case l.lateRowCount > 0 && l.lateRowCount >= rowCount-1, hasRun && rowCount >= maxComparedRows:
+		return l.stream.isCursorStored // A cursor that the source has just given needs no repair: the source still loops.
+	case l.runRowCount >= maxComparedRows, l.lateRowCount > 0 && l.lateRowCount >= rowCount-1:
 		return true
 	case l.anchor.replyNumber == l.replyCount: // In a cycle, the reply after the anchor repeats the first.
 		return true
 	}
 	// A token rounds its time down, so the anchor can follow the last late row at some distance.
-	isWeaklyOpen := hasRun || l.hasReplyStart && rowCount <= 2*stream.Capabilities.MaxPageSize || l.lateRowCount > 0 && rowCount < 2*l.lateRowCount+16
-	return isWeaklyOpen && l.replyCount < maxWeakLapReplies
+	isNearLateRows := l.lateRowCount > 0 && rowCount < 2*l.lateRowCount+16
+	isNearReplyStart := l.hasReplyStart && rowCount <= 2*l.stream.Capabilities.MaxPageSize
+	return (l.hasRun || l.runRowCount > minComparedRows || isNearLateRows || isNearReplyStart) && l.replyCount < maxWeakLapReplies
 }

@@ -93,6 +93,14 @@ func (s *Stream) checkIDOrder(ctx context.Context, batch *Batch, reply *Reply) (
 // getCompareDepth returns the number of a reply's leading rows that are compared with a short hash.
 func (s *Stream) getCompareDepth() int { return 1 << max(s.HashWidth-suspectEvidence, 0) }
 
+// checkSkippedRestart is checkRestart for a reply whose first row precedes the position.
+func (s *Stream) checkSkippedRestart(ctx context.Context, reply *Reply) error {
+	if s.position.RowCount == s.position.Skip || len(reply.hashes) == 0 {
+		return nil
+	}
+	return s.checkRestart(ctx, reply.hashes[:1])
+}
+
 // checkRestart returns an error if one of hashes, which lie after the start of the stream, is its first row. A short
 // hash can match by chance, so the first row is read again before the source is blamed.
 func (s *Stream) checkRestart(ctx context.Context, hashes []uint64) error {

@@ -34,8 +34,8 @@ func (s *Stream) answerFetchError(ctx context.Context, cause error) (*Batch, err
 // startReplay returns the batch after which the stream is read from its start, up to the position's row count.
 func (s *Stream) startReplay() *Batch {
 	batch := newEmptyBatch(s.position.Rewind())
-	batch.IsReplay, batch.StartsReplay = true, true
-	s.isCursorFresh, s.isCursorStored, s.canRewind = true, false, false
+	batch.IsReplay, batch.IsCursorLost = true, true
+	s.isCursorFresh, s.isReplaying, s.isCursorStored, s.canRewind = true, true, false, false
 	return batch
 }
 

@@ -53,6 +53,8 @@ type Reply struct {
 	// next follows the last row that the source sent. If isTruncated, this Reply holds only the leading rows.
 	next        source.Cursor
 	isTruncated bool
+	// isRecovering is true if a gateway is replaying its source.
+	isRecovering bool
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.
 	reducedRowCount int
 
@@ -102,7 +104,8 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err 
 	defer RecoverPanic(&err)
 	collected := &collector{stream: s, request: sent}
 	next, err := s.Connector.FetchPage(ctx, source.PageRequest{
-		Filter: s.Pushed, Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit, Memory: collected,
+		Filter: s.Pushed, Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit,
+		Memory: collected, IsRecovering: &collected.reply.isRecovering,
 	}, collected.addRow)
 	if bufferedBytes := collected.bufferedBytes.Load(); bufferedBytes > 0 {
 		s.Transport.Release(int(bufferedBytes))

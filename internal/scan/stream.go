@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -47,18 +46,6 @@ func (d *Definition) IsFiltered() bool {
 	return d.Residual.Kind != query.KindTrue || d.Capabilities.ProgressMarkers
 }
 
-// Demand says how far a stream reads. Its counts start at the stream's start position.
-type Demand struct {
-	// MinRows rows are read in any case.
-	MinRows int64
-	// MinMatches extends the read up to MaxRows rows while fewer rows than this have matched.
-	MinMatches, MaxRows int64
-	// If Checkpoint is set, a second request beside the stream's first obtains a cursor after CheckpointRows
-	// rows. An opaque cursor otherwise advances only when a reply is consumed to its end.
-	Checkpoint     bool
-	CheckpointRows int64
-}
-
 // Stream reads consecutive batches of one source. It is not safe for concurrent use.
 type Stream struct {
 	Definition
@@ -78,6 +65,8 @@ type Stream struct {
 	// isCursorStored is true while position.Cursor derives from the start position's, and has yet to show a row that
 	// confirms it. canRewind says whether a replay may then replace it.
 	isCursorStored, canRewind bool
+	// isReplaying is true while the stream counts its way to the anchor from more than one source page before it.
+	isReplaying bool
 	// isCursorFresh is true if position.Cursor is from a replay that this stream started.
 	isCursorFresh   bool
 	relocationCount int
@@ -94,6 +83,7 @@ func NewStream(definition Definition, transport Transport, position Position, ea
 		Definition: definition, Transport: transport, matcher: definition.GetMatcher(), position: position, instant: earliest,
 		// A replay leaves a cursor behind the anchor only within a run of empty replies, so this ends after one replay.
 		isCursorStored: true, canRewind: position.EmptyRun.Length == 0,
+		isReplaying: position.Skip > int64(definition.Capabilities.MaxPageSize),
 	}
 	if IsAddressable(definition.Capabilities.CursorType) && !position.AtEnd {
 		stream.position = stream.addressAnchor(position)
@@ -105,36 +95,6 @@ func NewStream(definition Definition, transport Transport, position Position, ea
 	}
 	stream.lookback = stream.position
 	return stream
-}
-
-// CountMissingRows returns how many more rows demand asks for.
-func (s *Stream) CountMissingRows(demand Demand) int64 {
-	switch {
-	case s.position.AtEnd:
-		return 0
-	case s.rowCount < demand.MinRows:
-		return demand.MinRows - s.rowCount
-	case s.matchCount < demand.MinMatches:
-		return max(demand.MaxRows-s.rowCount, 0)
-	}
-	return 0
-}
-
-// EstimateRows returns about how many rows the source sends for missingRows rows after position.
-func (d *Definition) EstimateRows(position *Position, missingRows int64) int64 {
-	if !IsAddressable(d.Capabilities.CursorType) {
-		missingRows += min(position.Skip, int64(d.Window))
-	}
-	return max(missingRows, int64(d.clampLimit(missingRows)))
-}
-
-// EstimateNextRows returns about how many rows are in flight during the next call of Next.
-func (s *Stream) EstimateNextRows(demand Demand) int64 {
-	rowCount := s.EstimateRows(&s.position, s.CountMissingRows(demand))
-	if IsAddressable(s.Capabilities.CursorType) {
-		return rowCount
-	}
-	return min(rowCount, int64(s.Capabilities.MaxPageSize))
 }
 
 // Next reads one batch toward demand, which must have missing rows. After an error the stream is unchanged, so
@@ -163,67 +123,6 @@ func (s *Stream) Next(ctx context.Context, demand Demand) (*Batch, error) {
 	return batch, nil
 }
 
-// buildRequest returns the request that reads missingRows rows after position, or as many as one reply holds.
-func (s *Stream) buildRequest(position Position, missingRows int64) request {
-	if s.maxNewRows > 0 {
-		missingRows = min(missingRows, s.maxNewRows)
-	}
-	limit := position.Skip + missingRows
-	if s.IsFiltered() && !s.Capabilities.ProgressMarkers && limit > int64(s.Capabilities.MaxPageSize) && position.Skip < int64(s.Window) {
-		// Ending at a multiple of Window keeps every later window inside one reply. The windows of a gateway are
-		// far smaller than its replies, and its cursor advances with every row.
-		aligned := position.Skip + int64(s.Window) - position.RowCount%int64(s.Window)
-		limit = min(limit, aligned)
-	}
-	clamped := s.clampLimit(limit)
-	return request{cursor: position.Cursor, limit: clamped, retainFrom: int(min(position.Skip, int64(clamped)))}
-}
-
-func (d *Definition) clampLimit(limit int64) int {
-	if d.Capabilities.FixedPageSize {
-		return d.Capabilities.MaxPageSize
-	}
-	return int(min(limit, int64(d.Capabilities.MaxPageSize)))
-}
-
-// fetchNext returns the next reply, and the checkpoint inside it if demand asks for one.
-func (s *Stream) fetchNext(ctx context.Context, demand Demand) (*Reply, checkpoint, error) {
-	missingRows := s.CountMissingRows(demand)
-	if s.isRepaired && s.position.Skip > 0 {
-		missingRows = 0
-	} else if s.position.Skip == 0 && len(s.position.Guard.History) > AnchorHistoryLength && (s.batchCount == 0 || !s.IsFiltered()) {
-		// Fewer rows would often be in the history by chance, and a further round trip would have to refute that. The
-		// later requests of a filtered stream are exact, or its cursor would never return to the end of a window.
-		missingRows = max(missingRows, minComparedRows)
-	}
-	sent := s.buildRequest(s.position, missingRows)
-	if IsAddressable(s.Capabilities.CursorType) {
-		reply, err := s.fetchWindow(ctx, sent, missingRows)
-		return reply, checkpoint{}, err
-	}
-	prefixLength := s.position.Skip + demand.CheckpointRows
-	if !demand.Checkpoint || s.batchCount > 0 || prefixLength == 0 || prefixLength >= int64(sent.limit) ||
-		s.Capabilities.CursorType != source.CursorOpaque || s.Capabilities.FixedPageSize {
-		reply, err := s.fetchReply(ctx, sent)
-		return reply, checkpoint{}, err
-	}
-	pendingPrefix := startFetch(func() (*Reply, error) { return s.fetchHashes(ctx, sent.cursor, int(prefixLength)) })
-	reply, err := s.fetchReply(ctx, sent)
-	if err != nil {
-		return nil, checkpoint{}, err
-	}
-	prefix, err := pendingPrefix.wait()
-	if err != nil {
-		s.Transport.Release(reply.byteCount)
-		return nil, checkpoint{}, err
-	}
-	length := len(prefix.hashes)
-	if length == 0 || length >= len(reply.hashes) || !slices.Equal(prefix.hashes, reply.hashes[:length]) {
-		return reply, checkpoint{}, nil
-	}
-	return reply, checkpoint{cursor: prefix.next, rowCount: s.position.RowCount - s.position.Skip + int64(length)}, nil
-}
-
 // buildBatch checks reply against the stream's position and cuts the rows before that position off.
 func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint) (*Batch, error) {
 	position, replyLength := s.position, int64(len(reply.hashes))
@@ -233,15 +132,13 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	if position.Skip == position.RowCount && replyLength > 0 {
 		position.Guard.First = uint32(reply.hashes[0])
 	}
-	isAnchorMissing := s.isAnchorMissing(reply)
-	// A source that ignores its cursor looks like one whose rows moved, or like one that is being replayed.
-	if (isAnchorMissing || replyLength < position.Skip) && position.RowCount > position.Skip {
-		if err := s.checkRestart(ctx, reply.hashes[:min(replyLength, 1)]); err != nil {
+	if s.isAnchorMissing(reply) {
+		return s.relocate(ctx, reply)
+	}
+	if s.isReplaying && replyLength < position.Skip {
+		if err := s.checkSkippedRestart(ctx, reply); err != nil {
 			return nil, err
 		}
-	}
-	if isAnchorMissing {
-		return s.relocate(ctx)
 	}
 	if position.Skip > 0 && position.Skip <= replyLength {
 		s.confirmCursor(reply.hashes[position.Skip-1])
@@ -292,22 +189,22 @@ func (s *Stream) skipReply(position Position, reply *Reply) (*Batch, error) {
 		return &Batch{start: position, end: position, nextCursor: reply.next}, nil
 	}
 	batch := newEmptyBatch(position.moveCursor(reply.next, skip))
-	batch.IsReplay = batch.end.Skip > 0
+	batch.IsReplay, batch.IsCursorLost = batch.end.Skip > 0 || reply.isRecovering, reply.isRecovering
 	return batch, nil
 }
 
 // confirmCursor records that the stream has read the anchor, whose hash is anchorHash.
 func (s *Stream) confirmCursor(anchorHash uint64) {
-	s.anchorHash, s.isCursorStored, s.canRewind = anchorHash, false, false
+	s.anchorHash, s.isCursorStored, s.canRewind, s.isReplaying = anchorHash, false, false, false
 }
 
 // commit moves the stream to the end of batch.
 func (s *Stream) commit(batch *Batch) {
 	s.lookback, s.position = s.position, batch.end
-	if batch.StartsReplay {
-		s.lookback = s.position
-	} else if batch.nextCursor.Valid {
+	if batch.nextCursor.Valid {
 		s.position = s.position.moveCursor(batch.nextCursor, 0)
+	} else if batch.IsCursorLost {
+		s.lookback = s.position
 	}
 	s.rowCount += int64(batch.RowCount)
 	s.matchCount += int64(len(batch.Matches))

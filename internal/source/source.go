@@ -85,6 +85,8 @@ type PageRequest struct {
 	Residual query.Filter
 	// Memory, if set, is charged by a connector that buffers a reply. The charge ends when FetchPage returns.
 	Memory MemoryAccount
+	// IsRecovering, if set, receives true if the reply is empty because a gateway is seeking an expired cursor again.
+	IsRecovering *bool
 }
 
 // MemoryAccount charges buffers to the node's limiter. It is safe for concurrent use.

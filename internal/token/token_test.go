@@ -42,6 +42,10 @@ func generatePlan(random *rand.Rand) *plan.Plan {
 	return walkPlan
 }
 
+func generateHistory(random *rand.Rand) scan.History {
+	return scan.History(generateText(random, "\x00\x01\x07\x08\x0e\x0f", random.IntN(scan.MaxHistoryLength+1)>>random.IntN(12)))
+}
+
 // generateWorstState returns a state in which every field takes as many bits as it can.
 func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 	state := merge.NewState(walkPlan)
@@ -52,7 +56,7 @@ func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 		state.Sources[index].Position = scan.Position{
 			RowCount: 1<<maxRowCountWidth - 1 - int64(index), Skip: 1 << 39,
 			Cursor:   source.NewCursor(generateText(random, "0123456789", planned.MaxCursorBytes*2408/1000)),
-			Guard:    scan.Guard{LastID: strings.Repeat("\xff", planned.MaxIDBytes)},
+			Guard:    scan.Guard{LastID: strings.Repeat("\xff", planned.MaxIDBytes), History: generateHistory(random)},
 			EmptyRun: scan.EmptyRun{Length: scan.MaxEmptyRunLength},
 		}
 	}
@@ -93,6 +97,8 @@ func TestAcceptedPlanFitsInItsWorstState(t *testing.T) {
 		for index, expected := range state.Sources {
 			actual := opened.State.Sources[index]
 			require.Equal(t, expected.Position.RowCount, actual.Position.RowCount)
+			history := actual.Position.Guard.History
+			require.Equal(t, expected.Position.Guard.History.Truncate(len(history)), history)
 			require.True(t, walkPlan.Order == api.OrderInterleave || actual.Bound <= expected.Bound)
 		}
 		if !scan.IsAddressable(walkPlan.Sources[state.Turn].CursorType) {
@@ -100,6 +106,36 @@ func TestAcceptedPlanFitsInItsWorstState(t *testing.T) {
 		}
 	}
 	require.Greater(t, acceptedCount, 300)
+}
+
+func TestHistoriesShareTheSpareRoom(t *testing.T) {
+	ring := newKeyRing(t)
+	for sourceCount, minLength := range map[int]int{1: scan.MaxHistoryLength, 2: scan.MaxHistoryLength, 3: 1800, 10: 480, 30: 90, 45: 30, 60: scan.AnchorHistoryLength} {
+		random := rand.New(rand.NewPCG(uint64(sourceCount), 0))
+		walkPlan := &plan.Plan{QueryText: `custodian:alice "wire transfer"`, Order: api.OrderInterleave}
+		for index := range sourceCount {
+			walkPlan.Sources = append(walkPlan.Sources, plan.Source{Name: fmt.Sprintf("mail-%02d", index), Window: 1000, MaxCursorBytes: 24})
+		}
+		state := merge.NewState(walkPlan)
+		for index := range state.Sources {
+			state.Sources[index].Position = scan.Position{
+				RowCount: 10_000, Cursor: source.NewCursor(generateText(random, "0123456789abcdef", 48)),
+				Guard: scan.Guard{History: scan.History(generateText(random, "\x00\x05\x0f", scan.MaxHistoryLength))},
+			}
+		}
+		created, err := New(walkPlan, state, 50)
+		require.NoError(t, err)
+		text, err := ring.Seal(created, state)
+		require.NoError(t, err)
+		directory, err := NewDirectory(walkPlan.ListSourceNames())
+		require.NoError(t, err)
+		opened, err := ring.Open(text, directory)
+		require.NoError(t, err)
+		for _, actual := range opened.State.Sources {
+			require.GreaterOrEqual(t, len(actual.Position.Guard.History), minLength, "%d sources", sourceCount)
+		}
+		t.Logf("%d sources: %d fingerprints, hashes of %d bits", sourceCount, len(opened.State.Sources[0].Position.Guard.History), opened.GetHashWidth())
+	}
 }
 
 func TestEveryAlteredCharacterIsRejected(t *testing.T) {

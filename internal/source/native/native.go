@@ -174,6 +174,9 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 	if err == nil && reply.rowCount > 0 && request.fields == nil {
 		c.meanRowBytes.Store((7*c.meanRowBytes.Load() + int64(reply.rowBytes/reply.rowCount)) / 8)
 	}
+	if reply.isRecovering && request.IsRecovering != nil {
+		*request.IsRecovering = true
+	}
 	return reply.nextCursor, err
 }
 

@@ -37,6 +37,7 @@ type replyLimits struct {
 type searchReply struct {
 	nextCursor         source.Cursor
 	rowCount, rowBytes int
+	isRecovering       bool
 }
 
 // replyParser parses the reply of POST /search while it streams.
@@ -138,7 +139,9 @@ func (p *replyParser) parseMember() error {
 	case string(name) == "next_cursor":
 		return p.parseNextCursor()
 	}
-	_, err = p.stream.readOverhead()
+	if literal, err = p.stream.readOverhead(); string(name) == "recovering" && p.hasMarkers {
+		p.isRecovering = string(literal) == "true"
+	}
 	return err
 }
 

@@ -36,6 +36,8 @@ const (
 
 var encoding = base64.RawURLEncoding.Strict()
 
+var lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 var scratchPool = sync.Pool{New: func() any { return new([api.MaxTokenLength + 1]byte) }}
 
 // getScratch returns a buffer that holds a token in any of its forms.
@@ -82,7 +84,7 @@ func ParseKeyRing(text []byte) (*KeyRing, error) {
 		return nil, fmt.Errorf("decode text: %w", err)
 	}
 	ring := &KeyRing{}
-	for index, line := range strings.Split(string(text), "\n") {
+	for index, line := range strings.Split(lineEndings.Replace(string(text)), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue

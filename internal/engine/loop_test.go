@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/runahead"
 )
 
 // makeIDsDistinct gives each source its own ids, so that their hashes are independent.
@@ -153,6 +154,23 @@ func TestSourceThatRestartsOnAnOldCursorIsReplayed(t *testing.T) {
 	})
 	require.Equal(t, api.StopRecovering, requirePage(t, node, bookmark).StopReason)
 	require.Equal(t, expected, requireWalk(t, node, bookmark))
+}
+
+func TestWalkContinuesWhenTheRunAheadGuardChanges(t *testing.T) {
+	sources := newTestSources(1, 4000, setPageSize(10, source.CursorOpaque))
+	plain, guarded := newTestEngine(t, sources), newTestEngine(t, sources)
+	wrapped, err := runahead.Wrap(sources[0])
+	require.NoError(t, err)
+	guarded.sources[0].Connector, guarded.sources[0].capabilities = wrapped, wrapped.Capabilities()
+	expected := requireWalk(t, plain, api.SearchRequest{Query: "*"})
+	require.Equal(t, expected[100:], requireWalk(t, guarded, bookmarkAfter(t, plain, 100)))
+
+	sources[0].update(func() { sources[0].intercept = goBackAt(100, 3500) })
+	names, request, err := walkUntilError(t, guarded, api.SearchRequest{Query: "*"})
+	requireSourceFailure(t, err, sources[0].name, api.SourceCursorLoop)
+	require.Greater(t, len(names), 3000, "the position is too deep for the guard to be rebuilt")
+	sources[0].update(func() { sources[0].intercept = nil })
+	require.Equal(t, expected, append(names, requireWalk(t, plain, request)...))
 }
 
 // TestAnchorThatMovedAloneHidesNoRow moves the last row consumed, as an edit does in a source that is sorted by the

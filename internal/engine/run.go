@@ -53,10 +53,10 @@ func (w *openedWalk) checkSource(index int) *source.Error {
 		return source.Errorf(api.SourceReconfigured, "it is no longer configured")
 	}
 	bound, walkPlan := w.sources[index], w.token.Plan
-	if _, isWrapper := bound.Connector.(source.CursorWrapper); isWrapper {
-		return walkPlan.CheckSource(index, new(walkPlan.SelectConnector(index, bound.Connector).Capabilities()))
+	if walkPlan.CheckSource(index, &bound.capabilities) == nil {
+		return nil
 	}
-	return walkPlan.CheckSource(index, &bound.capabilities)
+	return walkPlan.CheckSource(index, new(walkPlan.SelectConnector(index, bound.Connector).Capabilities()))
 }
 
 // openSource is called before the merge has consumed any row of the source, so its state is still the token's.

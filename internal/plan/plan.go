@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/runahead"
 )
 
 const (
@@ -162,12 +163,23 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	}
 }
 
-// SelectConnector returns connector, or the one inside it if the walk began before a guard was wrapped around that.
+// SelectConnector returns connector with the cursors of the walk, which may have begun with another loop_guard.
 func (p *Plan) SelectConnector(index int, connector source.Connector) source.Connector {
+	hasPlannedFormat := func(candidate source.Connector) bool {
+		capabilities := candidate.Capabilities()
+		return hashFormat(&capabilities) == p.Sources[index].FormatHash
+	}
+	if hasPlannedFormat(connector) {
+		return connector
+	}
+	var other source.Connector
 	if wrapper, isWrapper := connector.(source.CursorWrapper); isWrapper {
-		if inner := wrapper.Unwrap().Capabilities(); hashFormat(&inner) == p.Sources[index].FormatHash {
-			return wrapper.Unwrap()
-		}
+		other = wrapper.Unwrap()
+	} else {
+		other = runahead.WrapOff(connector)
+	}
+	if p.Sources[index].CursorType == source.CursorOpaque && hasPlannedFormat(other) {
+		return other
 	}
 	return connector
 }

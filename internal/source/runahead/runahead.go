@@ -25,6 +25,8 @@ const maxAheadReplies = 6
 type connector struct {
 	source.Connector
 	inner source.Capabilities
+	// isOff is true if the ahead cursor is dropped.
+	isOff bool
 }
 
 // Wrap returns inner with a run-ahead cursor. The guard is off by default because it triples the rows read in the
@@ -39,6 +41,11 @@ func Wrap(inner source.Connector) (source.Connector, error) {
 		return nil, errors.New("run_ahead requires every row; behind a gateway, set it in the gateway's configuration")
 	}
 	return &connector{Connector: inner, inner: capabilities}, nil
+}
+
+// WrapOff returns inner with the cursors of Wrap but without its guard, for the walks that began before it was turned off.
+func WrapOff(inner source.Connector) source.Connector {
+	return &connector{Connector: inner, inner: inner.Capabilities(), isOff: true}
 }
 
 func (c *connector) Unwrap() source.Connector { return c.Connector }
@@ -56,7 +63,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	if request.Cursor = pair.main; pair.isAheadDone {
+	if request.Cursor = pair.main; pair.isAheadDone || c.isOff {
 		pair, err = c.advanceMain(ctx, request, yield)
 	} else {
 		pair, err = c.advancePair(ctx, request, pair, yield)

@@ -138,22 +138,26 @@ func TestCursorThatLeadsBackOnceRepeatsNoRow(t *testing.T) {
 }
 
 func TestSourceThatRestartsOnAnOldCursorIsReplayed(t *testing.T) {
-	sources := newTestSources(1, 1000, func(_ int, created *testSource) { created.capabilities.MaxPageSize = 10 })
-	node := newTestEngine(t, sources)
-	bookmark := bookmarkAfter(t, node, 900)
-	expected := requireWalk(t, node, bookmark)
-	staleCursor := requireOpened(t, node, bookmark).token.State.Sources[0].Position.Cursor
-	sources[0].update(func() {
-		sources[0].mintsCursors = true
-		sources[0].intercept = func(reply *testReply) error {
-			if reply.request.Cursor == staleCursor {
-				reply.start, reply.end, reply.next = 0, reply.end-reply.start, reply.end-reply.start
+	for _, rowCount := range []int{900, 903} { // The second position is inside a reply.
+		sources := newTestSources(1, 1000, func(_ int, created *testSource) {
+			created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 10, true
+		})
+		node := newTestEngine(t, sources)
+		bookmark := bookmarkAfter(t, node, rowCount)
+		expected := requireWalk(t, node, bookmark)
+		staleCursor := requireOpened(t, node, bookmark).token.State.Sources[0].Position.Cursor
+		sources[0].update(func() {
+			sources[0].mintsCursors = true
+			sources[0].intercept = func(reply *testReply) error {
+				if reply.request.Cursor == staleCursor {
+					reply.start, reply.end, reply.next = 0, reply.end-reply.start, reply.end-reply.start
+				}
+				return nil
 			}
-			return nil
-		}
-	})
-	require.Equal(t, api.StopRecovering, requirePage(t, node, bookmark).StopReason)
-	require.Equal(t, expected, requireWalk(t, node, bookmark))
+		})
+		require.Equal(t, api.StopRecovering, requirePage(t, node, bookmark).StopReason)
+		require.Equal(t, expected, requireWalk(t, node, bookmark))
+	}
 }
 
 func TestWalkContinuesWhenTheRunAheadGuardChanges(t *testing.T) {

@@ -66,7 +66,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	definition := w.token.Plan.Define(index, bound.Connector)
-	definition.HashWidth = w.token.GetHashWidth()
+	definition.HashWidth, definition.IsRecovering = w.token.GetHashWidth(), state.IsRecovering
 	return prefetch.Source{
 		Definition: definition, Position: state.Position, Earliest: scan.Instant{Micros: state.Bound},
 		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,

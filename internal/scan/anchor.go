@@ -68,14 +68,15 @@ func (s *Stream) getMaxShift() int64 {
 // relocate finds the position again after reply showed that the anchor is not where it was.
 func (s *Stream) relocate(ctx context.Context, reply *Reply) (*Batch, error) {
 	isAddressable := IsAddressable(s.Capabilities.CursorType)
+	// A source that ignores its cursor looks like one whose rows moved. Some do so instead of saying that it expired.
+	if err := s.checkSkippedRestart(ctx, reply); isLoop(err) && s.canRewind && !isAddressable {
+		return s.startReplay(), nil
+	} else if err != nil {
+		return nil, err
+	}
 	found, isFound, err := s.searchAnchor(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if !isFound || isAddressable { // A source that ignores its cursor looks like one whose rows moved.
-		if err := s.checkSkippedRestart(ctx, reply); err != nil {
-			return nil, err
-		}
 	}
 	switch isRepeated := s.relocationCount == maxRelocations; {
 	case isFound && isRepeated && !isAddressable: // The anchor is there, but the cursors on the way to it lead elsewhere.
@@ -97,8 +98,8 @@ func (s *Stream) relocate(ctx context.Context, reply *Reply) (*Batch, error) {
 // is ordered by id the last row up to the anchor's id serves as well, so the anchor itself may be gone.
 func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool, err error) {
 	expected, shift := s.position, s.getMaxShift()
-	start := s.lookback
-	if IsAddressable(s.Capabilities.CursorType) {
+	start, isAddressable := s.lookback, IsAddressable(s.Capabilities.CursorType)
+	if isAddressable {
 		start = s.addressRow(expected, expected.RowCount-1-shift)
 	}
 	cursor, rowCount := start.Cursor, start.RowCount-start.Skip
@@ -107,12 +108,16 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 	isFound = s.hasLastID() && !cursor.Valid
 	hashes, seen := []uint64(nil), hashSet{}
 	for range maxSearchReplies {
-		reply, err := s.fetchHashes(ctx, cursor, int(expected.RowCount+shift+1-rowCount))
+		limit := s.Capabilities.MaxPageSize
+		if isAddressable {
+			limit = int(expected.RowCount + shift + 1 - rowCount)
+		}
+		reply, err := s.fetchHashes(ctx, cursor, limit)
 		if err != nil {
 			return Position{}, false, err
 		}
 		// The replies of an addressable source overlap if rows are inserted meanwhile.
-		if !IsAddressable(s.Capabilities.CursorType) && !seen.addDistinct(reply.hashes) {
+		if !isAddressable && !seen.addDistinct(reply.hashes) {
 			return Position{}, false, s.newCycleError()
 		}
 		for index, hash := range reply.hashes {
@@ -135,7 +140,10 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 		if cursor = reply.next; !cursor.Valid {
 			return found, isFound, nil
 		}
-		if rowCount > expected.RowCount+shift {
+		if isFound && found.Guard.LastID == expected.Guard.LastID { // Only a nearer row could replace it.
+			shift = abs(found.RowCount - expected.RowCount)
+		}
+		if rowCount >= expected.RowCount+shift {
 			break
 		}
 	}

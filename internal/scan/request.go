@@ -88,6 +88,9 @@ func (s *Stream) fetchNext(ctx context.Context, demand Demand) (*Reply, checkpoi
 		reply, err := s.fetchWindow(ctx, sent, missingRows)
 		return reply, checkpoint{}, err
 	}
+	if s.relocationCount > 0 { // This request found the anchor. A shorter one might have to follow another cursor to it.
+		sent.limit = s.Capabilities.MaxPageSize
+	}
 	prefixLength := s.position.Skip + demand.CheckpointRows
 	if !demand.Checkpoint || s.batchCount > 0 || prefixLength == 0 || prefixLength >= int64(sent.limit) ||
 		s.Capabilities.CursorType != source.CursorOpaque || s.Capabilities.FixedPageSize {

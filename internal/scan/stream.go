@@ -35,6 +35,8 @@ type Definition struct {
 	SourceCount int
 	// HashWidth is the number of valid bits in the short hashes of the start position.
 	HashWidth int
+	// IsRecovering is true if the start position is in the middle of a replay.
+	IsRecovering bool
 	// IsWalk is true if positions are stored in a page token, which keeps Guard.History and a Skip after any cursor.
 	IsWalk bool
 	// IsOptional is true if the page can go on without this source.
@@ -65,7 +67,7 @@ type Stream struct {
 	// isCursorStored is true while position.Cursor derives from the start position's, and has yet to show a row that
 	// confirms it. canRewind says whether a replay may then replace it.
 	isCursorStored, canRewind bool
-	// isReplaying is true while the stream counts its way to the anchor from more than one source page before it.
+	// isReplaying is true while the stream counts its way from the start of the source to the anchor.
 	isReplaying bool
 	// isCursorFresh is true if position.Cursor is from a replay that this stream started.
 	isCursorFresh   bool
@@ -81,10 +83,10 @@ type Stream struct {
 func NewStream(definition Definition, transport Transport, position Position, earliest Instant) *Stream {
 	stream := &Stream{
 		Definition: definition, Transport: transport, matcher: definition.GetMatcher(), position: position, instant: earliest,
-		// A replay leaves a cursor behind the anchor only within a run of empty replies, so this ends after one replay.
-		isCursorStored: true, canRewind: position.EmptyRun.Length == 0,
-		isReplaying: position.Skip > int64(definition.Capabilities.MaxPageSize),
+		isCursorStored: true, isReplaying: definition.IsRecovering || position.Skip > int64(definition.Capabilities.MaxPageSize),
 	}
+	// A replay leaves a cursor behind the anchor only within a run of empty replies, so no replay leads to another.
+	stream.canRewind = !stream.isReplaying && position.EmptyRun.Length == 0
 	if IsAddressable(definition.Capabilities.CursorType) && !position.AtEnd {
 		stream.position = stream.addressAnchor(position)
 	}

@@ -47,5 +47,66 @@ moves only if it is not.
 After a two-page cycle was repaired, a token with 16-bit hashes still delivered the two pages again: the probe found no cycle any
 more, and one short hash was not trusted. Both reply starts and the anchor in sequence now count as proof.
 
-What remains is a cycle that leads back to the middle of a reply, by more rows than the next reply holds. No stored hash is in that
-reply, so its rows repeat before the error.
+That left a cycle that leads back to the middle of a reply, by more rows than the next reply holds, and any cursor that led back
+once beyond the first 24 replies. The guards had also grown to three procedures that each read on from a suspect cursor.
+
+## Any recent row: the history
+
+An independent harness showed 1 to 320 duplicates for cycles of one or two *source* pages, because the engine's replies are 10
+rows or fewer, so such a cycle is many replies. A source's owner would call it a two-page cycle all the same.
+
+No guard can do this for 60 sources. To tell whether 10 rows are among the last W, with few false alarms, takes about 2 bits for
+each of the W rows, and a token has about 100 bits a source. But most of the token is empty with fewer sources.
+
+| Option | Outcome |
+| --- | --- |
+| Keep each cursor before the anchor, by a second request, so that every reply overlaps the last | Rejected on paper: twice the requests, and impossible with fixed pages or a reply that ends at the jump |
+| Compare every row of a reply with the two reply starts | Rejected on paper: at 16 bits, 2 to 3% of scans and of 1,000-row pages would take a second round trip |
+| A hash of every 10th row | Rejected on paper: the same bits as the next option, and blind when a page splits a turn |
+| 16 bits for each row | Rejected on paper: 3 sources would keep 440 rows |
+| **4 bits for each row, in the room that is left; ask for at least 5 rows** | Chosen: 1,839 rows with 3 sources |
+| A new token format with a wide anchor and narrow hints | Rejected: a fleet in mid-upgrade would refuse the new tokens. The history follows the state, where old nodes do not look, and it widens the anchor too |
+
+What it costs, by `TestPageCost` (before, after):
+
+| Walk | Requests a page | Rows a page | Pages above one round trip | Token |
+| --- | --- | --- | --- | --- |
+| 60 sources | 5.0, 5.0 | 50, 50 | 0, 0 | 3,959, 3,999 |
+| 13 sources, so that pages split turns | 6.0, 6.0 | 50, 55 | 0, 0.03% | 979, 3,999 |
+| 3 sources, pages of 1 | 1.0, 1.0 | 1, 3.6 | 0, 0.3% | 308, 992 |
+| 3 sources that send a random part of each limit | 10.3, 11.6 | 50, 78 | all; p99 8, 12 round trips | 312, 3,999 |
+
+The last row is the price of replies under 5 rows: each is in the history by chance, and the next reply must refute that. Keeping that
+reply for the stream would save the request. It was not built, because a reply that is shed for memory must leave the stream unchanged.
+The first version also compared short runs that follow the anchor in its own reply, and 49% of pages of 1 took two round trips.
+
+`BenchmarkResume`, three alternating runs: 192, 194, 212 µs before and 181, 195, 200 after; `newest` 1.37, 1.39, 1.53 ms and 1.43, 1.43, 1.53.
+
+What it gains: in `workloads/loops.yaml` (one run each) wrong pages fell from 519 to 0.
+
+## One procedure: the lap
+
+Every suspicion now reads on from the cursor until the anchor comes by, and each match adds its bits to one number. At 44 bits rows
+are skipped, at 28 the source is replayed, and in between a short replay decides. Skipping at 32 bits looked safe, but a fleet that
+serves 10⁹ replies would then drop rows of healthy sources a few times a year. A replay at 20 bits looked safe too, but it can end in
+`source_changed` on a live source, so a chance match would lose a position.
+
+The replay that was rejected above is now the fallback beyond 64 replies. It is paid once: the token that ends it keeps the cursor
+*before* the anchor, so later refusals are quick, and a repaired source continues from there.
+
+## What the random test found
+
+`TestRandomCycleRepeatsNoRow` first failed for 36 seeds in 10,000. All had a source that serves rows beyond the point where its
+cursors lead back.
+
+- A cursor from inside a reply led back. The search for the anchor took that for inserted rows and raised the row count, which changed
+  the turns. Only a replay changes the row count now.
+- A lap that met a second jump no longer matched the history, and was dropped. Matched rows now accumulate.
+- A search went round the cycle, found the anchor, and the request after it missed it again: `scan_limit` for ever, in 3 seeds of
+  50,000. The search now stops at a duplicate, and the next request repeats the one that found the anchor.
+
+Of 50,000 seeds, 35837 still delivers duplicates: a reply of three repeated rows, then another jump. The test also avoids long
+cycles that start before the position, since a replay cannot pass them.
+
+Writing that test raised a case without any loop: an edited row that moves. If it was the anchor, the search followed it, and skipped
+or repeated everything in between. The history now shows whether it still has its predecessors.

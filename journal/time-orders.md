@@ -30,6 +30,11 @@ Pushing `time <= T` instead of a cursor would give opaque sources the figures of
 (a date without a clock) needs the source's cursor as well as the time, 37 bytes where 24 are available, and sources disagree on
 where rows without a time sort, so the filter could drop them silently.
 
+## Rows without a time
+
+If `newest` starts with such rows, the source either has no others, and they belong at the end, or sorts them as its newest. The first
+version read 1,000 rows ahead to tell, and refused a source with more. One row of the opposite order answers it for any number.
+
 ## What remains
 
 A sparse engine filter in a time order takes two round trips at the median and four at p99 (1 in 500; 3.5 rows fetched for each

@@ -74,11 +74,12 @@ What it costs, by `TestPageCost` (before, after):
 | 60 sources | 5.0, 5.0 | 50, 50 | 0, 0 | 3,959, 3,999 |
 | 13 sources, so that pages split turns | 6.0, 6.0 | 50, 55 | 0, 0.03% | 979, 3,999 |
 | 3 sources, pages of 1 | 1.0, 1.0 | 1, 3.6 | 0, 0.3% | 308, 992 |
-| 3 sources that send a random part of each limit | 10.3, 11.6 | 50, 78 | all; p99 8, 12 round trips | 312, 3,999 |
+| 3 sources that send a random part of each limit | 10.3, 13.0 | 50, 82 | all; median 4, 6 round trips; p99 8, 12 | 312, 3,999 |
 
 The last row is the price of replies under 5 rows: each is in the history by chance, and the next reply must refute that. Keeping that
 reply for the stream would save the request. It was not built, because a reply that is shed for memory must leave the stream unchanged.
 The first version also compared short runs that follow the anchor in its own reply, and 49% of pages of 1 took two round trips.
+It also asked for 5 rows in every request, so a source with pages of 10 that was one row off a turn stayed so, at two round trips a page.
 
 `BenchmarkResume`, three alternating runs: 192, 194, 212 µs before and 181, 195, 200 after; `newest` 1.37, 1.39, 1.53 ms and 1.43, 1.43, 1.53.
 
@@ -109,4 +110,11 @@ Of 50,000 seeds, 35837 still delivers duplicates: a reply of three repeated rows
 cycles that start before the position, since a replay cannot pass them.
 
 Writing that test raised a case without any loop: an edited row that moves. If it was the anchor, the search followed it, and skipped
-or repeated everything in between. The history now shows whether it still has its predecessors.
+or repeated everything in between. The first fix required three known rows before a moved anchor. A review showed that this
+refused 50 of 332 walks over sources with one ordinary change a page. The search now refuses only on positive evidence, when it finds the
+anchor's predecessors somewhere else: 14 of 332.
+
+The same review showed that a replay on the anchor's hash alone loses the rows that an edited anchor has passed, since the search at its
+end follows the anchor. A lost row is worse than a repeated one, so without a history a deep cursor that leads back by a few rows, once,
+repeats them. It also found that rows inserted with a past time were taken for a loop, because they were compared with the token's bound,
+which is the time of the *next* row. Once the anchor is read, its own time decides.

@@ -76,6 +76,11 @@ func listCostCases() []costCase {
 		}},
 		{name: "pushed, one source", sourceCount: 1, rowCount: 20_000, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRequests: 1, maxRowsPerNeeded: 1.01},
 		{name: "pushed, 13 sources", sourceCount: 13, rowCount: 12_000, pageCount: 3000, configure: makeIDsDistinct, maxRoundTripsP99: 1, maxRequests: 6.01, maxRowsPerNeeded: 1.11},
+		{name: "pushed, 13 sources, source pages of 10", sourceCount: 13, rowCount: 2000, pageSize: 130, pageCount: 150, maxRoundTripsP99: 1, configure: func(index int, created *testSource) {
+			makeIDsDistinct(index, created)
+			created.capabilities.MaxPageSize = 10
+		}},
+		{name: "pushed, 60 sources, source pages of 10", rowCount: 500, configure: setPageSize(10, source.CursorOpaque), maxRoundTripsP99: 1},
 		{name: "pushed, 3 sources, pages of 1", sourceCount: 3, rowCount: 500, pageSize: 1, pageCount: 1000, maxRoundTripsP99: 1},
 		{name: "pushed, 3 sources, short replies", sourceCount: 3, rowCount: 6000, configure: func(index int, created *testSource) {
 			created.shorten = func(start, rowCount int) int { return 1 + newRandom(uint64(start+index)).IntN(rowCount) }

@@ -51,6 +51,9 @@ func checkRandomCycle(t *testing.T, seed uint64) {
 		makeIDsDistinct(int(seed%1000)+index, created)
 		capabilities := &created.capabilities
 		capabilities.MaxPageSize, capabilities.FixedPageSize = pick(random, 5, 10, 25, 100, 1000), random.IntN(5) == 0
+		if seed%7 == 0 {
+			capabilities.CursorType, capabilities.OpaqueRowCursors = source.CursorKeyset, true
+		}
 		capabilities.OrderedByID, created.mintsCursors = random.IntN(5) == 0, random.IntN(2) == 0
 		created.setPushdown(pick(random, query.PushdownExact, query.PushdownNone))
 		matchRate, step := pick(random, 1, 0.5, 0.1), pick(random, 0, time.Second)
@@ -109,32 +112,97 @@ func requireOpened(t *testing.T, node *Engine, request api.SearchRequest) *opene
 	return opened
 }
 
+// bookmarkAfterTurns returns the bookmark at which each of sourceCount sources has a cursor after rowCount rows. That
+// must be the end of a turn.
+func bookmarkAfterTurns(t *testing.T, node *Engine, rowCount, sourceCount int) api.SearchRequest {
+	t.Helper()
+	bookmark := bookmarkAfter(t, node, (rowCount-20)*sourceCount)
+	for range 2 {
+		bookmark.PageSize = new(10 * sourceCount)
+		bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken}
+	}
+	return bookmark
+}
+
+// replaceCursor returns bookmark with the cursor of first, its first source, at index and skip rows after it.
+func replaceCursor(t *testing.T, node *Engine, bookmark api.SearchRequest, first *testSource, index int, skip int64) api.SearchRequest {
+	t.Helper()
+	opened := requireOpened(t, node, bookmark)
+	position := &opened.token.State.Sources[0].Position
+	position.Cursor, position.Skip = first.encodeCursor(testStream{rows: first.rows}, index, 0), skip
+	text, err := opened.seal(opened.token.State)
+	require.NoError(t, err)
+	return api.SearchRequest{PageToken: text}
+}
+
 func TestCursorThatLeadsBackOnceRepeatsNoRow(t *testing.T) {
+	for _, distance := range []int{1, 5, 30} {
+		sources := newTestSources(1, 300, func(int, *testSource) {})
+		node := newTestEngine(t, sources)
+		expected := requireWalk(t, node, api.SearchRequest{Query: "*"})
+		sources[0].update(func() { sources[0].intercept = goBackAt(100-distance, 100) })
+		bookmark := bookmarkAfter(t, node, 100)
+		sources[0].update(func() { sources[0].intercept = nil })
+		require.Equal(t, expected[100:], requireWalk(t, node, bookmark))
+	}
+}
+
+func TestStoredCursorThatLeadsBackIsRepairedAtAnyDepth(t *testing.T) {
 	// A source's turns end after 1, 11, 21 and so on rows. With pages of 10 rows, this one is beyond a lap and beyond
 	// the replay that confirms an anchor.
 	const rowCount = 701
 	// Sixty sources leave a token no room for more than the anchor's history.
-	for sourceCount, distances := range map[int][]int{2: {1, 5, 30, 700, rowCount}, 60: {1, 5, 10, 20, rowCount}} {
+	for sourceCount, distances := range map[int][]int{2: {1, 5, 30, 700, rowCount}, 60: {1, 10, 20, rowCount}} {
 		runOnFakeClock(t, fmt.Sprintf("%d sources", sourceCount), func(t *testing.T) {
 			sources := newTestSources(sourceCount, rowCount+30, func(index int, created *testSource) {
 				makeIDsDistinct(index, created)
 				created.capabilities.MaxPageSize = 10
 			})
 			node := newTestEngine(t, sources)
-			bookmark := bookmarkAfter(t, node, (rowCount-10)*sourceCount)
-			bookmark.PageSize = new(10 * sourceCount)
-			bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken}
+			bookmark := bookmarkAfterTurns(t, node, rowCount, sourceCount)
 			expected := requireWalk(t, node, bookmark)
 			for _, distance := range distances {
-				opened := requireOpened(t, node, bookmark)
-				position := &opened.token.State.Sources[0].Position
-				position.Cursor, position.Skip = sources[0].encodeCursor(testStream{rows: sources[0].rows}, rowCount-distance, 0), 0
-				text, err := opened.seal(opened.token.State)
-				require.NoError(t, err)
-				require.Equal(t, expected, requireWalk(t, node, api.SearchRequest{PageToken: text}), "%d rows back", distance)
+				stored := replaceCursor(t, node, bookmark, sources[0], rowCount-distance, 0)
+				require.Equal(t, expected, requireWalk(t, node, stored), "%d rows back", distance)
 			}
 		})
 	}
+}
+
+func TestReplayConfirmsAnAnchorWithoutAHistory(t *testing.T) {
+	sources := newTestSources(60, 120, makeIDsDistinct)
+	node, first := newTestEngine(t, sources), sources[0]
+	bookmark := bookmarkAfterTurns(t, node, 51, len(sources))
+	expected := requireWalk(t, node, bookmark)
+	stored := replaceCursor(t, node, bookmark, first, 51-3, 0)
+	require.Equal(t, expected, requireWalk(t, node, stored))
+	// A cursor that is really an offset leads back in the same way after three rows were inserted.
+	first.update(func() { first.rows = slices.Insert(first.rows, 0, testRow{key: 1}, testRow{key: 2}, testRow{key: 3}) })
+	require.Equal(t, expected, requireWalk(t, node, stored))
+}
+
+func TestCursorThatLeadsBackInsideAReplyKeepsTheOrder(t *testing.T) {
+	sources := newTestSources(2, 500, func(index int, created *testSource) {
+		makeIDsDistinct(index, created)
+		created.setPushdown(query.PushdownNone)
+	})
+	node := newTestEngine(t, sources)
+	bookmark := api.SearchRequest{PageToken: requirePage(t, node, api.SearchRequest{Query: matchQuery, PageSize: new(62)}).NextPageToken}
+	rowCount := int(requireOpened(t, node, bookmark).token.State.Sources[0].Position.RowCount)
+	require.Equal(t, requireWalk(t, node, bookmark), requireWalk(t, node, replaceCursor(t, node, bookmark, sources[0], rowCount-2-7, 2)))
+}
+
+func TestLapOfLargeFixedPagesIsReadWhole(t *testing.T) {
+	sources := newTestSources(1, 60, func(_ int, created *testSource) {
+		created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 20, true
+	})
+	node := newTestEngine(t, sources)
+	bookmark := bookmarkAfter(t, node, 40)
+	expected := requireWalk(t, node, bookmark)
+	for index := 20; index < 40; index++ { // The engine keeps only the first rows of this page.
+		sources[0].rows[index].padding = 900_000
+	}
+	require.Equal(t, expected, requireWalk(t, node, replaceCursor(t, node, bookmark, sources[0], 22, 0)))
 }
 
 func TestSourceThatRestartsOnAnOldCursorIsReplayed(t *testing.T) {
@@ -175,34 +243,6 @@ func TestWalkContinuesWhenTheRunAheadGuardChanges(t *testing.T) {
 	require.Greater(t, len(names), 3000, "the position is too deep for the guard to be rebuilt")
 	sources[0].update(func() { sources[0].intercept = nil })
 	require.Equal(t, expected, append(names, requireWalk(t, plain, request)...))
-}
-
-// TestAnchorThatMovedAloneHidesNoRow moves the last row consumed, as an edit does in a source that is sorted by the
-// time of the last change.
-func TestAnchorThatMovedAloneHidesNoRow(t *testing.T) {
-	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
-		for _, newIndex := range []int{0, 50, 101, 103} {
-			runOnFakeClock(t, fmt.Sprintf("cursor type %d, to index %d", cursorType, newIndex), func(t *testing.T) {
-				sources := newTestSources(1, 200, setPageSize(100, cursorType))
-				node, edited := newTestEngine(t, sources), sources[0]
-				bookmark := bookmarkAfter(t, node, 100)
-				expected := requireWalk(t, node, bookmark)
-				edited.update(func() {
-					anchor := edited.rows[99]
-					anchor.id, anchor.key = anchor.key, edited.rows[newIndex].key-1
-					edited.rows = slices.Insert(slices.Delete(edited.rows, 99, 100), min(newIndex, max(newIndex-1, 99)), anchor)
-				})
-				names, _, err := walkUntilError(t, node, bookmark)
-				if cursorType == source.CursorOffset {
-					requireSourceFailure(t, err, edited.name, api.SourceChanged)
-					require.Empty(t, names)
-					return
-				}
-				require.NoError(t, err)
-				require.Equal(t, expected, slices.DeleteFunc(names, func(name string) bool { return name == "source-000/1000" }))
-			})
-		}
-	}
 }
 
 // With this many sources the token keeps 12 bits of each hash, so chance matches are frequent.

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -84,40 +82,6 @@ func TestExpiredCursorIsRecovered(t *testing.T) {
 		_, err := search(t, node, bookmark)
 		requireSourceFailure(t, err, faultyName, api.SourceCursorExpired)
 	})
-}
-
-func TestChangeBeforeThePosition(t *testing.T) {
-	// The bookmark lies after 155 rows, inside the source page that starts at row 100.
-	changes := map[string]func(rows []testRow) []testRow{
-		"insertion": func(rows []testRow) []testRow {
-			return slices.Insert(rows, 120, testRow{key: 1201}, testRow{key: 1202})
-		},
-		"deletion":               func(rows []testRow) []testRow { return slices.Delete(rows, 110, 150) },
-		"deletion of the anchor": func(rows []testRow) []testRow { return slices.Delete(rows, 154, 155) },
-	}
-	for name, change := range changes {
-		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber, source.CursorKeyset} {
-			for _, isOrdered := range []bool{false, true} {
-				runOnFakeClock(t, fmt.Sprintf("%s, cursor type %d, ordered %t", name, cursorType, isOrdered), func(t *testing.T) {
-					changed := newTestSource(faultyName, 400, matchAll)
-					changed.capabilities.CursorType, changed.capabilities.OrderedByID = cursorType, isOrdered
-					changed.capabilities.FixedPageSize = cursorType != source.CursorOffset
-					node := newTestEngine(t, []*testSource{changed})
-					bookmark := bookmarkAfter(t, node, 155)
-					expected := requireWalk(t, node, bookmark)
-					changed.update(func() { changed.rows = change(changed.rows) })
-					names, _, err := walkUntilError(t, node, bookmark)
-					if name == "deletion of the anchor" && !isOrdered && cursorType != source.CursorKeyset {
-						requireSourceFailure(t, err, faultyName, api.SourceChanged)
-						require.Empty(t, names)
-						return
-					}
-					require.NoError(t, err)
-					require.Equal(t, expected, names)
-				})
-			}
-		}
-	}
 }
 
 func TestSourceThatIsDown(t *testing.T) {

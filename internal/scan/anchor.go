@@ -131,23 +131,23 @@ func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool
 				}
 				found.Guard.LastID = reply.keys[index]
 			} else if distance := abs(rowCount - expected.RowCount); !s.isAnchor(hash) ||
-				distance > shift || isFound && distance > abs(found.RowCount-expected.RowCount) ||
-				!expected.Guard.History.hasPredecessors(hashes, rowCount) {
+				distance > shift || isFound && distance > abs(found.RowCount-expected.RowCount) {
 				continue
 			}
 			found.RowCount, found.Cursor, found.Skip, found.Guard.Last, isFound = rowCount, cursor, int64(index+1), uint32(hash), true
 		}
-		if cursor = reply.next; !cursor.Valid {
+		if cursor = reply.next; !cursor.Valid && s.hasLastID() {
 			return found, isFound, nil
 		}
 		if isFound && found.Guard.LastID == expected.Guard.LastID { // Only a nearer row could replace it.
 			shift = abs(found.RowCount - expected.RowCount)
 		}
-		if rowCount >= expected.RowCount+shift {
+		if rowCount >= expected.RowCount+shift || !cursor.Valid {
 			break
 		}
 	}
-	return found, isFound && found.Guard.LastID == expected.Guard.LastID, nil
+	anchorIndex := len(hashes) - 1 - int(rowCount-found.RowCount)
+	return found, isFound && found.Guard.LastID == expected.Guard.LastID && !expected.Guard.History.isAnchorDetached(hashes, max(anchorIndex, 0)), nil
 }
 
 func abs(value int64) int64 { return max(value, -value) }

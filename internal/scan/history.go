@@ -20,8 +20,9 @@ const (
 	minComparedRows = 5
 	// maxComparedRows bounds that run, so that a row inserted earlier in a reply does not hide a repeat.
 	maxComparedRows = 8
-	// predecessorCount is the run that must precede an anchor that has moved. Other rows match it 1 time in 240.
-	predecessorCount = 3
+	// predecessorCount is the run by which the rows before the anchor are found. A search of 2,000 other rows matches
+	// it 1 time in 8,000.
+	predecessorCount = 6
 )
 
 // History holds fingerprints of the rows before a position, one in each byte and oldest first. The anchor has
@@ -73,22 +74,22 @@ func (h History) hasRun(hashes []uint64) bool {
 	return len(h) > AnchorHistoryLength && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(run))
 }
 
-// hasPredecessors reports whether the anchor, which ends hashes and is now row rowNumber, still follows recent rows.
-// If it moved alone, as an edited row can, then to go on from it would skip or repeat the rows that it passed.
-func (h History) hasPredecessors(hashes []uint64, rowNumber int64) bool {
+// isAnchorDetached reports whether hashes holds the rows that preceded the anchor, but not directly before the anchor
+// at anchorIndex. It may then have moved alone, as an edited row can, and to go on from it would skip or repeat the
+// rows that it passed.
+func (h History) isAnchorDetached(hashes []uint64, anchorIndex int) bool {
 	if len(h) < AnchorHistoryLength+predecessorCount {
-		return true
+		return false
 	}
-	if len(hashes) > predecessorCount { // Rows directly before the anchor may have been deleted.
-		return h.Truncate(MinHistoryLength).hasRun(hashes[len(hashes)-1-predecessorCount : len(hashes)-1])
-	}
-	return rowNumber > 1 && h.countMatches(hashes) == len(hashes)+AnchorHistoryLength-1
+	predecessors := string(h.Truncate(AnchorHistoryLength + predecessorCount)[:predecessorCount])
+	fingerprints := string(appendFingerprints(nil, hashes))
+	return strings.Contains(fingerprints, predecessors) && !strings.HasSuffix(fingerprints[:anchorIndex], predecessors)
 }
 
-// hasUncheckedCursors reports whether a cursor can lead back without the connector or an address showing it. A
-// gateway may stand in front of such a source, but only a walk can store a position inside a gateway's reply.
+// hasUncheckedCursors reports whether a cursor can lead back without the connector or an address showing it. Row
+// cursors count only in a walk, since a gateway cannot store the position that repairs one.
 func (d *Definition) hasUncheckedCursors() bool {
-	return d.Capabilities.CursorType == source.CursorOpaque || d.Capabilities.ProgressMarkers && d.IsWalk
+	return d.Capabilities.CursorType == source.CursorOpaque || d.Capabilities.OpaqueRowCursors && d.IsWalk
 }
 
 func (d *Definition) getMaxHistoryLength() int {

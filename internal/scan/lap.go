@@ -12,7 +12,7 @@ import (
 // back, then reading on from it passes the anchor again. The rows up to there are a lap. Short hashes and fingerprints
 // only say when to look for one, and how likely a row is to be the anchor.
 
-// Evidence is in bits: a healthy reply shows evidence of n or more about once in 2^n.
+// Evidence is in bits: the hashes of a healthy reply give evidence of n or more about once in 2^n.
 const (
 	// suspectEvidence justifies further requests. More would miss short cycles, and less would delay over 1% of the
 	// pages that read 60 sources.
@@ -22,7 +22,8 @@ const (
 	// certainEvidence justifies skipping rows.
 	certainEvidence = 44
 
-	// loopEvidence is the worth of knowing that the rows repeat, and lateEvidence that of a time that has passed.
+	// loopEvidence is added if the rows are known to repeat, and lateEvidence if their time has passed. These are
+	// estimates of how much less likely a healthy source then is.
 	loopEvidence, lateEvidence = 24, 16
 )
 
@@ -57,8 +58,8 @@ type lap struct {
 
 // anchorCandidate is a row of a lap that may be the anchor. Its evidence is zero if there is none.
 type anchorCandidate struct {
-	hash     uint64
-	evidence int
+	hash            uint64
+	index, evidence int
 	// The row ends the first skip rows at cursor, in the lap's reply with replyNumber.
 	cursor            source.Cursor
 	skip, replyNumber int
@@ -87,7 +88,8 @@ func (s *Stream) checkLap(ctx context.Context, batch *Batch, reply *Reply, loopE
 	switch {
 	case isRepairable && evidence >= certainEvidence:
 		return s.skipLap(&current.anchor), nil
-	case isRepairable && s.canRewind && !current.hasDuplicate && (loopError != nil || evidence >= probableEvidence):
+	case isRepairable && s.canRewind && !current.hasDuplicate &&
+		(loopError != nil || evidence >= probableEvidence || current.replyCount == maxLapReplies && current.isLate()):
 		return s.startReplay(), nil
 	case loopError != nil:
 		return nil, loopError
@@ -136,7 +138,7 @@ func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
 	if l.hasRun = isCompared && guard.History.hasRun(l.hashes); l.hasRun {
 		l.runRowCount += min(len(hashes), maxComparedRows)
 	}
-	if stream.position.Skip == 0 {
+	if stream.anchorHash == 0 { // Else checkTimeOrder has compared the rows with the anchor's own time.
 		for _, instant := range reply.instants {
 			if hasTime(instant) && instant.Compare(stream.instant) < 0 {
 				l.lateRowCount++
@@ -148,7 +150,7 @@ func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
 			continue
 		}
 		if evidence := l.measureEvidence(startIndex + index); evidence > l.anchor.evidence && evidence >= min(suspectEvidence, stream.HashWidth) {
-			l.anchor = anchorCandidate{hash: hash, evidence: evidence, cursor: cursor, skip: skip + index + 1, replyNumber: l.replyCount}
+			l.anchor = anchorCandidate{hash: hash, index: startIndex + index, evidence: evidence, cursor: cursor, skip: skip + index + 1, replyNumber: l.replyCount}
 		}
 	}
 }
@@ -161,6 +163,9 @@ func (l *lap) measureEvidence(index int) int {
 		return certainEvidence
 	}
 	matchCount := guard.History.countMatches(l.hashes[:index+1])
+	if matchCount < min(len(guard.History), index+AnchorHistoryLength) {
+		return 0 // The anchor has moved ahead, as an edited row can, and some rows before it are new.
+	}
 	evidence := stream.HashWidth + FingerprintWidth*matchCount - bits.Len(uint(index))
 	switch {
 	case stream.anchorHash != 0:
@@ -176,21 +181,19 @@ func (l *lap) measureEvidence(index int) int {
 			evidence, isRun = evidence+max(stream.HashWidth-bits.Len(uint(startIndex)), 0), true
 		}
 	}
-	// The anchor alone may have moved ahead, as an edited row can, and the rows before it are then new.
-	switch {
-	case isRun:
-		return evidence
-	case matchCount < len(guard.History):
+	if !isRun { // Only a replay within this call can tell that the anchor did not move ahead.
 		return min(evidence, probableEvidence-1)
 	}
-	return min(evidence, certainEvidence-1)
+	return evidence
 }
 
 // isConclusive reports whether the rows repeat beyond doubt, whether or not the anchor is among them.
 func (l *lap) isConclusive() bool {
-	return l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.runRowCount >= 2*maxComparedRows ||
-		l.lateRowCount > 0 && l.replyCount == maxLapReplies
+	return l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.runRowCount >= 2*maxComparedRows
 }
+
+// isLate reports whether the lap has yet to reach the walk's time, and has more rows than empty replies.
+func (l *lap) isLate() bool { return l.lateRowCount >= max(len(l.hashes)-1, l.replyCount/2, 1) }
 
 // isOpen reports whether the next reply can still show a repeat, or the anchor.
 func (l *lap) isOpen() bool {
@@ -200,7 +203,7 @@ func (l *lap) isOpen() bool {
 		return false
 	case l.isLoop:
 		return l.stream.isCursorStored // A cursor that the source has just given needs no repair: the source still loops.
-	case l.runRowCount >= maxComparedRows, l.lateRowCount > 0 && l.lateRowCount >= rowCount-1:
+	case l.runRowCount >= maxComparedRows, l.isLate():
 		return true
 	case l.anchor.replyNumber == l.replyCount: // In a cycle, the reply after the anchor repeats the first.
 		return true

@@ -51,19 +51,31 @@ func (s *Stream) skipLap(anchor *anchorCandidate) *Batch {
 // confirmAnchor returns the evidence for the anchor of current after a replay to the position's row count. The evidence
 // is unchanged if that is too far, or if the rows before the position have moved in a way that shows nothing.
 func (s *Stream) confirmAnchor(ctx context.Context, current *lap) (evidence int, err error) {
-	position, reply, err := s.replayToRow(ctx, s.position.RowCount, maxConfirmReplies)
-	if reply == nil {
-		return current.anchor.evidence, err
+	// readHash returns the hash of the row that lies offset rows after the position's row count, or zero.
+	readHash := func(offset int) (hash uint64) {
+		var position Position
+		var reply *Reply
+		if err == nil {
+			position, reply, err = s.replayToRow(ctx, s.position.RowCount+int64(offset), maxConfirmReplies+max(offset, 0))
+		}
+		if reply == nil {
+			return 0
+		}
+		return reply.hashes[position.Skip-1]
 	}
-	if hash := reply.hashes[position.Skip-1]; hash == current.anchor.hash {
-		return certainEvidence, nil
-	} else if s.isAnchor(hash) || hash == current.hashes[0] { // A chance match, or the anchor has left its position.
-		return 0, nil
-	}
-	// A cursor that is really an offset keeps its row count when an insertion moves the anchor past it.
-	position, reply, err = s.replayToRow(ctx, s.position.RowCount+1, maxConfirmReplies+1)
-	if reply != nil && reply.hashes[position.Skip-1] == current.hashes[0] {
-		return certainEvidence, nil
+	switch hash := readHash(0); {
+	case hash == 0:
+	case hash == current.anchor.hash:
+		// Deletions can move a chance match there too, and the true anchor then precedes the lap.
+		if previous := readHash(-current.anchor.index - 1); previous != 0 && s.isAnchor(previous) {
+			return 0, err
+		}
+		return certainEvidence, err
+	case s.isAnchor(hash) || hash == current.hashes[0]: // A chance match, or the anchor has left its position.
+		return 0, err
+	case readHash(1) == current.hashes[0]:
+		// A cursor that is really an offset keeps its row count when an insertion moves the anchor past it.
+		return certainEvidence, err
 	}
 	return current.anchor.evidence, err
 }
@@ -83,7 +95,7 @@ func (s *Stream) rebuildCursor(ctx context.Context, cause error) (*Batch, error)
 // replayToRow reads the stream from its start. It returns the reply that holds the row with rowNumber, which counts
 // from 1, and the position after that row with the reply's cursor. The reply is nil if maxReplies do not reach it.
 func (s *Stream) replayToRow(ctx context.Context, rowNumber int64, maxReplies int) (Position, *Reply, error) {
-	if rowNumber == 0 || rowNumber > int64(maxReplies*s.Capabilities.MaxPageSize) {
+	if rowNumber < 1 || rowNumber > int64(maxReplies*s.Capabilities.MaxPageSize) {
 		return Position{}, nil, nil
 	}
 	position := Position{RowCount: rowNumber, Guard: s.position.Guard}.Rewind()

@@ -77,10 +77,9 @@ func (s *Stream) fetchNext(ctx context.Context, demand Demand) (*Reply, checkpoi
 	missingRows := s.CountMissingRows(demand)
 	if s.isRepaired && s.position.Skip > 0 {
 		missingRows = 0
-	} else if s.position.Skip == 0 && s.hasUncheckedCursors() && len(s.position.Guard.History) > AnchorHistoryLength &&
-		(s.batchCount == 0 || !s.IsFiltered()) {
-		// Fewer rows would often be in the history by chance, and a further round trip would have to refute that. The
-		// later requests of a filtered stream are exact, or its cursor would never return to the end of a window.
+	} else if !s.startsInsideReply && s.hasUncheckedCursors() && len(s.position.Guard.History) > AnchorHistoryLength {
+		// Fewer rows would often be in the history by chance, and a further round trip would have to refute that. After
+		// a start inside a reply the requests are exact, so that the cursor returns to the end of a turn.
 		missingRows = max(missingRows, minComparedRows)
 	}
 	sent := s.buildRequest(s.position, missingRows)

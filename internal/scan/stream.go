@@ -58,7 +58,7 @@ type Stream struct {
 	position, lookback   Position
 	rowCount, matchCount int64
 	batchCount           int
-	// instant is the time of the last row, or before the first one a lower bound on its time.
+	// instant is the time of the anchor, or while anchorHash is zero a lower bound on the time of the next row.
 	instant Instant
 	// seen holds the hashes of the most recent rows that the stream returned.
 	seen hashSet
@@ -67,6 +67,8 @@ type Stream struct {
 	// isCursorStored is true while position.Cursor derives from the start position's, and has yet to show a row that
 	// confirms it. canRewind says whether a replay may then replace it.
 	isCursorStored, canRewind bool
+	// startsInsideReply is true if the start position has rows after its cursor.
+	startsInsideReply bool
 	// isReplaying is true while the stream counts its way from the start of the source to the anchor.
 	isReplaying bool
 	// isCursorFresh is true if position.Cursor is from a replay that this stream started.
@@ -83,7 +85,8 @@ type Stream struct {
 func NewStream(definition Definition, transport Transport, position Position, earliest Instant) *Stream {
 	stream := &Stream{
 		Definition: definition, Transport: transport, matcher: definition.GetMatcher(), position: position, instant: earliest,
-		isCursorStored: true, isReplaying: definition.IsRecovering || position.Skip > int64(definition.Capabilities.MaxPageSize),
+		startsInsideReply: position.Skip > 0, isCursorStored: true,
+		isReplaying: definition.IsRecovering || position.Skip > int64(definition.Capabilities.MaxPageSize),
 	}
 	// A replay leaves a cursor behind the anchor only within a run of empty replies, so no replay leads to another.
 	stream.canRewind = !stream.isReplaying && position.EmptyRun.Length == 0
@@ -144,6 +147,7 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	}
 	if position.Skip > 0 && position.Skip <= replyLength {
 		s.confirmCursor(reply.hashes[position.Skip-1])
+		s.noteAnchorTime(reply)
 	}
 	if replyLength <= position.Skip {
 		return s.skipReply(position, reply)

@@ -68,12 +68,24 @@ func (s *Stream) searchTime(ctx context.Context, cursor source.Cursor, rowCount 
 	return false, nil
 }
 
+// noteAnchorTime replaces the stream's bound by the time of the anchor, which reply holds.
+func (s *Stream) noteAnchorTime(reply *Reply) {
+	if reply.instants == nil {
+		return
+	}
+	if instant := reply.instants[s.position.Skip-1]; hasTime(instant) {
+		s.instant = instant
+	} else if s.instant.Micros != WalkEnd {
+		s.instant = Instant{Micros: WalkStart}
+	}
+}
+
 // checkTimeOrder rejects a time that precedes the previous row's.
 func (s *Stream) checkTimeOrder(batch *Batch) error {
 	previous := s.instant
 	for index, instant := range batch.Instants {
-		// The stream's first row is compared with a bound, not with a row; checkLap judges that.
-		if instant.Compare(previous) < 0 && (index > 0 || s.rowCount > 0) {
+		// Unless the anchor was read, the first row is compared with a bound and not with a row; checkLap judges that.
+		if instant.Compare(previous) < 0 && (index > 0 || s.anchorHash != 0) {
 			code := api.SourceInvalidResponse
 			if index == 0 {
 				code = api.SourceCursorLoop

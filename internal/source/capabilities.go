@@ -42,10 +42,12 @@ type Capabilities struct {
 
 	// OrderedByID is true if ids strictly increase in OrderSource: integers by value, others bytewise.
 	// The token then holds the last id, of at most MaxIDBytes. A keyset connector leaves it false and itself
-	// rejects a key that does not advance.
+	// rejects a key that does not advance, unless it sets OpaqueRowCursors.
 	OrderedByID bool
 	MaxIDBytes  int
 
+	// OpaqueRowCursors is true if the cursors of CursorKeyset come from the source, so that the connector cannot check them.
+	OpaqueRowCursors bool
 	// ProgressMarkers is true if replies may hold rows marked Excluded.
 	ProgressMarkers bool
 }

@@ -110,7 +110,7 @@ func TestAcceptedPlanFitsInItsWorstState(t *testing.T) {
 
 func TestHistoriesShareTheSpareRoom(t *testing.T) {
 	ring := newKeyRing(t)
-	for sourceCount, minLength := range map[int]int{1: scan.MaxHistoryLength, 2: scan.MaxHistoryLength, 3: 1800, 10: 480, 30: 90, 45: 30, 60: scan.AnchorHistoryLength} {
+	for sourceCount, minLength := range map[int]int{1: scan.MaxHistoryLength, 2: scan.MaxHistoryLength, 3: 1800, 10: 480, 30: 90, 45: 30, 58: 0, 59: 0, 60: scan.AnchorHistoryLength, 61: 0, 62: 0, 63: 0} {
 		random := rand.New(rand.NewPCG(uint64(sourceCount), 0))
 		walkPlan := &plan.Plan{QueryText: `custodian:alice "wire transfer"`, Order: api.OrderInterleave}
 		for index := range sourceCount {
@@ -134,7 +134,8 @@ func TestHistoriesShareTheSpareRoom(t *testing.T) {
 		for _, actual := range opened.State.Sources {
 			require.GreaterOrEqual(t, len(actual.Position.Guard.History), minLength, "%d sources", sourceCount)
 		}
-		t.Logf("%d sources: %d fingerprints, hashes of %d bits", sourceCount, len(opened.State.Sources[0].Position.Guard.History), opened.GetHashWidth())
+		anchorLength := min(len(opened.State.Sources[0].Position.Guard.History), scan.AnchorHistoryLength)
+		require.GreaterOrEqual(t, opened.GetHashWidth()+scan.FingerprintWidth*anchorLength, scan.MaxHashWidth, "%d sources", sourceCount)
 	}
 }
 

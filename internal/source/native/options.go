@@ -109,6 +109,7 @@ func (o *options) buildCapabilities(settings *config.Source) source.Capabilities
 		CursorType:         cursorTypeByName[o.CursorType],
 		MaxCursorBytes:     maxCursorBytes,
 		MaxTimeCursorBytes: maxCursorBytes,
+		OpaqueRowCursors:   cursorTypeByName[o.CursorType] == source.CursorKeyset,
 		// A cursor of the protocol keeps its meaning whatever the configuration declares about it.
 		CursorFormat: "native",
 		OrderedByID:  o.OrderedBy != "",

@@ -118,3 +118,16 @@ The same review showed that a replay on the anchor's hash alone loses the rows t
 end follows the anchor. A lost row is worse than a repeated one, so without a history a deep cursor that leads back by a few rows, once,
 repeats them. It also found that rows inserted with a past time were taken for a loop, because they were compared with the token's bound,
 which is the time of the *next* row. Once the anchor is read, its own time decides.
+
+## What the independent check found
+
+A second harness, with 409 new cases and about 2,450 random jumps, found no broken promise under load, and these:
+
+- With `allow_incomplete`, the page that met a loop stored the bad cursor. The source then fell behind, its time bound was lost, and
+  116 rows repeated. That page now keeps the cursor before its last reply.
+- A reply that was wholly in the history counted as 8 matched rows, so a single long jump could pass. 16 leading rows now decide.
+- Deleting the anchor's predecessor was refused 1 time in 16, when the anchor had the same fingerprint and completed the run.
+- Behind a gateway, up to 7 rows repeat at about a third of the jump positions, because the jump falls inside the gateway's reply.
+  Seven rows of look-ahead would close that, for 70% more scanning in every healthy walk. Sending the history to the gateway would
+  cost nearly as much for a sparse filter. Neither was built; `run_ahead` in the gateway is the answer for a source that loops.
+- Two or three edited rows that move together look like an insertion before them, which must stay exact. They are not caught.

@@ -192,6 +192,32 @@ func TestCursorThatLeadsBackInsideAReplyKeepsTheOrder(t *testing.T) {
 	require.Equal(t, requireWalk(t, node, bookmark), requireWalk(t, node, replaceCursor(t, node, bookmark, sources[0], rowCount-2-7, 2)))
 }
 
+func TestCursorInsideAReplyThatLeadsFarBackIsReplayed(t *testing.T) {
+	sources := newTestSources(1, 1600, func(int, *testSource) {})
+	node := newTestEngine(t, sources)
+	bookmark := bookmarkAfter(t, node, 1500)
+	require.Equal(t, requireWalk(t, node, bookmark), requireWalk(t, node, replaceCursor(t, node, bookmark, sources[0], 200, 3)))
+}
+
+func TestIncompleteWalkKeepsTheCursorBeforeALoop(t *testing.T) {
+	runOnFakeClock(t, "newest", func(t *testing.T) {
+		sources := newTestSources(30, 300, makeIDsDistinct) // The history is shorter than the cycle.
+		node, request := newTestEngine(t, sources), api.SearchRequest{Query: "*", Order: api.OrderNewest, AllowIncomplete: true}
+		expected := requireWalk(t, node, request)
+		sources[1].update(func() { sources[1].intercept = goBackAt(20, 220) })
+		var names []string
+		for stopReason := api.StopPageFull; stopReason != api.StopUnavailable; {
+			page := requirePage(t, node, request)
+			names, stopReason = append(names, listRowNames(page.Rows)...), page.StopReason
+			request = api.SearchRequest{PageToken: page.NextPageToken, AllowIncomplete: true}
+			require.Less(t, len(names), len(expected))
+		}
+		sources[1].update(func() { sources[1].intercept = nil })
+		time.Sleep(time.Minute)
+		require.Equal(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(append(names, requireWalk(t, node, request)...))))
+	})
+}
+
 func TestLapOfLargeFixedPagesIsReadWhole(t *testing.T) {
 	sources := newTestSources(1, 60, func(_ int, created *testSource) {
 		created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 20, true

@@ -92,7 +92,8 @@ type input struct {
 	recovery *recovery
 	// matchlessReplies counts within the page in progress.
 	matchlessReplies int32
-	hasFailed        bool
+	// hasLooped is true if the source has failed with cursor_loop.
+	hasFailed, hasLooped bool
 }
 
 // NewWalk returns a Walk that starts at state, which it advances in place.
@@ -121,8 +122,12 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 		return Page{StopReason: api.StopRecovering}, w.continueReplays()
 	}
 	for index := range w.inputs {
-		if current := &w.inputs[index]; current.batch != nil && w.state.Sources[index].Status == Active {
-			w.state.Sources[index].Position = current.batch.GetPosition(current.offset)
+		switch current, state := &w.inputs[index], &w.state.Sources[index]; {
+		case current.batch == nil || state.Status != Active:
+		case current.hasLooped:
+			state.Position = current.batch.GetPositionWithoutNextCursor()
+		default:
+			state.Position = current.batch.GetPosition(current.offset)
 		}
 	}
 	if w.state.IsAtEnd() {
@@ -251,7 +256,7 @@ func (w *Walk) passOver(index int, err error) error {
 		return &failure
 	}
 	w.page.Failures = append(w.page.Failures, failure)
-	w.inputs[index].hasFailed = true
+	w.inputs[index].hasFailed, w.inputs[index].hasLooped = true, sourceError.Code == api.SourceCursorLoop
 	w.state.Sources[index].HasTimedOut = sourceError.Code == api.SourceTimeout
 	return nil
 }

@@ -74,14 +74,17 @@ func (s *Stream) relocate(ctx context.Context, reply *Reply) (*Batch, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	found, isFound, err := s.searchAnchor(ctx)
+	search, err := s.searchAnchor(ctx)
 	if err != nil {
 		return nil, err
 	}
+	found := search.found
 	switch isRepeated := s.relocationCount == maxRelocations; {
-	case isFound && isRepeated && !isAddressable: // The anchor is there, but the cursors on the way to it lead elsewhere.
+	case !search.isFound && !isAddressable && s.canRewind && search.isFarBehind():
+		return s.startReplay(), nil
+	case search.isFound && isRepeated && !isAddressable: // The anchor is there, but the cursors on the way to it lead elsewhere.
 		return nil, s.newCycleError()
-	case !isFound || isRepeated:
+	case !search.isFound || isRepeated || search.isDetached():
 		return nil, source.Errorf(api.SourceChanged,
 			"row %d, the last one consumed, was deleted, left its neighbors, or moved by more than %d rows", s.position.RowCount, s.getMaxShift())
 	case isAddressable:
@@ -93,61 +96,3 @@ func (s *Stream) relocate(ctx context.Context, reply *Reply) (*Batch, error) {
 	s.relocationCount++
 	return newEmptyBatch(found), nil
 }
-
-// searchAnchor reads the rows around the position and returns the position after the anchor row. In a source that
-// is ordered by id the last row up to the anchor's id serves as well, so the anchor itself may be gone.
-func (s *Stream) searchAnchor(ctx context.Context) (found Position, isFound bool, err error) {
-	expected, shift := s.position, s.getMaxShift()
-	start, isAddressable := s.lookback, IsAddressable(s.Capabilities.CursorType)
-	if isAddressable {
-		start = s.addressRow(expected, expected.RowCount-1-shift)
-	}
-	cursor, rowCount := start.Cursor, start.RowCount-start.Skip
-	found = Position{RowCount: rowCount, Cursor: cursor, Guard: expected.Guard}
-	// Without a row up to the anchor's id, only the start of the stream is known to precede the anchor.
-	isFound = s.hasLastID() && !cursor.Valid
-	hashes, seen := []uint64(nil), hashSet{}
-	for range maxSearchReplies {
-		limit := s.Capabilities.MaxPageSize
-		if isAddressable {
-			limit = int(expected.RowCount + shift + 1 - rowCount)
-		}
-		reply, err := s.fetchHashes(ctx, cursor, limit)
-		if err != nil {
-			return Position{}, false, err
-		}
-		// The replies of an addressable source overlap if rows are inserted meanwhile.
-		if !isAddressable && !seen.addDistinct(reply.hashes) {
-			return Position{}, false, s.newCycleError()
-		}
-		for index, hash := range reply.hashes {
-			rowCount, hashes = rowCount+1, append(hashes, hash)
-			if s.hasLastID() {
-				if CompareIDs(reply.keys[index], expected.Guard.LastID) > 0 {
-					return found, isFound, nil
-				}
-				if found.Skip > 0 && CompareIDs(reply.keys[index], found.Guard.LastID) <= 0 {
-					return Position{}, false, newIDOrderError(rowCount)
-				}
-				found.Guard.LastID = reply.keys[index]
-			} else if distance := abs(rowCount - expected.RowCount); !s.isAnchor(hash) ||
-				distance > shift || isFound && distance > abs(found.RowCount-expected.RowCount) {
-				continue
-			}
-			found.RowCount, found.Cursor, found.Skip, found.Guard.Last, isFound = rowCount, cursor, int64(index+1), uint32(hash), true
-		}
-		if cursor = reply.next; !cursor.Valid && s.hasLastID() {
-			return found, isFound, nil
-		}
-		if isFound && found.Guard.LastID == expected.Guard.LastID { // Only a nearer row could replace it.
-			shift = abs(found.RowCount - expected.RowCount)
-		}
-		if rowCount >= expected.RowCount+shift || !cursor.Valid {
-			break
-		}
-	}
-	anchorIndex := len(hashes) - 1 - int(rowCount-found.RowCount)
-	return found, isFound && found.Guard.LastID == expected.Guard.LastID && !expected.Guard.History.isAnchorDetached(hashes, max(anchorIndex, 0)), nil
-}
-
-func abs(value int64) int64 { return max(value, -value) }

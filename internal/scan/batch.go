@@ -48,6 +48,13 @@ func (b *Batch) GetStartRowCount() int64 { return b.start.RowCount }
 // GetPosition returns the position after the first rowCount rows of the batch.
 func (b *Batch) GetPosition(rowCount int) Position { return b.AdvancePosition(b.start, rowCount) }
 
+// GetPositionWithoutNextCursor returns the position after all rows, with a cursor from before the last of them if the
+// source has no row cursors. It serves when the reply's own cursor turned out to lead back.
+func (b *Batch) GetPositionWithoutNextCursor() Position {
+	position, _ := b.advance(b.start, b.RowCount)
+	return position
+}
+
 // AdvancePosition is GetPosition in time proportional to the rows after earlier, a position of the same batch.
 func (b *Batch) AdvancePosition(earlier Position, rowCount int) Position {
 	if rowCount == b.RowCount {

@@ -20,6 +20,8 @@ const (
 	minComparedRows = 5
 	// maxComparedRows bounds that run, so that a row inserted earlier in a reply does not hide a repeat.
 	maxComparedRows = 8
+	// conclusiveRunLength is the number of rows that are never in a History by chance.
+	conclusiveRunLength = 2 * maxComparedRows
 	// predecessorCount is the run by which the rows before the anchor are found. A search of 2,000 other rows matches
 	// it 1 time in 8,000.
 	predecessorCount = 6
@@ -67,11 +69,15 @@ func (h History) countMatches(hashes []uint64) int {
 	return count
 }
 
-// hasRun reports whether the last rows of hashes may be consecutive rows before the anchor.
+// hasRun reports whether hashes may be consecutive rows before the anchor.
 func (h History) hasRun(hashes []uint64) bool {
-	var buffer [maxComparedRows]byte
-	run := appendFingerprints(buffer[:0], hashes[max(len(hashes)-maxComparedRows, 0):])
-	return len(h) > AnchorHistoryLength && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(run))
+	var buffer [conclusiveRunLength]byte
+	return len(h) > AnchorHistoryLength && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(appendFingerprints(buffer[:0], hashes)))
+}
+
+// hasLastRows is hasRun for the last rows of hashes.
+func (h History) hasLastRows(hashes []uint64) bool {
+	return h.hasRun(hashes[max(len(hashes)-maxComparedRows, 0):])
 }
 
 // isAnchorDetached reports whether hashes holds the rows that preceded the anchor, but not directly before the anchor
@@ -82,8 +88,8 @@ func (h History) isAnchorDetached(hashes []uint64, anchorIndex int) bool {
 		return false
 	}
 	predecessors := string(h.Truncate(AnchorHistoryLength + predecessorCount)[:predecessorCount])
-	fingerprints := string(appendFingerprints(nil, hashes))
-	return strings.Contains(fingerprints, predecessors) && !strings.HasSuffix(fingerprints[:anchorIndex], predecessors)
+	before, after := string(appendFingerprints(nil, hashes[:anchorIndex])), string(appendFingerprints(nil, hashes[anchorIndex+1:]))
+	return !strings.HasSuffix(before, predecessors) && (strings.Contains(before, predecessors) || strings.Contains(after, predecessors))
 }
 
 // hasUncheckedCursors reports whether a cursor can lead back without the connector or an address showing it. Row

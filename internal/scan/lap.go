@@ -72,27 +72,18 @@ func (s *Stream) checkLap(ctx context.Context, batch *Batch, reply *Reply, loopE
 		return nil, loopError
 	}
 	current := lap{stream: s, isLoop: loopError != nil}
-	if err := current.read(ctx, reply); err != nil {
-		return nil, preferLoop(loopError, err)
-	}
-	evidence := current.anchor.evidence
+	err := current.read(ctx, reply)
 	if loopError == nil && current.isConclusive() {
 		loopError = s.newCycleError()
 	}
-	if isRepairable && evidence > 0 && evidence < certainEvidence && !current.hasDuplicate {
-		var err error
-		if evidence, err = s.confirmAnchor(ctx, &current); err != nil {
-			return nil, preferLoop(loopError, err)
+	if isRepairable {
+		var repaired *Batch
+		if repaired, err = s.repairLap(ctx, &current, loopError != nil, err); repaired != nil {
+			return repaired, nil
 		}
 	}
-	switch {
-	case isRepairable && evidence >= certainEvidence:
-		return s.skipLap(&current.anchor), nil
-	case isRepairable && s.canRewind && !current.hasDuplicate &&
-		(loopError != nil || evidence >= probableEvidence || current.replyCount == maxLapReplies && current.isLate()):
-		return s.startReplay(), nil
-	case loopError != nil:
-		return nil, loopError
+	if err = preferLoop(loopError, err); err != nil {
+		return nil, err
 	}
 	return batch, nil
 }
@@ -135,8 +126,11 @@ func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
 	}
 	// Rows that follow the anchor in its own reply followed no cursor, so a short run among them is left to chance.
 	isCompared := stream.hasUncheckedCursors() && (stream.position.Skip == 0 || len(l.hashes) >= maxComparedRows)
-	if l.hasRun = isCompared && guard.History.hasRun(l.hashes); l.hasRun {
+	if l.hasRun = isCompared && guard.History.hasLastRows(l.hashes); l.hasRun {
 		l.runRowCount += min(len(hashes), maxComparedRows)
+	}
+	if isCompared && len(l.hashes) >= conclusiveRunLength && guard.History.hasRun(l.hashes[:conclusiveRunLength]) {
+		l.runRowCount = max(l.runRowCount, conclusiveRunLength)
 	}
 	if stream.anchorHash == 0 { // Else checkTimeOrder has compared the rows with the anchor's own time.
 		for _, instant := range reply.instants {
@@ -149,7 +143,9 @@ func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
 		if !stream.isAnchor(hash) {
 			continue
 		}
-		if evidence := l.measureEvidence(startIndex + index); evidence > l.anchor.evidence && evidence >= min(suspectEvidence, stream.HashWidth) {
+		if evidence := l.measureEvidence(startIndex + index); evidence == 0 && stream.anchorHash != 0 && l.replyCount == 1 {
+			l.hasDuplicate = true // The stream has read this row twice.
+		} else if evidence > l.anchor.evidence && evidence >= min(suspectEvidence, stream.HashWidth) {
 			l.anchor = anchorCandidate{hash: hash, index: startIndex + index, evidence: evidence, cursor: cursor, skip: skip + index + 1, replyNumber: l.replyCount}
 		}
 	}
@@ -189,7 +185,7 @@ func (l *lap) measureEvidence(index int) int {
 
 // isConclusive reports whether the rows repeat beyond doubt, whether or not the anchor is among them.
 func (l *lap) isConclusive() bool {
-	return l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.runRowCount >= 2*maxComparedRows
+	return l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.runRowCount >= conclusiveRunLength
 }
 
 // isLate reports whether the lap has yet to reach the walk's time, and has more rows than empty replies.

@@ -15,7 +15,7 @@ const (
 	maxRebuildReplies = 128
 )
 
-// answerFetchError returns the batch that replaces a cursor that the source or a wrapper has refused, or else cause.
+// answerFetchError returns the batch that replaces a cursor that the source, a gateway or a wrapper has refused, or else cause.
 func (s *Stream) answerFetchError(ctx context.Context, cause error) (*Batch, error) {
 	failure, isFailure := errors.AsType[*source.Error](cause)
 	_, isWrapped := s.Connector.(source.CursorWrapper)
@@ -24,6 +24,9 @@ func (s *Stream) answerFetchError(ctx context.Context, cause error) (*Batch, err
 		if s.isCursorFresh || !s.position.Cursor.Valid || s.Capabilities.CursorType != source.CursorOpaque {
 			return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
 		}
+		return s.startReplay(), nil
+	case s.Capabilities.ProgressMarkers && s.IsWalk && isLoop(cause) && s.canRewind && s.position.Cursor.Valid && s.position.Skip == 0:
+		// The gateway's cursor may hold one that leads back, which the gateway notices too late to repair it.
 		return s.startReplay(), nil
 	case isWrapped && isLoop(cause) && !s.isRepaired && s.position.Cursor.Valid && !s.IsOptional:
 		return s.rebuildCursor(ctx, cause)
@@ -37,6 +40,32 @@ func (s *Stream) startReplay() *Batch {
 	batch.IsReplay, batch.IsCursorLost = true, true
 	s.isCursorFresh, s.isReplaying, s.isCursorStored, s.canRewind = true, true, false, false
 	return batch
+}
+
+// repairLap returns the batch that replaces the cursor of current, or nil if that needs no repair or has none.
+// readError ended the lap, and isConclusive says whether its rows repeat.
+func (s *Stream) repairLap(ctx context.Context, current *lap, isConclusive bool, readError error) (_ *Batch, err error) {
+	if readError != nil {
+		// A gateway notices the lap too, and so does not let it be read to its end.
+		if isLoop(readError) && s.canRewind && current.runRowCount >= maxComparedRows {
+			return s.startReplay(), nil
+		}
+		return nil, readError
+	}
+	evidence := current.anchor.evidence
+	if evidence > 0 && evidence < certainEvidence && !current.hasDuplicate {
+		if evidence, err = s.confirmAnchor(ctx, current); err != nil {
+			return nil, err
+		}
+	}
+	if evidence >= certainEvidence {
+		return s.skipLap(&current.anchor), nil
+	}
+	isProbable := isConclusive || evidence >= probableEvidence || current.replyCount == maxLapReplies && current.isLate()
+	if isProbable && s.canRewind && !current.hasDuplicate {
+		return s.startReplay(), nil
+	}
+	return nil, nil
 }
 
 // skipLap returns the batch that moves the position behind anchor. The next request ends at that row, as did the one

@@ -125,9 +125,12 @@ A second harness, with 409 new cases and about 2,450 random jumps, found no brok
 
 - With `allow_incomplete`, the page that met a loop stored the bad cursor. The source then fell behind, its time bound was lost, and
   116 rows repeated. That page now keeps the cursor before its last reply.
-- A reply that was wholly in the history counted as 8 matched rows, so a single long jump could pass. 16 leading rows now decide.
+- A reply that was wholly in the history counted as 8 matched rows, so a single long jump could pass. 12 rows at either end now decide.
 - Deleting the anchor's predecessor was refused 1 time in 16, when the anchor had the same fingerprint and completed the run.
-- Behind a gateway, up to 7 rows repeat at about a third of the jump positions, because the jump falls inside the gateway's reply.
-  Seven rows of look-ahead would close that, for 70% more scanning in every healthy walk. Sending the history to the gateway would
-  cost nearly as much for a sparse filter. Neither was built; `run_ahead` in the gateway is the answer for a source that loops.
+- Behind a gateway, up to 7 rows repeated at about a third of the jump positions, because the jump falls inside the gateway's reply.
+  That was first left as a limit, on an estimate of 7 rows of look-ahead. The repeated check then showed that it also let 15 of 2,192
+  cycles of two replies through. A run of 5 is enough, so the engine now holds back 4 rows, and no gateway case of the harness delivers
+  a duplicate within the history. With 10 gateways and a word in 1 row of 500 that costs 28 to 34 kB for 50 rows and no time; with
+  source pages of 100, 63 to 71 kB and a median of 454 to 636 ms (one run each). Sending the history to the gateway was rejected on paper:
+  the fingerprints of all scanned rows would have to come back, about 12 kB a page.
 - Two or three edited rows that move together look like an insertion before them, which must stay exact. They are not caught.

@@ -94,6 +94,17 @@ func TestEditedRowsThatMoveHideNoRow(t *testing.T) {
 	}
 }
 
+func TestEditedRowThatMovesInsideAShortReplyIsRefused(t *testing.T) {
+	for skip := 1; skip < 5; skip++ {
+		sources := newTestSources(1, 300, func(int, *testSource) {})
+		node := newTestEngine(t, sources)
+		bookmark := replaceCursor(t, node, bookmarkAfter(t, node, 100), sources[0], 100-skip, int64(skip))
+		sources[0].moveRows(99, 100, 150)
+		_, err := search(t, node, bookmark)
+		requireSourceFailure(t, err, sources[0].name, api.SourceChanged)
+	}
+}
+
 func TestChanceMatchOfTheAnchorHidesNoRow(t *testing.T) {
 	for _, isRowDeleted := range []bool{false, true} {
 		sources := newTestSources(78, 60, makeIDsDistinct)

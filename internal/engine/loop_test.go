@@ -196,7 +196,9 @@ func TestCursorInsideAReplyThatLeadsFarBackIsReplayed(t *testing.T) {
 	sources := newTestSources(1, 1600, func(int, *testSource) {})
 	node := newTestEngine(t, sources)
 	bookmark := bookmarkAfter(t, node, 1500)
-	require.Equal(t, requireWalk(t, node, bookmark), requireWalk(t, node, replaceCursor(t, node, bookmark, sources[0], 200, 3)))
+	for _, index := range []int{200, 475} { // From the second, the anchor is just beyond the reach of the search.
+		require.Equal(t, requireWalk(t, node, bookmark), requireWalk(t, node, replaceCursor(t, node, bookmark, sources[0], index, 3)))
+	}
 }
 
 func TestIncompleteWalkKeepsTheCursorBeforeALoop(t *testing.T) {

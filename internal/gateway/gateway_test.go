@@ -215,6 +215,25 @@ func TestExpiredBookmarkGivesItsOriginalPage(t *testing.T) {
 	assert.LessOrEqual(t, resumed.pageCount-current.pageCount, 6, "each source takes 50 replies, and both replay side by side")
 }
 
+// The source's replies are shorter than the gateway's, so its cycles begin anywhere inside those.
+func TestCycleInsideAReplyRepeatsNoRow(t *testing.T) {
+	for _, pageSize := range []int{7, 23, 50} {
+		simulator := newSimulator(t, federation.Settings{"row_count": 400, "max_page_size": 10, "fixed_page_size": true, "mint_cursors": true})
+		node := newEngine(t, startGateway(t, "", serveLocalSource(t, simulator, "max_page_size: 10\nfixed_page_size: true\n"+mailFields)).entry)
+		expected := newWalk(node, "*", "", 1000).readRows(t, 400)
+		current := newWalk(node, "*", "", pageSize)
+		current.readRows(t, 100)
+		require.NoError(t, simulator.SetFaults(admin.Fault{Kind: admin.FaultCycle, Count: 9})) // From row 180 back to row 90.
+		var err error
+		for err == nil && len(current.rows) <= 180 {
+			err = current.readPage(t.Context())
+		}
+		require.ErrorContains(t, err, string(api.SourceCursorLoop), "pages of %d", pageSize)
+		require.NoError(t, simulator.SetFaults())
+		assert.Equal(t, expected, current.readRows(t, 400))
+	}
+}
+
 func TestLostPositionIsReported(t *testing.T) {
 	simulator := newSimulator(t, sourceKinds["offset"].settings)
 	entry := serveLocalSource(t, simulator, mailFields)

@@ -1,6 +1,10 @@
 package scan
 
-import "github.com/fedsearch/fedsearch/internal/source"
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
 
 // Batch is the part of one reply that lies after the stream's position. It may hold no rows.
 type Batch struct {
@@ -41,6 +45,16 @@ type checkpoint struct {
 
 // newEmptyBatch returns a batch that changes only how position is reached.
 func newEmptyBatch(position Position) *Batch { return &Batch{start: position, end: position} }
+
+// dropRows removes the last rowCount rows of a batch that has row cursors.
+func (b *Batch) dropRows(rowCount int) {
+	b.RowCount -= rowCount
+	b.hashes, b.cursors = b.hashes[:b.RowCount], b.cursors[:b.RowCount]
+	b.Matches = slices.DeleteFunc(b.Matches, func(match Match) bool { return match.Index >= b.RowCount })
+	if b.Instants != nil {
+		b.Instants = b.Instants[:b.RowCount]
+	}
+}
 
 // GetStartRowCount returns the number of rows of the stream that precede the batch.
 func (b *Batch) GetStartRowCount() int64 { return b.start.RowCount }

@@ -20,8 +20,8 @@ const (
 	minComparedRows = 5
 	// maxComparedRows bounds that run, so that a row inserted earlier in a reply does not hide a repeat.
 	maxComparedRows = 8
-	// conclusiveRunLength is the number of rows that are never in a History by chance.
-	conclusiveRunLength = 2 * maxComparedRows
+	// conclusiveRunLength is a run that is never in a History by chance: 1 time in 10^11.
+	conclusiveRunLength = 12
 	// predecessorCount is the run by which the rows before the anchor are found. A search of 2,000 other rows matches
 	// it 1 time in 8,000.
 	predecessorCount = 6
@@ -75,27 +75,41 @@ func (h History) hasRun(hashes []uint64) bool {
 	return len(h) > AnchorHistoryLength && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(appendFingerprints(buffer[:0], hashes)))
 }
 
-// hasLastRows is hasRun for the last rows of hashes.
-func (h History) hasLastRows(hashes []uint64) bool {
-	return h.hasRun(hashes[max(len(hashes)-maxComparedRows, 0):])
+// hasLastRows is hasRun for the last rowCount rows of hashes, or all if there are fewer.
+func (h History) hasLastRows(hashes []uint64, rowCount int) bool {
+	return h.hasRun(hashes[max(len(hashes)-rowCount, 0):])
 }
 
-// isAnchorDetached reports whether hashes holds the rows that preceded the anchor, but not directly before the anchor
-// at anchorIndex. It may then have moved alone, as an edited row can, and to go on from it would skip or repeat the
-// rows that it passed.
-func (h History) isAnchorDetached(hashes []uint64, anchorIndex int) bool {
+// isAnchorDetached reports whether hashes holds the rows that preceded the anchor, but not directly before the anchor,
+// which has moved from expectedIndex to anchorIndex. It may then have moved alone, as an edited row can, and to go on
+// from it would skip or repeat the rows that it passed.
+func (h History) isAnchorDetached(hashes []uint64, expectedIndex, anchorIndex int) bool {
 	if len(h) < AnchorHistoryLength+predecessorCount {
 		return false
 	}
 	predecessors := string(h.Truncate(AnchorHistoryLength + predecessorCount)[:predecessorCount])
 	before, after := string(appendFingerprints(nil, hashes[:anchorIndex])), string(appendFingerprints(nil, hashes[anchorIndex+1:]))
-	return !strings.HasSuffix(before, predecessors) && (strings.Contains(before, predecessors) || strings.Contains(after, predecessors))
+	if strings.Contains(after, predecessors) {
+		return true
+	}
+	isAttached := strings.HasSuffix(before, predecessors) || strings.HasSuffix(predecessors, before)
+	unread := predecessors[:max(predecessorCount-expectedIndex, 0)] // These lie before the cursor.
+	return !isAttached && strings.Contains(unread+before, predecessors)
 }
 
 // hasUncheckedCursors reports whether a cursor can lead back without the connector or an address showing it. Row
 // cursors count only in a walk, since a gateway cannot store the position that repairs one.
 func (d *Definition) hasUncheckedCursors() bool {
 	return d.Capabilities.CursorType == source.CursorOpaque || d.Capabilities.OpaqueRowCursors && d.IsWalk
+}
+
+// countLookaheadRows returns how many of a reply's last rows only serve to check the others. A gateway joins replies
+// of its source, so the rows can start to repeat anywhere, and the history recognizes no shorter run.
+func (s *Stream) countLookaheadRows() int {
+	if s.Capabilities.ProgressMarkers && len(s.position.Guard.History) > AnchorHistoryLength {
+		return minComparedRows - 1
+	}
+	return 0
 }
 
 func (d *Definition) getMaxHistoryLength() int {

@@ -49,8 +49,9 @@ type lap struct {
 	// hasReplyStart is true if the first rows have the short hash of the first row of a recent reply.
 	hasReplyStart bool
 	// hasRun is true if the last rows are in the history, and runRowCount counts the rows that were found there.
-	hasRun      bool
-	runRowCount int
+	// hasLongRun is true once conclusiveRunLength consecutive rows were.
+	hasRun, hasLongRun bool
+	runRowCount        int
 	// lateRowCount counts the rows whose time the walk has passed. They repeat, or were inserted since.
 	lateRowCount int
 	anchor       anchorCandidate
@@ -124,14 +125,7 @@ func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
 		}
 		l.hashes, l.hasDuplicate = append(l.hashes, hashes...), l.hasDuplicate || !l.seen.addDistinct(hashes)
 	}
-	// Rows that follow the anchor in its own reply followed no cursor, so a short run among them is left to chance.
-	isCompared := stream.hasUncheckedCursors() && (stream.position.Skip == 0 || len(l.hashes) >= maxComparedRows)
-	if l.hasRun = isCompared && guard.History.hasLastRows(l.hashes); l.hasRun {
-		l.runRowCount += min(len(hashes), maxComparedRows)
-	}
-	if isCompared && len(l.hashes) >= conclusiveRunLength && guard.History.hasRun(l.hashes[:conclusiveRunLength]) {
-		l.runRowCount = max(l.runRowCount, conclusiveRunLength)
-	}
+	l.compareHistory(len(hashes))
 	if stream.anchorHash == 0 { // Else checkTimeOrder has compared the rows with the anchor's own time.
 		for _, instant := range reply.instants {
 			if hasTime(instant) && instant.Compare(stream.instant) < 0 {
@@ -148,6 +142,25 @@ func (l *lap) addReply(cursor source.Cursor, reply *Reply, skip int) {
 		} else if evidence > l.anchor.evidence && evidence >= min(suspectEvidence, stream.HashWidth) {
 			l.anchor = anchorCandidate{hash: hash, index: startIndex + index, evidence: evidence, cursor: cursor, skip: skip + index + 1, replyNumber: l.replyCount}
 		}
+	}
+}
+
+// compareHistory looks for the lap's rows in the history, after a reply has added addedCount of them.
+func (l *lap) compareHistory(addedCount int) {
+	stream, history := l.stream, l.stream.position.Guard.History
+	// Rows that follow the anchor in its own reply followed no cursor, so a short run among them is left to chance.
+	if !stream.hasUncheckedCursors() || stream.position.Skip > 0 && len(l.hashes) < maxComparedRows {
+		return
+	}
+	comparedRows := maxComparedRows
+	if l.replyCount == 1 && stream.countLookaheadRows() > 0 {
+		comparedRows = minComparedRows
+	}
+	if l.hasRun = history.hasLastRows(l.hashes, comparedRows); l.hasRun {
+		l.runRowCount += min(addedCount, comparedRows)
+	}
+	if len(l.hashes) >= conclusiveRunLength {
+		l.hasLongRun = l.hasLongRun || history.hasRun(l.hashes[:conclusiveRunLength]) || l.hasRun && history.hasLastRows(l.hashes, conclusiveRunLength)
 	}
 }
 
@@ -185,7 +198,7 @@ func (l *lap) measureEvidence(index int) int {
 
 // isConclusive reports whether the rows repeat beyond doubt, whether or not the anchor is among them.
 func (l *lap) isConclusive() bool {
-	return l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.runRowCount >= conclusiveRunLength
+	return l.hasDuplicate || l.anchor.evidence >= certainEvidence || l.hasLongRun || l.runRowCount >= 2*maxComparedRows
 }
 
 // isLate reports whether the lap has yet to reach the walk's time, and has more rows than empty replies.
@@ -199,7 +212,7 @@ func (l *lap) isOpen() bool {
 		return false
 	case l.isLoop:
 		return l.stream.isCursorStored // A cursor that the source has just given needs no repair: the source still loops.
-	case l.runRowCount >= maxComparedRows, l.isLate():
+	case l.hasLongRun, l.runRowCount >= maxComparedRows, l.isLate():
 		return true
 	case l.anchor.replyNumber == l.replyCount: // In a cycle, the reply after the anchor repeats the first.
 		return true

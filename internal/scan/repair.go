@@ -47,7 +47,7 @@ func (s *Stream) startReplay() *Batch {
 func (s *Stream) repairLap(ctx context.Context, current *lap, isConclusive bool, readError error) (_ *Batch, err error) {
 	if readError != nil {
 		// A gateway notices the lap too, and so does not let it be read to its end.
-		if isLoop(readError) && s.canRewind && current.runRowCount >= maxComparedRows {
+		if isLoop(readError) && s.canRewind && current.runRowCount > 0 {
 			return s.startReplay(), nil
 		}
 		return nil, readError

@@ -77,6 +77,8 @@ func (s *Stream) fetchNext(ctx context.Context, demand Demand) (*Reply, checkpoi
 	missingRows := s.CountMissingRows(demand)
 	if s.isRepaired && s.position.Skip > 0 {
 		missingRows = 0
+	} else if lookaheadRows := s.countLookaheadRows(); lookaheadRows > 0 {
+		missingRows += int64(lookaheadRows)
 	} else if !s.startsInsideReply && s.hasUncheckedCursors() && len(s.position.Guard.History) > AnchorHistoryLength {
 		// Fewer rows would often be in the history by chance, and a further round trip would have to refute that. After
 		// a start inside a reply the requests are exact, so that the cursor returns to the end of a turn.

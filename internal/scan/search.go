@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -96,7 +97,8 @@ func (a *anchorSearch) takeRow(cursor source.Cursor, index int) {
 
 // isDetached reports whether the anchor, which was found, has left the rows before it.
 func (a *anchorSearch) isDetached() bool {
-	return !a.stream.hasLastID() && a.found.Guard.History.isAnchorDetached(a.hashes, len(a.hashes)-1-int(a.rowCount-a.found.RowCount))
+	getIndex := func(position *Position) int { return len(a.hashes) - 1 - int(a.rowCount-position.RowCount) }
+	return !a.stream.hasLastID() && a.found.Guard.History.isAnchorDetached(a.hashes, max(getIndex(&a.stream.position), 0), getIndex(&a.found))
 }
 
 // isFarBehind reports whether the search ended among consumed rows, judging by their ids, times or fingerprints.
@@ -104,6 +106,8 @@ func (a *anchorSearch) isFarBehind() bool {
 	stream, reply := a.stream, a.lastReply
 	last := len(reply.hashes) - 1
 	switch {
+	case slices.ContainsFunc(a.hashes, stream.isAnchor): // The last reply has passed the reach of the search.
+		return true
 	case last < 0 || !reply.next.Valid:
 		return false
 	case stream.hasLastID():
@@ -111,7 +115,7 @@ func (a *anchorSearch) isFarBehind() bool {
 	case reply.instants != nil && hasTime(reply.instants[last]) && reply.instants[last].Compare(stream.instant) < 0:
 		return true
 	}
-	return len(a.hashes) >= maxComparedRows && stream.position.Guard.History.hasLastRows(a.hashes)
+	return len(a.hashes) >= maxComparedRows && stream.position.Guard.History.hasLastRows(a.hashes, maxComparedRows)
 }
 
 func abs(value int64) int64 { return max(value, -value) }

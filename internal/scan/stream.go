@@ -173,9 +173,14 @@ func (s *Stream) buildBatch(ctx context.Context, reply *Reply, inner checkpoint)
 	} else if s.Capabilities.OrderedByID {
 		batch.ids = reply.keys[skip:]
 	}
+	isWhole := !reply.isTruncated
+	if lookaheadRows := s.countLookaheadRows(); lookaheadRows > 0 && batch.RowCount > lookaheadRows && reply.next.Valid {
+		batch.dropRows(lookaheadRows)
+		isWhole = false
+	}
 	var hasRepeat bool
 	batch.end, hasRepeat = batch.advance(batch.start, batch.RowCount)
-	if !reply.isTruncated {
+	if isWhole {
 		batch.end = batch.end.moveCursor(reply.next, 0)
 	}
 	return s.checkProgress(ctx, batch, reply, hasRepeat)

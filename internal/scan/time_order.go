@@ -86,11 +86,10 @@ func (s *Stream) checkTimeOrder(batch *Batch) error {
 	for index, instant := range batch.Instants {
 		// Unless the anchor was read, the first row is compared with a bound and not with a row; checkLap judges that.
 		if instant.Compare(previous) < 0 && (index > 0 || s.anchorHash != 0) {
-			code := api.SourceInvalidResponse
 			if index == 0 {
-				code = api.SourceCursorLoop
+				return s.newCycleError()
 			}
-			return source.Errorf(code, "row %d is out of the order %q", s.position.RowCount+int64(index)+1, s.Order)
+			return source.Errorf(api.SourceInvalidResponse, "row %d is out of the order %q", s.position.RowCount+int64(index)+1, s.Order)
 		}
 		previous = instant
 	}

@@ -134,3 +134,22 @@ A second harness, with 409 new cases and about 2,450 random jumps, found no brok
   source pages of 100, 63 to 71 kB and a median of 454 to 636 ms (one run each). Sending the history to the gateway was rejected on paper:
   the fingerprints of all scanned rows would have to come back, about 12 kB a page.
 - Two or three edited rows that move together look like an insertion before them, which must stay exact. They are not caught.
+- Asking for 5 rows puts more positions inside a reply, where they depend on the anchor. So in a small federation such a move, or a
+  deleted anchor, now meets some positions that a cursor used to make exact: 3 of 12 in one sweep.
+
+Of that harness's 949 cases 23 still fail, as they did before the history: 15 with rows that move, 5 with a reply that repeats rows
+inside itself, and 3 with a second fault during a replay or an incomplete page.
+
+## On real machines
+
+24 engines of 2 cores and 60 sources on 6 machines, 80 to 300 ms away, with an MTU of 1,500. "Before" is `3285680`.
+
+| Run | Result |
+| --- | --- |
+| 5,000 walks with think time, alternating, p99 in ms | before 322, 325, 324; after 324, 328, 326 |
+| 1,830 walks; engines killed, paused and restarted; sources flapping | 12.3 million rows and 267,000 repeated pages, no violation |
+| every engine upgraded in turn under 1,430 walks | no page wrong or refused; p99 376 ms |
+| two sources cycle for 2 s in every 5, and cursors expire, under 1,530 walks | no wrong page in 186,000; an earlier run had 2 |
+
+Those two pages were in walks with `allow_incomplete`. The one that was inspected had jumped back 2,986 rows, beyond any history: the
+simulator's cycle is two pages of the request's limit, and the search for an anchor asks for 1,000.

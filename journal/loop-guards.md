@@ -137,8 +137,8 @@ A second harness, with 409 new cases and about 2,450 random jumps, found no brok
 - Asking for 5 rows puts more positions inside a reply, where they depend on the anchor. So in a small federation such a move, or a
   deleted anchor, now meets some positions that a cursor used to make exact: 3 of 12 in one sweep.
 
-Of that harness's 949 cases 23 still fail, as they did before the history: 15 with rows that move, 5 with a reply that repeats rows
-inside itself, and 3 with a second fault during a replay or an incomplete page.
+Of that harness's 949 cases 23 failed at `0f4883f`, as they did before the history: 15 with rows that move, 5 with a reply that repeats rows
+inside itself, and 3 with a second fault during a replay or an incomplete page. The last of those lacked only a `row_offset`, which it now has.
 
 ## On real machines
 

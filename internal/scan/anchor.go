@@ -58,7 +58,7 @@ func (s *Stream) getMaxShift() int64 {
 		pageCount = 4
 	}
 	shift := min(maxShift, pageCount*int64(s.Capabilities.MaxPageSize))
-	if s.hasLastID() || s.anchorHash != 0 {
+	if s.anchorHash != 0 {
 		return shift
 	}
 	anchorWidth := s.HashWidth + FingerprintWidth*min(len(s.position.Guard.History), AnchorHistoryLength)
@@ -69,7 +69,7 @@ func (s *Stream) getMaxShift() int64 {
 func (s *Stream) relocate(ctx context.Context, reply *Reply) (*Batch, error) {
 	isAddressable := IsAddressable(s.Capabilities.CursorType)
 	// A source that ignores its cursor looks like one whose rows moved. Some do so instead of saying that it expired.
-	if err := s.checkSkippedRestart(ctx, reply); isLoop(err) && s.canRewind && !isAddressable {
+	if err := s.checkSkippedRestart(ctx, reply); isLoop(err) && s.canRewind() && !isAddressable {
 		return s.startReplay(), nil
 	} else if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (s *Stream) relocate(ctx context.Context, reply *Reply) (*Batch, error) {
 	}
 	found := search.found
 	switch isRepeated := s.relocationCount == maxRelocations; {
-	case !search.isFound && !isAddressable && s.canRewind && search.isFarBehind():
+	case !search.isFound && !isAddressable && s.canRewind() && search.isFarBehind():
 		return s.startReplay(), nil
 	case search.isFound && isRepeated && !isAddressable: // The anchor is there, but the cursors on the way to it lead elsewhere.
 		return nil, s.newCycleError()

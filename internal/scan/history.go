@@ -69,10 +69,13 @@ func (h History) countMatches(hashes []uint64) int {
 	return count
 }
 
+// hasEarlierRows reports whether the history holds more than the anchor.
+func (h History) hasEarlierRows() bool { return len(h) > AnchorHistoryLength }
+
 // hasRun reports whether hashes may be consecutive rows before the anchor.
 func (h History) hasRun(hashes []uint64) bool {
 	var buffer [conclusiveRunLength]byte
-	return len(h) > AnchorHistoryLength && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(appendFingerprints(buffer[:0], hashes)))
+	return h.hasEarlierRows() && strings.Contains(string(h[:len(h)-AnchorHistoryLength]), string(appendFingerprints(buffer[:0], hashes)))
 }
 
 // hasLastRows is hasRun for the last rowCount rows of hashes, or all if there are fewer.
@@ -106,7 +109,7 @@ func (d *Definition) hasUncheckedCursors() bool {
 // countLookaheadRows returns how many of a reply's last rows only serve to check the others. A gateway joins replies
 // of its source, so the rows can start to repeat anywhere, and the history recognizes no shorter run.
 func (s *Stream) countLookaheadRows() int {
-	if s.Capabilities.ProgressMarkers && len(s.position.Guard.History) > AnchorHistoryLength {
+	if s.Capabilities.ProgressMarkers && s.position.Guard.History.hasEarlierRows() {
 		return minComparedRows - 1
 	}
 	return 0

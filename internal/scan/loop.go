@@ -34,7 +34,7 @@ func (s hashSet) remove(hashes []uint64) {
 
 // checkProgress returns batch if its rows are new and in order. If its cursor led back, it returns an empty batch
 // that repairs the position, or an error.
-func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, hasRepeat bool) (checked *Batch, err error) {
+func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, hasRepeat bool) (*Batch, error) {
 	if batch.ids != nil {
 		return s.checkIDOrder(ctx, batch, reply)
 	}
@@ -47,16 +47,26 @@ func (s *Stream) checkProgress(ctx context.Context, batch *Batch, reply *Reply, 
 	if hasRepeat || !s.seen.addDistinct(batch.hashes) {
 		return s.checkLap(ctx, batch, reply, s.newCycleError())
 	}
-	if err = s.checkTimeOrder(batch); err == nil && s.position.RowCount > 0 {
-		err = s.checkRestart(ctx, batch.hashes[:min(batch.RowCount, s.getCompareDepth())])
-	}
-	if checked = batch; isLoop(err) || err == nil && s.position.RowCount > 0 {
-		checked, err = s.checkLap(ctx, batch, reply, err)
-	}
-	if checked != batch || err != nil {
+	checked, err := s.checkUnseenRows(ctx, batch, reply)
+	if checked != batch {
 		s.seen.remove(batch.hashes)
 	}
 	return checked, err
+}
+
+// checkUnseenRows is checkProgress for rows that this stream has not returned, though an earlier one may have.
+func (s *Stream) checkUnseenRows(ctx context.Context, batch *Batch, reply *Reply) (*Batch, error) {
+	err := s.checkTimeOrder(batch)
+	if err == nil {
+		if s.position.RowCount == 0 {
+			return batch, nil
+		}
+		err = s.checkRestart(ctx, batch.hashes[:min(batch.RowCount, s.getCompareDepth())])
+	}
+	if err != nil && !isLoop(err) {
+		return nil, err
+	}
+	return s.checkLap(ctx, batch, reply, err)
 }
 
 func isLoop(err error) bool {

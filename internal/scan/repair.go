@@ -25,7 +25,7 @@ func (s *Stream) answerFetchError(ctx context.Context, cause error) (*Batch, err
 			return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
 		}
 		return s.startReplay(), nil
-	case s.Capabilities.ProgressMarkers && s.IsWalk && isLoop(cause) && s.canRewind && s.position.Cursor.Valid && s.position.Skip == 0:
+	case s.Capabilities.ProgressMarkers && s.IsWalk && isLoop(cause) && s.canRewind() && s.position.Cursor.Valid && s.position.Skip == 0:
 		// The gateway's cursor may hold one that leads back, which the gateway notices too late to repair it.
 		return s.startReplay(), nil
 	case isWrapped && isLoop(cause) && !s.isRepaired && s.position.Cursor.Valid && !s.IsOptional:
@@ -34,11 +34,17 @@ func (s *Stream) answerFetchError(ctx context.Context, cause error) (*Batch, err
 	return nil, cause
 }
 
+// canRewind reports whether a replay may replace a cursor that has not expired. A replay leaves a cursor behind the
+// anchor only within a run of empty replies, so no replay leads to another.
+func (s *Stream) canRewind() bool {
+	return s.isCursorStored && !s.isReplaying && s.start.EmptyRun.Length == 0
+}
+
 // startReplay returns the batch after which the stream is read from its start, up to the position's row count.
 func (s *Stream) startReplay() *Batch {
 	batch := newEmptyBatch(s.position.Rewind())
 	batch.IsReplay, batch.IsCursorLost = true, true
-	s.isCursorFresh, s.isReplaying, s.isCursorStored, s.canRewind = true, true, false, false
+	s.isCursorFresh, s.isReplaying, s.isCursorStored = true, true, false
 	return batch
 }
 
@@ -47,7 +53,7 @@ func (s *Stream) startReplay() *Batch {
 func (s *Stream) repairLap(ctx context.Context, current *lap, isConclusive bool, readError error) (_ *Batch, err error) {
 	if readError != nil {
 		// A gateway notices the lap too, and so does not let it be read to its end.
-		if isLoop(readError) && s.canRewind && current.runRowCount > 0 {
+		if isLoop(readError) && s.canRewind() && current.runRowCount > 0 {
 			return s.startReplay(), nil
 		}
 		return nil, readError
@@ -62,7 +68,7 @@ func (s *Stream) repairLap(ctx context.Context, current *lap, isConclusive bool,
 		return s.skipLap(&current.anchor), nil
 	}
 	isProbable := isConclusive || evidence >= probableEvidence || current.replyCount == maxLapReplies && current.isLate()
-	if isProbable && s.canRewind && !current.hasDuplicate {
+	if isProbable && s.canRewind() && !current.hasDuplicate {
 		return s.startReplay(), nil
 	}
 	return nil, nil

@@ -79,7 +79,7 @@ func (s *Stream) fetchNext(ctx context.Context, demand Demand) (*Reply, checkpoi
 		missingRows = 0
 	} else if lookaheadRows := s.countLookaheadRows(); lookaheadRows > 0 {
 		missingRows += int64(lookaheadRows)
-	} else if !s.startsInsideReply && s.hasUncheckedCursors() && len(s.position.Guard.History) > AnchorHistoryLength {
+	} else if s.start.Skip == 0 && s.hasUncheckedCursors() && s.position.Guard.History.hasEarlierRows() {
 		// Fewer rows would often be in the history by chance, and a further round trip would have to refute that. After
 		// a start inside a reply the requests are exact, so that the cursor returns to the end of a turn.
 		missingRows = max(missingRows, minComparedRows)

@@ -54,21 +54,19 @@ type Stream struct {
 	Transport Transport
 	matcher   *match.Matcher
 
-	// position follows the last batch. lookback is the same position with the cursor of the previous request.
-	position, lookback   Position
-	rowCount, matchCount int64
-	batchCount           int
+	// start is the position that the stream was given. position follows the last batch, and lookback is the same
+	// position with the cursor of the previous request.
+	start, position, lookback Position
+	rowCount, matchCount      int64
+	batchCount                int
 	// instant is the time of the anchor, or while anchorHash is zero a lower bound on the time of the next row.
 	instant Instant
 	// seen holds the hashes of the most recent rows that the stream returned.
 	seen hashSet
 	// anchorHash is the whole hash of the row before position, or zero if only the Guard tells of that row.
 	anchorHash uint64
-	// isCursorStored is true while position.Cursor derives from the start position's, and has yet to show a row that
-	// confirms it. canRewind says whether a replay may then replace it.
-	isCursorStored, canRewind bool
-	// startsInsideReply is true if the start position has rows after its cursor.
-	startsInsideReply bool
+	// isCursorStored is true while position.Cursor derives from that of start, and has yet to show a row that confirms it.
+	isCursorStored bool
 	// isReplaying is true while the stream counts its way from the start of the source to the anchor.
 	isReplaying bool
 	// isCursorFresh is true if position.Cursor is from a replay that this stream started.
@@ -84,12 +82,9 @@ type Stream struct {
 // NewStream returns a stream that starts at position. In a time order, no row precedes earliest.
 func NewStream(definition Definition, transport Transport, position Position, earliest Instant) *Stream {
 	stream := &Stream{
-		Definition: definition, Transport: transport, matcher: definition.GetMatcher(), position: position, instant: earliest,
-		startsInsideReply: position.Skip > 0, isCursorStored: true,
-		isReplaying: definition.IsRecovering || position.Skip > int64(definition.Capabilities.MaxPageSize),
+		Definition: definition, Transport: transport, matcher: definition.GetMatcher(), start: position, position: position, instant: earliest,
+		isCursorStored: true, isReplaying: definition.IsRecovering || position.Skip > int64(definition.Capabilities.MaxPageSize),
 	}
-	// A replay leaves a cursor behind the anchor only within a run of empty replies, so no replay leads to another.
-	stream.canRewind = !stream.isReplaying && position.EmptyRun.Length == 0
 	if IsAddressable(definition.Capabilities.CursorType) && !position.AtEnd {
 		stream.position = stream.addressAnchor(position)
 	}
@@ -206,7 +201,7 @@ func (s *Stream) skipReply(position Position, reply *Reply) (*Batch, error) {
 
 // confirmCursor records that the stream has read the anchor, whose hash is anchorHash.
 func (s *Stream) confirmCursor(anchorHash uint64) {
-	s.anchorHash, s.isCursorStored, s.canRewind, s.isReplaying = anchorHash, false, false, false
+	s.anchorHash, s.isCursorStored, s.isReplaying = anchorHash, false, false
 }
 
 // commit moves the stream to the end of batch.

@@ -270,7 +270,7 @@ func (r *sequentialReader) Next(index int) (*position.Batch, error) {
 	return nil, nil //nolint:nilnil // merge.Reader defines this result.
 }
 
-func (*sequentialReader) Execute(ctx context.Context, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (*sequentialReader) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
 	return attempt(ctx)
 }
 

@@ -54,6 +54,9 @@ type Capabilities struct {
 	// ReversesCursors is true if a row's cursor in one time order gives, in the other and with any filter, the rows before it.
 	ReversesCursors bool
 
+	// HasLocators is true if rows have a Locator, and the connector serves PageRequest.Locators.
+	HasLocators bool
+
 	// OpaqueRowCursors is true if the cursors of CursorKeyset come from the source, so that the connector cannot check them.
 	// Otherwise the connector itself rejects a key that does not advance.
 	OpaqueRowCursors bool

@@ -74,6 +74,10 @@ type PageRequest struct {
 	Cursor Cursor
 	// Limit is between 1 and Capabilities.MaxPageSize.
 	Limit int
+	// Locators, if not empty, replaces Cursor and Limit: the reply holds the rows with these values of Row.Locator, in any order
+	// and each as the stream of Filter, Order and Residual gives it. It omits a row that is gone or no longer passes Filter,
+	// and its cursor is not Valid. It requires Capabilities.HasLocators.
+	Locators []string
 	// Residual is an optional hint: the filter that the caller applies to the rows. A connector may yield a row
 	// that fails it with only the id, the fields that it reads, the time and the field of OrderedBy.
 	Residual query.Filter
@@ -103,6 +107,10 @@ type Row struct {
 	record.Record
 	// Cursor resumes after this row. It is set if and only if the cursor type is CursorKeyset.
 	Cursor []byte
+	// Locator is a short name, of arbitrary bytes, by which PageRequest.Locators fetches this row again. A token holds one for
+	// each row of a page, without the prefix that it shares with the previous one of its source. It is empty unless
+	// Capabilities.HasLocators, and for a row that cannot be fetched this way.
+	Locator []byte
 	// Excluded marks a progress marker: a row that a gateway scanned and found not to match. It holds only
 	// the members "id" and "time".
 	Excluded bool

@@ -21,7 +21,7 @@ const (
 // transport sends a stream's requests through the source's policy. Its few small replies need no memory budget.
 type transport struct{ policy *policy.Policy }
 
-func (t transport) Execute(ctx context.Context, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (t transport) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
 	return policy.Execute(ctx, t.policy, policy.Call{}, attempt)
 }
 

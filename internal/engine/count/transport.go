@@ -45,7 +45,7 @@ func execute[T any](ctx context.Context, counter *sourceCounter, attempt func(co
 }
 
 // Execute implements scan.Transport.
-func (t *transport) Execute(ctx context.Context, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (t *transport) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
 	if err := t.Reserve(requestOverheadBytes); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ type Match struct {
 	ID        string
 	Fields    []byte
 	MayRepeat bool
+	// Locator is source.Row.Locator.
+	Locator string
 }
 
 // Rows holds what positions need of consecutive rows, matching or not. A slice that a stream does not use is nil.

@@ -151,7 +151,7 @@ type executeError struct{ error }
 func (e executeError) Unwrap() error { return e.error }
 
 // Execute implements scan.Transport.
-func (w *worker) Execute(ctx context.Context, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (w *worker) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
 	prefetcher := w.prefetcher
 	prefetcher.mutex.Lock()
 	prefetcher.requestCount++

@@ -69,7 +69,7 @@ func (d *Definition) getMaxRetainedBytes() int {
 // collectReply runs one attempt of a request. A Reply keeps its byteCount reserved until its batch is released.
 func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err error) {
 	defer RecoverPanic(&err)
-	collected := &collector{stream: s, reply: Reply{request: sent}, maxRetainedBytes: s.transport.LimitRetainedBytes(s.getMaxRetainedBytes())}
+	collected := &collector{stream: s, reply: Reply{request: sent, transport: s.transport}, maxRetainedBytes: s.transport.LimitRetainedBytes(s.getMaxRetainedBytes())}
 	reply, order := &collected.reply, s.Order
 	if sent.isReversed {
 		order = map[source.Order]source.Order{source.OrderOldest: source.OrderNewest, source.OrderNewest: source.OrderOldest}[order]
@@ -144,7 +144,7 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	if c.stream.matcher != nil {
 		c.stream.matcher.MarkUnreadable(&row.Record)
 	}
-	reply.matches = append(reply.matches, position.Match{Index: index, ID: string(row.ID), Fields: c.copyFields(row), MayRepeat: row.MayRepeat})
+	reply.matches = append(reply.matches, position.Match{Index: index, ID: string(row.ID), Fields: c.copyFields(row), MayRepeat: row.MayRepeat, Locator: string(row.Locator)})
 	return nil
 }
 

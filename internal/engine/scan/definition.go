@@ -21,10 +21,19 @@ import (
 // by cursor, which takes a second request and space in the token.
 const maxRereadTies = 32
 
+// Read describes one request to the Transport.
+type Read struct {
+	// Sequence orders the reads that a stream has offered: the stream needs a lower one sooner. It is 0 for a read that the
+	// stream waits for.
+	Sequence int
+	// RowCount is the number of rows that the reply is expected to hold.
+	RowCount int
+}
+
 // Transport decides when requests are sent and accounts for memory. It is safe for concurrent use.
 type Transport interface {
-	// Execute runs attempt once or more, possibly concurrently, and returns the result of one run.
-	Execute(ctx context.Context, attempt func(context.Context) (*Reply, error)) (*Reply, error)
+	// Execute runs attempt once or more, possibly concurrently, and returns the result of one run. It releases the others.
+	Execute(ctx context.Context, read Read, attempt func(context.Context) (*Reply, error)) (*Reply, error)
 	// Reserve accounts for byteCount more bytes. An error aborts the attempt and is returned by Stream.Next.
 	Reserve(byteCount int) error
 	// Release returns bytes that Reserve accounted for.

@@ -26,8 +26,12 @@ type Reply struct {
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.
 	reducedRowCount int
 
+	transport Transport
 	byteCount int
 }
+
+// Release returns the memory of a reply that is not used, such as one that lost a hedge.
+func (r *Reply) Release() { r.transport.Release(r.byteCount) }
 
 // getBound returns the first key beyond the range of the reply, or position.FirstKey if it has no range.
 func (r *Reply) getBound() position.Key {
@@ -50,7 +54,7 @@ func RecoverPanic(err *error) {
 func (s *Stream) fetchReply(ctx context.Context, sent request) (*Reply, error) {
 	for limit, emptyCount := sent.limit, 0; ; {
 		attempted := sent
-		reply, err := s.transport.Execute(ctx, func(ctx context.Context) (*Reply, error) { return s.collectReply(ctx, attempted) })
+		reply, err := s.transport.Execute(ctx, Read{RowCount: sent.limit}, func(ctx context.Context) (*Reply, error) { return s.collectReply(ctx, attempted) })
 		if oversized, ok := errors.AsType[*oversizedError](err); ok {
 			sent.limit = oversized.acceptedRowCount
 			continue

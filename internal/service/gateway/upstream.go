@@ -118,7 +118,7 @@ func (x *exchange) countPushed(ctx context.Context) (*api.HitCount, error) {
 	return &count, nil
 }
 
-func (x *exchange) Execute(ctx context.Context, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (x *exchange) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
 	return policy.Execute(ctx, x.upstream.policy, x.call, attempt)
 }
 

@@ -39,7 +39,7 @@ func (e *RepeatError) Unwrap() error { return e.Err }
 // policy applies the timeout, the limits, retries, hedging and the breaker. Execute passes the Call to that connector
 // in the context. bypass may be nil.
 func NewDelegated(settings *config.Source, metrics *Metrics, bypass Bypass) *Policy {
-	return &Policy{isDelegated: true, bypass: bypass, metrics: metrics.bindSource(settings.Name)}
+	return &Policy{isDelegated: true, bypass: bypass, limits: settings.Limits, metrics: metrics.bindSource(settings.Name)}
 }
 
 // GetCall returns the Call of the delegated attempt that ctx belongs to, or the zero Call.

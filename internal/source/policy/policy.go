@@ -19,6 +19,7 @@ type Policy struct {
 
 	timeout time.Duration
 	hedging config.Hedging
+	limits  config.Limits
 	metrics *sourceMetrics
 	// isDelegated is true for a policy of NewDelegated.
 	isDelegated bool
@@ -60,6 +61,7 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 	return &Policy{
 		timeout:             environment.Timeout,
 		hedging:             settings.Hedging,
+		limits:              settings.Limits,
 		metrics:             sourceMetrics,
 		queue:               newAdmissionQueue(settings.Limits, environment.FleetSize, sourceMetrics.queued),
 		bulkGate:            newBulkGate(sourceMetrics.queued),
@@ -101,6 +103,9 @@ func (p *Policy) GetLatency() time.Duration {
 	}
 	return p.bulkLatency.getEstimate().median
 }
+
+// GetDeclaredLimits returns the source's configured limits, which are the same on every node.
+func (p *Policy) GetDeclaredLimits() config.Limits { return p.limits }
 
 // RecordFailure counts a fault that was found outside Execute.
 func (p *Policy) RecordFailure(code api.SourceCode) {

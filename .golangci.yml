@@ -118,6 +118,7 @@ linters:
             - github.com/fedsearch/fedsearch/internal/record
             - github.com/fedsearch/fedsearch/internal/source$
             - github.com/fedsearch/fedsearch/internal/source/policy$
+            - github.com/fedsearch/fedsearch/internal/source/profile$
             - github.com/fedsearch/fedsearch/internal/source/runahead$
             - github.com/fedsearch/fedsearch/internal/source/store$
           deny:

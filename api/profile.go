@@ -1,0 +1,41 @@
+package api
+
+// Route says which node sent the requests to a source.
+type Route string
+
+// The routes to a source.
+const (
+	RouteDirect Route = "direct"
+	RouteOwner  Route = "owner"
+)
+
+// Profile says where the time of one page went. It differs between requests for the same page.
+type Profile struct {
+	DurationMS float64 `json:"duration_ms"`
+	// QueueMS is the wait for the node's memory, before any source was read.
+	QueueMS float64 `json:"queue_ms"`
+	// Sources holds the sources that were asked, sorted by name.
+	Sources []SourceProfile `json:"sources"`
+}
+
+// SourceProfile is the work of one page at one source. QueueMS, ConnectMS and WaitMS do not overlap.
+type SourceProfile struct {
+	Source string `json:"source"`
+	// Requests counts what went over the wire, including retries and hedges.
+	Requests int64 `json:"requests"`
+	// RoundTrips is the length of the longest sequence of requests that each started after the previous one had ended.
+	RoundTrips int64 `json:"round_trips"`
+	// Rows counts the rows that the source sent, matching or not.
+	Rows  int64 `json:"rows"`
+	Bytes int64 `json:"bytes"`
+	// QueueMS is the wait for the source's limits or for a free connection, with no request in flight.
+	QueueMS float64 `json:"queue_ms"`
+	// ConnectMS is the wait for new connections, including handshakes and logins.
+	ConnectMS float64 `json:"connect_ms"`
+	// WaitMS is the wait for replies.
+	WaitMS float64 `json:"wait_ms"`
+	Route  Route   `json:"route"`
+	// StartMS and EndMS are the times of the first and the last activity, from the start of the page.
+	StartMS float64 `json:"start_ms"`
+	EndMS   float64 `json:"end_ms"`
+}

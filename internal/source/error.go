@@ -1,6 +1,7 @@
 package source
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,9 @@ type Error struct {
 	// Transient asks for a retry of a failure whose code is otherwise final, such as a body that was cut.
 	// The codes unreachable and rate_limited are always retried.
 	Transient bool
+	// IsAuthenticationFailure is true if the source rejected the configured credentials. Repeating such a request can
+	// lock the account.
+	IsAuthenticationFailure bool
 }
 
 // Errorf returns an Error with a formatted detail.
@@ -25,3 +29,9 @@ func Errorf(code api.SourceCode, format string, arguments ...any) *Error {
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
+
+// IsAuthenticationFailure reports whether err says that the source rejected the configured credentials.
+func IsAuthenticationFailure(err error) bool {
+	failure, isFailure := errors.AsType[*Error](err)
+	return isFailure && failure.IsAuthenticationFailure
+}

@@ -104,7 +104,8 @@ func (s *session) logIn(ctx context.Context) error {
 		if s.mailboxName != "" {
 			subject = fmt.Sprintf("the login to the mailbox %q", s.mailboxName)
 		}
-		err = source.Errorf(api.SourceUnreachable, "the server refused %s; check %s", subject, hint)
+		detail := fmt.Sprintf("the server refused %s; check %s", subject, hint)
+		err = &source.Error{Code: api.SourceUnreachable, Detail: detail, IsAuthenticationFailure: true}
 		s.owner.refusalByLogin.Store(s.mailboxName, &loginRefusal{err: err, expiryTime: time.Now().Add(refusalLifetime)})
 	}
 	return err

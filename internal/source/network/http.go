@@ -36,6 +36,7 @@ func ClassifyStatus(status int, header http.Header) *source.Error {
 		failure.Code = api.SourceUnreachable
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		failure.Detail += ": access denied; check the source's credentials"
+		failure.IsAuthenticationFailure = true
 	case status >= http.StatusMultipleChoices && status < http.StatusBadRequest:
 		failure.Detail += ": redirects are not followed; check the source's url and credentials"
 	}

@@ -151,6 +151,7 @@ func classifyTokenError(err error) *source.Error {
 		if failure == nil || failure.Code == api.SourceInvalidResponse || failure.Code == api.SourceCursorExpired {
 			failure = source.Errorf(api.SourceInvalidResponse, "refused with HTTP status %d; check credentials.oauth2",
 				rejection.Response.StatusCode)
+			failure.IsAuthenticationFailure = true
 		}
 	} else if transportError, ok := errors.AsType[*url.Error](err); ok {
 		failure = ClassifyError(transportError)

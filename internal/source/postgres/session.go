@@ -128,7 +128,7 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 var failureBySQLState = map[string]source.Error{
 	"08":    {Code: api.SourceUnreachable, Detail: "the connection failed"},
 	"22":    {Code: api.SourceInvalidResponse, Detail: "a value cannot be converted to the type of its field"},
-	"28":    {Code: api.SourceUnreachable, Detail: "the server refused the credentials in dsn"},
+	"28":    {Code: api.SourceUnreachable, Detail: "the server refused the credentials in dsn", IsAuthenticationFailure: true},
 	"3D":    {Code: api.SourceUnreachable, Detail: "the database in dsn does not exist"},
 	"40":    {Code: api.SourceUnreachable, Detail: "the query conflicted with another transaction or with recovery"},
 	"42":    {Code: api.SourceInvalidResponse, Detail: "the types of the columns do not fit id_column and fields"},

@@ -21,6 +21,8 @@ type Error struct {
 	// IsAuthenticationFailure is true if the source rejected the configured credentials. Repeating such a request can
 	// lock the account.
 	IsAuthenticationFailure bool
+	// IsConnectionFailure is true if the source sent no answer, so that the fault may lie in this node's network path.
+	IsConnectionFailure bool
 }
 
 // Errorf returns an Error with a formatted detail.

@@ -111,12 +111,19 @@ type Row struct {
 	// each row of a page, without the prefix that it shares with the previous one of its source. It is empty unless
 	// Capabilities.HasLocators, and for a row that cannot be fetched this way.
 	Locator []byte
-	// Excluded marks a progress marker: a row that a gateway scanned and found not to match. It holds only
-	// the members "id" and "time".
+	// Excluded marks a row that a gateway or the source's owner found not to match. It holds only the id and the members of
+	// Ordering.ListPositionFields. One from an owner has no JSON and no Locator.
 	Excluded bool
+	// IsMatch marks a row that the source's owner found to pass PageRequest.Residual, so the caller need not test it.
+	IsMatch bool
+	// OmittedBytes is the length of the JSON that the source's owner left out of an Excluded row.
+	OmittedBytes int
 	// MayRepeat marks a row that a gateway may have sent before.
 	MayRepeat bool
 }
+
+// GetByteCount returns the length of the row's JSON as the connector yielded it, which does not depend on the route.
+func (r *Row) GetByteCount() int { return len(r.JSON) + r.OmittedBytes }
 
 // Environment holds the node-wide settings that a connector needs to size its connection pool.
 type Environment struct {

@@ -104,9 +104,9 @@ func (c *collector) addRow(row *source.Row) error {
 	case !stream.Capabilities.FixedPageSize && (isFull || index > 0 && c.scannedBytes >= maxScannedBytes):
 		return &oversizedError{acceptedRowCount: index}
 	}
-	c.scannedBytes += len(row.JSON)
+	c.scannedBytes += row.GetByteCount()
 	needsMatch := !reply.request.isKeysOnly || stream.Class == position.Unordered
-	isMatch := needsMatch && !row.Excluded && (stream.matcher == nil || stream.matcher.Match(&row.Record))
+	isMatch := needsMatch && !row.Excluded && (row.IsMatch || stream.matcher == nil || stream.matcher.Match(&row.Record))
 	if err := c.addKeys(row, isMatch); err != nil {
 		return err
 	}

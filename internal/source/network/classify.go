@@ -21,9 +21,9 @@ func ClassifyError(err error) *source.Error {
 		return failure
 	}
 	if IsInterrupted(err) {
-		return source.Errorf(api.SourceTimeout, "no reply in time")
+		return &source.Error{Code: api.SourceTimeout, Detail: "no reply in time", IsConnectionFailure: true}
 	}
-	return &source.Error{Code: api.SourceUnreachable, Detail: describeConnectionError(err)}
+	return &source.Error{Code: api.SourceUnreachable, Detail: describeConnectionError(err), IsConnectionFailure: true}
 }
 
 // IsInterrupted reports whether err stands for a deadline or a cancellation.

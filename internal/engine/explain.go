@@ -104,7 +104,7 @@ func (w *openedWalk) countHits(ctx context.Context, index int, definition *scan.
 	if !canCount || hasResidual && (definition.CursorType != source.CursorKeyset || definition.Capabilities.OpaqueRowCursors) {
 		return
 	}
-	hits, err := policy.Execute(ctx, w.sources[index].Policy, policy.Call{Caller: w.caller.ID, Bulk: true}, func(ctx context.Context) (api.HitCount, error) {
+	hits, err := policy.Execute(ctx, w.sources[index].Policy, policy.Call{Caller: w.caller.ID, Class: policy.ClassBackground}, func(ctx context.Context) (api.HitCount, error) {
 		if hasResidual {
 			return store.CountMatches(ctx, definition.Connector, definition.Pushed, definition.Residual)
 		}

@@ -37,7 +37,7 @@ func (e *Engine) StreamContent(ctx context.Context, caller Caller, reference api
 func (l *recordLookup) streamContent(parent context.Context, emit func(*source.Content) error) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	l.call.Bulk = true
+	l.call.Class = policy.ClassScan
 	content, err := policy.OpenContent(ctx, l.bound.Policy, l.call, l.reader, l.ID)
 	if err != nil {
 		return err

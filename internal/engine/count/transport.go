@@ -37,7 +37,7 @@ func execute[T any](ctx context.Context, counter *sourceCounter, attempt func(co
 	j.mutex.Lock()
 	j.progress.RequestCount++
 	j.mutex.Unlock()
-	result, err := policy.Execute(ctx, counter.Policy, policy.Call{Caller: j.CallerID, Bulk: true}, attempt)
+	result, err := policy.Execute(ctx, counter.Policy, policy.Call{Caller: j.CallerID, Class: policy.ClassBackground}, attempt)
 	if err != nil {
 		err = requestError{err}
 	}

@@ -155,11 +155,14 @@ func (w *worker) Execute(ctx context.Context, _ scan.Read, attempt func(context.
 	prefetcher := w.prefetcher
 	prefetcher.mutex.Lock()
 	prefetcher.requestCount++
-	isBulk := w.isBulk
+	class := policy.ClassPage
+	if w.isBulk {
+		class = policy.ClassScan
+	}
 	prefetcher.mutex.Unlock()
 	reply, err := policy.Execute(ctx, w.policy, policy.Call{
-		Caller: prefetcher.options.CallerID, Bulk: isBulk, Needed: w.needed,
-		AllowIncomplete: prefetcher.options.AllowIncomplete, Suspect: w.hasTimedOut,
+		Caller: prefetcher.options.CallerID, Class: class, Needed: w.needed,
+		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.hasTimedOut,
 		Slack: max(prefetcher.slowestLatency-w.policy.GetLatency(), 0),
 	}, attempt)
 	if err != nil {

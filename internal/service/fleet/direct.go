@@ -53,7 +53,7 @@ func (d *directPath) shouldBypassOwner(isBulk bool) bool {
 
 // SelectDirectPolicy implements policy.Bypass.
 func (s *Source) SelectDirectPolicy(call policy.Call) *policy.Policy {
-	if s.isExclusive || !s.direct.shouldBypassOwner(call.Bulk) {
+	if s.isExclusive || !s.direct.shouldBypassOwner(call.IsBulk()) {
 		return nil
 	}
 	return s.policy

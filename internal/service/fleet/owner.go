@@ -47,7 +47,10 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) {
 		}
 	}
 	call := policy.Call{
-		Caller: urgency.Caller, Slack: urgency.Slack, Bulk: asked.IsBulk, AllowIncomplete: asked.AllowIncomplete, Suspect: asked.IsSuspect,
+		Caller: urgency.Caller, Slack: urgency.Slack, AllowIncomplete: asked.AllowIncomplete, HasTimedOut: asked.IsSuspect,
+	}
+	if asked.IsBulk {
+		call.Class = policy.ClassScan
 	}
 	switch {
 	case asked.Kind == operationOpenContent:

@@ -52,7 +52,7 @@ type route struct {
 
 func (s *Source) newRoute(call policy.Call, asked *operation) *route {
 	r := &route{
-		source: s, isBulk: call.Bulk, candidates: s.fleet.getCandidates(s.placementKey),
+		source: s, isBulk: call.IsBulk(), candidates: s.fleet.getCandidates(s.placementKey),
 		events: make(chan link.Event, maxQueuedChunks), startTime: time.Now(), overdueDelay: s.getUsualLatency(),
 	}
 	// Only a source with limits has a queue in which speculation should wait.
@@ -63,7 +63,7 @@ func (s *Source) newRoute(call policy.Call, asked *operation) *route {
 			r.needed, r.isSpeculative = call.Needed, true
 		}
 	}
-	asked.IsBulk, asked.AllowIncomplete, asked.IsSuspect = call.Bulk, call.AllowIncomplete, call.Suspect
+	asked.IsBulk, asked.AllowIncomplete, asked.IsSuspect = call.IsBulk(), call.AllowIncomplete, call.HasTimedOut
 	r.request = append(make([]byte, 0, typicalRequestBytes), s.digest[:]...)
 	r.request = structcodec.Append(r.request, &priority{Caller: call.Caller, Slack: call.Slack, IsSpeculative: r.isSpeculative})
 	r.request = structcodec.Append(r.request, asked)

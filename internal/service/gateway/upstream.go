@@ -58,9 +58,12 @@ func (u *upstream) admit(ctx context.Context, memory *limiter.Limiter, callerID 
 		return nil, err
 	}
 	x.definition = x.codec.definition
-	x.call = policy.Call{Caller: callerID, Bulk: x.definition.IsFiltered() || asked.Limit >= native.GatewayPageSize}
+	x.call = policy.Call{Caller: callerID}
+	if x.definition.IsFiltered() || asked.Limit >= native.GatewayPageSize {
+		x.call.Class = policy.ClassScan
+	}
 	class := limiter.Cheap
-	if x.call.Bulk {
+	if x.call.IsBulk() {
 		class = limiter.Bulk
 	}
 	rowBytes := int64(min(max(asked.Limit, 0), native.GatewayPageSize)) * expectedRowBytes
@@ -107,7 +110,7 @@ func (x *exchange) countPushed(ctx context.Context) (*api.HitCount, error) {
 	if !canCount {
 		return nil, nil
 	}
-	count, err := policy.Execute(ctx, x.upstream.policy, policy.Call{Caller: x.call.Caller, Bulk: true},
+	count, err := policy.Execute(ctx, x.upstream.policy, policy.Call{Caller: x.call.Caller, Class: policy.ClassBackground},
 		func(ctx context.Context) (api.HitCount, error) { return counter.CountRows(ctx, x.definition.Pushed) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil, nil

@@ -197,7 +197,7 @@ func (q *admissionQueue) dispatch() {
 }
 
 func (c *urgencyClass) selectQueue(call Call) *fairQueue {
-	if call.Bulk {
+	if call.IsBulk() {
 		return &c.bulk
 	}
 	return &c.cheap

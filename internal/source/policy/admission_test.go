@@ -63,7 +63,7 @@ func recordGrantOrder(t *testing.T, whileQueued func(), calls ...Call) string {
 
 func TestQueueOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, b, bulk := Call{Caller: "a"}, Call{Caller: "b"}, Call{Caller: "B", Bulk: true}
+		a, b, bulk := Call{Caller: "a"}, Call{Caller: "b"}, Call{Caller: "B", Class: ClassScan}
 		assert.Equal(t, "ababaa", recordGrantOrder(t, func() {}, a, a, a, a, b, b), "callers alternate")
 		assert.Equal(t, "aaaBaaaBa", recordGrantOrder(t, func() {}, append([]Call{bulk, bulk}, slices.Repeat([]Call{a}, 7)...)...))
 

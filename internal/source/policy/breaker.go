@@ -124,7 +124,7 @@ func executeSuspect[T any](
 	ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error),
 ) (T, error) {
 	shortTimeout := p.getOverdueDelay(call)
-	if call.Suspect {
+	if call.HasTimedOut {
 		shortTimeout = min(max(shortTimeout, time.Duration(p.breaker.slowLatency.Load())*3/2), p.timeout)
 	}
 	if !p.breaker.isProbing.CompareAndSwap(false, true) {

@@ -54,7 +54,7 @@ func TestSlowQueriesKeepTheWholeTimeout(t *testing.T) {
 		callCount                  int
 	}{
 		"a few queries":          {isTrained: true, callCount: minOverdueCount - 1},
-		"one split scan":         {isTrained: true, call: Call{Bulk: true}, callCount: 30},
+		"one split scan":         {isTrained: true, call: Call{Class: ClassScan}, callCount: 30},
 		"beside prompt ones":     {isTrained: true, hasOtherTraffic: true, callCount: 30},
 		"the latency is unknown": {callCount: 30},
 	} {
@@ -121,7 +121,7 @@ func TestProbeThatOutlivesItsPageReadmitsTheSource(t *testing.T) {
 		fetchPage := func() error {
 			var hasPageEnded atomic.Bool
 			defer hasPageEnded.Store(true)
-			_, err := Execute(t.Context(), p, Call{AllowIncomplete: true, Suspect: true}, func(context.Context) (int, error) {
+			_, err := Execute(t.Context(), p, Call{AllowIncomplete: true, HasTimedOut: true}, func(context.Context) (int, error) {
 				if time.Sleep(headerLatency); hasPageEnded.Load() {
 					return 0, errors.New("the lease was released")
 				}
@@ -175,7 +175,7 @@ func TestScansYieldToCheapRequests(t *testing.T) {
 			users.Go(func() {
 				for time.Since(start) < duration {
 					if index < 60 && time.Since(start) > time.Second {
-						measureRequest(Call{Bulk: true}, scanWork)
+						measureRequest(Call{Class: ClassScan}, scanWork)
 						scanCount.Add(1)
 					} else if latency := measureRequest(Call{}, 0); time.Since(start) > duration/2 {
 						cheapCount.Add(1)

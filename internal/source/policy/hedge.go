@@ -51,8 +51,8 @@ func (p *Policy) planHedges(call Call) (hedgePlan, bool) {
 
 	overdue := max(estimate.median+max(estimate.median/10, 4*estimate.spread), minHedgeDelay)
 	// A late hedge ends overdue-Slack after the page's slowest reply. A fifth of the page's latency is tolerated.
-	isEarly := p.hedging == config.HedgingEarly && !call.Bulk && overdue-call.Slack > (estimate.median+call.Slack)/5
-	if call.Bulk || !p.spuriousHedgeBudget.hasToken() {
+	isEarly := p.hedging == config.HedgingEarly && !call.IsBulk() && overdue-call.Slack > (estimate.median+call.Slack)/5
+	if call.IsBulk() || !p.spuriousHedgeBudget.hasToken() {
 		overdue *= farOverdueFactor
 	}
 	// The slack is shared by the hedges, so that the second is in time too if the first is also lost.

@@ -31,7 +31,7 @@ func TestHedgeTiming(t *testing.T) {
 		"off":              {config.HedgingOff, Call{}, []reply{lost, normal}, lost.latency, 1},
 		"late":             {config.HedgingLate, Call{}, []reply{lost, normal}, overdue + roundTrip, 2},
 		"lost twice":       {config.HedgingLate, Call{}, []reply{lost, lost, normal}, 2*overdue + roundTrip, 3},
-		"bulk":             {config.HedgingEarly, Call{Bulk: true}, []reply{lost, normal}, farOverdueFactor*overdue + roundTrip, 2},
+		"bulk":             {config.HedgingEarly, Call{Class: ClassScan}, []reply{lost, normal}, farOverdueFactor*overdue + roundTrip, 2},
 		"early":            {config.HedgingEarly, Call{}, []reply{lost, normal}, roundTrip, 2},
 		"early with slack": {config.HedgingEarly, Call{Slack: overdue}, []reply{normal}, roundTrip, 1},
 		"hedge fails":      {config.HedgingLate, Call{}, []reply{{latency: 2 * roundTrip}, newFailure(api.SourceOverlongPage, 0)}, 2 * roundTrip, 2},

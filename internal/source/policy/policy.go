@@ -36,25 +36,6 @@ type Policy struct {
 	retryBudget, hedgeBudget, spuriousHedgeBudget *budget
 }
 
-// Call describes the purpose of one request.
-type Call struct {
-	// Caller identifies the user. The source's queue serves callers in turn.
-	Caller string
-	// Bulk marks part of a scan or export. It queues behind cheap pages and is hedged only when far overdue.
-	Bulk bool
-	// Needed is closed once the merge waits for this request; until then it is speculation. nil means needed.
-	Needed <-chan struct{}
-	// AllowIncomplete says that the page can go on without this source.
-	AllowIncomplete bool
-	// Suspect says that this source timed out on an earlier page of the walk.
-	Suspect bool
-	// Slack is the page's slowest expected latency minus this source's: how long a hedge can wait for free.
-	Slack time.Duration
-
-	// isProbe exempts the call from being cancelled while the source hangs.
-	isProbe bool
-}
-
 // New returns the policy for one source.
 func New(settings *config.Source, environment source.Environment, metrics *Metrics) *Policy {
 	sourceMetrics := metrics.bindSource(settings.Name)
@@ -85,7 +66,7 @@ func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(cont
 	switch {
 	case p.isDelegated:
 		return executeDelegated(ctx, p, call, attempt)
-	case p.breaker.isHanging() || call.AllowIncomplete && (call.Suspect || p.breaker.isOpen.Load()):
+	case p.breaker.isHanging() || call.AllowIncomplete && (call.HasTimedOut || p.breaker.isOpen.Load()):
 		value, err = executeSuspect(ctx, p, call, attempt)
 	default:
 		value, err = executeWithRetries(ctx, p, call, p.timeout, attempt)
@@ -113,7 +94,7 @@ func (p *Policy) RecordFailure(code api.SourceCode) {
 }
 
 func (p *Policy) selectEstimator(call Call) *latencyEstimator {
-	if call.Bulk {
+	if call.IsBulk() {
 		return &p.bulkLatency
 	}
 	return &p.cheapLatency
@@ -144,7 +125,7 @@ func runAttempt[T any](ctx context.Context, p *Policy, call Call, attempt func(c
 		p.metrics.latency.Observe(latency.Seconds())
 		p.selectEstimator(call).addSample(latency)
 		p.backoff.recordSuccess(start)
-		if !call.Bulk {
+		if !call.IsBulk() {
 			p.bulkGate.adjust(p.cheapLatency.getEstimate())
 		}
 	} else if failure, ok := errors.AsType[*source.Error](err); ok {

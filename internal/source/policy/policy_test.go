@@ -195,7 +195,7 @@ func TestBreakerShortensOnlyCallsThatAllowIncomplete(t *testing.T) {
 		p, down := newTrainedPolicy(config.HedgingOff, roundTrip), newFakeSource(reply{latency: never})
 		optional := Call{AllowIncomplete: true}
 		assert.Equal(t, outcome{api.SourceTimeout, testTimeout}, execute(t, p, optional, down))
-		assert.Equal(t, outcome{api.SourceTimeout, testTimeout}, execute(t, p, Call{Suspect: true}, down))
+		assert.Equal(t, outcome{api.SourceTimeout, testTimeout}, execute(t, p, Call{HasTimedOut: true}, down))
 		for _, result := range executeConcurrently(t, p, optional, down, 10) {
 			assert.Equal(t, outcome{api.SourceTimeout, roundTrip * 3 / 2}, result)
 		}
@@ -211,7 +211,7 @@ func TestBreakerShortensOnlyCallsThatAllowIncomplete(t *testing.T) {
 func TestSlowSuspectSourceIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const latency = 3 * time.Second
-		call, slow := Call{AllowIncomplete: true, Suspect: true}, newFakeSource(reply{latency: latency})
+		call, slow := Call{AllowIncomplete: true, HasTimedOut: true}, newFakeSource(reply{latency: latency})
 		for expectedWait, p := range map[time.Duration]*Policy{
 			roundTrip * 3 / 2:                   newTrainedPolicy(config.HedgingOff, roundTrip),
 			testTimeout / unknownLatencyDivisor: newPolicy(config.Source{}, 1),

@@ -32,7 +32,7 @@ var errExpired = errors.New("the deadline has passed")
 func executeWithRetries[T any](
 	parent context.Context, p *Policy, call Call, timeout time.Duration, attempt func(context.Context) (T, error),
 ) (T, error) {
-	if call.Bulk {
+	if call.IsBulk() {
 		// The timeout starts after the gate, so that yielding never fails a page.
 		if p.bulkGate.enter(parent, call, timeout) {
 			defer p.bulkGate.leave()

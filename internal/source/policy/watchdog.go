@@ -73,7 +73,7 @@ func (w *watchdog) checkCall() {
 		w.silenceTime, w.replyCount, w.isCounted = now, replyCount, false
 	case !w.sendTime.IsZero() && now.Sub(w.silenceTime) >= overdueDelay:
 		// One scan sends many bulk calls at once, so they are no independent evidence.
-		w.policy.recordOverdue(w.silenceTime, replyCount, !w.isCounted && (!w.call.Bulk || b.isOpen.Load()))
+		w.policy.recordOverdue(w.silenceTime, replyCount, !w.isCounted && (!w.call.IsBulk() || b.isOpen.Load()))
 		w.isCounted = true
 		if b.isHanging() && !w.call.isProbe && !w.hasProbe {
 			if w.hasProbe = w.mayProbe && b.isProbing.CompareAndSwap(false, true); !w.hasProbe {

@@ -1,0 +1,60 @@
+package source
+
+import (
+	"context"
+	"io"
+)
+
+// Monitor is the scheduler's view of one call of a connector. The context of such a call has no deadline: the scheduler
+// cancels it when the source has been silent for the timeout. A Monitor is safe for concurrent use, also after the call.
+type Monitor interface {
+	// RecordBytes reports that byteCount bytes of a reply have arrived. A connector calls it as it reads, not at the end,
+	// because a reply that reports nothing is cancelled after the timeout.
+	RecordBytes(byteCount int)
+	// AdmitRequest waits until the source's request rate allows one more request, and restarts the timeout. A connector
+	// that can send several requests in one call calls it before each of them. The first returns at once. The only
+	// error is that of ctx.
+	AdmitRequest(ctx context.Context) error
+	// SuspendTimeout stops the timeout until resume is called. A connector calls it while it waits in a queue of this
+	// process, such as for a pooled connection that another call holds, but not while it dials.
+	SuspendTimeout() (resume func())
+}
+
+type monitorKey struct{}
+
+// WithMonitor returns a context for which GetMonitor returns monitor.
+func WithMonitor(ctx context.Context, monitor Monitor) context.Context {
+	return context.WithValue(ctx, monitorKey{}, monitor)
+}
+
+// GetMonitor returns the Monitor of the call that ctx belongs to, or one that does nothing.
+func GetMonitor(ctx context.Context) Monitor {
+	if monitor, isSet := ctx.Value(monitorKey{}).(Monitor); isSet {
+		return monitor
+	}
+	return nopMonitor{}
+}
+
+type nopMonitor struct{}
+
+func (nopMonitor) RecordBytes(int) {}
+
+func (nopMonitor) AdmitRequest(ctx context.Context) error { return ctx.Err() }
+
+func (nopMonitor) SuspendTimeout() func() { return func() {} }
+
+// MonitorBody returns a body that reports the bytes that are read from it to the Monitor of ctx.
+func MonitorBody(ctx context.Context, body io.ReadCloser) io.ReadCloser {
+	return &monitoredBody{ReadCloser: body, monitor: GetMonitor(ctx)}
+}
+
+type monitoredBody struct {
+	io.ReadCloser
+	monitor Monitor
+}
+
+func (b *monitoredBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	b.monitor.RecordBytes(byteCount)
+	return byteCount, err
+}

@@ -90,6 +90,8 @@ type Problem struct { //nolint:errname // RFC 9457 names it, and clients also us
 	Position int `json:"position,omitempty"`
 	// RetryAfterSeconds repeats the Retry-After header, which an export stream cannot send.
 	RetryAfterSeconds int `json:"retry_after_seconds,omitempty"`
+	// Profile is nil unless a search asked for it.
+	Profile *Profile `json:"profile,omitempty"`
 }
 
 // NewProblem returns a Problem with the HTTP status of code and a formatted detail.

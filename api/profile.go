@@ -9,11 +9,31 @@ const (
 	RouteOwner  Route = "owner"
 )
 
+// Cause names the largest part of a page's duration.
+type Cause string
+
+// The causes.
+const (
+	// CauseQueue is a wait for the node's memory, a source's limits or a free connection.
+	CauseQueue Cause = "queue"
+	// CauseConnect is the opening of a connection.
+	CauseConnect Cause = "connect"
+	// CauseScan is a wait for many rows or for consecutive replies.
+	CauseScan Cause = "scan"
+	// CauseSource is the time that a source and its link take for one reply.
+	CauseSource Cause = "source"
+	// CauseNode is time in which the page waited for no source, as on a node that is short of CPU.
+	CauseNode Cause = "node"
+)
+
 // Profile says where the time of one page went. It differs between requests for the same page.
 type Profile struct {
 	DurationMS float64 `json:"duration_ms"`
 	// QueueMS is the wait for the node's memory, before any source was read.
 	QueueMS float64 `json:"queue_ms"`
+	Cause   Cause   `json:"cause"`
+	// SlowestSource is the source that took longest among those that the page waited for, if any.
+	SlowestSource string `json:"slowest_source,omitempty"`
 	// Sources holds the sources that were asked, sorted by name.
 	Sources []SourceProfile `json:"sources"`
 }
@@ -35,7 +55,12 @@ type SourceProfile struct {
 	// WaitMS is the wait for replies.
 	WaitMS float64 `json:"wait_ms"`
 	Route  Route   `json:"route"`
+	// BlockedMS is the time for which the page could not continue without this source.
+	BlockedMS float64 `json:"blocked_ms"`
 	// StartMS and EndMS are the times of the first and the last activity, from the start of the page.
 	StartMS float64 `json:"start_ms"`
 	EndMS   float64 `json:"end_ms"`
 }
+
+// SumMilliseconds returns the time that the source's requests took, in queues, connecting and in flight.
+func (s *SourceProfile) SumMilliseconds() float64 { return s.QueueMS + s.ConnectMS + s.WaitMS }

@@ -49,6 +49,8 @@ type SearchRequest struct {
 	StartTime string `json:"start_time,omitempty"`
 	// RestartSources names sources that are read again from their start. Their later rows have MayRepeat.
 	RestartSources []string `json:"restart_sources,omitempty"`
+	// Profile adds a Profile to the page, or to its refusal. Only /v1/search returns one.
+	Profile bool `json:"profile,omitempty"`
 }
 
 // Row is one result. Fields is a JSON object that holds the source's values unchanged.
@@ -94,6 +96,8 @@ type PageInfo struct {
 type Page struct {
 	Rows []Row `json:"rows"`
 	PageInfo
+	// Profile is nil unless the request asked for it.
+	Profile *Profile `json:"profile,omitempty"`
 }
 
 // ExportLine is one NDJSON line of POST /v1/export. Exactly one of Row, PageToken, End and Error is set.

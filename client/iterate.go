@@ -74,5 +74,5 @@ func (c *Client) IterateRows(ctx context.Context, request api.SearchRequest) ite
 
 // continueRequest keeps only the options that a token does not hold.
 func continueRequest(request api.SearchRequest, pageToken string) api.SearchRequest {
-	return api.SearchRequest{PageToken: pageToken, AllowIncomplete: request.AllowIncomplete}
+	return api.SearchRequest{PageToken: pageToken, AllowIncomplete: request.AllowIncomplete, Profile: request.Profile}
 }

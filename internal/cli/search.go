@@ -45,6 +45,7 @@ func newSearchCommand() *cobra.Command {
 	command.Flags().IntVar(&flags.pageSize, "page-size", 0, "rows in the page, 1 to 1000 (default 50, or the previous page's size)")
 	command.Flags().StringSliceVar(&flags.fields, "fields", nil, "comma-separated `names` of the table's columns (default: the time and a summary)")
 	command.Flags().BoolVar(&flags.printJSON, "json", false, "print the page as the API returns it")
+	command.Flags().BoolVar(&flags.request.Profile, "profile", false, "show where the page's time went, for each source")
 	command.MarkFlagsMutuallyExclusive("fields", "json")
 	command.MarkFlagsMutuallyExclusive("page-token", previousTokenFlag)
 	return command
@@ -67,7 +68,10 @@ func (f *searchFlags) runSearch(command *cobra.Command, arguments []string) erro
 	if isBackward {
 		iteratePages = server.IteratePagesBackward
 	}
-	page, err := findNonEmptyPage(iteratePages(command.Context(), request), progress)
+	page, err := findNonEmptyPage(iteratePages(command.Context(), request), progress, request.Profile)
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Profile != nil {
+		command.PrintErrln(terminal.FormatWaterfall(problem.Profile))
+	}
 	if err != nil {
 		return errors.New(terminal.FormatError(err, request.Query) + formatSearchHint(err, request) + formatScanHint(page, isBackward))
 	}
@@ -108,14 +112,16 @@ func removeRepeatedSearch(ctx context.Context, server *client.Client, request *a
 }
 
 // findNonEmptyPage continues through the pages that only advance a scan or a recovery. With an error it returns
-// the last such page, if there was one.
-func findNonEmptyPage(pages iter.Seq2[*api.Page, error], progress *terminal.Progress) (last *api.Page, _ error) {
+// the last such page, if there was one. If isProfiled, it returns the first page even if that is empty, since a profile
+// describes one request.
+func findNonEmptyPage(pages iter.Seq2[*api.Page, error], progress *terminal.Progress, isProfiled bool) (last *api.Page, _ error) {
 	defer progress.Clear()
 	for page, err := range pages {
 		if err != nil {
 			return last, err
 		}
-		if last = page; len(page.Rows) > 0 || page.StopReason == api.StopUnavailable {
+		last = page
+		if len(page.Rows) > 0 || isProfiled || page.StopReason == api.StopUnavailable {
 			break
 		}
 		progress.Update(page.RowsScanned)
@@ -152,6 +158,10 @@ func (f *searchFlags) printPage(output io.Writer, page *api.Page) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.WriteString(output, table+terminal.FormatFooter(page))
+	text := table + terminal.FormatFooter(page)
+	if page.Profile != nil {
+		text += terminal.FormatWaterfall(page.Profile)
+	}
+	_, err = io.WriteString(output, text)
 	return err
 }

@@ -52,6 +52,8 @@ type Config struct {
 	MemoryLimit int64 `yaml:"-"`
 	// SourceTimeout bounds one source request, retries included.
 	SourceTimeout time.Duration `yaml:"source_timeout"`
+	// SlowPageThreshold is the duration above which a page logs its profile. Zero logs none.
+	SlowPageThreshold time.Duration `yaml:"slow_page_threshold"`
 	// FleetSize divides each source's Limits. It is 1 with Peers, because one owner then applies them.
 	FleetSize int   `yaml:"fleet_size"`
 	Peers     Peers `yaml:"-"`
@@ -100,10 +102,11 @@ func parseConfig(path string, data []byte) (*Config, error) {
 		return nil, err
 	}
 	entry := configEntry{MemoryByteCount: 512 << 20, Config: Config{
-		Listen:        DefaultListen,
-		LogLevel:      "info",
-		SourceTimeout: 5 * time.Second,
-		FleetSize:     1,
+		Listen:            DefaultListen,
+		LogLevel:          "info",
+		SourceTimeout:     5 * time.Second,
+		SlowPageThreshold: 2 * time.Second,
+		FleetSize:         1,
 		Auth: Auth{OIDC: OIDC{
 			Scopes: []string{"openid", "profile", "email"}, GroupsClaim: "groups", SessionLifetime: 15 * time.Minute,
 		}},
@@ -159,6 +162,7 @@ func (c *Config) validateProcess(root element) error {
 		checkChoice(root.find("log_level"), &c.LogLevel, "debug", "info", "warn", "error"),
 		checkRange(root.find("drain_delay"), c.DrainDelay, 0, 10*time.Minute),
 		checkRange(root.find("source_timeout"), c.SourceTimeout, time.Millisecond, time.Hour),
+		checkRange(root.find("slow_page_threshold"), c.SlowPageThreshold, 0, time.Hour),
 	)
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/json"
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -55,6 +56,10 @@ func (p *Page) AppendJSON(buffer []byte) []byte {
 	buffer = appendArray(append(buffer, `,"unverified_sources":`...), p.UnverifiedSources, record.AppendString)
 	buffer = strconv.AppendInt(append(buffer, `,"source_count":`...), int64(p.SourceCount), 10)
 	buffer = strconv.AppendInt(append(buffer, `,"rows_scanned":`...), p.RowsScanned, 10)
+	if p.Profile != nil {
+		encoded, _ := json.Marshal(p.Profile) // Strings and finite numbers cannot fail.
+		buffer = append(append(buffer, `,"profile":`...), encoded...)
+	}
 	return append(buffer, "}\n"...)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // walkRun reads consecutive pages of a walk.
@@ -45,8 +46,21 @@ func (w *openedWalk) start(ctx context.Context, options merge.Options) (*walkRun
 		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0,
 	})
 	run := &walkRun{openedWalk: w, prefetcher: prefetcher, pageToken: w.text, rowOffset: w.token.State.GetUserOffset()}
-	run.startMerge(prefetcher, options)
+	run.startMerge(&profiledReader{Reader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}, options)
 	return run, nil
+}
+
+// profiledReader records how long the merge waits for each source.
+type profiledReader struct {
+	merge.Reader
+	recorder *profile.Page
+	sources  []plan.Source
+}
+
+// Next implements merge.Reader.
+func (r *profiledReader) Next(index int) (batch *position.Batch, err error) {
+	r.recorder.RecordBlocked(r.sources[index].Name, func() { batch, err = r.Reader.Next(index) })
+	return batch, err
 }
 
 func (r *walkRun) startMerge(reader merge.Reader, options merge.Options) {

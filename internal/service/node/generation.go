@@ -47,7 +47,7 @@ func (n *node) buildGeneration(settings *config.Config, previous *generation, fi
 	}
 	g := &generation{
 		config: *settings, sourceByName: map[string]*openSource{},
-		backend: &server.Backend{CompressResponses: settings.CompressResponses},
+		backend: &server.Backend{CompressResponses: settings.CompressResponses, SlowPageThreshold: settings.SlowPageThreshold},
 	}
 	for _, step := range []func() error{
 		func() error { return g.loadKeys(files) },

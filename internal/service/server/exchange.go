@@ -47,6 +47,8 @@ type exchange struct {
 	problem            *api.Problem
 	rowCount           int
 	sourceRequestCount int
+	// profile is nil unless a search asked for it.
+	profile *api.Profile
 }
 
 func (s *Server) startExchange(writer http.ResponseWriter, request *http.Request, matched *route) *exchange {
@@ -104,6 +106,7 @@ func (x *exchange) convertError(err error) bool {
 	if problem.Code == api.CodeForbidden && x.identity.DenialReason != "" {
 		problem.Detail += ": " + x.identity.DenialReason
 	}
+	problem.Profile = x.profile
 	x.problem = problem
 	x.auditRefusal()
 	return true

@@ -5,17 +5,20 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 type exportStream struct {
 	lineStream
-	summary api.ExportSummary
+	summary  api.ExportSummary
+	recorder *profile.Page
 }
 
 func handleExport(x *exchange) error {
-	s := &exportStream{lineStream: lineStream{exchange: x}, summary: api.ExportSummary{UnverifiedSources: []string{}}}
+	ctx, recorder := profile.StartPage(x.request.Context())
+	s := &exportStream{lineStream: lineStream{exchange: x}, recorder: recorder, summary: api.ExportSummary{UnverifiedSources: []string{}}}
 	return s.serve(func(request *api.SearchRequest) error {
-		if err := s.backend.Engine.Export(s.request.Context(), s.getCaller(), request, s.writePage); err != nil {
+		if err := s.backend.Engine.Export(ctx, s.getCaller(), request, s.writePage); err != nil {
 			return err
 		}
 		lastLine := api.ExportLine{End: true}
@@ -30,6 +33,7 @@ func (s *exportStream) writePage(page *engine.Page) error {
 	if err := s.recordPage(page); err != nil {
 		return err
 	}
+	s.sourceRequestCount = s.recorder.CountRequests()
 	s.lines.bytes = page.AppendExportLines(growForRows(s.lines.bytes, page))
 	if err := s.writeLines(); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 const (
@@ -37,14 +38,17 @@ type fakeEngine struct {
 	changePage func(page *engine.Page)
 }
 
-func (e *fakeEngine) Search(_ context.Context, _ engine.Caller, request *api.SearchRequest) (*engine.Page, error) {
+func (e *fakeEngine) Search(ctx context.Context, _ engine.Caller, request *api.SearchRequest) (*engine.Page, error) {
 	index, _ := strconv.Atoi(strings.TrimPrefix(request.PageToken, tokenPrefix))
 	if e.beforePage != nil {
 		if err := e.beforePage(index); err != nil {
 			return nil, err
 		}
 	}
-	page := &engine.Page{Query: "zebra", SourceNames: []string{"mail", "tickets"}, SourceRequestCount: 2}
+	page := &engine.Page{Query: "zebra", SourceNames: []string{"mail", "tickets"}}
+	for _, name := range page.SourceNames {
+		profile.FromContext(profile.WithSource(ctx, name)).StartRequest().End()
+	}
 	fields := `{"text":"` + strings.Repeat(rowMarker, 200) + `"}`
 	page.Rows = []api.Row{{Source: "mail", ID: strconv.Itoa(index), Fields: json.RawMessage(fields)}}
 	page.PageToken, page.RowOffset, page.StopReason = tokenPrefix+strconv.Itoa(index), int64(index), api.StopEnd

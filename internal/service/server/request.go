@@ -46,6 +46,7 @@ var searchMembers = []member{
 	{"allow_incomplete", "true or false", func(r *api.ExplainRequest) any { return &r.AllowIncomplete }},
 	{"drop_sources", "an array of strings", func(r *api.ExplainRequest) any { return &r.DropSources }},
 	{"restart_sources", "an array of strings", func(r *api.ExplainRequest) any { return &r.RestartSources }},
+	{"profile", "true or false", func(r *api.ExplainRequest) any { return &r.Profile }},
 }
 
 var explainMembers = append(slices.Clip(searchMembers),

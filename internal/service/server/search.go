@@ -3,9 +3,11 @@ package server
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 func handleSearch(x *exchange) error {
@@ -13,7 +15,9 @@ func handleSearch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	page, err := x.backend.Engine.Search(x.request.Context(), x.getCaller(), &request.SearchRequest)
+	ctx, recorder := profile.StartPage(x.request.Context())
+	page, err := x.backend.Engine.Search(ctx, x.getCaller(), &request.SearchRequest)
+	x.finishProfile(recorder, request.Profile)
 	if err != nil {
 		return err
 	}
@@ -21,10 +25,27 @@ func handleSearch(x *exchange) error {
 	if err := x.recordPage(page); err != nil {
 		return err
 	}
+	page.Profile = x.profile
 	body := getBuffer()
 	defer body.release()
 	body.bytes = page.AppendJSON(growForRows(body.bytes, page))
 	return x.writeBody(http.StatusOK, contentTypeJSON, body.bytes)
+}
+
+// finishProfile counts the source requests of a page, whether it was served or refused, and logs its profile if it was slow.
+func (x *exchange) finishProfile(recorder *profile.Page, isRequested bool) {
+	x.sourceRequestCount = recorder.CountRequests()
+	if isRequested {
+		x.profile = recorder.BuildProfile()
+	}
+	threshold := x.backend.SlowPageThreshold
+	if threshold == 0 || time.Since(x.startTime) <= threshold {
+		return
+	}
+	isWithinRate := x.server.slowPageLog.Allow()
+	if isWithinRate {
+		x.server.logger.Info("slow page", "request_id", x.requestID, "profile", recorder.BuildProfile())
+	}
 }
 
 // growForRows makes space for an encoding of page. Growing by appends would allocate five times its size.
@@ -44,7 +65,6 @@ func (x *exchange) recordPage(page *engine.Page) error {
 		return err
 	}
 	x.rowCount += len(page.Rows)
-	x.sourceRequestCount += page.SourceRequestCount
 	x.server.metrics.recordPage(page)
 	return nil
 }

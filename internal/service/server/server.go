@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
@@ -21,6 +22,9 @@ import (
 // failureLogRate bounds the log lines a second about refused requests, so that an overload does not also
 // saturate the log. The metrics count every request.
 const failureLogRate = 50
+
+// slowPageLogRate does the same for profiles, which take about 200 bytes for each source.
+const slowPageLogRate = 10
 
 // Engine is the part of *engine.Engine that the handlers call.
 type Engine interface {
@@ -42,6 +46,8 @@ type Backend struct {
 	// AuditLog may be nil.
 	AuditLog          *audit.Log
 	CompressResponses bool
+	// SlowPageThreshold is the duration above which a page logs its profile, or zero for none.
+	SlowPageThreshold time.Duration
 
 	// usage is read-locked by each request that uses the backend.
 	usage sync.RWMutex
@@ -67,11 +73,12 @@ const (
 
 // Server is the http.Handler of a node.
 type Server struct {
-	logger     *slog.Logger
-	failureLog *rate.Limiter
-	metrics    *metrics
-	routes     map[string]*route
-	webRoute   *route
+	logger      *slog.Logger
+	failureLog  *rate.Limiter
+	slowPageLog *rate.Limiter
+	metrics     *metrics
+	routes      map[string]*route
+	webRoute    *route
 	// largeBodySlots is a semaphore. It bounds the memory of request bodies, which the limiter does not count.
 	largeBodySlots chan struct{}
 
@@ -84,6 +91,7 @@ func New(backend *Backend, logger *slog.Logger, registry *prometheus.Registry) *
 	s := &Server{
 		logger:         logger,
 		failureLog:     rate.NewLimiter(failureLogRate, failureLogRate),
+		slowPageLog:    rate.NewLimiter(slowPageLogRate, slowPageLogRate),
 		metrics:        newMetrics(registry),
 		largeBodySlots: make(chan struct{}, maxLargeBodyCount),
 	}

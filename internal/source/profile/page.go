@@ -49,6 +49,29 @@ func WithSource(ctx context.Context, sourceName string) context.Context {
 	return NewContext(ctx, source)
 }
 
+// RecordBlocked calls wait, which returns when the page can continue with sourceName, and records its duration. Queue time
+// that is added meanwhile does not count for the source.
+func (p *Page) RecordBlocked(sourceName string, wait func()) {
+	if p == nil {
+		wait()
+		return
+	}
+	start := p.measureUnqueuedTime()
+	wait()
+	duration := p.measureUnqueuedTime() - start
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if source := p.sourcesByName[sourceName]; source != nil {
+		source.blockedTime += max(duration, 0)
+	}
+}
+
+func (p *Page) measureUnqueuedTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.startTime) - p.queueTime
+}
+
 // AddQueueTime records a wait for the node's memory, during which no source is read.
 func (p *Page) AddQueueTime(duration time.Duration) {
 	if p == nil {
@@ -83,7 +106,9 @@ func (p *Page) BuildProfile() *api.Profile {
 	for _, name := range slices.Sorted(maps.Keys(p.sourcesByName)) {
 		sources = append(sources, p.describeSource(name))
 	}
-	return &api.Profile{DurationMS: convertToMilliseconds(time.Since(p.startTime)), QueueMS: convertToMilliseconds(p.queueTime), Sources: sources}
+	described := &api.Profile{DurationMS: convertToMilliseconds(time.Since(p.startTime)), QueueMS: convertToMilliseconds(p.queueTime), Sources: sources}
+	classifyDelay(described)
+	return described
 }
 
 func (p *Page) describeSource(name string) api.SourceProfile {
@@ -95,6 +120,7 @@ func (p *Page) describeSource(name string) api.SourceProfile {
 		QueueMS:   convertToMilliseconds(totals.QueueTime),
 		ConnectMS: convertToMilliseconds(totals.ConnectTime),
 		WaitMS:    convertToMilliseconds(totals.WaitTime),
+		BlockedMS: convertToMilliseconds(source.blockedTime),
 	}
 	source.mutex.Lock()
 	defer source.mutex.Unlock()

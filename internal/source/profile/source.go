@@ -25,6 +25,8 @@ const (
 // Source records the work of one page at one source. The zero value is ready to use.
 type Source struct {
 	rowCount, byteCount atomic.Int64
+	// blockedTime is guarded by the mutex of the Page.
+	blockedTime time.Duration
 
 	mutex sync.Mutex
 	// startTime is the start of the first span. durations covers the time from then to updateTime.

@@ -142,6 +142,16 @@ func TestRunReportsDroppedSource(t *testing.T) {
 	assert.Contains(t, manifest.SourcesLeftOut, OmittedSource{Source: "chat", Reason: api.StatusDropped})
 }
 
+func TestRunReportsPartlyExportedSource(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.interruptExport()
+	f.Request.DropSources = []string{"mail"}
+	f.handler.Intercept(apitest.Reply(api.ExportLine{End: true}))
+	manifest := f.runExport()
+	assert.Contains(t, manifest.SourcesLeftOut, OmittedSource{Source: "mail", Reason: api.StatusDropped, Scope: "every folder", IsPartlyExported: true, RowCount: 3})
+	assert.Equal(t, []string{"sources left out as dropped: mail", "source mail is only partly exported: row count 3"}, manifest.IncompleteReasons)
+}
+
 func TestRunReportsSourceThatEngineDropped(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
 	f.handler.Intercept(nil, apitest.Reply(api.Explanation{Sources: []api.SourceExplanation{{Source: "chat", Status: api.StatusDropped}}}))

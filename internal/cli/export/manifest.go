@@ -84,10 +84,13 @@ type OmittedSource struct {
 	Reason api.SourceStatus `json:"reason"`
 	Detail string           `json:"detail,omitempty"`
 	Scope  string           `json:"scope,omitempty"`
+	// IsPartlyExported is true if the output has RowCount rows that the source gave before it was left out.
+	IsPartlyExported bool  `json:"partly_exported,omitempty"`
+	RowCount         int64 `json:"row_count,omitempty"`
 }
 
 // ListIncompleteReasons says what the export lacks of what was requested: each selected source that was left out,
-// whatever the cause, and each original that was not saved.
+// whatever the cause, each of those that gave rows before, and each original that was not saved.
 func (m *Manifest) ListIncompleteReasons() []string {
 	selection := namepattern.Parse(m.SelectedSources)
 	namesByReason := map[api.SourceStatus][]string{}
@@ -99,6 +102,11 @@ func (m *Manifest) ListIncompleteReasons() []string {
 	reasons := []string{}
 	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
 		reasons = append(reasons, fmt.Sprintf("sources left out as %s: %s", reason, strings.Join(namesByReason[reason], ", ")))
+	}
+	for _, omitted := range m.SourcesLeftOut {
+		if rowCount := m.RowCounts[omitted.Source]; rowCount > 0 {
+			reasons = append(reasons, fmt.Sprintf("source %s is only partly exported: row count %d", omitted.Source, rowCount))
+		}
 	}
 	if m.Originals != nil && m.Originals.MissingCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("rows whose original was not saved: %d", m.Originals.MissingCount))
@@ -183,6 +191,11 @@ func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 			}
 			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: source.Status, Detail: source.Detail, Scope: info.Scope})
 		}
+	}
+	for index := range manifest.SourcesLeftOut {
+		omitted := &manifest.SourcesLeftOut[index]
+		omitted.RowCount = manifest.RowCounts[omitted.Source]
+		omitted.IsPartlyExported = omitted.RowCount > 0
 	}
 	return manifest, nil
 }

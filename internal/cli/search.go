@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/base/namepattern"
 	"github.com/fedsearch/fedsearch/internal/cli/terminal"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // previousTokenFlag differs from --page-token only in the direction in which pages without rows are passed.
@@ -104,7 +105,7 @@ func removeRepeatedSearch(ctx context.Context, server *client.Client, request *a
 		}
 		return source.Searched
 	})
-	if (request.Query != "" && request.Query != actual.Query) || (request.Order != "" && request.Order != actual.Order) || hasOtherSources {
+	if (request.Query != "" && !query.IsStoredAs(request.Query, actual.Query)) || (request.Order != "" && request.Order != actual.Order) || hasOtherSources {
 		return fmt.Errorf("--page-token belongs to another search (query %q, order %s); omit QUERY, --order and --sources to resume it", actual.Query, actual.Order)
 	}
 	request.Query, request.Order, request.Sources = "", "", nil

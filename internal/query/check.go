@@ -18,7 +18,7 @@ func (q *Query) Check(schemas []Schema) error {
 			continue
 		}
 		if err := q.checkTerm(term, schemas); err != nil {
-			return err
+			return q.relocateError(err)
 		}
 	}
 	return nil
@@ -40,6 +40,9 @@ func (q *Query) checkTerm(term *term, schemas []Schema) error {
 	}
 	if hint, ok := foreignFields[strings.ToLower(term.field)]; ok {
 		return newError(q.text, term.fieldOffset, "unknown field %q (write %s)", term.field, hint)
+	}
+	if equivalent := suggestPeopleField(term.field, schemas); equivalent != "" {
+		return newError(q.text, term.fieldOffset, "unknown field %q (did you mean %q?)", term.field, equivalent)
 	}
 	return newError(q.text, term.fieldOffset, "unknown field %q%s", term.field, suggestField(term.field, append(slices.Clip(schemas), builtinFields)))
 }
@@ -107,6 +110,26 @@ func (t *term) findMismatch(fieldType FieldType) string {
 	default:
 		return ""
 	}
+}
+
+// peopleSynonyms lists the field names that have one meaning.
+var peopleSynonyms = [][]string{{"from", "sender", "author"}, {"to", "recipient", "recipients"}}
+
+// suggestPeopleField returns the field to use in place of name, or "" if name is not one of participantNames. It compares
+// meanings, because the nearest spelling, such as "to" for "from", can name the other party.
+func suggestPeopleField(name string, schemas []Schema) string {
+	name = strings.ToLower(name)
+	if !slices.Contains(participantNames, name) {
+		return ""
+	}
+	for _, synonyms := range peopleSynonyms {
+		for _, field := range slices.Concat(schemas...) {
+			if slices.Contains(synonyms, name) && slices.Contains(synonyms, strings.ToLower(field.Name)) {
+				return field.Name
+			}
+		}
+	}
+	return participantsField
 }
 
 // suggestField returns a clause that names the declared field nearest to name, or "" if there is no field.

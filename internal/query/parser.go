@@ -49,10 +49,24 @@ const (
 	Grammar2
 )
 
-// Parse parses text in the current grammar. Its error is an *Error.
-func Parse(text string) (*Query, error) { return Grammar2.Parse(text) }
+// Parse parses a new query: text in the current grammar, which may also hold pasted lists of addresses. Its error is an *Error.
+func Parse(text string) (*Query, error) {
+	if err := checkCharacters(text); err != nil {
+		return nil, err
+	}
+	rewritten, err := rewriteAddressLists(text)
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := Grammar2.Parse(rewritten.text)
+	if err != nil {
+		return nil, rewritten.relocateError(err)
+	}
+	parsed.rewrittenText = rewritten
+	return parsed, nil
+}
 
-// Parse parses text. Its error is an *Error.
+// Parse parses the query of a token. Its error is an *Error.
 func (g Grammar) Parse(text string) (*Query, error) {
 	if err := checkCharacters(text); err != nil {
 		return nil, err
@@ -68,7 +82,7 @@ func (g Grammar) Parse(text string) (*Query, error) {
 	if !p.isAtEnd() {
 		return nil, p.fail(p.offset, "unmatched closing parenthesis")
 	}
-	return &Query{text: text, grammar: g, root: root, terms: p.terms}, nil
+	return &Query{rewrittenText: rewrittenText{text: text}, grammar: g, root: root, terms: p.terms}, nil
 }
 
 func checkCharacters(text string) error {

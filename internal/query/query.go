@@ -37,11 +37,20 @@ func newError(text string, offset int, format string, arguments ...any) error {
 
 // Query is a parsed query that is not yet bound to a schema. It is immutable.
 type Query struct {
-	text    string
+	rewrittenText
 	grammar Grammar
 	root    node
 	// terms lists the leaves of root from left to right.
 	terms []*term
+}
+
+// GetText returns the text that a token must hold for q. Parsing it in the grammar of q gives the same query.
+func (q *Query) GetText() string { return q.text }
+
+// IsStoredAs reports whether a token whose query is storedText can belong to a search for typedText.
+func IsStoredAs(typedText, storedText string) bool {
+	rewritten, err := rewriteAddressLists(typedText)
+	return typedText == storedText || (err == nil && rewritten.text == storedText)
 }
 
 // node is a node of the syntax tree. Its kind is never KindFalse.

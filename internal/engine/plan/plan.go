@@ -73,7 +73,7 @@ func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
 	if err := parsed.Check(schemas); err != nil {
 		return nil, err
 	}
-	built := &Plan{QueryText: queryText, Query: parsed, Order: order, Sources: make([]Source, len(inputs))}
+	built := &Plan{QueryText: parsed.GetText(), Query: parsed, Order: order, Sources: make([]Source, len(inputs))}
 	for index, input := range inputs {
 		built.Sources[index] = built.buildSource(input)
 	}

@@ -1,0 +1,145 @@
+package query
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// The syntax of a pasted list, over the classes of its tokens.
+const (
+	displayNameSyntax = `(?:Q|[UW](?:[UW,]|\([UW,]+\))*)`
+	mailboxSyntax     = `(?:` + displayNameSyntax + `?M|A)`
+	// contactSyntax is a name that Outlook lists without an address.
+	contactSyntax = `(?:U(?:[UW,]*U)?)`
+)
+
+var (
+	listPattern  = regexp.MustCompile(`(?:` + contactSyntax + `;n?)*` + mailboxSyntax + `(?:[,;n]+` + mailboxSyntax + `|;n?` + contactSyntax + `)*`)
+	entryPattern = regexp.MustCompile(mailboxSyntax + `|` + contactSyntax)
+)
+
+// rewrittenText is a query whose pasted lists of addresses have become lists of Grammar2. Tokens hold the result, so
+// they need no new grammar, and the rules for pasted lists can change without changing what a token means.
+type rewrittenText struct {
+	text string
+	// lists is in the order of the text.
+	lists []rewrittenList
+}
+
+// rewrittenList locates a list in the rewritten text. Each value counts code points.
+type rewrittenList struct{ start, length, typedLength int }
+
+// relocateError converts the position of err from the rewritten text to the typed one. An error inside a list moves
+// to the start of that list.
+func (r *rewrittenText) relocateError(err error) error {
+	queryError, isQueryError := errors.AsType[*Error](err)
+	if !isQueryError {
+		return err
+	}
+	for _, list := range slices.Backward(r.lists) {
+		if queryError.Position > list.start+list.length {
+			queryError.Position += list.typedLength - list.length
+		} else {
+			queryError.Position = min(queryError.Position, list.start+1)
+		}
+	}
+	return queryError
+}
+
+// rewriteAddressLists rewrites addresses on consecutive lines, and mailboxes such as Dana Weiss <dana@example.com>.
+// Display names are dropped, since an address finds its messages under every name.
+func rewriteAddressLists(text string) (rewrittenText, error) {
+	if !strings.Contains(text, "@") || !strings.ContainsAny(text, "<"+lineBreaksAndTab) {
+		return rewrittenText{text: text}, nil
+	}
+	tokens := splitListTokens(text)
+	classes := make([]byte, len(tokens))
+	for index, token := range tokens {
+		classes[index] = token.class
+	}
+	var builder strings.Builder
+	var lists []rewrittenList
+	var copiedOffset, builtLength int
+	for _, bounds := range listPattern.FindAllIndex(classes, -1) {
+		before, list, listClasses := tokens[:bounds[0]], tokens[bounds[0]:bounds[1]], classes[bounds[0]:bounds[1]]
+		if !slices.Contains(listClasses, classAngleAddress) && !slices.Contains(listClasses, classLineBreakOrTab) {
+			continue
+		}
+		entries := entryPattern.FindAllIndex(listClasses, -1)
+		if isNameAmbiguous(before, list[:entries[0][1]]) {
+			return rewrittenText{}, newError(text, list[0].start,
+				"%q is either a search term or the start of a display name; write AND after a term, or write participants:(...) around the addresses", list[0].value)
+		}
+		start, end := findListStart(before, list[0]), list[len(list)-1].end
+		values := strings.Join(listValues(text, list, entries), ", ")
+		if after := (lexer{text, end}); !isDelimiter(after.peekCharacter()) {
+			values += " "
+		}
+		builder.WriteString(text[copiedOffset:start] + values)
+		located := rewrittenList{
+			start:       builtLength + utf8.RuneCountInString(text[copiedOffset:start]),
+			length:      utf8.RuneCountInString(values),
+			typedLength: utf8.RuneCountInString(text[start:end]),
+		}
+		lists = append(lists, located)
+		builtLength = located.start + located.length
+		copiedOffset = end
+	}
+	return rewrittenText{text: builder.String() + text[copiedOffset:], lists: lists}, nil
+}
+
+// findListStart includes the space after a field name, which a pasted header line such as "To: ..." has.
+func findListStart(before []listToken, first listToken) int {
+	for _, token := range slices.Backward(before) {
+		if token.class == classSelector {
+			return token.end
+		}
+		if token.class != classLineBreakOrTab {
+			break
+		}
+	}
+	return first.start
+}
+
+// isNameAmbiguous reports whether the display name of a list's first entry may start with a search term. Dropping a
+// term would widen the search, and keeping a name would narrow it, in both cases with no sign of it.
+func isNameAmbiguous(before, entry []listToken) bool {
+	first, last := entry[0], entry[len(entry)-1]
+	var previous listToken
+	if len(before) > 0 {
+		previous = before[len(before)-1]
+	}
+	isInFieldGroup := previous.class == '(' && len(before) > 1 && before[len(before)-2].class == classSelector
+	if first.class == classAddress || first.class == classAngleAddress || isInFieldGroup {
+		return false
+	}
+	if nameWords := splitWords(first.value); last.class == classAngleAddress && len(nameWords) > 0 {
+		localPart, _, _ := strings.Cut(last.value, "@")
+		if slices.Contains(splitWords(localPart), nameWords[0]) {
+			return false
+		}
+	}
+	isValueOfOtherField := previous.class == classSelector && !slices.Contains(participantNames, strings.ToLower(previous.value))
+	return first.class == classWord || isValueOfOtherField
+}
+
+func splitWords(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(character rune) bool { return !IsWordCharacter(character) })
+}
+
+// listValues returns the addresses before the names, because a list without a field name must start with an address.
+func listValues(text string, list []listToken, entries [][]int) []string {
+	var addresses, names []string
+	for _, bounds := range entries {
+		first, last := list[bounds[0]], list[bounds[1]-1]
+		if last.class == classCapitalized {
+			names = append(names, QuoteValue(text[first.start:last.end]))
+		} else {
+			addresses = append(addresses, last.value)
+		}
+	}
+	return append(addresses, names...)
+}

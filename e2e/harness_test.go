@@ -51,16 +51,23 @@ func startCluster(t *testing.T, specText string) *testCluster {
 	return startClusterWithEngine(t, specText, binaryPath)
 }
 
-func startClusterWithEngine(t *testing.T, specText, enginePath string) *testCluster {
+// resolveFederation returns the federation that specText describes, with its links off.
+func resolveFederation(t *testing.T, specText string) *federation.Federation {
 	t.Helper()
 	var spec federation.Spec
 	require.NoError(t, yaml.Unmarshal([]byte(specText), &spec))
 	spec.Overrides = append(spec.Overrides, federation.Override{Every: 1, Set: federation.Settings{"link": map[string]bool{"off": true}}})
 	sources, err := spec.Resolve()
 	require.NoError(t, err)
-	c := &testCluster{federation: sources}
-	c.oracle, err = oracle.New(sources.Sources)
+	return sources
+}
+
+func startClusterWithEngine(t *testing.T, specText, enginePath string) *testCluster {
+	t.Helper()
+	sources := resolveFederation(t, specText)
+	expected, err := oracle.New(sources.Sources)
 	require.NoError(t, err)
+	c := &testCluster{federation: sources, oracle: expected}
 
 	directory := t.TempDir()
 	c.Cluster, err = cluster.Start(t.Context(), cluster.Options{

@@ -34,15 +34,23 @@ type cursorCodec struct {
 	definition  scan.Definition
 	formatValue uint64
 	maxBytes    int
+	// markerWindow decides which rows are progress markers. The engine counts those, so it must not change during a walk.
+	markerWindow int
 }
 
-func newCursorCodec(definition scan.Definition, maxBytes int) *cursorCodec {
+// newCursorCodec returns the codec of a stream. With hasFormat1Markers the stream has the markers of the first release.
+func newCursorCodec(definition scan.Definition, maxBytes int, hasFormat1Markers bool) *cursorCodec {
 	definition.MaxHistoryLength = historyLength
-	codec := &cursorCodec{definition: definition, formatValue: hashFormat1(&definition), maxBytes: maxBytes}
-	if definition.Class != position.Keyset {
-		format := fmt.Appendf(nil, "%q %d %d %s %s", definition.Capabilities.CursorFormat, definition.CursorType, definition.Class, definition.Order, definition.Ordering)
-		codec.formatValue = hashFormat(format, &definition)
+	codec := &cursorCodec{definition: definition, formatValue: hashFormat1(&definition), maxBytes: maxBytes, markerWindow: definition.Window}
+	if definition.Class == position.Keyset { // Its cursors and its markers are those of the first release.
+		return codec
 	}
+	format := fmt.Appendf(nil, "%q %d %d %s %s", definition.Capabilities.CursorFormat, definition.CursorType, definition.Class, definition.Order, definition.Ordering)
+	if hasFormat1Markers {
+		format = append(format, " format 1 markers"...)
+		codec.markerWindow = computeFormat1Window(definition.Connector)
+	}
+	codec.formatValue = hashFormat(format, &definition)
 	return codec
 }
 
@@ -67,16 +75,20 @@ func (u *upstream) openCursor(filter query.Filter, asked *request) (*cursorCodec
 	for _, method := range plan.ListMethods(u.connector, asked.Order) {
 		definition := plan.DefineStream(u.connector, filter, method)
 		definition.KeepsSourceOrder = !asked.AnyOrder
-		codec := newCursorCodec(definition, maxBytes)
 		if asked.Cursor == nil && (asked.AnyOrder || method.Order == asked.Order) {
-			return codec, position.Position{}, nil
+			return newCursorCodec(definition, maxBytes, !asked.AnyOrder), position.Position{}, nil
 		}
+		codec, format1Codec := newCursorCodec(definition, maxBytes, false), newCursorCodec(definition, maxBytes, true)
 		reader := bitstream.NewReader(data)
 		var start position.Position
 		switch formatValue := reader.ReadBits(formatWidth); {
 		case formatValue == codec.formatValue:
 			codec.code(&bitstream.Codec{Reader: reader}, &start, 0, 0)
+		case formatValue == format1Codec.formatValue:
+			codec = format1Codec
+			codec.code(&bitstream.Codec{Reader: reader}, &start, 0, 0)
 		case isFormat1Method(&codec.definition) && formatValue == hashFormat1(&codec.definition):
+			codec = format1Codec
 			start = readFormat1Position(reader, &codec.definition)
 		default:
 			continue

@@ -37,12 +37,34 @@ func hashFormat1(definition *scan.Definition) uint64 {
 	return hashFormat(fmt.Appendf(nil, "%q %d %t %s", definition.Capabilities.CursorFormat, definition.CursorType, hasFormat1ID(definition), definition.Order), definition)
 }
 
+// getFormat1Capabilities returns the capabilities of connector as the first release read it: always through its loop guard.
+func getFormat1Capabilities(connector source.Connector) source.Capabilities {
+	if connector.Capabilities().RequestsRunAhead {
+		connector = runahead.Guard(connector)
+	}
+	return connector.Capabilities()
+}
+
+// computeFormat1Window returns the window from which the first release derived the markers of connector.
+func computeFormat1Window(connector source.Connector) int {
+	const maxWindow, maxMarkerWindow = 1000, 16
+	capabilities := getFormat1Capabilities(connector)
+	window := capabilities.MaxPageSize
+	if capabilities.CursorType == source.CursorOffset {
+		window = max(window-1, 1)
+	}
+	switch {
+	case capabilities.FixedPageSize:
+		return window
+	case capabilities.ProgressMarkers:
+		return min(window, maxMarkerWindow)
+	}
+	return min(window, maxWindow)
+}
+
 // computeFormat1CursorBytes returns the max_cursor_bytes that the first release printed for connector.
 func computeFormat1CursorBytes(connector source.Connector) int {
-	capabilities := connector.Capabilities()
-	if capabilities.RequestsRunAhead {
-		capabilities = runahead.Guard(connector).Capabilities()
-	}
+	capabilities := getFormat1Capabilities(connector)
 	width := formatWidth + format1FlagsWidth
 	if !(position.Layout{CursorType: capabilities.CursorType}).IsAddressable() {
 		maxBytes := capabilities.MaxCursorBytes

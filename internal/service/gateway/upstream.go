@@ -78,7 +78,7 @@ func (u *upstream) admit(ctx context.Context, memory *limiter.Limiter, callerID 
 func (x *exchange) search(ctx context.Context, maxRequestCount int) (*reply, error) {
 	s := &scanner{codec: x.codec, position: x.start, limit: min(x.request.Limit, native.GatewayPageSize)}
 	if x.request.ProgressMarkers {
-		s.markerInterval = uint64(max(x.definition.Window/markersPerSourcePage, minMarkerInterval))
+		s.markerInterval = uint64(max(x.codec.markerWindow/markersPerSourcePage, minMarkerInterval))
 	}
 	s.stream = scan.NewStream(x.definition, x, x.start, position.FirstKey)
 	return s.readReply(ctx, maxRequestCount)

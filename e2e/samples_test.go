@@ -1,0 +1,254 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/cluster"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+)
+
+// These tests assert the compatibility promise without the executable of any release: its tokens, export checkpoints and
+// configurations give the same rows in the same order. TestGenerateSamples writes the samples.
+
+const (
+	releasesDirectory = "testdata/releases"
+	// gatewayPlaceholder stands for the gateway's URL in a stored configuration.
+	gatewayPlaceholder = "http://gateway.invalid"
+	// fingerprintLength is the number of characters, of 6 bits each, that stand for one row.
+	fingerprintLength = 2
+)
+
+// sampleFile holds what one release issued for one federation.
+type sampleFile struct {
+	TokenKey string `yaml:"token_key"`
+	// Config is the engine's configuration with placeholders for the addresses. If GatewayConfig is set, the sources of Config
+	// are behind a gateway, and GatewayConfig holds the entries that the release printed for them.
+	Config        string         `yaml:"config"`
+	GatewayConfig string         `yaml:"gateway_config,omitempty"`
+	Walks         []sampledWalk  `yaml:"walks"`
+	Exports       []exportSample `yaml:"exports,omitempty"`
+}
+
+// sampledWalk is one search from its start to its end.
+type sampledWalk struct {
+	Query   string    `yaml:"query"`
+	Order   api.Order `yaml:"order"`
+	Sources []string  `yaml:"sources,omitempty,flow"`
+	// Rows holds the fingerprints of all the rows.
+	Rows   string        `yaml:"rows"`
+	Tokens []tokenSample `yaml:"tokens"`
+}
+
+func (w *sampledWalk) formatName() string {
+	return fmt.Sprintf("%.80s,%s,%s", strings.Join(w.Sources, "+"), w.Order, w.Query)
+}
+
+// tokenSample is a token whose page starts at the row RowIndex of its walk.
+type tokenSample struct {
+	Kind     string `yaml:"kind"`
+	RowIndex int    `yaml:"row_index"`
+	// HasPrevious is true if the page must lead to the one before it.
+	HasPrevious bool   `yaml:"has_previous,omitempty"`
+	Token       string `yaml:"token"`
+}
+
+// exportSample is an interrupted export, and the hash of the file that the release wrote without the interruption.
+type exportSample struct {
+	FileName   string   `yaml:"file_name"`
+	Arguments  []string `yaml:"arguments,flow"`
+	Output     string   `yaml:"output"`
+	Checkpoint string   `yaml:"checkpoint"`
+	SHA256     string   `yaml:"sha256"`
+}
+
+func loadSampleFile(t *testing.T, path string) (samples *sampleFile) {
+	t.Helper()
+	require.NoError(t, yaml.Unmarshal([]byte(readText(t, path)), &samples))
+	return samples
+}
+
+func readText(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(data)
+}
+
+func loadFederation(t *testing.T, name string) *federation.Federation {
+	t.Helper()
+	return resolveFederation(t, readText(t, filepath.Join("testdata/federations", name+".yaml")))
+}
+
+func formatSourcePlaceholder(index int) string { return fmt.Sprintf("source-%d.invalid:80", index) }
+
+// startSampledSources starts a federation, and returns what replaces the placeholders of a configuration by its addresses.
+func startSampledSources(t *testing.T, name string) *strings.Replacer {
+	t.Helper()
+	sources, err := cluster.Start(t.Context(), cluster.Options{Federation: loadFederation(t, name), Binary: binaryPath})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, sources.Close()) })
+	var pairs []string
+	for index, process := range sources.Sources {
+		pairs = append(pairs, formatSourcePlaceholder(index), process.Address)
+	}
+	return strings.NewReplacer(pairs...)
+}
+
+// startEngine runs a node of executable with config and the key of the samples, and returns its URL.
+func (f *sampleFile) startEngine(t *testing.T, executable, config string) (url string) {
+	t.Helper()
+	path := writeFile(t, "fedsearch.yaml", config)
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), "token.keys"), []byte(f.TokenKey), 0o600))
+	return startServer(t, executable, "serve", "--config", path)
+}
+
+func fetchSampledPage(t *testing.T, url string, request api.SearchRequest) (*api.Page, error) {
+	t.Helper()
+	reply := postJSON(t, url+"/v1/search", request)
+	if reply.status != http.StatusOK {
+		return nil, fmt.Errorf("status %d: %s", reply.status, reply.body)
+	}
+	return new(reply.decodePage(t)), nil
+}
+
+// formatFingerprints returns the fingerprints of rows, which cover their sources, ids, fields and marks.
+func formatFingerprints(rows []api.Row) string {
+	var fingerprints strings.Builder
+	for _, row := range rows {
+		hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %t %t", row.Source, row.ID, row.Fields, row.Late, row.MayRepeat))
+		fingerprints.WriteString(base64.RawURLEncoding.EncodeToString(hash[:])[:fingerprintLength])
+	}
+	return fingerprints.String()
+}
+
+// readToEnd returns the page of request, and the fingerprints of all rows from there on. It varies the size of later pages.
+func readToEnd(t *testing.T, url string, request api.SearchRequest) (first *api.Page, fingerprints string, err error) {
+	t.Helper()
+	for pageSize, pageCount := 33, 0; pageCount < maxEmptyPageCount; pageCount++ {
+		page, err := fetchSampledPage(t, url, request)
+		if err != nil {
+			return nil, "", fmt.Errorf("page %d, after %d rows: %w", pageCount, len(fingerprints)/fingerprintLength, err)
+		}
+		if first == nil {
+			first = page
+		}
+		fingerprints += formatFingerprints(page.Rows)
+		if page.NextPageToken == "" {
+			return first, fingerprints, nil
+		}
+		request = api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(pageSize)}
+		pageSize = api.MaxPageSize
+	}
+	return nil, "", fmt.Errorf("the walk did not end within %d pages", maxEmptyPageCount)
+}
+
+// checkToken returns an error unless the rows after sample, and the page before it, are those of the walk.
+func (w *sampledWalk) checkToken(t *testing.T, url string, sample tokenSample) error {
+	t.Helper()
+	first, actual, err := readToEnd(t, url, api.SearchRequest{PageToken: sample.Token})
+	if err != nil {
+		return err
+	}
+	preceding, expected := w.Rows[:sample.RowIndex*fingerprintLength], w.Rows[sample.RowIndex*fingerprintLength:]
+	if actual != expected {
+		equalLength := 0
+		for equalLength < min(len(actual), len(expected)) && actual[equalLength] == expected[equalLength] {
+			equalLength++
+		}
+		return fmt.Errorf("%d rows follow, expected %d; the first %d are right",
+			len(actual)/fingerprintLength, len(expected)/fingerprintLength, equalLength/fingerprintLength)
+	}
+	if !sample.HasPrevious {
+		return nil
+	}
+	previous, err := fetchSampledPage(t, url, api.SearchRequest{PageToken: first.PreviousPageToken})
+	if err != nil {
+		return fmt.Errorf("previous page, with no_previous_reason %q: %w", first.NoPreviousReason, err)
+	}
+	if !strings.HasSuffix(preceding, formatFingerprints(previous.Rows)) {
+		return fmt.Errorf("the %d rows of the previous page are not those before the token", len(previous.Rows))
+	}
+	return nil
+}
+
+// runExport runs the export command of executable into directory, and returns the hash of its file.
+func (s *exportSample) runExport(t *testing.T, executable, url, directory string) (hash string, err error) {
+	t.Helper()
+	path := filepath.Join(directory, s.FileName)
+	arguments := append([]string{"export", "--server", url, "--retries", "0", "--output", path}, s.Arguments...)
+	output, err := exec.CommandContext(t.Context(), executable, arguments...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%w: %s", err, output)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(readText(t, path)))), nil
+}
+
+func (s *exportSample) checkResume(t *testing.T, url string) {
+	t.Helper()
+	path := writeFile(t, s.FileName, s.Output)
+	require.NoError(t, os.WriteFile(path+".checkpoint", []byte(s.Checkpoint), 0o600))
+	hash, err := s.runExport(t, binaryPath, url, filepath.Dir(path))
+	require.NoError(t, err)
+	assert.Equal(t, s.SHA256, hash)
+	var manifest struct{ Complete bool }
+	require.NoError(t, json.Unmarshal([]byte(readText(t, path+".manifest.json")), &manifest))
+	assert.True(t, manifest.Complete)
+}
+
+// checkSamples checks every sample on a node of this build with config.
+func (f *sampleFile) checkSamples(t *testing.T, config string) {
+	t.Parallel()
+	url := f.startEngine(t, binaryPath, config)
+	for _, walk := range f.Walks {
+		t.Run(walk.formatName(), func(t *testing.T) {
+			t.Parallel()
+			for _, sample := range walk.Tokens {
+				if err := walk.checkToken(t, url, sample); err != nil {
+					t.Errorf("%s token at row %d: %v", sample.Kind, sample.RowIndex, err)
+				}
+			}
+		})
+	}
+	for _, export := range f.Exports {
+		t.Run(export.FileName, func(t *testing.T) { export.checkResume(t, url) })
+	}
+}
+
+func TestSamplesOfEveryReleaseKeepTheirRowsAndOrder(t *testing.T) {
+	for name := range searchesByFederation {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			paths, err := filepath.Glob(filepath.Join(releasesDirectory, "*", name+"*.yaml"))
+			require.NoError(t, err)
+			require.NotEmpty(t, paths)
+			addresses := startSampledSources(t, name)
+			for _, path := range paths {
+				samples, release := loadSampleFile(t, path), filepath.Base(filepath.Dir(path))
+				config := addresses.Replace(samples.Config)
+				if samples.GatewayConfig == "" {
+					t.Run(release+",direct", func(t *testing.T) { samples.checkSamples(t, config) })
+					continue
+				}
+				// An operator may keep the entries that the release printed, or print them again.
+				reprinted, gatewayURL := startGatewayOf(t, binaryPath, []byte(config))
+				kept := strings.ReplaceAll(samples.GatewayConfig, gatewayPlaceholder, gatewayURL)
+				t.Run(release+",gateway", func(t *testing.T) { samples.checkSamples(t, kept) })
+				t.Run(release+",gateway,reprinted", func(t *testing.T) { samples.checkSamples(t, string(reprinted)) })
+			}
+		})
+	}
+}

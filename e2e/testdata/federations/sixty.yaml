@@ -1,0 +1,14 @@
+# 60 small sources of every class. The samples of every release depend on these rows.
+source_count: 60
+defaults: {row_count: 300, mean_row_bytes: 250, max_page_size: 100, cursor_bytes: 8}
+overrides:
+  - {every: 2, set: {field_pushdown: {text: none, subject: none, title: none}}}
+  - {every: 3, set: {cursor_style: offset}}
+  - {every: 7, set: {tie_rows: 40}}
+  - {indexes: [1, 13, 25, 37, 49], set: {pushdown: none, ordered_by_id: true}}
+  - {indexes: [5, 9, 17, 21, 29, 33, 41, 45, 53, 57], set: {field_pushdown: {time: none}}}
+  - {indexes: [4, 5, 21], set: {fixed_page_size: true, max_page_size: 50}}
+  - {indexes: [8, 9, 11], set: {missing_time_fraction: 0.2}}
+  - {indexes: [10, 17], set: {short_page_fraction: 0.3}}
+  - {indexes: [2], set: {row_count: 0}}
+  - {indexes: [16, 29], set: {row_count: 2000}}

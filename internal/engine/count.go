@@ -88,7 +88,7 @@ func (w *openedWalk) rewindCount() count.Progress {
 
 func (w *openedWalk) openCountedSource(index int) (count.Source, *source.Error) {
 	opened, err := w.openSource(index)
-	return count.Source{Definition: opened.Definition, Policy: opened.Policy}, err
+	return count.Source{Definition: opened.Definition, Policy: opened.Policy, RowSize: opened.RowSize}, err
 }
 
 func (w *openedWalk) listCountFailures(progress count.Progress) (failures []api.SourceFailure) {

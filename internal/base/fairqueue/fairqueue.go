@@ -4,10 +4,11 @@ package fairqueue
 import (
 	"container/list"
 	"iter"
+	"math"
 )
 
-// Queue serves callers round-robin, and the values of one caller in order of arrival. The zero value is empty. It is
-// not safe for concurrent use. Every operation but IterateCallers is O(1).
+// Queue serves callers round-robin, and the values of one caller by rank and then in order of arrival. The zero value is
+// empty. It is not safe for concurrent use. Every operation but Insert and IterateCallers is O(1).
 type Queue[T any] struct {
 	// rotation holds a *callerQueue for each caller that has an entry, the next to be served first.
 	rotation list.List
@@ -24,6 +25,7 @@ type callerQueue struct {
 // Entry is the handle of a value that was pushed.
 type Entry[T any] struct {
 	value  T
+	rank   int64
 	caller *callerQueue
 	// queue is nil once the entry has left it.
 	queue   *Queue[T]
@@ -35,6 +37,11 @@ func (q *Queue[T]) Len() int { return q.length }
 
 // Push appends value to the values of callerID.
 func (q *Queue[T]) Push(callerID string, value T) *Entry[T] {
+	return q.Insert(callerID, math.MaxInt64, value)
+}
+
+// Insert adds value before the values of callerID that have a greater rank, in time proportional to their number.
+func (q *Queue[T]) Insert(callerID string, rank int64, value T) *Entry[T] {
 	caller := q.byCaller[callerID]
 	if caller == nil {
 		if q.byCaller == nil {
@@ -43,13 +50,21 @@ func (q *Queue[T]) Push(callerID string, value T) *Entry[T] {
 		caller = &callerQueue{id: callerID}
 		caller.element, q.byCaller[callerID] = q.rotation.PushBack(caller), caller
 	}
-	entry := &Entry[T]{value: value, caller: caller, queue: q}
-	entry.element = caller.entries.PushBack(entry)
+	entry := &Entry[T]{value: value, rank: rank, caller: caller, queue: q}
+	previous := caller.entries.Back()
+	for previous != nil && previous.Value.(*Entry[T]).rank > rank {
+		previous = previous.Prev()
+	}
+	if previous == nil {
+		entry.element = caller.entries.PushFront(entry)
+	} else {
+		entry.element = caller.entries.InsertAfter(entry, previous)
+	}
 	q.length++
 	return entry
 }
 
-// Pop removes and returns the oldest value of the next caller, and moves that caller to the end of the rotation.
+// Pop removes and returns the first value of the next caller, and moves that caller to the end of the rotation.
 func (q *Queue[T]) Pop() (value T, isFound bool) {
 	if q.length == 0 {
 		return value, false

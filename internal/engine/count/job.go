@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
@@ -29,6 +30,7 @@ var ErrCheckpointVoid = errors.New("a source changed too much since the checkpoi
 type Source struct {
 	Definition scan.Definition
 	Policy     *policy.Policy
+	RowSize    *prefetch.RowSize
 }
 
 // Options configures Run.
@@ -54,6 +56,7 @@ type Progress struct {
 type job struct {
 	Options
 	lease *limiter.Lease
+	usage *limiter.Usage
 
 	// mutex guards the remaining fields.
 	mutex    sync.Mutex
@@ -61,8 +64,6 @@ type job struct {
 	// hasProgress is true if progress has changed since the last report.
 	hasProgress  bool
 	runningCount int
-	// usedBytes is the part of leasedBytes that requests and replies hold.
-	usedBytes, leasedBytes int64
 }
 
 // Run continues the count at start until every source has ended or failed, and returns its last progress. Meanwhile it
@@ -74,7 +75,7 @@ func Run(ctx context.Context, options Options, start Progress, report func(Progr
 	}
 	defer lease.Release()
 	start.Failures = map[int]*source.Error{}
-	j := &job{Options: options, lease: lease, progress: start.clone(), leasedBytes: lease.GetSize()}
+	j := &job{Options: options, lease: lease, progress: start.clone(), usage: limiter.NewUsage(lease, 0)}
 	if err := report(start); err != nil {
 		return Progress{}, err
 	}

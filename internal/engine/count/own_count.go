@@ -55,7 +55,7 @@ func (c *sourceCounter) countRows(ctx context.Context, filter query.Filter) (api
 	if !canCount {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
-	return execute(ctx, c, func(ctx context.Context) (_ api.HitCount, err error) {
+	return execute(ctx, c, scan.Read{}, func(ctx context.Context) (_ api.HitCount, err error) {
 		defer scan.RecoverPanic(&err)
 		return counter.CountRows(ctx, filter)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
@@ -66,7 +67,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 		switch {
 		case errors.Is(err, limiter.ErrOverloaded) && waitCount < maxMemoryWaits:
 			depth, waitCount = 1, waitCount+1
-			err = sleep(ctx, memoryBackoff/2+rand.N(memoryBackoff))
+			err = sleep.For(ctx, memoryBackoff/2+rand.N(memoryBackoff))
 		case depth > 1 && isCongestion(err):
 			depth, err = 1, nil
 		case err == nil:
@@ -92,15 +93,6 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 func isCongestion(err error) bool {
 	failure, isFailure := errors.AsType[*source.Error](err)
 	return isFailure && (failure.Code == api.SourceRateLimited || failure.Code == api.SourceTimeout)
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func (c *sourceCounter) addBatch(batch *position.Batch) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
@@ -31,13 +30,16 @@ type requestError struct{ error }
 
 func (e requestError) Unwrap() error { return e.error }
 
-// execute sends a request as bulk, which waits behind the requests of pages.
-func execute[T any](ctx context.Context, counter *sourceCounter, attempt func(context.Context) (T, error)) (T, error) {
+// execute sends a request as background work, which waits behind pages and scans.
+func execute[T any](ctx context.Context, counter *sourceCounter, read scan.Read, attempt func(context.Context) (T, error)) (T, error) {
 	j := counter.job
 	j.mutex.Lock()
 	j.progress.RequestCount++
 	j.mutex.Unlock()
-	result, err := policy.Execute(ctx, counter.Policy, policy.Call{Caller: j.CallerID, Class: policy.ClassBackground}, attempt)
+	call := policy.Call{
+		Caller: j.CallerID, Class: policy.ClassBackground, Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(counter.RowSize.GetBytes()),
+	}
+	result, err := policy.Execute(ctx, counter.Policy, call, attempt)
 	if err != nil {
 		err = requestError{err}
 	}
@@ -45,12 +47,12 @@ func execute[T any](ctx context.Context, counter *sourceCounter, attempt func(co
 }
 
 // Execute implements scan.Transport.
-func (t *transport) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (t *transport) Execute(ctx context.Context, read scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
 	if err := t.Reserve(requestOverheadBytes); err != nil {
 		return nil, err
 	}
 	defer t.Release(requestOverheadBytes)
-	return execute(ctx, t.counter, attempt)
+	return execute(ctx, t.counter, read, attempt)
 }
 
 var errStreamClosed = errors.New("the stream of the request is closed")
@@ -63,14 +65,11 @@ func (t *transport) Reserve(byteCount int) error {
 	if t.isClosed {
 		return errStreamClosed
 	}
-	if missing := j.usedBytes + int64(byteCount) - j.leasedBytes; missing > 0 {
-		if !j.lease.Grow(missing, true) {
-			return limiter.ErrOverloaded
-		}
-		j.leasedBytes += missing
+	err := j.usage.Reserve(int64(byteCount))
+	if err == nil {
+		t.heldBytes += int64(byteCount)
 	}
-	t.heldBytes, j.usedBytes = t.heldBytes+int64(byteCount), j.usedBytes+int64(byteCount)
-	return nil
+	return err
 }
 
 // Release implements scan.Transport.
@@ -86,8 +85,9 @@ func (t *transport) Release(byteCount int) {
 // release requires job.mutex.
 func (t *transport) release(byteCount int64) {
 	j := t.counter.job
-	t.heldBytes, j.usedBytes = t.heldBytes-byteCount, j.usedBytes-byteCount
-	j.leasedBytes = j.lease.Shrink(max(j.usedBytes, admissionBytes))
+	t.heldBytes -= byteCount
+	j.usage.Free(byteCount)
+	j.usage.ShrinkLease(admissionBytes)
 }
 
 // LimitRetainedBytes implements scan.Transport. A count retains no content.

@@ -15,6 +15,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // The shares of memory_limit, in percent. The rest is for the garbage collector, connections and the program.
@@ -51,9 +53,9 @@ type Class int
 
 // The classes, in order of priority.
 const (
-	// Cheap pages fetch about as many rows as they deliver.
+	// Cheap pages fetch about as many rows as they deliver, whatever the size of those rows.
 	Cheap Class = iota
-	// Bulk pages scan, or have large rows.
+	// Bulk pages scan: they read many rows for each that they deliver.
 	Bulk
 	// Export leases last for a whole export.
 	Export
@@ -164,6 +166,7 @@ func (l *Limiter) Admit(ctx context.Context, accountID string, pageClass Class, 
 }
 
 func (l *Limiter) waitForAdmission(ctx context.Context, pending *waiter) (*Lease, error) {
+	startTime := time.Now()
 	timer := time.NewTimer(MaxWait)
 	defer timer.Stop()
 	select {
@@ -171,6 +174,7 @@ func (l *Limiter) waitForAdmission(ctx context.Context, pending *waiter) (*Lease
 	case <-timer.C:
 	case <-ctx.Done():
 	}
+	profile.GetPage(ctx).AddQueueTime(time.Since(startTime))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if pending.isAdmitted {

@@ -1,16 +1,20 @@
 package prefetch
 
-import "github.com/fedsearch/fedsearch/internal/engine/scan"
+import (
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
 
 const (
-	// requestOverheadBytes is a goroutine's stack and the state of a stream and its request.
+	// requestOverheadBytes is the goroutines' stacks and the state of a stream and its request.
 	requestOverheadBytes = 12 << 10
 	// largeReplyOverheadBytes is the buffers and the decompressor of a reply that takes many reads.
 	largeReplyOverheadBytes = 64 << 10
-	// largeReplyBytes is the size from which a reply counts as large.
-	largeReplyBytes = 32 << 10
-	// bulkPageBytes is the transfer from which a page is in the bulk class.
-	bulkPageBytes = 2 << 20
+
+	// A page is a scan if it reads minScanRowsPerMatch rows for each match, and at least minScanRowCount rows. The size of the rows
+	// plays no part: a page of large mails is a page.
+	minScanRowsPerMatch = 8
+	minScanRowCount     = 128
 )
 
 // Footprint predicts the memory that reading one source takes.
@@ -20,15 +24,26 @@ type Footprint struct {
 	RowsPerMatch float64
 }
 
-// estimateBytes returns the memory that reading rowCount rows holds, and the bytes that it transfers.
-func (f Footprint) estimateBytes(rowCount int64) (held, transferred int64) {
-	rowBytes, matchCount := f.RowSize.getBytes(), min(int64(float64(rowCount)/f.RowsPerMatch)+1, rowCount)
-	held = requestOverheadBytes + rowCount*scan.RowOverheadBytes + matchCount*(rowBytes+scan.MatchOverheadBytes)
-	if transferred = rowCount * rowBytes; transferred >= largeReplyBytes {
-		held += largeReplyOverheadBytes
+// cost is what reading some rows takes.
+type cost struct{ rowCount, matchCount, heldBytes int64 }
+
+func (c cost) add(other cost) cost {
+	return cost{rowCount: c.rowCount + other.rowCount, matchCount: c.matchCount + other.matchCount, heldBytes: c.heldBytes + other.heldBytes}
+}
+
+func (c cost) isScan() bool {
+	return c.rowCount >= max(minScanRowsPerMatch*c.matchCount, minScanRowCount)
+}
+
+func (f Footprint) estimateCost(rowCount int64) cost {
+	rowBytes := f.RowSize.GetBytes()
+	matchCount := min(int64(float64(rowCount)/f.RowsPerMatch)+1, rowCount)
+	heldBytes := requestOverheadBytes + rowCount*scan.RowOverheadBytes + matchCount*(rowBytes+scan.MatchOverheadBytes)
+	if rowCount*rowBytes >= policy.LargeReplyBytes {
+		heldBytes += largeReplyOverheadBytes
 	}
 	if rowBytes > largeReplyOverheadBytes {
-		held += 2 * rowBytes // A parser holds a whole row, in a buffer that doubles.
+		heldBytes += 2 * rowBytes // A parser holds a whole row, in a buffer that doubles.
 	}
-	return held, transferred
+	return cost{rowCount: rowCount, matchCount: matchCount, heldBytes: heldBytes}
 }

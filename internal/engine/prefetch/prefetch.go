@@ -53,14 +53,15 @@ type Prefetcher struct {
 	// slowestLatency is the greatest typical latency of the sources that the first forecast asked.
 	slowestLatency time.Duration
 
-	// lease is nil until the first call of Next.
+	// lease and usage are nil until the first call of Next.
 	lease *limiter.Lease
+	usage *limiter.Usage
 
 	// mutex guards the fields below and the queues of the workers.
-	mutex                                       sync.Mutex
-	leasedBytes, usedBytes, maxSpeculativeBytes int64
-	requestCount                                int
-	// consumedBytes is the part of usedBytes in batches that the merge has replaced.
+	mutex               sync.Mutex
+	maxSpeculativeBytes int64
+	requestCount        int
+	// consumedBytes is the memory of batches that the merge has replaced.
 	consumedBytes    int64
 	exportShareBytes int64
 	// hasPausedWorker is true if a worker was refused memory since the last call of resumeWorkers.
@@ -87,7 +88,8 @@ func (p *Prefetcher) Request(index int, demand position.Demand) {
 	current := p.workers[index]
 	if current == nil {
 		current = newWorker(p, index)
-		p.workers[index], p.demanded = current, append(p.demanded, current)
+		p.workers[index] = current
+		p.demanded = append(p.demanded, current)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -124,23 +126,26 @@ func (p *Prefetcher) resumeWorkers() {
 
 // admit leases the memory that the demands so far are expected to take, and starts to serve them.
 func (p *Prefetcher) admit() error {
-	heldBytes, transferredBytes, unmeasured := p.estimateFirstDemands()
+	total, unmeasured := p.estimateFirstDemands()
 	if len(unmeasured) > 0 {
 		waitUntilMeasured(p.ctx, unmeasured)
-		heldBytes, transferredBytes, _ = p.estimateFirstDemands()
+		total, _ = p.estimateFirstDemands()
 	}
 	pageClass := limiter.Cheap
+	heldBytes := min(total.heldBytes, maxPageSpeculationBytes)
 	if p.options.IsExport {
 		// An export holds its lease for minutes, so it is admitted with little and reads ahead with what is spare.
-		pageClass, heldBytes = limiter.Export, min(heldBytes, maxExportAdmissionBytes)
-	} else if transferredBytes >= bulkPageBytes {
+		pageClass = limiter.Export
+		heldBytes = min(heldBytes, maxExportAdmissionBytes)
+	} else if total.isScan() {
 		pageClass = limiter.Bulk
 	}
-	lease, err := p.options.Limiter.Admit(p.ctx, limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames), pageClass, limiter.PageOverheadBytes+min(heldBytes, maxPageSpeculationBytes))
+	lease, err := p.options.Limiter.Admit(p.ctx, limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames), pageClass, limiter.PageOverheadBytes+heldBytes)
 	if err != nil {
 		return err
 	}
-	p.lease, p.leasedBytes, p.usedBytes = lease, lease.GetSize(), limiter.PageOverheadBytes
+	p.lease = lease
+	p.usage = limiter.NewUsage(lease, limiter.PageOverheadBytes)
 	p.updateSpeculationLimit()
 	for _, first := range p.firstDemands {
 		p.Request(first.index, first.demand)
@@ -149,48 +154,46 @@ func (p *Prefetcher) admit() error {
 }
 
 // estimateFirstDemands also returns the row sizes that are still a guess, and sets slowestLatency.
-func (p *Prefetcher) estimateFirstDemands() (heldBytes, transferredBytes int64, unmeasured []*RowSize) {
+func (p *Prefetcher) estimateFirstDemands() (total cost, unmeasured []*RowSize) {
 	for _, first := range p.firstDemands {
 		if opened, err := p.options.OpenSource(first.index); err == nil {
 			if !opened.RowSize.isMeasured() {
 				unmeasured = append(unmeasured, opened.RowSize)
 			}
-			held, transferred := opened.estimateBytes(opened.Definition.EstimateRows(&opened.Position, first.demand.MinRows))
-			heldBytes, transferredBytes = heldBytes+held, transferredBytes+transferred
+			total = total.add(opened.estimateCost(opened.Definition.EstimateRows(&opened.Position, first.demand.MinRows)))
 			p.slowestLatency = max(p.slowestLatency, opened.Policy.GetLatency())
 		}
 	}
-	return heldBytes, transferredBytes, unmeasured
+	return total, unmeasured
 }
 
 // reserve accounts for byteCount bytes, and reports whether the lease has them. The caller holds the mutex.
 func (p *Prefetcher) reserve(byteCount int64, isNeeded bool) bool {
-	if missing := p.usedBytes + byteCount - p.leasedBytes; missing > 0 {
-		if !isNeeded && p.usedBytes+byteCount > p.maxSpeculativeBytes || !p.lease.Grow(missing, isNeeded) {
-			p.hasPausedWorker = true
-			return false
-		}
-		p.leasedBytes += missing
+	if isNeeded {
+		return p.usage.Reserve(byteCount) == nil
 	}
-	p.usedBytes += byteCount
-	return true
+	isReserved := p.usage.ReserveSpeculation(byteCount, p.maxSpeculativeBytes)
+	p.hasPausedWorker = p.hasPausedWorker || !isReserved
+	return isReserved
 }
 
 // ReleaseBatches returns the memory of the batches that the merge has left behind, whose rows the caller no longer holds,
 // and resumes the streams that had paused.
 func (p *Prefetcher) ReleaseBatches(hasRemainingRows func(index int) bool) {
+	if p.lease == nil {
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, current := range p.demanded {
 		if !hasRemainingRows(current.index) {
-			p.consumedBytes, current.currentBytes = p.consumedBytes+int64(current.currentBytes), 0
+			p.consumedBytes += int64(current.currentBytes)
+			current.currentBytes = 0
 		}
 	}
-	p.usedBytes, p.consumedBytes = p.usedBytes-p.consumedBytes, 0
-	if p.lease == nil {
-		return
-	}
-	p.leasedBytes = p.lease.Shrink(p.usedBytes)
+	p.usage.Free(p.consumedBytes)
+	p.consumedBytes = 0
+	p.usage.ShrinkLease(0)
 	p.updateSpeculationLimit()
 	p.hasPausedWorker = true // The bound on queued batches also pauses a worker.
 	p.resumeWorkers()

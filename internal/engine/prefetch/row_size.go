@@ -19,7 +19,7 @@ const (
 	maxProbeDuration = time.Second
 )
 
-// RowSize is a node's running average of one source's row size. It only sizes leases. The zero value is ready.
+// RowSize is a node's running average of one source's row size. It only sizes leases and the source's window. The zero value is ready.
 type RowSize struct {
 	average atomic.Int64
 	// weight is the number of rows that average stands for. It starts at zero, so the first reply replaces the guess.
@@ -32,7 +32,8 @@ type RowSize struct {
 	probeCount  atomic.Int64
 }
 
-func (r *RowSize) getBytes() int64 {
+// GetBytes returns the average, or a guess before the first row.
+func (r *RowSize) GetBytes() int64 {
 	if average := r.average.Load(); average > 0 {
 		return average
 	}
@@ -48,7 +49,7 @@ func (r *RowSize) addBatch(batch *position.Batch) {
 		return
 	}
 	weight := r.weight.Load()
-	byteCount, rowCount := r.getBytes()*weight, weight+int64(len(batch.Matches))
+	byteCount, rowCount := r.GetBytes()*weight, weight+int64(len(batch.Matches))
 	for index := range batch.Matches {
 		byteCount += int64(len(batch.Matches[index].Fields))
 	}

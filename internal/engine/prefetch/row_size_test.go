@@ -31,7 +31,7 @@ func TestBurstWaitsForTheFirstReplyOfEachSource(t *testing.T) {
 
 		answering.addBatch(&position.Batch{Matches: []position.Match{{Fields: make([]byte, 1<<20)}}})
 		synctest.Wait()
-		assert.EqualValues(t, 1<<20, answering.getBytes())
+		assert.EqualValues(t, 1<<20, answering.GetBytes())
 		assert.EqualValues(t, 2*maxProbeCount+5, startedCount.Load())
 
 		time.Sleep(maxProbeDuration)

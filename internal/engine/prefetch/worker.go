@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // maxQueuedBatches bounds how far a stream runs ahead of the merge, whatever memory there is.
@@ -32,9 +33,12 @@ type worker struct {
 	demands []position.Demand
 	batches []*position.Batch
 	// failure follows batches and is final.
-	failure                        error
-	isRunning, isWaitedFor, isBulk bool
-	wasWaitedFor                   bool
+	failure                error
+	isRunning, isWaitedFor bool
+	wasWaitedFor           bool
+	// class is that of the step in progress. finished counts the rows of the steps before it.
+	class    policy.Class
+	finished cost
 	// currentBytes is the memory of the batch that the merge is consuming.
 	currentBytes int
 	// creditBytes is the memory that was reserved for the step in progress and that its replies have yet to use.
@@ -49,7 +53,9 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 		return created
 	}
 	opened.Definition.IsOptional = prefetcher.options.AllowIncomplete
-	created.policy, created.footprint, created.hasTimedOut = opened.Policy, opened.Footprint, opened.HasTimedOut
+	created.policy = opened.Policy
+	created.footprint = opened.Footprint
+	created.hasTimedOut = opened.HasTimedOut
 	created.stream = scan.NewStream(opened.Definition, created, opened.Position, opened.Earliest)
 	return created
 }
@@ -73,16 +79,27 @@ func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
 	if w.failure != nil || len(w.demands) == 0 || len(w.batches) >= maxQueuedBatches || w.prefetcher.isFarEnoughAhead(w.batches) {
 		return position.Demand{}, false
 	}
-	held, transferred := w.footprint.estimateBytes(w.stream.EstimateNextRows(w.demands[0]))
-	held = w.prefetcher.limitStepBytes(held)
+	step := w.footprint.estimateCost(w.stream.EstimateNextRows(w.demands[0]))
+	held := w.prefetcher.limitStepBytes(step.heldBytes)
 	if !w.prefetcher.reserve(held, w.isNeeded()) {
 		if w.isNeeded() {
 			w.failure = limiter.ErrOverloaded
 		}
 		return position.Demand{}, false
 	}
-	w.creditBytes, w.isBulk = held-requestOverheadBytes, transferred >= largeReplyBytes
+	w.creditBytes = held - requestOverheadBytes
+	w.class = w.selectClass(step)
 	return w.demands[0], true
+}
+
+func (w *worker) selectClass(step cost) policy.Class {
+	switch {
+	case w.prefetcher.options.IsExport:
+		return policy.ClassBackground
+	case w.finished.add(step).isScan():
+		return policy.ClassScan
+	}
+	return policy.ClassPage
 }
 
 func (w *worker) isNeeded() bool { return w.isWaitedFor && len(w.batches) == 0 }
@@ -91,10 +108,11 @@ func (w *worker) run(demand position.Demand) {
 	for hasStep := true; hasStep; {
 		batch, err := w.readBatch(demand)
 		w.prefetcher.mutex.Lock()
-		w.prefetcher.usedBytes -= w.creditBytes + requestOverheadBytes
+		w.prefetcher.usage.Free(w.creditBytes + requestOverheadBytes)
 		w.creditBytes = 0
 		if err == nil {
 			w.batches = append(w.batches, batch)
+			w.finished = w.finished.add(cost{rowCount: int64(batch.CountRows()), matchCount: int64(len(batch.Matches))})
 		} else if !errors.Is(err, errShed) {
 			w.failure = err
 		}
@@ -112,7 +130,13 @@ func (w *worker) run(demand position.Demand) {
 
 func (w *worker) readBatch(demand position.Demand) (batch *position.Batch, err error) {
 	defer scan.RecoverPanic(&err)
-	if batch, err = w.stream.Next(w.prefetcher.ctx, demand); err == nil {
+	ctx := w.prefetcher.ctx
+	if names := w.prefetcher.options.SourceNames; names != nil {
+		ctx = profile.WithSource(ctx, names[w.index])
+	}
+	batch, err = w.stream.Next(ctx, demand)
+	if err == nil {
+		profile.FromContext(ctx).AddRows(batch.CountRows())
 		w.footprint.RowSize.addBatch(batch)
 	} else if failure, ok := errors.AsType[*source.Error](err); ok && !errors.As(err, new(executeError)) {
 		w.policy.RecordFailure(failure.Code)
@@ -141,7 +165,8 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 	}
 	batch := w.batches[0]
 	w.batches[0], w.batches = nil, w.batches[1:]
-	prefetcher.consumedBytes, w.currentBytes = prefetcher.consumedBytes+int64(w.currentBytes), batch.ByteCount
+	prefetcher.consumedBytes += int64(w.currentBytes)
+	w.currentBytes = batch.ByteCount
 	return batch, nil
 }
 
@@ -151,17 +176,15 @@ type executeError struct{ error }
 func (e executeError) Unwrap() error { return e.error }
 
 // Execute implements scan.Transport.
-func (w *worker) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
 	prefetcher := w.prefetcher
 	prefetcher.mutex.Lock()
 	prefetcher.requestCount++
-	class := policy.ClassPage
-	if w.isBulk {
-		class = policy.ClassScan
-	}
+	class := w.class
 	prefetcher.mutex.Unlock()
 	reply, err := policy.Execute(ctx, w.policy, policy.Call{
 		Caller: prefetcher.options.CallerID, Class: class, Needed: w.needed,
+		Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(w.footprint.RowSize.GetBytes()),
 		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.hasTimedOut,
 		Slack: max(prefetcher.slowestLatency-w.policy.GetLatency(), 0),
 	}, attempt)
@@ -188,9 +211,7 @@ func (w *worker) Reserve(byteCount int) error {
 
 // Release implements scan.Transport.
 func (w *worker) Release(byteCount int) {
-	w.prefetcher.mutex.Lock()
-	defer w.prefetcher.mutex.Unlock()
-	w.prefetcher.usedBytes -= int64(byteCount)
+	w.prefetcher.usage.Free(int64(byteCount))
 }
 
 // LimitRetainedBytes implements scan.Transport.

@@ -35,7 +35,7 @@ func TestHangingSourceIsRefusedQuicklyAfterTheFirstSecond(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			p := newTrainedPolicy(config.HedgingLate, roundTrip)
 			// A slow probe of an earlier outage does not delay the detection.
-			p.breaker.slowLatency.Store(int64(testTimeout))
+			p.breaker.probeLatency = testTimeout
 			outcomes := executeSteadily(t, p, call, newFakeSource(reply{latency: never}), 100*time.Millisecond, 200)
 			for _, result := range outcomes[10:] {
 				require.Equal(t, api.SourceTimeout, result.code)
@@ -53,7 +53,7 @@ func TestSlowQueriesKeepTheWholeTimeout(t *testing.T) {
 		call                       Call
 		callCount                  int
 	}{
-		"a few queries":          {isTrained: true, callCount: minOverdueCount - 1},
+		"a few queries":          {isTrained: true, callCount: minSampleCount - 1},
 		"one split scan":         {isTrained: true, call: Call{Class: ClassScan}, callCount: 30},
 		"beside prompt ones":     {isTrained: true, hasOtherTraffic: true, callCount: 30},
 		"the latency is unknown": {callCount: 30},
@@ -80,7 +80,7 @@ func TestSlowQueriesKeepTheWholeTimeout(t *testing.T) {
 func TestCancelledCallsAndIdleTimeAreNoHang(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, s := newTrainedPolicy(config.HedgingOff, roundTrip), newFakeSource(reply{latency: 3 * roundTrip})
-		for range 2 * minOverdueCount {
+		for range 2 * minSampleCount {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*roundTrip)
 			_, err := Execute(ctx, p, Call{}, s.fetch)
 			cancel()

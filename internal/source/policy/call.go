@@ -2,6 +2,9 @@ package policy
 
 import "time"
 
+// LargeReplyBytes is the size from which the transfer of a reply takes noticeable time and buffers.
+const LargeReplyBytes = 32 << 10
+
 // Class is the kind of work that a read belongs to. It does not depend on the size of the reply.
 type Class uint8
 
@@ -13,6 +16,7 @@ const (
 	ClassScan
 	// ClassBackground is an export or a count.
 	ClassBackground
+	classCount
 )
 
 // Call describes the purpose of one read.
@@ -20,8 +24,10 @@ type Call struct {
 	// Caller identifies the user. The source's queue serves the callers of one class in turn.
 	Caller string
 	Class  Class
-	// ExpectedBytes is the predicted size of the reply's rows, before compression. Zero stands for a small reply.
+	// ExpectedBytes is the predicted size of the reply's rows, before compression. It is zero if there is no prediction.
 	ExpectedBytes int
+	// Sequence orders the reads that one stream offers together. It is 0 for the read that the stream waits for.
+	Sequence int
 	// Needed is closed once the merge waits for this read; until then it is speculation. nil means needed.
 	Needed <-chan struct{}
 	// AllowIncomplete says that the page can go on without this source.
@@ -30,15 +36,11 @@ type Call struct {
 	HasTimedOut bool
 	// Slack is the page's slowest expected latency minus this source's: how long a hedge can wait for free.
 	Slack time.Duration
-	// IsLastAttempt says that another node has spent the read's retries and its hedge, so it is sent only once.
-	IsLastAttempt bool
-	// OnStall, if set, is called at most once, when the read has been sent and the source has been silent for much longer
-	// than usual, and at the latest after half the timeout. It must not block.
-	OnStall func()
-
-	// isProbe exempts the call from being cancelled while the source hangs.
-	isProbe bool
 }
 
 // IsBulk reports whether the read yields to pages.
 func (c *Call) IsBulk() bool { return c.Class != ClassPage }
+
+func (c *Call) expectsLargeReply() bool {
+	return c.ExpectedBytes >= LargeReplyBytes || c.ExpectedBytes == 0 && c.IsBulk()
+}

@@ -2,35 +2,28 @@ package policy
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+// openedContent is the result of an attempt of OpenContent.
+type openedContent struct{ *source.Content }
+
+// Release closes content that is not returned.
+func (c openedContent) Release() { _ = c.Body.Close() }
+
 // OpenContent opens the content of a row under p. The timeout bounds the opening, and ctx the reads of the body.
 func OpenContent(ctx context.Context, p *Policy, call Call, reader source.RecordReader, id string) (*source.Content, error) {
-	// opened is the one content that is returned. That of any other attempt is closed.
-	var opened atomic.Pointer[source.Content]
-	content, err := Execute(ctx, p, call, func(attemptContext context.Context) (*source.Content, error) {
+	opened, err := Execute(ctx, p, call, func(attemptContext context.Context) (openedContent, error) {
 		bodyContext, cancel := context.WithCancel(context.WithoutCancel(attemptContext))
 		context.AfterFunc(ctx, cancel)
 		detach := context.AfterFunc(attemptContext, cancel)
+		defer detach()
 		content, err := reader.OpenContent(bodyContext, id)
-		isLive := detach()
 		if err != nil {
 			cancel()
-			return nil, err
 		}
-		if isLive && opened.CompareAndSwap(nil, content) {
-			return content, nil
-		}
-		cancel()
-		_ = content.Body.Close()
-		<-attemptContext.Done()
-		return nil, attemptContext.Err()
+		return openedContent{content}, err
 	})
-	if unused := opened.Swap(new(source.Content)); err != nil && unused != nil {
-		_ = unused.Body.Close()
-	}
-	return content, err
+	return opened.Content, err
 }

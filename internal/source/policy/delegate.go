@@ -54,7 +54,7 @@ func executeDelegated[T any](ctx context.Context, p *Policy, call Call, attempt 
 			start := time.Now()
 			value, err := Execute(context.WithValue(ctx, directKey{}, true), direct, call, attempt)
 			if err == nil {
-				p.selectEstimator(call).addSample(time.Since(start))
+				p.selectEstimator(call).AddSample(time.Since(start))
 			}
 			if err == nil || !p.bypass.ShouldAskOwner(err) {
 				return value, err
@@ -66,7 +66,7 @@ func executeDelegated[T any](ctx context.Context, p *Policy, call Call, attempt 
 		start := time.Now()
 		value, err := attempt(callContext)
 		if err == nil {
-			p.selectEstimator(call).addSample(time.Since(start))
+			p.selectEstimator(call).AddSample(time.Since(start))
 			return value, nil
 		}
 		repeat, isRepeat := errors.AsType[*RepeatError](err)

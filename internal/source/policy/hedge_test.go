@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -30,7 +31,7 @@ func TestHedgeTiming(t *testing.T) {
 		"on time":          {config.HedgingLate, Call{}, []reply{normal}, roundTrip, 1},
 		"off":              {config.HedgingOff, Call{}, []reply{lost, normal}, lost.latency, 1},
 		"late":             {config.HedgingLate, Call{}, []reply{lost, normal}, overdue + roundTrip, 2},
-		"lost twice":       {config.HedgingLate, Call{}, []reply{lost, lost, normal}, 2*overdue + roundTrip, 3},
+		"lost twice":       {config.HedgingLate, Call{}, []reply{lost, lost, normal}, lost.latency, 2},
 		"bulk":             {config.HedgingEarly, Call{Class: ClassScan}, []reply{lost, normal}, farOverdueFactor*overdue + roundTrip, 2},
 		"early":            {config.HedgingEarly, Call{}, []reply{lost, normal}, roundTrip, 2},
 		"early with slack": {config.HedgingEarly, Call{Slack: overdue}, []reply{normal}, roundTrip, 1},
@@ -49,6 +50,7 @@ func TestHedgesStayWithinTheBudgetWhenTheSourceStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newFakeSource(reply{latency: 2 * time.Second})
 		executeConcurrently(t, newTrainedPolicy(config.HedgingLate, roundTrip), Call{}, s, 1000)
+		time.Sleep(testTimeout)
 		assert.EqualValues(t, 1000+hedgeBurst, s.requestCount.Load())
 	})
 }
@@ -105,7 +107,7 @@ func simulatePages(t *testing.T, hedging config.Hedging, model linkModel, pageCo
 		indexes := random.Perm(sourceCount)[:sourcesPerPage]
 		var calls sync.WaitGroup
 		for _, index := range indexes {
-			draws := make(chan time.Duration, 2+maxHedgeCount)
+			draws := make(chan time.Duration, 4)
 			for range cap(draws) {
 				draws <- model.drawLatency(random, getRoundTrip(index))
 			}
@@ -113,7 +115,7 @@ func simulatePages(t *testing.T, hedging config.Hedging, model linkModel, pageCo
 			calls.Go(func() {
 				_, err := Execute(t.Context(), policies[index], call, func(ctx context.Context) (bool, error) {
 					requestCount.Add(1)
-					return sleep(ctx, <-draws, nil), ctx.Err()
+					return true, sleep.For(ctx, <-draws)
 				})
 				assert.NoError(t, err)
 			})

@@ -37,7 +37,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		hedges:    newCounter("hedges_total", "Duplicates of a request that had not failed."),
 		hedgeWins: newCounter("hedge_wins_total", "Calls that a hedge answered."),
 		inFlight:  newGauge("requests_in_flight", "Requests sent and not yet answered."),
-		queued:    newGauge("requests_queued", "Requests that wait for this node's share of the source's limits."),
+		queued:    newGauge("requests_queued", "Requests that wait for the source's limits, its window or the end of a pause."),
 		latency: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    prefix + "request_duration_seconds",
 			Help:    "Latency of successful requests.",

@@ -1,5 +1,12 @@
-// Package policy decides when a request to a source is sent, repeated and abandoned. It applies the timeout,
-// retries, hedging, the node's share of the source's limits, backoff and the circuit breaker to any connector.
+// Package policy is the scheduler of one source. It decides when a read is sent, repeated and abandoned, but never
+// which reads are made.
+//
+// Invariant: a source that can make progress does, and a page never waits in this package behind bulk work.
+//
+// A read waits in one queue (queue.go) until the request rate (quota.go), the concurrency limit and, for bulk work,
+// the window of bytes (window.go) admit it. It then has one timeout, which counts only the source's silence
+// (exchange.go), one hedge (hedge.go) and one retry budget (read.go). While the source hangs, the breaker
+// (breaker.go) shortens the timeout.
 package policy
 
 import (
@@ -8,12 +15,16 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/latency"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// Policy holds what one node knows about one source. It is safe for concurrent use and owns no goroutine.
+// Policy holds what one node knows about one source. It is safe for concurrent use.
 type Policy struct {
+	// AcquirePermit, if set before the first call, is asked before each attempt that the queue has admitted. The timeout is
+	// suspended while it waits.
+	AcquirePermit func(context.Context, Call) (release func(), err error)
 	// OnStall, if set before the first call, runs when the source has been silent for half the time that makes a hang.
 	OnStall func()
 
@@ -25,13 +36,10 @@ type Policy struct {
 	isDelegated bool
 	bypass      Bypass
 
-	queue    *admissionQueue
-	bulkGate *bulkGate
-	backoff  backoff
-	breaker  breaker
-
-	// Bulk requests move far more bytes than cheap ones, so each class has its own estimate.
-	cheapLatency, bulkLatency latencyEstimator
+	queue   *queue
+	breaker breaker
+	// A large reply takes longer than a small one, so each size has its own estimate.
+	smallLatency, largeLatency latency.Estimator
 
 	retryBudget, hedgeBudget, spuriousHedgeBudget *budget
 }
@@ -44,8 +52,7 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 		hedging:             settings.Hedging,
 		limits:              settings.Limits,
 		metrics:             sourceMetrics,
-		queue:               newAdmissionQueue(settings.Limits, environment.FleetSize, sourceMetrics.queued),
-		bulkGate:            newBulkGate(sourceMetrics.queued),
+		queue:               newQueue(settings.Limits, environment, sourceMetrics.queued),
 		retryBudget:         newBudget(retryRatio, retryBurst),
 		hedgeBudget:         newBudget(hedgeRatio, hedgeBurst),
 		spuriousHedgeBudget: newBudget(spuriousHedgeRatio, spuriousHedgeBurst),
@@ -54,82 +61,66 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 
 // Execute calls attempt until one call succeeds or the policy gives up.
 //
-// attempt must return promptly once its context is done. Attempts may run concurrently, and a hedge or a
-// breaker probe may outlive Execute, so each must write only to state of its own. The results of attempts that
-// lose are dropped.
+// The context of attempt has a source.Monitor and no deadline, and attempt must return promptly once it is done. Attempts
+// run on goroutines of their own and may outlive Execute, so each must write only to state of its own. If T has a method
+// Release, Execute calls it on each successful result that it does not return.
 //
 // The error is ctx.Err() if ctx ended the call. Otherwise it is a *source.Error, or an error of another type
 // that attempt returned, which is never retried.
 func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
-	var value T
-	var err error
-	switch {
-	case p.isDelegated:
+	if p.isDelegated {
 		return executeDelegated(ctx, p, call, attempt)
-	case p.breaker.isHanging() || call.AllowIncomplete && (call.HasTimedOut || p.breaker.isOpen.Load()):
-		value, err = executeSuspect(ctx, p, call, attempt)
-	default:
-		value, err = executeWithRetries(ctx, p, call, p.timeout, attempt)
 	}
-	if failure, ok := errors.AsType[*source.Error](err); ok {
+	pending := &read{policy: p, call: call, attempt: func(ctx context.Context) (any, error) { return attempt(ctx) }}
+	outcome := pending.run(ctx)
+	if failure, isFailure := errors.AsType[*source.Error](outcome.err); isFailure {
 		p.RecordFailure(failure.Code)
 	}
-	return value, err
+	value, _ := outcome.value.(T)
+	return value, outcome.err
+}
+
+// Acquire waits until the queue admits one request that another node sends. The caller calls release once, when that
+// request has ended.
+func (p *Policy) Acquire(ctx context.Context, call Call) (release func(), err error) {
+	admitted, err := p.queue.acquire(ctx, &call, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	return func() { p.queue.release(admitted, observation{}) }, nil
 }
 
 // GetLatency returns the median latency of recent requests, or 0 if none has succeeded.
 func (p *Policy) GetLatency() time.Duration {
-	if median := p.cheapLatency.getEstimate().median; median > 0 {
+	if median := p.smallLatency.GetEstimate().Median; median > 0 {
 		return median
 	}
-	return p.bulkLatency.getEstimate().median
+	return p.largeLatency.GetEstimate().Median
 }
 
 // GetDeclaredLimits returns the source's configured limits, which are the same on every node.
 func (p *Policy) GetDeclaredLimits() config.Limits { return p.limits }
+
+// IsYielding reports whether reads are waiting in the queue.
+func (p *Policy) IsYielding() bool {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	return p.queue.waiterCount > 0
+}
 
 // RecordFailure counts a fault that was found outside Execute.
 func (p *Policy) RecordFailure(code api.SourceCode) {
 	p.metrics.failures.WithLabelValues(string(code)).Inc()
 }
 
-func (p *Policy) selectEstimator(call Call) *latencyEstimator {
-	if call.IsBulk() {
-		return &p.bulkLatency
+func (p *Policy) selectEstimator(call Call) *latency.Estimator {
+	if call.expectsLargeReply() {
+		return &p.largeLatency
 	}
-	return &p.cheapLatency
+	return &p.smallLatency
 }
 
 func hasCode(err error, code api.SourceCode) bool {
 	failure, isFailure := errors.AsType[*source.Error](err)
 	return isFailure && failure.Code == code
-}
-
-// runAttempt sends one request that the queue has admitted, and learns from its outcome.
-func runAttempt[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
-	p.metrics.requests.Inc()
-	p.metrics.inFlight.Inc()
-	start := time.Now()
-	defer func() {
-		p.metrics.inFlight.Dec()
-		p.queue.release(start)
-	}()
-
-	value, err := attempt(ctx)
-	// An attempt that rejects the rows, or that outlives the memory of its page, has still received a reply.
-	if err == nil || ctx.Err() == nil && !hasCode(err, api.SourceTimeout) {
-		p.breaker.recordReply()
-	}
-	if err == nil {
-		latency := time.Since(start)
-		p.metrics.latency.Observe(latency.Seconds())
-		p.selectEstimator(call).addSample(latency)
-		p.backoff.recordSuccess(start)
-		if !call.IsBulk() {
-			p.bulkGate.adjust(p.cheapLatency.getEstimate())
-		}
-	} else if failure, ok := errors.AsType[*source.Error](err); ok {
-		p.backoff.recordFailure(failure)
-	}
-	return value, err
 }

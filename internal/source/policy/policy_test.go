@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -43,8 +44,8 @@ func newFakeSource(replies ...reply) *fakeSource { return &fakeSource{replies: r
 func (s *fakeSource) fetch(ctx context.Context) (int, error) {
 	index := int(s.requestCount.Add(1)) - 1
 	next := s.replies[min(index, len(s.replies)-1)]
-	if !sleep(ctx, next.latency, nil) {
-		return 0, ctx.Err()
+	if err := sleep.For(ctx, next.latency); err != nil {
+		return 0, err
 	}
 	return index, next.err
 }
@@ -53,12 +54,12 @@ func newPolicy(settings config.Source, fleetSize int) *Policy {
 	return New(&settings, source.Environment{FleetSize: fleetSize, Timeout: testTimeout}, NewMetrics(prometheus.NewRegistry()))
 }
 
-// newTrainedPolicy returns a policy that has learnt the latency of cheap and of bulk requests.
+// newTrainedPolicy returns a policy that has learnt the latency of small and of large replies.
 func newTrainedPolicy(hedging config.Hedging, latency time.Duration) *Policy {
 	p := newPolicy(config.Source{Hedging: hedging}, 1)
-	for range latencyWindowSize {
-		p.cheapLatency.addSample(latency)
-		p.bulkLatency.addSample(latency)
+	for range 64 {
+		p.smallLatency.AddSample(latency)
+		p.largeLatency.AddSample(latency)
 	}
 	return p
 }
@@ -103,6 +104,7 @@ func TestTimeoutCoversAllAttempts(t *testing.T) {
 		assert.Equal(t, 2.0, testutil.ToFloat64(p.metrics.requests))
 		assert.Equal(t, 1.0, testutil.ToFloat64(p.metrics.retries))
 		assert.Equal(t, 1.0, testutil.ToFloat64(p.metrics.failures.WithLabelValues("timeout")))
+		synctest.Wait()
 		assert.Zero(t, testutil.ToFloat64(p.metrics.inFlight))
 	})
 }
@@ -114,7 +116,7 @@ func TestCancellationIsNotAFailureOfTheSource(t *testing.T) {
 		defer cancel()
 		_, err := Execute(ctx, p, Call{}, newFakeSource(reply{latency: never}).fetch)
 		assert.Equal(t, context.DeadlineExceeded, err)
-		assert.False(t, p.breaker.isOpen.Load())
+		assert.False(t, p.breaker.hasTimedOut())
 	})
 }
 
@@ -179,13 +181,13 @@ func TestLongRetryAfterFailsAtOnceAndIsProbed(t *testing.T) {
 		assert.Equal(t, outcome{api.SourceRateLimited, 0}, execute(t, p, Call{AllowIncomplete: true}, s))
 
 		for _, result := range executeConcurrently(t, p, Call{}, s, 10) {
-			assert.Equal(t, outcome{api.SourceRateLimited, backoffProbeInterval + roundTrip}, result)
+			assert.Equal(t, outcome{api.SourceRateLimited, probeInterval + roundTrip}, result)
 		}
 		assert.EqualValues(t, 2, s.requestCount.Load(), "ten calls share one probe")
 
 		for _, result := range executeConcurrently(t, p, Call{}, s, 10) {
 			assert.Empty(t, result.code)
-			assert.LessOrEqual(t, result.elapsed, backoffProbeInterval+2*roundTrip)
+			assert.LessOrEqual(t, result.elapsed, probeInterval+2*roundTrip)
 		}
 	})
 }
@@ -203,7 +205,7 @@ func TestBreakerShortensOnlyCallsThatAllowIncomplete(t *testing.T) {
 		assert.Equal(t, 1.0, testutil.ToFloat64(p.metrics.inFlight), "only the probe continues")
 
 		assert.Equal(t, outcome{elapsed: roundTrip}, execute(t, p, optional, newFakeSource(reply{latency: roundTrip})))
-		assert.False(t, p.breaker.isOpen.Load())
+		assert.False(t, p.breaker.hasTimedOut())
 		time.Sleep(testTimeout)
 	})
 }

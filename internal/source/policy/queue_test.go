@@ -44,7 +44,8 @@ func TestLimitsAreDividedByFleetSize(t *testing.T) {
 // recordGrantOrder queues calls behind a busy slot, runs whileQueued, and returns the callers in the order served.
 func recordGrantOrder(t *testing.T, whileQueued func(), calls ...Call) string {
 	p := newPolicy(config.Source{Limits: config.Limits{MaxConcurrency: 1}}, 1)
-	require.True(t, p.queue.tryAcquire())
+	release, err := p.Acquire(t.Context(), Call{})
+	require.NoError(t, err)
 	var order strings.Builder
 	var waiters sync.WaitGroup
 	for _, call := range calls {
@@ -56,7 +57,7 @@ func recordGrantOrder(t *testing.T, whileQueued func(), calls ...Call) string {
 	}
 	whileQueued()
 	synctest.Wait()
-	p.queue.release(time.Now())
+	release()
 	waiters.Wait()
 	return order.String()
 }
@@ -65,25 +66,26 @@ func TestQueueOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b, bulk := Call{Caller: "a"}, Call{Caller: "b"}, Call{Caller: "B", Class: ClassScan}
 		assert.Equal(t, "ababaa", recordGrantOrder(t, func() {}, a, a, a, a, b, b), "callers alternate")
-		assert.Equal(t, "aaaBaaaBa", recordGrantOrder(t, func() {}, append([]Call{bulk, bulk}, slices.Repeat([]Call{a}, 7)...)...))
+		assert.Equal(t, "aaaaaaaBaaaaaaaBa", recordGrantOrder(t, func() {}, append([]Call{bulk, bulk}, slices.Repeat([]Call{a}, 15)...)...))
 
 		needed := make(chan struct{})
 		speculative, promoted := Call{Caller: "s", Needed: make(chan struct{})}, Call{Caller: "p", Needed: needed}
-		assert.Equal(t, "pBs", recordGrantOrder(t, func() { close(needed) }, speculative, promoted, bulk))
+		assert.Equal(t, "psB", recordGrantOrder(t, func() { close(needed) }, speculative, promoted, bulk))
 	})
 }
 
 func TestWaitersThatLeaveFreeTheirPosition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, s := newPolicy(config.Source{Limits: config.Limits{MaxConcurrency: 1}}, 1), newFakeSource(reply{})
-		require.True(t, p.queue.tryAcquire())
+		release, err := p.Acquire(t.Context(), Call{})
+		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Second, cancel)
-		_, err := Execute(ctx, p, Call{}, s.fetch)
+		_, err = Execute(ctx, p, Call{}, s.fetch)
 		require.ErrorIs(t, err, context.Canceled)
 		assert.Equal(t, outcome{api.SourceRateLimited, testTimeout}, execute(t, p, Call{}, s))
 
-		p.queue.release(time.Now())
+		release()
 		assert.Equal(t, outcome{}, execute(t, p, Call{}, s))
 		assert.EqualValues(t, 1, s.requestCount.Load())
 	})

@@ -1,0 +1,62 @@
+package limiter
+
+import "sync"
+
+// Usage tracks how much of a lease is in use, and grows the lease when that is all of it. Bytes that are freed stay in the lease for
+// the next reply, so most calls do not reach the Limiter. It is safe for concurrent use, and nothing else may resize its lease.
+type Usage struct {
+	lease *Lease
+
+	mutex                  sync.Mutex
+	usedBytes, leasedBytes int64
+}
+
+// NewUsage returns the usage of lease, of which usedBytes are in use already.
+func NewUsage(lease *Lease, usedBytes int64) *Usage {
+	return &Usage{lease: lease, usedBytes: usedBytes, leasedBytes: lease.GetSize()}
+}
+
+// Reserve accounts for byteCount bytes that the holder of the lease waits for. It returns ErrOverloaded if the lease cannot grow.
+func (u *Usage) Reserve(byteCount int64) error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	isReserved := u.add(byteCount, true)
+	if !isReserved {
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// ReserveSpeculation accounts for byteCount bytes that nobody waits for yet, and reports whether it could. The lease does not grow
+// beyond maxLeaseBytes for them.
+func (u *Usage) ReserveSpeculation(byteCount, maxLeaseBytes int64) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.usedBytes+byteCount <= max(maxLeaseBytes, u.leasedBytes) && u.add(byteCount, false)
+}
+
+func (u *Usage) add(byteCount int64, isNeeded bool) bool {
+	if missingBytes := u.usedBytes + byteCount - u.leasedBytes; missingBytes > 0 {
+		hasGrown := u.lease.Grow(missingBytes, isNeeded)
+		if !hasGrown {
+			return false
+		}
+		u.leasedBytes += missingBytes
+	}
+	u.usedBytes += byteCount
+	return true
+}
+
+// Free ends the use of byteCount bytes that were reserved.
+func (u *Usage) Free(byteCount int64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.usedBytes -= byteCount
+}
+
+// ShrinkLease returns the unused part of the lease to the Limiter, but keeps minBytes.
+func (u *Usage) ShrinkLease(minBytes int64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.leasedBytes = u.lease.Shrink(max(u.usedBytes, minBytes))
+}

@@ -1,0 +1,179 @@
+package policy
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// checkInterval separates the checks of an overdue request. A check adds the interval to the silence, and not the time that
+	// has passed, so time for which this process was paused or had no CPU does not count against the source.
+	checkInterval = 50 * time.Millisecond
+	// minBytesPerSecond is the slowest delivery that is not silence.
+	minBytesPerSecond = 1 << 10
+)
+
+// exchange is one attempt of a read and its hedge, from sending to a result or the timeout. One goroutine at a time uses it.
+type exchange struct {
+	*read
+	// ctx is the context of the requests. It does not end with the caller's, so that a probe can outlive the caller.
+	ctx     context.Context //nolint:containedctx // An exchange lives for one request.
+	cancel  context.CancelFunc
+	results chan result
+
+	original, hedge *request
+	runningCount    int
+	// failure is the original's, while the hedge is still running.
+	failure result
+	plan    hedgePlan
+
+	// age is the sum of the intervals that have passed.
+	age, overdueDelay time.Duration
+	// sourceSilence is the time for which the source has sent nothing to any request. seen is its state at the last check.
+	sourceSilence time.Duration
+	seen          replyLog
+	// silentProgress and silentSourceBytes are the counts at the start of read.silence.
+	silentProgress     progress
+	silentSourceBytes  int64
+	isCounted, isProbe bool
+}
+
+// runExchange sends a request that the queue has admitted, and waits for its result.
+func (r *read) runExchange(ctx context.Context, admitted grant) result {
+	p := r.policy
+	x := &exchange{read: r, results: make(chan result), plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
+	x.silentSourceBytes = x.seen.byteCount
+	x.ctx, x.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	x.original = x.startRequest(admitted, false)
+	if x.plan.isEarly {
+		x.startHedge()
+	}
+	outcome, hasExpired := x.wait(ctx)
+	if hasExpired && x.silence < p.timeout {
+		x.isProbe = p.breaker.startProbe()
+	}
+	if x.isProbe {
+		go x.runProbe()
+	} else {
+		x.cancel()
+	}
+	return outcome
+}
+
+func (x *exchange) startRequest(admitted grant, isHedge bool) *request {
+	started := &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time}
+	x.runningCount++
+	go func() {
+		outcome := started.run(x.ctx)
+		select {
+		case x.results <- outcome:
+		case <-x.ctx.Done():
+			outcome.release()
+		}
+	}()
+	return started
+}
+
+// runProbe gives a request the whole timeout after its caller has left, to learn whether the source is merely slow.
+func (x *exchange) runProbe() {
+	defer x.cancel()
+	outcome, _ := x.wait(context.Background())
+	outcome.release()
+	x.policy.finishProbe(time.Since(x.original.grant.time), outcome.err)
+}
+
+// wait returns the first success, or else the failure of the original request.
+func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
+	interval := x.getInterval()
+	dueTime := time.Now().Add(interval)
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return result{err: ctx.Err()}, false
+		case outcome := <-x.results:
+			x.runningCount--
+			if outcome.err == nil {
+				x.evaluateHedge(outcome)
+				return outcome, false
+			}
+			if !outcome.isHedge {
+				x.failure = outcome
+			}
+			if x.runningCount == 0 || x.failure.err != nil && !IsTransient(x.failure.err) {
+				x.measureSilence(interval - max(time.Until(dueTime), 0))
+				return x.failure, false
+			}
+		case <-timer.C:
+			// Yielding puts this goroutine behind any reply that has arrived, and makes the lag include the run queue.
+			runtime.Gosched()
+			x.measureSilence(interval)
+			if x.hasExpired() {
+				return result{err: source.Errorf(api.SourceTimeout, "the source was silent, or sent less than %d bytes/s, for %v",
+					minBytesPerSecond, x.silence.Round(time.Millisecond))}, true
+			}
+			x.hedgeIfDue(time.Since(dueTime))
+			interval = x.getInterval()
+			dueTime = time.Now().Add(interval)
+			timer.Reset(interval)
+		}
+	}
+}
+
+// getInterval returns the time until the next check. A request that is answered as usual needs none.
+func (x *exchange) getInterval() time.Duration {
+	interval := checkInterval
+	if x.age < x.overdueDelay {
+		interval = min(x.overdueDelay-x.age, x.policy.timeout/hangTimeoutDivisor)
+	}
+	if x.age < x.plan.delay {
+		interval = min(interval, x.plan.delay-x.age)
+	}
+	return max(min(interval, x.policy.timeout-x.silence), time.Millisecond)
+}
+
+// measureSilence accounts for an interval that has passed.
+func (x *exchange) measureSilence(interval time.Duration) {
+	x.age += interval
+	current := x.original.getProgress()
+	current.byteCount += x.hedge.getProgress().byteCount
+	replies := x.policy.breaker.getReplyLog()
+
+	x.sourceSilence += interval
+	if replies.eventCount != x.seen.eventCount || current.isQueued || current.isSuspended {
+		x.sourceSilence = 0
+		x.isCounted = false
+	}
+	x.seen = replies
+	switch {
+	case current.isQueued:
+	case current.isSuspended:
+		// The connection that it waits for may be held by a request of the same attempt that hangs.
+		x.silence += interval / queueTimeoutFactor
+	default:
+		x.silence += interval
+	}
+
+	byteCount := current.byteCount - x.silentProgress.byteCount
+	if replies.lastSendTime.Sub(x.original.grant.time) < minOverdueDelay {
+		// The reply is behind earlier ones that are still arriving, in a queue that this node has built. Requests that are sent
+		// at about the same time reach that queue in any order.
+		byteCount = replies.byteCount - x.silentSourceBytes
+	}
+	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || current.continuationCount > x.silentProgress.continuationCount {
+		x.silence = 0
+		x.silentProgress = current
+		x.silentSourceBytes = replies.byteCount
+	}
+}
+
+// hasExpired reports whether the timeout has passed, or the short timeout where the breaker allows it.
+func (x *exchange) hasExpired() bool {
+	isCutShort := x.sourceSilence >= x.overdueDelay && x.checkBreaker()
+	return x.silence >= x.policy.timeout || isCutShort && !x.isProbe
+}

@@ -1,0 +1,253 @@
+package policy
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/fairqueue"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
+)
+
+const (
+	// maxSkipCount is how many requests of higher classes may pass a waiting class before it gets one, so that none starves.
+	maxSkipCount = 7
+	// queueTimeoutFactor times the timeout bounds the waits that are normal under load: that of a scan in the queue, and that of a
+	// connector for a connection.
+	queueTimeoutFactor = 6
+	// untilRelease is a delay that the end of a request ends, and time does not.
+	untilRelease = time.Duration(math.MaxInt64)
+)
+
+// urgency orders the waiters of one class.
+type urgency int
+
+const (
+	// urgencyContinuation is a further request of an attempt in flight. It needs only the request rate.
+	urgencyContinuation urgency = iota
+	urgencyNeeded
+	urgencySpeculative
+	urgencyCount
+)
+
+// queue admits the requests to one source: by class, then by urgency, then callers in turn.
+type queue struct {
+	// slotCount is this node's share of max_concurrency, rounded down so that the fleet never exceeds the limit.
+	slotCount int
+	// idleFactor realizes a share below one slot as a duty cycle: after a request, the slot stays idle for
+	// idleFactor times its duration. The fleet then keeps the limit on average only.
+	idleFactor  float64
+	timeout     time.Duration
+	queuedGauge prometheus.Gauge
+
+	mutex                        sync.Mutex
+	quota                        quota
+	window                       window
+	activeCount, activeBulkCount int
+	idleEndTime                  time.Time
+	waiters                      [classCount][urgencyCount]fairqueue.Queue[*waiter]
+	waiterCount                  int
+	skipCounts                   [classCount]int
+	timer                        *time.Timer
+}
+
+// grant is the admission of one request.
+type grant struct {
+	time  time.Time
+	class Class
+	// byteCount is the part of the window that it holds. precedingBytes were in flight before it: of all bulk
+	// work, or for a page, of background work.
+	byteCount, precedingBytes int
+}
+
+// observation is what a request revealed about the source. The zero value is nothing.
+type observation struct {
+	isSuccess      bool
+	firstByteDelay time.Duration
+	failure        *source.Error
+	// lastSendTime is when the attempt sent its last request.
+	lastSendTime time.Time
+}
+
+type waiter struct {
+	call  *Call
+	rank  int64
+	entry *fairqueue.Entry[*waiter]
+	// done is closed once grant or err is set.
+	done  chan struct{}
+	grant grant
+	err   error
+}
+
+func newQueue(limits config.Limits, environment source.Environment, queuedGauge prometheus.Gauge) *queue {
+	fleetSize := max(environment.FleetSize, 1)
+	q := &queue{
+		slotCount: math.MaxInt, timeout: environment.Timeout, queuedGauge: queuedGauge,
+		quota: newQuota(limits.RequestsPerSecond, fleetSize, environment.Timeout), window: window{sizeBytes: initialWindowBytes},
+	}
+	if limits.MaxConcurrency > 0 {
+		q.slotCount = max(limits.MaxConcurrency/fleetSize, 1)
+		q.idleFactor = max(float64(fleetSize)/float64(limits.MaxConcurrency)-1, 0)
+	}
+	return q
+}
+
+// tryAcquire admits a request that must not wait or displace another.
+func (q *queue) tryAcquire(call *Call) (grant, bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	if q.quota.refusal != nil || !q.canAdmitAtOnce(call.Class, urgencyNeeded, now) {
+		return grant{}, false
+	}
+	return q.admit(call, urgencyNeeded, now), true
+}
+
+// acquire waits until a read that was first offered at offerTime may be sent. The caller passes the grant to release.
+func (q *queue) acquire(ctx context.Context, call *Call, offerTime time.Time) (grant, error) {
+	if call.Needed != nil {
+		return q.wait(ctx, call, urgencySpeculative, offerTime)
+	}
+	return q.wait(ctx, call, urgencyNeeded, offerTime)
+}
+
+func (q *queue) wait(ctx context.Context, call *Call, level urgency, offerTime time.Time) (grant, error) {
+	if ctx.Err() != nil {
+		return grant{}, ctx.Err()
+	}
+	q.mutex.Lock()
+	now := time.Now()
+	switch {
+	case q.canAdmitAtOnce(call.Class, level, now):
+		defer q.mutex.Unlock()
+		return q.admit(call, level, now), nil
+	case call.AllowIncomplete && q.quota.isBlocked(now):
+		defer q.mutex.Unlock()
+		return grant{}, q.quota.refusal
+	}
+	// The reads of a stream arrive from goroutines, within about a millisecond but in any order.
+	rankTime := offerTime.Add(time.Duration(call.Sequence) * time.Millisecond)
+	pending := &waiter{call: call, rank: rankTime.UnixNano(), done: make(chan struct{})}
+	q.insert(pending, level)
+	q.waiterCount++
+	q.dispatch(now)
+	q.mutex.Unlock()
+
+	q.queuedGauge.Inc()
+	defer q.queuedGauge.Dec()
+	defer profile.FromContext(ctx).StartQueue().End()
+	q.waitUntilDone(ctx, pending, level)
+	return pending.grant, pending.err
+}
+
+// waitUntilDone counts the time in ticks, so that a pause of this process does not count.
+func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgency) {
+	const ticksPerTimeout = 10
+	var needed <-chan struct{}
+	if level == urgencySpeculative {
+		needed = pending.call.Needed
+	}
+	ticker := time.NewTicker(max(q.timeout/ticksPerTimeout, 1))
+	defer ticker.Stop()
+	maxTickCount := ticksPerTimeout * getQueueTimeoutFactor(pending.call, level)
+	for tickCount := 0; ; {
+		select {
+		case <-pending.done:
+			return
+		case <-needed:
+			needed = nil
+			q.promote(pending)
+		case <-ctx.Done():
+			q.abandon(pending, ctx.Err())
+			return
+		case <-ticker.C:
+			tickCount++
+			if tickCount == maxTickCount {
+				q.abandon(pending, source.Errorf(api.SourceRateLimited, "more requests are waiting than the source can serve in time"))
+			}
+		}
+	}
+}
+
+// getQueueTimeoutFactor returns how many timeouts a waiter may wait, or 0 for no limit. Overload is shed by refusing the first
+// read of a page. What follows a read that was admitted is served, and nobody waits for background work.
+func getQueueTimeoutFactor(call *Call, level urgency) int {
+	switch {
+	case level == urgencyContinuation || call.Sequence > 0 || call.Class == ClassBackground:
+		return 0
+	case call.Class == ClassScan:
+		return queueTimeoutFactor
+	}
+	return 1
+}
+
+func (q *queue) insert(pending *waiter, level urgency) {
+	pending.entry = q.waiters[pending.call.Class][level].Insert(pending.call.Caller, pending.rank, pending)
+}
+
+func (q *queue) promote(pending *waiter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	wasQueued := pending.entry.Remove()
+	if wasQueued {
+		q.insert(pending, urgencyNeeded)
+	}
+}
+
+// abandon fails pending with err, unless it is done already.
+func (q *queue) abandon(pending *waiter, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	wasQueued := pending.entry.Remove()
+	if wasQueued {
+		q.finish(pending, err)
+	}
+}
+
+// finish wakes a waiter that has left the queue.
+func (q *queue) finish(pending *waiter, err error) {
+	q.waiterCount--
+	pending.err = err
+	close(pending.done)
+}
+
+// release ends a request, and learns from it.
+func (q *queue) release(admitted grant, observed observation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	q.activeCount--
+	if admitted.class != ClassPage {
+		q.activeBulkCount--
+	}
+	q.window.inFlightBytes[admitted.class] -= admitted.byteCount
+	q.idleEndTime = now.Add(scale(now.Sub(admitted.time), q.idleFactor))
+	switch {
+	case observed.isSuccess:
+		q.quota.recordSuccess(observed.lastSendTime)
+		q.window.recordSuccess(admitted, observed.firstByteDelay, now)
+	case observed.failure != nil && asksForPause(observed.failure):
+		q.quota.recordRefusal(observed.failure, observed.lastSendTime, now)
+		if q.quota.isBlocked(now) {
+			q.refuseWaiters(observed.failure)
+		}
+	}
+	q.dispatch(now)
+}
+
+func (q *queue) refuseWaiters(err error) {
+	for class := range classCount {
+		for level := range urgencyCount {
+			for waiters := &q.waiters[class][level]; waiters.Len() > 0; {
+				pending, _ := waiters.Pop()
+				q.finish(pending, err)
+			}
+		}
+	}
+}

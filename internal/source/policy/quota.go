@@ -1,0 +1,157 @@
+package policy
+
+import (
+	"math"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// burstDuration is the part of the rate that may be sent at once.
+	burstDuration = 100 * time.Millisecond
+	// maxFleetBurst requests absorb the random arrivals at a node whose share of the rate is small.
+	maxFleetBurst = 4
+
+	// After a 429 the learned rate starts at learnedRateFraction of what the source accepted. It grows by the factor
+	// 2^((t/rateDoublingTime)^2) over the time t for which it holds requests back: slowly near the rate that was refused,
+	// and quickly once that no longer applies. It is forgotten learnedRateLifetime after the last 429.
+	learnedRateFraction = 0.8
+	rateDoublingTime    = 4 * time.Second
+	learnedRateLifetime = time.Minute
+
+	// firstPause follows a 429 without Retry-After. It doubles until a request succeeds.
+	firstPause = 200 * time.Millisecond
+	// probeInterval separates the requests that test whether a pause longer than the timeout is still needed.
+	probeInterval = time.Second
+)
+
+// quota paces the requests to a source: by its declared rate, by the rate that its 429 replies reveal, and by the pauses that
+// it asks for. queue.mutex guards it.
+type quota struct {
+	// declaredRate is this node's share of requests_per_second, or +Inf.
+	declaredRate float64
+	minBurst     float64
+	timeout      time.Duration
+	// These are the times until which the rate is spent (the generic cell rate algorithm). Pages see only their own requests, so
+	// they are sent as if there were no bulk work. Bulk work sees all requests, and so repays what pages took.
+	pageSpentTime, spentTime time.Time
+
+	// acceptedRate counts the requests that were not refused, decaying with a time constant of one second since acceptedTime.
+	acceptedRate float64
+	acceptedTime time.Time
+	// learnedRate is zero if there is none. pacedDuration is the t of its growth.
+	learnedRate   float64
+	pacedDuration time.Duration
+
+	// refusal is the failure that began the current pause. The success of a later request clears it.
+	refusal                      *source.Error
+	pauseStartTime, pauseEndTime time.Time
+	// firstRefusalTime is when the refusals since the last success began.
+	firstRefusalTime time.Time
+}
+
+func newQuota(requestsPerSecond float64, fleetSize int, timeout time.Duration) quota {
+	if requestsPerSecond == 0 {
+		return quota{declaredRate: math.Inf(1), minBurst: 1, timeout: timeout}
+	}
+	share := requestsPerSecond / float64(fleetSize)
+	return quota{declaredRate: share, minBurst: max(min(share, float64(fleetSize), maxFleetBurst), 1), timeout: timeout}
+}
+
+// getRate returns the requests per second that may be sent now, or +Inf.
+func (q *quota) getRate(now time.Time) float64 {
+	if q.learnedRate == 0 || now.Sub(q.pauseStartTime) > learnedRateLifetime {
+		return q.declaredRate
+	}
+	age := float64(q.pacedDuration) / float64(rateDoublingTime)
+	return min(q.learnedRate*math.Exp2(age*age), q.declaredRate)
+}
+
+// isBlocked reports whether the source has asked for a pause that no read can wait for. Only probes are sent then.
+func (q *quota) isBlocked(now time.Time) bool {
+	return q.refusal != nil && q.refusal.RetryAfter >= q.timeout && now.Sub(q.pauseStartTime) < q.refusal.RetryAfter
+}
+
+// getDelay returns the time until a request of class may be sent. It is not positive if that is now.
+func (q *quota) getDelay(class Class, now time.Time) time.Duration {
+	delay := q.pauseEndTime.Sub(now)
+	rate := q.getRate(now)
+	if math.IsInf(rate, 1) {
+		return delay
+	}
+	spentTime := q.spentTime
+	if class == ClassPage {
+		spentTime = q.pageSpentTime
+	}
+	burst := math.Floor(max(rate*burstDuration.Seconds(), q.minBurst))
+	return max(delay, spentTime.Add(-scale(time.Second, (burst-1)/rate)).Sub(now))
+}
+
+// charge accounts for a request that is sent now.
+func (q *quota) charge(class Class, now time.Time) {
+	interval := scale(time.Second, 1/q.getRate(now))
+	q.pacedDuration += interval
+	q.spentTime = now.Add(max(q.spentTime.Sub(now), 0) + interval)
+	if class == ClassPage {
+		q.pageSpentTime = now.Add(max(q.pageSpentTime.Sub(now), 0) + interval)
+	}
+	q.acceptedRate = q.acceptedRate*computeDecay(now.Sub(q.acceptedTime)) + 1
+	q.acceptedTime = now
+	if q.isBlocked(now) {
+		q.pauseEndTime = now.Add(probeInterval)
+	}
+}
+
+// recordSuccess ends the pause if the request was sent after it began.
+func (q *quota) recordSuccess(sendTime time.Time) {
+	if q.refusal != nil && sendTime.After(q.pauseStartTime) {
+		q.refusal = nil
+		q.pauseEndTime = time.Time{}
+	}
+}
+
+// recordRefusal pauses the source after a failure for which asksForPause is true.
+func (q *quota) recordRefusal(failure *source.Error, sendTime, now time.Time) {
+	if q.refusal == nil {
+		q.firstRefusalTime = now
+	}
+	// Requests that were in flight together are refused together. They prolong a pause only by their own Retry-After.
+	if q.refusal == nil || sendTime.After(q.pauseStartTime) || failure.RetryAfter > 0 {
+		q.refusal = failure
+		q.pauseStartTime = now
+		q.pauseEndTime = now.Add(q.computePause(now))
+	}
+	if failure.Code != api.SourceRateLimited {
+		return
+	}
+	q.acceptedRate -= computeDecay(q.acceptedTime.Sub(sendTime))
+	// A source that still refuses after a pause is unavailable, which says nothing about its rate.
+	if !sendTime.After(q.firstRefusalTime) && !q.isBlocked(now) {
+		// If it accepted nothing, that rounds to no learned rate.
+		q.learnedRate = math.Round(learnedRateFraction * max(q.acceptedRate, 0))
+		q.pacedDuration = 0
+	}
+}
+
+func (q *quota) computePause(now time.Time) time.Duration {
+	switch {
+	case q.isBlocked(now):
+		return probeInterval
+	case q.refusal.RetryAfter > 0:
+		return q.refusal.RetryAfter
+	}
+	return min(firstPause+now.Sub(q.firstRefusalTime), probeInterval)
+}
+
+func asksForPause(failure *source.Error) bool {
+	return failure.RetryAfter > 0 || failure.Code == api.SourceRateLimited
+}
+
+// computeDecay returns the weight in quota.acceptedRate of a request of that age.
+func computeDecay(age time.Duration) float64 { return math.Exp(-age.Seconds()) }
+
+func scale(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}

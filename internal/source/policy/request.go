@@ -1,0 +1,161 @@
+package policy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// request is one attempt of a read. It implements source.Monitor.
+type request struct {
+	read    *read
+	grant   grant
+	isHedge bool
+
+	mutex                                 sync.Mutex
+	sendTime, lastSendTime, firstByteTime time.Time
+	byteCount                             int64
+	// admittedCount counts the calls of AdmitRequest, and queuedCount those that are waiting.
+	admittedCount, queuedCount int
+	suspensionCount            int
+	hasEnded                   bool
+}
+
+// IsHedge reports whether ctx belongs to an attempt that duplicates another in flight.
+func IsHedge(ctx context.Context) bool {
+	current, isRequest := source.GetMonitor(ctx).(*request)
+	return isRequest && current.isHedge
+}
+
+// run sends the request, learns from its outcome and releases its grant.
+func (r *request) run(ctx context.Context) result {
+	p := r.read.policy
+	value, err := r.callAttempt(source.WithMonitor(ctx, r))
+	now := time.Now()
+
+	r.mutex.Lock()
+	r.hasEnded = true
+	duration := now.Sub(r.sendTime)
+	observed := observation{isSuccess: err == nil, firstByteDelay: duration, lastSendTime: r.lastSendTime}
+	if !r.firstByteTime.IsZero() {
+		observed.firstByteDelay = r.firstByteTime.Sub(r.sendTime)
+	}
+	r.mutex.Unlock()
+
+	observed.failure, _ = errors.AsType[*source.Error](err)
+	if err == nil {
+		p.metrics.latency.Observe(duration.Seconds())
+		p.selectEstimator(r.read.call).AddSample(duration)
+	}
+	// An attempt that rejects the rows, or that outlives the memory of its page, has still received a reply.
+	if err == nil || ctx.Err() == nil && !hasCode(err, api.SourceTimeout) {
+		p.breaker.recordReply(r.grant.time, 0)
+	}
+	p.queue.release(r.grant, observed)
+	return result{value: value, err: err, isHedge: r.isHedge}
+}
+
+// callAttempt turns a panic into an error, so that a reply that trips a parser fails one read and not the node. The panic's value
+// may hold row content, so only its type is reported.
+func (r *request) callAttempt(ctx context.Context) (value any, err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			err = fmt.Errorf("a source request panicked with a value of type %T", recovered)
+		}
+	}()
+	p := r.read.policy
+	if p.AcquirePermit != nil {
+		r.updateQueuedCount(1)
+		release, err := p.AcquirePermit(ctx, r.read.call)
+		r.updateQueuedCount(-1)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	p.metrics.requests.Inc()
+	p.metrics.inFlight.Inc()
+	defer p.metrics.inFlight.Dec()
+	return r.read.attempt(ctx)
+}
+
+// updateQueuedCount begins or ends a wait for the request rate.
+func (r *request) updateQueuedCount(change int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queuedCount += change
+	if change < 0 {
+		r.lastSendTime = time.Now()
+		if r.admittedCount == 0 {
+			r.sendTime = r.lastSendTime
+		}
+	}
+}
+
+// RecordBytes implements source.Monitor.
+func (r *request) RecordBytes(byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if byteCount <= 0 || r.hasEnded {
+		return
+	}
+	if r.byteCount == 0 {
+		r.firstByteTime = time.Now()
+	}
+	r.byteCount += int64(byteCount)
+	r.read.policy.breaker.recordReply(r.grant.time, byteCount)
+}
+
+// AdmitRequest implements source.Monitor.
+func (r *request) AdmitRequest(ctx context.Context) error {
+	r.mutex.Lock()
+	r.admittedCount++
+	isFirst := r.admittedCount == 1
+	r.mutex.Unlock()
+	if isFirst {
+		return ctx.Err()
+	}
+	r.updateQueuedCount(1)
+	defer r.updateQueuedCount(-1)
+	_, err := r.read.policy.queue.wait(ctx, &r.read.call, urgencyContinuation, r.read.offerTime)
+	return err
+}
+
+// SuspendTimeout implements source.Monitor.
+func (r *request) SuspendTimeout() func() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.suspensionCount++
+	return r.resumeTimeout
+}
+
+func (r *request) resumeTimeout() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.suspensionCount--
+}
+
+// progress is the state of a request at one time.
+type progress struct {
+	byteCount int64
+	// continuationCount counts the further requests that the attempt has sent.
+	continuationCount     int
+	isQueued, isSuspended bool
+}
+
+func (r *request) getProgress() progress {
+	if r == nil {
+		return progress{}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return progress{
+		byteCount: r.byteCount, continuationCount: max(r.admittedCount-r.queuedCount-1, 0),
+		isQueued: r.queuedCount > 0, isSuspended: r.suspensionCount > 0,
+	}
+}

@@ -88,6 +88,11 @@ func (c *Client) ListSources(ctx context.Context) (*api.SourceList, error) {
 	return call[api.SourceList](ctx, c, http.MethodGet, "v1/sources", nil)
 }
 
+// ListSourceHealth tells whether each source that the caller may read answers.
+func (c *Client) ListSourceHealth(ctx context.Context) (*api.SourceHealthList, error) {
+	return call[api.SourceHealthList](ctx, c, http.MethodGet, "v1/sources/health", nil)
+}
+
 // GetSession returns the caller as the server knows it.
 func (c *Client) GetSession(ctx context.Context) (*api.Session, error) {
 	return call[api.Session](ctx, c, http.MethodGet, "v1/session", nil)

@@ -41,6 +41,9 @@ func TestEveryPageIsAuthorizedAgain(t *testing.T) {
 	signIn("owner", "support")
 	node.assertRefusal(bookmark, api.CodeForbidden)
 	assert.NotContains(t, string(node.mustSend("/v1/sources", nil).body), "mail")
+	health := string(node.mustSend("/v1/sources/health", nil).body)
+	assert.Contains(t, health, "tickets")
+	assert.NotContains(t, health, "mail")
 	signIn("outsider")
 	node.assertRefusal(firstPage, api.CodeForbidden)
 

@@ -19,6 +19,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
+	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/service/server"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
@@ -128,6 +129,7 @@ func (n *node) loadConfig(files fileSet) (*config.Config, error) {
 
 func (n *node) buildRegistry() *prometheus.Registry {
 	registry := daemon.NewRegistry(n.options.Version)
+	registry.MustRegister(health.Collector(n.listWatchers))
 	factory := promauto.With(registry)
 	n.reloadStatus = factory.NewGauge(prometheus.GaugeOpts{
 		Name: "fedsearch_config_last_reload_successful", Help: "0 while the node serves an old configuration because the files are invalid.",
@@ -148,6 +150,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, files fileSet) 
 	}()
 	go func() {
 		defer close(watcherDone)
+		n.current.Load().startPollers()
 		n.current.Load().warm(ctx)
 		n.server.AdvancePhase(server.PhaseReady)
 		n.watchFiles(ctx, files)

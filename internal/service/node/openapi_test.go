@@ -64,6 +64,7 @@ func TestOpenAPIDocumentDescribesTheServer(t *testing.T) {
 		{"/v1/records?source=retired&id=7", nil, 404},
 		{"/v1/records/content?source=secret&id=7", nil, 403},
 		{"/v1/sources", nil, 200},
+		{"/v1/sources/health", nil, 200},
 		{"/v1/session", nil, 200},
 		{"/auth/login", nil, 404},
 		{"/auth/callback", nil, 404},
@@ -126,7 +127,7 @@ func assertSchemasMatchTypes(t *testing.T, document *openapi3.T) {
 		api.SearchRequest{}, api.ExplainRequest{}, api.Row{}, api.Page{}, api.ExportLine{}, api.SourceFailure{}, api.Problem{},
 		api.SourceList{}, api.SourceInfo{}, api.FieldInfo{}, api.Explanation{}, api.Term{}, api.SourceExplanation{},
 		api.HitCount{}, api.Session{}, api.ExportSummary{}, api.TokenResponse{},
-		api.CountLine{}, api.CountProgress{},
+		api.CountLine{}, api.CountProgress{}, api.SourceHealthList{}, api.SourceHealth{},
 	} {
 		bodyType := reflect.TypeOf(value)
 		var expected []string

@@ -93,13 +93,15 @@ func TestPausedNodeDoesNotBlameTheSource(t *testing.T) {
 	const sourceTimeout = 2 * time.Second
 	mock := startMockSource(t, 10)
 	n := newProcess(t, fmt.Sprintf("%ssource_timeout: %v\nsources:\n%s", authNone, sourceTimeout, mock.formatEntry("a"))).start()
+	n.waitForHealth("a", api.HealthOK)
+	probeCount := mock.requestCount.Load()
 	mock.gate.Lock()
 	result := make(chan error)
 	go func() {
 		_, err := n.fetchPage(api.SearchRequest{Query: "*"})
 		result <- err
 	}()
-	waitUntil(t, "the source has the request", func() bool { return mock.requestCount.Load() > 0 })
+	waitUntil(t, "the source has the request", func() bool { return mock.requestCount.Load() > probeCount })
 	n.signal(syscall.SIGSTOP)
 	time.Sleep(sourceTimeout + time.Second)
 	n.signal(syscall.SIGCONT)

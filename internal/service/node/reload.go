@@ -68,6 +68,7 @@ func (n *node) watchFiles(ctx context.Context, loaded fileSet) {
 			continue
 		}
 		n.activate(next)
+		next.startPollers()
 		retired = retireGeneration(previous, next, retired)
 		n.logger.Info("reloaded", "source_count", len(next.sourceByName))
 	}

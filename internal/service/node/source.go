@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
+	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 	"github.com/fedsearch/fedsearch/internal/source/registry"
@@ -25,6 +26,10 @@ type openSource struct {
 	// files holds the credentials and certificates that the connector has read.
 	files       fileSet
 	stopWarming context.CancelFunc
+
+	watcher     *health.Watcher
+	poller      *health.Poller
+	stopPolling context.CancelFunc
 }
 
 // newOpenSource records the connector's files in files even if it fails, so that repairing one causes a reload.
@@ -39,6 +44,7 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 		return nil, err
 	}
 	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: policy.New(settings, environment, n.policyMetrics)}
+	n.attachWatcher(opened, settings, hasPeers)
 	if hasPeers {
 		if opened.fleetSource, err = n.fleet.NewSource(settings, connector, opened.Policy); err != nil {
 			return nil, errors.Join(err, connector.Close())
@@ -65,6 +71,9 @@ func (s *openSource) startWarming() bool {
 }
 
 func (s *openSource) close() {
+	if s.stopPolling != nil {
+		s.stopPolling()
+	}
 	if s.stopWarming != nil {
 		s.stopWarming()
 	}

@@ -43,6 +43,8 @@ type Backend struct {
 	Engine        Engine
 	Authenticator auth.Authenticator
 	UserLimiter   *auth.UserLimiter
+	// GetSourceHealth takes the name of a source of Engine, and performs no I/O.
+	GetSourceHealth func(sourceName string) api.SourceHealth
 	// AuditLog may be nil.
 	AuditLog          *audit.Log
 	CompressResponses bool

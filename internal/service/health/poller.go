@@ -1,0 +1,56 @@
+package health
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
+)
+
+const (
+	pollInterval = 5 * time.Second
+	// unknownPollInterval applies while the watching node has no observation, as during its first probe.
+	unknownPollInterval = time.Second
+	// reportLifetime is how long a node relies on one poll, and how long a node that was polled is the watching one.
+	reportLifetime = 30 * time.Second
+)
+
+// FetchFunc returns the result of Watcher.Check on the watching node.
+type FetchFunc func(ctx context.Context) (api.SourceHealth, error)
+
+// Poller keeps this node's copy of the health of one source. It is safe for concurrent use.
+type Poller struct {
+	sourceName string
+	fetch      FetchFunc
+	report     atomic.Pointer[timedHealth]
+}
+
+// NewPoller returns a poller for the source of w. If fetch is nil, this node is the watching one.
+func (w *Watcher) NewPoller(fetch FetchFunc) *Poller {
+	if fetch == nil {
+		fetch = func(ctx context.Context) (api.SourceHealth, error) { return w.Check(ctx), nil }
+	}
+	p := &Poller{sourceName: w.options.Name, fetch: fetch}
+	p.report.Store(&timedHealth{})
+	return p
+}
+
+// Run polls until ctx is done. A failed poll says nothing about the source, so it only lets the last report expire.
+func (p *Poller) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		health, err := p.fetch(ctx)
+		if err == nil {
+			p.report.Store(&timedHealth{health: health, expiryTime: time.Now().Add(reportLifetime)})
+		}
+		delay := pollInterval
+		if p.GetHealth().Status == api.HealthUnknown {
+			delay = unknownPollInterval
+		}
+		sleep.For(ctx, delay)
+	}
+}
+
+// GetHealth returns the last report. It performs no I/O.
+func (p *Poller) GetHealth() api.SourceHealth { return p.report.Load().getHealth(p.sourceName) }

@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+func (p *process) waitForHealth(sourceName string, status api.HealthStatus) (health api.SourceHealth) {
+	p.t.Helper()
+	waitUntil(p.t, sourceName+" is "+string(status), func() bool {
+		var list api.SourceHealthList
+		require.NoError(p.t, json.Unmarshal(p.mustSend("/v1/sources/health", nil).body, &list))
+		health = list.Sources[slices.IndexFunc(list.Sources, func(entry api.SourceHealth) bool { return entry.Source == sourceName })]
+		return health.Status == status
+	})
+	return health
+}
+
+func TestSourceHealthShowsWithoutASearchAndFollowsAReload(t *testing.T) {
+	t.Parallel()
+	up, down := startMockSource(t, 10), startMockSource(t, 10)
+	down.isDown.Store(true)
+	node := newProcess(t, authNone+"sources:\n"+up.formatEntry("a")+down.formatEntry("b")).start()
+	assert.Positive(t, node.waitForHealth("a", api.HealthOK).LatencyMilliseconds)
+	assert.Equal(t, api.SourceUnreachable, node.waitForHealth("b", api.HealthFailing).Code)
+	assert.Contains(t, string(node.mustSend("/metrics", nil).body), "fedsearch_source_up{source=\"a\"} 1\nfedsearch_source_up{source=\"b\"} 0\n")
+
+	node.reloadAfter(func() { node.writeConfig(authNone + "sources:\n" + up.formatEntry("b")) })
+	node.waitForHealth("b", api.HealthOK)
+	assert.NotContains(t, string(node.mustSend("/metrics", nil).body), `fedsearch_source_up{source="a"}`)
+}

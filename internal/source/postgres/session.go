@@ -178,5 +178,6 @@ func classifyError(err error) error {
 	if !ok {
 		failure = source.Error{Code: api.SourceInvalidResponse, Detail: "the query failed"}
 	}
-	return source.Errorf(failure.Code, "%s (SQLSTATE %.5s)", failure.Detail, serverError.Code)
+	failure.Detail += fmt.Sprintf(" (SQLSTATE %.5s)", serverError.Code)
+	return &failure
 }

@@ -60,6 +60,7 @@ type Document struct {
 // BuildRow writes a row of at most maxRowBytes that satisfies residual if and only if the whole document does. A
 // shortened row has the member "truncated". It fails only if the passages alone exceed maxRowBytes.
 func (d Document) BuildRow(row *record.Record, maxRowBytes int, residual query.Filter) error {
+	d = d.reduceMembers(maxRowBytes, residual)
 	if err := d.Encode(row); err != nil || (len(row.JSON) <= maxRowBytes && !slices.ContainsFunc(d.Members, Member.exceedsMaxBytes)) {
 		return err
 	}
@@ -193,7 +194,11 @@ func FindMatchingValues(field string, values []string, filter query.Filter) (ind
 	}
 	matcher := match.Compile(query.Filter{Kind: query.KindOr, Children: append(predicates, predicates[0])})
 	for index, value := range values {
-		if matcher.Match(encodeValue(field, value)) {
+		if len(value) > windowBytes {
+			if len(findWindows(field, value, predicates)) > 0 {
+				indexes = append(indexes, index)
+			}
+		} else if matcher.Match(encodeValue(field, value)) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -203,10 +208,11 @@ func FindMatchingValues(field string, values []string, filter query.Filter) (ind
 // findPassages returns, for each predicate of filter that the member satisfies, the first value or passage that does.
 func (m Member) findPassages(filter query.Filter) (passages []string) {
 	var pending []*match.Matcher
-	for _, predicate := range listPredicates(filter, m.Name, true) {
+	predicates := listPredicates(filter, m.Name, true)
+	for _, predicate := range predicates {
 		pending = append(pending, match.Compile(predicate))
 	}
-	for _, value := range m.Values {
+	for _, value := range m.listCandidates(predicates) {
 		var satisfied []*match.Matcher
 		if satisfied, pending = partitionMatchers(pending, m.Name, value); len(satisfied) > 0 && !m.IsText {
 			passages, satisfied = append(passages, value), nil

@@ -131,4 +131,24 @@ type Environment struct {
 	FleetSize int
 	// Timeout bounds one request, retries included.
 	Timeout time.Duration
+	// MaxFileMemoryBytes bounds the memory for reading one file, or is 0 for no bound. A file that needs more is listed
+	// as unsearchable, since every request for it would be refused. It follows from the configuration alone.
+	MaxFileMemoryBytes int
+}
+
+// ComputeMaxFileMemory returns Environment.MaxFileMemoryBytes: somewhat less than one request can get on an idle process.
+// That is 55% of memoryLimit from the limiter, or 20% from the budget of an owner if the node has peers.
+func ComputeMaxFileMemory(memoryLimit int64, hasPeers bool) int {
+	if hasPeers {
+		return int(memoryLimit * 17 / 100)
+	}
+	return int(memoryLimit * 40 / 100)
+}
+
+// LimitFileBytes lowers maxBytes to the size of a file of which copyCount copies fit into MaxFileMemoryBytes.
+func (e Environment) LimitFileBytes(maxBytes, copyCount int) int {
+	if e.MaxFileMemoryBytes == 0 {
+		return maxBytes
+	}
+	return min(maxBytes, e.MaxFileMemoryBytes/copyCount)
 }

@@ -54,6 +54,7 @@ func New(settings *config.Gateway, version string, logOutput io.Writer) (*Gatewa
 	}
 	g.limiter, g.metrics, g.routes = limiter.New(int64(settings.MemoryLimit), g.registry), newMetrics(g.registry), g.buildRoutes()
 	environment, policyMetrics := source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout}, policy.NewMetrics(g.registry)
+	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(int64(settings.MemoryLimit), false)
 	for index := range settings.Sources {
 		entry := &settings.Sources[index]
 		connector, err := registry.Open(entry, environment)

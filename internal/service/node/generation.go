@@ -105,6 +105,7 @@ func (g *generation) buildAccess(previous *generation) (err error) {
 
 func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (err error) {
 	environment := source.Environment{FleetSize: g.config.FleetSize, Timeout: g.config.SourceTimeout}
+	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(n.initialConfig.MemoryLimit, g.config.Peers.IsSet())
 	options := engine.Options{Keys: g.keys, Limiter: n.limiter}
 	for index := range g.config.Sources {
 		settings := &g.config.Sources[index]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"regexp"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
@@ -48,7 +49,8 @@ func findEncoding(label string) encoding.Encoding {
 	return nil
 }
 
-// DecodeCharset converts content to UTF-8. isKnown is false if label is unknown and content is not plainly UTF-8.
+// DecodeCharset converts content to UTF-8. isKnown is false if the text is probably wrong: label is unknown and content
+// is not plainly UTF-8, or content does not fit the charset.
 func DecodeCharset(label string, content []byte) (text string, isKnown bool) {
 	label = strings.ToLower(strings.TrimSpace(label))
 	// Senders also write these labels on text that is in another charset.
@@ -58,14 +60,16 @@ func DecodeCharset(label string, content []byte) (text string, isKnown bool) {
 	} else if isDefault && bytes.Contains(content, []byte("\x1b$B")) {
 		label = "iso-2022-jp"
 	} else if isDefault {
-		return repairUTF8(string(content)), true
+		// ESC $ selects another double-byte charset of ISO 2022.
+		return repairUTF8(string(content)), isWestern(content) && !bytes.Contains(content, []byte("\x1b$"))
 	}
 	if strings.HasSuffix(label, "utf-7") {
 		return utf7.Decode(repairUTF8(string(content))), true
 	}
 	if found := findEncoding(label); found != nil {
 		if decoded, err := found.NewDecoder().Bytes(content); err == nil {
-			return string(decoded), true
+			// A text that is cut may end in one incomplete character.
+			return string(decoded), bytes.Count(decoded, []byte("\ufffd")) <= 1
 		}
 	}
 	// The 7-bit charsets of ISO 2022 switch with ESC and SO.
@@ -78,13 +82,24 @@ func repairUTF8(text string) string {
 		return text
 	}
 	var repaired strings.Builder
+	repaired.Grow(len(text) + len(text)/8)
+	var previous rune
 	for len(text) > 0 {
 		character, length := utf8.DecodeRuneInString(text)
-		if character == utf8.RuneError && length == 1 {
+		if (character == utf8.RuneError && length == 1) || isAccidentalUTF8(previous, character, text[length:]) {
 			character = charmap.Windows1252.DecodeByte(text[0])
+			length = 1
 		}
 		repaired.WriteRune(character)
+		previous = character
 		text = text[length:]
 	}
 	return repaired.String()
+}
+
+// isAccidentalUTF8 reports whether current is a lone character of another script at the end of a Latin word. In
+// Windows-1252, an accented letter and the punctuation after it can form a valid sequence, as in "Fuß“".
+func isAccidentalUTF8(previous, current rune, rest string) bool {
+	return current >= utf8.RuneSelf && unicode.Is(unicode.Latin, previous) && (rest == "" || rest[0] < utf8.RuneSelf) &&
+		!unicode.In(current, unicode.Latin, unicode.Common, unicode.Inherited)
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/smallstep/pkcs7"
-
 	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
@@ -38,22 +36,44 @@ type Attachment struct {
 	Name, Text string
 }
 
-// FileReader returns the texts and the unsearchable parts of an attached file that is not mail or plain text. Their
-// names start with name. An error fails the extraction, so it stands only for a cause outside the file, such as a timeout.
+// FileReader returns the texts and the unsearchable parts of an attached file that is not mail. Their names start
+// with name. mediaType may have parameters. An error fails the extraction, so it stands only for a cause outside the
+// file, such as a timeout.
 type FileReader func(name, mediaType string, content []byte) (texts []Attachment, unsearchableParts []string, err error)
 
 // Extract returns the content of a message. With a nil readFile it reads no part of RoleAttachment.
 func (p *Part) Extract(readFile FileReader) (Content, error) {
-	e := extractor{readFile: readFile}
+	return (&extractor{readFile: readFile}).extractContent(p)
+}
+
+func (e *extractor) extractContent(message *Part) (Content, error) {
 	var body textCollector
-	e.addPart(p, &body, 0)
+	e.addPart(message, &body, 0)
 	e.content.Text, e.content.Links = strings.Join(body.texts, "\n\n"), body.links
 	return e.content, e.err
 }
 
-// ExtractWithHeader is Extract for a message that is itself a file: Text starts with the main header fields.
+// ExtractWithHeader is Extract for a message that is itself a file: Text starts with the main header fields, and
+// includes what lies outside the parts.
 func (p *Part) ExtractWithHeader(readFile FileReader) (Content, error) {
-	return (&Part{MediaType: "message/rfc822", Children: []*Part{p}}).Extract(readFile)
+	e := extractor{readFile: readFile, readsUndisplayed: true}
+	return e.extractContent(&Part{MediaType: "message/rfc822", Children: []*Part{p}})
+}
+
+// Render returns the text and the links of a part that is text, and the reasons why some of it is unsearchable.
+func (p *Part) Render() (text string, links, reasons []string) {
+	return p.renderContent(p.decodeBody())
+}
+
+func (p *Part) renderContent(content []byte) (text string, links, reasons []string) {
+	text, links, isCharsetKnown := p.renderText(content)
+	if !isCharsetKnown {
+		reasons = append(reasons, "unknown charset")
+	}
+	if reason := findEmbeddedReason(text); reason != "" {
+		reasons = append(reasons, reason)
+	}
+	return text, links, reasons
 }
 
 type extractor struct {
@@ -61,6 +81,8 @@ type extractor struct {
 	content   Content
 	partCount int
 	err       error
+	// readsUndisplayed is false for a message on a server, which sends only the parts of a large one.
+	readsUndisplayed bool
 }
 
 // textCollector receives the text of the body, or of one attachment.
@@ -117,12 +139,13 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	case e.readFile != nil:
 		e.addAttachment(part, name, depth)
 	}
+	if e.readsUndisplayed {
+		e.addUndisplayed(findUnreadLines(part.rawHeader), collector, depth)
+	}
 }
 
 func (e *extractor) addAttachment(part *Part, name string, depth int) {
-	// These types are read here, because their parameters say how.
-	if strings.HasPrefix(part.MediaType, "message/") || isCalendarOrContact(part.MediaType) ||
-		(slices.Contains([]string{"text/plain", "text/html", "text/csv"}, part.MediaType) && part.Parameters["charset"] != "") {
+	if strings.HasPrefix(part.MediaType, "message/") {
 		index := len(e.content.Attachments)
 		collector := textCollector{path: name + "/"}
 		e.addContent(part, name, &collector, depth)
@@ -135,9 +158,7 @@ func (e *extractor) addAttachment(part *Part, name string, depth int) {
 		e.addUnsearchable(name, reasonTooLarge)
 		return
 	}
-	texts, unsearchableParts, err := e.readFile(name, part.MediaType, part.decodeBody())
-	e.content.Attachments = append(e.content.Attachments, texts...)
-	e.content.UnsearchableParts, e.err = append(e.content.UnsearchableParts, unsearchableParts...), err
+	e.addFile(name, part.formatMediaType(), part.decodeBody(), "")
 }
 
 // addContent adds a part that is text, or that encloses other parts.
@@ -146,26 +167,24 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 		e.addUnsearchable(name, reasonTooLarge)
 	}
 	children := part.Children
+	var preamble, epilogue []byte
 	switch {
 	case children != nil:
 	case part.isMultipart():
+		preamble, children, epilogue = part.splitBody()
 		// If the boundary never occurs, the body is all there is to search.
-		if children = part.splitMultipart(); children == nil {
-			children = (&Part{MediaType: part.MediaType, Parameters: part.Parameters, Body: part.decodeBody()}).splitMultipart()
+		if children == nil {
+			preamble, children, epilogue = (&Part{MediaType: part.MediaType, Parameters: part.Parameters, Body: part.decodeBody()}).splitBody()
 		}
 	case part.IsMessage():
 		children = []*Part{Parse(part.decodeBody())}
 	case part.isOpaqueSMIME():
-		// The signature is not verified: a forged message is evidence too.
-		signed, err := pkcs7.Parse(part.decodeBody())
-		if err != nil || len(signed.Content) == 0 {
-			e.addUnsearchable(name, reasonEncrypted)
-			return
-		}
-		children = []*Part{Parse(signed.Content)}
+		e.addSignedContent(part, name, collector, depth)
+		return
 	}
 	if children == nil {
 		e.addText(part, name, collector)
+		return
 	}
 	for _, child := range children {
 		if part.IsMessage() {
@@ -173,18 +192,43 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 		}
 		e.addPart(child, collector, depth+1)
 	}
+	e.addUndisplayed(preamble, collector, depth)
+	e.addUndisplayed(epilogue, collector, depth)
 }
 
-func (e *extractor) addText(part *Part, name string, collector *textCollector) {
-	text, links, isCharsetKnown := part.renderText(part.decodeBody())
-	if !isCharsetKnown {
-		e.addUnsearchable(name, "unknown charset")
+// addSignedContent adds a signed message, or a signed file such as contract.pdf.p7m, which has the same media type.
+func (e *extractor) addSignedContent(part *Part, name string, collector *textCollector, depth int) {
+	content, reason := ReadSignedContent(part.decodeBody())
+	e.addUnsearchable(name, reason)
+	signed := Parse(content)
+	if fileName := part.GetFileName(); signed.Header.Get("Content-Type") != "" || fileName == "" || strings.EqualFold(fileName, "smime.p7m") {
+		e.addPart(signed, collector, depth+1)
+	} else {
+		e.addFile(name, "", content, "")
 	}
-	e.addUnsearchable(name, findEmbeddedReason(text))
-	if collector.links = append(collector.links, links...); part.MediaType == "text/html" {
+}
+
+// addText adds a part of the body. Its content decides whether it is also, or only, a file.
+func (e *extractor) addText(part *Part, name string, collector *textCollector) {
+	content := part.decodeBody()
+	if hasFileSignature(content) {
+		if !part.IsCut {
+			e.addFile(name, "", content, "")
+		}
+		return
+	}
+	text, links, reasons := part.renderContent(content)
+	for _, reason := range reasons {
+		e.addUnsearchable(name, reason)
+	}
+	collector.links = append(collector.links, links...)
+	if part.MediaType == "text/html" {
 		collector.addHTML(text)
 	} else {
 		collector.addText(text)
+	}
+	if e.readFile != nil && part.mayHoldEncodedText(content, text) {
+		e.addFile(name, part.formatMediaType(), content, strings.TrimSpace(text))
 	}
 }
 

@@ -20,10 +20,12 @@ import (
 )
 
 func readPlainText(name, mediaType string, content []byte) ([]Attachment, []string, error) {
-	if mediaType != "text/plain" {
+	part := NewPart(Header{"Content-Type": {mediaType}}, content)
+	if !strings.HasPrefix(part.MediaType, "text/") {
 		return nil, []string{name + ": unsupported format"}, nil
 	}
-	return []Attachment{{name, repairUTF8(string(content))}}, nil, nil
+	text, _, _ := part.Render()
+	return []Attachment{{name, strings.TrimSpace(text)}}, nil, nil
 }
 
 func buildRow(t testing.TB, raw string, maxRowBytes int, residual query.Filter) *record.Record {

@@ -31,10 +31,18 @@ type Part struct {
 	// Children holds the parts of a multipart, or the one message inside a message/rfc822. If it is nil, they are parsed
 	// from Body.
 	Children []*Part
+
+	// rawHeader is set only by Parse.
+	rawHeader []byte
 }
 
 // Parse reads a whole message. The result refers to raw.
-func Parse(raw []byte) *Part { return NewPart(ParseHeader(bytes.TrimPrefix(raw, []byte("\ufeff")))) }
+func Parse(raw []byte) *Part {
+	raw = bytes.TrimPrefix(raw, []byte("\ufeff"))
+	part := NewPart(ParseHeader(raw))
+	part.rawHeader = raw[:len(raw)-len(part.Body)]
+	return part
+}
 
 // NewPart returns the part that has header and body.
 func NewPart(header Header, body []byte) *Part {
@@ -113,10 +121,16 @@ func (p *Part) getUnreadReason() string {
 
 // splitMultipart returns nil if the boundary never occurs. Unlike mime/multipart it keeps the parts after one with a
 // malformed header, and the last part of a body that lacks its closing boundary.
-func (p *Part) splitMultipart() (children []*Part) {
+func (p *Part) splitMultipart() []*Part {
+	_, children, _ := p.splitBody()
+	return children
+}
+
+// splitBody is splitMultipart that also returns the bytes before the first boundary and after the closing one.
+func (p *Part) splitBody() (preamble []byte, children []*Part, epilogue []byte) {
 	body, delimiter := p.Body, []byte("--"+decodeParameter(p.Parameters, "boundary"))
 	addChild := func(raw []byte) {
-		child := NewPart(ParseHeader(raw))
+		child := Parse(raw)
 		if p.MediaType == "multipart/digest" && child.Header.Get("Content-Type") == "" {
 			child.MediaType = "message/rfc822"
 		}
@@ -132,15 +146,19 @@ func (p *Part) splitMultipart() (children []*Part) {
 		}
 		if start >= 0 {
 			addChild(bytes.TrimSuffix(bytes.TrimSuffix(body[start:offset-len(line)], []byte("\n")), []byte("\r")))
+		} else {
+			preamble = body[:offset-len(line)]
 		}
-		if start = offset; isClosing {
-			return children
+		start = offset
+		// The parts beyond maxPartCount are not read, and one of them suffices to report that.
+		if isClosing || len(children) > maxPartCount {
+			return preamble, children, body[offset:]
 		}
 	}
 	if start >= 0 {
 		addChild(body[start:])
 	}
-	return children
+	return preamble, children, nil
 }
 
 // decodeBody removes the transfer encoding. It keeps a malformed line undecoded, such as the footer that a list server

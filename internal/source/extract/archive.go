@@ -4,7 +4,9 @@ import (
 	"archive/tar"
 	"archive/zip"
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"path"
 	"slices"
@@ -14,6 +16,8 @@ import (
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 const (
@@ -24,7 +28,8 @@ const (
 )
 
 // readZIP reads an Office Open XML package, an OpenDocument package or an archive.
-func (x *extraction) readZIP(content []byte) error {
+func (x *extraction) readZIP(file File) error {
+	content := file.Content
 	// The library loads the whole directory, however many entries the archive declares.
 	entryCount := bytes.Count(content, []byte("PK\x01\x02"))
 	if entryCount > 10*maxFileCount {
@@ -39,6 +44,9 @@ func (x *extraction) readZIP(content []byte) error {
 		return partError{ReasonDamaged}
 	}
 	archive.RegisterDecompressor(zip.Deflate, flate.NewReader)
+	if err := x.writeComment(archive.Comment); err != nil {
+		return err
+	}
 	entries := slices.DeleteFunc(archive.File, func(entry *zip.File) bool { return strings.HasSuffix(entry.Name, "/") })
 	switch {
 	case findEntry(entries, "[Content_Types].xml") != nil:
@@ -47,24 +55,45 @@ func (x *extraction) readZIP(content []byte) error {
 		return x.readOpenDocument(entries)
 	}
 	for _, entry := range entries {
-		if err := x.addArchiveEntry(getEntryName(entry), entry.UncompressedSize64, func() (io.Reader, error) { return openEntry(entry) }); err != nil {
+		if err := x.writeComment(entry.Comment); err != nil {
+			return err
+		}
+		if err := x.addArchiveEntry(x.decodeEntryName(entry), entry.UncompressedSize64, func() (io.Reader, error) { return openEntry(entry) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (x *extraction) writeComment(comment string) error {
+	return x.recordFailure(x.writeNote(x.decodeUndeclared(comment)))
+}
+
+// decodeUndeclared decodes a name or a comment for which the format declares no charset.
+func (x *extraction) decodeUndeclared(encoded string) string {
+	text, isKnown := email.DecodeCharset("", []byte(encoded))
+	if !isKnown {
+		x.addReason(ReasonUnknownCharset)
+	}
+	return text
+}
+
 // addArchiveEntry adds a file of an archive. The names are the text of the archive itself.
 func (x *extraction) addArchiveEntry(name string, byteCount uint64, open func() (io.Reader, error)) error {
 	const maxNameBytes = 1024
-	// macOS adds these, for the attributes of files and directories.
-	if base := path.Base(name); (strings.HasPrefix(name, "__MACOSX/") && strings.HasPrefix(base, "._")) || base == ".DS_Store" {
+	if isFinderFile(name) {
 		return nil
 	}
 	if err := x.recordFailure(x.write(&x.part.body, name+"\n")); err != nil {
 		return err
 	}
 	return x.addChild(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], "\ufffd"), byteCount, open)
+}
+
+// isFinderFile reports whether macOS has added an entry, for the attributes of a file or a directory.
+func isFinderFile(name string) bool {
+	base := path.Base(name)
+	return (strings.HasPrefix(name, "__MACOSX/") && strings.HasPrefix(base, "._")) || base == ".DS_Store"
 }
 
 func findEntry(entries []*zip.File, name string) *zip.File {
@@ -74,13 +103,40 @@ func findEntry(entries []*zip.File, name string) *zip.File {
 	return nil
 }
 
-// getEntryName decodes a name that is not UTF-8 as code page 437, the default of the format.
-func getEntryName(entry *zip.File) string {
+// getForeignNamePattern matches a name that was probably not written in code page 437: it has a character on which the
+// code pages 437, 850 and 852 differ, or a run of accented letters.
+var getForeignNamePattern = compileLazily(`[^[:ascii:]ÇüéâäçëîÄÉôöÖÜáíóúß]|[^[:ascii:]]{3}|(^|[^A-Za-z])[^[:ascii:]]{2}`)
+
+// decodeEntryName decodes a name that is not UTF-8 as code page 437, the default of the format. Windows uses the code
+// page of its locale instead, and does not record it.
+func (x *extraction) decodeEntryName(entry *zip.File) string {
+	if name := findUnicodePath(entry); name != "" {
+		return name
+	}
 	if utf8.ValidString(entry.Name) {
 		return entry.Name
 	}
 	name, _ := charmap.CodePage437.NewDecoder().String(entry.Name)
+	if getForeignNamePattern().MatchString(name) {
+		x.addReason(ReasonUnknownCharset)
+	}
 	return name
+}
+
+// findUnicodePath returns the name in the Info-ZIP Unicode Path extra field, or "". The field holds a version, the
+// checksum of the name that it stands for, and the name in UTF-8.
+func findUnicodePath(entry *zip.File) string {
+	const fieldID, headerBytes, nameOffset = 0x7075, 4, 5
+	for extra := entry.Extra; len(extra) >= headerBytes; {
+		end := min(len(extra), headerBytes+int(binary.LittleEndian.Uint16(extra[2:])))
+		field := extra[headerBytes:end]
+		if binary.LittleEndian.Uint16(extra) == fieldID && len(field) > nameOffset &&
+			binary.LittleEndian.Uint32(field[1:]) == crc32.ChecksumIEEE([]byte(entry.Name)) {
+			return string(field[nameOffset:])
+		}
+		extra = extra[end:]
+	}
+	return ""
 }
 
 func openEntry(entry *zip.File) (io.Reader, error) {
@@ -106,30 +162,33 @@ func (x *extraction) readGzip(file File) error {
 	if err != nil {
 		return partError{ReasonDamaged}
 	}
-	content, err := x.readAll(reader, len(file.Content))
+	// The file ends in the size of its last member, which is arbitrary if the file is cut.
+	expectedBytes := binary.LittleEndian.Uint32(file.Content[len(file.Content)-4:])
+	if expectedBytes > MaxFileBytes {
+		expectedBytes = uint32(len(file.Content))
+	}
+	content, err := x.readAll(reader, int(expectedBytes))
 	if err := x.recordFailure(err); err != nil {
 		return err
 	}
-	// The content belongs to the same part, as if it had never been compressed.
-	if x.depth++; x.depth <= maxNestingDepth {
-		err = x.readFile(File{Name: strings.TrimSuffix(file.Name, ".gz"), MediaType: file.MediaType, Content: content})
-	} else {
-		err = partError{ReasonTooDeep}
-	}
-	x.depth--
-	return err
+	return x.readUnwrapped(File{Name: strings.TrimSuffix(file.Name, ".gz"), MediaType: file.MediaType, Content: content})
 }
 
-func (x *extraction) readTar(content []byte) error {
-	for archive := tar.NewReader(bytes.NewReader(content)); ; {
+func (x *extraction) readTar(file File) error {
+	input := bytes.NewReader(file.Content)
+	for archive := tar.NewReader(input); ; {
 		header, err := archive.Next()
 		switch {
 		case errors.Is(err, io.EOF):
+			// Only padding may follow the end, and not a second archive.
+			if len(bytes.TrimLeft(file.Content[len(file.Content)-input.Len():], "\x00")) > 0 {
+				return partError{ReasonDamaged}
+			}
 			return nil
 		case err != nil && !errors.Is(err, tar.ErrInsecurePath):
 			return partError{ReasonDamaged}
 		case header.FileInfo().Mode().IsRegular():
-			if err := x.addArchiveEntry(header.Name, uint64(header.Size), func() (io.Reader, error) { return archive, nil }); err != nil {
+			if err := x.addArchiveEntry(x.decodeUndeclared(header.Name), uint64(header.Size), func() (io.Reader, error) { return archive, nil }); err != nil {
 				return err
 			}
 		}

@@ -1,11 +1,14 @@
 // Package extract returns the text of a file, for every connector.
 //
-// It works in memory. Its result is a pure function of the file: the limits that make a part unsearchable count bytes
-// and operations, never time. A timeout or a lack of memory is an error, which fails the page.
+// It works in memory. Its result is a pure function of the file and the configuration: the limits that make a part
+// unsearchable count bytes and operations, never time or free memory. A timeout, or memory that other requests hold,
+// is an error, which fails the page.
 package extract
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -69,6 +72,8 @@ type Result struct {
 type Extractor struct {
 	// Memory is charged with the working memory of each extraction. Callers may charge their downloads to it too.
 	Memory *Memory
+	// MaxFileMemoryBytes, unless 0, bounds the content, the working memory and the text of one file together.
+	MaxFileMemoryBytes int
 }
 
 // New returns an Extractor that charges account, which may be nil.
@@ -79,9 +84,13 @@ func New(account source.MemoryAccount) *Extractor {
 // ReadFile returns the text of file. No content causes an error: that is the error of ctx or of the memory account,
 // unchanged. The result does not refer to file.Content, and is not charged.
 func (e *Extractor) ReadFile(ctx context.Context, file File) (Result, error) {
-	x := extraction{ctx: ctx, memory: e.Memory, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes}
-	defer func() { x.memory.Release(x.reservedBytes + x.reservedTextBytes) }()
-	if err := x.addPart(file.Name, func() error { return x.readFile(file) }); err != nil {
+	memoryBytes := max(0, cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)-len(file.Content))
+	x := extraction{
+		ctx: ctx, memory: e.Memory, remainingMemoryBytes: memoryBytes, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes,
+	}
+	err := x.addPart(file.Name, func() error { return x.readFile(file) })
+	x.refund(memoryBytes - x.remainingMemoryBytes)
+	if err := cmp.Or(x.memoryErr, err, ctx.Err()); err != nil {
 		return Result{}, err
 	}
 	return x.result, nil

@@ -6,41 +6,34 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 )
-
-// wordSeparators are where a text that is too long may be cut.
-const wordSeparators = " \t\n,;"
 
 // extraction is the state of one call of ReadFile.
 type extraction struct {
 	ctx    context.Context
 	memory *Memory
 	result Result
+	// memoryErr is the first refusal of memory. It fails the extraction, even if a partError is reported in its stead.
+	memoryErr error
 
-	// reservedBytes is the working memory of the open parts. reservedTextBytes covers the text so far.
-	reservedBytes, reservedTextBytes          int
+	// reservedBytes is the working memory of the open parts. remainingMemoryBytes also counts the text so far.
+	reservedBytes, remainingMemoryBytes       int
 	remainingTextBytes, remainingDecodedBytes int
 	fileCount, depth                          int
 	// part is the innermost open part.
 	part *part
 }
 
-// part collects the text of one file.
-type part struct {
-	name string
-	// notes holds text that would interrupt a phrase of body, such as a footnote or a deletion.
-	body, notes strings.Builder
-	reasons     []Reason
-}
-
 // addPart calls read to fill a new part. A partError from read makes the part unsearchable, and keeps its text so far.
 func (x *extraction) addPart(name string, read func() error) error {
-	if x.fileCount++; x.fileCount > maxFileCount {
+	x.fileCount++
+	if x.fileCount > maxFileCount {
 		return partError{ReasonTooManyParts}
 	}
-	parent, reservedBytes, index := x.part, x.reservedBytes, len(x.result.Texts)
-	x.part = &part{name: name}
+	parent := x.part
+	reservedBytes := x.reservedBytes
+	index := len(x.result.Texts)
+	x.part = &part{name: name, isInValues: map[string]bool{}}
 	x.depth++
 	err := x.ctx.Err()
 	if err == nil && x.depth > maxNestingDepth {
@@ -49,14 +42,13 @@ func (x *extraction) addPart(name string, read func() error) error {
 		err = guardRead(read)
 	}
 	err = x.recordFailure(err)
-	if x.part.notes.Len() > 0 {
-		x.part.body.WriteString("\n\n" + strings.TrimSpace(x.part.notes.String()))
-	}
-	if text := strings.TrimSpace(strings.ToValidUTF8(x.part.body.String(), "\ufffd")); text != "" {
+	text := x.part.joinText()
+	if text != "" {
 		x.result.Texts = slices.Insert(x.result.Texts, index, Text{name, text})
 	}
-	x.memory.Release(x.reservedBytes - reservedBytes)
-	x.part, x.reservedBytes = parent, reservedBytes
+	x.refund(max(0, x.part.textMemoryBytes-x.part.countTextBytes()))
+	x.release(x.reservedBytes - reservedBytes)
+	x.part = parent
 	x.depth--
 	return err
 }
@@ -106,52 +98,39 @@ func (x *extraction) addReason(reason Reason) {
 	}
 }
 
-// reserve charges byteCount until the open part ends.
+// charge accounts for byteCount bytes of memory. The limit of one file is a setting, so exceeding it makes the part
+// unsearchable. A refusal by the account depends on other requests, so it fails the extraction.
+func (x *extraction) charge(byteCount int) error {
+	if byteCount > x.remainingMemoryBytes {
+		return partError{ReasonTooLarge}
+	}
+	if x.memoryErr == nil {
+		x.memoryErr = x.memory.Reserve(byteCount)
+	}
+	if x.memoryErr == nil {
+		x.remainingMemoryBytes -= byteCount
+	}
+	return x.memoryErr
+}
+
+// refund undoes charge.
+func (x *extraction) refund(byteCount int) {
+	x.memory.Release(byteCount)
+	x.remainingMemoryBytes += byteCount
+}
+
+// reserve charges byteCount until release, or until the open part ends.
 func (x *extraction) reserve(byteCount int) error {
-	err := x.memory.Reserve(byteCount)
+	err := x.charge(byteCount)
 	if err == nil {
 		x.reservedBytes += byteCount
 	}
 	return err
 }
 
-// write appends text to the body or the notes of the open part.
-func (x *extraction) write(builder *strings.Builder, text string) error {
-	isCut := len(text) > x.remainingTextBytes
-	if isCut {
-		// A word that is cut would match a term that the file does not hold.
-		text = text[:max(0, strings.LastIndexAny(text[:x.remainingTextBytes], wordSeparators))]
-		x.remainingTextBytes = len(text)
-	}
-	x.remainingTextBytes -= len(text)
-	// A builder holds its old and its new array while it grows.
-	const chunkBytes = 16 << 10
-	if growth := 2*(maxTextBytes-x.remainingTextBytes) - x.reservedTextBytes; growth > 0 {
-		if err := x.memory.Reserve(growth + chunkBytes); err != nil {
-			return err
-		}
-		x.reservedTextBytes += growth + chunkBytes
-	}
-	if builder.WriteString(text); isCut {
-		return partError{ReasonTooLarge}
-	}
-	return nil
-}
-
-// writeSeparator ends a word, unless builder is at the start of one.
-func (x *extraction) writeSeparator(builder *strings.Builder, separator string) error {
-	if text := builder.String(); text == "" || strings.HasSuffix(text, "\n") || strings.HasSuffix(text, separator) {
-		return nil
-	}
-	return x.write(builder, separator)
-}
-
-// writeNote adds a line to the notes of the open part.
-func (x *extraction) writeNote(text string) error {
-	if text == "" {
-		return nil
-	}
-	return x.write(&x.part.notes, "\n"+text+"\n")
+func (x *extraction) release(byteCount int) {
+	x.refund(byteCount)
+	x.reservedBytes -= byteCount
 }
 
 // spend counts byteCount against maxDecodedBytes.
@@ -184,13 +163,16 @@ func (x *extraction) readAll(reader io.Reader, expectedBytes int) ([]byte, error
 	var content bytes.Buffer
 	for chunkBytes := expectedBytes + 1; content.Len() <= MaxFileBytes; chunkBytes = max(content.Len(), 64<<10) {
 		chunkBytes = min(chunkBytes, MaxFileBytes+1-content.Len())
-		if err := x.spend(0); err != nil {
+		// Clearing an array takes time even if the declared size is false.
+		if err := x.spend(chunkBytes / 32); err != nil {
 			return content.Bytes(), err
 		}
-		if err := x.reserve(chunkBytes); err != nil {
+		// The old and the new array exist at once.
+		if err := x.reserve(content.Len() + chunkBytes); err != nil {
 			return nil, err
 		}
-		content.Grow(chunkBytes + bytes.MinRead)
+		content = *bytes.NewBuffer(append(make([]byte, 0, content.Len()+chunkBytes+bytes.MinRead), content.Bytes()...))
+		x.release(content.Len())
 		if byteCount, err := content.ReadFrom(io.LimitReader(boundedReader{x, reader}, int64(chunkBytes))); err != nil || int(byteCount) < chunkBytes {
 			return content.Bytes(), err
 		}

@@ -3,29 +3,40 @@ package extract
 import (
 	"bytes"
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
-// getSeparatorPattern matches the line before each message of an mbox file.
-var getSeparatorPattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^From \S+ .*\d\d:\d\d`)
-})
+// maxHeaderBytes bounds the header of a message.
+const maxHeaderBytes = 256 << 10
 
-func isMboxSeparator(line []byte) bool {
-	return bytes.HasPrefix(line, []byte("From ")) && getSeparatorPattern().Match(line[:min(len(line), 1000)])
+var (
+	// getSeparatorPattern matches the line before a message of an mbox file, and the start of its first field.
+	getSeparatorPattern      = compileLazily(`^From( .*)?\r?\n>?[!-9;-~]+:`)
+	getDatedSeparatorPattern = compileLazily(`^From \S+ .*\d\d:\d\d`)
+	// getMessageStartPattern matches a line and then header fields, of which one is usual in mail.
+	getMessageStartPattern = compileLazily(`(?i)^.*\n(([!-9;-~]+:|[ \t]).*\n)*(from|subject|date|received|return-path|message-id|mime-version|content-type|x-[\w-]+):`)
+)
+
+// startsWithSeparator reports whether content starts with the line before a message of an mbox file. Some programs
+// write no sender or date there, and a sentence of a body may also start with "From".
+func startsWithSeparator(content []byte) bool {
+	const maxSeparatorBytes = 1000
+	content = content[:min(len(content), maxSeparatorBytes)]
+	return bytes.HasPrefix(content, []byte("From")) && getSeparatorPattern().Match(content) &&
+		(getDatedSeparatorPattern().Match(content) || getMessageStartPattern().Match(content))
 }
+
+// trimMailPrefix removes what editors put before the first line.
+func trimMailPrefix(content []byte) []byte { return bytes.TrimLeft(content, "\ufeff\r\n") }
 
 // isMail requires a field that only a mail program writes, since a memo also starts with "From:" and "Subject:".
 func isMail(file File) bool {
-	const maxHeaderBytes = 256 << 10
-	prefix := bytes.TrimPrefix(file.Content[:min(len(file.Content), maxHeaderBytes)], []byte("\ufeff"))
-	if isMboxSeparator(prefix) {
+	prefix := trimMailPrefix(file.Content[:min(len(file.Content), maxHeaderBytes)])
+	if startsWithSeparator(prefix) {
 		return true
 	}
 	header, body := email.ParseHeader(prefix)
@@ -33,25 +44,46 @@ func isMail(file File) bool {
 		return false
 	}
 	hasField := func(name string) bool { return header.Get(name) != "" }
+	// A MIME entity, such as a signed message or what it signs, has no other fields than those that describe its content.
+	mediaType := email.NewPart(header, nil).MediaType
+	if hasField("Content-Transfer-Encoding") || strings.HasPrefix(mediaType, "multipart/") || strings.HasSuffix(mediaType, "pkcs7-mime") ||
+		(hasField("Content-Type") && len(header) == 1) {
+		return true
+	}
 	isDeclared := getExtension(file.Name) == ".eml" || strings.HasPrefix(strings.ToLower(file.MediaType), "message/")
 	return slices.ContainsFunc([]string{"From", "Subject", "Content-Type"}, hasField) &&
 		(isDeclared || slices.ContainsFunc([]string{"MIME-Version", "Message-ID", "Received"}, hasField))
 }
 
-// readMail reads one message, or each message of an mbox file as a part with its number.
-func (x *extraction) readMail(content []byte) error {
-	if !isMboxSeparator(content) {
-		return x.readMessage(content)
+// splitMailbox returns the messages of an mbox file, or the one message that content is.
+func splitMailbox(content []byte) (messages [][]byte) {
+	if !startsWithSeparator(content) {
+		return [][]byte{content}
 	}
-	var messages [][]byte
 	start, offset := 0, 0
+	isAfterEmptyLine := true
 	for line := range bytes.Lines(content) {
-		if isMboxSeparator(line) && len(messages) < maxFileCount {
-			messages, start = append(messages, content[start:offset]), offset+len(line)
+		if len(messages) < maxFileCount && startsWithSeparator(content[offset:]) {
+			// Any other line that is taken for a separator may be a sentence, and stays searchable as part of the header.
+			isCertain := getDatedSeparatorPattern().Match(line) || len(bytes.Fields(line)) == 1
+			if isCertain || isAfterEmptyLine {
+				messages = append(messages, content[start:offset])
+				start = offset
+			}
+			if isCertain {
+				start += len(line)
+			}
 		}
 		offset += len(line)
+		isAfterEmptyLine = len(bytes.TrimSpace(line)) == 0
 	}
-	if messages = append(messages[1:], content[start:]); len(messages) == 1 {
+	return append(messages[1:], content[start:])
+}
+
+// readMail reads one message, or each message of an mbox file as a part with its number.
+func (x *extraction) readMail(file File) error {
+	messages := splitMailbox(trimMailPrefix(file.Content))
+	if len(messages) == 1 {
 		return x.readMessage(messages[0])
 	}
 	for index, message := range messages {

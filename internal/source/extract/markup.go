@@ -5,18 +5,22 @@ import (
 	"strings"
 )
 
-// vocabulary says how the elements of a document format contribute to its text.
+// vocabulary says how the elements of a document format contribute to its text. Character data that no rule covers
+// becomes a note, so an element that the rules do not know hides no word.
 type vocabulary map[string]elementRule
 
 type elementRule struct {
-	// hasText is true if the character data inside the element is text.
+	// hasText is true if the character data inside the element is running text.
 	hasText bool
-	// isNote moves the text inside the element to the notes, and isSkipped leaves it out.
-	isNote, isSkipped bool
+	// isNote moves the text inside the element to the notes, and isEncoded makes it a value that may be base64.
+	isNote, isEncoded bool
+	// isSetting is true if the element's own character data is nothing that a person wrote. Of a formula, only the string
+	// literals are text.
+	isSetting, isFormula bool
 	// separator ends a word before and after the element. literal is the text that an empty element stands for.
 	separator, literal string
-	// attribute names the attribute whose value is added to the notes.
-	attribute string
+	// attributes holds the attributes whose values are notes, besides textAttributes.
+	attributes map[string]bool
 }
 
 var (
@@ -26,15 +30,47 @@ var (
 	noteLineRule = elementRule{hasText: true, isNote: true, separator: "\n"}
 )
 
+// textAttributes holds the attributes that are text in any element.
+var textAttributes = newNameSet(`alt alttext alttextsummary author caption command comment connection current-value descr description
+	displayname displaytext error errortitle instr label prompt prompttitle refreshedby string string-value title
+	tooltip url username`)
+
+// newNameSet returns the set of the words of names.
+func newNameSet(names string) map[string]bool {
+	isMember := map[string]bool{}
+	for name := range strings.FieldsSeq(names) {
+		isMember[name] = true
+	}
+	return isMember
+}
+
+// addRule gives rule to each element in names, and returns v.
+func (v vocabulary) addRule(rule elementRule, names string) vocabulary {
+	for name := range strings.FieldsSeq(names) {
+		v[name] = rule
+	}
+	return v
+}
+
+func newAttributeRule(names string) elementRule { return elementRule{attributes: newNameSet(names)} }
+
+// minScanArea is the size from which an image in a document counts as a scanned page, in square inches. It is more than
+// half of what lies inside the margins of a page.
+const minScanArea = 36
+
 // markupHandler writes the text of a document to the open part.
 type markupHandler struct {
 	x     *extraction
 	rules vocabulary
-	// The depths count the open elements that have hasText, isNote and isSkipped.
-	textDepth, noteDepth, skipDepth int
+	// The depths count the open elements that have hasText, isNote and isEncoded.
+	textDepth, noteDepth, encodedDepth int
+	// current is the rule of the last tag, if that is a start tag.
+	current elementRule
+	// hasText is true once the document has had running text.
+	hasText bool
 }
 
-func (h *markupHandler) getTarget() *strings.Builder {
+func (h *markupHandler) getTarget() *textBuffer {
 	if h.noteDepth > 0 {
 		return &h.x.part.notes
 	}
@@ -45,7 +81,7 @@ func (h *markupHandler) addDepths(rule elementRule, step int) {
 	for _, counter := range []struct {
 		isCounted bool
 		depth     *int
-	}{{rule.hasText, &h.textDepth}, {rule.isNote, &h.noteDepth}, {rule.isSkipped, &h.skipDepth}} {
+	}{{rule.hasText, &h.textDepth}, {rule.isNote, &h.noteDepth}, {rule.isEncoded, &h.encodedDepth}} {
 		if counter.isCounted {
 			*counter.depth = max(0, *counter.depth+step)
 		}
@@ -53,20 +89,20 @@ func (h *markupHandler) addDepths(rule elementRule, step int) {
 }
 
 func (h *markupHandler) startElement(element *xmlElement) error {
-	rule, hasRule := h.rules[string(element.name)]
-	if !hasRule {
-		return nil
-	}
-	h.addDepths(rule, 1)
-	if rule.attribute != "" {
-		if err := h.x.writeNote(element.readAttribute(rule.attribute)); err != nil {
-			return err
+	h.current = h.rules[string(element.name)]
+	h.addDepths(h.current, 1)
+	for _, attribute := range element.attributes {
+		if textAttributes[string(attribute.name)] || h.current.attributes[string(attribute.name)] {
+			if err := h.x.writeNote(string(attribute.value)); err != nil {
+				return err
+			}
 		}
 	}
-	return cmp.Or(h.x.writeSeparator(h.getTarget(), rule.separator), h.x.write(h.getTarget(), rule.literal))
+	return cmp.Or(h.x.writeSeparator(h.getTarget(), h.current.separator), h.x.write(h.getTarget(), h.current.literal))
 }
 
 func (h *markupHandler) endElement(name []byte) error {
+	h.current = elementRule{}
 	rule, hasRule := h.rules[string(name)]
 	if !hasRule {
 		return nil
@@ -76,9 +112,15 @@ func (h *markupHandler) endElement(name []byte) error {
 }
 
 func (h *markupHandler) addText(text []byte) error {
-	if h.textDepth == 0 || h.skipDepth > 0 {
+	switch {
+	case h.current.isSetting:
 		return nil
+	case h.current.isFormula:
+		return h.writeStringLiterals(string(text))
+	case h.textDepth == 0 || h.encodedDepth > 0:
+		return h.x.writeEncodedNote(string(text))
 	}
+	h.hasText = true
 	// Deletions follow each other in the notes, and are one word only if no other text lies between them.
 	if h.noteDepth == 0 {
 		if err := h.x.writeSeparator(&h.x.part.notes, "\n"); err != nil {
@@ -86,4 +128,18 @@ func (h *markupHandler) addText(text []byte) error {
 		}
 	}
 	return h.x.write(h.getTarget(), string(text))
+}
+
+// writeStringLiterals adds what stands between double quotes in formula, such as the choices of a drop-down list.
+func (h *markupHandler) writeStringLiterals(formula string) error {
+	isLiteral := false
+	for segment := range strings.SplitSeq(formula, `"`) {
+		if isLiteral {
+			if err := h.x.writeNote(segment); err != nil {
+				return err
+			}
+		}
+		isLiteral = !isLiteral
+	}
+	return nil
 }

@@ -3,44 +3,18 @@ package extract
 import (
 	"archive/zip"
 	"cmp"
-	"maps"
-	"net/url"
 	"path"
 	"slices"
 	"strings"
 )
 
-// officeRules covers WordprocessingML, PresentationML, DrawingML and the parts of SpreadsheetML other than cells.
-var officeRules = vocabulary{
-	"t": {hasText: true}, "p": blockRule, "br": blockRule, "cr": blockRule, "comment": blockRule,
-	"tab": {separator: "\t"}, "ptab": {separator: "\t"}, "sym": {separator: " "}, "nobreakhyphen": {literal: "-"},
-	"deltext": {hasText: true, isNote: true}, "instrtext": {hasText: true, isNote: true}, "movefrom": noteRule,
-	"txbxcontent": noteRule, "rt": noteRule, "rph": {isNote: true, separator: "\n"}, "v": lineRule,
-	"oddheader": noteLineRule, "oddfooter": noteLineRule, "evenheader": noteLineRule, "evenfooter": noteLineRule,
-	"firstheader": noteLineRule, "firstfooter": noteLineRule,
-	"docpr": {attribute: "descr"}, "cnvpr": {attribute: "descr"}, "sheet": {attribute: "name"},
-	"textpath": {attribute: "string"}, "fldsimple": {attribute: "instr"},
-}
+// getTextlessPartPattern matches the parts of a package that hold only settings, fonts or a preview.
+var getTextlessPartPattern = compileLazily(`^\[content_types]\.xml$|/theme/|/printersettings/|/fonts/|^customxml/itemprops|^docprops/thumbnail\.|^\[trash]/|^_xmlsignatures/.*sigs$`)
 
-// commentRules covers the parts that hold comments. In some, <text> holds characters and not runs.
-var commentRules = func() vocabulary {
-	rules := maps.Clone(officeRules)
-	rules["text"], rules["author"], rules["comment"] = lineRule, noteLineRule, elementRule{separator: "\n", attribute: "author"}
-	return rules
-}()
-
-var propertyRules = vocabulary{
-	"title": noteLineRule, "subject": noteLineRule, "creator": noteLineRule, "keywords": noteLineRule,
-	"description": noteLineRule, "lastmodifiedby": noteLineRule,
-}
-
-// readOfficeOpenXML reads DOCX, XLSX, PPTX and their variants. It reads every XML part, not those that the main part
-// refers to, so that no kind of header, note or diagram is missed.
+// readOfficeOpenXML reads DOCX, XLSX, PPTX and their variants. It reads every part, not those that the main part refers
+// to. A part that is not known to be XML or to have no text is read as an embedded file, and so is searched or listed.
 func (x *extraction) readOfficeOpenXML(entries []*zip.File) error {
-	isOffice := func(entry *zip.File) bool {
-		directory, _, _ := strings.Cut(strings.ToLower(entry.Name), "/")
-		return (directory == "word" || directory == "xl" || directory == "ppt") && getExtension(entry.Name) == ".xml"
-	}
+	isOffice := func(entry *zip.File) bool { return isOfficePart(strings.ToLower(entry.Name)) }
 	if !slices.ContainsFunc(entries, isOffice) || findEntry(entries, "xl/workbook.bin") != nil {
 		return partError{ReasonUnsupported}
 	}
@@ -49,33 +23,69 @@ func (x *extraction) readOfficeOpenXML(entries []*zip.File) error {
 		return err
 	}
 	slices.SortStableFunc(entries, compareOfficeParts)
-	hasImages := false
+	relationships := relationshipHandler{markupHandler: markupHandler{x: x}, isIncluded: map[string]bool{}}
+	var media []*zip.File
+	embeddedCount := 0
 	for _, entry := range entries {
 		name := strings.ToLower(entry.Name)
 		switch extension := path.Ext(name); {
-		case strings.Contains(name, "/media/"):
-			hasImages = true
-		case strings.Contains(name, "/embeddings/") && extension != ".rels", textTypeByExtension[extension] != "",
-			slices.Contains([]string{".mht", ".rtf", ".docx", ".dat"}, extension):
-			err = x.addPackageFile(entry)
 		case extension == ".rels":
-			err = x.scanEntry(entry, &relationshipHandler{markupHandler{x: x}})
-		case extension == ".xml" && name != sharedStringsPart && !strings.Contains(name, "/theme/"):
+			err = x.scanEntry(entry, &relationships)
+		case relationships.isIncluded[path.Base(name)] || strings.Contains(name, "/embeddings/"):
+			embeddedCount++
+			err = x.addPackageFile(entry)
+		case name == sharedStringsPart || getTextlessPartPattern().MatchString(name):
+		case strings.Contains("/"+name, "/media/") || ClassifyName(name) != "":
+			media = append(media, entry)
+		case extension == ".xml" || extension == ".vml" || extension == ".psmdcp":
 			err = x.scanEntry(entry, x.selectOfficeHandler(name, book))
+		default:
+			err = x.addPackageFile(entry)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if hasImages && strings.TrimSpace(x.part.body.String()) == "" {
-		return partError{ReasonScanned}
+	return cmp.Or(book.writeUnusedStrings(), x.addPackageMedia(media, embeddedCount, x.part.body.hasText))
+}
+
+func isOfficePart(name string) bool {
+	directory, _, _ := strings.Cut(name, "/")
+	return (directory == "word" || directory == "xl" || directory == "ppt") && path.Ext(name) == ".xml"
+}
+
+// addPackageMedia reads or lists the media of a document, apart from its illustrations. An enhanced metafile is mostly a pasted
+// table or diagram, unless it is the preview of one of the embeddedCount embedded files.
+func (x *extraction) addPackageMedia(media []*zip.File, embeddedCount int, hasText bool) error {
+	if len(media) > 0 && !hasText {
+		x.addReason(ReasonScanned)
+	}
+	for _, entry := range media {
+		var err error
+		switch extension, reason := getExtension(entry.Name), ClassifyName(entry.Name); {
+		case reason == "image" || extension == ".wdp" || extension == ".wmf" || extension == ".svm":
+		case extension == ".svg":
+			err = x.scanEntry(entry, &markupHandler{x: x, rules: vocabulary{"text": noteLineRule, "style": {isSetting: true}}})
+		case extension == ".emf" && embeddedCount > 0:
+			embeddedCount--
+		case reason != "":
+			err = x.addPart(x.part.name+"/"+path.Base(x.decodeEntryName(entry)), func() error { return partError{reason} })
+		default:
+			err = x.addPackageFile(entry)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// compareOfficeParts puts the main parts first, and slide10 after slide9.
+// compareOfficeParts puts the relationships first, then the main parts, and slide10 after slide9.
 func compareOfficeParts(a, b *zip.File) int {
 	getRank := func(name string) int {
+		if getExtension(name) == ".rels" {
+			return -1
+		}
 		if strings.HasPrefix(name, "word/document") || strings.HasPrefix(name, "xl/worksheets/") || strings.HasPrefix(name, "ppt/slides/") {
 			return 0
 		}
@@ -86,53 +96,15 @@ func compareOfficeParts(a, b *zip.File) int {
 }
 
 func (x *extraction) selectOfficeHandler(name string, book *workbook) xmlHandler {
-	handler := markupHandler{x: x, rules: officeRules}
+	handler := officeHandler{markupHandler: markupHandler{x: x, rules: officeRules}}
 	switch {
-	case strings.HasPrefix(name, "docprops/"):
-		handler.rules = propertyRules
-	case strings.Contains(name, "comment"):
-		handler.rules = commentRules
-	case strings.HasPrefix(name, "xl/worksheets/"):
-		return &sheetHandler{markupHandler: handler, book: book}
-	case strings.Contains(name, "layouts/") || strings.Contains(name, "masters/"):
-		return &layoutHandler{markupHandler: handler}
+	case name == "docprops/app.xml":
+		return &applicationHandler{handler.markupHandler}
+	case strings.HasPrefix(name, "customxml/"):
+		return &customDataHandler{markupHandler: markupHandler{x: x}}
+	case strings.HasPrefix(name, "xl/worksheets/") || strings.HasPrefix(name, "xl/macrosheets/"):
+		return &sheetHandler{officeHandler: handler, book: book}
 	}
+	handler.isLayout = strings.Contains(name, "layouts/") || strings.Contains(name, "masters/")
 	return &handler
-}
-
-// layoutHandler leaves out the prompts of placeholders, which no slide shows.
-type layoutHandler struct {
-	markupHandler
-	isInPlaceholder bool
-}
-
-func (h *layoutHandler) startElement(element *xmlElement) error {
-	switch string(element.name) {
-	case "sp":
-		h.isInPlaceholder = false
-	case "ph":
-		h.isInPlaceholder = true
-	}
-	return h.markupHandler.startElement(element)
-}
-
-func (h *layoutHandler) addText(text []byte) error {
-	if h.isInPlaceholder {
-		return nil
-	}
-	return h.markupHandler.addText(text)
-}
-
-// relationshipHandler adds the targets of hyperlinks.
-type relationshipHandler struct{ markupHandler }
-
-func (h *relationshipHandler) startElement(element *xmlElement) error {
-	target, mode := element.readAttributes("target", "targetmode")
-	if mode != "External" {
-		return nil
-	}
-	if decoded, err := url.PathUnescape(target); err == nil {
-		target = decoded
-	}
-	return h.x.writeNote(target)
 }

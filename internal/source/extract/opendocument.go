@@ -5,6 +5,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -12,9 +13,19 @@ var openDocumentRules = vocabulary{
 	"p": lineRule, "h": lineRule, "line-break": blockRule, "s": {separator: " "}, "tab": {separator: "\t"},
 	"note": noteRule, "annotation": noteRule, "tracked-changes": noteRule, "frame": noteRule, "ruby-text": noteLineRule,
 	"title": noteLineRule, "desc": noteLineRule, "creator": noteLineRule, "initial-creator": noteLineRule,
-	"subject": noteLineRule, "description": noteLineRule, "keyword": noteLineRule, "user-defined": noteLineRule,
-	"binary-data": {isSkipped: true}, "a": {attribute: "href"}, "table": {attribute: "name"},
-}
+	"subject": noteLineRule, "description": noteLineRule, "keyword": noteLineRule,
+	"binary-data": {isEncoded: true}, "note-citation": {isNote: true, separator: "\n"},
+}.
+	addRule(newAttributeRule("name"), "table named-range").
+	addRule(newAttributeRule("name value display-text"), "label list-item option user-field-decl data-pilot-member text textarea hidden").
+	addRule(newAttributeRule("href"), "a").
+	addRule(newAttributeRule("condition"), "content-validation").
+	addRule(elementRule{hasText: true, isNote: true, separator: "\n", attributes: newNameSet("name")}, "user-defined").
+	addRule(elementRule{isSetting: true}, "config-item generator date creation-date print-date editing-cycles editing-duration language")
+
+// getTextlessEntryPattern matches the files of a package that hold only settings, fonts or a preview.
+var getTextlessEntryPattern = compileLazily(
+	`^(META-INF|Thumbnails|Fonts|ObjectReplacements)/|(^|/)(Configurations2/|(mimetype|settings\.xml|manifest\.rdf|layout-cache)$)|^Pictures/TablePreview`)
 
 // readOpenDocument reads a text document, spreadsheet, presentation or drawing, with the objects embedded in it.
 func (x *extraction) readOpenDocument(entries []*zip.File) error {
@@ -26,32 +37,35 @@ func (x *extraction) readOpenDocument(entries []*zip.File) error {
 		return partError{ReasonEncrypted}
 	}
 	slices.SortStableFunc(entries, func(a, b *zip.File) int { return len(a.Name) - len(b.Name) })
-	hasImages, hasText := false, false
+	var media []*zip.File
+	hasText := false
+	isBoundaryStyle := map[string]bool{}
 	for _, entry := range entries {
 		var err error
 		switch base := path.Base(entry.Name); {
 		case base == "content.xml" || base == "styles.xml" || base == "meta.xml":
-			handler := textDetector{markupHandler: markupHandler{x: x, rules: openDocumentRules}}
-			err = x.scanEntry(entry, &handler)
+			handler := newOpenDocumentHandler(x, isBoundaryStyle)
+			err = x.scanEntry(entry, handler)
 			hasText = hasText || (base == "content.xml" && handler.hasText)
-		case strings.HasPrefix(entry.Name, "Pictures/"):
-			hasImages = true
-		case strings.HasPrefix(entry.Name, "Object ") && base == entry.Name:
+		case getTextlessEntryPattern().MatchString(entry.Name):
+		case strings.HasPrefix(entry.Name, "Pictures/") || ClassifyName(base) != "":
+			media = append(media, entry)
+		default:
 			err = x.addPackageFile(entry)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if hasImages && !hasText {
-		return partError{ReasonScanned}
-	}
-	return nil
+	return x.addPackageMedia(media, 0, hasText)
 }
 
 // addPackageFile adds a file that is embedded in a document.
 func (x *extraction) addPackageFile(entry *zip.File) error {
-	return x.addChild(path.Base(getEntryName(entry)), entry.UncompressedSize64, func() (io.Reader, error) { return openEntry(entry) })
+	if isFinderFile(entry.Name) {
+		return nil
+	}
+	return x.addChild(path.Base(x.decodeEntryName(entry)), entry.UncompressedSize64, func() (io.Reader, error) { return openEntry(entry) })
 }
 
 type manifestHandler struct {
@@ -64,13 +78,75 @@ func (h *manifestHandler) startElement(element *xmlElement) error {
 	return nil
 }
 
-// textDetector notes whether a part has character data that is text.
-type textDetector struct {
+// openDocumentHandler reads a part of an OpenDocument file.
+type openDocumentHandler struct {
 	markupHandler
-	hasText bool
+	// isBoundaryStyle holds the styles of superscripts, subscripts and hidden text, whose edges may end a word.
+	isBoundaryStyle map[string]bool
+	styleName       string
+	// spanDepth counts the open spans, and boundaryDepth is that of the outermost one with a boundary style, or 0.
+	spanDepth, boundaryDepth int
+	// frameArea is the size of the last frame, in square inches.
+	frameArea float64
 }
 
-func (h *textDetector) addText(text []byte) error {
-	h.hasText = h.hasText || h.textDepth > 0
-	return h.markupHandler.addText(text)
+func newOpenDocumentHandler(x *extraction, isBoundaryStyle map[string]bool) *openDocumentHandler {
+	return &openDocumentHandler{markupHandler: markupHandler{x: x, rules: openDocumentRules}, isBoundaryStyle: isBoundaryStyle}
+}
+
+func (h *openDocumentHandler) startElement(element *xmlElement) error {
+	switch string(element.name) {
+	case "style":
+		h.styleName = element.getAttribute("name")
+		if h.isBoundaryStyle[element.getAttribute("parent-style-name")] {
+			return h.addBoundaryStyle()
+		}
+	case "text-properties":
+		if position := element.getAttribute("text-position"); (position != "" && position[0] != '0') || element.getAttribute("display") == "none" {
+			return h.addBoundaryStyle()
+		}
+	case "span":
+		h.spanDepth++
+		if h.boundaryDepth == 0 && h.isBoundaryStyle[element.getAttribute("style-name")] {
+			h.boundaryDepth = h.spanDepth
+			return h.x.writeOptionalBreak(h.getTarget())
+		}
+	case "frame":
+		h.frameArea = parseInches(element.getAttribute("width")) * parseInches(element.getAttribute("height"))
+	case "object", "object-ole", "table":
+		// The image that follows in the frame is a preview.
+		h.frameArea = 0
+	case "image":
+		if h.frameArea >= minScanArea {
+			h.x.addReason(ReasonScanned)
+		}
+	}
+	return h.markupHandler.startElement(element)
+}
+
+func (h *openDocumentHandler) addBoundaryStyle() error {
+	const entryBytes = 64
+	h.isBoundaryStyle[h.styleName] = true
+	return h.x.reserve(entryBytes + len(h.styleName))
+}
+
+func (h *openDocumentHandler) endElement(name []byte) error {
+	if string(name) != "span" {
+		return h.markupHandler.endElement(name)
+	}
+	h.spanDepth--
+	if h.spanDepth >= h.boundaryDepth {
+		return nil
+	}
+	h.boundaryDepth = 0
+	return h.x.writeOptionalBreak(h.getTarget())
+}
+
+var inchesByUnit = map[string]float64{"in": 1, "cm": 1 / 2.54, "mm": 1 / 25.4, "pt": 1.0 / 72, "pc": 1.0 / 6, "px": 1.0 / 96}
+
+// parseInches converts a length such as 2.5cm. It returns 0 for an invalid one.
+func parseInches(length string) float64 {
+	unitIndex := max(0, len(length)-2)
+	value, _ := strconv.ParseFloat(length[:unitIndex], 64)
+	return value * inchesByUnit[length[unitIndex:]]
 }

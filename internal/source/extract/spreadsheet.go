@@ -4,11 +4,11 @@ import (
 	"archive/zip"
 	"cmp"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
 
 const sharedStringsPart = "xl/sharedstrings.xml"
@@ -19,6 +19,9 @@ type workbook struct {
 	// sharedText is the concatenation of the shared strings, and sharedEnds holds the end of each.
 	sharedText []byte
 	sharedEnds []int32
+	// isShown holds for each shared string whether a cell has referred to it.
+	isShown []bool
+	runs    runTracker
 	// formats holds the number format of each cell style.
 	formats             []numberFormat
 	formatByID          map[string]numberFormat
@@ -51,17 +54,19 @@ func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {
 }
 
 func (b *workbook) startElement(element *xmlElement) error {
+	b.runs.startElement(element)
 	switch string(element.name) {
 	case "workbookpr":
-		b.is1904, _ = strconv.ParseBool(element.readAttribute("date1904"))
+		b.is1904, _ = strconv.ParseBool(element.getAttribute("date1904"))
 	case "numfmt":
-		id, code := element.readAttributes("numfmtid", "formatcode")
-		b.formatByID[id] = parseNumberFormat(code)
+		b.formatByID[element.getAttribute("numfmtid")] = parseNumberFormat(element.getAttribute("formatcode"))
+		// A format such as 0 "units" adds its text to each cell.
+		return b.writeStringLiterals(element.getAttribute("formatcode"))
 	case "cellxfs":
 		b.isInStyles = true
 	case "xf":
 		if b.isInStyles {
-			b.formats = append(b.formats, b.formatByID[element.readAttribute("numfmtid")])
+			b.formats = append(b.formats, b.formatByID[element.getAttribute("numfmtid")])
 		}
 	case "rph":
 		b.sharedText = append(b.sharedText, ' ')
@@ -79,31 +84,60 @@ func (b *workbook) endElement(name []byte) error {
 		b.isInText = false
 	case "si":
 		b.sharedEnds = append(b.sharedEnds, int32(len(b.sharedText)))
+		b.isShown = append(b.isShown, false)
 	}
 	const styleBytes = 64
-	growth := cap(b.sharedText) + 4*cap(b.sharedEnds) + styleBytes*(len(b.formats)+len(b.formatByID)) - b.reservedSharedBytes
-	if b.reservedSharedBytes += growth; b.reservedSharedBytes > 2*maxTextBytes {
+	growth := cap(b.sharedText) + 5*cap(b.sharedEnds) + styleBytes*(len(b.formats)+len(b.formatByID)) - b.reservedSharedBytes
+	b.reservedSharedBytes += growth
+	if b.reservedSharedBytes > 2*maxTextBytes {
 		return partError{ReasonTooLarge}
-	} else if growth > 0 {
+	}
+	if growth > 0 {
 		return b.x.reserve(growth)
 	}
 	return nil
 }
 
 func (b *workbook) addText(text []byte) error {
-	if b.isInText {
-		b.sharedText = append(b.sharedText, text...)
+	if !b.isInText {
+		return nil
+	}
+	isBoundary := b.runs.startText()
+	if isBoundary {
+		b.sharedText = append(b.sharedText, wordbreak.Marker...)
+	}
+	b.sharedText = append(b.sharedText, text...)
+	return nil
+}
+
+func (b *workbook) getSharedString(index int) string {
+	start := int32(0)
+	if index > 0 {
+		start = b.sharedEnds[index-1]
+	}
+	return string(b.sharedText[start:b.sharedEnds[index]])
+}
+
+// writeUnusedStrings adds the shared strings that no worksheet showed, such as those of deleted cells.
+func (b *workbook) writeUnusedStrings() error {
+	for index, isShown := range b.isShown {
+		if isShown {
+			continue
+		}
+		if err := b.x.writeNote(unescapeCell(b.getSharedString(index))); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 var (
 	// getLiteralPattern matches the parts of a format code that are not placeholders.
-	getLiteralPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`"[^"]*"|\[[^]]*]|[\\_*].|General`) })
+	getLiteralPattern = compileLazily(`"[^"]*"|\[[^]]*]|[\\_*].|General`)
 	// getEscapePattern matches how SpreadsheetML writes a character that XML lacks, such as a carriage return.
-	getEscapePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`_x[0-9A-Fa-f]{4}_`) })
+	getEscapePattern = compileLazily(`_x[0-9A-Fa-f]{4}_`)
 	// getHeaderCodePattern matches the commands in a page header, such as &C and &"Arial,Bold".
-	getHeaderCodePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`&("[^"]*"|\d+|K\w{6}|[A-Z])`) })
+	getHeaderCodePattern = compileLazily(`&("[^"]*"|\d+|K\w{6}|[A-Z])`)
 )
 
 func parseNumberFormat(code string) numberFormat {
@@ -162,7 +196,7 @@ func unescapeCell(text string) string {
 
 // sheetHandler writes a worksheet with a line for each row, and a tab between cells.
 type sheetHandler struct {
-	markupHandler
+	officeHandler
 	book                *workbook
 	cellType, cellStyle string
 	isInValue           bool
@@ -173,13 +207,14 @@ func (h *sheetHandler) startElement(element *xmlElement) error {
 	case "row":
 		return h.x.writeSeparator(&h.x.part.body, "\n")
 	case "c":
-		h.cellType, h.cellStyle = element.readAttributes("t", "s")
+		h.cellType = element.getAttribute("t")
+		h.cellStyle = element.getAttribute("s")
 		return h.x.writeSeparator(&h.x.part.body, "\t")
 	case "v":
 		h.isInValue = true
 		return nil
 	}
-	return h.markupHandler.startElement(element)
+	return h.officeHandler.startElement(element)
 }
 
 func (h *sheetHandler) endElement(name []byte) error {
@@ -187,7 +222,7 @@ func (h *sheetHandler) endElement(name []byte) error {
 		h.isInValue = false
 		return nil
 	}
-	return h.markupHandler.endElement(name)
+	return h.officeHandler.endElement(name)
 }
 
 func (h *sheetHandler) addText(text []byte) error {
@@ -195,20 +230,16 @@ func (h *sheetHandler) addText(text []byte) error {
 	switch {
 	case !h.isInValue && h.noteDepth > 0:
 		return h.markupHandler.addText(getHeaderCodePattern().ReplaceAll(text, []byte(" ")))
-	case !h.isInValue && h.textDepth == 0:
-		return nil
 	case !h.isInValue:
+		return h.officeHandler.addText([]byte(unescapeCell(value)))
 	case h.cellType == "s":
 		index, err := strconv.Atoi(strings.TrimSpace(value))
 		if err != nil || index < 0 || index >= len(h.book.sharedEnds) {
 			h.x.addReason(ReasonDamaged)
 			return nil
 		}
-		start := int32(0)
-		if index > 0 {
-			start = h.book.sharedEnds[index-1]
-		}
-		value = string(h.book.sharedText[start:h.book.sharedEnds[index]])
+		value = h.book.getSharedString(index)
+		h.book.isShown[index] = true
 	case h.cellType == "b":
 		value = strings.ToUpper(strconv.FormatBool(value == "1"))
 	case cmp.Or(h.cellType, "n") == "n":

@@ -6,82 +6,219 @@ import (
 	"mime"
 	"net/http"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
-// sniffBytes is the length of the prefix that decides between text and binary.
-const sniffBytes = 8 << 10
+// The media types that select a reader of text.
+const (
+	typeCalendar = "text/calendar"
+	typeHTML     = "text/html"
+	typeJSON     = "application/json"
+	typePlain    = "text/plain"
+	typeXML      = "text/xml"
+)
 
 var textTypeByExtension = map[string]string{
-	".htm": "text/html", ".html": "text/html", ".xhtml": "text/html", ".ics": "text/calendar", ".vcf": "text/vcard",
-	".txt": "text/plain", ".csv": "text/plain", ".md": "text/plain",
+	".htm": typeHTML, ".html": typeHTML, ".xhtml": typeHTML, ".ics": typeCalendar, ".vcf": typeCalendar, ".xml": typeXML,
+	".json": typeJSON, ".jsonl": typeJSON, ".ndjson": typeJSON,
 }
 
+// plainExtensions holds the formats whose files may start with a tag that is meant literally.
+var plainExtensions = []string{".txt", ".csv", ".md", ".log"}
+
 // binaryExtensions holds the supported formats whose files never are plain text.
-var binaryExtensions = map[string]bool{
-	".pdf": true, ".docx": true, ".xlsx": true, ".pptx": true, ".odt": true, ".ods": true, ".odp": true, ".zip": true,
+var binaryExtensions = []string{".pdf", ".docx", ".xlsx", ".pptx", ".odt", ".ods", ".odp", ".zip"}
+
+var (
+	getJSONStartPattern     = compileLazily(`^[\s\[]*(\{\s*"(\\.|[^"\\])*"\s*:|\[\s*"(\\.|[^"\\])*"\s*[,\]])`)
+	getCalendarStartPattern = compileLazily(`(?i)^\s*BEGIN:V[A-Z]+\s`)
+	getHTMLElementPattern   = compileLazily(`(?i)<(!doctype html|html|head|body|div|p|br|td)[\s/>]`)
+	// getXMLStartPattern matches a start tag that has an attribute, or is followed by another tag.
+	getXMLStartPattern         = compileLazily(`^\s*(<!--|<!DOCTYPE\s|<[A-Za-z_][\w:.-]*(\s+[\w:.-]+=["']|>\s*<))`)
+	getDeclaredEncodingPattern = compileLazily(`^\s*<\?xml[^>]*\sencoding\s*=\s*["']([\w.:-]+)`)
+)
+
+// compileLazily spares a node that reads no files the compilation of pattern.
+func compileLazily(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
 }
 
 func getExtension(name string) string { return strings.ToLower(path.Ext(name)) }
 
-// readText reads plain text, CSV, HTML, XML, iCalendar and vCard.
+func getPrefix(content []byte) []byte { return content[:min(len(content), email.SniffBytes)] }
+
+// readText reads plain text, CSV, JSON, HTML, XML, iCalendar and vCard.
 func (x *extraction) readText(file File) error {
 	declaredType, parameters, _ := mime.ParseMediaType(file.MediaType)
-	charset, content := cmp.Or(detectUTF16(file.Content), parameters["charset"]), file.Content
-	if binaryExtensions[getExtension(file.Name)] {
+	content, hasByteOrderMark := bytes.CutPrefix(file.Content, []byte("\ufeff"))
+	charset := strings.ToLower(cmp.Or(detectUTF16(content), parameters["charset"]))
+	// Other text is almost never valid UTF-8 by chance, while servers and mail programs often declare their default.
+	if hasByteOrderMark || (countHighBytes(content) > 0 && utf8.Valid(content) && !email.IsBinary(content)) {
+		charset = "utf-8"
+	}
+	if strings.HasPrefix(charset, "utf-16") {
+		return x.readUTF16(file, charset)
+	}
+	if slices.Contains(binaryExtensions, getExtension(file.Name)) {
 		x.addReason(ReasonDamaged)
+	} else if hasBinaryBlock(content) {
+		x.addReason(ReasonUnsupported)
 	}
-	switch {
-	case strings.HasPrefix(strings.ToLower(charset), "utf-16"):
-		if err := x.reserve(2 * len(content)); err != nil {
-			return err
+	if email.IsBinary(content) {
+		return nil
+	}
+	if found := getDeclaredEncodingPattern().FindSubmatch(getPrefix(content)); found != nil && !utf8.Valid(content) {
+		// A document whose declaration is legible here is not in UTF-16, whatever it declares.
+		if declared := strings.ToLower(string(found[1])); !strings.HasPrefix(declared, "utf") {
+			charset = declared
 		}
-		text, _ := email.DecodeCharset(charset, content)
-		charset, content = "utf-8", []byte(text)
-	case charset == "" && !bytes.Contains(content[:min(len(content), sniffBytes)], []byte("charset")) && !isBinary(content) && hasUnknownScript(content):
-		x.addReason(ReasonUnknownCharset)
 	}
-	if content = bytes.TrimPrefix(content, []byte("\ufeff")); isBinary(content) {
-		if len(x.part.reasons) > 0 {
-			return nil
-		}
-		return partError{ReasonUnsupported}
-	}
-	if len(content) > maxTextBytes {
+	return x.readTypedText(&email.Part{
+		MediaType:  selectTextType(getExtension(file.Name), declaredType, getPrefix(content)),
+		Parameters: map[string]string{"charset": charset, "format": parameters["format"], "delsp": parameters["delsp"]},
+		Body:       content,
+	})
+}
+
+// readUTF16 reads the file again in UTF-8, in which its format can be recognized.
+func (x *extraction) readUTF16(file File, charset string) error {
+	// Two bytes become at most three, of which there are two copies.
+	const memoryFactor = 3
+	content := file.Content
+	if maxBytes := x.remainingMemoryBytes / (2 * memoryFactor); len(content) > maxBytes {
 		x.addReason(ReasonTooLarge)
-		content = content[:max(0, bytes.LastIndexAny(content[:maxTextBytes], wordSeparators))]
+		content = content[:maxBytes&^1]
 	}
-	// The decoded text, and its copy without markup.
-	if err := cmp.Or(x.spend(len(content)), x.reserve(2*len(content))); err != nil {
+	if err := x.reserve(memoryFactor * len(content)); err != nil {
 		return err
 	}
-	detectedType, _, _ := strings.Cut(http.DetectContentType(content), ";")
-	mediaType := textTypeByExtension[getExtension(file.Name)]
+	text, isKnown := email.DecodeCharset(charset, content)
+	if !isKnown {
+		x.addReason(ReasonUnknownCharset)
+	}
+	if len(content) < len(file.Content) {
+		text = text[:strings.LastIndexAny(text, wordSeparators)+1]
+	}
+	file.Content = append([]byte("\ufeff"), text...)
+	x.release(max(0, memoryFactor*len(content)-len(file.Content)))
+	return x.readUnwrapped(file)
+}
+
+func selectTextType(extension, declaredType string, prefix []byte) string {
+	detectedType, _, _ := strings.Cut(http.DetectContentType(prefix), ";")
 	switch {
-	case mediaType != "":
-	case declaredType == "text/html" || declaredType == "text/calendar":
-		mediaType = declaredType
-	case detectedType == "text/xml" || getExtension(file.Name) == ".xml":
-		return x.readGenericXML(content)
-	case detectedType == "text/html":
-		mediaType = detectedType
+	case getCalendarStartPattern().Match(prefix):
+		return typeCalendar
+	case textTypeByExtension[extension] != "":
+		return textTypeByExtension[extension]
+	case getJSONStartPattern().Match(prefix):
+		return typeJSON
+	case detectedType == typeXML && declaredType != typeHTML:
+		return typeXML
+	case slices.Contains(plainExtensions, extension):
+		return typePlain
+	case declaredType == typeHTML || declaredType == typeCalendar || declaredType == typeJSON:
+		return declaredType
+	case detectedType == typeHTML && getHTMLElementPattern().Match(prefix):
+		return typeHTML
+	case detectedType == typeHTML || getXMLStartPattern().Match(prefix):
+		return typeXML
 	default:
-		mediaType = "text/plain"
+		return typePlain
 	}
-	text, _ := (&email.Part{MediaType: mediaType, Parameters: map[string]string{"charset": charset}, Body: content}).Extract(nil)
-	for _, unsearchable := range text.UnsearchableParts {
-		x.addReason(Reason(strings.TrimPrefix(unsearchable, mediaType+": ")))
+}
+
+// readTypedText reads a text whose media type and charset are decided.
+func (x *extraction) readTypedText(source *email.Part) error {
+	workingBytes := x.fitText(source)
+	if err := cmp.Or(x.spend(len(source.Body)), x.reserve(workingBytes)); err != nil {
+		return err
 	}
-	return cmp.Or(x.write(&x.part.body, text.Text), x.writeNote(strings.Join(text.Links, "\n")))
+	if source.MediaType == typeCalendar {
+		source.Body = x.decodeProperties(source.Body)
+	}
+	text, links, reasons := source.Render()
+	for _, reason := range reasons {
+		x.addReason(Reason(reason))
+	}
+	decodeLine := decodeEscapes
+	if source.MediaType == typeJSON {
+		// Unless a string holds more JSON, a backslash that remains is meant literally.
+		if !strings.Contains(text, `\":`) && !strings.Contains(text, `\\u0`) {
+			decodeLine = decodeLetters
+		}
+		text = unescapeJSON(text)
+	}
+	if source.MediaType == typeXML {
+		x.release(max(0, workingBytes-len(text)))
+		return x.readXML(text)
+	}
+	x.release(workingBytes)
+	if err := x.recordFailure(cmp.Or(x.write(&x.part.body, text), x.writeNote(strings.Join(links, "\n")))); err != nil {
+		return err
+	}
+	if source.MediaType == typeHTML {
+		if err := x.readDataURLs(source.Body); err != nil {
+			return err
+		}
+	}
+	return x.readEncodedLines(text, decodeLine)
+}
+
+// fitText cuts the body of source to what the limits allow, and returns the memory that rendering it takes.
+func (x *extraction) fitText(source *email.Part) (workingBytes int) {
+	// Each step of rendering holds its input and its output. Markup takes one more copy.
+	copyCount := 2
+	maxBytes := x.remainingTextBytes
+	if source.MediaType != typePlain && source.MediaType != typeJSON {
+		copyCount = 3
+		maxBytes = maxTextBytes
+	}
+	workingBytes = copyCount * len(source.Body)
+	if !utf8.Valid(source.Body) {
+		// A byte outside ASCII becomes up to three.
+		workingBytes += copyCount * 2 * countHighBytes(source.Body)
+	}
+	if workingBytes > x.remainingMemoryBytes {
+		maxBytes = min(maxBytes, int(int64(len(source.Body))*int64(x.remainingMemoryBytes)/int64(workingBytes)))
+	}
+	if len(source.Body) > max(0, maxBytes) {
+		x.addReason(ReasonTooLarge)
+		keptBytes := bytes.LastIndexAny(source.Body[:max(0, maxBytes)], wordSeparators) + 1
+		workingBytes = int(int64(workingBytes) * int64(keptBytes) / int64(len(source.Body)))
+		source.Body = source.Body[:keptBytes]
+	}
+	return workingBytes
+}
+
+func countHighBytes(content []byte) (highCount int) {
+	for _, value := range content {
+		highCount += int(value >> 7)
+	}
+	return highCount
+}
+
+// hasBinaryBlock also finds binary data after a text, such as the archive in an installation script. Zero bytes that
+// pad a log are no data.
+func hasBinaryBlock(content []byte) bool {
+	for block := range slices.Chunk(content, email.SniffBytes) {
+		if email.IsBinary(bytes.Trim(block, "\x00")) {
+			return true
+		}
+	}
+	return email.IsBinary(content)
 }
 
 // detectUTF16 returns the charset of UTF-16 that has a byte order mark or is mostly Latin, or "".
 func detectUTF16(content []byte) string {
 	var zeroCounts [2]int
-	content = content[:min(len(content), sniffBytes)]
+	content = getPrefix(content)
 	for index, value := range content {
 		if value == 0 {
 			zeroCounts[index%2]++
@@ -95,37 +232,4 @@ func detectUTF16(content []byte) string {
 	default:
 		return ""
 	}
-}
-
-// isBinary tolerates the stray control characters of logs and database exports. Random bytes have 10%.
-func isBinary(content []byte) bool {
-	content = content[:min(len(content), sniffBytes)]
-	controlCount := 0
-	for _, value := range content {
-		if value < '\t' || (value > '\r' && value < 0x1a) {
-			controlCount++
-		}
-	}
-	return controlCount > 1+len(content)/50
-}
-
-// hasUnknownScript reports whether content is neither UTF-8 nor plausible as Windows-1252, in which text has no long
-// runs of letters outside ASCII.
-func hasUnknownScript(content []byte) bool {
-	const minRunLength = 4
-	if utf8.Valid(content) {
-		return false
-	}
-	for runLength, hasInvalid := 0, false; len(content) > 0; {
-		character, length := utf8.DecodeRune(content)
-		if content = content[length:]; character < utf8.RuneSelf {
-			runLength, hasInvalid = 0, false
-			continue
-		}
-		hasInvalid = hasInvalid || (character == utf8.RuneError && length == 1)
-		if runLength += length; runLength >= minRunLength && hasInvalid {
-			return true
-		}
-	}
-	return false
 }

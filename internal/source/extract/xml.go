@@ -5,16 +5,13 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
-	"regexp"
-	"sync"
 
 	"golang.org/x/net/html"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 const (
@@ -31,38 +28,34 @@ type xmlHandler interface {
 	addText(text []byte) error
 }
 
-// xmlElement is a start tag. Its attributes can be iterated once.
+// xmlElement is a start tag.
 type xmlElement struct {
-	name          []byte
-	tokenizer     *html.Tokenizer
-	hasAttributes bool
+	name       []byte
+	attributes []xmlAttribute
 }
 
-func (e *xmlElement) iterateAttributes(yield func(name, value []byte) bool) {
-	for e.hasAttributes {
-		var name, value []byte
-		if name, value, e.hasAttributes = e.tokenizer.TagAttr(); !yield(trimXMLPrefix(name), value) {
-			return
-		}
+type xmlAttribute struct{ name, value []byte }
+
+// readTag sets e to the current token of tokenizer.
+func (e *xmlElement) readTag(tokenizer *html.Tokenizer) {
+	name, hasMore := tokenizer.TagName()
+	e.name = trimXMLPrefix(name)
+	e.attributes = e.attributes[:0]
+	for hasMore {
+		var value []byte
+		name, value, hasMore = tokenizer.TagAttr()
+		e.attributes = append(e.attributes, xmlAttribute{trimXMLPrefix(name), value})
 	}
 }
 
-// readAttributes returns the values of up to two attributes.
-func (e *xmlElement) readAttributes(firstName, secondName string) (first, second string) {
-	for name, value := range e.iterateAttributes {
-		switch string(name) {
-		case firstName:
-			first = string(value)
-		case secondName:
-			second = string(value)
+// getAttribute returns "" for a missing attribute.
+func (e *xmlElement) getAttribute(name string) string {
+	for _, attribute := range e.attributes {
+		if string(attribute.name) == name {
+			return string(attribute.value)
 		}
 	}
-	return first, second
-}
-
-func (e *xmlElement) readAttribute(name string) string {
-	value, _ := e.readAttributes(name, "")
-	return value
+	return ""
 }
 
 func trimXMLPrefix(name []byte) []byte { return name[bytes.IndexByte(name, ':')+1:] }
@@ -70,29 +63,35 @@ func trimXMLPrefix(name []byte) []byte { return name[bytes.IndexByte(name, ':')+
 // scanXML uses the HTML tokenizer, which takes 60% of the time of encoding/xml (journal/text-extraction.md), reads
 // past a syntax error, and expands no entity that the document defines.
 func (x *extraction) scanXML(reader io.Reader, handler xmlHandler) error {
-	element := xmlElement{tokenizer: html.NewTokenizer(reader)}
-	element.tokenizer.AllowCDATA(true)
-	element.tokenizer.SetMaxBuf(maxTokenBytes)
+	var element xmlElement
+	tokenizer := html.NewTokenizer(reader)
+	tokenizer.AllowCDATA(true)
+	tokenizer.SetMaxBuf(maxTokenBytes)
 	for depth := 0; ; {
 		var err error
 		// A token costs more than its bytes. The next read reports the limit.
 		x.remainingDecodedBytes -= tokenBytes
-		switch tokenType := element.tokenizer.Next(); tokenType {
+		switch tokenType := tokenizer.Next(); tokenType {
 		case html.ErrorToken:
-			return classifyXMLEnd(element.tokenizer.Err(), depth)
+			return classifyXMLEnd(tokenizer.Err(), depth)
 		case html.TextToken:
-			err = handler.addText(element.tokenizer.Text())
+			err = handler.addText(tokenizer.Text())
+		case html.CommentToken, html.DoctypeToken:
+			// The tokenizer also reports a processing instruction and the definition of an entity as a comment.
+			if !bytes.HasPrefix(tokenizer.Raw(), []byte("<?")) {
+				err = x.writeNote(string(tokenizer.Text()))
+			}
 		case html.StartTagToken, html.SelfClosingTagToken:
-			element.tokenizer.NextIsNotRawText()
-			element.name, element.hasAttributes = element.tokenizer.TagName()
-			element.name = trimXMLPrefix(element.name)
-			if err = handler.startElement(&element); err == nil && tokenType == html.SelfClosingTagToken {
+			tokenizer.NextIsNotRawText()
+			element.readTag(tokenizer)
+			err = handler.startElement(&element)
+			if err == nil && tokenType == html.SelfClosingTagToken {
 				err = handler.endElement(element.name)
 			} else {
 				depth++
 			}
 		case html.EndTagToken:
-			name, _ := element.tokenizer.TagName()
+			name, _ := tokenizer.TagName()
 			depth--
 			err = handler.endElement(trimXMLPrefix(name))
 		}
@@ -102,6 +101,9 @@ func (x *extraction) scanXML(reader io.Reader, handler xmlHandler) error {
 	}
 }
 
+// errUnbalanced means that a document may have been cut.
+var errUnbalanced = fmt.Errorf("start and end tags differ in number: %w", partError{ReasonDamaged})
+
 func classifyXMLEnd(err error, depth int) error {
 	switch {
 	case errors.Is(err, html.ErrBufferExceeded):
@@ -109,7 +111,7 @@ func classifyXMLEnd(err error, depth int) error {
 	case !errors.Is(err, io.EOF):
 		return err
 	case depth != 0:
-		return partError{ReasonDamaged}
+		return errUnbalanced
 	default:
 		return nil
 	}
@@ -121,47 +123,17 @@ func (x *extraction) scanEntry(entry *zip.File, handler xmlHandler) error {
 		return nil
 	}
 	bufferBytes := int(min(entry.UncompressedSize64, maxTokenBytes))
-	if err := x.memory.Reserve(bufferBytes); err != nil {
+	if err := x.reserve(bufferBytes); err != nil {
 		return err
 	}
-	defer x.memory.Release(bufferBytes)
+	defer x.release(bufferBytes)
 	reader, err := openEntry(entry)
 	if err == nil {
 		err = x.scanXML(transform.NewReader(boundedReader{x, reader}, unicode.BOMOverride(encoding.Nop.NewDecoder())), handler)
 	}
-	return cmp.Or(x.recordFailure(err), x.recordFailure(x.writeSeparator(&x.part.body, "\n")))
-}
-
-var getDeclaredEncodingPattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^\s*<\?xml[^>]*\sencoding=["']([\w-]+)`)
-})
-
-// readGenericXML reads a document of an unknown vocabulary: each value is a line.
-func (x *extraction) readGenericXML(content []byte) error {
-	// A document in UTF-16 has been decoded, and still declares it.
-	if found := getDeclaredEncodingPattern().FindSubmatch(content); found != nil && !bytes.HasPrefix(bytes.ToLower(found[1]), []byte("utf")) {
-		text, _ := email.DecodeCharset(string(found[1]), content)
-		content = []byte(text)
-	}
-	return x.scanXML(bytes.NewReader(content), genericHandler{x})
-}
-
-type genericHandler struct{ x *extraction }
-
-func (h genericHandler) startElement(element *xmlElement) error {
-	for _, value := range element.iterateAttributes {
-		if err := h.x.writeNote(string(value)); err != nil {
-			return err
-		}
-	}
-	return h.x.spend(0)
-}
-
-func (genericHandler) endElement([]byte) error { return nil }
-
-func (h genericHandler) addText(text []byte) error {
-	if text = bytes.TrimSpace(text); len(text) == 0 {
+	// Excel leaves <br> open in these drawings.
+	if errors.Is(err, errUnbalanced) && getExtension(entry.Name) == ".vml" {
 		return nil
 	}
-	return h.x.write(&h.x.part.body, string(text)+"\n")
+	return cmp.Or(x.recordFailure(err), x.recordFailure(x.writeSeparator(&x.part.body, "\n")))
 }

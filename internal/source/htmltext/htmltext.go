@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
 
 // separatorByElement holds the elements that end a word. Others, such as <b>, may stand inside one.
@@ -18,6 +20,10 @@ var separatorByElement = func() map[atom.Atom]string {
 	}
 	for name := range strings.FieldsSeq("button img input option select td textarea th") {
 		separators[atom.Lookup([]byte(name))] = " "
+	}
+	// The zero atom stands for every unknown element, which a style sheet may display in either way.
+	for _, element := range []atom.Atom{0, atom.Sub, atom.Sup, atom.Rt, atom.Label} {
+		separators[element] = wordbreak.Marker
 	}
 	return separators
 }()
@@ -35,6 +41,7 @@ func Convert(document string) string {
 // texts of images. They are separate from text, where they would interrupt a phrase.
 func ConvertWithLinks(document string) (text string, links []string) {
 	var blocks strings.Builder
+	blocks.Grow(len(document))
 	tokenizer := html.NewTokenizer(strings.NewReader(document))
 	isInCode, isListed := false, map[string]bool{"": true}
 	for tokenType := tokenizer.Next(); tokenType != html.ErrorToken; tokenType = tokenizer.Next() {
@@ -56,13 +63,27 @@ func ConvertWithLinks(document string) (text string, links []string) {
 			}
 		}
 	}
-	var lines []string
-	for line := range strings.Lines(blocks.String()) {
-		if words := strings.Fields(line); len(words) > 0 {
-			lines = append(lines, strings.Join(words, " "))
+	text, splitLines := wordbreak.Resolve(blocks.String())
+	return collapseSpaces(text, splitLines), links
+}
+
+// collapseSpaces joins the lines of texts that have a word, with one space between words.
+func collapseSpaces(texts ...string) string {
+	var collapsed strings.Builder
+	for _, text := range texts {
+		collapsed.Grow(len(text))
+		for line := range strings.Lines(text) {
+			separator := "\n"
+			for word := range strings.FieldsSeq(line) {
+				if collapsed.Len() > 0 {
+					collapsed.WriteString(separator)
+				}
+				collapsed.WriteString(word)
+				separator = " "
+			}
 		}
 	}
-	return strings.Join(lines, "\n"), links
+	return collapsed.String()
 }
 
 var linkAttributeByElement = map[atom.Atom]string{atom.A: "href", atom.Area: "href", atom.Form: "action", atom.Img: "alt"}
@@ -76,6 +97,9 @@ func readLink(tokenizer *html.Tokenizer, element atom.Atom) string {
 			continue
 		}
 		link := strings.TrimSpace(string(value))
+		if strings.HasPrefix(link, "data:") && strings.Contains(link, ";base64,") {
+			return ""
+		}
 		// A mail filter that rewrites links percent-encodes the original target.
 		if decoded, err := url.PathUnescape(link); err == nil {
 			link = strings.ToValidUTF8(decoded, "\ufffd")

@@ -10,6 +10,8 @@ func TestConvert(t *testing.T) {
 	for document, expected := range map[string]string{
 		"Z&uuml;rich &amp; wi<b>re</b>":                             "Zürich & wire",
 		"<p>one</p><p>two<br>three":                                 "one\ntwo\nthree",
+		"a fee<sup>2</sup> paid<p>next":                             "a fee2 paid\nnext\na fee 2 paid",
+		"<name>Dana</name><city>Bern</city><o:p></o:p>":             "DanaBern\nDana Bern",
 		"<td>one</td><td>two</td>":                                  "one two",
 		"<style>p {}</style><script>a<b</script><!-- hidden -->end": "end",
 		"<title>unclosed<p>trans&shy;fer":                           "unclosed\ntransfer",

@@ -54,22 +54,14 @@ type interpreter struct {
 	markDepth, replacedDepth int
 
 	glyphCount, curveCount int
-	imageArea              float64
+	images                 coverage
+	// isPainted holds the patterns that the page has used.
+	isPainted map[identity]bool
 }
 
 func newInterpreter(r *reader, resources types.Dict) *interpreter {
-	return &interpreter{reader: r, resources: resources, textMatrix: identityMatrix, lineMatrix: identityMatrix,
+	return &interpreter{reader: r, resources: resources, textMatrix: identityMatrix, lineMatrix: identityMatrix, isPainted: map[identity]bool{},
 		graphicsState: graphicsState{transformation: identityMatrix, horizontalScale: 1, fontSize: 1}}
-}
-
-// isScanned reports whether the page probably shows text as an image or as outlines. A scan may have a little real
-// text, such as a Bates number or the header of a fax.
-func (p *interpreter) isScanned(pageArea float64) bool {
-	const maxStampGlyphCount, minOutlineCurveCount = 150, 100
-	if p.glyphCount == 0 {
-		return p.imageArea > 0 || p.curveCount >= minOutlineCurveCount
-	}
-	return p.glyphCount <= maxStampGlyphCount && p.imageArea >= math.Abs(pageArea)/2
 }
 
 func (p *interpreter) run(content []byte) {
@@ -86,7 +78,7 @@ func (p *interpreter) run(content []byte) {
 			continue
 		case operator == "ID":
 			input.skipImageData()
-			p.addImage()
+			p.images.addImage(p.transformation)
 		case next.text[0] == 'T' || operator == "'" || operator == `"`:
 			p.executeTextOperator(operator)
 		default:
@@ -141,10 +133,12 @@ func (p *interpreter) executeOperator(operator string) {
 		case !isStream:
 			p.addFault(FaultDamaged)
 		case p.getName(object.Dict["Subtype"]) == "Image":
-			p.addImage()
+			p.images.addImage(p.transformation)
 		default:
 			p.runForm(object)
 		}
+	case "scn":
+		p.runPattern(p.getOperand(1))
 	case "BMC", "BDC":
 		p.beginMarkedContent()
 	case "EMC":
@@ -154,10 +148,6 @@ func (p *interpreter) executeOperator(operator string) {
 		}
 		p.markDepth = max(0, p.markDepth-1)
 	}
-}
-
-func (p *interpreter) addImage() {
-	p.imageArea += math.Abs(dot(p.transformation[0], -p.transformation[1], p.transformation[3], p.transformation[2]))
 }
 
 func (p *interpreter) beginMarkedContent() {
@@ -170,35 +160,6 @@ func (p *interpreter) beginMarkedContent() {
 			}
 		}
 	}
-}
-
-func (p *interpreter) runForm(form types.StreamDict) {
-	// A call costs more than its few bytes, and forms that call each other multiply.
-	const callBytes = 256
-	if p.formDepth >= maxDepth {
-		p.addFault(FaultDamaged)
-		return
-	}
-	content, isDecoded := p.forms[getIdentity(form.Dict)]
-	if !isDecoded {
-		content = p.decodeStream(form)
-		p.forms[getIdentity(form.Dict)] = content
-	}
-	if !p.spend(callBytes + len(content)) {
-		return
-	}
-	state, savedStates, resources := p.graphicsState, p.savedStates, p.resources
-	if own := p.getDictionary(form.Dict["Resources"]); own != nil {
-		p.resources = own
-	}
-	if numbers := p.getNumbers(form.Dict["Matrix"]); len(numbers) == len(identityMatrix) {
-		p.transformation = matrix(numbers).multiply(p.transformation)
-	}
-	p.savedStates, p.operands = nil, p.operands[:0]
-	p.formDepth++
-	p.run(content)
-	p.formDepth--
-	p.graphicsState, p.savedStates, p.resources = state, savedStates, resources
 }
 
 func (p *interpreter) executeTextOperator(operator string) {

@@ -41,6 +41,8 @@ type font struct {
 	defaultWidth, widthScale, sizeScale float64
 	hasWidths                           bool
 
+	legibility legibility
+
 	// The characters so far. Most codes are small, and an array is faster than a map.
 	lowCharacters  [256]*character
 	highCharacters map[uint32]*character
@@ -114,6 +116,11 @@ func (r *reader) loadCompositeFont(f *font, descendant types.Dict) {
 		entries = entries[2:]
 	}
 	f.widths.sortRanges()
+}
+
+// isStandard reports whether the viewer supplies the glyphs of f and selects them by the encoding that gives their text.
+func (f *font) isStandard() bool {
+	return corefont.IsCoreFont(f.baseFont) && f.dictionary["FontDescriptor"] == nil && f.toUnicode == nil
 }
 
 func (f *font) getCodeLength(first byte) int {

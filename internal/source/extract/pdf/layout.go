@@ -38,6 +38,8 @@ type lineGlyph struct {
 	gap  float64
 	// isWordStart is true after a space, or after a change of the baseline.
 	isWordStart bool
+	// isScriptEdge is true if only a change of the baseline separates the glyph from the previous one.
+	isScriptEdge bool
 	// isLeftward is true if the glyph lies to the left of the previous one.
 	isLeftward bool
 }
@@ -116,7 +118,8 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.gap, added.isLeftward = -offset-next.width/size, true
 	case added.gap < -maxOverlap && offset < 0, len(l.line) >= maxLineGlyphCount && (l.hasSpace || len(l.line) >= 8*maxLineGlyphCount):
 		l.endLine()
-	case shift > minScriptShift && math.Abs(previous.size-next.size) > size/10:
+	case shift > minScriptShift || (shift > minScriptShift/3 && math.Abs(previous.size-next.size) > size/10):
+		added.isScriptEdge = !added.isWordStart && added.gap < minWordGap
 		added.isWordStart = true
 	}
 	return added, true
@@ -139,12 +142,20 @@ func (l *layout) combineAccent(next glyph) bool {
 // checkMapping reports glyphs without a text that may be a word, or part of one. A single one, such as a bullet, is not.
 func (l *layout) checkMapping(next glyph, isInWord bool) {
 	const minWordGlyphCount = 3
+	isInWord = isInWord && next.font == l.previous.font
+	l.unmappedCount++
 	if next.text != "" {
 		l.unmappedCount = 0
-	} else if l.unmappedCount++; l.unmappedCount == minWordGlyphCount {
+		var previous rune
+		if isInWord {
+			previous = getFirstRune(l.previous.text)
+		}
+		next.font.legibility.addCharacter(previous, getFirstRune(next.text))
+	}
+	if l.unmappedCount == minWordGlyphCount {
 		l.reader.addFault(FaultUnmapped)
 	}
-	if isInWord && next.font == l.previous.font && (next.text == "") != (l.previous.text == "") &&
+	if isInWord && (next.text == "") != (l.previous.text == "") &&
 		unicode.IsLetter(getFirstRune(next.text+l.previous.text)) {
 		l.reader.addFault(FaultUnmapped)
 	}
@@ -220,11 +231,30 @@ func reverseRightToLeft(texts []string) {
 	}
 }
 
+// writeScriptWords adds each word that has a superscript or a subscript, such as 1st or CO2, to the notes in one piece.
+func (l *layout) writeScriptWords() {
+	for start, end := 0, 1; start < len(l.line); start, end = end, end+1 {
+		hasScript := false
+		for ; end < len(l.line) && (!l.line[end].isWordStart || l.line[end].isScriptEdge); end++ {
+			hasScript = hasScript || l.line[end].isScriptEdge
+		}
+		if !hasScript {
+			continue
+		}
+		var word strings.Builder
+		for _, drawn := range l.line[start:end] {
+			word.WriteString(drawn.text)
+		}
+		l.reader.writeNote(word.String())
+	}
+}
+
 func (l *layout) endLine() {
 	if len(l.line) == 0 {
 		return
 	}
 	markWordStarts(l.line)
+	l.writeScriptWords()
 	texts, isLeftward := make([]string, 0, len(l.line)*5/4), false
 	for index, drawn := range l.line {
 		if drawn.text == "" || (drawn.isWordStart && index > 0) {

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/pdfcpu/pdfcpu/pkg/filter"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu"
@@ -30,6 +29,7 @@ type Fault string
 
 // The faults.
 const (
+	FaultAudio     Fault = "audio"
 	FaultDamaged   Fault = "damaged"
 	FaultEncrypted Fault = "encrypted"
 	FaultScanned   Fault = "scanned"
@@ -44,6 +44,8 @@ type Sink interface {
 	WriteNote(text string) error
 	// AddFile receives an embedded file.
 	AddFile(name string, content []byte) error
+	// AddMetadata receives the XMP packet of the document, which is XML.
+	AddMetadata(packet []byte) error
 	AddFault(fault Fault)
 	// Spend is called before byteCount bytes are parsed, or for work that takes as long.
 	Spend(byteCount int) error
@@ -80,7 +82,12 @@ func Read(ctx context.Context, content []byte, sink Sink) error {
 	if r.readPages(r.getDictionary(catalog["Pages"]), types.Dict{}, 0) == 0 {
 		r.addFault(FaultDamaged)
 	}
-	r.readCatalog(catalog)
+	for _, loaded := range r.fonts {
+		if !loaded.isStandard() && !loaded.legibility.isLegible() {
+			r.addFault(FaultUnmapped)
+		}
+	}
+	r.readNotes(catalog)
 	return r.err
 }
 
@@ -151,7 +158,7 @@ func (r *reader) readPages(node, inherited types.Dict, depth int) (pageCount int
 		return 0
 	}
 	attributes := types.Dict{}
-	for _, key := range []string{"Resources", "MediaBox"} {
+	for _, key := range []string{"Resources", "MediaBox", "CropBox"} {
 		if attributes[key] = node[key]; node[key] == nil {
 			attributes[key] = inherited[key]
 		}
@@ -173,105 +180,21 @@ func (r *reader) readPage(page, attributes types.Dict) {
 	}
 	// The streams of a page are one sequence of tokens, so an operator may follow its operands in the next stream.
 	p := newInterpreter(r, r.getDictionary(attributes["Resources"]))
+	box := r.getNumbers(attributes["CropBox"])
+	if box == nil {
+		box = r.getNumbers(attributes["MediaBox"])
+	}
+	p.images = newCoverage(box)
 	for _, stream := range streams {
 		content := r.decodeStream(stream)
 		p.run(content)
 		r.sink.Release(len(content))
 	}
 	r.layout.endPage()
-	pageArea := 612.0 * 792
-	if box := r.getNumbers(attributes["MediaBox"]); len(box) == 4 {
-		pageArea = (box[2] - box[0]) * (box[3] - box[1])
+	for _, annotation := range r.getArray(page["Annots"]) {
+		p.runAppearance(r.getDictionary(annotation))
 	}
-	if p.isScanned(pageArea) {
+	if p.isScanned() {
 		r.addFault(FaultScanned)
 	}
-	for _, annotation := range r.getArray(page["Annots"]) {
-		r.readAnnotation(r.getDictionary(annotation))
-	}
-}
-
-func (r *reader) readAnnotation(annotation types.Dict) {
-	r.writeNote(r.getText(annotation["Contents"]))
-	r.writeNote(r.getText(r.getDictionary(annotation["A"])["URI"]))
-	r.readEmbeddedFile(r.getDictionary(annotation["FS"]))
-	if r.getName(annotation["Subtype"]) == "Widget" {
-		r.readField(annotation, 0)
-	} else {
-		r.writeNote(r.getText(annotation["T"]))
-	}
-	// A stamp, a signature or a formatted value has its text only in its appearance.
-	if appearance, isStream := r.resolve(r.getDictionary(annotation["AP"])["N"]).(types.StreamDict); isStream {
-		newInterpreter(r, nil).runForm(appearance)
-		r.layout.endPage()
-	}
-}
-
-func (r *reader) readField(field types.Dict, depth int) {
-	if depth > maxDepth || !r.visit(field) {
-		return
-	}
-	for _, value := range append(types.Array{field["V"]}, r.getArray(field["V"])...) {
-		r.writeNote(r.getText(value))
-	}
-	for _, child := range r.getArray(field["Kids"]) {
-		r.readField(r.getDictionary(child), depth+1)
-	}
-}
-
-// readCatalog reads what belongs to no page: form fields, embedded files and the document's properties.
-func (r *reader) readCatalog(catalog types.Dict) {
-	form := r.getDictionary(catalog["AcroForm"])
-	for _, field := range r.getArray(form["Fields"]) {
-		r.readField(r.getDictionary(field), 0)
-	}
-	packets := r.getArray(form["XFA"])
-	if packets == nil && form["XFA"] != nil {
-		packets = types.Array{types.StringLiteral("template"), form["XFA"]}
-	}
-	for index := 0; index+1 < len(packets); index += 2 {
-		if name := r.getText(packets[index]); name == "template" || name == "datasets" {
-			r.addFile(fmt.Sprintf("form %s.xml", name), packets[index+1])
-		}
-	}
-	r.readFileTree(r.getDictionary(r.getDictionary(catalog["Names"])["EmbeddedFiles"]), 0)
-	if r.table.Info != nil {
-		for _, key := range []string{"Title", "Author", "Subject", "Keywords"} {
-			r.writeNote(r.getText(r.getDictionary(*r.table.Info)[key]))
-		}
-	}
-}
-
-func (r *reader) readFileTree(node types.Dict, depth int) {
-	if depth > maxDepth || !r.visit(node) {
-		return
-	}
-	for _, element := range r.getArray(node["Names"]) {
-		r.readEmbeddedFile(r.getDictionary(element))
-	}
-	for _, child := range r.getArray(node["Kids"]) {
-		r.readFileTree(r.getDictionary(child), depth+1)
-	}
-}
-
-func (r *reader) readEmbeddedFile(specification types.Dict) {
-	if !r.visit(specification) {
-		return
-	}
-	for _, key := range []string{"UF", "F"} {
-		if stream := r.getDictionary(specification["EF"])[key]; stream != nil {
-			name := r.getText(specification[key])
-			r.writeNote(name)
-			r.addFile(name, stream)
-			return
-		}
-	}
-}
-
-func (r *reader) addFile(name string, stream types.Object) {
-	content := r.decodeStream(stream)
-	if r.err == nil {
-		r.err = r.sink.AddFile(name, content)
-	}
-	r.sink.Release(len(content))
 }

@@ -1,0 +1,174 @@
+package extract
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/source/email"
+)
+
+const (
+	// minBase64Bytes is the shortest run that is decoded, with its padding. Shorter words often decode to text by chance.
+	minBase64Bytes = 12
+	// minWrappedBytes is the shortest line after which a run may continue.
+	minWrappedBytes = 40
+	// minEmbeddedFileBytes is the size from which decoded bytes are listed if they cannot be read. Hashes, keys,
+	// certificates and icons are smaller.
+	minEmbeddedFileBytes = 4 << 10
+)
+
+var isBase64Byte = func() (table [256]bool) {
+	for _, value := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/") {
+		table[value] = true
+	}
+	return table
+}()
+
+func countBase64Bytes(text string) (byteCount int) {
+	for byteCount < len(text) && isBase64Byte[text[byteCount]] {
+		byteCount++
+	}
+	return byteCount
+}
+
+// findRunEnd returns the length of the run of base64 at the start of text, without its padding. A run continues over
+// line breaks and indentation until a line is short.
+func findRunEnd(text string) int {
+	end := countBase64Bytes(text)
+	characterCount := end
+	for lineBytes := end; lineBytes >= minWrappedBytes; {
+		next := strings.TrimLeft(text[end:], " \t\r\n")
+		nextBytes := countBase64Bytes(next)
+		characterCount += nextBytes
+		// A short line that does not complete the last group is a word after the run.
+		isComplete := strings.HasPrefix(next[nextBytes:], "=") || (characterCount%4 == 0 && !strings.HasPrefix(next[nextBytes:], ":"))
+		if nextBytes >= minWrappedBytes || (nextBytes > 0 && isComplete) {
+			end = len(text) - len(next) + nextBytes
+		}
+		lineBytes = nextBytes
+	}
+	return end
+}
+
+// readBase64Runs adds each run of base64 in text that holds text or a file.
+func (x *extraction) readBase64Runs(text string) error {
+	for len(text) > 0 {
+		end := findRunEnd(text)
+		run := text[:end]
+		isPadded := end%4 >= 2 && strings.HasPrefix(text[end:], "=="[end%4-2:])
+		text = text[max(end, 1):]
+		// Padding is further evidence, so a padded run may be shorter.
+		if (end >= minBase64Bytes || (isPadded && end >= minBase64Bytes/2)) && hasMixedCase(run) {
+			if err := x.recordFailure(x.readBase64(run)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hasMixedCase rules out words, numbers and hexadecimal digits.
+func hasMixedCase(run string) bool {
+	return strings.ContainsFunc(run[1:], unicode.IsUpper) && strings.ContainsFunc(run, unicode.IsLower)
+}
+
+func (x *extraction) readBase64(run string) error {
+	if err := x.reserve(len(run)); err != nil {
+		return err
+	}
+	defer x.release(len(run))
+	content := decodeBase64(run)
+	switch {
+	case strings.Contains(http.DetectContentType(content), "font"):
+		return nil
+	case len(content) >= minEmbeddedFileBytes || detectFormat(File{Content: content}) != nil || (len(run) >= minBase64Bytes && isUTF16Text(content)):
+		x.part.encodedFileCount++
+		name := x.part.name + "/base64-" + strconv.Itoa(x.part.encodedFileCount)
+		return x.addPart(name, func() error {
+			if err := x.spend(len(content)); err != nil {
+				return err
+			}
+			return x.readFile(File{Content: content})
+		})
+	}
+	text := decodeShortText(content)
+	if text == "" {
+		return nil
+	}
+	return cmp.Or(x.writeNote(text), x.readEncodedText(text))
+}
+
+// decodeBase64 skips white space, and drops a last character that makes no byte.
+func decodeBase64(run string) []byte {
+	content := make([]byte, 0, base64.RawStdEncoding.DecodedLen(len(run)))
+	block := make([]byte, 0, 256)
+	for index := range len(run) {
+		if isBase64Byte[run[index]] {
+			block = append(block, run[index])
+		}
+		if len(block) == cap(block) || index == len(run)-1 {
+			content, _ = base64.RawStdEncoding.AppendDecode(content, block)
+			block = block[:0]
+		}
+	}
+	return content
+}
+
+func isUnprintable(character rune) bool {
+	return character == utf8.RuneError || (unicode.IsControl(character) && !strings.ContainsRune("\t\r\n", character))
+}
+
+func isUTF16Text(content []byte) bool {
+	charset := detectUTF16(content)
+	if charset == "" || bytes.IndexByte(content, 0) < 0 {
+		return false
+	}
+	text, _ := email.DecodeCharset(charset, content)
+	return !strings.ContainsFunc(text, isUnprintable)
+}
+
+// decodeShortText returns the text that content starts with, or "" if content is random bytes. Its end may be the
+// decoding of a word that followed the run.
+func decodeShortText(content []byte) string {
+	const minPrefixBytes = minWrappedBytes / 2
+	if !bytes.ContainsFunc(content, isUnprintable) {
+		return string(content)
+	}
+	if end := bytes.IndexFunc(content, func(character rune) bool { return character < ' ' && isUnprintable(character) }); end >= 0 {
+		content = content[:end]
+	}
+	isMostlyASCII := countHighBytes(content) <= len(content)/10
+	if len(content) < minPrefixBytes || (!isMostlyASCII && len(bytes.ToValidUTF8(content, nil)) < len(content)*9/10) {
+		return ""
+	}
+	text, _ := email.DecodeCharset("", content)
+	return text
+}
+
+// readDataURLs adds the files that the attributes and style sheets of an HTML document embed.
+func (x *extraction) readDataURLs(document []byte) error {
+	for {
+		_, rest, isFound := bytes.Cut(document, []byte(";base64,"))
+		if !isFound {
+			return nil
+		}
+		end := bytes.IndexAny(rest, `"'<>);`)
+		if end < 0 {
+			end = len(rest)
+		}
+		document = rest[end:]
+		if err := x.reserve(end); err != nil {
+			return err
+		}
+		if err := x.readBase64Runs(string(rest[:end])); err != nil {
+			return err
+		}
+		x.release(end)
+	}
+}

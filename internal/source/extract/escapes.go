@@ -1,0 +1,194 @@
+package extract
+
+import (
+	"bytes"
+	"html"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+
+	"github.com/fedsearch/fedsearch/internal/source/email"
+)
+
+var (
+	// getJSONFragmentPattern matches what tells the escapes of JSON from the backslashes of a Windows path.
+	getJSONFragmentPattern = compileLazily(`\\u[[:xdigit:]]{4}|"\s*:\s*\[?\s*\\*"`)
+	// getEncodedPropertyPattern matches a quoted-printable property of vCard 2.1 or vCalendar 1.0: its name with the
+	// parameters, and its value with the soft line breaks.
+	getEncodedPropertyPattern  = compileLazily(`(?im)^([^:\r\n]*[;=]QUOTED-PRINTABLE[^:\r\n]*:)((?:.*=\r?\n)*.*)`)
+	getCharsetParameterPattern = compileLazily(`(?i);CHARSET="?([\w.-]+)`)
+)
+
+// readEncodedText adds what is encoded inside text, which the caller has written as it is. Any format can hold these
+// encodings, and none says so reliably. The decoded form is only added, so a wrong guess hides no word.
+func (x *extraction) readEncodedText(text string) error {
+	return x.readEncodedLines(text, decodeEscapes)
+}
+
+// readEncodedLines is readEncodedText with the function that undoes the escapes of a line.
+func (x *extraction) readEncodedLines(text string, decodeLine func(string) string) error {
+	if strings.Contains(text, ": quoted-printable") || strings.Contains(text, ": Quoted-Printable") || strings.Contains(text, ": QUOTED-PRINTABLE") {
+		if err := x.recordFailure(x.readQuotedPrintable(text)); err != nil {
+			return err
+		}
+	}
+	for rest := text; rest != ""; {
+		segment := rest[:findSegmentEnd(rest)]
+		rest = rest[len(segment):]
+		if decoded := decodeLine(segment); decoded != segment {
+			if err := x.writeNote(decoded); err != nil {
+				return err
+			}
+		}
+	}
+	return x.readBase64Runs(text)
+}
+
+// findSegmentEnd returns the length of the first line of text, or of its first words if it is very long.
+func findSegmentEnd(text string) int {
+	const maxSegmentBytes = 64 << 10
+	prefix := text[:min(len(text), maxSegmentBytes)]
+	if index := strings.IndexByte(prefix, '\n'); index >= 0 {
+		return index + 1
+	}
+	if index := strings.LastIndexAny(prefix, wordSeparators); index >= 0 && len(prefix) < len(text) {
+		return index + 1
+	}
+	return len(prefix)
+}
+
+// readQuotedPrintable decodes a text that holds the source of a message, such as a mailbox in an unknown format.
+func (x *extraction) readQuotedPrintable(text string) error {
+	if err := x.reserve(3 * len(text)); err != nil {
+		return err
+	}
+	defer x.release(3 * len(text))
+	return x.writeNote(x.decodeQuotedPrintable([]byte(text), ""))
+}
+
+func (x *extraction) decodeQuotedPrintable(encoded []byte, charset string) string {
+	source := email.Part{MediaType: typePlain, Parameters: map[string]string{"charset": charset}, TransferEncoding: "quoted-printable", Body: encoded}
+	text, _, reasons := source.Render()
+	for _, reason := range reasons {
+		x.addReason(Reason(reason))
+	}
+	return text
+}
+
+// decodeProperties decodes the quoted-printable values of a contact or a calendar, each of which has its own charset.
+func (x *extraction) decodeProperties(content []byte) []byte {
+	return getEncodedPropertyPattern().ReplaceAllFunc(content, func(property []byte) []byte {
+		name, value, _ := bytes.Cut(property, []byte(":"))
+		charset := ""
+		if found := getCharsetParameterPattern().FindSubmatch(name); found != nil {
+			charset = string(found[1])
+		}
+		// An indented line of the value must not be unfolded.
+		return []byte(string(name) + ":" + strings.ReplaceAll(x.decodeQuotedPrintable(value, charset), "\n", `\n`))
+	})
+}
+
+// decodeEscapes undoes the escapes of JSON and HTML inside a line of another format, such as a log or a CSV file.
+func decodeEscapes(line string) string {
+	const maxLevelCount = 4
+	for range maxLevelCount {
+		if !strings.Contains(line, `\`) || !getJSONFragmentPattern().MatchString(line) {
+			break
+		}
+		// Only a line with an escaped quote can hold JSON inside a string.
+		isNested := strings.Contains(line, `\"`)
+		line = unescapeJSON(line)
+		if !isNested {
+			break
+		}
+	}
+	return decodeLetters(line)
+}
+
+// decodeLetters undoes the encodings that replace only letters outside ASCII.
+func decodeLetters(line string) string {
+	if hasLetterReference(line) {
+		line = html.UnescapeString(line)
+	}
+	return repairDoubleEncoding(line)
+}
+
+// hasLetterReference reports whether line has a character reference of HTML that stands for part of a word.
+func hasLetterReference(line string) bool {
+	const maxNameBytes = 10
+	for {
+		_, rest, isFound := strings.Cut(line, "&")
+		if !isFound {
+			return false
+		}
+		line = rest
+		if end := strings.IndexByte(rest[:min(len(rest), maxNameBytes)], ';'); end > 0 {
+			first, _ := utf8.DecodeRuneInString(html.UnescapeString("&" + rest[:end+1]))
+			if unicode.IsLetter(first) {
+				return true
+			}
+		}
+	}
+}
+
+// repairDoubleEncoding decodes a line whose UTF-8 bytes were each taken for a Latin-1 character. The chat exports of
+// Facebook and Instagram write "ü" as \u00c3\u00bc.
+func repairDoubleEncoding(line string) string {
+	// A continuation byte has become one of U+0080 to U+00BF, and a leading byte one of U+00C0 to U+00FF.
+	if strings.IndexByte(line, 0xc2) < 0 || strings.IndexByte(line, 0xc3) < 0 {
+		return line
+	}
+	repaired, err := charmap.ISO8859_1.NewEncoder().String(line)
+	if err != nil || !utf8.ValidString(repaired) {
+		return line
+	}
+	return repaired
+}
+
+var characterByEscape = map[byte]rune{'"': '"', '\\': '\\', '/': '/', 'b': ' ', 'f': ' ', 'n': '\n', 'r': '\r', 't': '\t'}
+
+// unescapeJSON replaces each valid escape, and keeps all else. Unlike a parser it thus reads JSON Lines, JSON with
+// comments, and a file that is cut.
+func unescapeJSON(text string) string {
+	if !strings.Contains(text, `\`) {
+		return text
+	}
+	var decoded strings.Builder
+	decoded.Grow(len(text))
+	for {
+		index := strings.IndexByte(text, '\\')
+		if index < 0 {
+			decoded.WriteString(text)
+			return decoded.String()
+		}
+		decoded.WriteString(text[:index])
+		character, length := parseEscape(text[index:])
+		text = text[index+length:]
+		if utf16.IsSurrogate(character) && strings.HasPrefix(text, `\u`) {
+			low, lowLength := parseEscape(text)
+			if pair := utf16.DecodeRune(character, low); pair != utf8.RuneError {
+				character = pair
+				text = text[lowLength:]
+			}
+		}
+		decoded.WriteRune(character)
+	}
+}
+
+// parseEscape reads the escape at the start of text. An invalid escape is its backslash.
+func parseEscape(text string) (character rune, length int) {
+	const unicodeEscapeBytes = len(`\u0000`)
+	if len(text) >= unicodeEscapeBytes && text[1] == 'u' {
+		if value, err := strconv.ParseUint(text[2:unicodeEscapeBytes], 16, 16); err == nil {
+			return rune(value), unicodeEscapeBytes
+		}
+	}
+	if len(text) >= 2 && characterByEscape[text[1]] != 0 {
+		return characterByEscape[text[1]], 2
+	}
+	return '\\', 1
+}

@@ -1,0 +1,171 @@
+package extract
+
+import (
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+)
+
+// officeRules covers WordprocessingML, PresentationML, DrawingML and the parts of SpreadsheetML other than cells.
+var officeRules = vocabulary{
+	"t": {hasText: true}, "v": lineRule, "sym": {separator: " "}, "nobreakhyphen": {literal: "-"}, "rph": {isNote: true, separator: "\n"},
+}.
+	addRule(blockRule, "p br cr comment is si").
+	addRule(elementRule{separator: "\t"}, "tab ptab").
+	addRule(elementRule{hasText: true, isNote: true}, "deltext instrtext delinstrtext").
+	addRule(noteRule, "movefrom txbxcontent rt").
+	addRule(noteLineRule, "oddheader oddfooter evenheader evenfooter firstheader firstfooter").
+	addRule(elementRule{isFormula: true}, "f formula formula1 formula2 calculatedcolumnformula totalsrowformula").
+	addRule(elementRule{isFormula: true, attributes: newNameSet("name")}, "definedname").
+	addRule(newAttributeRule("name"), "sheet cachefield datafield tablecolumn cmauthor author property section scenario").
+	addRule(newAttributeRule("display"), "hyperlink").
+	// Form fields, content controls and variables.
+	addRule(newAttributeRule("name val value"), "listitem listentry default alias tag helptext statustext docvar ocxpr").
+	// Filters, scenarios, external workbooks, and the items of a pivot cache.
+	addRule(newAttributeRule("val"), "filter customfilter inputcells sheetname item").
+	addRule(newAttributeRule("v"), "s d").
+	addRule(elementRule{isSetting: true}, `
+		align posoffset pctwidth pctheight pctposhoffset pctposvoffset col coloff row rowoff column x y anchor autofill
+		formatcode attrname tablestyleid
+		application appversion template totaltime pages words characters characterswithspaces lines paragraphs slides notes
+		hiddenslides mmclips presentationformat docsecurity scalecrop linksuptodate shareddoc hyperlinkschanged
+		created modified lastprinted revision language`)
+
+// runTracker finds where the formatting of runs may end a word: at the edges of a superscript, a subscript, hidden text,
+// or a character style, which can stand for any of them.
+type runTracker struct {
+	// format describes the open run, and previousFormat that of the last text.
+	format, previousFormat string
+}
+
+func (r *runTracker) startElement(element *xmlElement) {
+	switch string(element.name) {
+	case "r", "si", "is":
+		r.format = ""
+	case "vertalign", "position", "rstyle", "vanish":
+		if value := element.getAttribute("val"); value != "baseline" && value != "0" {
+			r.format = string(element.name) + value
+		}
+	case "rpr":
+		r.format = strings.TrimLeft(element.getAttribute("baseline"), "0")
+	case "footnotereference", "endnotereference", "drawing", "sub", "sup", "num", "den":
+		r.previousFormat = string(element.name)
+	}
+}
+
+// startText reports whether the text that follows may start a word.
+func (r *runTracker) startText() (isBoundary bool) {
+	isBoundary = r.format != r.previousFormat
+	r.previousFormat = r.format
+	return isBoundary
+}
+
+// officeHandler reads a part of Office Open XML.
+type officeHandler struct {
+	markupHandler
+	runs runTracker
+	// isLayout is true in a slide layout or master, whose placeholders hold prompts that no slide shows.
+	isLayout                     bool
+	isInPlaceholder, isInPicture bool
+}
+
+func (h *officeHandler) startElement(element *xmlElement) error {
+	const unitsPerInch = 914_400
+	h.runs.startElement(element)
+	switch string(element.name) {
+	case "n":
+		return h.x.writeNote(new(workbook).formatNumber(element.getAttribute("v"), 0))
+	case "sp":
+		h.isInPlaceholder = false
+	case "ph":
+		h.isInPlaceholder = true
+	case "pic":
+		h.isInPicture = !h.isLayout
+	case "ext":
+		width, _ := strconv.ParseFloat(element.getAttribute("cx"), 64)
+		height, _ := strconv.ParseFloat(element.getAttribute("cy"), 64)
+		if h.isInPicture && width*height >= minScanArea*unitsPerInch*unitsPerInch {
+			h.x.addReason(ReasonScanned)
+		}
+	}
+	return h.markupHandler.startElement(element)
+}
+
+func (h *officeHandler) endElement(name []byte) error {
+	h.isInPicture = h.isInPicture && string(name) != "pic"
+	return h.markupHandler.endElement(name)
+}
+
+func (h *officeHandler) addText(text []byte) error {
+	if h.isLayout && h.isInPlaceholder {
+		return nil
+	}
+	if h.textDepth > 0 {
+		isBoundary := h.runs.startText()
+		if isBoundary {
+			if err := h.x.writeOptionalBreak(h.getTarget()); err != nil {
+				return err
+			}
+		}
+	}
+	return h.markupHandler.addText(text)
+}
+
+// relationshipHandler adds the targets of hyperlinks, and finds the files that a document includes.
+type relationshipHandler struct {
+	markupHandler
+	// isIncluded holds the base names of the included files, in lower case.
+	isIncluded map[string]bool
+}
+
+func (h *relationshipHandler) startElement(element *xmlElement) error {
+	target := element.getAttribute("target")
+	if decoded, err := url.PathUnescape(target); err == nil {
+		target = decoded
+	}
+	if strings.HasSuffix(strings.ToLower(element.getAttribute("type")), "/afchunk") {
+		h.isIncluded[strings.ToLower(path.Base(target))] = true
+	}
+	if element.getAttribute("targetmode") != "External" {
+		return nil
+	}
+	return h.x.writeNote(target)
+}
+
+// applicationHandler reads docProps/app.xml without its table of contents, which names fonts and themes.
+type applicationHandler struct{ markupHandler }
+
+func (h *applicationHandler) startElement(element *xmlElement) error {
+	err := h.markupHandler.startElement(element)
+	h.current.isSetting = h.current.isSetting || string(element.name) == "lpstr" || string(element.name) == "i4"
+	return err
+}
+
+// customDataHandler reads the data that an add-in or a document library keeps in a package. Every value is text, apart
+// from namespaces and schemas.
+type customDataHandler struct {
+	markupHandler
+	isSchema bool
+}
+
+func (h *customDataHandler) startElement(element *xmlElement) error {
+	h.isSchema = h.isSchema || string(element.name) == "contenttypeschema"
+	for _, attribute := range element.attributes {
+		value := string(attribute.value)
+		if h.isSchema || strings.HasPrefix(value, "http://schemas.") || strings.HasPrefix(value, "http://www.w3.org/") {
+			continue
+		}
+		if err := h.x.writeEncodedNote(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *customDataHandler) addText(text []byte) error {
+	if h.isSchema {
+		return nil
+	}
+	return h.markupHandler.addText(text)
+}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
@@ -64,6 +65,15 @@ func findKeyField(capabilities *source.Capabilities, ordering source.Ordering) (
 	return field, ordering.Field != source.IDField && (field.Type == query.Time || field.Type == query.Number)
 }
 
+// getSampleKey returns a key that stands for all keys of an ordering. It has a fraction, since a connector may round one. A time is
+// of the present era, since an API may refuse a bound that is far from it.
+func getSampleKey(fieldType query.FieldType, ordering source.Ordering) position.Key {
+	if fieldType == query.Time {
+		return position.NewTimeKey(time.Date(2020, time.June, 15, 12, 30, 30, 1001, time.UTC), ordering.IsDescending)
+	}
+	return position.Key{Major: position.NewKey(1).Major, Minor: 1}
+}
+
 // classifyRange returns how connector applies the bound that starts a range of ordering, or the one that ends it. A gateway
 // applies any, but it may have to scan for it.
 func classifyRange(connector source.Connector, capabilities *source.Capabilities, ordering source.Ordering, isEnd bool) query.Pushdown {
@@ -72,7 +82,7 @@ func classifyRange(connector source.Connector, capabilities *source.Capabilities
 		return query.PushdownNone
 	}
 	if classifier, hasClassifier := source.As[source.PredicateClassifier](connector); hasClassifier && field.Pushdown != query.PushdownNone {
-		predicate, _ := scan.BuildBound(ordering, field.Type, position.Key{Major: position.NewKey(1).Major, Minor: 1}, isEnd)
+		predicate, _ := scan.BuildBound(ordering, field.Type, getSampleKey(field.Type, ordering), isEnd)
 		return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
 	}
 	return field.Pushdown

@@ -37,3 +37,8 @@ func IsAuthenticationFailure(err error) bool {
 	failure, isFailure := errors.AsType[*Error](err)
 	return isFailure && failure.IsAuthenticationFailure
 }
+
+// IsRetryable reports whether another attempt may not meet this failure.
+func (e *Error) IsRetryable() bool {
+	return e.Transient || e.Code == api.SourceUnreachable || e.Code == api.SourceRateLimited
+}

@@ -81,6 +81,9 @@ func (s *suite) runTests(t *testing.T) {
 	for _, order := range s.listOrders() {
 		t.Run("PageSizes/"+string(order), func(t *testing.T) { s.testPageSizes(t, order) })
 		t.Run("Resume/"+string(order), func(t *testing.T) { s.testResume(t, order) })
+		if s.capabilities.HasLocators {
+			t.Run("Locators/"+string(order), func(t *testing.T) { s.testLocators(t, order) })
+		}
 	}
 	if s.capabilities.Sortable {
 		t.Run("TimeOrders", s.testTimeOrders)

@@ -25,7 +25,8 @@ const maxRequestCount = 10_000
 // Row is a copy of a yielded row.
 type Row struct {
 	record.Record
-	Cursor string
+	Cursor  string
+	Locator string
 }
 
 // FetchRows fetches one page. A zero Order is OrderSource, and a zero Limit the largest page.
@@ -39,7 +40,7 @@ func FetchRows(ctx context.Context, connector source.Connector, request source.P
 		if yielded.Excluded {
 			return nil
 		}
-		row := Row{Cursor: string(yielded.Cursor)}
+		row := Row{Cursor: string(yielded.Cursor), Locator: string(yielded.Locator)}
 		_, err := row.Parse(bytes.Clone(yielded.JSON))
 		rows = append(rows, row)
 		return err

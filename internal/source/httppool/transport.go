@@ -1,6 +1,7 @@
 package httppool
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/url"
@@ -56,6 +57,14 @@ func (t *Transport) RoundTrip(request *http.Request) (response *http.Response, e
 	}
 	response.Request, response.Body = request, body
 	return response, nil
+}
+
+// KeepWarm is Client.KeepWarm for the origin of address. Invalid options are left to the first request to report.
+func (t *Transport) KeepWarm(ctx context.Context, address *url.URL) {
+	client, err := t.getClient(url.URL{Scheme: address.Scheme, Host: address.Host})
+	if err == nil {
+		client.KeepWarm(ctx)
+	}
 }
 
 func (t *Transport) getClient(origin url.URL) (*Client, error) {

@@ -8,52 +8,57 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// Admission keeps the HTTP requests within this node's share of the source's limits. Package policy counts calls of
+// Admission keeps the HTTP requests within this node's share of the source's limits. The scheduler counts calls of
 // FetchPage, and one call can send many requests.
 type Admission struct {
-	slots       *semaphore.Weighted
-	rateLimiter *rate.Limiter
+	slots *semaphore.Weighted
 	// PipelineDepth is the number of requests that one page may have in flight.
 	PipelineDepth int
 }
 
 // NewAdmission returns the admission of one source. pipelineDepth is the most that its configuration allows.
 func NewAdmission(limits config.Limits, pipelineDepth int, environment source.Environment) *Admission {
-	fleetSize, slotCount := max(environment.FleetSize, 1), math.MaxInt
+	fleetSize := max(environment.FleetSize, 1)
+	slotCount := math.MaxInt
 	if limits.MaxConcurrency > 0 {
 		slotCount = max(limits.MaxConcurrency/fleetSize, 1)
 	}
-	created := &Admission{
-		slots: semaphore.NewWeighted(int64(slotCount)), rateLimiter: rate.NewLimiter(rate.Inf, 1),
-		PipelineDepth: min(slotCount, pipelineDepth),
-	}
+	created := &Admission{slots: semaphore.NewWeighted(int64(slotCount)), PipelineDepth: min(slotCount, pipelineDepth)}
 	if share := limits.RequestsPerSecond / float64(fleetSize); share > 0 {
-		created.rateLimiter = rate.NewLimiter(rate.Limit(share), int(max(share/10, min(share, float64(fleetSize), 4), 1)))
 		// One page reserves at most a second of the quota ahead of the others.
 		created.PipelineDepth = min(created.PipelineDepth, max(int(share), 1))
 	}
 	return created
 }
 
-// acquire waits until a request may be sent. After a nil error the caller must call release.
-func (a *Admission) acquire(ctx context.Context) error {
-	if ctx.Err() != nil {
+// AcquireSlot takes one unit of slots. The wait is in a queue of this process, so it does not count as the source's silence.
+func AcquireSlot(ctx context.Context, slots *semaphore.Weighted) error {
+	if ctx.Err() == nil && slots.TryAcquire(1) {
+		return nil
+	}
+	defer source.GetMonitor(ctx).SuspendTimeout()()
+	if slots.Acquire(ctx, 1) != nil {
 		return NewTimeoutError()
 	}
-	if a.slots.Acquire(ctx, 1) == nil {
-		if a.rateLimiter.Wait(ctx) == nil {
-			return nil
-		}
-		a.release()
+	return nil
+}
+
+// acquire waits until a request may be sent. After a nil error the caller must call release.
+func (a *Admission) acquire(ctx context.Context) error {
+	if err := AcquireSlot(ctx, a.slots); err != nil {
+		return err
 	}
-	return source.Errorf(api.SourceTimeout, "the source's limits do not admit all requests of a page in time; lower max_page_size")
+	if source.GetMonitor(ctx).AdmitRequest(ctx) != nil {
+		a.release()
+		return NewTimeoutError()
+	}
+	return nil
 }
 
 func (a *Admission) release() { a.slots.Release(1) }

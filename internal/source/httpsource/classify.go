@@ -16,7 +16,14 @@ func ClassifyStatus(status int, header http.Header) *source.Error {
 // ClassifyTransportError returns the failure of a request that got no response header.
 func ClassifyTransportError(err error) *source.Error { return network.ClassifyError(err) }
 
-// ClassifyBodyError returns the failure of a read from a response body.
+// ClassifyReadError returns the failure of a call of Read on a response body. The connection was cut, so it is transient.
+func ClassifyReadError(err error) *source.Error {
+	failure := ClassifyBodyError(err)
+	failure.Transient = failure.Code != api.SourceTimeout
+	return failure
+}
+
+// ClassifyBodyError returns the failure of decoding a response body.
 func ClassifyBodyError(err error) *source.Error {
 	if network.IsInterrupted(err) {
 		return source.Errorf(api.SourceTimeout, "the reply did not end in time")

@@ -1,13 +1,12 @@
 package httpsource
 
 import (
-	"bytes"
-	"io"
+	"cmp"
+	"context"
 	"net/http"
 	"net/url"
 	"strings"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httppool"
@@ -31,7 +30,7 @@ func (o *Options) BuildClient(settings *config.Source, environment source.Enviro
 	if err != nil {
 		return nil, err
 	}
-	maxConnections := defaultMaxConnections
+	maxConnections := cmp.Or(o.Pool.MaxCount, defaultMaxConnections)
 	if limit := settings.Limits.MaxConcurrency; limit > 0 {
 		maxConnections = max(1, limit/max(1, environment.FleetSize))
 	}
@@ -40,12 +39,23 @@ func (o *Options) BuildClient(settings *config.Source, environment source.Enviro
 	}
 	transport := &httppool.Transport{BuildOptions: func(origin *url.URL) (httppool.Options, error) {
 		dialer, err := o.Proxy.BuildHTTPDialer(origin)
-		return httppool.Options{URL: origin, TLSConfig: tlsConfig, Dialer: dialer, MaxConnections: maxConnections, DialTimeout: environment.Timeout}, err
+		return httppool.Options{
+			URL: origin, TLSConfig: tlsConfig, Dialer: dialer, DialTimeout: environment.Timeout,
+			WarmConnections: min(o.Pool.WarmCount, maxConnections), MaxConnections: maxConnections,
+		}, err
 	}}
 	if authorizer == nil {
 		return network.NewHTTPClient(transport, 0), nil
 	}
 	return network.NewHTTPClient(&authorizingTransport{Transport: transport, authorizer: authorizer}, 0), nil
+}
+
+// KeepWarm holds the connections of client, which BuildClient has returned, to the server at address open until ctx is done.
+func KeepWarm(ctx context.Context, client *http.Client, address *url.URL) {
+	type warmer interface {
+		KeepWarm(ctx context.Context, address *url.URL)
+	}
+	client.Transport.(warmer).KeepWarm(ctx, address)
 }
 
 type authorizingTransport struct {
@@ -75,20 +85,4 @@ func DiscardRejectedToken(authorizer Authorizer, header http.Header) {
 		_, value, _ := strings.Cut(header.Get("Authorization"), " ")
 		refreshable.DiscardToken(value)
 	}
-}
-
-// ReadBody appends the decoded body of response to buffer. More than maxBytes is an over-long page.
-// Its errors are of type *source.Error.
-func ReadBody(buffer *bytes.Buffer, response *http.Response, maxBytes int64) error {
-	length := response.ContentLength
-	if length <= maxBytes {
-		var err error
-		if length, err = buffer.ReadFrom(io.LimitReader(response.Body, maxBytes+1)); err != nil {
-			return ClassifyBodyError(err)
-		}
-	}
-	if length > maxBytes {
-		return source.Errorf(api.SourceOverlongPage, "the reply exceeds %d bytes", maxBytes)
-	}
-	return nil
 }

@@ -15,6 +15,16 @@ type Options struct {
 	Credentials Credentials        `yaml:"credentials"`
 	TLS         network.TLSOptions `yaml:"tls"`
 	Proxy       network.Proxy      `yaml:"proxy"`
+	// Pool is set by the connector, not by the configuration.
+	Pool PoolSize `yaml:"-"`
+}
+
+// PoolSize sizes the connection pool of a client. limits.max_concurrency bounds both counts.
+type PoolSize struct {
+	// WarmCount is the number of connections that KeepWarm holds open.
+	WarmCount int
+	// MaxCount is defaultMaxConnections if it is zero.
+	MaxCount int
 }
 
 // TLSOptions is the type of the key tls.

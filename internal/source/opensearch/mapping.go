@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +22,11 @@ const (
 	// maxMappingAge bounds how long a new index under a pattern can be searched with the mapping of the others.
 	maxMappingAge = time.Minute
 
-	mappingParameters = "expand_wildcards=all&filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid"
+	mappingParameters = "expand_wildcards=all&filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid," +
+		"*.settings.index.mapping.ignore_above,*.settings.index.mode"
+
+	// logsIgnoreAbove is the default of index.mapping.ignore_above in Elasticsearch's index mode logsdb.
+	logsIgnoreAbove = 8191
 )
 
 // property is the part of a field's mapping that decides what a query on it matches.
@@ -29,7 +34,7 @@ type property struct {
 	Type        string          `json:"type"`
 	Analyzer    string          `json:"analyzer"`
 	Normalizer  string          `json:"normalizer"`
-	IgnoreAbove int             `json:"ignore_above"`
+	IgnoreAbove *int            `json:"ignore_above"`
 	Index       *bool           `json:"index"`
 	Value       json.RawMessage `json:"value"`
 	DocValues   *bool           `json:"doc_values"`
@@ -51,6 +56,11 @@ type indexDescription struct {
 			Analysis struct {
 				Analyzer map[string]json.RawMessage `json:"analyzer"`
 			} `json:"analysis"`
+			Mapping struct {
+				// IgnoreAbove is a number in quotes.
+				IgnoreAbove json.Number `json:"ignore_above"`
+			} `json:"mapping"`
+			Mode string `json:"mode"`
 		} `json:"index"`
 	} `json:"settings"`
 }
@@ -90,8 +100,9 @@ type mapping struct {
 
 func (m *mapping) hasIntegerID() bool { return m.integerIDBits > 0 }
 
-// KeepWarm reloads the mapping before it expires, so that no page waits for it.
+// KeepWarm holds connections open and reloads the mapping before it expires, so that no page waits for either.
 func (c *connector) KeepWarm(ctx context.Context) {
+	go httpsource.KeepWarm(ctx, c.client, c.indexURL)
 	for {
 		_, _ = c.reloadMapping(ctx) // The next request meets the same failure, and reports it.
 		select {
@@ -241,6 +252,21 @@ func (d indexDescription) describeField(path string) indexedField {
 	return field
 }
 
+// getIgnoreAbove returns the length above which the values of keyword are not indexed. A field's own setting overrides
+// that of the index.
+func (d indexDescription) getIgnoreAbove(keyword property) (length int, isBounded bool) {
+	settings := d.Settings.Index
+	length, err := strconv.Atoi(settings.Mapping.IgnoreAbove.String())
+	switch {
+	case keyword.IgnoreAbove != nil:
+		return *keyword.IgnoreAbove, true
+	case err != nil && settings.Mode == "logsdb":
+		return logsIgnoreAbove, true
+	default:
+		return length, err == nil
+	}
+}
+
 func (d indexDescription) addRepresentation(field *indexedField, path string, p property) {
 	customAnalyzers := d.Settings.Index.Analysis.Analyzer
 	hasStandardAnalyzer := customAnalyzers["standard"] == nil &&
@@ -248,7 +274,9 @@ func (d indexDescription) addRepresentation(field *indexedField, path string, p 
 	switch {
 	case isFalse(p.Index):
 	case p.Type == "keyword" && p.Normalizer == "" && field.keywordPath == "":
-		field.keywordPath, field.ignoreAbove = path, p.IgnoreAbove
+		if length, isBounded := d.getIgnoreAbove(p); length > 0 || !isBounded {
+			field.keywordPath, field.ignoreAbove = path, length
+		}
 	case p.Type == "text" && hasStandardAnalyzer && field.textPath == "":
 		field.textPath = path
 	}

@@ -35,6 +35,8 @@ const (
 	maxResultWindow = 10_000
 	// maxDocumentBytes bounds a reply that is not a page.
 	maxDocumentBytes = 64 << 20
+	// warmConnectionCount leaves a few pages a connection while the mapping is reloaded.
+	warmConnectionCount = 4
 )
 
 // object is a JSON object of a request.
@@ -101,6 +103,8 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if c.capabilities, err = c.options.Store.BuildCapabilities(settings, query.PushdownInexact, cursorFormat); err != nil {
 		return nil, err
 	}
+	c.capabilities.HasLocators = true
+	c.options.Pool.WarmCount = warmConnectionCount
 	if c.client, err = c.options.BuildClient(settings, environment); err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
@@ -136,15 +140,23 @@ func (c *connector) Close() error {
 }
 
 func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	after, err := keyset.DecodeCursor(request)
-	if err != nil {
-		return source.Cursor{}, err
+	if len(request.Locators) > 0 {
+		return source.Cursor{}, c.fetchLocatedRows(ctx, request, yield)
 	}
 	mapping, err := c.getMapping(ctx)
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	body, err := c.buildSearch(mapping, request, after)
+	return c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request.Filter, request.NeedsFormat1Rows()), yield)
+}
+
+// searchRows yields the documents that match clause, which stands for the filter of request.
+func (c *connector) searchRows(ctx context.Context, m *mapping, request source.PageRequest, clause object, yield func(*source.Row) error) (source.Cursor, error) {
+	after, err := keyset.DecodeCursor(request)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	body, err := c.buildSearch(m, request, clause, after)
 	if err != nil {
 		return source.Cursor{}, err
 	}
@@ -152,15 +164,28 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	defer response.Body.Close()
 	reader := hitReader{
-		connector: c, members: c.selectMembers(request), mapping: mapping, order: request.Order, yield: yield, body: hitBody{memory: request.Memory},
-		page: keyset.NewPage(request, after, c.capabilities, mapping.compareIDs),
+		connector: c, members: c.selectMembers(request), mapping: m, order: request.Order, yield: yield, body: hitBody{memory: request.Memory},
+		page: keyset.NewPage(request, after, c.capabilities, m.compareIDs),
 	}
-	if err := reader.readReply(response.Body); err != nil {
+	err = reader.readReply(response.Body)
+	_ = response.Body.Close() // The next request may need the connection.
+	if err == nil && reader.hasExtremeID {
+		err = c.requireIDs(ctx, m, clause)
+	}
+	if err != nil {
 		return source.Cursor{}, err
 	}
 	return reader.page.GetNextCursor(), nil
+}
+
+// requireIDs fails if a document that matches clause has no id.
+func (c *connector) requireIDs(ctx context.Context, m *mapping, clause object) error {
+	count, err := c.countDocuments(ctx, object{"bool": object{"filter": clause, "must_not": object{"exists": object{"field": m.sortPath}}}})
+	if err == nil && count > 0 {
+		return errMissingID
+	}
+	return err
 }
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
@@ -181,14 +206,19 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 	if err != nil {
 		return api.HitCount{}, err
 	}
+	count, err := c.countDocuments(ctx, c.buildQuery(mapping, filter, false))
+	return api.HitCount{Count: count, Exact: filter.Kind == query.KindTrue}, err
+}
+
+func (c *connector) countDocuments(ctx context.Context, clause object) (int64, error) {
 	var reply struct {
 		Count  int64        `json:"count"`
 		Shards *shardCounts `json:"_shards"`
 	}
-	if err := c.fetchDocument(ctx, "_count", indexParameters, object{"query": c.buildQuery(mapping, filter, false)}, &reply); err != nil {
-		return api.HitCount{}, err
+	if err := c.fetchDocument(ctx, "_count", indexParameters, object{"query": clause}, &reply); err != nil {
+		return 0, err
 	}
-	return api.HitCount{Count: reply.Count, Exact: filter.Kind == query.KindTrue}, reply.Shards.checkComplete()
+	return reply.Count, reply.Shards.checkComplete()
 }
 
 // send returns a reply with status 200. A nil body makes a GET.
@@ -239,11 +269,11 @@ func (c *connector) fetchDocument(ctx context.Context, endpoint, parameters stri
 		return err
 	}
 	defer response.Body.Close()
-	var document bytes.Buffer
-	if err := httpsource.ReadBody(&document, response, maxDocumentBytes); err != nil {
+	document, err := httpsource.BufferBody(response, maxDocumentBytes, nil)
+	if err != nil {
 		return err
 	}
-	if json.Unmarshal(document.Bytes(), target) != nil {
+	if json.Unmarshal(document, target) != nil {
 		return errMalformedReply
 	}
 	return nil

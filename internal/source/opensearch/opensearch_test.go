@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -20,6 +21,7 @@ import (
 const (
 	completeShards = `"timed_out": false, "_shards": {"total": 2, "successful": 2, "failed": 0}`
 	oneHit         = `"hits": {"hits": [{"_source": {"owner": {"name": "Ann"}}, "sort": [9007199254740993]}]}`
+	keyMapping     = `{"cases": {"mappings": {"properties": {"key": {"type": "long"}}}}}`
 	fieldKeys      = ", index: cases, id_field: key, paths: {owner: owner.name}, fields: {owner: {type: keyword}}"
 )
 
@@ -33,14 +35,18 @@ func TestInvalidConfiguration(t *testing.T) {
 }
 
 func openWithReply(t testing.TB, status int, reply string) source.Connector {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body := `{"cases": {"mappings": {"properties": {"key": {"type": "long"}}}}}`
+	return openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		body := keyMapping
 		if request.Method == http.MethodPost {
 			writer.WriteHeader(status)
 			body = reply
 		}
 		_, _ = io.WriteString(writer, body)
-	}))
+	})
+}
+
+func openWithHandler(t testing.TB, handler http.HandlerFunc) source.Connector {
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return conformance.NewSubject(t, Open, "{name: test, type: opensearch, url: '"+server.URL+"'"+fieldKeys+"}").OpenConnector(t)
 }
@@ -93,4 +99,55 @@ func FuzzReply(f *testing.F) {
 			require.ErrorAs(t, err, new(*source.Error))
 		}
 	})
+}
+
+func TestCutBodyIsTransient(t *testing.T) {
+	for _, cutMethod := range []string{http.MethodGet, http.MethodPost} {
+		connector := openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == cutMethod {
+				writer.Header().Set("Content-Length", "100000")
+			}
+			_, _ = io.WriteString(writer, keyMapping)
+		})
+		_, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{})
+		var failure *source.Error
+		require.ErrorAs(t, err, &failure)
+		assert.True(t, failure.Transient, cutMethod)
+	}
+}
+
+func TestOmittedMembersAreEmpty(t *testing.T) {
+	for _, hits := range []string{"", `, "hits": {}`} {
+		connector := openWithReply(t, http.StatusOK, `{"_shards": {"total": 1, "successful": 1}`+hits+"}")
+		assert.Empty(t, conformance.ReadRows(t, connector, source.PageRequest{}))
+	}
+}
+
+func TestKeywordAboveIgnoreAboveIsNotPushed(t *testing.T) {
+	for _, test := range []struct {
+		settings, fieldSetting, queryText string
+		isPushed                          bool
+	}{
+		{``, ``, "owner:annabel*", true},
+		{`"mapping": {"ignore_above": "5"}`, ``, "owner:annabel", false},
+		{`"mapping": {"ignore_above": "0"}`, ``, "owner:annabel", false},
+		{`"mapping": {"ignore_above": "500"}`, ``, "owner:annabel", true},
+		{`"mapping": {"ignore_above": "500"}`, ``, "owner:annabel*", false},
+		{`"mapping": {"ignore_above": "5"}`, `, "ignore_above": 500`, "owner:annabel", true},
+		{`"mode": "logsdb"`, ``, "owner:annabel", true},
+		{`"mode": "logsdb"`, ``, "owner:annabel*", false},
+	} {
+		connector := openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet {
+				assert.Subset(t, strings.Split(request.FormValue("filter_path"), ","), []string{"*.settings.index.mapping.ignore_above", "*.settings.index.mode"})
+				_, _ = fmt.Fprintf(writer, `{"cases": {"settings": {"index": {%s}},
+					"mappings": {"properties": {"key": {"type": "long"}, "owner": {"properties": {"name": {"type": "keyword"%s}}}}}}}`, test.settings, test.fieldSetting)
+				return
+			}
+			body, _ := io.ReadAll(request.Body)
+			assert.Equal(t, test.isPushed, strings.Contains(string(body), "regexp"), test)
+			_, _ = io.WriteString(writer, "{"+completeShards+"}")
+		})
+		conformance.SearchIDs(t, connector, test.queryText)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -23,8 +24,12 @@ const (
 
 var (
 	errMalformedReply   = source.Errorf(api.SourceInvalidResponse, "the reply is not the expected JSON")
+	errMissingID        = source.Errorf(api.SourceInvalidResponse, "a document lacks id_field, or its value is not indexed")
 	errOverlongDocument = source.Errorf(api.SourceOverlongPage, "a document exceeds max_row_bytes by more than 32 MiB; see source_filtering")
 )
+
+// missingSortValues stand for a missing integer in the sort values of a hit. Each is also a legal id.
+var missingSortValues = []int64{math.MinInt64, math.MinInt32, math.MaxInt32, math.MaxInt64}
 
 // shardCounts is the member _shards of a reply.
 type shardCounts struct {
@@ -58,15 +63,19 @@ type hitBody struct {
 	reader                                    io.Reader
 	memory                                    source.MemoryAccount
 	byteCount, maxByteCount, chargedByteCount int
-	// err is the failure of a bound, which is returned unchanged.
+	// err is the failure of a bound or of the connection, which is returned unchanged.
 	err error
 }
 
 func (b *hitBody) Read(buffer []byte) (int, error) {
 	count, err := b.reader.Read(buffer)
-	if b.byteCount += count; b.byteCount > b.maxByteCount {
+	b.byteCount += count
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		b.err = httpsource.ClassifyReadError(err)
+	case b.byteCount > b.maxByteCount:
 		b.err = errOverlongDocument
-	} else if b.memory != nil && b.byteCount > b.chargedByteCount {
+	case b.memory != nil && b.byteCount > b.chargedByteCount:
 		b.err = b.memory.Reserve(hitCopyCount * (b.byteCount - b.chargedByteCount))
 		b.chargedByteCount = b.byteCount
 	}
@@ -89,6 +98,8 @@ type hitReader struct {
 	decoder *json.Decoder
 	builder store.RowBuilder
 	row     source.Row
+	// hasExtremeID is true once a hit had one of missingSortValues as its id.
+	hasExtremeID bool
 }
 
 func (r *hitReader) readReply(body io.Reader) error {
@@ -195,6 +206,7 @@ func (r *hitReader) readHit() error {
 	if len(r.row.JSON) > r.connector.capabilities.MaxRowBytes {
 		return source.Errorf(api.SourceOverlongPage, "a row exceeds max_row_bytes")
 	}
+	r.row.Locator = keyset.AppendCursor(r.row.Locator[:0], source.OrderSource, key)
 	return r.yield(&r.row)
 }
 
@@ -212,9 +224,10 @@ func (r *hitReader) parseKey(values []json.RawMessage) (key keyset.Key, err erro
 	}
 	number, numberErr := strconv.ParseInt(string(values[0]), 10, 64)
 	switch {
-	case string(values[0]) == "null", number == math.MinInt64, number == math.MaxInt64:
-		return key, source.Errorf(api.SourceInvalidResponse, "a document lacks id_field, or its value is not indexed")
+	case string(values[0]) == "null":
+		return key, errMissingID
 	case r.mapping.hasIntegerID() && numberErr == nil:
+		r.hasExtremeID = r.hasExtremeID || slices.Contains(missingSortValues, number)
 		key.ID = strconv.FormatInt(number, 10)
 	case r.mapping.hasIntegerID() || json.Unmarshal(values[0], &key.ID) != nil:
 		return key, errMalformedReply

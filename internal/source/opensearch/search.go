@@ -20,7 +20,7 @@ const (
 // timeFormat renders a doc value in RFC 3339, whatever the format of the field.
 const timeFormat = "strict_date_optional_time_nanos"
 
-func (c *connector) buildSearch(m *mapping, request source.PageRequest, after *keyset.Key) (object, error) {
+func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause object, after *keyset.Key) (object, error) {
 	direction := "asc"
 	if request.Order == source.OrderNewest {
 		direction = "desc"
@@ -44,7 +44,7 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, after *k
 	}
 	body := object{
 		"size":             keyset.CountRequestedRows(request),
-		"query":            object{"bool": object{"filter": c.buildQuery(m, request.Filter, request.NeedsFormat1Rows())}},
+		"query":            object{"bool": object{"filter": clause}},
 		"sort":             sort,
 		"track_total_hits": false,
 	}

@@ -32,6 +32,7 @@ func TestServer(t *testing.T) {
 	t.Run("HiddenIndexes", f.testHiddenIndexes)
 	t.Run("Values", f.testValues)
 	t.Run("TermLists", f.testTermLists)
+	t.Run("ExtremeIDs", f.testExtremeIDs)
 	t.Run("Failures", f.testFailures)
 }
 
@@ -115,5 +116,30 @@ func (f fixture) testFailures(t *testing.T) {
 		t.Run(test.detail, func(t *testing.T) {
 			conformance.RequireFailure(t, f.newSubject(t, test.keys).OpenConnector(t), source.PageRequest{}, test.code, test.detail)
 		})
+	}
+}
+
+func (f fixture) testExtremeIDs(t *testing.T) {
+	for typeName, ids := range map[string][]string{
+		"long":    {"-9223372036854775808", "-9223372036854775807", "-2147483648", "0", "9223372036854775806", "9223372036854775807"},
+		"integer": {"-2147483648", "-1", "0", "2147483647"},
+		"byte":    {"-128", "0", "127"},
+		"keyword": {"-9223372036854775808", "0", "00", "18446744073709551616", "9223372036854775807", "null"},
+	} {
+		index := "extreme-" + typeName
+		var documents []string
+		for _, id := range ids {
+			documents = append(documents, fmt.Sprintf(`{"key": %q, "time": "2024-03-01"}`, id))
+		}
+		f.createIndex(t, index, fmt.Sprintf(`"key": {"type": %q}`, typeName), documents...)
+		subject := f.newSubject(t, "index: "+index+"\nid_field: key\nfields: {time: {type: time}}")
+		connector := subject.OpenConnector(t)
+		assert.Equal(t, strings.Join(ids, " "), listOldestIDs(t, connector))
+		t.Run(typeName, func(t *testing.T) { conformance.RunOnAnyRows(t, subject) })
+		f.IndexDocuments(t, index, []string{`{"time": "2024-03-01"}`})
+		for _, order := range []source.Order{source.OrderSource, source.OrderNewest} {
+			_, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Order: order})
+			assert.Error(t, err, "a document without an id of type %s", typeName)
+		}
 	}
 }

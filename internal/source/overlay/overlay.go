@@ -136,7 +136,10 @@ func (c *connector) extendRows(yield func(*source.Row) error) func(*source.Row) 
 		if row.Excluded {
 			return yield(row)
 		}
-		extended.ID, extended.Cursor = row.ID, row.Cursor
+		buffers := extended.Record
+		extended = *row
+		extended.Record = buffers
+		extended.ID = row.ID
 		extended.Members = append(extended.Members[:0], row.Members...)
 		extended.JSON = append(extended.JSON[:0], row.JSON...)
 		for _, member := range c.constants.Members {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 // maxOffset bounds the row offset in a cursor, far below where its arithmetic overflows.
@@ -27,7 +28,7 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 		sent.offset = address * rowsPerAddress
 	}
 	read, err := c.readPage(ctx, sent)
-	if hasCode(err, api.SourceInvalidResponse) && c.isBeyondTotal(ctx, sent) {
+	if httpsource.HasCode(err, api.SourceInvalidResponse) && c.isBeyondTotal(ctx, sent) {
 		return &batch{}, nil
 	}
 	if err == nil {
@@ -36,13 +37,7 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 	if err != nil {
 		return nil, err
 	}
-	result := read.buildBatch(strconv.FormatInt(read.endOffset/rowsPerAddress, 10))
-	if c.Paging.Type == pagingOffset {
-		for index := range result.entries {
-			result.entries[index].cursor = strconv.AppendInt(nil, sent.offset+int64(index)+1, 10)
-		}
-	}
-	return result, nil
+	return read.buildBatch(strconv.FormatInt(read.endOffset/rowsPerAddress, 10)), nil
 }
 
 // isBeyondTotal reports whether sent, which the API refused, asks for a page after the last. Many APIs answer that with
@@ -63,7 +58,7 @@ func (c *connector) checkContinuity(ctx context.Context, read *page) error {
 	case read.isLast && read.isFull && !read.hasEndFlag:
 		// An API may stop counting, or stop linking, before its rows end.
 		hasMore, err := c.probeFollowingPage(ctx, read)
-		if read.isLast = !hasMore; hasCode(err, api.SourceInvalidResponse) {
+		if read.isLast = !hasMore; httpsource.HasCode(err, api.SourceInvalidResponse) {
 			return nil
 		}
 		return err
@@ -72,6 +67,9 @@ func (c *connector) checkContinuity(ctx context.Context, read *page) error {
 	case len(read.items) == 0:
 		return newResultCapError()
 	case c.Paging.Type != pagingPage || read.isFull:
+		return nil
+	case c.Paging.End == endEmptyPage && read.endOffset < c.Response.MaxResults && c.Response.MaxResults <= read.sent.offset+int64(read.sent.limit):
+		read.isLast = true // The page ends before the result cap, and the next one would start after it.
 		return nil
 	case c.Paging.End == endEmptyPage:
 		hasMore, err := c.probeFollowingPage(ctx, read)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/extract"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
@@ -54,7 +55,11 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 	group.SetLimit(draft.owner.admission.PipelineDepth)
 	for index, attachment := range draft.attachments {
 		group.Go(func() (err error) {
-			if results[index], err = r.readAttachment(ctx, draft, attachment); err != nil {
+			err = httpsource.RetryRowRequest(ctx, func() (err error) {
+				results[index], err = r.readAttachment(ctx, draft, attachment)
+				return err
+			})
+			if err != nil {
 				return err
 			}
 			byteCount := 0
@@ -113,35 +118,20 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	if err != nil {
 		return extract.Result{}, err
 	}
-	download := &scopedAccount{memory: r.extractor.Memory}
-	defer download.release()
+	download := &extract.BufferAccount{Memory: r.extractor.Memory}
+	defer download.Release()
 	file.MediaType = cmp.Or(file.MediaType, response.Header.Get("Content-Type"))
-	file.Content, err = readBody(response, extract.MaxFileBytes, download)
-	if _ = response.Body.Close(); hasCode(err, api.SourceOverlongPage) {
+	file.Content, err = httpsource.BufferBody(response, extract.MaxFileBytes, download)
+	if _ = response.Body.Close(); httpsource.HasCode(err, api.SourceOverlongPage) {
 		return refuse(extract.ReasonTooLarge)
 	}
 	if err != nil {
 		return extract.Result{}, err
 	}
+	defer source.GetMonitor(ctx).SuspendTimeout()()
 	result, err := r.extractor.ReadFile(ctx, file)
 	if err != nil && ctx.Err() != nil {
 		return result, httpsource.NewTimeoutError()
 	}
 	return result, err
 }
-
-// scopedAccount charges one buffer to memory until release.
-type scopedAccount struct {
-	memory        *extract.Memory
-	reservedBytes int
-}
-
-func (a *scopedAccount) Reserve(byteCount int) error {
-	err := a.memory.Reserve(byteCount)
-	if err == nil {
-		a.reservedBytes += byteCount
-	}
-	return err
-}
-
-func (a *scopedAccount) release() { a.memory.Release(a.reservedBytes) }

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type entry struct {
 	time time.Time
 	// owner is the connector of the row's partition, or nil.
 	owner *connector
+	// unservedReason is set in the row that stands for a partition that the API does not serve.
+	unservedReason string
 }
 
 // batch is the result of one paging step.
@@ -30,43 +33,29 @@ type batch struct {
 	next    source.Cursor
 }
 
-// newKeysetBatch drops the entries beyond limit, which their cursors can reach again.
+// newKeysetBatch drops the entries beyond limit, which their cursors can reach again. entries is empty only if isLast.
 func newKeysetBatch(entries []entry, isLast bool, limit int) *batch {
 	result := &batch{entries: entries}
 	if len(entries) > limit || !isLast {
-		result.truncate(min(len(entries), limit))
+		result.entries = entries[:min(len(entries), limit)]
+		result.next = source.NewCursor(string(result.entries[len(result.entries)-1].cursor))
 	}
 	return result
-}
-
-// truncate ends b after rowCount entries, of which there must be at least one.
-func (b *batch) truncate(rowCount int) {
-	b.entries = b.entries[:rowCount]
-	b.next = source.NewCursor(string(b.entries[rowCount-1].cursor))
 }
 
 // emitBatch completes the rows of listed by their details, yields them, and returns the cursor that follows them.
 func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, listed *batch, yield func(*source.Row) error) (source.Cursor, error) {
 	drafts := make([]*rowDraft, len(listed.entries))
 	for index, listedRow := range listed.entries {
-		owner := c
-		if listedRow.owner != nil {
-			owner = listedRow.owner
-		}
 		var err error
-		if drafts[index], err = owner.mapRow(listedRow.item); err != nil {
+		if drafts[index], err = listedRow.buildDraft(cmp.Or(listedRow.owner, c)); err != nil {
 			return source.Cursor{}, err
 		}
 	}
 	readsDetails := slices.ContainsFunc(request.Residual.ListFields(), func(name string) bool { return !c.isListedField(name) })
 	if (len(c.details) > 0 || c.hasAttachments()) && (readsDetails || !request.OmitsContent) {
-		canTruncate := len(drafts) > 0 && listed.entries[0].cursor != nil
-		rowCount, err := c.completeRows(ctx, request, drafts, canTruncate)
-		if err != nil {
+		if err := c.completeRows(ctx, request, drafts); err != nil {
 			return source.Cursor{}, err
-		}
-		if rowCount < len(drafts) {
-			listed.truncate(rowCount)
 		}
 	}
 	var builder record.Builder
@@ -76,9 +65,8 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 		if err := drafts[index].buildRecord(&builder, &row.Record); err != nil {
 			return source.Cursor{}, err
 		}
-		if c.capabilities.CursorType == source.CursorKeyset {
-			row.Cursor = listedRow.cursor
-		}
+		row.Cursor = listedRow.cursor
+		row.Locator = drafts[index].appendLocator(row.Locator[:0], &request, listed.entries[:index])
 		if err := yield(&row); err != nil {
 			return source.Cursor{}, err
 		}

@@ -24,6 +24,9 @@ import (
 // detailRowCost ends a page after about 1,200 rows that may each need a request (journal/rest-details.md).
 const detailRowCost = 100
 
+// minWarmConnectionCount serves the lists of one page, beside its details.
+const minWarmConnectionCount = 4
+
 type connector struct {
 	*options
 	client *http.Client
@@ -39,6 +42,9 @@ type connector struct {
 	lastCredentialsCheck *atomic.Pointer[time.Time]
 	// partition is set in the copy of the connector that reads one partition.
 	partition *partition
+	// selectedIDs and prefetched are set in the copies that serve locators. Each of selectedIDs matches plainPattern.
+	selectedIDs []string
+	prefetched  *detailPrefetch
 }
 
 // Open validates the settings of a source of type rest and returns its connector.
@@ -62,6 +68,10 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, settings.Errorf("ordered_by", "%v", err)
 	}
 	c.capabilities.Schema = c.extendSchema(settings)
+	c.Pool.WarmCount = minWarmConnectionCount
+	if len(c.details) > 0 {
+		c.Pool.WarmCount += c.admission.PipelineDepth
+	}
 	if c.client, err = c.BuildClient(settings, environment); err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
@@ -117,7 +127,7 @@ func (c *connector) usesPlaceholder(name string) bool {
 
 func (c *connector) buildCapabilities(settings *config.Source) source.Capabilities {
 	capabilities := source.Capabilities{
-		ConjunctionsOnly: true, Sortable: c.isSortable(), OrdersTiesByID: c.OrdersTiesByID, MaxIDBytes: c.MaxIDBytes,
+		ConjunctionsOnly: true, HasLocators: true, Sortable: c.isSortable(), OrdersTiesByID: c.OrdersTiesByID, MaxIDBytes: c.MaxIDBytes,
 		MaxPageSize: c.maxPageSize, MaxRowBytes: settings.MaxRowBytes, FixedPageSize: !c.Paging.VariableLimit,
 		MaxCursorBytes: c.maxCursorBytes, MaxTimeCursorBytes: c.maxCursorBytes,
 	}
@@ -126,7 +136,7 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 	}
 	switch c.Paging.Type {
 	case pagingCursor, pagingLink:
-		if c.hasExactTotal() {
+		if c.hasExactTotal() || c.Response.MaxResults > 0 {
 			capabilities.MaxCursorBytes = getMaxCountedCursorBytes(c.maxCursorBytes)
 			capabilities.MaxTimeCursorBytes = capabilities.MaxCursorBytes
 		}
@@ -159,6 +169,9 @@ func (c *connector) formatCursorSettings(variables map[string]string) string {
 func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
 
 func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if len(request.Locators) > 0 {
+		return c.fetchLocatedRows(ctx, request, nil, yield)
+	}
 	listed, err := c.readBatch(ctx, request)
 	if err != nil {
 		return source.Cursor{}, err
@@ -194,21 +207,18 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 		return api.HitCount{}, err
 	}
 	total := received.readTotal(c.Response.Total)
-	if total < 0 {
+	if rows := received.body.Get(c.Response.Rows); total < 0 && !c.isEmptyList(received, rows, false) {
 		return api.HitCount{}, newMissingTotalError()
 	}
 	isSuperset := slices.ContainsFunc(sent.predicates, func(predicate *query.Predicate) bool { return !c.isExact(predicate) })
-	return api.HitCount{Count: total, Exact: c.hasExactTotal() && !isSuperset}, nil
+	return api.HitCount{Count: max(total, 0), Exact: c.hasExactTotal() && !isSuperset}, nil
 }
+
+func (c *connector) KeepWarm(ctx context.Context) { httpsource.KeepWarm(ctx, c.client, c.baseURL) }
 
 func (c *connector) Close() error {
 	c.client.CloseIdleConnections()
 	return nil
-}
-
-func hasCode(err error, code api.SourceCode) bool {
-	failure, isFailure := errors.AsType[*source.Error](err)
-	return isFailure && failure.Code == code
 }
 
 // prefixDetail names the request to which a failure of the source belongs.

@@ -6,13 +6,15 @@ import (
 	"strconv"
 
 	"github.com/tidwall/gjson"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A keyset or a time cannot pass an empty page, or rows that must be seen together. An offset does, within one call of
 // FetchPage: a cursor that relied on it would skip rows after a deletion.
+
+const maxEmptyPageCount = 10_000
 
 // readNonEmptyPage returns the first page from sent on that has rows or ends the stream.
 func (c *connector) readNonEmptyPage(ctx context.Context, sent call) (*page, error) {
@@ -27,7 +29,7 @@ func (c *connector) readNonEmptyPage(ctx context.Context, sent call) (*page, err
 // moves rows back into the pages that were passed, so it then reads those again.
 func (c *connector) readFollowingPage(ctx context.Context, previous *page) (*page, error) {
 	var passed []*page
-	for {
+	for range maxEmptyPageCount {
 		passed = append(passed, previous)
 		sent, err := c.buildFollowingCall(previous)
 		if err != nil {
@@ -40,6 +42,7 @@ func (c *connector) readFollowingPage(ctx context.Context, previous *page) (*pag
 			return previous, c.verifyPages(ctx, passed)
 		}
 	}
+	return nil, source.Errorf(api.SourceCursorLoop, "%d consecutive pages were empty and had a next page", maxEmptyPageCount)
 }
 
 func (c *connector) buildFollowingCall(previous *page) (call, error) {
@@ -66,21 +69,13 @@ func (c *connector) buildFollowingCall(previous *page) (call, error) {
 
 // verifyPages fails if a request for one of pages now ends with other rows.
 func (c *connector) verifyPages(ctx context.Context, pages []*page) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(c.admission.PipelineDepth)
-	for _, expected := range pages {
-		group.Go(func() error {
-			actual, err := c.readPage(ctx, expected.sent)
-			if err != nil {
-				return err
-			}
-			if !c.hasSameEnd(expected, actual) {
-				return newUnstableOrderError()
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return runConcurrently(ctx, c.admission.PipelineDepth, pages, func(ctx context.Context, expected *page) error {
+		actual, err := c.readPage(ctx, expected.sent)
+		if err == nil && !c.hasSameEnd(expected, actual) {
+			return newUnstableOrderError()
+		}
+		return err
+	})
 }
 
 // hasSameEnd reports whether actual has the last run of expected at the same indexes, in any order. A row that has

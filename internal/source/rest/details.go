@@ -6,10 +6,10 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 const (
@@ -59,6 +59,10 @@ func (o *options) isDetailField(name string) bool {
 	return false
 }
 
+func (d *detailOptions) isWorthSelecting(ids []string) bool {
+	return d.Select != nil && len(ids) >= minSelectedRowCount
+}
+
 // markLackingRows marks the drafts that lack detail, by one request. If its reply is refused or partial, it marks none.
 func (c *connector) markLackingRows(ctx context.Context, detail *detailOptions, drafts []*rowDraft, memory source.MemoryAccount) error {
 	var ids []string
@@ -67,12 +71,10 @@ func (c *connector) markLackingRows(ctx context.Context, detail *detailOptions, 
 			ids = append(ids, draft.id)
 		}
 	}
-	if detail.Select == nil || len(ids) < minSelectedRowCount {
+	if !detail.isWorthSelecting(ids) {
 		return nil
 	}
-	values := c.bindVariables()
-	values[placeholderRowIDs] = newTrustedValue(strings.Join(ids, ","))
-	received, err := c.fetchResource(ctx, *detail.Select, values, memory)
+	received, err := c.fetchDetail(ctx, *detail.Select, c.bindRows(ids), memory)
 	if isPermanentFailure(received, err) {
 		return nil
 	}
@@ -99,7 +101,7 @@ func (c *connector) markLackingRows(ctx context.Context, detail *detailOptions, 
 }
 
 func (r *rowReader) addDetails(ctx context.Context, draft *rowDraft) error {
-	for _, detail := range draft.owner.details {
+	for index, detail := range draft.owner.details {
 		embedded := &reply{body: draft.item.Get(detail.Embedded)}
 		rows := embedded.body.Get(detail.Rows)
 		switch {
@@ -108,8 +110,12 @@ func (r *rowReader) addDetails(ctx context.Context, draft *rowDraft) error {
 		case !r.listsAttachments && detail.Attachments != "" && len(detail.members) == 0:
 		case slices.Contains(draft.lackingDetails, detail), detail.If != "" && !isTruthy(draft.owner.getRowValue(draft.item, detail.If)):
 		default:
+			byteCount := draft.countBytes()
 			if err := r.addDetail(ctx, draft, detail); err != nil {
 				return err
+			}
+			if detail.Select == nil || draft.countBytes() > byteCount {
+				draft.detailMask |= 1 << index
 			}
 		}
 	}
@@ -127,7 +133,7 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 	var rowCount int64
 	for pageIndex := range int64(maxDetailPageCount) {
 		values.bindPosition(rowCount, pageIndex+1)
-		received, err := draft.owner.fetchResource(ctx, detail.resource, values, r.memory)
+		received, err := draft.owner.fetchDetail(ctx, detail.resource, values, r.memory)
 		if isPermanentFailure(received, err) {
 			break
 		}
@@ -138,7 +144,7 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 			return err
 		}
 		rows := received.body.Get(detail.Rows)
-		if !rows.IsArray() {
+		if !rows.IsArray() && !draft.owner.isEmptyList(received, rows, rows.Exists() || received.readTotal(detail.Total) == 0) {
 			break
 		}
 		draft.addDetailReply(detail, received)
@@ -166,5 +172,5 @@ func (d *rowDraft) addDetailReply(detail *detailOptions, received *reply) {
 // credentials. received is nil if no reply arrived.
 func isPermanentFailure(received *reply, err error) bool {
 	isRefused := received != nil && received.status >= http.StatusMultipleChoices && received.status != http.StatusUnauthorized
-	return hasCode(err, api.SourceOverlongPage) || (isRefused && hasCode(err, api.SourceInvalidResponse))
+	return httpsource.HasCode(err, api.SourceOverlongPage) || (isRefused && httpsource.HasCode(err, api.SourceInvalidResponse))
 }

@@ -1,13 +1,13 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
+	"strings"
+	"sync"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -33,7 +33,7 @@ func (c *connector) DescribeScope() string {
 			description = "the rows of " + path
 		}
 	}
-	return description + " on " + c.baseURL.Host
+	return strings.TrimSuffix(description+" on "+c.baseURL.Host+"; "+c.describeUnservedPartitions(), "; ")
 }
 
 func newFault(format string, arguments ...any) source.Finding {
@@ -146,27 +146,25 @@ func (p *partitionedConnector) Diagnose(ctx context.Context, _ []source.Connecto
 	if err != nil {
 		return []source.Finding{newFault("%v", err)}
 	}
-	var absentCount atomic.Int64
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelPartitions)
-	for _, current := range partitions {
-		group.Go(func() error {
-			owner := p.bindPartition(current)
-			sent := owner.newCall(source.PageRequest{Order: source.OrderOldest, Limit: 1})
-			received, err := owner.sendCall(groupCtx, &sent)
-			if err == nil && owner.isAbsentPartition(received) {
-				absentCount.Add(1)
-			}
-			return err
-		})
-	}
+	var mutex sync.Mutex
+	namesByReason := map[string][]string{}
+	err = runConcurrently(ctx, maxParallelPartitions, partitions, func(ctx context.Context, current *partition) error {
+		reason, err := p.base.bindPartition(current).findUnservedReason(ctx)
+		if reason != "" {
+			mutex.Lock()
+			defer mutex.Unlock()
+			namesByReason[reason] = append(namesByReason[reason], cmp.Or(cmp.Or(current.names...), current.id))
+		}
+		return err
+	})
 	findings := p.base.runChecks(ctx)
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		findings = append(findings, newFault("a partition cannot be read, which fails every search that selects it: %v", err))
 	}
-	if count := absentCount.Load(); count > 0 {
-		findings = append(findings, newWarning("%d of the %d entries of partitions.list have no %s that the API serves, and are not searched",
-			count, len(partitions), p.base.Partitions.Variable))
+	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
+		names := slices.Sorted(slices.Values(namesByReason[reason]))
+		findings = append(findings, newWarning("%d of the %d entries of partitions.list are not searched (%s), among them %s; unsearchable:true names all",
+			len(names), len(partitions), reason, strings.Join(names[:min(len(names), sampleRowCount)], ", ")))
 	}
 	return findings
 }

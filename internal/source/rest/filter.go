@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // The suffixes of the placeholders of a time field. Other fields use the names of their operators.
@@ -101,6 +102,10 @@ func (c *connector) bindTime(name string, instant time.Time) (bound value, ok bo
 		instant = instant.Add(c.Filter.TimeMargin + c.Filter.TimeFormat.getResolution())
 	}
 	return c.Filter.TimeFormat.formatTime(instant), instant.Year() >= minPushedYear && instant.Year() <= maxPushedYear
+}
+
+func newTimeBound(operator query.Operator, instant time.Time) *query.Predicate {
+	return &query.Predicate{Field: source.TimeField, Type: query.Time, Operator: operator, Time: instant}
 }
 
 func isLowerBound(name string) bool { return strings.HasSuffix(name, "."+boundFrom) }

@@ -123,7 +123,7 @@ func TestInvalidConfiguration(t *testing.T) {
 		"preset: redmine\nfilter: {patterns: {status: '('}}":                       "missing closing",
 		"preset: redmine\nresponse: {errors: [{code: timeout}]}":                   "needs a path",
 		"preset: redmine\ncredentials: {bearer: {}}":                               "credentials.bearer.token",
-		"preset: jira\nresponse: {max_results: 1000}":                              "requires response.total",
+		"preset: jira\nresponse: {max_results: -1}":                                "not negative",
 		"preset: redmine\nordered_by: subject":                                     "expected id or a declared keyword",
 		"preset: redmine\nmax_id_bytes: 0":                                         "expected 1 to",
 		"preset: redmine\nrequest: {pipeline_depth: 0}":                            "expected 1 to",

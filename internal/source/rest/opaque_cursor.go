@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 const (
@@ -24,8 +25,8 @@ const (
 // offsetNamePattern matches the names that APIs give to a row offset.
 var offsetNamePattern = regexp.MustCompile(`(?i)(offset|skip|start|start_?at|start_?index|from)\]?$`)
 
-// opaqueCursor is the API's cursor. With an exact total it also counts the rows, so that a stream that stops early
-// does not pass for complete.
+// opaqueCursor is the API's cursor. With an exact total or a declared result cap it also counts the rows, so that a stream
+// that stops early does not pass for complete.
 type opaqueCursor struct {
 	// text is "" at the start of the stream.
 	text      string
@@ -85,8 +86,11 @@ func (c *connector) readByCursor(ctx context.Context, request source.PageRequest
 		return nil, err
 	case !read.isLast && read.next == "":
 		return nil, newInvalidReplyError("the reply is not the last, but has no value at paging.next")
-	case !request.Cursor.Valid && c.hasExactTotal() && read.total >= 0:
-		position.isCounted, position.expectedRowCount = true, min(read.total, maxRowCount)
+	case request.Cursor.Valid:
+	case c.hasExactTotal() && read.total >= 0:
+		position = opaqueCursor{isCounted: true, expectedRowCount: min(read.total, maxRowCount)}
+	default:
+		position.isCounted = c.Response.MaxResults > 0
 	}
 	if !position.isCounted {
 		return read.buildBatch(read.next), nil
@@ -123,6 +127,8 @@ func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error)
 		return nil, source.Errorf(api.SourceOverlongPage, "a cursor of %d characters exceeds max_cursor_bytes %d", len(next.text), c.maxCursorBytes)
 	case !read.isLast:
 		result.next = next.encode()
+	case c.Response.MaxResults > 0 && next.rowCount >= c.Response.MaxResults:
+		return nil, newResultCapError()
 	case !isShort:
 	case position.isRecount && next.rowCount == position.expectedRowCount:
 		return nil, newResultCapError()
@@ -158,7 +164,7 @@ func (c *connector) correctClampedOffset(ctx context.Context, request source.Pag
 			read.next, read.isLast = strconv.FormatInt(offset+rowCount, 10), false
 		}
 	}
-	if hasCode(err, api.SourceInvalidResponse) || hasCode(err, api.SourceCursorExpired) {
+	if httpsource.HasCode(err, api.SourceInvalidResponse) || httpsource.HasCode(err, api.SourceCursorExpired) {
 		return nil // The API accepts only the cursors that it has issued.
 	}
 	return err

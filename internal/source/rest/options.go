@@ -99,9 +99,11 @@ type responseOptions struct {
 	TotalIsEstimate bool                 `yaml:"total_is_estimate"`
 	MaxResults      int64                `yaml:"max_results"`
 	SkipEmptyRows   bool                 `yaml:"skip_empty_rows"`
-	MaxBytes        config.ByteSize      `yaml:"max_bytes"`
-	Errors          []errorRule          `yaml:"errors"`
-	HTMLFields      []string             `yaml:"html_fields"`
+	// OmitsEmptyRows says whether the API leaves out an empty array of rows. If it is nil, the rest of the reply decides.
+	OmitsEmptyRows *bool           `yaml:"omits_empty_rows"`
+	MaxBytes       config.ByteSize `yaml:"max_bytes"`
+	Errors         []errorRule     `yaml:"errors"`
+	HTMLFields     []string        `yaml:"html_fields"`
 	// RequiredFields are in every row that the account may read in full.
 	RequiredFields []string `yaml:"required_fields"`
 	// ValueMember names the member that holds the value where the API wraps it in an object.

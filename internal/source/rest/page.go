@@ -3,6 +3,7 @@ package rest
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -34,39 +35,73 @@ func (c *connector) readPage(ctx context.Context, sent call) (*page, error) {
 		return nil, err
 	}
 	read.total = received.readTotal(c.Response.Total)
-	rows := received.body.Get(c.Response.Rows)
-	if !received.isEnd && (rows.Type != gjson.Null || !c.confirmsNoRows(received, read)) {
-		if read.items, err = listItems(rows, read.sent.limit); err != nil {
-			return nil, err
-		}
-	}
-	read.endOffset = sent.offset + int64(len(read.items))
-	read.isFull, read.hasLoweredLimit = len(read.items) == read.sent.limit, read.sent.limit < sent.limit
-	if read.isLast = received.isEnd; read.isLast {
-		return read, nil
+	read.endOffset = sent.offset
+	if received.isEnd {
+		read.isLast = true
+		return read, c.checkResultCap(read)
 	}
 	if read.next, err = received.readNext(c.Paging.Next, c.Paging.LinkParameter); err != nil {
 		return nil, err
 	}
+	if rows := received.body.Get(c.Response.Rows); !c.isEmptyList(received, rows, c.describesList(received, read)) {
+		if read.items, err = listItems(rows, read.sent.limit); err != nil {
+			return nil, err
+		}
+	}
+	read.endOffset += int64(len(read.items))
+	read.isFull = len(read.items) == read.sent.limit
+	read.hasLoweredLimit = read.sent.limit < sent.limit
+	if c.isCursorZero(received, read) {
+		read.next = "0"
+	}
 	if err := c.detectEnd(received, read); err != nil {
+		return nil, err
+	}
+	if err := c.checkResultCap(read); err != nil {
 		return nil, err
 	}
 	if c.Response.SkipEmptyRows {
 		read.items = slices.DeleteFunc(read.items, func(item gjson.Result) bool { return item.IsObject() && isEmptyContainer(item) })
 	}
-	if read.isLast && c.isCapped(read) {
-		return nil, newResultCapError()
-	}
 	return read, nil
 }
 
-// confirmsNoRows reports whether a reply whose array of rows is null or absent is empty, and not an error in disguise.
-func (c *connector) confirmsNoRows(received *reply, read *page) bool {
+// describesList reports whether a reply has one of the members that page a list, which an error in disguise lacks.
+func (c *connector) describesList(received *reply, read *page) bool {
 	_, hasMoreFlag := received.readFlag(c.Paging.HasMore)
 	_, hasLastFlag := received.readFlag(c.Paging.IsLast)
-	isNull := received.body.Get(c.Response.Rows).Exists()
-	hasOnlyNulls := !slices.ContainsFunc(received.body.Get("@values").Array(), func(member gjson.Result) bool { return member.Type != gjson.Null })
-	return read.total == 0 || (isNull && (read.total > 0 || hasMoreFlag || hasLastFlag || hasOnlyNulls))
+	return read.total >= 0 || read.next != "" || hasMoreFlag || hasLastFlag
+}
+
+// isEmptyList reports whether rows, which is a value of received, is null or absent because the list has no rows.
+func (c *connector) isEmptyList(received *reply, rows gjson.Result, isDescribed bool) bool {
+	switch {
+	case rows.Type != gjson.Null:
+		return false
+	case c.Response.OmitsEmptyRows != nil && !rows.Exists():
+		return *c.Response.OmitsEmptyRows
+	default:
+		return isDescribed || hasOnlyNulls(received.body)
+	}
+}
+
+func hasOnlyNulls(found gjson.Result) bool {
+	if !found.IsObject() {
+		return found.Type == gjson.Null
+	}
+	return !slices.ContainsFunc(found.Get("@values").Array(), func(member gjson.Result) bool { return !hasOnlyNulls(member) })
+}
+
+// isCursorZero reports whether the number 0 at paging.next is a cursor, although most APIs mean the end by it: a flag says that
+// rows follow, or the cursors are ids that ascend through zero.
+func (c *connector) isCursorZero(received *reply, read *page) bool {
+	if c.Paging.Next == "" || received.getValue(c.Paging.Next).Raw != "0" {
+		return false
+	}
+	hasMore, _ := received.readFlag(c.Paging.HasMore)
+	isLast, hasLastFlag := received.readFlag(c.Paging.IsLast)
+	isPositive := func(id string) bool { return id != "0" && !strings.HasPrefix(id, "-") }
+	return hasMore || hasLastFlag && !isLast || read.isFull && !slices.ContainsFunc(c.listIDs(read), isPositive)
 }
 
 func (c *connector) listIDs(read *page) []string {
@@ -91,7 +126,7 @@ func (p *page) buildBatch(next string) *batch {
 
 func listItems(rows gjson.Result, limit int) ([]gjson.Result, error) {
 	if !rows.IsArray() {
-		return nil, newInvalidReplyError("the reply has no array at response.rows")
+		return nil, newInvalidReplyError("the reply has no array at response.rows; check that path, or see response.omits_empty_rows")
 	}
 	var items []gjson.Result
 	for _, item := range rows.ForEach {
@@ -112,15 +147,19 @@ func (c *connector) detectEnd(received *reply, read *page) error {
 	if read.isLast, read.hasEndFlag = received.readFlag(c.Paging.IsLast); read.hasEndFlag {
 		return nil
 	}
+	isEmpty := len(read.items) == 0
+	isSameCursor := read.next != "" && read.next == read.sent.values[placeholderCursor].text
 	switch c.Paging.End {
 	case endNoNext:
 		// A link can be missing after a full page. A key or a time continues without it.
 		canContinue := read.isFull && c.capabilities.CursorType == source.CursorKeyset
-		read.isLast = read.next == "" && !canContinue
+		// An API that omits a false paging.has_more may still send a cursor.
+		hasOmittedFlag := c.Paging.HasMore != "" && isEmpty && isSameCursor
+		read.isLast = read.next == "" && !canContinue || hasOmittedFlag
 	case endSameCursor:
-		read.isLast = read.next != "" && read.next == read.sent.values[placeholderCursor].text
+		read.isLast = isSameCursor || read.next == "" && isEmpty
 	case endTotal:
-		if read.total < 0 {
+		if read.total < 0 && read.endOffset > 0 { // An API may omit a total of 0.
 			return newMissingTotalError()
 		}
 		read.isLast = read.endOffset >= read.total
@@ -130,16 +169,22 @@ func (c *connector) detectEnd(received *reply, read *page) error {
 	return nil
 }
 
-// isCapped reports whether a reply that signals the end leaves matching rows unread.
-func (c *connector) isCapped(read *page) bool {
+// checkResultCap fails if a reply that signals the end may leave matching rows unread. A result cap applies to one query, so a
+// key or a time instead continues past it with the next. countRows checks a stream of opaque cursors.
+func (c *connector) checkResultCap(read *page) error {
 	maxResults := c.Response.MaxResults
+	isAtCap := maxResults > 0 && read.endOffset >= maxResults
+	isShort := c.hasExactTotal() && read.endOffset < read.total
 	switch {
-	case read.total < 0:
-		return maxResults > 0 && read.endOffset >= maxResults
-	case maxResults > 0 && read.total > maxResults:
-		return true
+	case !read.isLast:
+		return nil
+	case c.capabilities.CursorType == source.CursorKeyset && len(read.items) > 0:
+		read.isLast = !isAtCap && !isShort
+		return nil
+	case isAtCap, isShort && c.isAddressable(), maxResults > 0 && read.total > maxResults && c.capabilities.CursorType != source.CursorKeyset:
+		return newResultCapError()
 	default:
-		return c.isAddressable() && c.hasExactTotal() && read.endOffset < read.total
+		return nil
 	}
 }
 

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -47,6 +46,8 @@ func newPartitionedConnector(base *connector) *partitionedConnector {
 
 func (p *partitionedConnector) Capabilities() source.Capabilities { return p.capabilities }
 
+func (p *partitionedConnector) KeepWarm(ctx context.Context) { p.base.KeepWarm(ctx) }
+
 func (p *partitionedConnector) Close() error { return p.base.Close() }
 
 func (p *partitionedConnector) DescribeScope() string { return p.base.DescribeScope() }
@@ -59,8 +60,8 @@ func (p *partitionedConnector) ClassifyPredicate(predicate *query.Predicate) que
 	return min(p.base.ClassifyPredicate(predicate), query.PushdownInexact)
 }
 
-func (p *partitionedConnector) bindPartition(selected *partition) *connector {
-	bound := *p.base
+func (c *connector) bindPartition(selected *partition) *connector {
+	bound := *c
 	bound.partition = selected
 	return &bound
 }
@@ -78,6 +79,9 @@ func (s *partitionStream) fill(ctx context.Context, request source.PageRequest, 
 	for len(s.entries) == 0 && !s.isLast {
 		request.Cursor, request.Limit = s.cursor, limit
 		listed, err := s.owner.readBatch(ctx, request)
+		if unserved, isUnserved := errors.AsType[*unservedError](err); isUnserved {
+			listed, err = s.owner.replaceUnservedRows(request, unserved)
+		}
 		if err != nil {
 			return err
 		}
@@ -98,18 +102,18 @@ func (s *partitionStream) fill(ctx context.Context, request source.PageRequest, 
 func (p *partition) encodeStart() []byte { return binary.BigEndian.AppendUint64(nil, p.hash) }
 
 func fillStreams(ctx context.Context, streams []*partitionStream, request source.PageRequest, limit int) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelPartitions)
-	for _, stream := range streams {
-		group.Go(func() error { return stream.fill(ctx, request, limit) })
-	}
-	return group.Wait()
+	return runConcurrently(ctx, maxParallelPartitions, streams, func(ctx context.Context, stream *partitionStream) error {
+		return stream.fill(ctx, request, limit)
+	})
 }
 
 func (p *partitionedConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	partitions, err := p.selectPartitions(ctx, request.Filter)
 	if err != nil {
 		return source.Cursor{}, err
+	}
+	if len(request.Locators) > 0 {
+		return p.base.fetchLocatedRows(ctx, request, partitions, yield)
 	}
 	streams, err := p.openStreams(partitions, request)
 	if err != nil {
@@ -148,7 +152,7 @@ func (p *partitionedConnector) openStreams(partitions []*partition, request sour
 	}
 	var streams []*partitionStream
 	for _, current := range partitions {
-		stream := &partitionStream{owner: p.bindPartition(current)}
+		stream := &partitionStream{owner: p.base.bindPartition(current)}
 		isEarlier := direction*cmp.Compare(current.hash, hash) < 0
 		switch rowTime := position.getRowTime(direction); {
 		case !request.Cursor.Valid:
@@ -223,7 +227,7 @@ func (p *partitionedConnector) findOwner(ctx context.Context, id string) (*conne
 	partitions, err := p.listPartitions(ctx)
 	for _, candidate := range partitions {
 		if rowID, ok := strings.CutPrefix(id, candidate.id+partitionSeparator); ok {
-			return p.bindPartition(candidate), rowID, nil
+			return p.base.bindPartition(candidate), rowID, nil
 		}
 	}
 	return nil, "", cmp.Or(err, source.ErrRecordNotFound)
@@ -233,6 +237,9 @@ func (p *partitionedConnector) FetchRecord(ctx context.Context, id string, yield
 	owner, rowID, err := p.findOwner(ctx, id)
 	if err != nil {
 		return err
+	}
+	if rowID == unservedRowID {
+		return owner.fetchUnservedRow(ctx, yield)
 	}
 	return recordConnector{owner}.FetchRecord(ctx, rowID, yield)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -42,7 +43,13 @@ type partitionOptions struct {
 		LinkParameter string   `yaml:"link_parameter"`
 	} `yaml:"list"`
 	// Absent recognizes the reply for a discovered partition that has no list, such as a user without a mailbox.
-	Absent []replyCondition `yaml:"absent"`
+	Absent []absenceRule `yaml:"absent"`
+}
+
+type absenceRule struct {
+	replyCondition `yaml:",inline"`
+	// Unsearchable, if set, says why the partition may have rows that the API does not serve.
+	Unsearchable string `yaml:"unsearchable"`
 }
 
 type partition struct {
@@ -176,12 +183,10 @@ func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error
 // selectPartitions returns a new slice of the partitions whose rows can match filter.
 func (d *partitionDirectory) selectPartitions(ctx context.Context, filter query.Filter) ([]*partition, error) {
 	partitions, err := d.listPartitions(ctx)
-	matcher := compileConjuncts(filter, func(name string) bool { return name == d.base.Partitions.Field })
+	matcher := d.base.compilePartitionFilter(filter)
 	return slices.DeleteFunc(slices.Clone(partitions), func(candidate *partition) bool { return !matcher.Match(&candidate.row) }), err
 }
 
-// isAbsentPartition reports whether received says that the connector's discovered partition has no list.
-func (c *connector) isAbsentPartition(received *reply) bool {
-	return c.partition != nil && c.isDiscovered() &&
-		slices.ContainsFunc(c.Partitions.Absent, func(condition replyCondition) bool { return condition.matchesReply(received) })
+func (o *options) compilePartitionFilter(filter query.Filter) *match.Matcher {
+	return compileConjuncts(filter, func(name string) bool { return name == o.Partitions.Field })
 }

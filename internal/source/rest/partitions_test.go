@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 )
@@ -42,7 +43,10 @@ func (c *company) serve(writer http.ResponseWriter, request *http.Request) any {
 		messages = filterDocuments(messages, func(entry document) bool { return fmt.Sprint(entry.Number) == segments[3] })
 	}
 	switch {
-	case messages == nil, len(segments) > 3 && len(messages) == 0:
+	case messages != nil && len(segments) > 3 && len(messages) == 0:
+		writer.WriteHeader(http.StatusNotFound)
+		return object{"error": object{"code": "ErrorItemNotFound"}}
+	case messages == nil:
 		writer.WriteHeader(http.StatusNotFound)
 		return object{"error": object{"code": "MailboxNotEnabledForRESTAPI"}}
 	case len(segments) == 4:
@@ -170,4 +174,28 @@ func TestGraphParticipants(t *testing.T) {
 	opened := openConnector(t, mock.url, presetEntries["graph_mail"])
 	assert.Equal(t, []string{"a"}, conformance.SearchIDs(t, opened, `bcc:bccRecipients@north.example sender:sender@north.example `+
 		`reply_to:replyTo@north.example "Dana from" "Dana sender" "Dana replyTo" "Dana toRecipients" "Dana ccRecipients" "Dana bccRecipients"`))
+}
+
+func TestMailboxesOnPremisesAreNamed(t *testing.T) {
+	tenant := startCompany(t, map[string][]document{"alice": listTimedDocuments()[:3], "dana": nil, "erik": nil, "frida": listTimedDocuments()[3:5]})
+	opened := openConnector(t, tenant.url, companyEntry)
+	unservedIDs := []string{"dana:unsearchable", "erik:unsearchable"}
+	assert.ElementsMatch(t, unservedIDs, conformance.SearchIDs(t, opened, "unsearchable:true"))
+	assert.ElementsMatch(t, tenant.listRowIDs(), conformance.SearchIDs(t, opened, "NOT custodian:erik"))
+	node := newEngine(t, token.GenerateKey(), sourceEntry{tenant.url, companyEntry})
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+		result := walkEngine(t, node, api.SearchRequest{Query: "unsearchable:true OR time>1900-01-01", Order: order, PageSize: new(1)}, nil)
+		require.NoError(t, result.err)
+		assert.ElementsMatch(t, append(tenant.listRowIDs(), unservedIDs...), result.ids, order)
+	}
+	_, err := walkRows(t, opened, conformance.NewRequest(t, opened, "custodian:alice OR custodian:dana"))
+	requireFailure(t, err, api.SourceInvalidResponse, "hosted on-premises")
+
+	text, err := fetchRecordJSON(t, opened, unservedIDs[0])
+	require.NoError(t, err)
+	assert.JSONEq(t, `{"id": "dana:unsearchable", "custodian": ["dana@example.com", "dana", "Dr dana"],
+		"unsearchable_parts": ["mailbox: hosted on-premises, inactive or unlicensed"]}`, text)
+	requireNoRecord(t, opened, "alice:unsearchable")
+	assert.Contains(t, fmt.Sprint(opened.(source.Diagnoser).Diagnose(t.Context(), nil)), "dana@example.com, erik@example.com")
+	assert.Contains(t, opened.(source.ScopeDescriber).DescribeScope(), "on-premises")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"embed"
 	"io/fs"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 var presetFiles embed.FS
 
 var sortParameterPattern = regexp.MustCompile(`(?i)sort|order|direction`)
+
+// projectionParameters are those by which the presets list the members of a row.
+var projectionParameters = []string{"$select", "fields", "sysparm_fields"}
 
 // loadOptions decodes the preset that settings names, then settings itself. Mappings merge by key; other values
 // replace the preset's.
@@ -59,7 +63,7 @@ func (o *options) dropOverriddenClaims(own *options, settings *config.Source) {
 	changesScope := own.Request.Path != "" || own.Filter.Clauses != nil
 	for name := range own.Request.Query {
 		changesOrder = changesOrder || sortParameterPattern.MatchString(name)
-		changesScope = changesScope || name != "$select"
+		changesScope = changesScope || !slices.Contains(projectionParameters, name)
 	}
 	if changesRows || changesOrder || own.Request.Path != "" {
 		o.OrderedBy, o.OrdersTiesByID = "", false
@@ -67,6 +71,7 @@ func (o *options) dropOverriddenClaims(own *options, settings *config.Source) {
 	if changesRows || changesScope {
 		o.Record, o.Description = nil, nil
 	}
+	o.adoptProjection(own)
 	if changesRows {
 		o.Details, o.Content, o.Response.Attachments, o.Response.RequiredFields = nil, nil, "", nil
 	}
@@ -74,6 +79,31 @@ func (o *options) dropOverriddenClaims(own *options, settings *config.Source) {
 	o.schema = slices.DeleteFunc(o.schema, func(field query.Field) bool {
 		return settings.Constants[field.Name] != "" || settings.Aliases[field.Name] != ""
 	})
+}
+
+// adoptProjection keeps the members that the entry own leaves out of its list out of a preset's other requests too. An original holds
+// every member, so the row as the API lists it takes its place.
+func (o *options) adoptProjection(own *options) {
+	splitMembers := func(candidates alternatives) []string {
+		text, _ := candidates.expandFirst(nil)
+		return strings.Split(strings.ToLower(strings.ReplaceAll(text, " ", "")), ",")
+	}
+	for _, name := range projectionParameters {
+		selected, isOverridden := own.Request.Query[name]
+		if !isOverridden {
+			continue
+		}
+		if o.Record != nil {
+			parameters := map[string]alternatives{}
+			maps.Copy(parameters, o.Record.Query)
+			parameters[name] = selected
+			o.Record.Query = parameters
+		}
+		isOmitted := func(member string) bool { return !slices.Contains(splitMembers(selected), member) }
+		if slices.ContainsFunc(splitMembers(o.Request.Query[name]), isOmitted) {
+			o.Content = nil
+		}
+	}
 }
 
 func loadPreset(settings *config.Source, name string) (*config.Source, error) {

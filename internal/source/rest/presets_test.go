@@ -78,10 +78,12 @@ func filterByBounds(documents []document, conditions, pattern string, parse func
 	return documents
 }
 
-// filterByID keeps the document whose id pattern captures in conditions, or all if it captures none.
+// filterByID keeps the documents whose ids pattern captures in conditions, or all if it captures none.
 func filterByID(documents []document, conditions, pattern string, formatID func(document) string) []document {
 	condition := regexp.MustCompile(pattern).FindStringSubmatch(conditions)
-	return filterDocuments(documents, func(entry document) bool { return condition == nil || formatID(entry) == condition[1] })
+	return filterDocuments(documents, func(entry document) bool {
+		return condition == nil || slices.Contains(strings.Split(condition[1], ","), formatID(entry))
+	})
 }
 
 // startJira returns pages that are shorter than maxResults, and tokens that hold a clock value and bind the JQL and
@@ -101,7 +103,7 @@ func startJira(t *testing.T, clockStep int) *mockAPI {
 			milliseconds, _ := strconv.ParseInt(literal, 10, 64)
 			return time.UnixMilli(milliseconds)
 		})
-		matches = filterByID(matches, jql, ` id = "(\d+)"`, func(entry document) string { return strconv.Itoa(10_000 + entry.Number) })
+		matches = filterByID(matches, jql, ` id (?:= "|IN \()([\d,]+)`, func(entry document) string { return strconv.Itoa(10_000 + entry.Number) })
 		issues := mapSlice(sliceWindow(sortByTime(matches, strings.HasSuffix(jql, "DESC")), offset, 37), func(entry document) object {
 			created := entry.Time.Format("2006-01-02T15:04:05.000-0700")
 			return object{"id": strconv.Itoa(10_000 + entry.Number), "key": fmt.Sprint("REC-", entry.Number), "fields": object{
@@ -273,7 +275,7 @@ func startServiceNow(t *testing.T) *mockAPI {
 		if key := keyPattern.FindStringSubmatch(conditions); key != nil {
 			matches = filterDocuments(matches, func(entry document) bool { return formatID(entry) > key[1] })
 		}
-		matches = filterByID(matches, conditions, `sys_id=(\w+)`, formatID)
+		matches = filterByID(matches, conditions, `sys_id(?:=|IN)([\w,]+)`, formatID)
 		offset, limit := readInteger(request, "sysparm_offset"), readInteger(request, "sysparm_limit")
 		result := []object{}
 		for _, entry := range sliceWindow(matches, offset, limit) {

@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 // recordOptions describes the request for one row.
@@ -95,7 +96,7 @@ func (c *connector) findItem(ctx context.Context, id string) (gjson.Result, erro
 // classifyMissingRecord returns ErrRecordNotFound if the API knows no such id or takes it for malformed, and else err.
 func classifyMissingRecord(received *reply, err error) error {
 	missingStatuses := []int{http.StatusBadRequest, http.StatusNotFound, http.StatusGone, http.StatusUnprocessableEntity}
-	if received != nil && slices.Contains(missingStatuses, received.status) && hasCode(err, api.SourceInvalidResponse) {
+	if received != nil && slices.Contains(missingStatuses, received.status) && httpsource.HasCode(err, api.SourceInvalidResponse) {
 		return source.ErrRecordNotFound
 	}
 	return err

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -88,5 +89,27 @@ func TestDescribeScope(t *testing.T) {
 		keysetPaging + titleEntry: "the rows of the API on records.example",
 	} {
 		assert.Equal(t, expected, openConnector(t, "https://records.example", entry).(source.ScopeDescriber).DescribeScope())
+	}
+}
+
+func TestRecordHoldsOnlyTheMembersThatTheEntrySelects(t *testing.T) {
+	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		row := object{"id": "1", "sys_id": "1", "subject": "a"}
+		if selected := request.FormValue("$select") + request.FormValue("fields") + request.FormValue("sysparm_fields"); selected != "id,sys_id,subject" {
+			maps.Copy(row, object{"body": object{"content": "marker"}, "description": "marker", "fields": object{"description": "marker"}})
+		}
+		reply := object{"issues": []object{row}, "isLast": true, "result": []object{row}}
+		maps.Copy(reply, row)
+		return reply
+	})
+	for preset, parameter := range map[string]string{"graph_mail": "$select", "jira": "fields", "servicenow": "sysparm_fields"} {
+		_, body := readContent(t, openConnector(t, mock.url, presetEntries[preset]), "1")
+		assert.Contains(t, body, "marker", preset)
+
+		narrowed := openConnector(t, mock.url, presetEntries[preset]+"request: {query: {"+parameter+": 'id,sys_id,subject'}}")
+		text, err := fetchRecordJSON(t, narrowed, "1")
+		require.NoError(t, err)
+		_, body = readContent(t, narrowed, "1")
+		assert.NotContains(t, text+body, "marker", preset)
 	}
 }

@@ -53,7 +53,9 @@ func (c *connector) readReply(response *http.Response, hasCursor bool, memory so
 	if !received.isEnd {
 		received.body, bodyErr = readJSON(response, maxBytes, memory)
 	}
-	if c.isAbsentPartition(received) {
+	if rule := c.findAbsenceRule(received); rule != nil && rule.Unsearchable != "" {
+		return received, c.newUnservedError(rule)
+	} else if rule != nil {
 		received.isEnd = true
 		return received, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -33,6 +34,9 @@ func (c *connector) newCall(request source.PageRequest) call {
 	}
 	if order := c.Orders[request.Order]; order != "" {
 		sent.values[placeholderOrder] = newTrustedValue(order)
+	}
+	if c.selectedIDs != nil {
+		sent.values[placeholderIDList] = newTrustedValue(strings.Join(c.selectedIDs, ","))
 	}
 	return sent
 }
@@ -85,7 +89,7 @@ func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 		}
 		waitForCheck := c.startCredentialsCheck(ctx)
 		received, err := c.exchangeJSON(request, hasCursor, sent.memory)
-		if err = cmp.Or(waitForCheck(), err); !hasCode(err, api.SourceOverlongPage) {
+		if err = cmp.Or(waitForCheck(), err); !httpsource.HasCode(err, api.SourceOverlongPage) {
 			return received, err
 		}
 		if !canLowerLimit || sent.limit == 1 {

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
@@ -58,6 +59,13 @@ func (c *connector) newUntrustedValue(text string) value {
 func (c *connector) bindRow(id string) bindings {
 	values := c.bindVariables()
 	values[placeholderRowID] = c.newUntrustedValue(id)
+	return values
+}
+
+// bindRows requires ids that match plainPattern.
+func (c *connector) bindRows(ids []string) bindings {
+	values := c.bindVariables()
+	values[placeholderRowIDs] = newTrustedValue(strings.Join(ids, ","))
 	return values
 }
 

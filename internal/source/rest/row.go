@@ -33,6 +33,8 @@ type rowDraft struct {
 	unsearchableParts []string
 	// isTruncated is true once fitTexts has shortened the arrays.
 	isTruncated bool
+	// detailMask has bit i set if the detail at index i takes a request for this row.
+	detailMask uint
 	// lackingDetails are known to be empty for this row.
 	lackingDetails []*detailOptions
 }

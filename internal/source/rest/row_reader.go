@@ -2,9 +2,7 @@ package rest
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -80,41 +78,22 @@ func (c *connector) selectCandidates(ctx context.Context, request source.PageReq
 	return candidates, nil
 }
 
-// completeRows completes the drafts that can still match, with the requests pipelined. It returns the number of leading
-// drafts that may be yielded. With canTruncate, the candidates after the first get half of the remaining time, so that
-// a slow or limited API yields a short page instead of a timeout on every retry.
-func (c *connector) completeRows(ctx context.Context, request source.PageRequest, drafts []*rowDraft, canTruncate bool) (int, error) {
+// completeRows completes the drafts that can still match, with the requests pipelined.
+func (c *connector) completeRows(ctx context.Context, request source.PageRequest, drafts []*rowDraft) error {
 	candidates, err := c.selectCandidates(ctx, request, drafts)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	group, optionalCtx := errgroup.WithContext(ctx)
-	group.SetLimit(c.admission.PipelineDepth)
-	firstCtx := optionalCtx
-	if deadline, hasDeadline := ctx.Deadline(); canTruncate && hasDeadline {
-		var cancel context.CancelFunc
-		optionalCtx, cancel = context.WithTimeout(optionalCtx, time.Until(deadline)/2)
-		defer cancel()
-		firstCtx = ctx
+	reader := c.newRowReader(request)
+	return runConcurrently(ctx, c.admission.PipelineDepth, candidates, reader.completeRow)
+}
+
+// runConcurrently calls run for each of inputs, for up to limit at once, and returns the first error.
+func runConcurrently[T any](ctx context.Context, limit int, inputs []T, run func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for _, input := range inputs {
+		group.Go(func() error { return run(ctx, input) })
 	}
-	reader, isComplete := c.newRowReader(request), make([]bool, len(candidates))
-	for index, draft := range candidates {
-		rowCtx := optionalCtx
-		if index == 0 {
-			rowCtx = firstCtx
-		}
-		group.Go(func() error {
-			err := reader.completeRow(rowCtx, draft)
-			isComplete[index] = err == nil
-			return err
-		})
-	}
-	if err = group.Wait(); err == nil {
-		return len(drafts), nil
-	}
-	rowCount := slices.Index(drafts, candidates[slices.Index(isComplete, false)])
-	if _, isSourceFailure := errors.AsType[*source.Error](err); isSourceFailure && canTruncate && rowCount > 0 {
-		return rowCount, nil
-	}
-	return 0, err
+	return group.Wait()
 }

@@ -21,6 +21,8 @@ const (
 	placeholderCount   = "count"
 	// placeholderIDEqual restricts a list to one row.
 	placeholderIDEqual = "id.eq"
+	// placeholderIDList restricts it to several rows, whose ids are separated by commas.
+	placeholderIDList = "id.in"
 	// These belong to the requests for details and attachments.
 	placeholderRowID        = "row.id"
 	placeholderRowIDs       = "row.ids"
@@ -30,7 +32,7 @@ const (
 var (
 	builtInPlaceholders = []string{
 		placeholderLimit, placeholderCursor, placeholderOffset, placeholderPage, placeholderKey, placeholderNextKey,
-		placeholderOrder, placeholderFilter, placeholderCount, placeholderIDEqual,
+		placeholderOrder, placeholderFilter, placeholderCount, placeholderIDEqual, placeholderIDList,
 	}
 	placeholderPattern = regexp.MustCompile(`\{[A-Za-z_][\w.-]*\}`)
 

@@ -72,9 +72,12 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 
 func (c *connector) newSeekCall(request source.PageRequest, position timeCursor) call {
 	sent := c.newCall(request)
-	bound := &query.Predicate{Field: source.TimeField, Type: query.Time, Operator: query.OpGreaterOrEqual, Time: position.time}
+	bound := newTimeBound(query.OpGreaterOrEqual, position.time)
 	if request.Order == source.OrderNewest {
 		bound.Operator = query.OpLessOrEqual
+		if position.time.Year() < minPushedYear { // Without a bound the API would list every row.
+			bound.Time = time.Date(minPushedYear, time.January, 1, 0, 0, 0, 0, time.UTC)
+		}
 	}
 	sent.predicates = append(sent.predicates, bound)
 	sent.offset, sent.limit = position.offset, min(sent.limit+seekOverhead, c.maxPageSize)

@@ -119,8 +119,7 @@ func (v validator) checkResponse() error {
 	err := cmp.Or(
 		v.requireThat(len(v.schema) > 0, "fields", "at least one field is required"),
 		v.requireThat(response.MaxBytes > 0, "response.max_bytes", "expected a positive size"),
-		v.requireThat(response.MaxResults == 0 || response.Total != "" || v.isAddressable(),
-			"response.max_results", "requires response.total, or paging.type offset or page"),
+		v.requireThat(response.MaxResults >= 0, "response.max_results", "expected a count that is not negative"),
 		v.requireThat(!response.SkipEmptyRows || !v.isAddressable(), "response.skip_empty_rows", "requires paging.type cursor, link or keyset"),
 	)
 	for key, names := range map[string][]string{"html_fields": response.HTMLFields, "required_fields": response.RequiredFields} {

@@ -3,7 +3,6 @@ package s3
 import (
 	"context"
 	"encoding/xml"
-	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -24,8 +23,8 @@ const (
 	maxEntryBytes, entryBytes = 8 << 10, 1 << 10
 	// maxParallelLevelCount bounds the enclosing directories that are listed at once.
 	maxParallelLevelCount = 8
-	// maxEmptyReplyCount bounds the consecutive replies that are truncated and hold no key.
-	maxEmptyReplyCount = 100
+	// maxEmptyReplyCount bounds the consecutive replies that are truncated and hold no key. S3 sends them for long runs of delete markers.
+	maxEmptyReplyCount = 10_000
 )
 
 // object is one entry of a listing.
@@ -39,9 +38,11 @@ type object struct {
 func (o *object) isDirectory() bool { return o.Size == 0 && strings.HasSuffix(o.Key, "/") }
 
 type listing struct {
-	XMLName                             xml.Name `xml:"ListBucketResult"`
-	Contents                            []object
-	IsTruncated                         bool
+	XMLName  xml.Name `xml:"ListBucketResult"`
+	Contents []object
+	// TruncationFlag is nil if the store omits it. The continuation token then decides IsTruncated.
+	TruncationFlag                      *bool `xml:"IsTruncated"`
+	IsTruncated                         bool  `xml:"-"`
 	EncodingType, NextContinuationToken string
 }
 
@@ -53,7 +54,6 @@ type listRequest struct {
 
 // listObjects returns at least one object, unless none is left. It leaves their memory reserved.
 func (c *connector) listObjects(ctx context.Context, request listRequest, memory *extract.Memory) (*listing, *refusal, error) {
-	request.maxCount = max(request.maxCount, minListedCount)
 	parameters := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {request.prefix}, "max-keys": {strconv.Itoa(request.maxCount)}}
 	if request.after != "" {
 		parameters.Set("start-after", request.after)
@@ -66,12 +66,19 @@ func (c *connector) listObjects(ctx context.Context, request listRequest, memory
 		if refused, err := c.fetchXML(ctx, parameters, int64(maxErrorBytes+request.maxCount*maxEntryBytes), &reply); refused != nil || err != nil {
 			return nil, refused, err
 		}
+		reply.IsTruncated = reply.NextContinuationToken != ""
+		if reply.TruncationFlag != nil {
+			reply.IsTruncated = *reply.TruncationFlag
+		}
 		if len(reply.Contents) > 0 || !reply.IsTruncated {
 			return &reply, nil, reply.validate(request)
 		}
+		if reply.NextContinuationToken == parameters.Get("continuation-token") {
+			break
+		}
 		parameters.Set("continuation-token", reply.NextContinuationToken)
 	}
-	return nil, nil, source.Errorf(api.SourceCursorLoop, "%d consecutive listings were truncated and held no key", maxEmptyReplyCount)
+	return nil, nil, source.Errorf(api.SourceCursorLoop, "consecutive listings were truncated and held no key, without an end")
 }
 
 // requireListing is listObjects for a caller that treats any refusal as a failure.
@@ -89,8 +96,8 @@ func (c *connector) requireListing(ctx context.Context, request listRequest, mem
 // max-keys, and then leaves keys out or reports a false end (journal/s3-positions.md). So the rest of the key's own
 // directory is listed first, and then, if that is short, the rest of each enclosing one.
 func (c *connector) continueListing(ctx context.Context, request listRequest, memory *extract.Memory) (*listing, error) {
-	getDirectory := func(key string) string { return key[:max(len(request.prefix), strings.LastIndexByte(key, '/')+1)] }
-	directory := getDirectory(max(request.after, request.prefix))
+	request.maxCount = max(request.maxCount, minListedCount)
+	directory := getDirectory(max(request.after, request.prefix), request.prefix)
 	reply, err := c.requireListing(ctx, listRequest{directory, request.after, request.maxCount}, memory)
 	for err == nil && !reply.IsTruncated && directory != request.prefix {
 		missingCount := request.maxCount - len(reply.Contents)
@@ -103,8 +110,8 @@ func (c *connector) continueListing(ctx context.Context, request listRequest, me
 		for directory != request.prefix && len(parts) < maxParallelLevelCount {
 			// "0" follows "/", so this is the least key after the directory.
 			part := &directoryRest{firstKey: strings.TrimSuffix(directory, "/") + "0"}
-			parts, directory = append(parts, part), getDirectory(part.firstKey)
-			following := listRequest{directory, part.firstKey, missingCount}
+			parts, directory = append(parts, part), getDirectory(part.firstKey, request.prefix)
+			following := listRequest{directory, part.firstKey, max(missingCount, minListedCount)}
 			group.Go(func() (err error) {
 				part.first, err = c.findObject(ctx, part.firstKey)
 				return err
@@ -125,6 +132,11 @@ func (c *connector) continueListing(ctx context.Context, request listRequest, me
 	return reply, err
 }
 
+// getDirectory returns key up to its last slash, and at least prefix.
+func getDirectory(key, prefix string) string {
+	return key[:max(len(prefix), strings.LastIndexByte(key, '/')+1)]
+}
+
 // directoryRest is the part of a directory from firstKey on. It takes two requests, since start-after is exclusive.
 type directoryRest struct {
 	firstKey  string
@@ -134,13 +146,13 @@ type directoryRest struct {
 
 // findObject returns nil if no object has this key.
 func (c *connector) findObject(ctx context.Context, key string) (*object, error) {
-	reply, refused, err := c.listObjects(ctx, listRequest{prefix: key}, extract.New(nil).Memory)
+	reply, refused, err := c.listObjects(ctx, listRequest{prefix: key, maxCount: 1}, extract.New(nil).Memory)
 	switch {
 	case err != nil:
 		return nil, err
 	case refused == nil && len(reply.Contents) > 0 && reply.Contents[0].Key == key:
 		return &reply.Contents[0], nil
-	case refused == nil || (refused.status == http.StatusBadRequest && hintByCode[refused.code] == ""):
+	case refused == nil || refused.isAboutName():
 		// A store may refuse a name that it could not hold.
 		return nil, nil
 	default:

@@ -5,20 +5,23 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/extract"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 const (
-	// A reply ends after this many downloads or bytes, so that it stays within source_timeout.
-	maxDownloadCount, maxDownloadBytes = 4 * pipelineDepth, 8 << 20
+	// maxDownloadBytes bounds the objects of one reply, unless it has only one, and with that its memory.
+	maxDownloadBytes = 16 << 20
+	// depthReduction divides the downloads in flight after a refusal of memory.
+	depthReduction = 8
 	// maxListingCount bounds the listings that one reply reads to find its first row.
 	maxListingCount = 4
 	// maxExtractionCount bounds the cores and the memory that one request takes for extraction.
@@ -32,33 +35,53 @@ const (
 // entry is an object that becomes a row.
 type entry struct {
 	object
-	row           source.Row
-	needsContent  bool
-	isDeleted     bool
+	row          source.Row
+	needsContent bool
+	// lookup is set while only the locator of the object is known.
+	lookup *lookup
+	// isOmitted is true if the object turned out to be gone.
+	isOmitted     bool
 	reservedBytes int
-	contentErrors chan error
 }
 
 // operation is one call of FetchPage.
 type operation struct {
 	*connector
 	source.PageRequest
+	// prefix starts every key that can pass Filter.
+	prefix      string
 	extractor   *extract.Extractor
 	extractions *semaphore.Weighted
 	// pushed, possible and certain read only what a listing gives. The last two are nil unless Residual reads content.
 	pushed, possible, certain *match.Matcher
 
-	entries                      []*entry
-	downloadCount, downloadBytes int
+	// entries have not been yielded yet.
+	entries       []*entry
+	downloadBytes int64
+	access        accessRecord
 }
 
-func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	o := &operation{connector: c, PageRequest: request, extractor: extract.New(request.Memory), pushed: match.Compile(request.Filter),
-		extractions: semaphore.NewWeighted(maxExtractionCount)}
-	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
-		o.possible, o.certain = match.Compile(assumeContent(request.Residual, true)), match.Compile(assumeContent(request.Residual, false))
+func (c *connector) newOperation(request source.PageRequest) *operation {
+	o := &operation{
+		connector: c, PageRequest: request, prefix: c.selectPrefix(request.Filter), extractor: extract.New(request.Memory),
+		pushed: match.Compile(request.Filter), extractions: semaphore.NewWeighted(maxExtractionCount),
 	}
-	next, err := o.listEntries(ctx)
+	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
+		o.possible = match.Compile(assumeContent(request.Residual, true))
+		o.certain = match.Compile(assumeContent(request.Residual, false))
+	}
+	return o
+}
+
+func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (next source.Cursor, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	o := c.newOperation(request)
+	if len(request.Locators) > 0 {
+		err = o.locateEntries(ctx)
+	} else {
+		next, err = o.listEntries(ctx)
+	}
 	if err != nil {
 		return source.Cursor{}, err
 	}
@@ -66,33 +89,28 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		// The keys that were passed after the last row depend on the limit, and a token must not.
 		next = source.NewCursor(string(o.entries[len(o.entries)-1].row.Cursor))
 	}
-	last, err := o.yieldEntries(ctx, yield)
-	if errors.Is(err, errFirstRowStarved) {
-		// The other readers have ended, and the memory that they were granted may suffice for one.
-		for _, abandoned := range o.entries[1:] {
-			o.extractor.Memory.Release(abandoned.reservedBytes)
+	// A lack of memory changes how many objects are read at once, and not which.
+	for depth := o.admission.PipelineDepth; len(o.entries) > 0; depth = max(depth/depthReduction, 1) {
+		err := o.yieldEntries(ctx, depth, yield)
+		if err != nil && !errors.Is(err, errDepthExceedsMemory) {
+			return source.Cursor{}, err
 		}
-		o.entries = o.entries[:1]
-		last = source.NewCursor(string(o.entries[0].row.Cursor))
-		_, err = o.yieldEntries(ctx, yield)
 	}
-	if last.Valid || err != nil {
-		return last, err
+	if err := o.verifyAccess(ctx); err != nil {
+		return source.Cursor{}, err
 	}
 	return next, nil
 }
 
 // listEntries fills o.entries, and returns the cursor after the keys that it has passed.
 func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
-	request, maxCursorBytes := listRequest{prefix: o.selectPrefix(o.Filter), maxCount: o.Limit}, o.capabilities.MaxCursorBytes
+	request, maxCursorBytes := listRequest{prefix: o.prefix, maxCount: o.Limit}, o.capabilities.MaxCursorBytes
 	current, err := o.restorePosition(ctx, o.Cursor, request.prefix, o.extractor.Memory)
 	if err != nil {
 		return source.Cursor{}, err
 	}
 	if o.Filter.Kind != query.KindTrue {
 		request.maxCount = min(sampleInterval*o.Limit, maxListedCount)
-	} else if o.possible != nil {
-		request.maxCount = min(o.Limit, maxDownloadCount)
 	}
 	for listingCount := 0; listingCount < maxListingCount && len(o.entries) == 0; listingCount++ {
 		if o.Cursor.Valid || listingCount > 0 {
@@ -104,7 +122,7 @@ func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
 		}
 		for _, listed := range reply.Contents {
 			advanced := current.advance(listed.Key[len(request.prefix):], maxCursorBytes)
-			if isPassed, err := o.addEntry(listed, advanced); err != nil || !isPassed {
+			if isPassed, err := o.addEntry(listed, current.key, advanced); err != nil || !isPassed {
 				return source.NewCursor(string(current.encode(maxCursorBytes))), err
 			}
 			current = advanced
@@ -117,8 +135,8 @@ func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
 	return source.NewCursor(string(current.encode(maxCursorBytes))), nil
 }
 
-// addEntry passes over listed or makes it an entry. It returns false if the reply has no room for it.
-func (o *operation) addEntry(listed object, after position) (isPassed bool, _ error) {
+// addEntry passes over listed, which follows previousKey, or makes it an entry. It returns false if the reply has no room for it.
+func (o *operation) addEntry(listed object, previousKey string, after position) (isPassed bool, _ error) {
 	if len(o.entries) == o.Limit {
 		return false, nil
 	}
@@ -126,73 +144,95 @@ func (o *operation) addEntry(listed object, after position) (isPassed bool, _ er
 		return true, nil
 	}
 	added := &entry{object: listed}
-	if err := describeObject(&listed).Encode(&added.row.Record); err != nil {
-		return false, err
+	passesFilter, err := o.describeEntry(added)
+	if err != nil || (!passesFilter && xxh3.HashString(listed.Key)%sampleInterval != 0) {
+		return true, err
 	}
-	if !o.pushed.Match(&added.row.Record) && xxh3.HashString(listed.Key)%sampleInterval != 0 {
-		return true, nil
-	}
-	added.needsContent = o.possible != nil && o.possible.Match(&added.row.Record) && (!o.OmitsContent || !o.certain.Match(&added.row.Record))
-	if added.needsContent && o.getUnreadReason(&listed) == "" {
-		o.downloadCount, o.downloadBytes = o.downloadCount+1, o.downloadBytes+int(listed.Size)
-		if o.downloadCount > 1 && (o.downloadCount > maxDownloadCount || o.downloadBytes > maxDownloadBytes) {
+	isDownloaded := added.needsContent && o.getUnreadReason(&listed) == "" && listed.Size > 0
+	if isDownloaded {
+		if o.downloadBytes > 0 && o.downloadBytes+listed.Size > maxDownloadBytes {
 			return false, nil
 		}
+		o.downloadBytes += listed.Size
 	}
-	added.row.Cursor, added.row.MayRepeat = after.encode(o.capabilities.MaxCursorBytes), after.doubtBytes > 0
+	added.row.Cursor = after.encode(o.capabilities.MaxCursorBytes)
+	added.row.MayRepeat = after.doubtBytes > 0
+	if passesFilter {
+		added.row.Locator = o.encodeLocator(&listed, previousKey, isDownloaded)
+	}
 	o.entries = append(o.entries, added)
 	return true, o.extractor.Memory.Reserve(2 * len(added.row.JSON))
 }
 
-var errFirstRowStarved = errors.New("the first row was refused memory while others were being read")
+// describeEntry builds the part of the row that a listing gives, and decides whether the query needs more.
+func (o *operation) describeEntry(current *entry) (passesFilter bool, _ error) {
+	row := &current.row.Record
+	if err := describeObject(&current.object).Encode(row); err != nil {
+		return false, err
+	}
+	current.needsContent = o.possible != nil && o.possible.Match(row) && (!o.OmitsContent || !o.certain.Match(row))
+	return o.pushed.Match(row), nil
+}
 
-// yieldEntries yields the rows in order, while it reads the content of the next ones. Once it has yielded a row, a
-// refusal of memory or half of the remaining time ends the reply, and it returns the cursor of the last row. So a slow
-// store or a busy node gives short replies, and not the same failure on every retry.
-func (o *operation) yieldEntries(ctx context.Context, yield func(*source.Row) error) (source.Cursor, error) {
+var errDepthExceedsMemory = errors.New("an object was refused memory while others were being read")
+
+// yieldEntries yields and removes the entries in order, while it completes up to depth of the next ones.
+func (o *operation) yieldEntries(ctx context.Context, depth int, yield func(*source.Row) error) error {
 	var readers sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
+	defer o.discardContent()
 	defer readers.Wait()
 	defer cancel()
-	var halfTime <-chan time.Time
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		halfTime = time.After(time.Until(deadline) / 2)
-	}
-	var last source.Cursor
-	var cutoff <-chan time.Time
-	startedCount, openCount := 0, 0
-	for index, current := range o.entries {
-		for ; startedCount < len(o.entries) && openCount < o.admission.PipelineDepth; startedCount++ {
-			if started := o.entries[startedCount]; started.needsContent {
-				started.contentErrors = make(chan error, 1)
-				openCount++
-				readers.Go(func() { started.contentErrors <- o.readContent(ctx, started) })
+	resultByEntry := map[*entry]chan error{}
+	for unstarted := o.entries; len(o.entries) > 0; o.entries = o.entries[1:] {
+		for ; len(unstarted) > 0 && len(resultByEntry) < depth; unstarted = unstarted[1:] {
+			if started := unstarted[0]; started.needsContent || started.lookup != nil {
+				result := make(chan error, 1)
+				resultByEntry[started] = result
+				readers.Go(func() { result <- o.completeEntry(ctx, started) })
 			}
 		}
-		if current.needsContent {
-			select {
-			case err := <-current.contentErrors:
-				switch openCount--; {
-				case err == nil:
-				case errors.As(err, new(*source.Error)), !last.Valid && openCount == 0:
-					return source.Cursor{}, err
-				case last.Valid:
-					return last, nil
-				default:
-					return last, errFirstRowStarved
-				}
-			case <-cutoff:
-				return last, nil
+		current := o.entries[0]
+		if result := resultByEntry[current]; result != nil {
+			delete(resultByEntry, current)
+			err := <-result
+			if err != nil && depth > 1 && !errors.As(err, new(*source.Error)) {
+				return errDepthExceedsMemory
+			}
+			if err != nil {
+				return err
 			}
 		}
-		if !current.isDeleted {
+		if !current.isOmitted {
 			if err := yield(&current.row); err != nil {
-				return source.Cursor{}, err
+				return err
 			}
 		}
-		last, cutoff = source.NewCursor(string(current.row.Cursor)), halfTime
-		o.extractor.Memory.Release(current.reservedBytes)
-		o.entries[index] = nil
+		o.releaseContent(current)
 	}
-	return source.Cursor{}, nil
+	return nil
+}
+
+func (o *operation) completeEntry(ctx context.Context, current *entry) error {
+	return httpsource.RetryRowRequest(ctx, func() error {
+		if current.lookup != nil {
+			return o.readLocatedEntry(ctx, current)
+		}
+		return o.readContent(ctx, current)
+	})
+}
+
+// discardContent frees the rows that were read ahead and not yielded.
+func (o *operation) discardContent() {
+	for _, current := range o.entries {
+		o.releaseContent(current)
+	}
+}
+
+func (o *operation) releaseContent(current *entry) {
+	if current.reservedBytes > 0 {
+		o.extractor.Memory.Release(current.reservedBytes)
+		current.reservedBytes = 0
+		current.row.Record = record.Record{}
+	}
 }

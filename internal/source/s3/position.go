@@ -67,6 +67,16 @@ func countSharedBytes(left, right string) (count int) {
 	return count
 }
 
+// countDistinguishingBytes returns the length of the shortest valid prefix of key that no key up to previousKey has. It may exceed
+// the length of key.
+func countDistinguishingBytes(previousKey, key string) int {
+	count := countSharedBytes(previousKey, key) + 1
+	for count < len(key) && !canCut(key, count) {
+		count++
+	}
+	return count
+}
+
 // advance returns the position after the next key of the listing.
 func (p position) advance(key string, maxCursorBytes int) position {
 	sharedBytes := countSharedBytes(p.key, key)
@@ -79,24 +89,31 @@ func (p position) advance(key string, maxCursorBytes int) position {
 			next.spans = append(next.spans, inherited)
 		}
 	}
-	// No earlier key has the character after the shared bytes.
-	start := sharedBytes + 1
-	for start < len(key) && !canCut(key, start) {
-		start++
-	}
+	start := countDistinguishingBytes(p.key, key)
 	if len(key)-start >= minSpanBytes {
 		next.spans = append(next.spans, span{start: start, end: len(key)})
 	}
-	if len(next.encode(maxCursorBytes)) > maxCursorBytes {
-		// The start of a key is the part that narrows the search for the rest.
-		const headerBytes = 16
-		start = maxCursorBytes - headerBytes
-		for start > 0 && !canCut(key, start) {
-			start--
-		}
-		next.spans = []span{{start: start, end: len(key), isForced: true}}
+	return next.fitCursor(maxCursorBytes)
+}
+
+// newIsolatedPosition returns the position after key, for a caller that does not know the keys before it.
+func newIsolatedPosition(key string, maxCursorBytes int) position {
+	return position{key: key}.fitCursor(maxCursorBytes)
+}
+
+// fitCursor replaces the spans by a forced one if they do not suffice.
+func (p position) fitCursor(maxCursorBytes int) position {
+	if len(p.encode(maxCursorBytes)) <= maxCursorBytes {
+		return p
 	}
-	return next
+	// The start of a key is the part that narrows the search for the rest.
+	const headerBytes = 16
+	start := maxCursorBytes - headerBytes
+	for start > 0 && !canCut(p.key, start) {
+		start--
+	}
+	p.spans = []span{{start: start, end: len(p.key), isForced: true}}
+	return p
 }
 
 // encode omits spans, the longest first, until the cursor fits or none is left.

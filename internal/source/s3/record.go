@@ -47,8 +47,8 @@ func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content
 		return &source.Content{Body: response.Body, FileName: path.Base(id), MediaType: response.Header.Get("Content-Type"), ByteCount: response.ContentLength}, nil
 	case refused.code == "NoSuchKey":
 		return nil, source.ErrRecordNotFound
-	case reasonByCode[refused.code] != "":
-		refused.failure.Detail = "the store does not serve this object: " + string(reasonByCode[refused.code])
+	case refused.getReason() != "":
+		refused.failure.Detail = "the store does not serve this object: " + string(refused.getReason())
 	}
 	return nil, refused.failure
 }

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -29,6 +28,9 @@ var (
 	})
 	emptyPayloadHash = sha256.Sum256(nil)
 	regionPattern    = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)
+	// These error codes pass by themselves, although several come with HTTP status 400.
+	throttlingPattern = regexp.MustCompile(`SlowDown|Throttl|LimitExceeded|TooManyRequests|Busy`)
+	transientPattern  = regexp.MustCompile(`Timeout|TimedOut|Internal|Unavailable|Aborted|Incomplete|ConnectionClosed|NotInitialized`)
 )
 
 // hintByCode explains the error codes of S3. The message of a reply is never shown, since it may quote a key.
@@ -43,6 +45,7 @@ var hintByCode = map[string]string{
 	"PermanentRedirect":            "the bucket is at another endpoint; check url and region",
 	"RequestTimeTooSkewed":         "the clocks of this node and the store differ by more than 15 minutes",
 	"SignatureDoesNotMatch":        "the signature does not match; check credentials.secret_access_key",
+	"TokenRefreshRequired":         "the session token has expired",
 }
 
 // refusal is a reply whose status is not 200.
@@ -50,6 +53,11 @@ type refusal struct {
 	status  int
 	code    string
 	failure *source.Error
+}
+
+// isAboutName is true if the store may have refused a key that it cannot handle.
+func (r *refusal) isAboutName() bool {
+	return r.status == http.StatusBadRequest && hintByCode[r.code] == "" && !r.failure.IsRetryable()
 }
 
 func readRefusal(response *http.Response) *refusal {
@@ -61,9 +69,11 @@ func readRefusal(response *http.Response) *refusal {
 		if region := cmp.Or(response.Header.Get("X-Amz-Bucket-Region"), body.Region); strings.HasSuffix(hint, "region") && regionPattern.MatchString(region) {
 			failure.Detail += " (the bucket is in " + region + ")"
 		}
-	} else if body.Code == "SlowDown" {
+	} else if throttlingPattern.MatchString(body.Code) {
 		failure.Code = api.SourceRateLimited
+		failure.IsAuthenticationFailure = false
 	}
+	failure.Transient = transientPattern.MatchString(body.Code)
 	return &refusal{status: response.StatusCode, code: body.Code, failure: failure}
 }
 
@@ -104,11 +114,11 @@ func (c *connector) fetchXML(ctx context.Context, parameters url.Values, maxByte
 		return refused, err
 	}
 	defer response.Body.Close()
-	var body bytes.Buffer
-	if err := httpsource.ReadBody(&body, response, maxBytes); err != nil {
+	body, err := httpsource.BufferBody(response, maxBytes, nil)
+	if err != nil {
 		return nil, err
 	}
-	if xml.Unmarshal(body.Bytes(), target) != nil {
+	if xml.Unmarshal(body, target) != nil {
 		return nil, source.Errorf(api.SourceInvalidResponse, "the reply is not the listing of a bucket; check that url names one")
 	}
 	return nil, nil

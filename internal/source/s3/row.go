@@ -1,16 +1,12 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
-	"net/http"
 	"path"
 	"strconv"
 	"strings"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
@@ -21,14 +17,6 @@ import (
 
 // shownTextBytes bounds the text in a row, apart from the passages that match. Whole files would fill a page with a few rows.
 const shownTextBytes = 32 << 10
-
-// reasonByCode holds the refusals that concern one object, and that no retry changes.
-var reasonByCode = map[string]extract.Reason{
-	"AccessDenied":       "access denied",
-	"InvalidObjectState": "archived",
-	// The store needs the key that the uploader chose (SSE-C), or cannot use its own.
-	"InvalidRequest": extract.ReasonEncrypted, "KMS.DisabledException": extract.ReasonEncrypted, "KMS.NotFoundException": extract.ReasonEncrypted,
-}
 
 // describeObject returns the part of a row that a listing gives.
 func describeObject(listed *object) rowfit.Document {
@@ -55,17 +43,25 @@ func (c *connector) getUnreadReason(listed *object) extract.Reason {
 
 // readContent adds the object's text to the row of current.
 func (o *operation) readContent(ctx context.Context, current *entry) (err error) {
-	file := extract.File{Name: path.Base(current.Key)}
-	reason := o.getUnreadReason(&current.object)
-	if reason == "" && current.Size > 0 {
-		reason, err = o.downloadFile(ctx, &current.object, &file)
-		defer o.extractor.Memory.Release(len(file.Content))
-		if current.isDeleted = errors.Is(err, source.ErrRecordNotFound); current.isDeleted {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	received := &download{reason: o.getUnreadReason(&current.object)}
+	if received.reason == "" && current.Size > 0 {
+		received, err = o.downloadListedObject(ctx, &current.object)
 	}
+	if errors.Is(err, source.ErrRecordNotFound) {
+		current.isOmitted = true
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return o.extractText(ctx, current, received)
+}
+
+// extractText builds the row of current from received, and releases the memory of received.
+func (o *operation) extractText(ctx context.Context, current *entry, received *download) error {
+	defer received.memory.Release()
+	defer source.GetMonitor(ctx).SuspendTimeout()()
+	file := extract.File{Name: path.Base(current.Key), MediaType: received.header.Get("Content-Type"), Content: received.content}
 	if o.extractions.Acquire(ctx, 1) != nil {
 		return httpsource.NewTimeoutError()
 	}
@@ -76,8 +72,8 @@ func (o *operation) readContent(ctx context.Context, current *entry) (err error)
 	} else if err != nil {
 		return err
 	}
-	if reason != "" {
-		result.UnsearchableParts = []string{reason.FormatPart(file.Name)}
+	if received.reason != "" {
+		result.UnsearchableParts = []string{received.reason.FormatPart(file.Name)}
 	}
 	return o.buildRow(current, file.Name, result)
 }
@@ -115,44 +111,4 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 	}
 	current.reservedBytes = len(current.row.JSON)
 	return nil
-}
-
-// downloadFile sets the content of file, for which it leaves as many bytes reserved, or says why it cannot be read.
-func (o *operation) downloadFile(ctx context.Context, listed *object, file *extract.File) (extract.Reason, error) {
-	response, refused, err := o.sendGet(ctx, listed.Key, nil)
-	switch {
-	case err != nil:
-		return "", err
-	case refused == nil:
-	case refused.code == "NoSuchKey":
-		return "", source.ErrRecordNotFound
-	case reasonByCode[refused.code] != "" || refused.status == http.StatusBadRequest && hintByCode[refused.code] == "":
-		return cmp.Or(reasonByCode[refused.code], "refused by the server"), nil
-	default:
-		return "", refused.failure
-	}
-	defer response.Body.Close()
-	// The object may have been replaced since it was listed.
-	byteCount := response.ContentLength
-	if byteCount < 0 {
-		byteCount = listed.Size
-	}
-	if byteCount > int64(o.MaxFileBytes) {
-		return extract.ReasonTooLarge, nil
-	}
-	if err := o.extractor.Memory.Reserve(int(byteCount)); err != nil {
-		return "", err
-	}
-	file.MediaType, file.Content = response.Header.Get("Content-Type"), make([]byte, byteCount)
-	if _, err = io.ReadFull(response.Body, file.Content); err == nil {
-		if _, err = io.ReadFull(response.Body, make([]byte, 1)); errors.Is(err, io.EOF) {
-			return "", nil
-		}
-	}
-	if ctx.Err() != nil {
-		return "", source.Errorf(api.SourceTimeout, "an object of %d bytes did not arrive in time; raise source_timeout or lower max_file_bytes", byteCount)
-	}
-	failure := httpsource.ClassifyBodyError(err)
-	failure.Transient = true
-	return "", failure
 }

@@ -3,6 +3,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -30,7 +31,11 @@ const (
 	// rowCost lets a page scan 1,200 files.
 	rowCost = 100
 	// pipelineDepth bounds the downloads that one request has in flight.
-	pipelineDepth = 64
+	pipelineDepth = 256
+	// warmConnectionCount lets the objects of a page of 50 rows be downloaded at once over HTTP/1.1, the only protocol of S3.
+	warmConnectionCount = 56
+	// maxConnectionCount leaves such a page its connections beside a scan.
+	maxConnectionCount = pipelineDepth + warmConnectionCount
 )
 
 // The fields that a listing gives, besides the id and the time.
@@ -40,6 +45,8 @@ const (
 	fieldName      = "name"
 	fieldSize      = "size"
 )
+
+const timeNotice = "time is when an object was last uploaded, not when its document was written or sent"
 
 // schema is sorted by name. The fields with pushdown none need the object's content.
 var schema = query.Schema{
@@ -107,7 +114,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	c.capabilities = source.Capabilities{
 		Schema: schema, MaxPageSize: min(cmp.Or(settings.MaxPageSize, maxListedCount), maxListedCount), MaxRowBytes: settings.MaxRowBytes,
 		RowCost: rowCost, CursorType: source.CursorKeyset, MaxCursorBytes: cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes),
-		CursorFormat: "s3 " + c.Prefix,
+		CursorFormat: "s3 " + c.Prefix, HasLocators: true,
 	}
 	var err error
 	if c.identity, err = c.Credentials.load(settings); err != nil {
@@ -116,7 +123,8 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err := c.validate(settings); err != nil {
 		return nil, err
 	}
-	if c.client, err = (&httpsource.Options{TLS: c.TLS, Proxy: c.Proxy}).BuildClient(settings, environment); err != nil {
+	clientOptions := httpsource.Options{TLS: c.TLS, Proxy: c.Proxy, Pool: httpsource.PoolSize{WarmCount: warmConnectionCount, MaxCount: maxConnectionCount}}
+	if c.client, err = clientOptions.BuildClient(settings, environment); err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
 	c.admission = httpsource.NewAdmission(settings.Limits, pipelineDepth, environment)
@@ -149,6 +157,8 @@ func (c *connector) validate(settings *config.Source) (err error) {
 
 func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
 
+func (c *connector) KeepWarm(ctx context.Context) { httpsource.KeepWarm(ctx, c.client, c.bucketURL) }
+
 func (c *connector) Close() error {
 	c.client.CloseIdleConnections()
 	return nil
@@ -159,5 +169,5 @@ func (c *connector) DescribeScope() string {
 	if c.Prefix != "" {
 		scope += fmt.Sprintf(" whose keys start with %q", c.Prefix)
 	}
-	return scope
+	return scope + "; " + timeNotice
 }

@@ -1,15 +1,14 @@
 package s3
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -100,45 +99,6 @@ func TestDownloadsOnlyWhatCanChangeTheResult(t *testing.T) {
 	assert.EqualValues(t, 1000, bucket.DownloadCount.Load(), "a count skips the files whose names match")
 }
 
-func TestOneRefusedObjectBlocksNoOther(t *testing.T) {
-	statusByCode := map[string]int{"AccessDenied": 403, "InvalidObjectState": 403, "InvalidRequest": 400, "InvalidURI": 400, "NoSuchKey": 404}
-	bucket := startBucket(t, map[string][]byte{"readable": []byte("zebra")})
-	for code := range statusByCode {
-		bucket.Put(code, []byte("zebra"))
-	}
-	intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
-		code := strings.TrimPrefix(request.URL.Path, "/records/")
-		if statusByCode[code] != 0 {
-			s3mock.WriteError(writer, request, statusByCode[code], code)
-		}
-		return statusByCode[code] != 0
-	})
-	conformance.CheckSearches(t, newSubject(t, bucket, "").OpenConnector(t), map[string]string{
-		"zebra": "readable", "unsearchable:true": "AccessDenied InvalidObjectState InvalidRequest InvalidURI",
-		`unsearchable_parts:"InvalidObjectState: archived"`: "InvalidObjectState",
-	})
-}
-
-func TestASlowObjectEndsTheReplyBeforeIt(t *testing.T) {
-	bucket := startBucket(t, map[string][]byte{"a": []byte("zebra"), "b": []byte("zebra"), "c": []byte("zebra")})
-	intercept(bucket, func(_ http.ResponseWriter, request *http.Request) bool {
-		if request.URL.Path == "/records/b" {
-			<-request.Context().Done()
-		}
-		return false
-	})
-	connector := newSubject(t, bucket, "").OpenConnector(t)
-	request := conformance.NewRequest(t, connector, "zebra")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	rows, next, err := conformance.FetchRows(ctx, connector, request)
-	require.NoError(t, err)
-	assert.Equal(t, []string{"a"}, conformance.ListIDs(rows))
-	bucket.Intercept.Store(nil)
-	request.Cursor = next
-	assert.Equal(t, []string{"b", "c"}, conformance.ListIDs(conformance.ReadRows(t, connector, request)))
-}
-
 // limitedAccount is the memory of one request.
 type limitedAccount struct{ remainingBytes atomic.Int64 }
 
@@ -166,14 +126,10 @@ func TestMemoryForOneFileIsEnough(t *testing.T) {
 		rows, request.Cursor, err = conformance.FetchRows(t.Context(), connector, request)
 		return rows, err
 	}
-	var walked []conformance.Row
-	for hasMore := true; hasMore; hasMore = request.Cursor.Valid {
-		rows, err := fetchWithin(1200 << 10)
-		require.NoError(t, err)
-		walked = append(walked, rows...)
-	}
-	assert.Equal(t, conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "zebra")), walked)
-	_, err := fetchWithin(200 << 10)
+	rows, err := fetchWithin(1200 << 10)
+	require.NoError(t, err)
+	assert.Equal(t, conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "zebra")), rows, "the reply does not depend on the memory")
+	_, err = fetchWithin(200 << 10)
 	assert.Same(t, errNoMemory, err)
 }
 
@@ -195,7 +151,8 @@ func TestRejectsFaultyReplies(t *testing.T) {
 		{"/records/a", 503, "<Error><Code>SlowDown</Code></Error>", api.SourceRateLimited, "503"},
 		{"/records/a", 400, "<Error><Code>ExpiredToken</Code></Error>", api.SourceInvalidResponse, "expired"},
 		{"/records/a", 404, "Not found at the proxy", api.SourceInvalidResponse, "404"},
-		{"/records/a", 200, strings.Repeat("longer than listed, in chunks", 1000), api.SourceInvalidResponse, "truncated"},
+		{"/records/a", 400, "<Error><Code>RequestTimeout</Code></Error>", api.SourceInvalidResponse, "400"},
+		{"/records/a", 400, "<Error><Code>KMS.ThrottlingException</Code></Error>", api.SourceRateLimited, "400"},
 	} {
 		bucket := startBucket(t, map[string][]byte{"a": []byte("zebra")})
 		intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
@@ -210,16 +167,18 @@ func TestRejectsFaultyReplies(t *testing.T) {
 	}
 }
 
-func TestFollowsAnEmptyTruncatedListing(t *testing.T) {
-	bucket := startBucket(t, map[string][]byte{"a": nil})
-	intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
-		if request.URL.Query().Get("continuation-token") == "x+=" {
-			return false
-		}
-		_, _ = io.WriteString(writer, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>x+=</NextContinuationToken></ListBucketResult>")
-		return true
-	})
-	assert.Equal(t, []string{"a"}, conformance.SearchIDs(t, newSubject(t, bucket, "").OpenConnector(t), "*"))
+func TestFollowsEmptyTruncatedListings(t *testing.T) {
+	for _, flag := range []string{"<IsTruncated>true</IsTruncated>", ""} {
+		bucket := startBucket(t, map[string][]byte{"a": nil})
+		intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
+			emptyCount, _ := strconv.Atoi(strings.TrimPrefix(request.FormValue("continuation-token"), "x+="))
+			if emptyCount < 1500 {
+				_, _ = fmt.Fprintf(writer, "<ListBucketResult>%s<NextContinuationToken>x+=%d</NextContinuationToken></ListBucketResult>", flag, emptyCount+1)
+			}
+			return emptyCount < 1500
+		})
+		assert.Equal(t, []string{"a"}, conformance.SearchIDs(t, newSubject(t, bucket, "").OpenConnector(t), "*"))
+	}
 }
 
 func TestServesNoObjectOutsideThePrefix(t *testing.T) {

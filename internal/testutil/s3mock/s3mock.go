@@ -12,7 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
+
+var firstUploadTime = time.Date(2024, time.March, 1, 8, 0, 0, 0, time.UTC)
 
 // Bucket is safe for concurrent use.
 type Bucket struct {
@@ -25,11 +28,14 @@ type Bucket struct {
 	mutex        sync.Mutex
 	keys         []string
 	contentByKey map[string][]byte
+	// timeByKey holds the time of each upload. They are a millisecond apart.
+	timeByKey   map[string]time.Time
+	uploadCount int
 }
 
 // Start serves an empty bucket until the test ends.
 func Start(t testing.TB) *Bucket {
-	bucket := &Bucket{contentByKey: map[string][]byte{}}
+	bucket := &Bucket{contentByKey: map[string][]byte{}, timeByKey: map[string]time.Time{}}
 	server := httptest.NewServer(bucket)
 	t.Cleanup(server.Close)
 	bucket.URL = server.URL + "/records"
@@ -44,6 +50,8 @@ func (b *Bucket) Put(key string, content []byte) {
 		b.keys = slices.Insert(b.keys, index, key)
 	}
 	b.contentByKey[key] = content
+	b.timeByKey[key] = firstUploadTime.Add(time.Duration(b.uploadCount) * time.Millisecond)
+	b.uploadCount++
 }
 
 // Delete removes an object, if it exists.
@@ -75,12 +83,15 @@ func (b *Bucket) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	b.DownloadCount.Add(1)
 	b.mutex.Lock()
 	content, isFound := b.contentByKey[key]
+	uploadTime := b.timeByKey[key]
 	b.mutex.Unlock()
 	if !isFound {
 		WriteError(writer, request, http.StatusNotFound, "NoSuchKey")
 		return
 	}
 	writer.Header().Set("Content-Type", "binary/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	writer.Header().Set("Last-Modified", uploadTime.Format(http.TimeFormat))
 	_, _ = writer.Write(content)
 }
 
@@ -92,8 +103,8 @@ func (b *Bucket) formatListing(parameters url.Values) []byte {
 	hasMore := func() bool { return index < len(b.keys) && strings.HasPrefix(b.keys[index], prefix) }
 	body := []byte("<ListBucketResult><EncodingType>url</EncodingType>")
 	for count, _ := strconv.Atoi(parameters.Get("max-keys")); count > 0 && hasMore(); count, index = count-1, index+1 {
-		body = fmt.Appendf(body, "<Contents><Key>%s</Key><LastModified>2024-03-01T08:00:00.000Z</LastModified><Size>%d</Size></Contents>",
-			url.QueryEscape(b.keys[index]), len(b.contentByKey[b.keys[index]]))
+		body = fmt.Appendf(body, "<Contents><Key>%s</Key><LastModified>%s</LastModified><Size>%d</Size></Contents>",
+			url.QueryEscape(b.keys[index]), b.timeByKey[b.keys[index]].Format("2006-01-02T15:04:05.000Z"), len(b.contentByKey[b.keys[index]]))
 	}
 	return fmt.Appendf(body, "<IsTruncated>%t</IsTruncated></ListBucketResult>", hasMore())
 }

@@ -36,6 +36,7 @@ filter:
     - internetMessageId eq {message_id.eq}
 response:
   rows: value
+  omits_empty_rows: false
   total: \@odata\.count
   total_is_estimate: true
   errors:
@@ -80,7 +81,10 @@ partitions:
     next: \@odata\.nextLink
     link_parameter: $skiptoken
   absent:
-    - {status: 404, path: error.code, equals: MailboxNotEnabledForRESTAPI}
+    # Graph gives one code for all of these causes.
+    - {status: 404, path: error.code, equals: MailboxNotEnabledForRESTAPI, unsearchable: &unserved "hosted on-premises, inactive or unlicensed"}
+    - {status: 404, path: error.code, equals: MailboxNotSupportedForRESTAPI, unsearchable: *unserved}
+    - {status: 404, path: error.code, contains: MailboxNotHostedInExchangeOnline, unsearchable: *unserved}
     - {status: 404, path: error.code, equals: ErrorInvalidUser}
     - {status: 404, path: error.code, equals: ResourceNotFound}
 checks:

@@ -37,9 +37,11 @@ filter:
     - status = {status.eq}
     - labels = {label.eq}
     - id = {id.eq}
+    - id IN ({id.in})
   patterns: {id: "[1-9][0-9]{0,17}"}
 response:
   rows: issues
+  omits_empty_rows: false
   attachments: fields.attachment
   time_format: 2006-01-02T15:04:05Z0700
   errors:

@@ -21,7 +21,7 @@ request:
     limit: "{limit}"
     offset: "{offset}"
     # Redmine has no strict comparison.
-    issue_id: [">={next_key}", "{id.eq}"]
+    issue_id: [">={next_key}", "{id.eq}", "{id.in}"]
     created_on: ["><{time.from}|{time.to}", ">={time.from}", "<={time.to}"]
     updated_on: ["><{updated.from}|{updated.to}", ">={updated.from}", "<={updated.to}"]
     closed_on: ["><{closed.from}|{closed.to}", ">={closed.from}", "<={closed.to}"]
@@ -33,6 +33,7 @@ orders:
 filter: {patterns: {id: "[1-9][0-9]{0,8}"}}
 response:
   rows: issues
+  omits_empty_rows: false
   total: total_count
   attachments: attachments
   errors:

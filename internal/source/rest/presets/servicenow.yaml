@@ -34,9 +34,11 @@ filter:
     - sys_updated_on<{updated.to}
     - number={number.eq}
     - sys_id={id.eq}
+    - sys_idIN{id.in}
     - ORDERBYsys_id
 response:
   rows: result
+  omits_empty_rows: false
   id: sys_id
   time_format: 2006-01-02 15:04:05
   total: header:X-Total-Count

@@ -1,0 +1,105 @@
+package rest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A partition is unserved if it may hold rows that the API cannot list, such as a mailbox that is hosted on-premises. A search that
+// names it is refused. Any other search passes over it, and unsearchable:true gives one row that names it.
+
+const unservedRowID = "unsearchable"
+
+// unservedError is the failure of a request to an unserved partition.
+type unservedError struct {
+	reason  string
+	failure *source.Error
+}
+
+func (e *unservedError) Error() string { return e.failure.Error() }
+
+func (e *unservedError) Unwrap() error { return e.failure }
+
+func (c *connector) newUnservedError(rule *absenceRule) error {
+	return &unservedError{
+		reason: c.Partitions.Variable + ": " + rule.Unsearchable,
+		failure: newInvalidReplyError("the query selects a %s that cannot be searched (%s); add unsearchable:true to the condition on %s to see which",
+			c.Partitions.Variable, rule.Unsearchable, c.Partitions.Field),
+	}
+}
+
+// findAbsenceRule returns the rule by which received says that the connector's discovered partition has no list, or nil.
+func (c *connector) findAbsenceRule(received *reply) *absenceRule {
+	if c.partition == nil || !c.isDiscovered() {
+		return nil
+	}
+	index := slices.IndexFunc(c.Partitions.Absent, func(rule absenceRule) bool { return rule.matchesReply(received) })
+	if index < 0 {
+		return nil
+	}
+	return &c.Partitions.Absent[index]
+}
+
+// describeUnservedPartitions returns a sentence on the partitions that searches may pass over, or "" if there can be none.
+func (c *connector) describeUnservedPartitions() string {
+	for _, rule := range c.Partitions.Absent {
+		if rule.Unsearchable != "" && c.isDiscovered() {
+			return "a " + c.Partitions.Variable + " that is " + rule.Unsearchable + " is not searched; unsearchable:true names each one"
+		}
+	}
+	return ""
+}
+
+// replaceUnservedRows returns what request gets from the connector's partition. The row that names it has no time, so it comes first
+// in the order oldest and last in the order newest.
+func (c *connector) replaceUnservedRows(request source.PageRequest, unserved *unservedError) (*batch, error) {
+	if !slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
+		if !c.compilePartitionFilter(request.Filter).Match(&c.newPartition("", nil).row) {
+			return nil, unserved.failure
+		}
+		return &batch{}, nil
+	}
+	window := c.newTimeWindow(request.Order)
+	row := entry{unservedReason: unserved.reason}
+	row.cursor = newCursorAfter(row.time, window.direction).encode()
+	if request.Cursor.Valid {
+		position, err := decodeTimeCursor(request.Cursor.Value)
+		if err != nil || window.compareTimes(position.time, row.time) > 0 {
+			return &batch{}, err
+		}
+	}
+	return &batch{entries: []entry{row}}, nil
+}
+
+// buildDraft returns the row of e, whose owner is c.
+func (e entry) buildDraft(c *connector) (*rowDraft, error) {
+	if e.unservedReason == "" {
+		return c.mapRow(e.item)
+	}
+	draft := &rowDraft{owner: c, id: unservedRowID, unsearchableParts: []string{e.unservedReason}, lackingDetails: c.details}
+	draft.appendTexts(c.Partitions.Field, c.partition.names...)
+	return draft, nil
+}
+
+// findUnservedReason returns "" if the API serves the connector's partition, or if that has no rows at all.
+func (c *connector) findUnservedReason(ctx context.Context) (string, error) {
+	_, err := c.sendCall(ctx, new(c.newCall(source.PageRequest{Order: source.OrderOldest, Limit: 1})))
+	if unserved, isUnserved := errors.AsType[*unservedError](err); isUnserved {
+		return unserved.reason, nil
+	}
+	return "", err
+}
+
+func (c *connector) fetchUnservedRow(ctx context.Context, yield func(*source.Row) error) error {
+	reason, err := c.findUnservedReason(ctx)
+	if reason == "" {
+		return cmp.Or(err, source.ErrRecordNotFound)
+	}
+	_, err = c.emitBatch(ctx, source.PageRequest{}, &batch{entries: []entry{{unservedReason: reason}}}, yield)
+	return err
+}

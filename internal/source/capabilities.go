@@ -27,6 +27,9 @@ type Capabilities struct {
 	Sortable bool
 
 	MaxPageSize int
+	// MaxLimit, if above MaxPageSize, is the greatest PageRequest.Limit: the connector streams many pages in one round trip.
+	// Unlike MaxPageSize, it has no effect on the length of a turn or on progress markers, and so none on the row order.
+	MaxLimit int
 	// FixedPageSize is true if a reply may hold up to MaxPageSize rows whatever the limit.
 	FixedPageSize bool
 	MaxRowBytes   int
@@ -74,3 +77,6 @@ func (c *Capabilities) GetMaxCursorBytes(order Order) int {
 	}
 	return c.MaxTimeCursorBytes
 }
+
+// GetMaxLimit returns the greatest PageRequest.Limit.
+func (c *Capabilities) GetMaxLimit() int { return max(c.MaxPageSize, c.MaxLimit) }

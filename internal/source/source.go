@@ -72,7 +72,7 @@ type PageRequest struct {
 	Filter query.Filter
 	Order  Order
 	Cursor Cursor
-	// Limit is between 1 and Capabilities.MaxPageSize.
+	// Limit is between 1 and Capabilities.GetMaxLimit.
 	Limit int
 	// Locators, if not empty, replaces Cursor and Limit: the reply holds the rows with these values of Row.Locator, in any order
 	// and each as the stream of Filter, Order and Residual gives it. It omits a row that is gone or no longer passes Filter,

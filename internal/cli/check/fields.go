@@ -25,7 +25,7 @@ func (p *prober) checkFields(records []record.Record) {
 		var presentCount, invalidCount int
 		for index := range records {
 			switch value := records[index].GetValue(field.Name); {
-			case record.FormatValue(value) == "" || string(value) == "[]":
+			case isBlank(value):
 			case hasValueOfType(value, field.Type):
 				presentCount++
 			default:
@@ -43,6 +43,8 @@ func (p *prober) checkFields(records []record.Record) {
 		}
 	}
 }
+
+func isBlank(value []byte) bool { return record.FormatValue(value) == "" || string(value) == "[]" }
 
 // hasValueOfType reports whether a predicate of fieldType can be true for value.
 func hasValueOfType(value []byte, fieldType query.FieldType) bool {

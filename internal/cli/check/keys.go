@@ -1,12 +1,10 @@
 package check
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -17,8 +15,6 @@ import (
 const (
 	// minOrderedRows is the size of a sample whose order is worth reporting.
 	minOrderedRows = 8
-	// boundaryCount is the number of keys at which a range is opened.
-	boundaryCount = 3
 
 	noKeyMessage = "it is read without a key, so searches list it in unverified_sources"
 )
@@ -64,52 +60,4 @@ func (p *prober) suggestOrdering(ids []string, records []record.Record) {
 		}
 	}
 	p.addAdvice("sortable: true with pushdown on time, or ordered_by, if the source can sort", noKeyMessage)
-}
-
-// checkRanges opens ranges at the keys of known rows. A range that starts too late loses rows, and no later key shows that.
-func (p *prober) checkRanges(ctx context.Context) {
-	orders := []source.Order{source.OrderSource}
-	if p.capabilities.Sortable {
-		orders = append(orders, source.OrderNewest, source.OrderOldest)
-	}
-	var checked []scan.Method
-	for _, order := range orders {
-		for _, method := range plan.ListMethods(p.connector, order) {
-			if method.Class == position.Seekable && !slices.Contains(checked, method) && p.findings.CountFaults() == 0 {
-				checked = append(checked, method)
-				p.checkRange(ctx, method)
-			}
-		}
-	}
-}
-
-func (p *prober) checkRange(ctx context.Context, method scan.Method) {
-	activity, change := fmt.Sprintf("reading a range of %s", method.Ordering), fmt.Sprintf("fields.%s.pushdown: none", method.Ordering.Field)
-	first, err := p.readFrom(ctx, query.Filter{}, method, position.Position{})
-	if err != nil {
-		p.addFailure(activity, change, err)
-		return
-	}
-	keys, isLoose := first.rows.Keys, false
-	for boundary := range min(boundaryCount, len(keys)) {
-		index := slices.Index(keys, keys[len(keys)-1-boundary*len(keys)/boundaryCount])
-		if !keys[index].HasValue() {
-			continue
-		}
-		ranged, err := p.readFrom(ctx, query.Filter{}, method, position.Position{Key: keys[index]}.Rewind(method.Layout))
-		if err != nil {
-			p.addFailure(activity, change, err)
-			return
-		}
-		if isLoose = isLoose || ranged.end.Range.IsLoose; ranged.rowCount == 0 && ranged.end.IsStalled() {
-			continue
-		}
-		if ranged.rowCount == 0 || ranged.rows.Keys[0] != keys[index] {
-			p.addFault(change, "a range that starts at the %s of row %d leaves that row out, so searches would lose rows", method.Ordering.Field, index+1)
-			return
-		}
-	}
-	if isLoose {
-		p.addAdvice("", "a range of %s returns rows before its bound, so searches follow the source's cursors, which take space in a token", method.Ordering)
-	}
 }

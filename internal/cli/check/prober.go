@@ -91,8 +91,6 @@ func (p *prober) addFailure(activity, change string, err error) {
 	p.addFault(change, "%s failed: %v", activity, failure)
 }
 
-// probe first reads the replies as they are, to find the right settings. If the settings are right, it then reads as
-// the engine does.
 // open sets the connector, unless the settings are invalid.
 func (p *prober) open(environment source.Environment) {
 	connector, err := registry.Open(p.settings, environment)
@@ -106,17 +104,10 @@ func (p *prober) open(environment source.Environment) {
 	p.policy = policy.New(p.settings, environment, policy.NewMetrics(prometheus.NewRegistry()))
 }
 
-// probe examines the source. others holds the connectors of the other sources.
+// probe first reads the replies as they are, to find the right settings. If the settings are right, it then reads as
+// the engine does. others holds the connectors of the other sources.
 func (p *prober) probe(ctx context.Context, others []source.Connector) {
-	if diagnoser, canDiagnose := source.As[source.Diagnoser](p.connector); canDiagnose {
-		for _, finding := range diagnoser.Diagnose(ctx, others) {
-			if finding.IsFault {
-				p.addFault("", "%s", finding.Message)
-			} else {
-				p.addAdvice("", "%s", finding.Message)
-			}
-		}
-	}
+	p.runDiagnosis(ctx, others)
 	pages, err := p.readSample(ctx)
 	if err != nil {
 		p.addFailure("reading the first rows", "", err)
@@ -130,12 +121,34 @@ func (p *prober) probe(ctx context.Context, others []source.Connector) {
 	records := p.checkSample(pages)
 	for _, step := range []func(){
 		func() { p.checkStability(ctx, pages) },
-		func() { p.checkOrders(ctx) },
 		func() { p.checkRanges(ctx) },
+		func() { p.checkOrders(ctx) },
 		func() { p.checkPushdown(ctx, records) },
 	} {
 		if p.findings.CountFaults() == 0 {
 			step()
+		}
+	}
+}
+
+// runDiagnosis reports the connector's own findings. Its requests keep to the source's limits, but have no timeout.
+func (p *prober) runDiagnosis(ctx context.Context, others []source.Connector) {
+	diagnoser, canDiagnose := source.As[source.Diagnoser](p.connector)
+	if !canDiagnose {
+		return
+	}
+	findings, err := policy.Execute(ctx, p.policy, policy.Call{}, func(ctx context.Context) ([]source.Finding, error) {
+		defer source.GetMonitor(ctx).SuspendTimeout()()
+		return diagnoser.Diagnose(ctx, others), nil
+	})
+	if err != nil {
+		p.addFailure("the checks of the source's type", "", err)
+	}
+	for _, finding := range findings {
+		if finding.IsFault {
+			p.addFault("", "%s", finding.Message)
+		} else {
+			p.addAdvice("", "%s", finding.Message)
 		}
 	}
 }

@@ -37,32 +37,21 @@ type streamStart struct {
 	// matchingIDs holds the rows that the engine's own evaluation of the filter accepts.
 	matchingIDs map[string]bool
 	isComplete  bool
-	// rows holds all the rows of the first batch that has any, and end follows the last batch.
-	rows position.Rows
-	end  position.Position
 }
 
 // readStream reads the first rows that the source sends for filter, with all the guards of the engine.
-func (p *prober) readStream(ctx context.Context, filter query.Filter, order source.Order) (streamStart, error) {
-	return p.readFrom(ctx, filter, plan.ListMethods(p.connector, order)[0], position.Position{})
-}
-
-// readFrom is readStream with method, from the position from.
-func (p *prober) readFrom(ctx context.Context, filter query.Filter, method scan.Method, from position.Position) (_ streamStart, err error) {
+func (p *prober) readStream(ctx context.Context, filter query.Filter, order source.Order) (_ streamStart, err error) {
 	defer scan.RecoverPanic(&err)
-	definition := plan.DefineStream(p.connector, filter, method)
+	definition := plan.DefineStream(p.connector, filter, plan.ListMethods(p.connector, order)[0])
 	definition.Residual, definition.GetMatcher = filter, plan.CompileOnce(filter)
-	stream := scan.NewStream(definition, transport{p.policy}, from, position.FirstKey)
+	stream := scan.NewStream(definition, transport{p.policy}, position.Position{}, position.FirstKey)
 	start := streamStart{matchingIDs: map[string]bool{}}
 	for range streamBatchCount {
 		batch, err := stream.Next(ctx, position.Demand{MinRows: int64(start.rowCount + min(streamBatchRows, definition.Window))})
 		if err != nil {
 			return start, err
 		}
-		if start.rowCount == 0 {
-			start.rows = batch.Rows
-		}
-		start.rowCount, start.end = start.rowCount+batch.CountRows(), batch.End
+		start.rowCount += batch.CountRows()
 		for _, match := range batch.Matches {
 			start.matchingIDs[match.ID] = true
 		}

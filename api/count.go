@@ -26,6 +26,7 @@ type Counts struct {
 	UnavailableSources []SourceFailure `json:"unavailable_sources"`
 	SkippedSources     []SourceFailure `json:"skipped_sources"`
 	UnverifiedSources  []string        `json:"unverified_sources"`
+	Notices            []SourceFailure `json:"notices,omitempty"`
 	SourceCount        int             `json:"source_count"`
 	RowsScanned        int64           `json:"rows_scanned"`
 }

@@ -64,6 +64,10 @@ const (
 	SourceNoSuchField SourceCode = "no_such_field"
 	// SourceLookupLimit marks a source that cannot fetch a row by its id, and is too large to scan for it.
 	SourceLookupLimit SourceCode = "lookup_limit"
+	// SourceUploadTime is the notice that a source's time is that of the upload, and not of the document.
+	SourceUploadTime SourceCode = "upload_time"
+	// SourcePartlyServed is the notice that a source's API may not serve all of its partitions, such as mailboxes.
+	SourcePartlyServed SourceCode = "partly_served"
 )
 
 // IsPositionLost reports whether a source with this code cannot continue from its position, so that a retry fails

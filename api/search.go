@@ -86,6 +86,8 @@ type PageInfo struct {
 	SkippedSources []SourceFailure `json:"skipped_sources"`
 	// UnverifiedSources names the sources that are read without a key, where a repeated row can go unnoticed.
 	UnverifiedSources []string `json:"unverified_sources"`
+	// Notices states the limits of the sources that affect this query.
+	Notices []SourceFailure `json:"notices,omitempty"`
 	// SourceCount is the number of selected sources, the skipped and the unavailable ones included.
 	SourceCount int `json:"source_count"`
 	// RowsScanned counts the source rows, matching or not, that the walk has consumed up to the end of this page.

@@ -54,6 +54,9 @@ func (p *Page) AppendJSON(buffer []byte) []byte {
 	buffer = appendArray(append(buffer, `,"deferred_sources":`...), p.DeferredSources, record.AppendString)
 	buffer = appendArray(append(buffer, `,"skipped_sources":`...), p.SkippedSources, appendFailure)
 	buffer = appendArray(append(buffer, `,"unverified_sources":`...), p.UnverifiedSources, record.AppendString)
+	if len(p.Notices) > 0 {
+		buffer = appendArray(append(buffer, `,"notices":`...), p.Notices, appendFailure)
+	}
 	buffer = strconv.AppendInt(append(buffer, `,"source_count":`...), int64(p.SourceCount), 10)
 	buffer = strconv.AppendInt(append(buffer, `,"rows_scanned":`...), p.RowsScanned, 10)
 	if p.Profile != nil {

@@ -146,6 +146,7 @@ func (r *walkRun) buildPage(merged *merge.Page) *Page {
 		UnavailableSources: r.listUnavailable(merged.Failures), DeferredSources: []string{},
 		SkippedSources: listSkipped(walkPlan), UnverifiedSources: r.listUnverified(), SourceCount: len(walkPlan.Sources),
 	}
+	page.Notices = r.listNotices()
 	page.Complete = len(page.UnavailableSources) == 0
 	for _, index := range merge.ListDeferred(walkPlan.GetMergePlan(), merged.Next) {
 		page.DeferredSources = append(page.DeferredSources, page.SourceNames[index])

@@ -1,6 +1,9 @@
 package source
 
-import "github.com/fedsearch/fedsearch/internal/query"
+import (
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
 
 // CursorType says what the engine may assume about a source's cursors. Tokens store these values.
 type CursorType uint8
@@ -57,6 +60,9 @@ type Capabilities struct {
 	// ReversesCursors is true if a row's cursor in one time order gives, in the other and with any filter, the rows before it.
 	ReversesCursors bool
 
+	// Notices say what the results of this source do not show by themselves.
+	Notices []Notice
+
 	// HasLocators is true if rows have a Locator, and the connector serves PageRequest.Locators.
 	HasLocators bool
 
@@ -68,6 +74,14 @@ type Capabilities struct {
 	// RequestsRunAhead is true if the configuration asks for the guard of package runahead, and HasGuardedCursors if the
 	// cursors hold the state of that guard.
 	RequestsRunAhead, HasGuardedCursors bool
+}
+
+// Notice is a limit of a source that is stated beside the results of each search that it affects.
+type Notice struct {
+	// Field, if set, restricts the notice to the queries that read this field.
+	Field  string
+	Code   api.SourceCode
+	Detail string
 }
 
 // GetMaxCursorBytes returns the bound on a cursor in order.

@@ -48,6 +48,14 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 		return nil, err
 	}
 	c.capabilities.MaxRowBytes = c.computeMaxRowBytes(c.capabilities.MaxRowBytes)
+	for _, alias := range c.aliases {
+		for _, notice := range inner.Capabilities().Notices {
+			if notice.Field == c.targetByAlias[alias] {
+				notice.Field = alias
+				c.capabilities.Notices = append(slices.Clip(c.capabilities.Notices), notice)
+			}
+		}
+	}
 	return c, nil
 }
 

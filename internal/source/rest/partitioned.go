@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -41,6 +42,9 @@ func newPartitionedConnector(base *connector) *partitionedConnector {
 	variables := maps.Clone(base.Variables)
 	variables[base.Partitions.Variable] = fmt.Sprint("partitions, discovered: ", base.isDiscovered())
 	p.capabilities.CursorFormat = base.formatCursorSettings(variables)
+	if detail := base.describeUnservedPartitions(); detail != "" {
+		p.capabilities.Notices = []source.Notice{{Code: api.SourcePartlyServed, Detail: detail}}
+	}
 	return p
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/smithy-go/aws-http-auth/credentials"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -115,6 +116,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		Schema: schema, MaxPageSize: min(cmp.Or(settings.MaxPageSize, maxListedCount), maxListedCount), MaxRowBytes: settings.MaxRowBytes,
 		RowCost: rowCost, CursorType: source.CursorKeyset, MaxCursorBytes: cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes),
 		CursorFormat: "s3 " + c.Prefix, HasLocators: true,
+		Notices: []source.Notice{{Field: source.TimeField, Code: api.SourceUploadTime, Detail: timeNotice}},
 	}
 	var err error
 	if c.identity, err = c.Credentials.load(settings); err != nil {

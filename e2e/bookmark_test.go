@@ -28,7 +28,7 @@ func TestBookmarkOfASparsePageReopensCheaplyAndSurvivesChanges(t *testing.T) {
 			after, err := c.ListAdminClients().SumCounters(t.Context())
 			require.NoError(t, err)
 			assert.Equal(t, original, reopened)
-			assert.Equal(t, order == api.OrderInterleave, after.Rows-before.Rows <= 200, "only a bookmark of the interleave holds the keys of its rows")
+			assert.LessOrEqual(t, int(after.Rows-before.Rows), 100)
 
 			for index, change := range []live.Change{
 				{Kind: live.Expiry}, {Kind: live.Deletion, Offset: 10_000, Count: 10_000}, {Kind: live.Edit, Offset: 10_000, Count: 9000},

@@ -2,130 +2,203 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
-	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
-// The page_token of a sparse page holds the keys of its rows, so that opening it again fetches those rows instead of scanning.
+// RowListResult says what became of the row list of a page.
+type RowListResult string
+
+// The results. The first three belong to a request without a list.
 const (
-	// minScannedRowsPerMatch is the sparseness from which that pays.
-	minScannedRowsPerMatch = 16
-	// maxRowsPerKey bounds the rows that are read for each key, on average, before the page is scanned after all.
-	maxRowsPerKey = 4
+	// RowListUnneeded means that merging again is as good, or that the page cannot be reproduced.
+	RowListUnneeded RowListResult = "unneeded"
+	RowListAdded    RowListResult = "added"
+	RowListTooLarge RowListResult = "too_large"
+	RowListReopened RowListResult = "reopened"
+	// RowListMismatched means that the list of the request did not yield its rows, so that the page was merged.
+	RowListMismatched RowListResult = "mismatched"
 )
 
-// addBookmarkHint replaces the page_token of page, which r has read as merged, if the page is worth it. A page at which a source
-// ends gets no hint, since opening it again must show the rows that have arrived.
-func (r *walkRun) addBookmarkHint(page *Page, merged *merge.Page) (err error) {
-	start := r.token.State
-	if r.token.Plan.Order != api.OrderInterleave || merged.StopReason != api.StopPageFull || len(merged.Failures) > 0 ||
-		page.RowsScanned-start.CountRowsScanned() < int64(minScannedRowsPerMatch*len(merged.Rows)) {
+// addRowList adds a bookmark.List to the page_token of page, the only page of r, unless merging again is as good or no list fits.
+func (r *walkRun) addRowList(page *Page) error {
+	merged := &r.lastMerged
+	hasLocators := func(index int) bool { return r.sources[index].capabilities.HasLocators }
+	if len(merged.Failures) > 0 || page.StopReason == api.StopRecovering || r.recorder.WasMergeCheap(len(page.Rows), hasLocators) {
+		page.RowListResult = RowListUnneeded
 		return nil
 	}
-	for index := range start.Sources {
-		if start.Sources[index].HasRemainingRows() != merged.Next.Sources[index].HasRemainingRows() {
-			return nil
+	for scope := bookmark.ScopeAll; scope <= bookmark.ScopeNone; scope++ {
+		text, err := r.sealBookmark(page, scope)
+		if !errors.Is(err, token.ErrTooLarge) {
+			page.PageToken = text
+			page.RowListResult = RowListAdded
+			return err
 		}
 	}
-	bookmark, tieCount := &token.Bookmark{StartText: page.PageToken, NextText: page.NextPageToken, Digest: hashRows(merged.Rows)}, 0
-	for _, row := range merged.Rows {
-		if row.MayRepeat || !row.Key.HasValue() || !r.canSelectKeys(row.SourceIndex) {
-			return nil
-		}
-		tieCount += row.TieCount
-		bookmark.Rows = append(bookmark.Rows, token.BookmarkRow{SourceIndex: row.SourceIndex, Key: row.Key, IDHash: hashBookmarkID(row.ID)})
-	}
-	if tieCount <= maxRowsPerKey/2*len(merged.Rows) {
-		page.PageToken, err = r.engine.keys.SealBookmark(bookmark)
-	}
-	return err
+	page.RowListResult = RowListTooLarge
+	return nil
 }
 
-func (w *openedWalk) canSelectKeys(index int) bool {
-	bound := w.sources[index]
-	return bound != nil && w.getClass(index) == position.Seekable && !bound.capabilities.ConjunctionsOnly
-}
-
-func hashBookmarkID(id string) uint8 { return uint8(xxh3.HashString(id)) }
-
-func hashRows(rows []merge.Row) (digest uint64) {
-	for _, row := range rows {
-		digest = xxh3.HashSeed(row.Fields, xxh3.HashStringSeed(row.ID, digest))
-	}
-	return digest
-}
-
-// reopenBookmark returns the page of the token's hint. It returns nil if a row has changed or a source does not return it; the
-// scan then shows what is there now, or names the failure.
-func (w *openedWalk) reopenBookmark(ctx context.Context) *Page {
-	bookmark, keysBySource := w.token.Bookmark, make([][]position.Key, len(w.sources))
-	for _, row := range bookmark.Rows {
-		keysBySource[row.SourceIndex] = append(keysBySource[row.SourceIndex], row.Key)
-	}
-	for index, keys := range keysBySource {
-		if w.checkSource(index) != nil || len(keys) > 0 && !w.canSelectKeys(index) {
-			return nil
-		}
-	}
-	next, err := w.engine.keys.Open(bookmark.NextText, w.engine.directory)
+func (r *walkRun) sealBookmark(page *Page, scope bookmark.Scope) (string, error) {
+	list, err := r.recorder.BuildList(r.token, &r.lastMerged, scope, r.defineSource)
 	if err != nil {
-		return nil
+		return "", err
 	}
-	prefetcher := prefetch.New(ctx, prefetch.Options{
-		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), SourceNames: w.token.Plan.ListSourceNames(),
-		OpenSource: func(index int) (prefetch.Source, *source.Error) {
-			opened, err := w.openSource(index)
-			if err == nil {
-				plan.SelectKeys(&opened.Definition, keysBySource[index])
-				opened.Position, opened.RowsPerMatch = position.Position{}, 1
-			}
-			return opened, err
-		},
-	})
-	for index, keys := range keysBySource {
-		if rowCount := int64(maxRowsPerKey * (len(keys) + 2)); len(keys) > 0 {
-			minRows := min(rowCount, int64(w.token.Plan.Sources[index].Window))
-			prefetcher.Request(index, position.Demand{MinRows: minRows, MinMatches: int64(len(keys)), MaxRows: rowCount, ConsumedRows: rowCount})
+	list.StopReason, list.NoPreviousReason = page.StopReason, page.NoPreviousReason
+	for _, name := range page.UnverifiedSources {
+		list.UnverifiedIndexes = append(list.UnverifiedIndexes, slices.Index(page.SourceNames, name))
+	}
+	endText, reverseText := r.selectTokens(page)
+	list.HasEndToken = *endText != ""
+	list.End, err = r.getPayload(*endText, r.state)
+	if err != nil {
+		return "", err
+	}
+	if *reverseText != "" {
+		predicted, err := r.predictReverse(r.state)
+		if err != nil {
+			return "", err
 		}
+		list.Reverse = bookmark.NewPatch(predicted, r.engine.keys.OpenPayload(*reverseText))
 	}
-	rows := collectBookmarkRows(prefetcher, bookmark.Rows)
-	if prefetcher.Stop(); rows == nil || hashRows(rows) != bookmark.Digest {
-		prefetcher.Close()
-		return nil
+	start, err := r.getPayload(r.text, r.token.State)
+	if err != nil {
+		return "", err
 	}
-	run := &walkRun{openedWalk: w, prefetcher: prefetcher, pageToken: w.bookmarkText, rowOffset: w.token.State.GetUserOffset()}
-	page := run.buildPage(&merge.Page{Rows: rows, StopReason: api.StopPageFull, Next: next.State})
-	page.NextPageToken, page.release = bookmark.NextText, prefetcher.Close
-	return page
+	return r.engine.keys.SealBookmark(start, list.Encode(start))
 }
 
-// collectBookmarkRows returns the matches that hints locate, or nil if reader lacks one.
-func collectBookmarkRows(reader merge.Reader, hints []token.BookmarkRow) (rows []merge.Row) {
-	pendingBySource := map[int][]merge.Row{}
-	for _, hint := range hints {
-		pending := pendingBySource[hint.SourceIndex]
-		isHinted := func(row merge.Row) bool { return row.Key == hint.Key && hashBookmarkID(row.ID) == hint.IDHash }
-		for !slices.ContainsFunc(pending, isHinted) {
-			batch, err := reader.Next(hint.SourceIndex)
-			if batch == nil || err != nil {
-				return nil
-			}
-			pending = nil
-			for index := range batch.Matches {
-				pending = append(pending, merge.Row{SourceIndex: hint.SourceIndex, Match: &batch.Matches[index], Key: batch.Keys[batch.Matches[index].Index]})
-			}
-		}
-		index := slices.IndexFunc(pending, isHinted)
-		rows, pendingBySource[hint.SourceIndex] = append(rows, pending[index]), pending[index+1:]
+// selectTokens returns the token of page that continues in the direction of the walk, and the one that turns around at its start.
+func (w *openedWalk) selectTokens(page *Page) (end, reverse *string) {
+	if w.token.State.IsBackward {
+		return &page.PreviousPageToken, &page.NextPageToken
 	}
-	return rows
+	return &page.NextPageToken, &page.PreviousPageToken
+}
+
+// getPayload returns the payload of state. text is its token, which may be empty or have an earlier format.
+func (w *openedWalk) getPayload(text string, state *merge.State) (token.Payload, error) {
+	if payload := w.engine.keys.OpenPayload(text); payload != nil {
+		return payload, nil
+	}
+	return w.token.Encode(state)
+}
+
+// predictReverse returns the payload that turns the walk around at the start of the page that ends at end. It is exact unless
+// the page starts inside a run of ties.
+func (w *openedWalk) predictReverse(end *merge.State) (token.Payload, error) {
+	reversed, err := w.token.Reposition(plan.ReverseOrder(w.token.Plan.Order))
+	if err != nil {
+		return nil, err
+	}
+	return reversed.Encode(w.token.State.Reverse(reversed.Plan.GetMergePlan(), nil, end))
+}
+
+func (w *openedWalk) defineSource(index int) *scan.Definition {
+	return new(w.token.Plan.Define(index, w.sources[index].Connector))
+}
+
+// reopenBookmark returns the page of the token's row list. After an error the merge shows what is there now, or names the failure.
+func (w *openedWalk) reopenBookmark(ctx context.Context, allowsIncomplete bool) (*Page, error) {
+	for index := range w.sources {
+		if err := w.checkSource(index); err != nil {
+			return nil, err
+		}
+	}
+	list, err := bookmark.Decode(w.token.Bookmark, len(w.sources))
+	if err != nil {
+		return nil, err
+	}
+	page, err := w.buildListedPage(list)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.fetchListedRows(ctx, list, page, allowsIncomplete); err != nil {
+		page.Release()
+		return nil, err
+	}
+	return page, nil
+}
+
+// buildListedPage returns the page of list without its rows.
+func (w *openedWalk) buildListedPage(list *bookmark.List) (*Page, error) {
+	end, err := list.End.Decode(w.engine.directory)
+	if err != nil {
+		return nil, err
+	}
+	// A backward page is shown from its end.
+	rowOffset := min(w.token.State.GetUserOffset(), end.State.GetUserOffset())
+	page := w.buildPage(&merge.Page{StopReason: list.StopReason, Next: end.State}, w.token.Bookmark.Text, rowOffset)
+	page.RowListResult = RowListReopened
+	page.NoPreviousReason = list.NoPreviousReason
+	page.UnverifiedSources = page.UnverifiedSources[:0]
+	for _, index := range list.UnverifiedIndexes {
+		page.UnverifiedSources = append(page.UnverifiedSources, page.SourceNames[index])
+	}
+	endText, reverseText := w.selectTokens(page)
+	if list.HasEndToken {
+		*endText, err = w.engine.keys.SealPayload(list.End)
+	}
+	if list.Reverse != nil && err == nil {
+		*reverseText, err = w.sealReverse(list.Reverse, end.State)
+	}
+	return page, err
+}
+
+func (w *openedWalk) sealReverse(patch bookmark.Patch, end *merge.State) (string, error) {
+	predicted, err := w.predictReverse(end)
+	if err != nil {
+		return "", err
+	}
+	payload, err := patch.Apply(predicted)
+	if err != nil {
+		return "", err
+	}
+	return w.engine.keys.SealPayload(payload)
+}
+
+// fetchListedRows gives page the rows of list. The caller releases page, also after an error.
+func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, page *Page, allowsIncomplete bool) error {
+	streamWalk := *w
+	if list.StreamStart != nil {
+		decoded, err := list.StreamStart.Decode(w.engine.directory)
+		if err != nil {
+			return err
+		}
+		streamWalk.token = decoded
+	}
+	lease, err := w.engine.limiter.Admit(ctx, limiter.FormatAccountID(w.caller.ID, page.SourceNames), limiter.Cheap, limiter.PageOverheadBytes+list.EstimateBytes())
+	if err != nil {
+		return err
+	}
+	page.releases = append(page.releases, lease.Release)
+	fetcher := bookmark.Fetcher{
+		SourceNames: page.SourceNames,
+		Lease:       lease,
+		OpenSource: func(index int) bookmark.Source {
+			call := policy.Call{Caller: w.caller.ID, AllowIncomplete: allowsIncomplete}
+			return bookmark.Source{Definition: w.defineSource(index), Policy: w.sources[index].Policy, Call: call}
+		},
+		OpenStreams: func(ctx context.Context) merge.Reader {
+			prefetcher, reader := streamWalk.openStreams(ctx, merge.Options{AllowIncomplete: allowsIncomplete})
+			page.releases = append(page.releases, prefetcher.Close)
+			return reader
+		},
+	}
+	rows, err := fetcher.Fetch(ctx, list)
+	if w.token.State.IsBackward {
+		slices.Reverse(rows)
+	}
+	page.setRows(rows)
+	return err
 }

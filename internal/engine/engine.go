@@ -5,6 +5,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -71,7 +72,9 @@ func New(options Options) (*Engine, error) {
 	var names []string
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), canSeekTime: plan.CanSeekTime(configured.Connector)}
-		engine.sources, engine.sourcesByName[bound.Name], names = append(engine.sources, bound), bound, append(names, bound.Name)
+		engine.sources = append(engine.sources, bound)
+		engine.sourcesByName[bound.Name] = bound
+		names = append(names, bound.Name)
 	}
 	var err error
 	if engine.directory, err = token.NewDirectory(names); err != nil {
@@ -91,20 +94,29 @@ func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchR
 
 func (w *openedWalk) search(ctx context.Context, allowsIncomplete bool) (*Page, error) {
 	if w.token.Bookmark != nil {
-		if page := w.reopenBookmark(ctx); page != nil {
+		page, err := w.reopenBookmark(ctx, allowsIncomplete)
+		switch {
+		case err == nil:
 			return page, nil
+		case errors.Is(err, limiter.ErrOverloaded):
+			return nil, newOverloadedProblem()
 		}
+		w.knownFailure, _ = errors.AsType[*merge.SourceError](err)
 	}
 	run, err := w.start(ctx, merge.Options{AllowIncomplete: allowsIncomplete})
 	if err != nil {
 		return nil, err
 	}
 	page, err := run.readOnlyPage()
-	if run.prefetcher.Stop(); err != nil {
+	run.prefetcher.Stop()
+	if err != nil {
 		run.prefetcher.Close()
 		return nil, err
 	}
-	page.release = run.prefetcher.Close
+	if w.token.Bookmark != nil {
+		page.RowListResult = RowListMismatched
+	}
+	page.releases = append(page.releases, run.prefetcher.Close)
 	return page, nil
 }
 

@@ -21,8 +21,10 @@ type openedWalk struct {
 	engine *Engine
 	caller Caller
 	token  *token.Token
-	// text is the sealed form of token without its hint, and bookmarkText the form with it.
-	text, bookmarkText string
+	// text is the sealed form of token without its row list.
+	text string
+	// knownFailure, if not nil, is a failure that this request has already waited for.
+	knownFailure *merge.SourceError
 	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
 	sources []*boundSource
 }
@@ -182,7 +184,7 @@ func (w *openedWalk) resume(request *api.SearchRequest) (isChanged bool, err err
 		return false, err
 	}
 	opened := w.token
-	isChanged = !opened.IsKeyCurrent
+	isChanged = !opened.IsKeyCurrent && opened.Bookmark == nil // Opening a bookmark seals it again.
 	if request.PageSize != nil && *request.PageSize != opened.PageSize {
 		opened.PageSize, isChanged = *request.PageSize, true
 	}
@@ -235,7 +237,7 @@ func (w *openedWalk) open() (err error) {
 		return newInvalidTokenProblem(err)
 	}
 	if w.token.Bookmark != nil {
-		w.text, w.bookmarkText = w.token.Bookmark.StartText, w.text
+		w.text = w.token.Bookmark.StartText
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -20,14 +21,23 @@ type Page struct {
 	SourceNames []string
 	// SourceRequestCount counts the source requests of the call so far.
 	SourceRequestCount int
+	// RowListResult is empty in an export.
+	RowListResult RowListResult
 
-	release func()
+	releases []func()
 }
 
 // Release returns the page's memory to the limiter. Call it after the page has been written.
 func (p *Page) Release() {
-	if p.release != nil {
-		p.release()
+	for _, release := range p.releases {
+		release()
+	}
+}
+
+func (p *Page) setRows(rows []merge.Row) {
+	p.Rows = make([]api.Row, len(rows))
+	for index, row := range rows {
+		p.Rows[index] = api.Row{Source: p.SourceNames[row.SourceIndex], ID: row.ID, Fields: row.Fields, Late: row.IsLate, MayRepeat: row.MayRepeat}
 	}
 }
 

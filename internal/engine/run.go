@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
@@ -21,6 +22,8 @@ type walkRun struct {
 	merge      *merge.Walk
 	// turn is nil in the interleave.
 	turn *turnReader
+	// recorder is nil in an export.
+	recorder *bookmark.Recorder
 	// lastMerged is the page that was read last.
 	lastMerged merge.Page
 	// state, pageToken and rowOffset belong to the next page.
@@ -41,13 +44,19 @@ func (w *openedWalk) start(ctx context.Context, options merge.Options) (*walkRun
 	if len(failures) > 0 {
 		return nil, newSourceProblem(failures)
 	}
+	prefetcher, reader := w.openStreams(ctx, options)
+	run := &walkRun{openedWalk: w, prefetcher: prefetcher, pageToken: w.text, rowOffset: w.token.State.GetUserOffset()}
+	run.startMerge(reader, options)
+	return run, nil
+}
+
+// openStreams returns the reader of the walk's sources from the token's positions, and the prefetcher behind it.
+func (w *openedWalk) openStreams(ctx context.Context, options merge.Options) (*prefetch.Prefetcher, merge.Reader) {
 	prefetcher := prefetch.New(ctx, prefetch.Options{
 		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), OpenSource: w.openSource, SourceNames: w.token.Plan.ListSourceNames(),
 		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0,
 	})
-	run := &walkRun{openedWalk: w, prefetcher: prefetcher, pageToken: w.text, rowOffset: w.token.State.GetUserOffset()}
-	run.startMerge(&profiledReader{Reader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}, options)
-	return run, nil
+	return prefetcher, &profiledReader{Reader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}
 }
 
 // profiledReader records how long the merge waits for each source.
@@ -64,6 +73,10 @@ func (r *profiledReader) Next(index int) (batch *position.Batch, err error) {
 }
 
 func (r *walkRun) startMerge(reader merge.Reader, options merge.Options) {
+	if options.ReadAhead == 0 {
+		r.recorder = bookmark.NewRecorder(reader, len(r.sources))
+		reader = r.recorder
+	}
 	if order := r.token.Plan.Order; order != api.OrderInterleave {
 		r.turn = &turnReader{Reader: reader, walk: r.openedWalk, watermarkIndex: r.token.State.GetWatermarkIndex(order)}
 		reader = r.turn
@@ -88,6 +101,9 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	if err := w.checkSource(index); err != nil {
 		return prefetch.Source{}, err
 	}
+	if w.knownFailure != nil && w.knownFailure.SourceIndex == index {
+		return prefetch.Source{}, w.knownFailure.Err
+	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	return prefetch.Source{
 		Definition: w.token.Plan.Define(index, bound.Connector), Position: state.Position, Earliest: state.Bound,
@@ -98,14 +114,20 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 
 // readOnlyPage returns the page of a run that reads no other.
 func (r *walkRun) readOnlyPage() (*Page, error) {
+	read := r.readForwardPage
 	if r.token.State.IsBackward {
-		return r.readBackwardPage()
+		read = r.readBackwardPage
 	}
-	page, err := r.readPage(r.token.PageSize)
+	page, err := read()
 	if err != nil {
 		return nil, err
 	}
-	if err := r.addBookmarkHint(page, &r.lastMerged); err != nil {
+	return page, r.addRowList(page)
+}
+
+func (r *walkRun) readForwardPage() (*Page, error) {
+	page, err := r.readPage(r.token.PageSize)
+	if err != nil {
 		return nil, err
 	}
 	return page, r.addPreviousToken(page)
@@ -120,33 +142,31 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 		merged.Next.IsIncomplete = merged.Next.IsIncomplete || len(merged.Failures) > 0
 		merged.Next.HasUnorderedTies = merged.Next.HasUnorderedTies || r.turn.hasUnorderedTies
 	}
-	page := r.buildPage(&merged)
+	page := r.buildPage(&merged, r.pageToken, r.rowOffset)
+	page.SourceRequestCount = r.prefetcher.GetRequestCount()
 	if merged.StopReason != api.StopEnd {
 		if page.NextPageToken, err = r.seal(merged.Next); err != nil {
 			return nil, err
 		}
 	}
-	r.lastMerged, r.state, r.pageToken, r.rowOffset = merged, merged.Next, page.NextPageToken, merged.Next.GetUserOffset()
+	r.lastMerged = merged
+	r.state = merged.Next
+	r.pageToken = page.NextPageToken
+	r.rowOffset = merged.Next.GetUserOffset()
 	return page, nil
 }
 
 // buildPage returns the page of merged without its next token.
-func (r *walkRun) buildPage(merged *merge.Page) *Page {
-	walkPlan := r.token.Plan
-	page := &Page{
-		Query: walkPlan.QueryText, Order: r.token.GetUserOrder(), SourceNames: walkPlan.ListSourceNames(),
-		SourceRequestCount: r.prefetcher.GetRequestCount(),
-	}
-	page.Rows = make([]api.Row, len(merged.Rows))
-	for index, row := range merged.Rows {
-		page.Rows[index] = api.Row{Source: page.SourceNames[row.SourceIndex], ID: row.ID, Fields: row.Fields, Late: row.IsLate, MayRepeat: row.MayRepeat}
-	}
+func (w *openedWalk) buildPage(merged *merge.Page, pageToken string, rowOffset int64) *Page {
+	walkPlan := w.token.Plan
+	page := &Page{Query: walkPlan.QueryText, Order: w.token.GetUserOrder(), SourceNames: walkPlan.ListSourceNames()}
+	page.setRows(merged.Rows)
 	page.PageInfo = api.PageInfo{
-		PageToken: r.pageToken, RowOffset: r.rowOffset, StartTime: r.formatStartTime(), StopReason: merged.StopReason, RowsScanned: merged.Next.CountRowsScanned(),
-		UnavailableSources: r.listUnavailable(merged.Failures), DeferredSources: []string{},
-		SkippedSources: listSkipped(walkPlan), UnverifiedSources: r.listUnverified(), SourceCount: len(walkPlan.Sources),
+		PageToken: pageToken, RowOffset: rowOffset, StartTime: w.formatStartTime(), StopReason: merged.StopReason, RowsScanned: merged.Next.CountRowsScanned(),
+		UnavailableSources: w.listUnavailable(merged.Failures), DeferredSources: []string{},
+		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(), SourceCount: len(walkPlan.Sources),
 	}
-	page.Notices = r.listNotices()
+	page.Notices = w.listNotices()
 	page.Complete = len(page.UnavailableSources) == 0
 	for _, index := range merge.ListDeferred(walkPlan.GetMergePlan(), merged.Next) {
 		page.DeferredSources = append(page.DeferredSources, page.SourceNames[index])
@@ -155,13 +175,13 @@ func (r *walkRun) buildPage(merged *merge.Page) *Page {
 }
 
 // listUnavailable returns the sources that failed, and those that the walk has dropped.
-func (r *walkRun) listUnavailable(failures []merge.SourceError) []api.SourceFailure {
-	walkPlan := r.token.Plan
+func (w *openedWalk) listUnavailable(failures []merge.SourceError) []api.SourceFailure {
+	walkPlan := w.token.Plan
 	var unavailable []api.SourceFailure
 	for _, failure := range failures {
 		unavailable = append(unavailable, newSourceFailure(walkPlan.Sources[failure.SourceIndex].Name, failure.Err))
 	}
-	return r.appendDropped(unavailable)
+	return w.appendDropped(unavailable)
 }
 
 // appendDropped returns failures and the sources that the walk has dropped. The result is not nil.

@@ -163,8 +163,16 @@ func (s *testSource) openStream(request source.PageRequest) testStream {
 		stream.rangeHash = byte(xxh3.HashString(request.Filter.String())) | 1
 		if operand.Kind == query.KindOr {
 			stream.rows = nil
-			for _, child := range operand.Children {
-				first, last := child.Children[0].Predicate.Time.Add(-s.rangeMargin), child.Children[1].Predicate.Time.Add(s.rangeMargin)
+			ascending := slices.Clone(operand.Children)
+			if stream.isReversed {
+				slices.Reverse(ascending)
+			}
+			for _, child := range ascending {
+				lower, upper := child.Children[0].Predicate, child.Children[1].Predicate
+				if stream.isReversed {
+					lower, upper = upper, lower
+				}
+				first, last := lower.Time.Add(-s.rangeMargin), upper.Time.Add(s.rangeMargin)
 				for len(rows) > 0 && !rows[0].time.After(last) {
 					if !rows[0].time.Before(first) {
 						stream.rows = append(stream.rows, rows[0])

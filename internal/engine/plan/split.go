@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -54,29 +52,4 @@ func SplitFilter(filter query.Filter, schema query.Schema, connector source.Conn
 		}
 		return field.Pushdown
 	}, connector.Capabilities().ConjunctionsOnly)
-}
-
-// SelectKeys narrows definition, a seekable stream, to the rows with one of keys, which ascend. It pushes as much of that as the
-// source applies, so the stream may hold other rows too.
-func SelectKeys(definition *scan.Definition, keys []position.Key) {
-	field, _ := definition.Capabilities.Schema.Find(definition.Ordering.Field)
-	buildRange := func(first, last position.Key) query.Filter {
-		lower, hasLower := scan.BuildBound(definition.Ordering, field.Type, first, false)
-		upper, hasUpper := scan.BuildBound(definition.Ordering, field.Type, last, false)
-		if upper.Operator = query.OpLessOrEqual; definition.Ordering.IsDescending {
-			upper.Operator = query.OpGreaterOrEqual
-		}
-		if !hasLower || !hasUpper {
-			return query.Filter{Kind: query.KindTrue}
-		}
-		return query.And(query.Filter{Kind: query.KindPredicate, Predicate: lower}, query.Filter{Kind: query.KindPredicate, Predicate: upper})
-	}
-	anyKey := query.Filter{Kind: query.KindOr}
-	for _, key := range slices.Compact(slices.Clone(keys)) {
-		anyKey.Children = append(anyKey.Children, buildRange(key, key))
-	}
-	// The outer range keeps a source that plans a disjunction badly from reading more than the scan did.
-	selection := query.And(buildRange(keys[0], keys[len(keys)-1]), anyKey)
-	pushed, _ := SplitFilter(selection, definition.Capabilities.Schema, definition.Connector)
-	definition.Pushed = query.And(definition.Pushed, pushed)
 }

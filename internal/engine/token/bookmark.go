@@ -1,95 +1,85 @@
 package token
 
 import (
-	"slices"
+	"bytes"
 
-	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/base/bitstream"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 )
 
 // bookmarkPrefix starts the payload of a bookmark. That of any other token starts with the length of its plan.
 const bookmarkPrefix = 0
 
-// Bookmark is a token that also says which rows its page held, and where that page ended.
+// rowListPrefix starts a bookmark with a row list. In a sparse bookmark of format 2, the second byte is part of a length
+// that is not zero.
+var rowListPrefix = []byte{bookmarkPrefix, 0}
+
+// Payload is the plaintext of a token of the current format, without a row list.
+type Payload []byte
+
+// Bookmark is what a token holds besides the start of its page.
 type Bookmark struct {
-	// StartText is the token of the page without this hint, and NextText the token of the next page.
-	StartText, NextText string
-	Rows                []BookmarkRow
-	// Digest covers the ids and the fields of the rows.
-	Digest uint64
+	// Text is the token with the row list, and StartText the token without it. The ring's first key has sealed both.
+	Text, StartText string
+	Start           Payload
+	// RowList is encoded by package bookmark.
+	RowList []byte
 }
 
-// BookmarkRow locates one row.
-type BookmarkRow struct {
-	SourceIndex int
-	Key         position.Key
-	// IDHash tells the row from other matches with its key.
-	IDHash uint8
-}
-
-// SealBookmark returns the text of bookmark, whose tokens r has sealed. It returns StartText if the hint does not fit.
-func (r *KeyRing) SealBookmark(bookmark *Bookmark) (string, error) {
-	start, err := r.decrypt(bookmark.StartText)
+// Encode returns the payload of state, which is t.State or another state of the same walk.
+func (t *Token) Encode(state *merge.State) (Payload, error) {
+	fitted, err := t.fit(make([]byte, 0, maxPayloadSize), state)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	next, err := r.decrypt(bookmark.NextText)
-	if err != nil {
-		return "", err
-	}
-	var sharedCount int64
-	for limit := int64(min(len(start.payload), len(next.payload))); sharedCount < limit && start.payload[sharedCount] == next.payload[sharedCount]; {
-		sharedCount++
-	}
-	writer := bitstream.NewWriter(appendSection(appendSection([]byte{bookmarkPrefix}, start.payload), next.payload[sharedCount:]))
-	codeBookmark(&bitstream.Codec{Writer: writer}, bookmark, &sharedCount)
-	if payload := writer.Finish(); len(payload) <= maxPayloadSize && start.version == formatVersion {
-		return r.encrypt(payload)
-	}
-	return bookmark.StartText, nil
+	return fitted.payload, nil
 }
 
-// openBookmark returns the token that sealed, a bookmark, starts with.
+// Decode is the inverse of Token.Encode.
+func (p Payload) Decode(directory *Directory) (*Token, error) {
+	return decode(envelope{version: formatVersion, payload: p}, directory)
+}
+
+// SealPayload returns the token that holds payload.
+func (r *KeyRing) SealPayload(payload Payload) (string, error) { return r.encrypt(payload) }
+
+// OpenPayload is the inverse of SealPayload. It returns nil if text is invalid, is a bookmark, or has another format.
+func (r *KeyRing) OpenPayload(text string) Payload {
+	sealed, err := r.decrypt(text)
+	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
+		return nil
+	}
+	return sealed.payload
+}
+
+// SealBookmark returns the token that holds start and rowList, or ErrTooLarge.
+func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
+	scratch := getScratch()
+	defer scratchPool.Put(scratch)
+	payload := append(scratch[:0], rowListPrefix...)
+	payload = append(appendSection(payload, start), rowList...)
+	if len(payload) > maxPayloadSize {
+		return "", ErrTooLarge
+	}
+	return r.encrypt(payload)
+}
+
+// openBookmark returns the token that sealed, a bookmark, starts with. What follows the start in an earlier format is only a
+// hint, and is ignored: the page is merged from the start, and its reply has a new bookmark.
 func (r *KeyRing) openBookmark(sealed envelope, directory *Directory) (*Token, error) {
-	startPayload, rest := cutSection(sealed.payload[1:])
-	nextSuffix, rest := cutSection(rest)
-	opened, err := decode(envelope{version: sealed.version, payload: startPayload}, directory)
+	sections, hasRowList := bytes.CutPrefix(sealed.payload, rowListPrefix)
+	if !hasRowList {
+		sections = sealed.payload[1:]
+	}
+	start, rowList := cutSection(sections)
+	opened, err := decode(envelope{version: sealed.version, payload: start}, directory)
+	if err != nil || !hasRowList || sealed.version != formatVersion {
+		return opened, err
+	}
+	startText, err := r.encrypt(start)
 	if err != nil {
 		return nil, err
 	}
-	var sharedCount int64
-	bookmark, reader := &Bookmark{}, bitstream.NewReader(rest)
-	codeBookmark(&bitstream.Codec{Reader: reader}, bookmark, &sharedCount)
-	isUnknown := func(row BookmarkRow) bool { return row.SourceIndex >= len(opened.Plan.Sources) }
-	if reader.Err() != nil || sharedCount > int64(len(startPayload)) || slices.ContainsFunc(bookmark.Rows, isUnknown) {
-		return nil, errMalformed
-	}
-	if bookmark.StartText, err = r.encrypt(startPayload); err != nil {
-		return nil, err
-	}
-	bookmark.NextText, err = r.encrypt(slices.Concat(startPayload[:sharedCount], nextSuffix))
-	opened.Bookmark = bookmark
+	text, err := r.encrypt(sealed.payload)
+	opened.Bookmark = &Bookmark{Text: text, StartText: startText, Start: start, RowList: rowList}
 	return opened, err
-}
-
-// codeBookmark writes or reads the rows of bookmark, and the number of bytes with which both of its payloads start.
-func codeBookmark(bits *bitstream.Codec, bookmark *Bookmark, sharedCount *int64) {
-	codec, rowCount := position.Codec{Codec: bits}, int64(len(bookmark.Rows))
-	codec.CodeCount(sharedCount, maxPayloadSize)
-	bitstream.CodeBits(bits, &bookmark.Digest, 64)
-	if codec.CodeCount(&rowCount, api.MaxPageSize); bits.Reader != nil {
-		bookmark.Rows = make([]BookmarkRow, rowCount)
-	}
-	var sourceIndex int64
-	for index := range bookmark.Rows {
-		row := &bookmark.Rows[index]
-		if codec.CodeFlag(int64(row.SourceIndex) != sourceIndex) {
-			sourceIndex = int64(row.SourceIndex)
-			codec.CodeCount(&sourceIndex, maxPayloadWidth)
-		}
-		row.SourceIndex = int(sourceIndex)
-		codec.CodeKey(&row.Key)
-		bitstream.CodeBits(bits, &row.IDHash, 8)
-	}
 }

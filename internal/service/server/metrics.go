@@ -18,6 +18,7 @@ type metrics struct {
 	durations      *prometheus.HistogramVec
 	activeRequests prometheus.Gauge
 	pages          *prometheus.CounterVec
+	rowLists       *prometheus.CounterVec
 	rows           prometheus.Counter
 }
 
@@ -37,6 +38,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		pages: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedsearch_pages_total", Help: "Pages and export batches that were served, by stop reason and completeness.",
 		}, []string{"stop_reason", "complete"}),
+		rowLists: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "fedsearch_row_lists_total", Help: "Pages, by what became of the row list that lets a bookmark reopen without a merge.",
+		}, []string{"result"}),
 		rows: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedsearch_rows_delivered_total", Help: "Rows that were sent to clients.",
 		}),
@@ -56,4 +60,7 @@ func (m *metrics) recordRequest(x *exchange, duration time.Duration) {
 func (m *metrics) recordPage(page *engine.Page) {
 	m.pages.WithLabelValues(string(page.StopReason), strconv.FormatBool(page.Complete)).Inc()
 	m.rows.Add(float64(len(page.Rows)))
+	if page.RowListResult != "" {
+		m.rowLists.WithLabelValues(string(page.RowListResult)).Inc()
+	}
 }

@@ -1,0 +1,182 @@
+package bookmark
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
+)
+
+// readOverheadBytes is a goroutine's stack and the state of its request.
+const readOverheadBytes = 12 << 10
+
+// ErrMismatch means that the sources do not return the rows of a list.
+var ErrMismatch = errors.New("the rows differ from those that the bookmark lists")
+
+// Fetcher fetches the rows of one list.
+type Fetcher struct {
+	SourceNames []string
+	// OpenSource and OpenStreams are called from the goroutine of Fetch. The streams start at List.StreamStart.
+	OpenSource  func(index int) Source
+	OpenStreams func(ctx context.Context) merge.Reader
+	// Lease holds the rows that are selected by locators or keys. The caller admits List.EstimateBytes, and releases it.
+	Lease *limiter.Lease
+}
+
+// pendingRead is a read of selected rows. matches is valid once done is closed.
+type pendingRead struct {
+	sourceIndex int
+	done        chan struct{}
+	matches     []*position.Match
+}
+
+// EstimateBytes returns the memory that fetching the selected rows takes.
+func (l *List) EstimateBytes() int64 {
+	byteCount := 0
+	for index := range l.sources {
+		if reads := &l.sources[index]; reads.isSelected() {
+			byteCount += max(len(reads.keyReads), 1)*readOverheadBytes + reads.countSelectedMatches()*(l.meanRowBytes+scan.MatchOverheadBytes)
+		}
+	}
+	return int64(byteCount)
+}
+
+// Fetch sends all reads of list at once, and returns its rows. Its error is a *merge.SourceError if a source was too slow for a
+// request that a merge would send too, so that the caller need not wait for that source again.
+func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pending := f.startReads(ctx, cancel, list)
+	matchesBySource, err := f.readStreams(ctx, list)
+	if err != nil {
+		cancel(err)
+	}
+	for _, read := range pending {
+		profile.GetPage(ctx).RecordBlocked(f.SourceNames[read.sourceIndex], func() { <-read.done })
+		matchesBySource[read.sourceIndex] = append(matchesBySource[read.sourceIndex], read.matches...)
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	rows := slices.Clone(list.rows)
+	for index := range rows {
+		matches := &matchesBySource[rows[index].SourceIndex]
+		rows[index].Match = (*matches)[0]
+		*matches = (*matches)[1:]
+	}
+	if hashRows(rows) != list.digest {
+		return nil, ErrMismatch
+	}
+	return rows, nil
+}
+
+// startReads starts the reads of the selected rows, in the order of each source's rows. A read that fails calls cancel.
+func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc, list *List) (pending []*pendingRead) {
+	memory := &memoryAccount{lease: f.Lease}
+	memory.freeBytes.Store(f.Lease.GetSize())
+	for index := range list.sources {
+		reads := &list.sources[index]
+		if !reads.isSelected() {
+			continue
+		}
+		fetcher := &sourceFetcher{Source: f.OpenSource(index), memory: memory, meanRowBytes: list.meanRowBytes}
+		sourceContext := profile.WithSource(ctx, f.SourceNames[index])
+		start := func(fetch func() ([]*position.Match, error)) {
+			read := &pendingRead{sourceIndex: index, done: make(chan struct{})}
+			pending = append(pending, read)
+			go func() {
+				defer close(read.done)
+				var err error
+				read.matches, err = fetch()
+				if err != nil {
+					cancel(err)
+				}
+			}()
+		}
+		switch {
+		case reads.locators == nil:
+		case fetcher.Definition.Capabilities.HasLocators:
+			start(func() ([]*position.Match, error) { return fetcher.fetchLocators(sourceContext, reads.locators) })
+		default: // The source was reconfigured.
+			cancel(ErrMismatch)
+		}
+		for _, read := range reads.keyReads {
+			start(func() ([]*position.Match, error) {
+				matches, err := fetcher.fetchKeys(sourceContext, &read)
+				if len(read.ranges) == 1 {
+					err = attributeDelay(index, err)
+				}
+				return matches, err
+			})
+		}
+	}
+	return pending
+}
+
+// attributeDelay returns err as a *merge.SourceError of the source at index if it is a failure that took a timeout.
+func attributeDelay(index int, err error) error {
+	if failure, ok := errors.AsType[*source.Error](err); ok && (failure.Code == api.SourceTimeout || failure.Code == api.SourceRateLimited) {
+		return &merge.SourceError{SourceIndex: index, Err: failure}
+	}
+	return err
+}
+
+// readStreams returns, for each source, the rows of list that come from its stream. The result is never nil.
+func (f *Fetcher) readStreams(ctx context.Context, list *List) ([][]*position.Match, error) {
+	matchesBySource := make([][]*position.Match, len(list.sources))
+	var indexes []int
+	for index := range list.sources {
+		if list.sources[index].usesStream() {
+			indexes = append(indexes, index)
+		}
+	}
+	if indexes == nil {
+		return matchesBySource, nil
+	}
+	streams := f.OpenStreams(ctx)
+	for _, index := range indexes {
+		rowCount := int64(list.sources[index].streamRowCount)
+		streams.Request(index, position.Demand{MinRows: rowCount, MaxRows: rowCount, ConsumedRows: rowCount})
+	}
+	for _, index := range indexes {
+		var err error
+		matchesBySource[index], err = readStream(streams, index, &list.sources[index])
+		if err != nil {
+			return matchesBySource, attributeDelay(index, err)
+		}
+	}
+	return matchesBySource, nil
+}
+
+// readStream gives up on a stream that takes many more replies than it did, as after its cursor expired. Only the merge can
+// spread such a search over several pages.
+func readStream(streams merge.Reader, index int, reads *sourceReads) ([]*position.Match, error) {
+	var matches []*position.Match
+	matchCount := reads.streamMatchCount
+	for range reads.streamBatchCount + spareReplyCount {
+		batch, err := streams.Next(index)
+		if err != nil {
+			return nil, err
+		}
+		if batch == nil {
+			break
+		}
+		for matchIndex := range batch.Matches {
+			matches = append(matches, &batch.Matches[matchIndex])
+		}
+		if reads.hasEnded && len(matches) > matchCount {
+			break
+		}
+		if len(matches) >= matchCount && (!reads.hasEnded || isLastBatch(batch)) {
+			return matches[:matchCount], nil
+		}
+	}
+	return nil, ErrMismatch
+}

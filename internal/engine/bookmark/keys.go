@@ -1,0 +1,182 @@
+package bookmark
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// maxRangeCount bounds the operands of the OR in one request.
+	maxRangeCount = 64
+	// maxShortRunLength is the longest run of ties whose remaining rows a reply may hold although the page does not need them.
+	maxShortRunLength = 8
+	// inexactRowFactor bounds the rows that a source with an inexact range may send for each row inside the range.
+	inexactRowFactor = 4
+	// spareReplyCount is the number of short or empty replies that a read tolerates.
+	spareReplyCount = 4
+)
+
+// keyRange holds the keys from first to last, inclusive.
+type keyRange struct{ first, last position.Key }
+
+// keyRead selects the rows of a seekable stream that lie in ranges. Of those, the page needs the matchCount matches among the
+// rowCount rows that follow the first skipCount, which are ties of the first match.
+type keyRead struct {
+	ranges                          []keyRange
+	skipCount, rowCount, matchCount int
+	// endsInLongRun is true if many ties may follow the last match.
+	endsInLongRun bool
+}
+
+// planKeyReads returns reads of one reply each, as far as ties allow, that hold matches. It returns nil if the source cannot
+// select them, or only with more than maxReadCount reads or maxRoundTripCount consecutive replies.
+func planKeyReads(definition *scan.Definition, matches []streamMatch, maxReadCount, maxRoundTripCount int) (reads []keyRead) {
+	lacksKey := func(match streamMatch) bool { return match.run == nil || !match.run.key.HasValue() }
+	if definition.Class != position.Seekable || !definition.PushesRangeEnd || slices.ContainsFunc(matches, lacksKey) {
+		return nil
+	}
+	for index, match := range matches {
+		isAdded := index > 0 && reads[len(reads)-1].tryAdd(definition, matches[index-1], matches[index:])
+		if !isAdded {
+			reads = append(reads, keyRead{ranges: []keyRange{{match.run.key, match.run.key}}, skipCount: match.index - match.run.start, rowCount: 1, matchCount: 1})
+		}
+		read := &reads[len(reads)-1]
+		read.endsInLongRun = match.run.end-match.run.start > maxShortRunLength
+		if len(reads) > maxReadCount || read.countTransferredRows(definition) > maxRoundTripCount*definition.Capabilities.MaxPageSize {
+			return nil
+		}
+	}
+	return reads
+}
+
+// tryAdd extends the read, which ends with previous, by the first of following, and reports whether it could.
+func (r *keyRead) tryAdd(definition *scan.Definition, previous streamMatch, following []streamMatch) bool {
+	match := following[0]
+	gapRowCount := 0
+	if match.run != previous.run {
+		gapRowCount = max(match.run.start-previous.run.end, 0)
+	}
+	// Without offsets, a read cannot start inside a run, so the matches of a run stay together.
+	last := match
+	if !canAddress(definition) {
+		for index := 1; index < len(following) && following[index].run == match.run && match.run != previous.run; index++ {
+			last = following[index]
+		}
+	}
+	switch isFull := r.countTransferredRows(definition)+last.index-previous.index-gapRowCount > definition.Capabilities.MaxPageSize; {
+	case isFull && (match.run != previous.run || canAddress(definition)):
+		return false
+	case gapRowCount == 0:
+		r.ranges[len(r.ranges)-1].last = match.run.key
+	case definition.Capabilities.ConjunctionsOnly || len(r.ranges) == maxRangeCount:
+		return false
+	default:
+		r.ranges = append(r.ranges, keyRange{match.run.key, match.run.key})
+	}
+	r.rowCount += match.index - previous.index - gapRowCount
+	r.matchCount++
+	return true
+}
+
+func canAddress(definition *scan.Definition) bool {
+	return definition.IsAddressable() && definition.RangePushdown == query.PushdownExact
+}
+
+// findStart returns the cursor of the first request, and the number of rows before it.
+func (r *keyRead) findStart(definition *scan.Definition) (cursor source.Cursor, rowCount int) {
+	unit := 1
+	if definition.CursorType == source.CursorPageNumber {
+		unit = definition.Capabilities.MaxPageSize
+	}
+	if !canAddress(definition) || r.skipCount < unit {
+		return source.Cursor{}, 0
+	}
+	return source.NewCursor(strconv.Itoa(r.skipCount / unit)), r.skipCount - r.skipCount%unit
+}
+
+// countTransferredRows returns the number of rows that the source sends up to the last match.
+func (r *keyRead) countTransferredRows(definition *scan.Definition) int {
+	_, startIndex := r.findStart(definition)
+	return r.skipCount - startIndex + r.rowCount
+}
+
+// buildFilter returns the pushed filter with as much of the ranges as the source applies.
+func (r *keyRead) buildFilter(definition *scan.Definition, keyType query.FieldType) query.Filter {
+	buildRange := func(first, last position.Key) query.Filter {
+		lower, hasLower := scan.BuildBound(definition.Ordering, keyType, first, false)
+		upper, hasUpper := scan.BuildBound(definition.Ordering, keyType, last, false)
+		if !hasLower || !hasUpper {
+			return query.Filter{Kind: query.KindTrue}
+		}
+		upper.Operator = query.OpLessOrEqual
+		if definition.Ordering.IsDescending {
+			upper.Operator = query.OpGreaterOrEqual
+		}
+		return query.And(query.Filter{Kind: query.KindPredicate, Predicate: lower}, query.Filter{Kind: query.KindPredicate, Predicate: upper})
+	}
+	// The outer range keeps a source that plans a disjunction badly from reading more than the scan did.
+	selection := buildRange(r.ranges[0].first, r.ranges[len(r.ranges)-1].last)
+	if len(r.ranges) > 1 {
+		anyRange := query.Filter{Kind: query.KindOr}
+		for _, selected := range r.ranges {
+			anyRange.Children = append(anyRange.Children, buildRange(selected.first, selected.last))
+		}
+		selection = query.And(selection, anyRange)
+	}
+	pushed, _ := plan.SplitFilter(selection, definition.Capabilities.Schema, definition.Connector)
+	return query.And(definition.Pushed, pushed)
+}
+
+func (r *keyRead) containsKey(key position.Key) bool {
+	index, _ := slices.BinarySearchFunc(r.ranges, key, func(selected keyRange, key position.Key) int { return selected.last.Compare(key) })
+	return index < len(r.ranges) && r.ranges[index].first.Compare(key) <= 0
+}
+
+// fetchKeys returns the matches of read. It follows the cursor after a short reply.
+func (s *sourceFetcher) fetchKeys(ctx context.Context, read *keyRead) ([]*position.Match, error) {
+	definition, maxLimit := s.Definition, s.Definition.Capabilities.MaxPageSize
+	keyField, _ := definition.Capabilities.Schema.Find(definition.Ordering.Field)
+	isInRange := func(row *source.Row) bool {
+		return definition.RangePushdown == query.PushdownExact || read.containsKey(scan.ReadKey(&row.Record, definition.Ordering, keyField.Type))
+	}
+	rowCount := read.countTransferredRows(definition)
+	cursor, index := read.findStart(definition)
+	// Where the ranges bound the reply, the limit need not. A source that cuts its replies to a part of the limit then still
+	// sends all the rows.
+	request := source.PageRequest{Filter: read.buildFilter(definition, keyField.Type), Cursor: cursor, Limit: maxLimit}
+	switch {
+	case definition.Capabilities.FixedPageSize:
+	case definition.RangePushdown != query.PushdownExact:
+		request.Limit = min(inexactRowFactor*(rowCount+2), maxLimit)
+	case read.endsInLongRun:
+		request.Limit = min(maxDenseRowsPerMatch*rowCount, maxLimit)
+	}
+	matches := make([]*position.Match, 0, read.matchCount)
+	for range 1 + rowCount/request.Limit + spareReplyCount {
+		received, err := s.fetchReply(ctx, request, rowCount, isInRange)
+		if err != nil {
+			return nil, err
+		}
+		for _, match := range received.rows {
+			if match != nil && index >= read.skipCount {
+				matches = append(matches, match)
+			}
+			index++
+		}
+		if len(matches) >= read.matchCount {
+			return matches[:read.matchCount], nil
+		}
+		if !received.next.Valid {
+			break
+		}
+		request.Cursor = received.next
+	}
+	return nil, ErrMismatch
+}

@@ -1,0 +1,64 @@
+// Package bookmark lists the rows of a page in its page_token, and fetches them again without a merge.
+//
+// The next page needs a forecast of how far to read each source. A page that was shown does not: its list says which reads
+// return exactly its rows, and all of them are sent at once.
+//
+// Invariant: a list is only a hint. Fetch returns the rows that the list's digest covers, or an error, after which the caller
+// discards the whole list and merges the page from the start that the token also holds.
+package bookmark
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
+)
+
+// List is all that the reply for a page holds besides the content of its rows, and the way to that content.
+type List struct {
+	StopReason       api.StopReason
+	NoPreviousReason api.NoPreviousReason
+	// UnverifiedIndexes holds the indexes of the page's unverified_sources.
+	UnverifiedIndexes []int
+	// End is the state after the page. HasEndToken is true if the reply holds its token.
+	End         token.Payload
+	HasEndToken bool
+	// Reverse is the token of the opposite direction, if the reply holds one.
+	Reverse Patch
+	// StreamStart is the state from which the streams are read, or nil if that is the start of the page.
+	StreamStart token.Payload
+
+	// rows lacks the matches.
+	rows []merge.Row
+	// sources is parallel to the sources of the plan.
+	sources      []sourceReads
+	digest       uint64
+	meanRowBytes int
+}
+
+// sourceReads says how the matchCount rows of one source are fetched. The first streamMatchCount come from its stream, and the
+// others are selected by locators or by keys.
+type sourceReads struct {
+	matchCount, streamMatchCount int
+	locators                     []string
+	keyReads                     []keyRead
+	// hasEnded is true if the source ended on the page. Its stream is then read to the end, so that rows that arrived are noticed.
+	hasEnded bool
+	// streamRowCount is the demand on the stream, and streamBatchCount the number of batches that the page needed of it.
+	streamRowCount, streamBatchCount int
+}
+
+func (s *sourceReads) countSelectedMatches() int { return s.matchCount - s.streamMatchCount }
+
+func (s *sourceReads) isSelected() bool { return s.countSelectedMatches() > 0 }
+
+func (s *sourceReads) usesStream() bool { return s.hasEnded || s.streamMatchCount > 0 }
+
+func hashRows(rows []merge.Row) (digest uint64) {
+	for _, row := range rows {
+		// A seed makes xxh3 derive a new secret for each long input, so the fields are hashed without one.
+		digest = xxh3.HashStringSeed(row.ID, digest^xxh3.Hash(row.Fields))
+	}
+	return digest
+}

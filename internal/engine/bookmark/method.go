@@ -1,0 +1,146 @@
+package bookmark
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+// arrivalRowCount is the number of rows that are read after the former end of a source. If more have arrived, or one of them
+// matches, the page is merged again.
+const arrivalRowCount = 16
+
+// maxReadsPerBatch bounds the reads of keys for each reply that the merge took. Runs of ties can leave a read half empty.
+const maxReadsPerBatch = 2
+
+// selectMethod chooses how to fetch the first matchCount matches of batches. It reports whether the stream has to start after the
+// last row of batches.
+func (s *sourceReads) selectMethod(definition *scan.Definition, batches []*position.Batch, scope Scope) (skipsToEnd bool) {
+	matches := listMatches(batches, s.matchCount)
+	neededRowCount := countRows(batches)
+	s.streamRowCount = neededRowCount + arrivalRowCount
+	if !s.hasEnded {
+		last := matches[len(matches)-1]
+		batches = batches[:last.batchIndex+1]
+		neededRowCount = last.index + 1
+		s.streamRowCount = neededRowCount
+	}
+	s.streamMatchCount = s.matchCount
+	s.streamBatchCount = len(batches)
+
+	maxDenseRowCount := maxDenseRowsPerMatch * s.matchCount
+	if definition.Capabilities.ProgressMarkers { // Each marker stands for many rows.
+		maxDenseRowCount = s.matchCount
+	}
+	isSparse := neededRowCount > maxDenseRowCount
+	hasLocators := s.matchCount > 0 && !slices.ContainsFunc(matches, func(match streamMatch) bool { return !canStoreLocator(match.locator) })
+	switch {
+	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse: // The reply that shows the end holds the rows too.
+		return false
+	case scope == ScopeNone || scope == ScopeSparse && !isSparse:
+		return false
+	case hasLocators:
+		for _, match := range matches {
+			s.locators = append(s.locators, match.locator)
+		}
+		s.streamMatchCount = 0
+	case definition.RangePushdown == query.PushdownExact || isSparse && !hasLooseRange(batches[len(batches)-1]):
+		s.selectKeys(definition, batches, matches)
+	}
+	if s.streamMatchCount > 0 {
+		return false
+	}
+	s.streamRowCount = arrivalRowCount
+	s.streamBatchCount = 1
+	return s.hasEnded
+}
+
+// selectKeys replaces the stream by reads of keys, unless those take more requests or round trips.
+func (s *sourceReads) selectKeys(definition *scan.Definition, batches []*position.Batch, matches []streamMatch) {
+	roundTripCount := 1
+	for _, batch := range batches[1:] {
+		if !batch.IsPipelined {
+			roundTripCount++
+		}
+	}
+	// Deep in a run of ties, only the cursor of the position reaches the rest of that run at once.
+	tieCount := 0
+	for tieCount < len(matches) && matches[tieCount].run != nil && matches[tieCount].run.start < 0 {
+		tieCount++
+	}
+	if s.hasEnded || planKeyReads(definition, matches[:tieCount], len(batches)+1, 1) != nil {
+		tieCount = 0
+	}
+	s.keyReads = planKeyReads(definition, matches[tieCount:], maxReadsPerBatch*len(batches)+1, roundTripCount)
+	if s.keyReads == nil {
+		return
+	}
+	s.streamMatchCount = tieCount
+	if tieCount > 0 {
+		s.streamRowCount = matches[tieCount-1].index + 1
+	}
+}
+
+func countRows(batches []*position.Batch) (rowCount int) {
+	for _, batch := range batches {
+		rowCount += batch.CountRows()
+	}
+	return rowCount
+}
+
+// streamMatch is a match with its position in a stream. Indexes count rows from the first that the page read.
+type streamMatch struct {
+	index, batchIndex int
+	locator           string
+	// run is nil in a stream without keys.
+	run *tieRun
+}
+
+// tieRun is the rows from start up to end, which share key. It may continue after the last row that the page read.
+type tieRun struct {
+	key        position.Key
+	start, end int
+}
+
+// listMatches returns the first matchCount matches of batches.
+func listMatches(batches []*position.Batch, matchCount int) []streamMatch {
+	matches := make([]streamMatch, 0, matchCount)
+	var run *tieRun
+	batchStart := 0
+	for batchIndex, batch := range batches {
+		if run != nil && run.end == batchStart {
+			run.extend(batch.Keys, batchStart)
+		}
+		for _, match := range batch.Matches[:min(len(batch.Matches), matchCount-len(matches))] {
+			index := batchStart + match.Index
+			if batch.Keys != nil && (run == nil || index >= run.end) {
+				run = findRun(batch, match.Index, batchStart)
+			}
+			matches = append(matches, streamMatch{index: index, batchIndex: batchIndex, locator: match.Locator, run: run})
+		}
+		batchStart += batch.CountRows()
+	}
+	return matches
+}
+
+// findRun returns the run of the row at offset in batch, whose first row has the index batchStart.
+func findRun(batch *position.Batch, offset, batchStart int) *tieRun {
+	run := &tieRun{key: batch.Keys[offset], end: batchStart + offset}
+	run.extend(batch.Keys, batchStart)
+	for offset > 0 && batch.Keys[offset-1] == run.key {
+		offset--
+	}
+	run.start = batchStart + offset
+	if offset == 0 {
+		run.start -= countEarlierTies(batch)
+	}
+	return run
+}
+
+func (r *tieRun) extend(keys []position.Key, batchStart int) {
+	for r.end-batchStart < len(keys) && keys[r.end-batchStart] == r.key {
+		r.end++
+	}
+}

@@ -1,0 +1,114 @@
+package bookmark
+
+import (
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
+)
+
+// maxDenseRowsPerMatch is the number of rows for each match up to which reading all of them counts as cheap.
+const maxDenseRowsPerMatch = 2
+
+// Scope says which sources a list selects rows of. The others are read from their positions, which takes no space in the list.
+type Scope int
+
+// The scopes, in descending order of size.
+const (
+	ScopeAll Scope = iota
+	// ScopeSparse covers the sources in which most rows that the page read do not match.
+	ScopeSparse
+	ScopeNone
+)
+
+// Recorder is a merge.Reader that observes the reads of one page.
+type Recorder struct {
+	merge.Reader
+	sources []recordedSource
+	// hasLateDemand is true if the merge asked for rows after it had seen a reply.
+	hasReply, hasLateDemand bool
+}
+
+type recordedSource struct {
+	// demandedRowCount is that of the first demand.
+	demandedRowCount int
+	batches          []*position.Batch
+}
+
+// NewRecorder returns a Recorder of reader, which serves sourceCount sources.
+func NewRecorder(reader merge.Reader, sourceCount int) *Recorder {
+	return &Recorder{Reader: reader, sources: make([]recordedSource, sourceCount)}
+}
+
+// Request implements merge.Reader.
+func (r *Recorder) Request(index int, demand position.Demand) {
+	r.hasLateDemand = r.hasReply
+	if recorded := &r.sources[index]; recorded.demandedRowCount == 0 {
+		recorded.demandedRowCount = int(demand.MinRows)
+	}
+	r.Reader.Request(index, demand)
+}
+
+// Next implements merge.Reader.
+func (r *Recorder) Next(index int) (*position.Batch, error) {
+	batch, err := r.Reader.Next(index)
+	if batch != nil {
+		r.hasReply = true
+		r.sources[index].batches = append(r.sources[index].batches, batch)
+	}
+	return batch, err
+}
+
+// WasMergeCheap reports whether merging the page of rowCount rows again is as good as a list: it took one reply of each source,
+// all asked for at once, and few spare rows. One reply of a source with locators may take many round trips, so it never is.
+// The result depends only on what the merge consumed, so it is the same on every node.
+func (r *Recorder) WasMergeCheap(rowCount int, hasLocators func(index int) bool) bool {
+	readRowCount := 0
+	for index, recorded := range r.sources {
+		readRowCount += recorded.demandedRowCount
+		if len(recorded.batches) == 0 {
+			continue
+		}
+		if len(recorded.batches) > 1 || hasLocators(index) {
+			return false
+		}
+		batch := recorded.batches[0]
+		readRowCount += countEarlierTies(batch) + max(batch.CountRows()-recorded.demandedRowCount, 0)
+	}
+	return !r.hasLateDemand && readRowCount <= maxDenseRowsPerMatch*max(rowCount, api.DefaultPageSize)
+}
+
+// BuildList returns the rows of page, which was merged from start, and the reads that fetch them. The caller adds the rest.
+func (r *Recorder) BuildList(start *token.Token, page *merge.Page, scope Scope, define func(index int) *scan.Definition) (*List, error) {
+	list := &List{rows: page.Rows, digest: hashRows(page.Rows), sources: make([]sourceReads, len(r.sources))}
+	byteCount := 0
+	for _, row := range page.Rows {
+		list.sources[row.SourceIndex].matchCount++
+		byteCount += len(row.ID) + len(row.Fields)
+	}
+	list.meanRowBytes = byteCount / max(len(page.Rows), 1)
+
+	streamStart := start.State
+	for index := range list.sources {
+		reads, batches := &list.sources[index], r.sources[index].batches
+		reads.hasEnded = start.State.Sources[index].HasRemainingRows() && !page.Next.Sources[index].HasRemainingRows()
+		if !reads.hasEnded && reads.matchCount == 0 {
+			continue
+		}
+		skipsToEnd := reads.selectMethod(define(index), r.sources[index].batches, scope)
+		if !skipsToEnd {
+			continue
+		}
+		if streamStart == start.State {
+			streamStart = start.State.Clone()
+		}
+		streamStart.Sources[index].Position = getOpenEnd(batches[len(batches)-1])
+	}
+	if streamStart == start.State {
+		return list, nil
+	}
+	var err error
+	list.StreamStart, err = start.Encode(streamStart)
+	return list, err
+}

@@ -1,0 +1,143 @@
+package bookmark
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
+)
+
+// Source is a source whose rows are selected by locators or keys.
+type Source struct {
+	Definition *scan.Definition
+	Policy     *policy.Policy
+	Call       policy.Call
+}
+
+// sourceFetcher sends the requests of one Source. It is safe for concurrent use.
+type sourceFetcher struct {
+	Source
+	memory       *memoryAccount
+	meanRowBytes int
+}
+
+// reply holds the selected rows of one request, with nil for a row that does not match.
+type reply struct {
+	rows []*position.Match
+	next source.Cursor
+}
+
+// fetchLocators returns the row of each locator.
+func (s *sourceFetcher) fetchLocators(ctx context.Context, locators []string) ([]*position.Match, error) {
+	request := source.PageRequest{Filter: s.Definition.Pushed, Locators: slices.Clip(locators), Limit: len(locators)}
+	received, err := s.fetchReply(ctx, request, len(locators), func(*source.Row) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	matchesByLocator := make(map[string]*position.Match, len(locators))
+	for _, match := range received.rows {
+		if match != nil {
+			matchesByLocator[match.Locator] = match
+		}
+	}
+	matches := make([]*position.Match, len(locators))
+	for index, locator := range locators {
+		matches[index] = matchesByLocator[locator]
+		if matches[index] == nil {
+			return nil, ErrMismatch
+		}
+	}
+	return matches, nil
+}
+
+// fetchReply sends request, which is expected to return rowCount rows, under the source's policy.
+func (s *sourceFetcher) fetchReply(ctx context.Context, request source.PageRequest, rowCount int, isSelected func(*source.Row) bool) (*reply, error) {
+	request.Order = s.Definition.Order
+	request.Residual = s.Definition.Residual
+	request.KeepsSourceOrder = s.Definition.KeepsSourceOrder
+	call := s.Call
+	call.ExpectedBytes = rowCount * s.meanRowBytes
+	return policy.Execute(ctx, s.Policy, call, func(ctx context.Context) (*reply, error) { return s.collectReply(ctx, request, isSelected) })
+}
+
+// collectReply runs one attempt. It need not validate the rows, since the digest of the list covers them.
+func (s *sourceFetcher) collectReply(ctx context.Context, request source.PageRequest, isSelected func(*source.Row) bool) (_ *reply, err error) {
+	defer scan.RecoverPanic(&err)
+	buffers := &bufferAccount{memory: s.memory}
+	defer buffers.release()
+	request.Memory = buffers
+	collected, rowCount := &reply{}, 0
+	collected.next, err = s.Definition.Connector.FetchPage(ctx, request, func(row *source.Row) error {
+		rowCount++
+		if rowCount > request.Limit {
+			return ErrMismatch
+		}
+		if !isSelected(row) {
+			return nil
+		}
+		match, err := s.buildMatch(row)
+		collected.rows = append(collected.rows, match)
+		return err
+	})
+	profile.FromContext(ctx).AddRows(rowCount)
+	return collected, err
+}
+
+// buildMatch returns row as a scan delivers it, or nil if it does not match.
+func (s *sourceFetcher) buildMatch(row *source.Row) (*position.Match, error) {
+	matcher := s.Definition.GetMatcher()
+	if row.Excluded || matcher != nil && !row.IsMatch && !matcher.Match(&row.Record) {
+		return nil, nil
+	}
+	if len(row.JSON) > s.Definition.Capabilities.MaxRowBytes {
+		return nil, ErrMismatch
+	}
+	if err := s.memory.reserve(len(row.JSON) + scan.MatchOverheadBytes); err != nil {
+		return nil, err
+	}
+	matcher.MarkUnreadable(&row.Record)
+	return &position.Match{ID: string(row.ID), Fields: row.AppendFields(make([]byte, 0, len(row.JSON))), Locator: string(row.Locator)}, nil
+}
+
+// memoryAccount divides a lease among concurrent requests, and grows it when they need more.
+type memoryAccount struct {
+	lease     *limiter.Lease
+	freeBytes atomic.Int64
+}
+
+func (a *memoryAccount) reserve(byteCount int) error {
+	missingBytes := min(-a.freeBytes.Add(-int64(byteCount)), int64(byteCount))
+	if missingBytes <= 0 {
+		return nil
+	}
+	hasGrown := a.lease.Grow(missingBytes, true)
+	if !hasGrown {
+		a.freeBytes.Add(int64(byteCount))
+		return limiter.ErrOverloaded
+	}
+	a.freeBytes.Add(missingBytes)
+	return nil
+}
+
+// bufferAccount is the source.MemoryAccount of one attempt.
+type bufferAccount struct {
+	memory    *memoryAccount
+	usedBytes atomic.Int64
+}
+
+// Reserve implements source.MemoryAccount.
+func (a *bufferAccount) Reserve(byteCount int) error {
+	err := a.memory.reserve(byteCount)
+	if err == nil {
+		a.usedBytes.Add(int64(byteCount))
+	}
+	return err
+}
+
+func (a *bufferAccount) release() { a.memory.freeBytes.Add(a.usedBytes.Swap(0)) }

@@ -84,6 +84,11 @@ var transportFieldPattern = regexp.MustCompile(`(?i)^(content-(type|transfer-enc
 // findUnreadLines returns the values of a header that a mail client does not show, apart from transport fields. That
 // includes lines that belong to no field, which are the body if the empty line before it is missing.
 func findUnreadLines(rawHeader []byte) []byte {
+	// No mail program writes a longer header.
+	const maxHeaderBytes = 256 << 10
+	if len(rawHeader) > maxHeaderBytes {
+		return rawHeader
+	}
 	var unread []byte
 	isUnread := true
 	for line := range bytes.Lines(rawHeader) {

@@ -150,25 +150,3 @@ func decodeShortText(content []byte) string {
 	text, _ := email.DecodeCharset("", content)
 	return text
 }
-
-// readDataURLs adds the files that the attributes and style sheets of an HTML document embed.
-func (x *extraction) readDataURLs(document []byte) error {
-	for {
-		_, rest, isFound := bytes.Cut(document, []byte(";base64,"))
-		if !isFound {
-			return nil
-		}
-		end := bytes.IndexAny(rest, `"'<>);`)
-		if end < 0 {
-			end = len(rest)
-		}
-		document = rest[end:]
-		if err := x.reserve(end); err != nil {
-			return err
-		}
-		if err := x.readBase64Runs(string(rest[:end])); err != nil {
-			return err
-		}
-		x.release(end)
-	}
-}

@@ -57,6 +57,7 @@ func TestSearchesEncodedText(t *testing.T) {
 		"file.json":     `{"contentBytes":"` + strings.ReplaceAll(encodeBase64(document, `\n`), "/", `\/`) + `"}`,
 		"folded.ics":    "BEGIN:VCALENDAR\r\nATTACH;ENCODING=BASE64:" + encodeBase64(document, "\r\n ") + "\r\nEND:VCALENDAR",
 		"people.ldif":   "description:: " + encodeBase64([]byte(sentence), "") + "\ncn: Dana",
+		"chat.html":     `<script>var chat = [{"text": "The wire\ntransfer reached Z\u00fcrich"}]</script><div id=root></div>`,
 		"link.html":     `<a href="data:application/pdf;base64,` + encodeBase64(document, "") + `">file</a>`,
 	} {
 		t.Run(name, func(t *testing.T) {

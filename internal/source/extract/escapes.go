@@ -16,10 +16,7 @@ import (
 
 var (
 	// getJSONFragmentPattern matches what tells the escapes of JSON from the backslashes of a Windows path.
-	getJSONFragmentPattern = compileLazily(`\\u[[:xdigit:]]{4}|"\s*:\s*\[?\s*\\*"`)
-	// getEncodedPropertyPattern matches a quoted-printable property of vCard 2.1 or vCalendar 1.0: its name with the
-	// parameters, and its value with the soft line breaks.
-	getEncodedPropertyPattern  = compileLazily(`(?im)^([^:\r\n]*[;=]QUOTED-PRINTABLE[^:\r\n]*:)((?:.*=\r?\n)*.*)`)
+	getJSONFragmentPattern     = compileLazily(`\\u[[:xdigit:]]{4}|"\s*:\s*\[?\s*\\*"`)
 	getCharsetParameterPattern = compileLazily(`(?i);CHARSET="?([\w.-]+)`)
 )
 
@@ -79,17 +76,40 @@ func (x *extraction) decodeQuotedPrintable(encoded []byte, charset string) strin
 	return text
 }
 
-// decodeProperties decodes the quoted-printable values of a contact or a calendar, each of which has its own charset.
-func (x *extraction) decodeProperties(content []byte) []byte {
-	return getEncodedPropertyPattern().ReplaceAllFunc(content, func(property []byte) []byte {
-		name, value, _ := bytes.Cut(property, []byte(":"))
-		charset := ""
-		if found := getCharsetParameterPattern().FindSubmatch(name); found != nil {
-			charset = string(found[1])
+// decodeProperties decodes the quoted-printable values of vCard 2.1 and vCalendar 1.0, each of which has its own charset.
+func (x *extraction) decodeProperties(content []byte) ([]byte, error) {
+	// Decoding a value takes as long as parsing this many bytes.
+	const propertyBytes = 512
+	decoded := make([]byte, 0, len(content))
+	var property []byte
+	for line := range bytes.Lines(content) {
+		content = content[len(line):]
+		name, _, hasColon := bytes.Cut(line, []byte(":"))
+		if len(property) == 0 && (!hasColon || !bytes.Contains(bytes.ToUpper(name), []byte("QUOTED-PRINTABLE"))) {
+			decoded = append(decoded, line...)
+			continue
 		}
-		// An indented line of the value must not be unfolded.
-		return []byte(string(name) + ":" + strings.ReplaceAll(x.decodeQuotedPrintable(value, charset), "\n", `\n`))
-	})
+		property = append(property, line...)
+		if bytes.HasSuffix(bytes.TrimRight(line, "\r\n"), []byte("=")) && len(content) > 0 {
+			continue
+		}
+		if err := x.spend(propertyBytes); err != nil {
+			return decoded, err
+		}
+		decoded = append(decoded, x.decodeProperty(property)...)
+		property = property[:0]
+	}
+	return decoded, nil
+}
+
+func (x *extraction) decodeProperty(property []byte) string {
+	name, value, _ := bytes.Cut(bytes.TrimRight(property, "\r\n"), []byte(":"))
+	charset := ""
+	if found := getCharsetParameterPattern().FindSubmatch(name); found != nil {
+		charset = string(found[1])
+	}
+	// An indented line of the value must not be unfolded.
+	return string(name) + ":" + strings.ReplaceAll(x.decodeQuotedPrintable(value, charset), "\n", `\n`) + "\n"
 }
 
 // decodeEscapes undoes the escapes of JSON and HTML inside a line of another format, such as a log or a CSV file.

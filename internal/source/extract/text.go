@@ -141,7 +141,11 @@ func (x *extraction) readTypedText(source *email.Part) error {
 		return err
 	}
 	if source.MediaType == typeCalendar {
-		source.Body = x.decodeProperties(source.Body)
+		decoded, err := x.decodeProperties(source.Body)
+		if err := x.recordFailure(err); err != nil {
+			return err
+		}
+		source.Body = decoded
 	}
 	text, links, reasons := source.Render()
 	for _, reason := range reasons {
@@ -164,7 +168,7 @@ func (x *extraction) readTypedText(source *email.Part) error {
 		return err
 	}
 	if source.MediaType == typeHTML {
-		if err := x.readDataURLs(source.Body); err != nil {
+		if err := cmp.Or(x.readDataURLs(source.Body), x.readScriptData(source.Body)); err != nil {
 			return err
 		}
 	}

@@ -37,15 +37,20 @@ type xmlElement struct {
 type xmlAttribute struct{ name, value []byte }
 
 // readTag sets e to the current token of tokenizer.
-func (e *xmlElement) readTag(tokenizer *html.Tokenizer) {
+func (e *xmlElement) readTag(tokenizer *html.Tokenizer) error {
+	const maxAttributeCount = 10_000
 	name, hasMore := tokenizer.TagName()
 	e.name = trimXMLPrefix(name)
 	e.attributes = e.attributes[:0]
 	for hasMore {
+		if len(e.attributes) == maxAttributeCount {
+			return partError{ReasonTooLarge}
+		}
 		var value []byte
 		name, value, hasMore = tokenizer.TagAttr()
 		e.attributes = append(e.attributes, xmlAttribute{trimXMLPrefix(name), value})
 	}
+	return nil
 }
 
 // getAttribute returns "" for a missing attribute.
@@ -83,8 +88,7 @@ func (x *extraction) scanXML(reader io.Reader, handler xmlHandler) error {
 			}
 		case html.StartTagToken, html.SelfClosingTagToken:
 			tokenizer.NextIsNotRawText()
-			element.readTag(tokenizer)
-			err = handler.startElement(&element)
+			err = cmp.Or(element.readTag(tokenizer), handler.startElement(&element))
 			if err == nil && tokenType == html.SelfClosingTagToken {
 				err = handler.endElement(element.name)
 			} else {

@@ -37,8 +37,8 @@ func Convert(document string) string {
 	return text
 }
 
-// ConvertWithLinks is Convert that also returns the distinct link targets, percent-decoded, and the alternative
-// texts of images. They are separate from text, where they would interrupt a phrase.
+// ConvertWithLinks is Convert that also returns the distinct link targets, percent-decoded, the alternative
+// texts of images and the values of form fields. They are separate from text, where they would interrupt a phrase.
 func ConvertWithLinks(document string) (text string, links []string) {
 	var blocks strings.Builder
 	blocks.Grow(len(document))
@@ -86,7 +86,7 @@ func collapseSpaces(texts ...string) string {
 	return collapsed.String()
 }
 
-var linkAttributeByElement = map[atom.Atom]string{atom.A: "href", atom.Area: "href", atom.Form: "action", atom.Img: "alt"}
+var linkAttributeByElement = map[atom.Atom]string{atom.A: "href", atom.Area: "href", atom.Form: "action", atom.Img: "alt", atom.Input: "value"}
 
 // readLink returns the link of the current tag, or "".
 func readLink(tokenizer *html.Tokenizer, element atom.Atom) string {

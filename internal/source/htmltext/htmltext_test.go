@@ -22,7 +22,7 @@ func TestConvert(t *testing.T) {
 
 func TestLinksAreSeparateFromText(t *testing.T) {
 	const link = `<a class=x HREF="https://filter.example/?url=https%3A%2F%2Fbank.example&amp;n=1">`
-	text, links := ConvertWithLinks(link + "wire</a> " + link + `transfer</a><img src=a.png alt="Logo"><a name=top><a href="100%">`)
+	text, links := ConvertWithLinks(link + "wire</a> " + link + `transfer</a><img src=a.png alt="Logo"><input value=fee><a name=top><a href="100%">`)
 	assert.Equal(t, "wire transfer", text)
-	assert.Equal(t, []string{"https://filter.example/?url=https://bank.example&n=1", "Logo", "100%"}, links)
+	assert.Equal(t, []string{"https://filter.example/?url=https://bank.example&n=1", "Logo", "fee", "100%"}, links)
 }

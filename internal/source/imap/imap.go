@@ -52,6 +52,8 @@ type connector struct {
 	// refusalByLogin holds a *loginRefusal for each name whose last login was refused.
 	refusalByLogin sync.Map
 	workDivisors   workDivisors
+	// maxFileMemoryBytes is what the received attachments leave of source.Environment.MaxFileMemoryBytes.
+	maxFileMemoryBytes int
 }
 
 // Open returns the connector of a source of type imap.
@@ -61,6 +63,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if c.options, err = decodeOptions(settings); err != nil {
 		return nil, err
 	}
+	c.divideFileMemory(environment)
 	if c.endpoint, err = c.options.parseEndpoint(settings); err != nil {
 		return nil, err
 	}

@@ -38,6 +38,7 @@ func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 	r.readsText = r.readsAttachments || slices.Contains(pageRequest.Residual.ListFields(), email.FieldText)
 	r.extractor, r.workDivisor = extract.New(r.memory), c.workDivisors.getDivisor(r.queryHash)
 	r.Limit = max(1, r.Limit/r.workDivisor)
+	r.extractor.MaxFileMemoryBytes = c.maxFileMemoryBytes
 	return r
 }
 

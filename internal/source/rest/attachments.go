@@ -5,6 +5,7 @@ import (
 	"context"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,7 @@ func (d *rowDraft) listAttachments(path string, parent gjson.Result) {
 // It returns the bytes that it has left reserved in the extractor's memory.
 func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reservedBytes int, err error) {
 	results := make([]extract.Result, len(draft.attachments))
+	matchedNames := make([][]string, len(results))
 	byteCounts := make([]int, len(results))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(draft.owner.admission.PipelineDepth)
@@ -62,6 +64,7 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 			if err != nil {
 				return err
 			}
+			matchedNames[index] = r.reduceTexts(&results[index], draft.owner.capabilities.MaxRowBytes)
 			byteCount := 0
 			for _, text := range results[index].Texts {
 				byteCount += 3 * len(text.Text) // The text, its JSON and the row.
@@ -73,26 +76,40 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 		})
 	}
 	err = group.Wait()
-	var names, texts []string
 	for index, result := range results {
 		reservedBytes += byteCounts[index]
 		for _, text := range result.Texts {
-			names, texts = append(names, text.Name), append(texts, text.Text)
 			draft.appendAddedText(email.FieldAttachmentText, text.Text)
 		}
 		for _, part := range result.UnsearchableParts {
 			draft.noteUnsearchable(part)
 		}
 	}
-	for _, index := range rowfit.FindMatchingValues(email.FieldAttachmentText, texts, r.residual) {
-		draft.appendTexts(email.FieldMatchedAttachments, names[index])
-	}
+	draft.appendTexts(email.FieldMatchedAttachments, slices.Concat(matchedNames...)...)
 	return reservedBytes, err
+}
+
+// reduceTexts replaces the texts of result by what a row needs of them, so that the long ones are freed before the row
+// is complete. It returns the names of those that hold a term of the query.
+func (r *rowReader) reduceTexts(result *extract.Result, maxRowBytes int) (matchedNames []string) {
+	var texts []string
+	for _, text := range result.Texts {
+		texts = append(texts, text.Text)
+	}
+	for _, index := range rowfit.FindMatchingValues(email.FieldAttachmentText, texts, r.residual) {
+		matchedNames = append(matchedNames, result.Texts[index].Name)
+	}
+	result.Texts = nil
+	for _, text := range rowfit.ReduceTexts(email.FieldAttachmentText, texts, maxRowBytes, r.residual) {
+		result.Texts = append(result.Texts, extract.Text{Text: strings.Clone(text)})
+	}
+	return matchedNames
 }
 
 func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachment gjson.Result) (extract.Result, error) {
 	options := &draft.owner.Attachments
 	file := extract.File{Name: cmp.Or(attachment.Get(options.Name).String(), "attachment"), MediaType: attachment.Get(options.MediaType).Str}
+	maxFileBytes := int64(draft.owner.environment.LimitFileBytes(extract.MaxFileBytes, 1))
 	refuse := func(reason extract.Reason) (extract.Result, error) {
 		return extract.Result{UnsearchableParts: []string{reason.FormatPart(file.Name)}}, nil
 	}
@@ -101,7 +118,7 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 		return refuse(reasonNotDownloadable)
 	case textlessTypePattern.MatchString(file.MediaType):
 		return refuse(extract.ReasonUnsupported)
-	case attachment.Get(options.Size).Int() > extract.MaxFileBytes:
+	case attachment.Get(options.Size).Int() > maxFileBytes:
 		return refuse(extract.ReasonTooLarge)
 	}
 	// The slot is held through the extraction, and so also bounds the files in memory.
@@ -121,7 +138,7 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	download := &extract.BufferAccount{Memory: r.extractor.Memory}
 	defer download.Release()
 	file.MediaType = cmp.Or(file.MediaType, response.Header.Get("Content-Type"))
-	file.Content, err = httpsource.BufferBody(response, extract.MaxFileBytes, download)
+	file.Content, err = httpsource.BufferBody(response, maxFileBytes, download)
 	if _ = response.Body.Close(); httpsource.HasCode(err, api.SourceOverlongPage) {
 		return refuse(extract.ReasonTooLarge)
 	}

@@ -29,7 +29,8 @@ const minWarmConnectionCount = 4
 
 type connector struct {
 	*options
-	client *http.Client
+	client      *http.Client
+	environment source.Environment
 	// baseURL starts the address of every request. Replies contribute values to later requests, never addresses.
 	baseURL         *url.URL
 	placeholderUses map[string]placeholderUse
@@ -57,6 +58,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		options: loaded, placeholderUses: loaded.indexPlaceholders(), members: loaded.listMembers(), details: loaded.listDetails(),
 		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment), lastCredentialsCheck: new(atomic.Pointer[time.Time]),
 	}
+	c.environment = environment
 	if c.baseURL, err = c.ParseURL(c.URL); err != nil {
 		return nil, settings.Errorf("url", "%v", err)
 	}

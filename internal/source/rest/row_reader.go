@@ -28,8 +28,10 @@ type rowReader struct {
 
 func (c *connector) newRowReader(request source.PageRequest) *rowReader {
 	readsAttachments := email.ReadsAttachments(request.Residual)
+	extractor := extract.New(request.Memory)
+	extractor.MaxFileMemoryBytes = c.environment.MaxFileMemoryBytes
 	return &rowReader{
-		residual: request.Residual, memory: request.Memory, extractor: extract.New(request.Memory), readsAttachments: readsAttachments,
+		residual: request.Residual, memory: request.Memory, extractor: extractor, readsAttachments: readsAttachments,
 		listsAttachments: readsAttachments || slices.Contains(request.Residual.ListFields(), email.FieldAttachments),
 		slots:            semaphore.NewWeighted(int64(c.admission.PipelineDepth)),
 	}

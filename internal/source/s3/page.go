@@ -66,6 +66,7 @@ func (c *connector) newOperation(request source.PageRequest) *operation {
 		connector: c, PageRequest: request, prefix: c.selectPrefix(request.Filter), extractor: extract.New(request.Memory),
 		pushed: match.Compile(request.Filter), extractions: semaphore.NewWeighted(maxExtractionCount),
 	}
+	o.extractor.MaxFileMemoryBytes = c.environment.MaxFileMemoryBytes
 	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
 		o.possible = match.Compile(assumeContent(request.Residual, true))
 		o.certain = match.Compile(assumeContent(request.Residual, false))

@@ -89,11 +89,10 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 			names, texts = append(names, found.Name), append(texts, found.Text)
 		}
 	}
-	// The text, its JSON, and the copy that the matcher folds.
-	if err := o.extractor.Memory.Reserve(3 * textBytes); err != nil {
+	if err := o.extractor.Memory.Reserve(rowfit.EstimateMemory(textBytes)); err != nil {
 		return err
 	}
-	defer o.extractor.Memory.Release(3 * textBytes)
+	defer o.extractor.Memory.Release(rowfit.EstimateMemory(textBytes))
 	for _, index := range rowfit.FindMatchingValues(email.FieldAttachmentText, texts, o.Residual) {
 		matchedNames = append(matchedNames, names[index])
 	}

@@ -99,6 +99,7 @@ func (k accessKey) load(settings *config.Source) (loaded credentials.Credentials
 
 type connector struct {
 	options
+	environment  source.Environment
 	capabilities source.Capabilities
 	bucketURL    *url.URL
 	identity     credentials.Credentials
@@ -130,6 +131,8 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, settings.Errorf("", "%v", err)
 	}
 	c.admission = httpsource.NewAdmission(settings.Limits, pipelineDepth, environment)
+	c.environment = environment
+	c.MaxFileBytes = config.ByteSize(environment.LimitFileBytes(int(c.MaxFileBytes), 1))
 	return c, nil
 }
 

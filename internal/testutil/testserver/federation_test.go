@@ -59,6 +59,10 @@ func newFederation() *federation {
 	}
 }
 
+func (f *federation) useDefaultTimeout() {
+	f.configuration = strings.Replace(f.configuration, "source_timeout: 30s\n", "", 1)
+}
+
 // addSource replaces the name in entry.
 func (f *federation) addSource(t testing.TB, name string, server *testserver.Instance, entry string) {
 	proxy := testserver.StartProxy(t, server.Address(), link.Settings{RoundTrip: roundTrip, HandshakeRoundTrips: 1})

@@ -175,7 +175,7 @@ func checkExport(t *testing.T, path string, expectedReferences []string, origina
 // file of 3,000 words. For MinIO it is the object, which is otherwise a text of 60 words, like a message or an issue.
 func BenchmarkSearchWords(b *testing.B) {
 	f, countByName := newFederation(), map[string]int{}
-	f.configuration = strings.Replace(f.configuration, "source_timeout: 30s\n", "", 1)
+	f.useDefaultTimeout()
 	corpus := testserver.GenerateCorpus(1, 100_000)
 	for index := range corpus {
 		if index%10 == 0 {

@@ -71,6 +71,11 @@ func (g *Gitea) CreateIssue(document conformance.Document) {
 		map[string]any{"title": document.Title, "body": document.Body, "closed": document.Number%3 == 0})
 }
 
+// CreateComment adds a comment to the issue with this number.
+func (g *Gitea) CreateComment(number int, text string) {
+	g.createResource(fmt.Sprintf("/repos/reader/records/issues/%d/comments", number), map[string]any{"body": text})
+}
+
 func (g *Gitea) createResource(path string, body any) {
 	encodedBody, err := json.Marshal(body)
 	require.NoError(g.t, err)

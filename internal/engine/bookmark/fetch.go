@@ -79,8 +79,7 @@ func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 
 // startReads starts the reads of the selected rows, in the order of each source's rows. A read that fails calls cancel.
 func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc, list *List) (pending []*pendingRead) {
-	memory := &memoryAccount{lease: f.Lease}
-	memory.freeBytes.Store(f.Lease.GetSize())
+	memory := limiter.NewUsage(f.Lease, limiter.PageOverheadBytes)
 	for index := range list.sources {
 		reads := &list.sources[index]
 		if !reads.isSelected() {

@@ -23,7 +23,7 @@ type Source struct {
 // sourceFetcher sends the requests of one Source. It is safe for concurrent use.
 type sourceFetcher struct {
 	Source
-	memory       *memoryAccount
+	memory       *limiter.Usage
 	meanRowBytes int
 }
 
@@ -98,46 +98,26 @@ func (s *sourceFetcher) buildMatch(row *source.Row) (*position.Match, error) {
 	if len(row.JSON) > s.Definition.Capabilities.MaxRowBytes {
 		return nil, ErrMismatch
 	}
-	if err := s.memory.reserve(len(row.JSON) + scan.MatchOverheadBytes); err != nil {
+	if err := s.memory.Reserve(int64(len(row.JSON) + scan.MatchOverheadBytes)); err != nil {
 		return nil, err
 	}
 	matcher.MarkUnreadable(&row.Record)
 	return &position.Match{ID: string(row.ID), Fields: row.AppendFields(make([]byte, 0, len(row.JSON))), Locator: string(row.Locator)}, nil
 }
 
-// memoryAccount divides a lease among concurrent requests, and grows it when they need more.
-type memoryAccount struct {
-	lease     *limiter.Lease
-	freeBytes atomic.Int64
-}
-
-func (a *memoryAccount) reserve(byteCount int) error {
-	missingBytes := min(-a.freeBytes.Add(-int64(byteCount)), int64(byteCount))
-	if missingBytes <= 0 {
-		return nil
-	}
-	hasGrown := a.lease.Grow(missingBytes, true)
-	if !hasGrown {
-		a.freeBytes.Add(int64(byteCount))
-		return limiter.ErrOverloaded
-	}
-	a.freeBytes.Add(missingBytes)
-	return nil
-}
-
 // bufferAccount is the source.MemoryAccount of one attempt.
 type bufferAccount struct {
-	memory    *memoryAccount
+	memory    *limiter.Usage
 	usedBytes atomic.Int64
 }
 
 // Reserve implements source.MemoryAccount.
 func (a *bufferAccount) Reserve(byteCount int) error {
-	err := a.memory.reserve(byteCount)
+	err := a.memory.Reserve(int64(byteCount))
 	if err == nil {
 		a.usedBytes.Add(int64(byteCount))
 	}
 	return err
 }
 
-func (a *bufferAccount) release() { a.memory.freeBytes.Add(a.usedBytes.Swap(0)) }
+func (a *bufferAccount) release() { a.memory.Free(a.usedBytes.Swap(0)) }

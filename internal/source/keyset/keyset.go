@@ -124,3 +124,20 @@ func DecodeCursor(request source.PageRequest) (*Key, error) {
 }
 
 var errMalformedCursor = source.Errorf(api.SourceReconfigured, "the cursor is not of this source's format")
+
+// AppendLocator appends the source.Row.Locator of the row with id.
+func AppendLocator(buffer []byte, id string) []byte {
+	return AppendCursor(buffer, source.OrderSource, Key{ID: id})
+}
+
+// DecodeLocators is the inverse of AppendLocator.
+func DecodeLocators(locators []string) (ids []string, _ error) {
+	for _, locator := range locators {
+		key, err := DecodeCursor(source.PageRequest{Order: source.OrderSource, Cursor: source.NewCursor(locator)})
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, key.ID)
+	}
+	return ids, nil
+}

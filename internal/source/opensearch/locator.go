@@ -14,25 +14,24 @@ import (
 // The filter is applied here and not in the cluster, where its regular expressions would scan whole term dictionaries
 // for the sake of a few documents.
 func (c *connector) fetchLocatedRows(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) error {
-	predicates := make([]*query.Predicate, len(request.Locators))
-	for index, locator := range request.Locators {
-		key, err := keyset.DecodeCursor(source.PageRequest{Order: source.OrderSource, Cursor: source.NewCursor(locator)})
-		if err != nil {
-			return err
-		}
-		predicates[index] = &query.Predicate{Value: key.ID}
+	ids, err := keyset.DecodeLocators(request.Locators)
+	if err != nil {
+		return err
+	}
+	predicates := make([]*query.Predicate, len(ids))
+	for index, id := range ids {
+		predicates[index] = &query.Predicate{Value: id}
 	}
 	// An expired mapping can lose only matches of the filter, and the caller knows which rows to expect.
 	m := c.mapping.Load()
 	if m == nil {
-		var err error
 		if m, err = c.reloadMapping(ctx); err != nil {
 			return err
 		}
 	}
 	request.Cursor, request.Limit = source.Cursor{}, len(predicates)
 	matcher := match.Compile(request.Filter)
-	_, err := c.searchRows(ctx, m, request, m.buildIDClause(predicates), func(row *source.Row) error {
+	_, err = c.searchRows(ctx, m, request, m.buildIDClause(predicates), func(row *source.Row) error {
 		if !matcher.Match(&row.Record) {
 			return nil
 		}

@@ -206,7 +206,7 @@ func (r *hitReader) readHit() error {
 	if len(r.row.JSON) > r.connector.capabilities.MaxRowBytes {
 		return source.Errorf(api.SourceOverlongPage, "a row exceeds max_row_bytes")
 	}
-	r.row.Locator = keyset.AppendCursor(r.row.Locator[:0], source.OrderSource, key)
+	r.row.Locator = keyset.AppendLocator(r.row.Locator[:0], key.ID)
 	return r.yield(&r.row)
 }
 

@@ -24,11 +24,15 @@ type sample struct {
 // them to the planner's estimate of the rows.
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
 	return connpool.Use(ctx, c.pool, func(ctx context.Context, s *session) (api.HitCount, error) {
+		indexes, err := s.loadIndexes(ctx)
+		if err != nil {
+			return api.HitCount{}, err
+		}
 		var results [][]byte
-		err := s.execute(ctx, func(values [][]byte) error {
+		err = s.execute(ctx, func(values [][]byte) error {
 			results = append(results, append([]byte(nil), values[0]...))
 			return nil
-		}, s.table.buildCountStatements(c.indexes.Load(), filter)...)
+		}, s.table.buildCountStatements(indexes, filter)...)
 		if err != nil {
 			return api.HitCount{}, err
 		}

@@ -14,7 +14,10 @@ import (
 const minIndexedRowCount = 20_000
 
 func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source.Finding {
-	t, err := connpool.Use(ctx, c.pool, func(_ context.Context, s *session) (*table, error) { return s.table, nil })
+	t, err := connpool.Use(ctx, c.pool, func(ctx context.Context, s *session) (*table, error) {
+		_, err := s.loadIndexes(ctx)
+		return s.table, err
+	})
 	if err != nil {
 		return []source.Finding{{IsFault: true, Message: err.Error()}}
 	}

@@ -64,6 +64,14 @@ func (n planNode) isServedByIndex() bool {
 	return n.Type != "Sort" && !isFiltered && !slices.ContainsFunc(n.Children, func(child planNode) bool { return !child.isServedByIndex() })
 }
 
+// loadIndexes probes the indexes on their first use. A fetch by locators needs none, and so saves that round trip after a restart.
+func (s *session) loadIndexes(ctx context.Context) (_ *indexSet, err error) {
+	if s.connector.indexes.Load() == nil {
+		err = s.probeIndexes(ctx)
+	}
+	return s.connector.indexes.Load(), err
+}
+
 // probeIndexes has the server plan, in one round trip, a statement for each index that a page could use.
 func (s *session) probeIndexes(ctx context.Context) error {
 	t := s.table

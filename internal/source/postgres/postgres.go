@@ -27,6 +27,10 @@ var defaultPoolSize = connpool.Size{Max: 16, Warm: 4, AccountMax: 64}
 // messageOverheadBytes allows for the framing of a row and for protocol messages other than rows.
 const messageOverheadBytes = 64 << 10
 
+// statementTimeoutFactor lets a statement outlast the source's timeout, which bounds only silence: statement_timeout also covers
+// the transfer of the rows over a slow link.
+const statementTimeoutFactor = 6
+
 type options struct {
 	store.Options `yaml:",inline"`
 
@@ -61,7 +65,7 @@ type connector struct {
 
 // Open returns the connector of a source of type postgres.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
-	c := &connector{timeout: environment.Timeout}
+	c := &connector{timeout: statementTimeoutFactor * environment.Timeout}
 	if err := cmp.Or(settings.DecodeOptions(&c.options), c.options.validate(settings)); err != nil {
 		return nil, err
 	}
@@ -88,6 +92,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat); err != nil {
 		return nil, err
 	}
+	c.capabilities.HasLocators = true
 	c.accountKey = fmt.Sprintf("postgres %s %d", connectionConfig.Host, connectionConfig.Port)
 	size := defaultPoolSize
 	// A source with its own limit has been given those connections.
@@ -144,6 +149,14 @@ func (c *connector) Close() error {
 }
 
 func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	ids, err := keyset.DecodeLocators(request.Locators)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	if ids != nil {
+		request.Cursor = source.Cursor{}
+		request.Limit = len(ids)
+	}
 	after, err := keyset.DecodeCursor(request)
 	if err != nil {
 		return source.Cursor{}, err
@@ -160,8 +173,18 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		return yield(row)
 	}
 	return connpool.FetchPage(ctx, c.pool, chargeAndYield, func(ctx context.Context, s *session, emit func(*source.Row)) (source.Cursor, error) {
-		reader := rowReader{fields: s.table.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, s.table.compareIDs), emit: emit}
-		if err := s.execute(ctx, reader.readRow, s.table.buildPageStatement(c.indexes.Load(), request, after)); err != nil {
+		var selection statement
+		if ids != nil {
+			selection = s.table.buildLocatorStatement(request, slices.Clone(ids))
+		} else {
+			indexes, err := s.loadIndexes(ctx)
+			if err != nil {
+				return source.Cursor{}, err
+			}
+			selection = s.table.buildPageStatement(indexes, request, after)
+		}
+		reader := rowReader{table: s.table, fields: s.table.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, s.table.compareIDs), emit: emit}
+		if err := s.execute(ctx, reader.readRow, selection); err != nil {
 			return source.Cursor{}, err
 		}
 		return reader.page.GetNextCursor(), nil

@@ -14,6 +14,7 @@ import (
 
 // rowReader turns the result of a page statement into rows.
 type rowReader struct {
+	table   *table
 	fields  []field
 	page    *keyset.Page
 	emit    func(*source.Row)
@@ -47,6 +48,10 @@ func (r *rowReader) readRow(values [][]byte) error {
 		return source.Errorf(api.SourceInvalidResponse, "a row cannot be written as JSON: %v", err)
 	}
 	r.row.Cursor = cursor
+	r.row.Locator = r.row.Locator[:0]
+	if r.table.canLocate(key.ID) {
+		r.row.Locator = keyset.AppendLocator(r.row.Locator, key.ID)
+	}
 	r.emit(&r.row)
 	return nil
 }

@@ -49,30 +49,40 @@ type pageQuery struct {
 	// rangeOrder sorts the rows of a range, and streamOrder those of all. Ids are compared in their own collation,
 	// which is that of their index.
 	rangeOrder, streamOrder string
-	limit                   int
-	condition               splitCondition
+	// timeValue is the time by which the rows sort, or NULL in source.OrderSource.
+	timeValue string
+	limit     int
+	condition splitCondition
 }
 
-// buildPageStatement selects the rows after a key, in the columns that rowReader reads.
-func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest, after *keyset.Key) statement {
-	q := &pageQuery{table: t, limit: keyset.CountRequestedRows(request)}
-	s, id := &q.statement, "t."+t.id.quoteName()
-	sortKeys, timeKey := []string{id}, "NULL"
-	switch {
-	case request.Order != source.OrderSource:
-		timeValue := t.findField(keyset.TimeField).formatSortValue()
-		sortKeys, timeKey = []string{timeValue, id}, timeValue+"::timestamptz"
-		q.ranges = s.listTimeRanges(timeValue, id, request.Order, after)
-	case after != nil:
-		q.ranges = []string{id + " > " + s.bind(after.ID)}
-	default:
-		q.ranges = []string{id + " IS NOT NULL"}
+func (t *table) newPageQuery(request source.PageRequest) *pageQuery {
+	q := &pageQuery{table: t, limit: keyset.CountRequestedRows(request), timeValue: "NULL"}
+	sortKeys := []string{"t." + t.id.quoteName()}
+	if request.Order != source.OrderSource {
+		q.timeValue = t.findField(keyset.TimeField).formatSortValue()
+		sortKeys = slices.Insert(sortKeys, 0, q.timeValue)
 	}
 	direction, nullsDirection := " ASC", " ASC NULLS FIRST"
 	if request.Order == source.OrderNewest {
 		direction, nullsDirection = " DESC", " DESC NULLS LAST"
 	}
-	q.rangeOrder, q.streamOrder = formatOrder(sortKeys, direction), formatOrder(sortKeys, nullsDirection)
+	q.rangeOrder = formatOrder(sortKeys, direction)
+	q.streamOrder = formatOrder(sortKeys, nullsDirection)
+	return q
+}
+
+// buildPageStatement selects the rows after a key.
+func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest, after *keyset.Key) statement {
+	q := t.newPageQuery(request)
+	s, id := &q.statement, "t."+t.id.quoteName()
+	switch {
+	case request.Order != source.OrderSource:
+		q.ranges = s.listTimeRanges(q.timeValue, id, request.Order, after)
+	case after != nil:
+		q.ranges = []string{id + " > " + s.bind(after.ID)}
+	default:
+		q.ranges = []string{id + " IS NOT NULL"}
+	}
 	q.condition = t.splitFilter(s, request.Filter, indexes, indexes.hasOrder(request.Order), request.NeedsFormat1Rows())
 
 	rows, order := q.formatRows(indexes.planLookups(t, request.Filter)), q.streamOrder
@@ -82,12 +92,17 @@ func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest
 			rows, t.formatColumnList(), t.id.Table, id, q.condition.indexed, q.condition.scanned)
 		order = id + " IS NULL DESC, " + order
 	}
-	outputs := []string{id + "::text", timeKey, isMatchColumn, isLastColumn}
-	for _, field := range t.selectFields(request) {
+	return q.buildStatement(request, rows, order)
+}
+
+// buildStatement selects the first rows of the subquery rows in order, in the columns that rowReader reads.
+func (q *pageQuery) buildStatement(request source.PageRequest, rows, order string) statement {
+	outputs := []string{"t." + q.id.quoteName() + "::text", q.timeValue + "::timestamptz", isMatchColumn, isLastColumn}
+	for _, field := range q.selectFields(request) {
 		outputs = append(outputs, "CASE WHEN "+isMatchColumn+" THEN "+field.formatJSON()+" END", field.formatUnreadableValue())
 	}
-	s.text = fmt.Sprintf("SELECT %s FROM (%s) AS t ORDER BY %s LIMIT %d", strings.Join(outputs, ", "), rows, order, q.limit)
-	return *s
+	q.statement.text = fmt.Sprintf("SELECT %s FROM (%s) AS t ORDER BY %s LIMIT %d", strings.Join(outputs, ", "), rows, order, q.limit)
+	return q.statement
 }
 
 func (t *table) selectFields(request source.PageRequest) []field {

@@ -212,10 +212,14 @@ func (f fixture) testLargeTable(t *testing.T) {
 
 func explainPage(t *testing.T, c *connector, request source.PageRequest, after *keyset.Key) (blockCount int, plan string) {
 	plan, err := connpool.Use(t.Context(), c.pool, func(ctx context.Context, s *session) (string, error) {
-		statement := s.table.buildPageStatement(c.indexes.Load(), request, after)
+		indexes, err := s.loadIndexes(ctx)
+		if err != nil {
+			return "", err
+		}
+		statement := s.table.buildPageStatement(indexes, request, after)
 		statement.text = "EXPLAIN (ANALYZE, BUFFERS) " + statement.text
 		var lines strings.Builder
-		err := s.execute(ctx, func(values [][]byte) error {
+		err = s.execute(ctx, func(values [][]byte) error {
 			_, err := fmt.Fprintf(&lines, "%s\n", values[0])
 			return err
 		}, statement)

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/network"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 const closeTimeout = time.Second
@@ -56,7 +57,8 @@ func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Co
 		return nil, classifyConnectError(err)
 	}
 	s := &session{connection: connection, connector: c}
-	if err := s.Ping(ctx); err != nil {
+	s.table, err = s.describeTable(ctx)
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -106,6 +108,9 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 		}
 		batch.ExecParams(statement.text, statement.parameters, nil, nil, []int16{pgtype.BinaryFormatCode})
 	}
+	recorder, monitor := profile.FromContext(ctx), source.GetMonitor(ctx)
+	span := recorder.StartRequest()
+	defer span.End()
 	results := s.connection.ExecBatch(ctx, &batch)
 	for results.NextResult() {
 		rows := results.ResultReader()
@@ -113,6 +118,12 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 			if len(rows.Values()) == 0 {
 				continue
 			}
+			byteCount := 0
+			for _, value := range rows.Values() {
+				byteCount += len(value)
+			}
+			recorder.AddBytes(byteCount)
+			monitor.RecordBytes(byteCount)
 			if err := readRow(rows.Values()); err != nil {
 				return err
 			}

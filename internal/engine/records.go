@@ -47,7 +47,7 @@ func (b *boundSource) getRecordReader() (source.RecordReader, bool) {
 
 // FetchRecord calls emit with the row that reference names. The row is valid during the call.
 func (e *Engine) FetchRecord(ctx context.Context, caller Caller, reference api.RecordReference, emit func(*api.Row) error) error {
-	err := e.useRecordReader(ctx, caller, reference, func(lookup *recordLookup) error {
+	err := e.useRecordReader(ctx, caller, reference, limiter.Cheap, func(lookup *recordLookup) error {
 		row, err := lookup.fetchRow(ctx)
 		if err != nil {
 			return err
@@ -71,7 +71,7 @@ type recordLookup struct {
 
 // useRecordReader authorizes caller and calls use. It returns errors.ErrUnsupported if the source cannot serve the
 // request, and converts every other failure of the source to a problem.
-func (e *Engine) useRecordReader(ctx context.Context, caller Caller, reference api.RecordReference, use func(*recordLookup) error) error {
+func (e *Engine) useRecordReader(ctx context.Context, caller Caller, reference api.RecordReference, leaseClass limiter.Class, use func(*recordLookup) error) error {
 	bound := e.sourcesByName[reference.Source]
 	switch {
 	case bound == nil:
@@ -83,7 +83,7 @@ func (e *Engine) useRecordReader(ctx context.Context, caller Caller, reference a
 	if !canRead {
 		return errors.ErrUnsupported
 	}
-	lease, err := e.limiter.Admit(ctx, caller.ID, limiter.Cheap, recordLeaseBytes)
+	lease, err := e.limiter.Admit(ctx, caller.ID, leaseClass, recordLeaseBytes)
 	if err == nil {
 		defer lease.Release()
 		err = use(&recordLookup{RecordReference: reference, bound: bound, reader: reader, call: policy.Call{Caller: caller.ID}, lease: lease})

@@ -24,7 +24,8 @@ const (
 // StreamContent calls emit with the original of the row that reference names, and then closes it. Where the source
 // has no other original, that is the row as JSON. The body fails unless it is whole; emit returns such an error.
 func (e *Engine) StreamContent(ctx context.Context, caller Caller, reference api.RecordReference, emit func(*source.Content) error) error {
-	err := e.useRecordReader(ctx, caller, reference, func(lookup *recordLookup) error { return lookup.streamContent(ctx, emit) })
+	// A download holds its buffer for as long as its client takes, so it shares the bounded memory of the exports.
+	err := e.useRecordReader(ctx, caller, reference, limiter.Export, func(lookup *recordLookup) error { return lookup.streamContent(ctx, emit) })
 	if !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}

@@ -1,7 +1,11 @@
 package engine
 
 import (
+	"context"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 
@@ -30,4 +34,34 @@ func TestSourceIsDescribedThroughItsWrappers(t *testing.T) {
 
 	(&boundSource{Source: &Source{Connector: wrappedConnector{Connector: struct{ source.Connector }{}}}}).describe(&info)
 	assert.False(t, info.HasContent)
+}
+
+// largeFileSource serves an original of 100 MiB for any id.
+type largeFileSource struct {
+	*testSource
+	source.RecordReader
+}
+
+func (largeFileSource) OpenContent(context.Context, string) (*source.Content, error) {
+	return &source.Content{Body: http.NoBody, ByteCount: 100 << 20}, nil
+}
+
+func TestSlowDownloadsLeaveMemoryForSearches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := largeFileSource{testSource: newTestSource("files", 100, matchAll)}
+		node := newEngineOf(t, []*Source{newEngineSource(files.name, files, false)}, 512<<20)
+		var downloadCount atomic.Int64
+		for range 200 {
+			go func() {
+				_ = node.StreamContent(t.Context(), Caller{}, api.RecordReference{Source: files.name, ID: "10"}, func(*source.Content) error {
+					downloadCount.Add(1)
+					<-t.Context().Done()
+					return nil
+				})
+			}()
+			synctest.Wait()
+		}
+		assert.Greater(t, downloadCount.Load(), int64(40))
+		assert.Len(t, requirePage(t, node, api.SearchRequest{Query: "*"}).Rows, api.DefaultPageSize)
+	})
 }

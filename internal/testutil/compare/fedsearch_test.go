@@ -6,8 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -33,9 +31,7 @@ func startFedsearch(b *testing.B, sources *testserver.Instance, keysFormat strin
 	sourceLinks, node := startLinks(b, sources.Address()), testserver.NewInstance(b, "engine")
 	binary := *binaryPath
 	if binary == "" {
-		binary = filepath.Join(node.Directory, "fedsearch")
-		output, err := exec.CommandContext(b.Context(), "go", "build", "-o", binary, "../../../cmd/fedsearch").CombinedOutput()
-		require.NoError(b, err, "%s", output)
+		binary = testserver.BuildBinary(b)
 		keysFormat += ", ordered_by: id"
 	}
 	configuration := "token_key_file: token.keys\nauth: {mode: none}\nmemory_limit: 4GiB\nsource_timeout: 30s\nsources:\n"

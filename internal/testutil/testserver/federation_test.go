@@ -5,8 +5,6 @@ package testserver_test
 import (
 	"fmt"
 	"maps"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,13 +32,6 @@ preset: redmine
 url: http://%s
 variables: {project: records}
 credentials: {api_key: {header: X-Redmine-API-Key, key: %s}}`
-	giteaEntry = `
-name: gitea
-type: rest
-preset: gitea
-url: http://%s
-variables: {owner: reader, repository: records}
-credentials: {bearer: {token: %s}}`
 )
 
 var markerPattern = regexp.MustCompile(`doc\d{4}`)
@@ -67,17 +58,15 @@ func (f *federation) useDefaultTimeout() {
 func (f *federation) addSource(t testing.TB, name string, server *testserver.Instance, entry string) {
 	proxy := testserver.StartProxy(t, server.Address(), link.Settings{RoundTrip: roundTrip, HandshakeRoundTrips: 1})
 	f.proxyBySource[name] = proxy
-	_, entry, _ = strings.Cut(strings.ReplaceAll(strings.TrimSpace(entry), server.Address(), proxy.Addr().String()), "\n")
-	f.configuration += "- name: " + name + "\n  " + strings.ReplaceAll(entry, "\n", "\n  ") + "\n"
+	f.configuration += proxy.FormatListEntry(name, server, entry)
 }
 
 // buildFiles writes the configuration and the binary.
 func (f *federation) buildFiles(t testing.TB) {
 	files := testserver.NewInstance(t, "files")
 	files.WriteFile("token.keys", token.GenerateKey())
-	f.configPath, f.binaryPath = files.WriteFile("fedsearch.yaml", f.configuration), filepath.Join(files.Directory, "fedsearch")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", f.binaryPath, "../../../cmd/fedsearch").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	f.configPath = files.WriteFile("fedsearch.yaml", f.configuration)
+	f.binaryPath = testserver.BuildBinary(t)
 }
 
 // startFederation starts five servers with the conformance data.
@@ -89,7 +78,7 @@ func startFederation(t testing.TB) *federation {
 	f.addSource(t, "opensearch", openSearch.Instance, openSearch.LoadDocuments(t, "documents", `"amount": {"type": "double"}`))
 	redmine, gitea := testserver.StartRedmine(t, conformance.ListDocuments()), testserver.StartGitea(t, conformance.ListDocuments())
 	f.addSource(t, "redmine", redmine, fmt.Sprintf(redmineEntry, redmine.Address(), testserver.RedmineAPIKey))
-	f.addSource(t, "gitea", gitea.Instance, fmt.Sprintf(giteaEntry, gitea.Address(), gitea.Token))
+	f.addSource(t, "gitea", gitea.Instance, gitea.FormatEntry())
 	f.buildFiles(t)
 	return f
 }

@@ -65,6 +65,17 @@ func StartGitea(t testing.TB, documents []conformance.Document) *Gitea {
 	return server
 }
 
+// FormatEntry returns the source entry for the repository.
+func (g *Gitea) FormatEntry() string {
+	return fmt.Sprintf(`
+name: gitea
+type: rest
+preset: gitea
+url: http://%s
+variables: {owner: reader, repository: records}
+credentials: {bearer: {token: %s}}`, g.Address(), g.Token)
+}
+
 // CreateIssue adds document to the repository. Gitea sets the time of an issue itself.
 func (g *Gitea) CreateIssue(document conformance.Document) {
 	g.createResource("/repos/reader/records/issues",

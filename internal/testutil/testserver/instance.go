@@ -18,6 +18,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -48,6 +49,7 @@ type Instance struct {
 	credential *syscall.Credential
 	exited     chan struct{}
 	processID  int
+	stop       func()
 }
 
 // NewInstance creates an empty directory for the server called name, and removes it when the test ends.
@@ -148,8 +150,21 @@ func (i *Instance) StartServer(probe func() error, program string, arguments ...
 		_ = command.Wait() // waitUntilReady reports an early exit together with the log.
 		close(i.exited)
 	}()
-	i.t.Cleanup(func() { i.stopProcessGroup(command.Process.Pid) })
+	i.stop = sync.OnceFunc(func() { i.stopProcessGroup(command.Process.Pid) })
+	i.t.Cleanup(i.stop)
 	i.waitUntilReady(probe)
+}
+
+// StopServer stops the server, which may then be started again.
+func (i *Instance) StopServer() { i.stop() }
+
+// BuildBinary builds fedsearch where the account of a server can run it, and returns its path.
+func BuildBinary(t testing.TB) string {
+	t.Helper()
+	path := filepath.Join(NewInstance(t, "binary").Directory, "fedsearch")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "github.com/fedsearch/fedsearch/cmd/fedsearch").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
 }
 
 func (i *Instance) waitUntilReady(probe func() error) {

@@ -5,6 +5,7 @@ package testserver
 import (
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,6 +39,13 @@ func StartProxy(t testing.TB, target string, settings link.Settings) *Proxy {
 		}
 	}()
 	return proxy
+}
+
+// FormatListEntry returns entry, a source entry of server whose first line is its name, as an element of a list of sources that
+// has name and is read through p.
+func (p *Proxy) FormatListEntry(name string, server *Instance, entry string) string {
+	_, entry, _ = strings.Cut(strings.ReplaceAll(strings.TrimSpace(entry), server.Address(), p.Addr().String()), "\n")
+	return "- name: " + name + "\n  " + strings.ReplaceAll(entry, "\n", "\n  ") + "\n"
 }
 
 func (p *Proxy) forwardConnection(t testing.TB, client net.Conn, target string) {

@@ -55,7 +55,7 @@ func BenchmarkStoresAndTrackers(b *testing.B) {
 		for number := 3; number <= len(issues); number += 3 {
 			server.CreateComment(number, "Noted.")
 		}
-		benchmarkQueries(b, "issues", server.Instance, fmt.Sprintf(giteaEntry, server.Address(), server.Token), "*", rareWord)
+		benchmarkQueries(b, "issues", server.Instance, server.FormatEntry(), "*", rareWord)
 	})
 	b.Run("redmine", func(b *testing.B) {
 		server := testserver.StartRedmine(b, issues)

@@ -28,7 +28,7 @@ const (
 
 var (
 	healthy          = api.SourceHealth{Source: "mail", Status: api.HealthOK, LatencyMilliseconds: 80}
-	errWrongPassword = &source.Error{Code: api.SourceInvalidResponse, Detail: "HTTP status 401", IsAuthenticationFailure: true}
+	errWrongPassword = &source.Error{Code: api.SourceUnreachable, Detail: "login refused", IsAuthenticationFailure: true}
 )
 
 type fakeConnector struct {

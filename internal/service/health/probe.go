@@ -10,8 +10,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
-// probeCaller gives probes a turn of their own in the source's queue.
-const probeCaller = "health probe"
+// probeCall gives probes a turn of their own in the source's queue. As pages they would make every export yield.
+var probeCall = policy.Call{Caller: "health probe", Class: policy.ClassScan}
 
 var errConnectorPanic = errors.New("the connector panicked during a probe")
 
@@ -19,7 +19,7 @@ var errConnectorPanic = errors.New("the connector panicked during a probe")
 // The latency of a success excludes the time in the source's queue.
 func sendProbe(ctx context.Context, connector source.Connector, sourcePolicy *policy.Policy) (time.Duration, error) {
 	startTime := time.Now()
-	latency, err := policy.Execute(ctx, sourcePolicy, policy.Call{Caller: probeCaller}, func(ctx context.Context) (time.Duration, error) {
+	latency, err := policy.Execute(ctx, sourcePolicy, probeCall, func(ctx context.Context) (time.Duration, error) {
 		attemptStartTime := time.Now()
 		err := fetchFirstRow(ctx, connector)
 		return time.Since(attemptStartTime), err

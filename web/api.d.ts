@@ -13,6 +13,7 @@ declare namespace Api {
     allow_incomplete?: boolean;
     drop_sources?: string[];
     restart_sources?: string[];
+    profile?: boolean;
   }
 
   interface Row {
@@ -29,7 +30,37 @@ declare namespace Api {
     detail: string;
   }
 
+  interface SourceProfile {
+    source: string;
+    requests: number;
+    round_trips: number;
+    rows: number;
+    bytes: number;
+    queue_ms: number;
+    connect_ms: number;
+    wait_ms: number;
+    start_ms: number;
+    route: "direct" | "owner";
+  }
+
+  interface Profile {
+    duration_ms: number;
+    queue_ms: number;
+    cause: string;
+    slowest_source?: string;
+    sources: SourceProfile[];
+  }
+
+  interface SourceHealth {
+    source: string;
+    status: "ok" | "failing" | "unknown";
+    code: string;
+    detail?: string;
+    latency_ms: number;
+  }
+
   interface PageInfo {
+    profile?: Profile;
     page_token: string;
     next_page_token?: string;
     previous_page_token?: string;
@@ -40,6 +71,7 @@ declare namespace Api {
     complete: boolean;
     unavailable_sources: SourceFailure[];
     deferred_sources: string[];
+    notices?: SourceFailure[];
     skipped_sources?: SourceFailure[];
     unverified_sources?: string[];
     source_count?: number;
@@ -56,6 +88,7 @@ declare namespace Api {
     sources?: SourceFailure[];
     position?: number;
     retry_after_seconds?: number;
+    profile?: Profile;
   }
 
   interface ExportSummary {

@@ -27,7 +27,7 @@ auth:
   client_id: %s
   client_secret: %s
   public_url: http://%s
-  grants: {investigator: ["*"], colleague: [postgres]}
+  grants: {investigator: [imap, memos, postgres], colleague: [postgres], reviewer: [live-mail, live-table]}
 sources:
 `
 
@@ -39,19 +39,24 @@ const memoMessage = "From: Dana Weiss <dana@north.example>\r\nTo: bob@south.exam
 // scripts/test-web sets FEDSEARCH and CHROMIUM.
 func TestPageOnRealServers(t *testing.T) {
 	provider := authtest.StartProvider(t)
-	// A request to this server names the user, and the group, that the provider signs in next.
-	userSelector := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		name := strings.TrimPrefix(request.URL.Path, "/")
+	dovecot, postgres := testserver.StartDovecot(t), testserver.StartPostgres(t)
+	liveMail, liveTable := createLiveMailbox(t, dovecot.SelectUser("reviewed")), createLiveTable(t, postgres)
+	routes := http.NewServeMux()
+	routes.Handle("POST /live-mail", liveMail)
+	routes.Handle("POST /live-table", liveTable)
+	// This request names the user, and the group, that the provider signs in next.
+	routes.HandleFunc("/users/{name}", func(_ http.ResponseWriter, request *http.Request) {
+		name := request.PathValue("name")
 		provider.SignInClaims = authtest.Claims{"sub": name, "name": name, "groups": []string{name}}
-	}))
-	t.Cleanup(userSelector.Close)
+	})
+	control := httptest.NewServer(routes)
+	t.Cleanup(control.Close)
 
 	node := testserver.NewInstance(t, "engine")
 	configuration := fmt.Sprintf(nodeConfiguration, provider.URL, authtest.ClientID, authtest.ClientSecret, node.Address())
-	dovecot := testserver.StartDovecot(t)
 	memos := dovecot.CreateMailbox(t, "Memos", []string{memoMessage, memoMessage})
 	for _, entry := range []string{
-		dovecot.LoadDocuments(t), strings.Replace(memos, "name: imap", "name: memos", 1), testserver.StartPostgres(t).LoadDocuments(t),
+		dovecot.LoadDocuments(t), strings.Replace(memos, "name: imap", "name: memos", 1), postgres.LoadDocuments(t), liveMail.entry, liveTable.entry,
 	} {
 		configuration += "- " + strings.ReplaceAll(strings.TrimSpace(entry), "\n", "\n  ") + "\n"
 	}
@@ -60,7 +65,7 @@ func TestPageOnRealServers(t *testing.T) {
 		"serve", "--config", node.WriteFile("fedsearch.yaml", configuration), "--listen", node.Address())
 
 	command := exec.CommandContext(t.Context(), "npm", "run", "test:servers")
-	command.Env = append(os.Environ(), "NODE_URL=http://"+node.Address(), "USER_SELECTOR_URL="+userSelector.URL)
+	command.Env = append(os.Environ(), "NODE_URL=http://"+node.Address(), "CONTROL_URL="+control.URL)
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
 	require.NoError(t, err)

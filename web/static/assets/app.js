@@ -49,7 +49,7 @@ class App {
   });
   #walk = new WalkDescription(fetchExplanation, () => this.#handleWalkDescription());
   #scanProgress = new ScanProgress(fetchExplanation, () => this.#render());
-  #count = new SearchCount(streamLines, () => this.#renderTimeline());
+  #count = new SearchCount(streamLines, () => this.#renderCount());
   #timeline = new TimelineView({
     onGoTo: (days) => this.#goTo(days),
     onToggleCount: () => this.#count.toggle(),
@@ -67,10 +67,15 @@ class App {
     (problem) => this.#signIn.handleProblem(problem),
     () => this.#count.counts,
   );
-  #bookmarkMenu = new BookmarkMenu(localStore && new BookmarkStore(localStore), () => this.#buildBookmark());
+  #bookmarkMenu = new BookmarkMenu(
+    localStore && new BookmarkStore(localStore),
+    () => this.#buildBookmark(),
+    (position) => this.#pager.open(position),
+  );
   #exportMenu = new ExportMenu(
     () => this.#buildExportSettings(),
     () => this.#signIn.start(),
+    sessionStore,
   );
 
   /** @type {Api.Session | undefined} */
@@ -94,6 +99,7 @@ class App {
       sourcePanel: this.#sourcePanel,
       bookmarkMenu: this.#bookmarkMenu,
     });
+    getElement("search-again", HTMLElement).onclick = () => this.#search(this.#walk.request);
     this.#signIn.restorePosition();
     this.#pager.restoreFromAddress();
     void this.#loadCatalog();
@@ -175,6 +181,8 @@ class App {
   #startWalk(request) {
     this.#form.setRequest(request);
     this.#walk.reset(request);
+    // Going to a date moves within the search that was counted.
+    if (!request.start_time) this.#count.reset();
     this.#highlighter = new Highlighter([], []);
     this.#copyIndex = new CopyIndex();
   }
@@ -187,9 +195,10 @@ class App {
   }
 
   #handleWalkDescription() {
-    // Only the server can read the query from a token.
-    if (!this.#form.isEdited && !this.#pager.screen?.initialRequest.query)
-      this.#form.setRequest(this.#walk.request ?? {});
+    // Only the server can read the query from a token, or say how it has read a pasted list of addresses.
+    const { request = {} } = this.#walk;
+    if (!this.#form.isEdited && request.query !== this.#pager.screen?.initialRequest.query)
+      this.#form.setRequest(request);
     this.#updateHighlighter();
   }
 
@@ -200,20 +209,22 @@ class App {
 
   #render() {
     const { screen, openRow } = this.#pager;
-    const notices = listNotices(this.#pager, this.#sources, this.#scanProgress.listSources());
-    if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
-    this.#noticeList.render(notices);
     const rows = screen?.rows ?? [];
     const groups = this.#copyIndex.groupRows(rows, screen?.rowOffset ?? 0);
-    renderPageStatus(this.#pager);
+    renderPageStatus(this.#pager, this.#walk.request?.order);
     this.#count.update(screen, this.#walk.request);
-    this.#renderTimeline();
+    this.#renderCount();
     this.#exportMenu.render();
     this.#resultList.render({ rows, groups, highlighter: this.#highlighter, openRow });
   }
 
-  #renderTimeline() {
-    this.#timeline.render(this.#pager.screen, this.#count);
+  /** Renders the parts that depend on the count: the timeline and the notices. */
+  #renderCount() {
+    const { screen } = this.#pager;
+    const notices = listNotices(this.#pager, this.#sources, this.#scanProgress.listSources(), this.#count.totalCount);
+    if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
+    this.#noticeList.render(notices);
+    this.#timeline.render(screen, this.#count);
   }
 
   /** @param {import("./model/notices.js").Action} action */
@@ -223,7 +234,11 @@ class App {
     const selected = screen?.initialRequest.sources ?? this.#sources.map(({ name }) => name);
     const handlers = {
       retry: () => screen?.load(),
-      stop: () => screen?.stop(),
+      stop: () => {
+        screen?.stop();
+        this.#count.pause();
+      },
+      go_back: () => history.back(),
       pass_over: () => screen?.passOverFailures(),
       drop: () => screen?.dropSources(sourceNames),
       restart: () => this.#pager.restartSources(sourceNames),

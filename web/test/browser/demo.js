@@ -4,6 +4,7 @@ import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 /**
@@ -50,6 +51,21 @@ export class Demo {
   async close() {
     await this.#stop();
     await rm(this.directory, { recursive: true, force: true });
+  }
+
+  /**
+   * Waits until every engine reports the source as failing.
+   * @param {string} sourceName
+   */
+  async waitUntilFailing(sourceName) {
+    const signal = AbortSignal.timeout(60_000);
+    for (const { address } of this.#processes.filter(({ name }) => name.startsWith("engine-"))) {
+      for (let isFailing = false; !isFailing; await setTimeout(100)) {
+        /** @type {{sources: Api.SourceHealth[]}} */
+        const { sources } = await (await fetch(`http://${address}/v1/sources/health`, { signal })).json();
+        isFailing = sources.some(({ source, status }) => source === sourceName && status === "failing");
+      }
+    }
   }
 
   killEngines() {

@@ -93,3 +93,35 @@ test("an export stops at a failing source, and says that it is incomplete withou
     [12_000, ["sources left out as dropped: tickets"]],
   );
 });
+
+test("the manifest says that a dropped source is partly exported, and survives a reload", async (context) => {
+  const user = await openPage(context);
+  await user.selectSources("mail", "tickets");
+  await user.search("*");
+  await user.waitForText("12,300 rows in total");
+  context.after(() => demo.setFault("mail", "none"));
+  await user.page.route(
+    "**/v1/export*",
+    async (route) => {
+      const body = await (await route.fetch()).text();
+      await demo.setFault("mail", "malformed_body");
+      await route.fulfill({ body: body.slice(0, body.length * 0.95) });
+    },
+    { times: 1 },
+  );
+  await user.startExport("JSON Lines");
+  await user.clickButton("Drop it permanently");
+  await user.waitForText(/It has only the first [\d,]+ rows of mail/);
+  const rows = await user.saveFile("Save the rows");
+  const rowCount = rows.text.split("\n").filter((line) => line && JSON.parse(line).source === "mail").length;
+
+  const confirmation = user.page.waitForEvent("dialog").then((dialog) => dialog.accept());
+  await user.page.reload();
+  await confirmation;
+  await user.clickButton("Manifest not saved");
+  const manifest = JSON.parse((await user.saveFile("Save the manifest")).text);
+  assert.equal(manifest.file, rows.name);
+  const { source, partly_exported, row_count } = manifest.sources_left_out[0];
+  assert.deepEqual([source, partly_exported, row_count], ["mail", true, rowCount]);
+  assert.equal(manifest.incomplete_reasons[1], `source mail is only partly exported: row count ${rowCount}`);
+});

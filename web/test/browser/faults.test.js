@@ -112,7 +112,10 @@ test("a scan without matches shows progress, stops and continues", async (contex
   await user.selectSources("archive");
   await user.search("unicorn");
   await user.waitForText("Scanning");
+  const abortedCount = user.page.waitForEvent("requestfailed", (request) => request.url().endsWith("/v1/count"));
   await user.clickButton("Stop");
+  assert.equal(await user.page.locator("#toggle-count").textContent(), "Count all rows");
+  await abortedCount;
   await user.waitForText("Stopped");
   const stoppedText = (await progress.textContent()) ?? "";
   assert.match(stoppedText, /^[1-9][\d,]+ rows scanned/);

@@ -77,7 +77,7 @@ test("a date includes its whole day in newest first, and one beyond the rows lea
   await user.assertRows("Rows 1 to 50 from 2021-03-15", rows.slice(start, start + 50));
   await user.page.getByLabel("Date to go to").fill("1999-01-01");
   await user.clickButton("Go to date");
-  await user.waitForText("No rows from 1999-01-01 on");
+  await user.waitForText("No rows on or before 1999-01-01");
   await user.clickButton("Previous page");
   await user.assertRows("Rows -50 to -1 from 1999-01-01", rows.slice(-50));
 });

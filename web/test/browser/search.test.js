@@ -177,14 +177,14 @@ test("a named bookmark holds no row, and opens after every node was killed", asy
   const stored = await user.page.evaluate(async () => ({
     local: Object.entries(localStorage),
     session: Object.entries(sessionStorage).flat(),
-    other: [history.state, document.cookie, await caches.keys()],
+    other: [Object.keys(history.state), document.cookie, await caches.keys()],
   }));
   assert.deepEqual(
     stored.local.map(([key, value]) => [key, Object.keys(JSON.parse(value))]),
     [["fedsearch.bookmark.Case 17", ["position", "query", "rowNumber", "savedAt"]]],
   );
   for (const text of stored.session) assert.match(text, /^fedsearch\.read\.\w+$|^{"digest":"[\w-]+","outages":\[\]}$/);
-  assert.deepEqual(stored.other, [null, "", []]);
+  assert.deepEqual(stored.other, [["walkId"], "", []]);
 
   await user.page.goto(demo.url);
   await user.waitForText("Search 60 sources at once");

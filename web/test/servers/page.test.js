@@ -2,18 +2,19 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { defineLiveTests, INITIAL_ROW_COUNT } from "../browser/live-scenarios.js";
 import { SearchPage, setUpBrowser } from "../browser/search-page.js";
 
-const { NODE_URL = "", USER_SELECTOR_URL } = process.env;
+const { NODE_URL = "", CONTROL_URL } = process.env;
 const openPage = setUpBrowser(() => NODE_URL);
 
 /**
  * @param {import("node:test").TestContext} context
- * @param {"investigator" | "colleague"} userName
+ * @param {"investigator" | "colleague" | "reviewer"} userName
  * @param {string} [url]
  */
 async function signIn(context, userName, url = NODE_URL) {
-  await fetch(`${USER_SELECTOR_URL}/${userName}`);
+  await fetch(`${CONTROL_URL}/users/${userName}`);
   const user = await openPage(context, "about:blank");
   await user.page.goto(url, { waitUntil: "commit" });
   await user.page.locator("#user", { hasText: userName }).waitFor();
@@ -131,3 +132,20 @@ test("a colleague with fewer grants sees no row of a bookmark until the other so
   assert.deepEqual(new Set(await colleague.rows.locator(".source-label").allTextContents()), new Set(["postgres"]));
   assert.equal(await colleague.queryBox.inputValue(), "doc0*");
 });
+
+for (const name of ["live-mail", "live-table"]) {
+  /** @param {string} parameters */
+  const changeRows = (parameters) => fetch(`${CONTROL_URL}/${name}?${parameters}`, { method: "POST" });
+  defineLiveTests(
+    name,
+    (context, url) => signIn(context, "reviewer", url),
+    async () => {
+      await changeRows(`delete=${Number.MAX_SAFE_INTEGER}&add=${INITIAL_ROW_COUNT}`);
+      return {
+        name,
+        addRows: (count) => changeRows(`add=${count}`),
+        deleteOldestRows: (count) => changeRows(`delete=${count}`),
+      };
+    },
+  );
+}

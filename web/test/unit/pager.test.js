@@ -1,10 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { MAX_OUTAGE_AGE_MILLISECONDS, Pager } from "../../static/assets/model/pager.js";
+import { Pager } from "../../static/assets/model/pager.js";
 import { PreviousTokenStore } from "../../static/assets/model/previous-token-store.js";
 import { ReadPageStore } from "../../static/assets/model/read-page-store.js";
 import { detectRecoveredSources } from "../../static/assets/model/scan-progress.js";
-import { CACHED_SCREEN_COUNT } from "../../static/assets/model/screen-cache.js";
+import {
+  CACHED_SCREEN_COUNT,
+  MAX_SCREEN_AGE_MILLISECONDS,
+  MAX_VOLATILE_AGE_MILLISECONDS,
+} from "../../static/assets/model/screen-cache.js";
 import { FakeServer, FakeStorage, listIds, waitUntilIdle } from "./fakes.js";
 
 /** A browser tab: its history and session storage outlive a reload of the pager. */
@@ -230,9 +234,21 @@ test("a page that was prefetched during an outage is requested again", async (co
   const tab = new FakeTab();
   tab.server.script = [OUTAGE, OUTAGE, RECOVERED];
   await tab.perform("search");
-  context.mock.timers.tick(MAX_OUTAGE_AGE_MILLISECONDS + 1);
+  context.mock.timers.tick(MAX_VOLATILE_AGE_MILLISECONDS + 1);
   await tab.perform("next");
   assert.deepEqual(listOutageNames(tab), []);
+});
+
+test("a tab that was left open requests its cached pages again", async (context) => {
+  context.mock.timers.enable({ apis: ["Date"] });
+  for (const action of /** @type {const} */ (["next", "previous", "back"])) {
+    const tab = new FakeTab();
+    for (const step of /** @type {const} */ (["search", "next"])) await tab.perform(step);
+    context.mock.timers.tick(MAX_SCREEN_AGE_MILLISECONDS + 1);
+    tab.server.script = [RECOVERED];
+    await tab.perform(action);
+    assert.deepEqual(tab.pager.screen?.rows, RECOVERED.rows, action);
+  }
 });
 
 test("a restart on a full page applies from the next one", async () => {

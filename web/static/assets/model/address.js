@@ -7,6 +7,7 @@
  * @property {string} [openRow] The key of the row in the detail pane.
  * @property {RecordReference} [record] Shows this one row instead of a search.
  * @property {boolean} [isDamaged] The fragment names neither a token nor a record.
+ * @property {number} [walkId] The walk that a history entry belongs to. A link or a pasted address has none.
  *
  * @typedef {Api.SearchRequest & ViewState} Position Everything that an address restores.
  */
@@ -68,7 +69,9 @@ export class Address {
 
   /** @returns {Position | undefined} */
   readPosition() {
-    return parseFragment(this.#location.hash) ?? this.#history.state ?? undefined;
+    const { state } = this.#history;
+    const position = parseFragment(this.#location.hash);
+    return position ? { ...position, walkId: state?.walkId } : (state ?? undefined);
   }
 
   /** @param {Position} position */
@@ -79,7 +82,8 @@ export class Address {
   /** @param {Position} position */
   replacePosition(position) {
     // Browsers limit the rate of history updates, and a scan reports the same position with every response.
-    if (position.page_token && formatFragment(position) === this.#location.hash) return;
+    const isSameWalk = position.walkId === this.#history.state?.walkId;
+    if (position.page_token && isSameWalk && formatFragment(position) === this.#location.hash) return;
     this.#history.replaceState(...this.#buildEntry(position));
   }
 
@@ -90,6 +94,6 @@ export class Address {
    */
   #buildEntry(position) {
     const fragment = formatFragment(position);
-    return [fragment ? null : position, "", this.#location.pathname + fragment];
+    return [fragment ? { walkId: position.walkId } : position, "", this.#location.pathname + fragment];
   }
 }

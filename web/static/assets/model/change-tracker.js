@@ -34,14 +34,14 @@ export class ChangeTracker {
    * @param {import("./screen.js").Screen} screen
    */
   checkScreen({ rows, rowOffset, status, lastPage }) {
-    const verdict = this.#expectedDigest && compareDigest(this.#expectedDigest, rows, status === "done");
-    if (verdict !== "undecided") this.#expectedDigest = undefined;
+    const comparison = this.#expectedDigest && compareDigest(this.#expectedDigest, rows, status === "done");
+    if (comparison !== "undecided") this.#expectedDigest = undefined;
     this.#readRowCount = Math.max(this.#readRowCount, rowOffset + Math.max(1, rows.length));
-    if (verdict === "changed") {
+    if (comparison === "changed") {
       this.#changedRange = { start: Math.min(this.#changedRange.start, rowOffset), end: this.#readRowCount };
     }
     const { start, end } = this.#changedRange;
-    const isAffected = lastPage && start <= rowOffset && rowOffset < end;
+    const isAffected = lastPage && start < rowOffset + Math.max(1, rows.length) && rowOffset < end;
     return {
       digest: this.#expectedDigest ?? computeDigest(rows),
       reviewRow: isAffected ? getRowNumber(start) : undefined,

@@ -1,3 +1,4 @@
+import { translateProblem } from "./api-names.js";
 import { parseLosslessJson } from "./json.js";
 
 const PROBE_INTERVAL_MILLISECONDS = 5000;
@@ -11,7 +12,7 @@ export class ProblemError extends Error {
   /** @param {Api.Problem} problem */
   constructor(problem) {
     super(problem.detail);
-    this.problem = problem;
+    this.problem = translateProblem(problem);
   }
 }
 
@@ -110,7 +111,7 @@ export async function fetchPage({ record, isDamaged, ...request }, signal) {
   if (isDamaged) {
     throw new ProblemError({ code: "invalid_token", detail: "The address is cut or damaged. Copy the whole link." });
   }
-  if (!record) return fetchJson("/v1/search", request, signal);
+  if (!record) return fetchJson("/v1/search", { ...request, profile: true }, signal);
   const row = await fetchJson(`/v1/records?${new URLSearchParams(record)}`, undefined, signal);
   const page = { page_token: "", row_offset: 0, rows_scanned: 1, unavailable_sources: [], deferred_sources: [] };
   return { ...page, rows: [row], stop_reason: "end", complete: true };
@@ -174,6 +175,11 @@ export function fetchExplanation(request, signal) {
 /** @returns {Promise<Api.SourceInfo[]>} */
 export async function fetchSources() {
   return (await fetchJson("/v1/sources")).sources;
+}
+
+/** @returns {Promise<Api.SourceHealth[]>} */
+export async function fetchSourceHealth() {
+  return (await fetchJson("/v1/sources/health")).sources;
 }
 
 /** @returns {Promise<Api.Session>} */

@@ -77,3 +77,11 @@ export function formatStartTime(startTime) {
 export function formatBytes(byteCount) {
   return byteCount < 1e6 ? `${formatNumber(Math.ceil(byteCount / 1e3))} kB` : `${(byteCount / 1e6).toFixed(1)} MB`;
 }
+
+/**
+ * Returns, for example, "320 ms" or "2.4 s".
+ * @param {number} milliseconds
+ */
+export function formatDuration(milliseconds) {
+  return milliseconds < 1000 ? `${Math.round(milliseconds)} ms` : `${(milliseconds / 1000).toFixed(1)} s`;
+}

@@ -1,12 +1,18 @@
+import { describeArrivals } from "./arrivals.js";
 import { formatCount, formatNames, formatNumber } from "./format.js";
-import { isOutage, isPermanentFailure, listRestartable } from "./screen.js";
-import { buildSourceActions, listSourceNames } from "./source-failures.js";
+import {
+  buildSourceActions,
+  isOutage,
+  isPermanentFailure,
+  listRestartable,
+  listSourceNames,
+} from "./source-failures.js";
 
 /**
  * @typedef {import("./screen.js").Screen} Screen
  *
  * @typedef {"retry" | "stop" | "pass_over" | "drop" | "restart" | "search_without" | "search_only" | "first_page"
- *   | "search_from" | "sign_in"} ActionKind
+ *   | "search_from" | "sign_in" | "go_back"} ActionKind
  *
  * @typedef {object} Action
  * @property {ActionKind} kind
@@ -14,7 +20,8 @@ import { buildSourceActions, listSourceNames } from "./source-failures.js";
  * @property {string[]} [sourceNames]
  *
  * @typedef {object} Notice
- * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred" | "changed" | "previous" | "export"} id
+ * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred" | "changed" | "previous" | "export"
+ *   | "arrivals" | "limits"} id
  * @property {"error" | "warning" | "info"} severity
  * @property {string} title
  * @property {string} text
@@ -58,16 +65,19 @@ const CONTINUE = { kind: "retry", label: "Continue" };
  * @param {Partial<Pick<import("./pager.js").Pager, "screen" | "reviewRow" | "isPreviousUnknown">>} pager
  * @param {{name: string}[]} sources The sources that the user may read.
  * @param {import("./scan-progress.js").SourceProgress[]} [progress]
+ * @param {number} [totalCount] The result of the search's count.
  * @returns {Notice[]}
  */
-export function listNotices({ screen, reviewRow, isPreviousUnknown }, sources = [], progress = []) {
+export function listNotices({ screen, reviewRow, isPreviousUnknown }, sources = [], progress = [], totalCount) {
   if (!screen) return [];
   return [
     describeUnseekable(screen) ?? describeRefusal(screen, sources),
     describeBlock(screen, sources),
     reviewRow ? describeChange(reviewRow) : undefined,
+    describeArrivals(screen, totalCount),
     describeProgress(screen, progress),
     describeIncompleteness(screen, sources),
+    describeLimits(screen),
     describeDeferral(screen),
     isPreviousUnknown ? describeMissingPrevious(screen) : undefined,
   ].flatMap((notice) => notice ?? []);
@@ -143,28 +153,37 @@ function explainRestart(failures) {
  * @param {{name: string}[]} sources
  * @returns {Notice | undefined}
  */
-function describeRefusal({ problem, bookmark, initialRequest }, sources) {
+function describeRefusal(screen, sources) {
+  const { problem, bookmark, initialRequest, isBackward } = screen;
   // The search box shows the errors of its own query.
   if (!problem || (problem.code === "invalid_query" && !bookmark)) return undefined;
   const failures = problem.sources ?? [];
   if (failures.length === 0 || initialRequest.record) return { ...describeProblem(problem), failures };
-  const permanentFailures = failures.filter(isPermanentFailure);
-  const isPermanent = permanentFailures.length > 0;
-  const continueActions = isPermanent
-    ? buildSourceActions(bookmark ? "drop" : "search_without", permanentFailures)
-    : buildSourceActions("pass_over", failures);
-  const restartable = bookmark ? listRestartable(failures, sources) : [];
+  const restartable = bookmark && !isBackward ? listRestartable(failures, sources) : [];
   const positionText = explainRestart(restartable) || (bookmark ? " Your position is kept." : "");
-  // Without any selected source the request would list none, which the API reads as all.
-  const leavesNoSource = permanentFailures.length === initialRequest.sources?.length;
   return {
     id: "problem",
     severity: "error",
     title: `${formatNames(listSourceNames(failures))} could not be searched`,
     text: `The page was refused so that no row is skipped.${positionText}`,
     failures,
-    actions: [RETRY, ...buildSourceActions("restart", restartable), ...(leavesNoSource ? [] : continueActions)],
+    actions: [RETRY, ...buildSourceActions("restart", restartable), ...listContinueActions(screen, failures)],
   };
+}
+
+/**
+ * Lists the ways to go on without the sources of failures.
+ * @param {Screen} screen
+ * @param {Api.SourceFailure[]} failures
+ * @returns {Action[]}
+ */
+function listContinueActions({ bookmark, initialRequest, isBackward, allowIncomplete }, failures) {
+  const permanentFailures = failures.filter(isPermanentFailure);
+  // Without any selected source the request would list none, which the API reads as all.
+  if (permanentFailures.length === initialRequest.sources?.length) return [];
+  if (permanentFailures.length > 0) return buildSourceActions(bookmark ? "drop" : "search_without", permanentFailures);
+  if (isBackward) return [{ kind: "go_back", label: "Go back" }];
+  return allowIncomplete ? [] : buildSourceActions("pass_over", failures);
 }
 
 /**
@@ -260,4 +279,15 @@ function describeDeferral({ lastPage }) {
     text: `Further rows of ${formatNames(sourceNames)} come later, when other sources have finished.`,
     actions: [{ kind: "search_only", label: `Search only ${sourceNames.length === 1 ? "it" : "these"}`, sourceNames }],
   };
+}
+
+/**
+ * @param {Screen} screen
+ * @returns {Notice | undefined}
+ */
+function describeLimits({ lastPage }) {
+  const failures = lastPage?.notices;
+  return (
+    failures && { id: "limits", severity: "info", title: "Limits of this search", text: "", failures, actions: [] }
+  );
 }

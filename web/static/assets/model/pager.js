@@ -2,9 +2,6 @@ import { ChangeTracker } from "./change-tracker.js";
 import { getRowNumber } from "./format.js";
 import { ScreenCache } from "./screen-cache.js";
 
-/** A prefetched screen that reports an outage is requested again if it is older, since the source may be back. */
-export const MAX_OUTAGE_AGE_MILLISECONDS = 2000;
-
 /**
  * @typedef {import("./screen.js").Screen} Screen
  * @typedef {import("./address.js").Position} Position
@@ -17,6 +14,11 @@ export const MAX_OUTAGE_AGE_MILLISECONDS = 2000;
  * @property {() => void} onChange Called when the current screen is replaced or changes.
  */
 
+/** History entries outlast a reload, so a counter would repeat their ids. */
+function createWalkId() {
+  return Math.random();
+}
+
 /** Moves between screens, and keeps the address, the stores and the prefetched screen consistent. */
 export class Pager {
   /** @type {Screen | undefined} */
@@ -25,6 +27,8 @@ export class Pager {
   position;
   /** Shared by screens that were reached from each other, and that therefore have the same query. */
   walkId = 0;
+  /** True while screen is the one with which the walk was opened. */
+  isFirstScreen = false;
   /** @type {string | undefined} The key of the row in the detail pane. */
   openRow;
   /** @type {number | undefined} Set if screen has other rows than were read: the first row number to review. */
@@ -34,12 +38,10 @@ export class Pager {
   /** True after an attempt to go back from a screen whose predecessor is unknown. */
   isPreviousUnknown = false;
 
-  /** @type {string | undefined} The bookmark of the screen from which this browser came to screen. */
-  #storedPreviousToken;
+  /** @type {import("./previous-token-store.js").PreviousPage | undefined} From where this browser came to screen. */
+  #storedPrevious;
   #isLoadingPrevious = false;
   #changeTracker = new ChangeTracker();
-  /** @type {WeakSet<Screen>} */
-  #shownScreens = new WeakSet();
   #cache;
   #options;
 
@@ -49,29 +51,37 @@ export class Pager {
     this.#cache = new ScreenCache(options.fetchPage, (screen) => screen === this.screen && this.#publish());
   }
 
-  /** The token of the screen before screen: the one that was read there, or else the server's. */
+  /**
+   * The token of the screen before screen. Once rows have changed, a stored token no longer ends where screen starts,
+   * so the server's token comes first unless the rows that were read are still in memory.
+   */
   get previousToken() {
-    const isKnown = !this.#isLoadingPrevious && !this.screen?.isSeekingStart;
-    return this.#storedPreviousToken ?? (isKnown ? this.screen?.previousToken : undefined);
+    const storedToken = this.#storedPrevious?.page_token;
+    if (this.#cache.hasFreshScreen(storedToken)) return storedToken;
+    const isKnown = !this.#isLoadingPrevious && !this.screen?.isSeekingStart && !this.screen?.isAtStart;
+    return isKnown ? (this.screen?.previousToken ?? storedToken) : undefined;
   }
 
-  /** Shows the screen that the address names: on page load, Back and Forward. */
+  /** Shows the screen that the address names: on page load, Back and Forward, and after a link or a pasted address. */
   restoreFromAddress() {
+    const position = this.#options.address.readPosition();
+    const isReopened = position?.page_token === this.screen?.bookmark && position?.openRow === this.openRow;
     this.pendingStepCount = 0;
-    this.#showScreen(this.#options.address.readPosition());
+    this.#showScreen(position, (!isReopened && position?.walkId) || createWalkId());
   }
 
   /**
-   * Opens a new query.
+   * Starts a new walk at a query or a bookmark. It shows nothing that was loaded before.
    * @param {Position} position
    */
   open(position) {
     const { address } = this.#options;
+    const entry = { ...position, walkId: createWalkId() };
     // A query that never got a token is not worth a history entry.
-    if (this.screen?.initialRequest.query && !this.screen.bookmark) address.replacePosition(position);
-    else address.pushPosition(position);
+    if (this.screen?.initialRequest.query && !this.screen.bookmark) address.replacePosition(entry);
+    else address.pushPosition(entry);
     this.pendingStepCount = 0;
-    this.#showScreen(position);
+    this.#showScreen(position, entry.walkId);
   }
 
   /**
@@ -89,7 +99,7 @@ export class Pager {
    */
   setOpenRow(rowKey) {
     if (this.position && !rowKey !== !this.openRow) {
-      this.#options.address.pushPosition({ ...this.position, openRow: rowKey });
+      this.#options.address.pushPosition({ ...this.position, openRow: rowKey, walkId: this.walkId });
     }
     this.openRow = rowKey;
     this.#publish();
@@ -115,7 +125,7 @@ export class Pager {
     }
     if (pendingStepCount < 0 && previousToken) {
       this.pendingStepCount++;
-      this.#showAdjacentScreen({ page_token: previousToken });
+      this.#showAdjacentScreen({ page_token: previousToken }, this.#storedPrevious?.digest);
       return true;
     }
     const isWaiting =
@@ -132,42 +142,46 @@ export class Pager {
    * @param {Api.SearchRequest} [overrides]
    */
   #showNext(screen, nextToken, overrides) {
-    if (screen.bookmark) this.#options.previousTokens.setPrevious(nextToken, screen.bookmark);
-    const prefetched = this.#cache.findScreen(nextToken);
-    if (prefetched?.listOutages().length && !this.#shownScreens.has(prefetched)) {
-      if (Date.now() - prefetched.responseTime > MAX_OUTAGE_AGE_MILLISECONDS) this.#cache.deleteScreen(prefetched);
+    if (screen.bookmark) {
+      const previous = { page_token: screen.bookmark, digest: this.position?.digest };
+      this.#options.previousTokens.setPrevious(nextToken, previous);
     }
     const outages = screen.listOutages().map(({ source }) => source);
     this.#showAdjacentScreen({ page_token: nextToken, outages, ...overrides });
   }
 
-  /** @param {Position & {page_token: string}} target */
-  #showAdjacentScreen(target) {
+  /**
+   * @param {Position & {page_token: string}} target
+   * @param {string} [digest] The rows that were read there, unless this tab has read the token since.
+   */
+  #showAdjacentScreen(target, digest) {
     const { address, readPages } = this.#options;
     const readPage = target.restart_sources ? {} : readPages.getPage(target.page_token);
-    const position = { ...readPage, allow_incomplete: this.screen?.allowIncomplete, ...target };
-    address.pushPosition(position);
+    const position = { digest, ...readPage, allow_incomplete: this.screen?.allowIncomplete, ...target };
+    address.pushPosition({ ...position, walkId: this.walkId });
     this.#showScreen(position, this.walkId);
   }
 
   /**
    * @param {Position | undefined} position
-   * @param {number} [walkId]
+   * @param {number} walkId
    */
   #showScreen(position, walkId) {
+    const shownScreen = this.screen;
+    const isNewWalk = walkId !== this.walkId;
     // Nothing is current while screens stop and start, so that they do not write to the new address.
     this.screen = undefined;
-    const screen = position && this.#cache.getScreen(position, walkId);
-    this.#cache.stopOtherScreens(screen);
+    if (isNewWalk) this.#cache.clear();
+    const screen = position && this.#cache.activateScreen(position, shownScreen);
     if (screen) {
       screen.earlierOutages = position.outages ?? [];
-      this.#shownScreens.add(screen);
       if (position.allow_incomplete) screen.passOverFailures();
       else screen.load();
     }
 
     this.screen = screen;
-    this.walkId = this.#cache.getWalkId(screen);
+    this.walkId = walkId;
+    this.isFirstScreen = isNewWalk || (this.isFirstScreen && screen === shownScreen);
     this.openRow = position?.openRow;
     this.reviewRow = undefined;
     this.isPreviousUnknown = false;
@@ -180,12 +194,12 @@ export class Pager {
   async #findPreviousToken(token = "") {
     const { screen } = this;
     const { previousTokens } = this.#options;
-    this.#storedPreviousToken = previousTokens.getPrevious(token);
-    this.#isLoadingPrevious = token !== "" && !this.#storedPreviousToken;
+    this.#storedPrevious = previousTokens.getPrevious(token);
+    this.#isLoadingPrevious = token !== "" && !this.#storedPrevious;
     if (!this.#isLoadingPrevious) return;
     await previousTokens.loadPrevious(token);
     if (screen !== this.screen) return;
-    this.#storedPreviousToken = previousTokens.getPrevious(token);
+    this.#storedPrevious = previousTokens.getPrevious(token);
     this.#isLoadingPrevious = false;
     this.#publish();
   }
@@ -212,9 +226,9 @@ export class Pager {
     this.reviewRow = reviewRow;
     const outages = screen.earlierOutages;
     this.position = { page_token: token, allow_incomplete: screen.allowIncomplete, digest, outages };
-    address.replacePosition({ ...this.position, openRow: this.openRow });
+    address.replacePosition({ ...this.position, openRow: this.openRow, walkId: this.walkId });
     readPages.setPage(token, this.position);
-    if (this.#storedPreviousToken) previousTokens.setPrevious(token, this.#storedPreviousToken);
+    if (this.#storedPrevious) previousTokens.setPrevious(token, this.#storedPrevious);
   }
 
   /**
@@ -223,7 +237,7 @@ export class Pager {
    * @param {Position} position
    */
   #prefetch(position) {
-    const screen = this.#cache.getScreen(position, this.walkId);
+    const screen = this.#cache.getScreen(position);
     if (!screen.lastPage && !screen.problem) screen.load(1);
   }
 }

@@ -4,6 +4,8 @@ import { hashValue } from "./sha256.js";
  * @typedef {object} Database A persistent map. It never rejects: a failed read gives undefined.
  * @property {(key: string) => Promise<string | undefined>} get
  * @property {(key: string, value: string) => Promise<void>} set
+ *
+ * @typedef {{page_token: string, digest?: string}} PreviousPage digest identifies the rows that were read there.
  */
 
 /**
@@ -11,7 +13,7 @@ import { hashValue } from "./sha256.js";
  * The entries are copied to a database, since Web Storage has room for only about 1,000 tokens.
  */
 export class PreviousTokenStore {
-  /** @type {Map<string, string>} */
+  /** @type {Map<string, string>} Each value is a token, optionally followed by a space and a digest. */
   #entries = new Map();
   #database;
 
@@ -23,9 +25,11 @@ export class PreviousTokenStore {
   /**
    * Returns an entry that was set or loaded since the page load.
    * @param {string} token
+   * @returns {PreviousPage | undefined}
    */
   getPrevious(token) {
-    return this.#entries.get(token);
+    const [page_token, digest] = this.#entries.get(token)?.split(" ") ?? [];
+    return page_token ? { page_token, digest } : undefined;
   }
 
   /**
@@ -33,17 +37,18 @@ export class PreviousTokenStore {
    * @param {string} token
    */
   async loadPrevious(token) {
-    const previousToken = await this.#database.get(hashValue(token));
-    if (previousToken && !this.#entries.has(token)) this.#entries.set(token, previousToken);
+    const value = await this.#database.get(hashValue(token));
+    if (value && !this.#entries.has(token)) this.#entries.set(token, value);
   }
 
   /**
    * @param {string} token
-   * @param {string} previousToken
+   * @param {PreviousPage} previous
    */
-  setPrevious(token, previousToken) {
-    if (this.#entries.get(token) === previousToken) return;
-    this.#entries.set(token, previousToken);
-    void this.#database.set(hashValue(token), previousToken);
+  setPrevious(token, { page_token, digest }) {
+    const value = digest ? `${page_token} ${digest}` : page_token;
+    if (this.#entries.get(token) === value) return;
+    this.#entries.set(token, value);
+    void this.#database.set(hashValue(token), value);
   }
 }

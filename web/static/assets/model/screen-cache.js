@@ -2,12 +2,20 @@ import { Screen } from "./screen.js";
 
 /** The number of screens kept in memory, the current and the prefetched one included. */
 export const CACHED_SCREEN_COUNT = 12;
+/** An older screen is requested again. This is longer than a user reads one page, so that Next stays instant. */
+export const MAX_SCREEN_AGE_MILLISECONDS = 10 * 60 * 1000;
+/** The limit for a prefetched screen that reports an outage or the end of the results, since either may have passed. */
+export const MAX_VOLATILE_AGE_MILLISECONDS = 2000;
 
-/** The screens that were used last, each with the id of its walk. */
+/**
+ * The screens of one walk that were used last. Equal searches have equal tokens, although their rows change over time,
+ * so a screen must never outlive its walk.
+ */
 export class ScreenCache {
-  /** @type {Map<Screen, number>} The least recently used screen comes first. */
-  #walkIds = new Map();
-  #walkCount = 0;
+  /** @type {Set<Screen>} The least recently used screen comes first. */
+  #screens = new Set();
+  /** @type {WeakSet<Screen>} */
+  #shownScreens = new WeakSet();
   #fetchPage;
   #onChange;
 
@@ -23,36 +31,52 @@ export class ScreenCache {
   /** @param {string | undefined} token */
   findScreen(token) {
     if (!token) return undefined;
-    return [...this.#walkIds.keys()].findLast((screen) => screen.bookmark === token || screen.initialToken === token);
+    return [...this.#screens].findLast((screen) => screen.bookmark === token || screen.initialToken === token);
   }
 
   /**
    * Returns the cached screen for position, or a new one.
    * @param {import("./address.js").Position} position
-   * @param {number} [walkId] The default is that of the cached screen, or a new id.
    */
-  getScreen(position, walkId) {
+  getScreen(position) {
     const screen = this.findScreen(position.page_token) ?? new Screen(position, this.#fetchPage, this.#onChange);
-    const screenWalkId = walkId ?? this.#walkIds.get(screen) ?? ++this.#walkCount;
-    this.#walkIds.delete(screen);
-    this.#walkIds.set(screen, screenWalkId);
-    if (this.#walkIds.size > CACHED_SCREEN_COUNT) this.deleteScreen([...this.#walkIds.keys()][0]);
+    this.#screens.delete(screen);
+    this.#screens.add(screen);
+    if (this.#screens.size > CACHED_SCREEN_COUNT) this.deleteScreen([...this.#screens][0]);
     return screen;
   }
 
-  /** @param {Screen | undefined} screen */
-  getWalkId(screen) {
-    return (screen && this.#walkIds.get(screen)) ?? 0;
+  /**
+   * Returns the screen to show for position, which is new if the cached one is stale, and stops all others.
+   * @param {import("./address.js").Position} position
+   * @param {Screen | undefined} current It is never stale, since only its open row changes.
+   */
+  activateScreen(position, current) {
+    const cached = this.findScreen(position.page_token);
+    if (cached !== current && !this.hasFreshScreen(position.page_token)) this.deleteScreen(cached);
+    const screen = this.getScreen(position);
+    this.#shownScreens.add(screen);
+    for (const other of this.#screens) if (other !== screen) other.stop();
+    return screen;
+  }
+
+  /** @param {string | undefined} token */
+  hasFreshScreen(token) {
+    const screen = this.findScreen(token);
+    if (!screen?.lastPage) return screen !== undefined;
+    const age = Date.now() - screen.responseTime;
+    if (this.#shownScreens.has(screen)) return !screen.isLast && age <= MAX_SCREEN_AGE_MILLISECONDS;
+    const isVolatile = screen.isLast || screen.listOutages().length > 0;
+    return age <= (isVolatile ? MAX_VOLATILE_AGE_MILLISECONDS : MAX_SCREEN_AGE_MILLISECONDS);
   }
 
   /** @param {Screen | undefined} screen */
   deleteScreen(screen) {
     screen?.stop();
-    if (screen) this.#walkIds.delete(screen);
+    if (screen) this.#screens.delete(screen);
   }
 
-  /** @param {Screen | undefined} current */
-  stopOtherScreens(current) {
-    for (const screen of this.#walkIds.keys()) if (screen !== current) screen.stop();
+  clear() {
+    for (const screen of this.#screens) this.deleteScreen(screen);
   }
 }

@@ -1,13 +1,9 @@
 import { getProblem } from "./client.js";
+import { isOutage } from "./source-failures.js";
 
 export const SCREEN_ROW_COUNT = 50;
 /** Marks a previous_page_token where the page keeps it, since only its user knows that it leads back. */
 const BACKWARD_PREFIX = "back.";
-
-/** The codes of sources that stay unreadable with this token, however often the request is retried. */
-const PERMANENT_CODES = new Set(["forbidden", "source_reconfigured", "unsupported_order"]);
-/** The codes of sources whose position is lost. The Go method api.SourceCode.IsPositionLost has the same list. */
-const LOST_POSITION_CODES = new Set(["source_changed", "cursor_expired", "source_reconfigured"]);
 
 /**
  * @typedef {Api.SearchRequest & Pick<import("./address.js").Position, "record" | "isDamaged">} ScreenRequest
@@ -18,22 +14,6 @@ const LOST_POSITION_CODES = new Set(["source_changed", "cursor_expired", "source
  * blocked: only unavailable sources remain. done: the screen is full or the walk has ended.
  */
 
-/** @param {Api.SourceFailure} failure */
-export function isPermanentFailure(failure) {
-  return PERMANENT_CODES.has(failure.code);
-}
-
-/**
- * Lists the failures whose sources can be read again from their start. A retired source cannot.
- * @param {Api.SourceFailure[]} failures
- * @param {{name: string}[]} sources The sources that the user may read.
- */
-export function listRestartable(failures, sources) {
-  return failures.filter(
-    ({ source, code }) => LOST_POSITION_CODES.has(code) && sources.some(({ name }) => name === source),
-  );
-}
-
 /**
  * The rows that the user sees as one page. The server may end a page early, so a screen takes as many
  * API pages as it needs.
@@ -43,7 +23,8 @@ export function listRestartable(failures, sources) {
  * them exactly, however the requests were split, aborted or retried.
  *
  * A screen that is opened with the token of a later screen's previousToken first fills backward, and #request
- * then asks for the rows before the first of rows. If the walk's start comes before it is full, it goes on forward.
+ * then asks for the rows before the first of rows. If the walk's start comes before it is full, it stays short, so that
+ * Next leads to that later screen again. It goes on forward only if it is empty or starts at row 1.
  */
 export class Screen {
   /** @type {ScreenStatus} */
@@ -67,6 +48,10 @@ export class Screen {
   responseCount = 0;
   /** When the last page arrived, in milliseconds since the epoch. */
   responseTime = 0;
+  /** @type {Api.Profile | undefined} That of the slowest response. */
+  profile;
+  /** True if reading backward has reached the first row, whose offset need not be 0 once rows have changed. */
+  isAtStart = false;
 
   /** @type {Map<string, Api.SourceFailure | undefined>} What is last known of a source: undefined if it answered. */
   #lastFailures = new Map();
@@ -77,13 +62,15 @@ export class Screen {
   #abortController = new AbortController();
   #requestBudget = 0;
   #isBackward;
+  /** True if the screen has all its rows, although fewer than SCREEN_ROW_COUNT. */
+  #isShort = false;
 
   /**
    * @param {import("./address.js").Position} position
    * @param {FetchPage} fetchPage
    * @param {(screen: Screen) => void} onChange
    */
-  constructor({ digest, outages, openRow, ...request }, fetchPage, onChange) {
+  constructor({ digest, outages, openRow, walkId, ...request }, fetchPage, onChange) {
     this.initialToken = this.bookmark = request.page_token;
     this.#isBackward = request.page_token?.startsWith(BACKWARD_PREFIX) === true;
     if (this.#isBackward) request.page_token = request.page_token?.slice(BACKWARD_PREFIX.length);
@@ -97,8 +84,14 @@ export class Screen {
     return this.status === "loading" && (this.#isBackward || this.rows.length === 0);
   }
 
+  /** True while the next request reads backward. It cannot pass over a source, whose rows no later page would deliver. */
+  get isBackward() {
+    return this.#isBackward;
+  }
+
   /** False at the first row of the results, and before the first response. */
   get hasEarlierRows() {
+    if (this.isAtStart) return false;
     return Boolean(this.previousToken ?? this.noPreviousReason) || (this.rowOffset > 0 && !this.lastPage?.start_time);
   }
 
@@ -113,7 +106,11 @@ export class Screen {
 
   /** The token of the following screen. It is undefined until this screen is full, and at the end of the walk. */
   get nextToken() {
-    return this.rows.length === SCREEN_ROW_COUNT ? this.lastPage?.next_page_token : undefined;
+    return this.#isFull ? this.lastPage?.next_page_token : undefined;
+  }
+
+  get #isFull() {
+    return this.#isShort || this.rows.length === SCREEN_ROW_COUNT;
   }
 
   get isLast() {
@@ -199,9 +196,11 @@ export class Screen {
   async #fill(signal) {
     while (this.status === "loading" && !signal.aborted) {
       const request = { ...this.#request, page_size: SCREEN_ROW_COUNT - this.rows.length };
+      if (this.#isBackward) request.allow_incomplete = false;
       this.#requestBudget--;
       const result = await this.#fetchPage(request, signal).catch(getProblem);
       if (signal.aborted) return;
+      if ((result.profile?.duration_ms ?? 0) > (this.profile?.duration_ms ?? 0)) this.profile = result.profile;
       if ("rows" in result) {
         this.#addPage(result);
         this.#setStatus(this.#deriveStatus(this.lastPage ?? result));
@@ -220,17 +219,36 @@ export class Screen {
   /** @param {Api.Page} page */
   #addPage({ rows, ...page }) {
     const [hadRows, isRecovering] = [this.rows.length > 0, page.stop_reason === "recovering"];
-    // The bookmark skips leading pages without rows, so that it opens without their scan or recovery. A token
-    // that gives a whole screen needs no mark, so the API accepts it as it is in the address.
-    if (!hadRows && (rows.length > 0 || !this.lastPage)) {
-      this.bookmark = rows.length === SCREEN_ROW_COUNT ? page.page_token : this.#markDirection(page.page_token);
-    }
+    // The bookmark skips leading pages without rows, so that it opens without their scan or recovery.
+    if (!hadRows && (rows.length > 0 || !this.lastPage)) this.#setBookmark(page, rows.length);
     if (!hadRows || (this.#isBackward && !isRecovering)) this.#setStart(page);
     this.rows.splice(this.#isBackward ? 0 : this.rows.length, 0, ...rows);
     const nextToken = this.#isBackward && hadRows ? this.lastPage?.next_page_token : page.next_page_token;
     this.lastPage = { ...page, next_page_token: nextToken };
     this.#recordResponse(rows, page);
+    this.#prepareNextRequest(page, nextToken);
+  }
+
+  /**
+   * A token that gives a whole screen needs no mark, so the API accepts it as it is in the address.
+   * @param {Api.PageInfo} page
+   * @param {number} rowCount
+   */
+  #setBookmark(page, rowCount) {
+    const isWhole = rowCount === SCREEN_ROW_COUNT && (page.row_offset === 0 || page.previous_page_token);
+    this.bookmark = isWhole ? page.page_token : this.#markDirection(page.page_token);
+  }
+
+  /**
+   * @param {Api.PageInfo} page
+   * @param {string | undefined} nextToken The token after the last of rows.
+   */
+  #prepareNextRequest(page, nextToken) {
     const backwardToken = this.#isBackward && getBackwardToken(page);
+    if (this.#isBackward && !backwardToken) {
+      this.isAtStart = !page.no_previous_reason;
+      this.#isShort = this.rows.length > 0 && this.rowOffset !== 0;
+    }
     this.#isBackward = Boolean(backwardToken);
     this.#request = { page_token: backwardToken || nextToken, allow_incomplete: this.allowIncomplete };
   }
@@ -259,7 +277,7 @@ export class Screen {
    * @returns {ScreenStatus}
    */
   #deriveStatus(page) {
-    if (!page.next_page_token || this.rows.length === SCREEN_ROW_COUNT) return "done";
+    if (!page.next_page_token || this.#isFull) return "done";
     if (page.stop_reason === "unavailable") return page.unavailable_sources.some(isOutage) ? "blocked" : "done";
     return this.#requestBudget > 0 ? "loading" : "paused";
   }
@@ -277,12 +295,4 @@ export class Screen {
  */
 function getBackwardToken(page) {
   return page.stop_reason === "recovering" ? page.next_page_token : page.previous_page_token;
-}
-
-/**
- * Reports whether the source of failure is still part of the walk.
- * @param {Api.SourceFailure} failure
- */
-export function isOutage(failure) {
-  return failure.code !== "dropped";
 }

@@ -1,7 +1,6 @@
 import { getProblem, ProblemError, waitBeforeRetry } from "./client.js";
-import { formatCount, formatNames, formatNumber } from "./format.js";
-import { isOutage } from "./screen.js";
-import { listSourceNames } from "./source-failures.js";
+import { formatCount, formatNames, formatNumber, formatTime } from "./format.js";
+import { isOutage, listSourceNames } from "./source-failures.js";
 
 /** A count that nobody asked for pauses after this long, because it may have to read every row of every source. */
 export const AUTOMATIC_COUNT_MILLISECONDS = 20_000;
@@ -10,7 +9,7 @@ const TRANSIENT_CODES = new Set(["network_error", "overloaded", "token_too_new"]
 
 /** @typedef {import("./screen.js").Screen} Screen */
 
-/** The count of the current search. It outlasts a change of the order, of the page and of the start time. */
+/** The count of the current search. It outlasts a change of the page, and ends with reset. */
 export class SearchCount {
   /** @type {"idle" | "running" | "paused" | "failed" | "done"} idle: no page of the search has arrived. */
   status = "idle";
@@ -22,10 +21,17 @@ export class SearchCount {
   isCurrent = false;
   /** The number of rows that the screens shown so far prove. */
   #seenCount = 0;
+  #seenCountAtEnd = 0;
   /** Identifies the rows that are counted. */
   #key = "";
-  /** The last checkpoint, or before that a token of the search. */
+  /** A token of the search, with which a count starts. */
+  #searchToken = "";
+  /** The last checkpoint, or before that #searchToken. */
   #token = "";
+  /** When the count ended, in RFC 3339. */
+  #endTime = "";
+  /** True until the count has run. */
+  #mayStartAutomatically = true;
   #abortController = new AbortController();
   #streamLines;
   #onChange;
@@ -41,7 +47,7 @@ export class SearchCount {
 
   /**
    * Follows the current screen. The count of a new query starts once its first page has arrived, so that it never delays
-   * that page. A bookmark is opened far more often than its total is needed, so its count waits for toggle.
+   * that page.
    * @param {Screen | undefined} screen
    * @param {Api.SearchRequest | undefined} request The search of screen, once that is known.
    */
@@ -50,32 +56,46 @@ export class SearchCount {
     // The server has yet to say which search a token belongs to. It is often the same, as after the browser's Back.
     this.isCurrent = Boolean(search);
     if (screen?.isSearch && !request) return;
-    if (!search || !this.#key.startsWith(search)) this.#reset("");
+    if (!search || !this.#key.startsWith(search)) this.reset();
     if (!search || !screen?.lastPage) return;
     const dropped = screen.lastPage.unavailable_sources.filter(
       (failure) => !isOutage(failure) || failure.code === "unsupported_order",
     );
     const key = search + JSON.stringify(listSourceNames(dropped));
     if (key !== this.#key) {
-      this.#reset(key);
-      [this.#token, this.status] = [screen.lastPage.page_token, "paused"];
-      if (screen.initialRequest.query) void this.#run(AUTOMATIC_COUNT_MILLISECONDS);
+      this.reset();
+      this.#key = key;
+      this.#token = this.#searchToken = screen.lastPage.page_token;
+      this.status = "paused";
     }
+    if (needsTotal(screen) && this.#mayStartAutomatically) void this.#run(AUTOMATIC_COUNT_MILLISECONDS);
     this.#seenCount = Math.max(this.#seenCount, countSeenRows(screen));
   }
 
-  /** Pauses a running count, and otherwise continues it to its end. */
+  /** The result, unless later screens have gone past it. Earlier ones may have, since row numbers include deleted rows. */
+  get totalCount() {
+    const count = this.status === "done" && this.isCurrent ? this.counts?.count : undefined;
+    return count !== undefined && this.#seenCount <= Math.max(count, this.#seenCountAtEnd) ? count : undefined;
+  }
+
+  /** Pauses a running count, repeats a finished one, and continues any other to its end. */
   toggle() {
-    if (this.status === "running") this.#pause();
-    else if (this.status !== "idle" && this.status !== "done") void this.#run(Infinity);
+    if (this.status === "done") {
+      this.#token = this.#searchToken;
+      this.counts = undefined;
+    }
+    if (this.status === "running") this.pause();
+    else if (this.status !== "idle") void this.#run(Infinity);
   }
 
   /** Returns the total, a remark on it, and the label of the button that calls toggle. Each may be "". */
   describe() {
     const { status, counts, problem } = this;
     if (status === "idle" || !this.isCurrent) return { total: "", remark: "", action: "" };
-    if (status === "done" && counts)
-      return { total: `${formatCount(counts.count, "row")} in total`, remark: describeResult(counts), action: "" };
+    if (status === "done" && counts) {
+      const total = formatCount(counts.count, "row") + (this.totalCount === undefined ? " when counted" : " in total");
+      return { total, remark: describeResult(counts, this.#endTime), action: "Recount" };
+    }
     const lowerBound = Math.max(counts?.count ?? 0, this.#seenCount);
     const total = lowerBound > 0 ? `At least ${formatCount(lowerBound, "row")}` : "No row counted yet";
     if (problem) return { total, remark: describeFailure(problem), action: "Count again" };
@@ -86,24 +106,37 @@ export class SearchCount {
     };
   }
 
-  /** @param {string} key */
-  #reset(key) {
+  /** Discards the count, so that the next update starts a new one. */
+  reset() {
     this.#abortController.abort();
-    [this.#key, this.status, this.counts, this.problem, this.#seenCount] = [key, "idle", undefined, undefined, 0];
+    this.#key = "";
+    this.status = "idle";
+    this.counts = undefined;
+    this.problem = undefined;
+    this.#seenCount = 0;
+    this.#mayStartAutomatically = true;
   }
 
-  #pause() {
+  pause() {
+    if (this.status !== "running") return;
     this.#abortController.abort();
     this.status = "paused";
     this.#onChange();
   }
 
+  #finish() {
+    this.status = "done";
+    this.#endTime = new Date().toISOString();
+    this.#seenCountAtEnd = this.#seenCount;
+  }
+
   /** @param {number} maxMilliseconds */
   async #run(maxMilliseconds) {
     const { signal } = (this.#abortController = new AbortController());
-    const timer =
-      Number.isFinite(maxMilliseconds) && setTimeout(() => signal.aborted || this.#pause(), maxMilliseconds);
-    [this.status, this.problem] = ["running", undefined];
+    const timer = Number.isFinite(maxMilliseconds) && setTimeout(() => signal.aborted || this.pause(), maxMilliseconds);
+    this.#mayStartAutomatically = false;
+    this.status = "running";
+    this.problem = undefined;
     this.#onChange();
     for (let attemptCount = 1; this.status === "running" && !signal.aborted; attemptCount++) {
       const problem = await this.#readStream(signal);
@@ -129,7 +162,7 @@ export class SearchCount {
       if ("error" in line) throw new ProblemError(line.error);
       if (signal.aborted) return;
       [this.counts, this.#token] = [line, line.page_token ?? ""];
-      if (line.end) this.status = "done";
+      if (line.end) this.#finish();
       this.#onChange();
     };
     const request = { page_token: this.#token, allow_incomplete: true };
@@ -140,9 +173,13 @@ export class SearchCount {
   }
 }
 
-/** @param {Api.Counts} counts */
-function describeResult({ count_without_time: undatedCount, complete }) {
+/**
+ * @param {Api.Counts} counts
+ * @param {string} endTime
+ */
+function describeResult({ count_without_time: undatedCount, complete }, endTime) {
   const remarks = [
+    `Counted ${formatTime(endTime, " UTC")}`,
     undatedCount > 0 && `${formatNumber(undatedCount)} without a time`,
     !complete && "Some sources are left out",
   ];
@@ -169,4 +206,13 @@ function describeFailure({ sources, detail }) {
 function countSeenRows({ rows, rowOffset, lastPage, noPreviousReason }) {
   const isOffsetValid = lastPage?.complete && noPreviousReason !== "incomplete" && !rows.some((row) => row.may_repeat);
   return Math.max(rows.length, isOffsetValid ? Math.max(rowOffset + rows.length, -rowOffset) : 0);
+}
+
+/**
+ * A bookmark is opened far more often than its total is needed. So its count waits for the user, or for the last screen,
+ * where it reveals the rows that have arrived behind the position.
+ * @param {Screen} screen
+ */
+function needsTotal({ initialRequest, isLast, hasEarlierRows }) {
+  return Boolean(initialRequest.query) || (isLast && hasEarlierRows);
 }

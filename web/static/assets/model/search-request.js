@@ -35,5 +35,6 @@ export function buildFormValues({ query = "", sources, order = "interleave" }) {
 export function recoverRequest({ query, order, sources }) {
   const isRestricted = sources.some(({ status }) => status === "not_selected");
   const selected = sources.filter(({ status }) => !UNSELECTED_STATUSES.has(status)).map(({ source }) => source);
-  return { query, order, sources: isRestricted ? selected : undefined };
+  // In a token's query a line break is a space, even between addresses, where a new query would read it as a comma.
+  return { query: query.replace(/[\t-\r\x85\u2028\u2029]/g, " "), order, sources: isRestricted ? selected : undefined };
 }

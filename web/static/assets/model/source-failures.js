@@ -1,4 +1,4 @@
-// The labels of a source's failures, and of what a user can do about them.
+// The kinds and the labels of a source's failures, and what a user can do about them.
 
 /** @type {Record<string, string>} */
 const FAILURE_LABELS = {
@@ -15,9 +15,14 @@ const FAILURE_LABELS = {
   dropped: "Left out",
   forbidden: "No access",
   unsupported_order: "Cannot sort by time",
+  no_such_field: "No such field",
+  lookup_limit: "Too large to look up",
+  upload_time: "Time of upload",
+  partly_served: "Partly covered",
+  authentication_failed: "Login rejected",
 };
 
-/** @param {Api.SourceFailure} failure */
+/** @param {{code: string}} failure */
 export function getFailureLabel(failure) {
   return FAILURE_LABELS[failure.code] ?? failure.code;
 }
@@ -44,4 +49,33 @@ const SOURCE_ACTION_LABELS = {
 export function buildSourceActions(kind, failures) {
   const label = SOURCE_ACTION_LABELS[kind].replace("PRONOUN", failures.length === 1 ? "it" : "them");
   return failures.length > 0 ? [{ kind, label, sourceNames: listSourceNames(failures) }] : [];
+}
+
+/** The codes of sources that stay unreadable with this token, however often the request is retried. */
+const PERMANENT_CODES = new Set(["forbidden", "source_reconfigured", "unsupported_order"]);
+/** The codes of sources whose position is lost. The Go method api.SourceCode.IsPositionLost has the same list. */
+const LOST_POSITION_CODES = new Set(["source_changed", "cursor_expired", "source_reconfigured"]);
+
+/** @param {Api.SourceFailure} failure */
+export function isPermanentFailure(failure) {
+  return PERMANENT_CODES.has(failure.code);
+}
+
+/**
+ * Lists the failures whose sources can be read again from their start. A retired source cannot.
+ * @param {Api.SourceFailure[]} failures
+ * @param {{name: string}[]} sources The sources that the user may read.
+ */
+export function listRestartable(failures, sources) {
+  return failures.filter(
+    ({ source, code }) => LOST_POSITION_CODES.has(code) && sources.some(({ name }) => name === source),
+  );
+}
+
+/**
+ * Reports whether the source of failure is still part of the walk.
+ * @param {Api.SourceFailure} failure
+ */
+export function isOutage(failure) {
+  return failure.code !== "dropped";
 }

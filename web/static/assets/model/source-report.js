@@ -1,9 +1,11 @@
+import { replaceApiNames } from "./api-names.js";
 import { formatCount, formatNumber } from "./format.js";
 import { getFailureLabel } from "./source-failures.js";
 
 /**
  * @typedef {object} SourceReport
  * @property {Api.SourceExplanation} explanation
+ * @property {"Failed" | "Left out" | "Searched" | "Not selected"} group
  * @property {string} statusLabel
  * @property {"success" | "warning" | "error" | "neutral"} severity
  * @property {string} detail
@@ -24,11 +26,16 @@ const STATUS_LABELS = {
   reconfigured: ["Reconfigured", "error"],
 };
 
+/** @param {string} status */
+export function getStatusLabel(status) {
+  return STATUS_LABELS[status]?.[0] ?? status;
+}
+
 /**
  * Combines the explanation of each source with what screen saw of it. Failing sources come first.
  * @param {Api.Explanation} explanation
  * @param {Pick<import("./screen.js").Screen, "problem" | "listUnavailableSources" | "isLast" | "rows">} screen
- * @param {Api.Counts} [counts] The count of the search, which replaces the hits of each source that it has finished.
+ * @param {Api.Counts} [counts] The count of the search, for the sources that give no exact count of their own.
  * @returns {SourceReport[]}
  */
 export function buildSourceReports({ sources }, screen, counts) {
@@ -38,7 +45,7 @@ export function buildSourceReports({ sources }, screen, counts) {
       const count = counts?.counts_by_source[explanation.source];
       const isCounted =
         count !== undefined && !counts?.pending_sources.some(({ source }) => source === explanation.source);
-      return isCounted ? { ...explanation, hits: { count, exact: true } } : explanation;
+      return isCounted && !explanation.hits?.exact ? { ...explanation, hits: { count, exact: true } } : explanation;
     })
     .map((explanation) =>
       buildReport(
@@ -59,13 +66,27 @@ export function buildSourceReports({ sources }, screen, counts) {
 function buildReport(explanation, failure, { isLast, rows }) {
   const hits = formatHits(explanation, rows);
   if (failure && explanation.searched) {
-    return { explanation, hits, statusLabel: getFailureLabel(failure), severity: "error", detail: failure.detail };
+    const detail = replaceApiNames(failure.detail);
+    return { explanation, group: "Failed", hits, statusLabel: getFailureLabel(failure), severity: "error", detail };
   }
   // No token follows the last page, so the explanation describes the walk before it.
   const status = isLast && explanation.searched ? "exhausted" : explanation.status;
   const [statusLabel, severity] = STATUS_LABELS[status] ?? [status, "neutral"];
   const detail = explanation.failure ? `The count failed: ${explanation.failure.detail}` : (explanation.detail ?? "");
-  return { explanation, hits, statusLabel, severity, detail };
+  const omission = status === "not_selected" ? "Not selected" : "Left out";
+  const group = explanation.searched ? "Searched" : omission;
+  return { explanation, group, hits, statusLabel, severity, detail: replaceApiNames(detail) };
+}
+
+/**
+ * Returns, for example, "57 sources searched, 1 failed, 2 left out".
+ * @param {SourceReport[]} reports
+ */
+export function summarizeReports(reports) {
+  const searchedCount = reports.filter(({ group }) => group === "Searched").length;
+  const failedCount = reports.filter(({ group }) => group === "Failed").length;
+  const failedText = failedCount > 0 ? `${failedCount} failed, ` : "";
+  return `${formatCount(searchedCount, "source")} searched, ${failedText}${reports.length - searchedCount - failedCount} left out`;
 }
 
 /**
@@ -82,12 +103,13 @@ function formatHits({ source, hits, engine_filter }, rows) {
 
 /**
  * Says how many of the selected sources screen covers, for example "20 of 60 sources searched".
- * @param {Pick<import("./screen.js").Screen, "lastPage" | "listUnavailableSources">} screen
+ * @param {Pick<import("./screen.js").Screen, "lastPage" | "problem" | "listUnavailableSources">} screen
  */
 export function describeCoverage(screen) {
   const { source_count: sourceCount, skipped_sources: skipped } = screen.lastPage ?? {};
   if (!sourceCount) return undefined;
-  const missingNames = new Set([...(skipped ?? []), ...screen.listUnavailableSources()].map(({ source }) => source));
+  const missing = [...(skipped ?? []), ...(screen.problem?.sources ?? []), ...screen.listUnavailableSources()];
+  const missingNames = new Set(missing.map(({ source }) => source));
   const searched = missingNames.size > 0 ? `${formatNumber(sourceCount - missingNames.size)} of ` : "";
   return { text: `${searched}${formatCount(sourceCount, "source")} searched`, isPartial: missingNames.size > 0 };
 }

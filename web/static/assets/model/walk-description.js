@@ -45,7 +45,8 @@ export class WalkDescription {
     if (signal.aborted) return;
     this.hasFailed = "code" in result;
     if ("code" in result) return;
-    this.request ??= recoverRequest(result);
+    const recovered = recoverRequest(result);
+    this.request = { ...(this.request ?? recovered), query: recovered.query };
     this.terms = result.terms;
     this.#onLoad();
   }

@@ -19,12 +19,15 @@ export class BookmarkMenu {
   #status = getElement("bookmark-status", HTMLElement);
   #store;
   #describeScreen;
+  #onOpen;
 
   /**
    * @param {import("../model/bookmarks.js").BookmarkStore | undefined} store undefined if storage is blocked.
    * @param {() => Omit<Bookmark, "name"> | undefined} describeScreen Returns the bookmark of the current screen.
+   * @param {(position: Bookmark["position"]) => void} onOpen
    */
-  constructor(store, describeScreen) {
+  constructor(store, describeScreen, onOpen) {
+    this.#onOpen = onOpen;
     this.#store = store;
     this.#describeScreen = describeScreen;
     this.#popover.addEventListener("beforetoggle", () => this.#render(""));
@@ -63,6 +66,18 @@ export class BookmarkMenu {
     }
   }
 
+  /**
+   * A click with a modifier key is left to the browser, which opens another tab or window.
+   * @param {MouseEvent} event
+   * @param {Bookmark} bookmark
+   */
+  #openBookmark(event, { position }) {
+    this.#popover.hidePopover();
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    this.#onOpen(position);
+  }
+
   /** @param {string} status */
   #render(status) {
     const bookmarks = this.#store?.listBookmarks() ?? [];
@@ -81,7 +96,7 @@ export class BookmarkMenu {
   #createItem(bookmark) {
     const link = createElement(
       "a",
-      { href: formatFragment(bookmark.position), onclick: () => this.#popover.hidePopover() },
+      { href: formatFragment(bookmark.position), onclick: (event) => this.#openBookmark(event, bookmark) },
       createElement("strong", { dir: "auto" }, bookmark.name),
       bookmark.query && createElement("code", { dir: "auto" }, bookmark.query),
       createElement("span", { className: "muted" }, describeBookmark(bookmark)),

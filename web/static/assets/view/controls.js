@@ -1,4 +1,4 @@
-import { getElement } from "./dom.js";
+import { discardDisplacedClicks, getElement } from "./dom.js";
 import { bindShortcuts } from "./shortcuts.js";
 
 /**
@@ -37,6 +37,7 @@ export function bindControls({ pager, form, resultList, sourcePanel, bookmarkMen
     "open-welcome-help": openHelp,
   };
   for (const [id, handler] of Object.entries(clickHandlers)) getElement(id, HTMLElement).onclick = handler;
+  discardDisplacedClicks();
   window.addEventListener("popstate", () => {
     sourcePanel.close();
     pager.restoreFromAddress();

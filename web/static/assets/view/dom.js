@@ -73,9 +73,25 @@ export function createDefinition(term, description) {
   return createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, description));
 }
 
+/** Discards the second click of a double click if the first one has moved another control under the pointer. */
+export function discardDisplacedClicks() {
+  /** @type {Element | null} */
+  let firstControl = null;
+  /** @param {MouseEvent} event */
+  const checkTarget = (event) => {
+    const control = event.target instanceof Element ? event.target.closest("a, button, label, [role=option]") : null;
+    if (event.detail < 2) firstControl = control;
+    if (control === firstControl) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  document.addEventListener("mousedown", checkTarget, { capture: true });
+  document.addEventListener("click", checkTarget, { capture: true });
+}
+
 /**
- * Returns a click handler that ignores the second click of a double click, which may land on a control that
- * the first one has just put there.
+ * Returns a click handler that ignores the second click of a double click, for a control whose first click changes
+ * its meaning.
  * @param {() => void} handler
  * @returns {(event: MouseEvent) => void}
  */

@@ -1,8 +1,11 @@
 import { fetchExplanation, fetchPage, streamLines } from "../model/client.js";
 import { ExportJob } from "../model/export/job.js";
-import { describeExport } from "../model/export/notice.js";
+import { ManifestStore } from "../model/export/manifest-store.js";
+import { describeExport, describeUnsavedManifest } from "../model/export/notice.js";
 import { createElement, getElement, saveFile } from "./dom.js";
 import { NoticeList } from "./notice-list.js";
+
+/** @typedef {import("../model/export/output-file.js").OutputFile} OutputFile */
 
 const SAVE_LABELS = ["Save the rows", "Save the manifest", "Save the list of copies"];
 
@@ -17,7 +20,11 @@ export class ExportMenu {
   #noticeList = new NoticeList("export-notice", (action) => this.#runAction(action));
   /** @type {ExportJob | undefined} */
   #job;
-  #isSaved = false;
+  /** @type {WeakSet<OutputFile>} */
+  #savedFiles = new WeakSet();
+  #manifestStore;
+  /** The unsaved manifest of an export from before the page was loaded. */
+  #restoredManifest;
   #getSettings;
   #onSignIn;
 
@@ -25,8 +32,11 @@ export class ExportMenu {
    * @param {() => Omit<import("../model/export/job.js").ExportSettings, "format"> | undefined} getSettings
    *   Describes the current search, if there is one.
    * @param {() => void} onSignIn
+   * @param {Storage | undefined} storage
    */
-  constructor(getSettings, onSignIn) {
+  constructor(getSettings, onSignIn, storage) {
+    this.#manifestStore = new ManifestStore(storage);
+    this.#restoredManifest = this.#manifestStore.loadManifest();
     this.#getSettings = getSettings;
     this.#onSignIn = onSignIn;
     this.#form.addEventListener("submit", (event) => {
@@ -45,7 +55,12 @@ export class ExportMenu {
     return this.#job !== undefined && !this.#isSaved;
   }
 
+  get #isSaved() {
+    return this.#job?.result?.files.every((file) => this.#savedFiles.has(file)) === true;
+  }
+
   render() {
+    if (this.#restoredManifest) return this.#renderRestoredManifest(this.#restoredManifest);
     const job = this.#job;
     const settings = job?.settings ?? this.#getSettings();
     const labels = { running: "Exporting…", failed: "Export stopped", done: "Export ready" };
@@ -65,19 +80,41 @@ export class ExportMenu {
     if (totalCount) this.#progress.value = statistics.counts.row_count / totalCount;
     else this.#progress.removeAttribute("value");
     if (!result || this.#files.hasChildNodes()) return;
-    const buttons = result.files.map((file, index) => {
-      const onclick = () => {
-        saveFile(file.content, file.name);
-        this.#isSaved ||= index === 0;
-        this.render();
-      };
-      return createElement(
+    const buttons = result.files.map((file, index) =>
+      createElement(
         "button",
-        { className: index === 0 ? "button primary" : "button", onclick },
+        { className: index === 0 ? "button primary" : "button", onclick: () => this.#saveJobFile(file, result) },
         SAVE_LABELS[index],
-      );
-    });
+      ),
+    );
     this.#files.append(...buttons);
+  }
+
+  /**
+   * @param {OutputFile} file
+   * @param {NonNullable<ExportJob["result"]>} result
+   */
+  #saveJobFile(file, { files: [, manifestFile], manifestText }) {
+    saveFile(file.content, file.name);
+    this.#savedFiles.add(file);
+    if (this.#savedFiles.has(manifestFile)) this.#manifestStore.deleteManifest();
+    else this.#manifestStore.saveManifest(manifestFile.name, manifestText);
+    this.render();
+  }
+
+  /** @param {OutputFile} file */
+  #renderRestoredManifest(file) {
+    getElement("open-export", HTMLElement).hidden = false;
+    getElement("export-summary", HTMLElement).textContent = "Manifest not saved";
+    this.#form.hidden = true;
+    this.#discardButton.hidden = false;
+    this.#noticeList.render([describeUnsavedManifest(file.name)]);
+    if (this.#files.hasChildNodes()) return;
+    const onclick = () => {
+      saveFile(file.content, file.name);
+      this.#setJob(undefined);
+    };
+    this.#files.append(createElement("button", { className: "button primary", onclick }, SAVE_LABELS[1]));
   }
 
   #startJob() {
@@ -94,7 +131,9 @@ export class ExportMenu {
 
   /** @param {ExportJob | undefined} job */
   #setJob(job) {
-    [this.#job, this.#isSaved] = [job, false];
+    this.#job = job;
+    this.#restoredManifest = undefined;
+    this.#manifestStore.deleteManifest();
     this.#files.replaceChildren();
     this.render();
   }

@@ -1,3 +1,4 @@
+import { replaceApiNames } from "../model/api-names.js";
 import { getFailureLabel } from "../model/source-failures.js";
 import { createElement, getElement, ignoreDoubleClick } from "./dom.js";
 import { renderSourceProgress } from "./source-progress.js";
@@ -14,7 +15,7 @@ function createFailure(failure) {
     {},
     createElement("strong", {}, failure.source),
     createElement("span", { className: "badge" }, getFailureLabel(failure)),
-    createElement("span", { dir: "auto" }, failure.detail),
+    createElement("span", { dir: "auto" }, replaceApiNames(failure.detail)),
   );
 }
 

@@ -1,3 +1,4 @@
+import { needsArrivalReminder } from "../model/arrivals.js";
 import { listExamples, listFields } from "../model/catalog.js";
 import { formatCount, formatRowRange, formatStartTime } from "../model/format.js";
 import { describeCoverage } from "../model/source-report.js";
@@ -31,7 +32,9 @@ function describeRows({ screen, pendingStepCount }) {
   if (rows.length > 0 && startTime)
     return `${formatRowRange(rowOffset, rows.length)} from ${formatStartTime(startTime)}${pending}`;
   if (rows.length > 0)
-    return formatRowRange(rowOffset, rows.length, isLast ? rowOffset + rows.length : undefined) + pending;
+    return (
+      formatRowRange(rowOffset, rows.length, isLast && rowOffset >= 0 ? rowOffset + rows.length : undefined) + pending
+    );
   if (status === "loading") return `Searching…${pending}`;
   return status === "done" ? "No rows" : "";
 }
@@ -47,21 +50,29 @@ function renderCoverage(screen) {
   button.classList.toggle("warning", coverage?.isPartial === true);
 }
 
-/** @param {Screen} screen */
-function describeEmptyScreen({ rowOffset, lastPage }) {
+/**
+ * @param {Screen} screen
+ * @param {Api.Order | undefined} order
+ */
+function describeEmptyScreen({ rowOffset, lastPage }, order) {
   if (lastPage?.start_time) {
-    const title = rowOffset === 0 ? `No rows from ${formatStartTime(lastPage.start_time)} on` : "No more rows";
+    const date = formatStartTime(lastPage.start_time);
+    const range = order === "newest" ? `on or before ${date}` : `from ${date} on`;
+    const title = rowOffset === 0 && order ? `No rows ${range}` : "No more rows";
     return [title, "The previous page has the rows before this point, if there are any."];
   }
   if (rowOffset > 0) return ["No more rows", `The search ends after ${formatCount(rowOffset, "row")}.`];
   return ["No rows match", "Try fewer words, a prefix such as trans*, a wider date range or more sources."];
 }
 
-/** @param {Screen} screen A screen without rows that ends its walk. */
-function renderEmptyState(screen) {
+/**
+ * @param {Screen} screen A screen without rows that ends its walk.
+ * @param {Api.Order | undefined} order
+ */
+function renderEmptyState(screen, order) {
   const coverage = describeCoverage(screen);
   const isPartial = coverage?.isPartial || screen.listUnavailableSources().length > 0;
-  const [title, hint] = describeEmptyScreen(screen);
+  const [title, hint] = describeEmptyScreen(screen, order);
   getElement("empty-title", HTMLElement).textContent = isPartial ? `${title} in the sources that were searched` : title;
   getElement("empty-hint", HTMLElement).textContent = coverage?.isPartial ? `${coverage.text}. ${hint}` : hint;
 }
@@ -77,8 +88,9 @@ function renderPagingButtons({ screen, previousToken }) {
 /**
  * Renders the row range, the paging buttons, and what replaces the rows or follows them.
  * @param {import("../model/pager.js").Pager} pager
+ * @param {Api.Order | undefined} order It is unknown until the server has described a bookmark's search.
  */
-export function renderPageStatus(pager) {
+export function renderPageStatus(pager, order) {
   const { screen } = pager;
   const hasRows = Boolean(screen?.rows.length);
   const isLoading = screen?.status === "loading";
@@ -93,10 +105,11 @@ export function renderPageStatus(pager) {
   renderCoverage(screen);
   renderPagingButtons(pager);
   setVisible("welcome", !screen || screen.problem?.code === "invalid_query");
+  setVisible("arrival-reminder", needsArrivalReminder(pager));
   setVisible("skeleton", isLoading);
   setVisible("end", isLast && hasRows);
   setVisible("empty", isLast && !hasRows);
-  if (screen && isLast && !hasRows) renderEmptyState(screen);
+  if (screen && isLast && !hasRows) renderEmptyState(screen, order);
 }
 
 /**

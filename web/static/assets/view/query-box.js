@@ -4,6 +4,19 @@ import { createElement, createMarkedText, getElement, selectOption } from "./dom
 
 /** @typedef {import("../model/completion.js").Suggestion} Suggestion */
 
+/**
+ * Inserts pasted line breaks as tabs, which mean the same in a query. The input would turn them into spaces, and so
+ * join a list of addresses by AND.
+ * @param {InputEvent} event
+ */
+function preserveLineBreaks(event) {
+  const text = event.data ?? event.dataTransfer?.getData("text/plain") ?? "";
+  if (!/[\r\n]/.test(text.trim())) return;
+  event.preventDefault();
+  // Unlike setRangeText, this command can be undone.
+  document.execCommand("insertText", false, text.replace(/[\r\n]+/g, "\t"));
+}
+
 /** The query input: a combobox that completes field names, and the error under it. */
 export class QueryBox {
   #input = getElement("query", HTMLInputElement);
@@ -17,6 +30,7 @@ export class QueryBox {
   /** @param {() => import("../model/catalog.js").Field[]} getFields */
   constructor(getFields) {
     this.#getFields = getFields;
+    this.#input.addEventListener("beforeinput", preserveLineBreaks);
     this.#input.addEventListener("input", () => this.#suggest(false));
     this.#input.addEventListener("keydown", (event) => this.#handleKey(event));
     for (const type of ["blur", "click"]) this.#input.addEventListener(type, () => this.closeSuggestions());

@@ -1,7 +1,9 @@
 import { fetchExplanation, getProblem } from "../model/client.js";
-import { formatCount, formatNumber } from "../model/format.js";
-import { buildSourceReports } from "../model/source-report.js";
+import { formatNumber } from "../model/format.js";
+import { describeSourceTime, describeSourceTraffic } from "../model/profile.js";
+import { buildSourceReports, summarizeReports } from "../model/source-report.js";
 import { createDefinition, createElement, createSourceLabel, getElement } from "./dom.js";
+import { createProfileSection } from "./profile-view.js";
 
 /**
  * @typedef {import("../model/screen.js").Screen} Screen
@@ -24,7 +26,8 @@ function createFilter(filter, fallback) {
  * @param {boolean} isCounting
  * @param {Screen} screen
  */
-function createReport({ explanation, statusLabel, severity, detail, hits }, isCounting, { isLast, lastPage }) {
+function createReport({ explanation, statusLabel, severity, detail, hits }, isCounting, { isLast, lastPage, profile }) {
+  const sourceProfile = profile?.sources.find(({ source }) => source === explanation.source);
   const missingHits = createElement("span", { className: "muted" }, isCounting ? "counting…" : "not counted yet");
   return createElement(
     "li",
@@ -46,6 +49,8 @@ function createReport({ explanation, statusLabel, severity, detail, hits }, isCo
         lastPage?.unverified_sources?.includes(explanation.source) && createDefinition("Repeats", UNVERIFIED_NOTE),
         // The last page has no next token, so its scan is not part of the explanation.
         !isLast && createDefinition("Rows scanned", formatNumber(explanation.rows_scanned)),
+        sourceProfile && createDefinition("Time", describeSourceTime(sourceProfile)),
+        sourceProfile && createDefinition("Traffic", describeSourceTraffic(sourceProfile)),
       ),
   );
 }
@@ -103,25 +108,22 @@ export class SourcePanel {
    * @param {Screen} screen
    */
   #render(reports, isCounting, screen) {
-    const searched = reports.filter(({ explanation }) => explanation.searched);
-    const unselected = reports.filter(({ explanation }) => explanation.status === "not_selected");
-    const leftOut = reports.filter((report) => !searched.includes(report) && !unselected.includes(report));
-    this.#summary.textContent = `${formatCount(searched.length, "source")} searched, ${reports.length - searched.length} left out`;
-    /**
-     * @param {string} title
-     * @param {SourceReport[]} group
-     */
-    const createGroup = (title, group) =>
-      group.length === 0
-        ? []
-        : [
-            createElement("h3", {}, title),
-            createElement("ul", { ariaLabel: title }, ...group.map((entry) => createReport(entry, isCounting, screen))),
-          ];
+    this.#summary.textContent = summarizeReports(reports);
+    /** @param {SourceReport["group"]} title */
+    const createGroup = (title) => {
+      const items = reports
+        .filter(({ group }) => group === title)
+        .map((entry) => createReport(entry, isCounting, screen));
+      return items.length > 0
+        ? [createElement("h3", {}, title), createElement("ul", { ariaLabel: title }, ...items)]
+        : [];
+    };
     this.#content.replaceChildren(
-      ...createGroup("Left out", leftOut),
-      ...createGroup("Searched", searched),
-      ...createGroup("Not selected", unselected),
+      ...createGroup("Failed"),
+      createProfileSection(screen),
+      ...createGroup("Left out"),
+      ...createGroup("Searched"),
+      ...createGroup("Not selected"),
     );
   }
 }

@@ -1,5 +1,6 @@
 import { formatCount } from "../model/format.js";
 import { createElement, createSourceLabel, getElement } from "./dom.js";
+import { renderHealthBadge, startHealthPolling } from "./source-health.js";
 
 /** The list of sources to search. */
 export class SourcePicker {
@@ -10,10 +11,14 @@ export class SourcePicker {
   #hiddenNote = getElement("hidden-sources", HTMLElement);
   #selectButton = getElement("select-sources", HTMLElement);
   #applyButton = getElement("apply-sources", HTMLButtonElement);
-  /** @type {{name: string, checkbox: HTMLInputElement, label: HTMLElement}[]} */
+  #failingButton = getElement("failing-sources", HTMLElement);
+  #pollHealth = startHealthPolling((healthList) => this.#renderHealth(healthList));
+  /** @type {{name: string, checkbox: HTMLInputElement, label: HTMLElement, badge: HTMLElement}[]} */
   #options = [];
   /** @type {string[] | undefined} */
   #selection;
+  /** @type {Set<string>} */
+  #failingNames = new Set();
 
   /** @param {() => void} onApply */
   constructor(onApply) {
@@ -22,6 +27,7 @@ export class SourcePicker {
     this.#selectButton.addEventListener("click", () => this.#selectVisibleOptions());
     getElement("clear-sources", HTMLElement).addEventListener("click", () => this.#clearOptions());
     this.#popover.addEventListener("beforetoggle", () => this.#resetOptions());
+    this.#popover.addEventListener("toggle", (event) => event.newState === "open" && this.#pollHealth());
     this.#popover.addEventListener("submit", (event) => {
       event.preventDefault();
       const names = this.#listCheckedNames();
@@ -48,17 +54,36 @@ export class SourcePicker {
     this.#options = sources.map(({ name, type, sortable }) => {
       const checkbox = createElement("input", { type: "checkbox" });
       const note = createElement("span", { className: "muted" }, sortable ? type : `${type} · no time order`);
-      return { name, checkbox, label: createElement("label", {}, checkbox, createSourceLabel(name), note) };
+      const badge = createElement("span", { hidden: true });
+      return {
+        name,
+        checkbox,
+        badge,
+        label: createElement("label", {}, checkbox, createSourceLabel(name), note, badge),
+      };
     });
-    this.#list.replaceChildren(...this.#options.map(({ label }) => label));
     this.#resetOptions();
+    void this.#pollHealth();
+  }
+
+  /** @param {Api.SourceHealth[]} healthList */
+  #renderHealth(healthList) {
+    const healthByName = new Map(healthList.map((health) => [health.source, health]));
+    for (const { name, badge } of this.#options) renderHealthBadge(badge, healthByName.get(name));
+    this.#failingNames = new Set(healthList.filter(({ status }) => status === "failing").map(({ source }) => source));
+    this.#failingButton.hidden = this.#failingNames.size === 0;
+    this.#failingButton.textContent = `${formatCount(this.#failingNames.size, "source")} failing`;
   }
 
   #listCheckedNames() {
     return this.#options.filter(({ checkbox }) => checkbox.checked).map(({ name }) => name);
   }
 
+  /** Failing sources come first. The order is not updated while the list is open, so that no option moves under the pointer. */
   #resetOptions() {
+    const getRank = (/** @type {{name: string}} */ { name }) => (this.#failingNames.has(name) ? 0 : 1);
+    const sorted = this.#options.toSorted((left, right) => getRank(left) - getRank(right));
+    this.#list.replaceChildren(...sorted.map(({ label }) => label));
     for (const { name, checkbox } of this.#options) checkbox.checked = this.#selection?.includes(name) ?? true;
     this.#filter.value = "";
     this.#applyFilter();

@@ -1,6 +1,6 @@
 import { formatCount, formatTime } from "../model/format.js";
 import { listPeriods } from "../model/timeline.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, ignoreDoubleClick } from "./dom.js";
 
 /** The total, the bars of the periods, and the date to go to. */
 export class TimelineView {
@@ -18,7 +18,7 @@ export class TimelineView {
    */
   constructor({ onGoTo, onToggleCount }) {
     this.#onGoTo = onGoTo;
-    this.#toggle.onclick = onToggleCount;
+    this.#toggle.onclick = ignoreDoubleClick(onToggleCount);
     const dateInput = getElement("start-date", HTMLInputElement);
     getElement("go-to-date", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();

@@ -40,12 +40,17 @@ function describeSources({ settings, statistics, explanations, summary, restarte
       source,
       ...(isSelected(source) ? { reason: status, detail } : { reason: "not_selected" }),
       scope: infoByName.get(source)?.scope,
+      partly_exported: statistics.rowCounts.has(source) || undefined,
+      row_count: statistics.rowCounts.get(source),
     }));
   const missing = leftOut.filter(({ source }) => isSelected(source));
   const incompleteReasons = [...new Set(missing.map(({ reason }) => reason))].sort().map((reason) => {
     const names = missing.filter((entry) => entry.reason === reason).map(({ source }) => source);
     return `sources left out as ${reason}: ${names.join(", ")}`;
   });
+  for (const { source, row_count } of leftOut) {
+    if (row_count) incompleteReasons.push(`source ${source} is only partly exported: row count ${row_count}`);
+  }
   return {
     complete: incompleteReasons.length === 0,
     incomplete_reasons: incompleteReasons,
@@ -83,6 +88,7 @@ export function buildManifest(record) {
     ...describeSources(record),
     copies: copies.length > 0 ? { ...copyFile.describe(), ...copyCounts } : undefined,
   };
-  const manifestFile = new OutputFile(`${output.name}.manifest.json`).append(`${JSON.stringify(manifest, null, 2)}\n`);
-  return { manifest, files: [output, manifestFile, ...(manifest.copies ? [copyFile] : [])] };
+  const manifestText = `${JSON.stringify(manifest, null, 2)}\n`;
+  const manifestFile = new OutputFile(`${output.name}.manifest.json`).append(manifestText);
+  return { manifest, manifestText, files: [output, manifestFile, ...(manifest.copies ? [copyFile] : [])] };
 }

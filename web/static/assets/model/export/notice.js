@@ -1,7 +1,28 @@
-import { formatBytes, formatCount, formatNumber } from "../format.js";
+import { formatBytes, formatCount, formatNames, formatNumber } from "../format.js";
 import { describeProblem } from "../notices.js";
-import { listRestartable } from "../screen.js";
-import { buildSourceActions } from "../source-failures.js";
+import { buildSourceActions, listRestartable } from "../source-failures.js";
+import { getStatusLabel } from "../source-report.js";
+
+/** @param {{source: string, reason: string, row_count?: number}[]} omissions The manifest's sources_left_out. */
+function describeOmissions(omissions) {
+  const absent = omissions.filter(({ reason, row_count }) => reason !== "not_selected" && !row_count);
+  const absences = [...new Set(absent.map(({ reason }) => reason))].map((reason) => {
+    const names = absent.filter((omission) => omission.reason === reason).map(({ source }) => source);
+    return `It has no rows of ${formatNames(names)} (${getStatusLabel(reason).toLowerCase()}).`;
+  });
+  const partial = omissions.flatMap(({ source, row_count }) =>
+    row_count ? `It has only the first ${formatCount(row_count, "row")} of ${source}.` : [],
+  );
+  return [...partial, ...absences];
+}
+
+/**
+ * @param {string} fileName The manifest of an export whose rows were saved before a reload.
+ * @returns {import("../notices.js").Notice}
+ */
+export function describeUnsavedManifest(fileName) {
+  return { id: "export", severity: "warning", title: "The manifest is not saved yet", text: fileName, actions: [] };
+}
 
 /**
  * Says how far job is, and what the user can do next.
@@ -22,16 +43,16 @@ export function describeExport({ problem, result, statistics, output, totalCount
       id: "export",
       severity: "error",
       title: "The export has stopped",
-      text: `${amount} ${text}`,
+      text: failures.length > 0 ? amount : `${amount} ${text}`,
       failures,
       actions: [...actions, ...sourceActions],
     };
   }
   if (!result) return { id: "export", severity: "info", title: "Exporting", text: amount, actions: [] };
-  const { complete, incomplete_reasons, unsearchable_row_count } = result.manifest;
+  const { complete, sources_left_out, unsearchable_row_count } = result.manifest;
   const notes = [
     amount,
-    ...incomplete_reasons.map((reason) => `There are ${reason}.`),
+    ...describeOmissions(sources_left_out),
     unsearchable_row_count > 0 ? `Parts of ${formatCount(unsearchable_row_count, "row")} could not be searched.` : "",
   ];
   return {

@@ -1,0 +1,116 @@
+// Tests on rows that arrive and are deleted. They run on a simulated source, on IMAP and on PostgreSQL.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+/**
+ * @typedef {import("./search-page.js").SearchPage} SearchPage
+ *
+ * @typedef {object} LiveSource
+ * @property {string} name
+ * @property {(count: number) => Promise<unknown>} addRows The rows are newer than all others.
+ * @property {(count: number) => Promise<unknown>} deleteOldestRows
+ */
+
+export const INITIAL_ROW_COUNT = 184;
+export const SCENARIO_COUNT = 5;
+
+/**
+ * Presses Next until the page shows the last of ranges.
+ * @param {SearchPage} user
+ * @param {string[]} ranges
+ */
+async function readScreens(user, ...ranges) {
+  for (const range of ranges) {
+    await user.clickButton("Next page");
+    await user.waitForText(range);
+  }
+}
+
+/**
+ * @param {string} label
+ * @param {(context: import("node:test").TestContext, url?: string) => Promise<SearchPage>} openPage
+ * @param {() => Promise<LiveSource>} createSource The source has INITIAL_ROW_COUNT rows.
+ */
+export function defineLiveTests(label, openPage, createSource) {
+  /**
+   * Searches a new source, and reads to the third screen.
+   * @param {import("node:test").TestContext} context
+   * @param {Api.Order} order
+   */
+  async function startReview(context, order) {
+    const source = await createSource();
+    const user = await openPage(context);
+    await user.selectSources(source.name);
+    await user.page.getByLabel("Order", { exact: true }).selectOption(order);
+    await user.search("*");
+    await user.waitForText("184 rows in total");
+    await readScreens(user, "Rows 51 to 100", "Rows 101 to 150");
+    return { source, user };
+  }
+
+  test(`${label}: a repeated search has the new rows and the new total`, async (context) => {
+    const { source, user } = await startReview(context, "oldest");
+    await readScreens(user, "Rows 151 to 184 of 184");
+    await source.addRows(39);
+    await user.search("*");
+    await user.waitForText("223 rows in total");
+    await readScreens(user, "Rows 51 to 100", "Rows 101 to 150", "Rows 151 to 200", "Rows 201 to 223 of 223");
+
+    await source.addRows(2);
+    await user.pressKeys("p", "n");
+    await user.waitForText("Rows 201 to 225 of 225");
+    await user.waitForText("223 rows when counted");
+    await user.clickButton("Recount");
+    await user.waitForText("225 rows in total");
+  });
+
+  test(`${label}: a bookmark that is opened in the same tab is read again`, async (context) => {
+    const { source, user } = await startReview(context, "oldest");
+    await readScreens(user, "Rows 151 to 184 of 184");
+    const url = user.page.url();
+    await user.pressKeys("b");
+    await user.page.keyboard.type("End\n");
+    await source.addRows(1);
+    await user.page.getByRole("link", { name: "End" }).click();
+    await user.waitForText("Rows 151 to 185 of 185");
+    await user.waitForText("185 rows in total");
+    await source.addRows(1);
+    await user.page.goto(user.page.url());
+    await user.waitForText("Rows 151 to 186 of 186");
+    await source.addRows(1);
+    await user.page.goto(url);
+    await user.waitForText("Rows 151 to 187 of 187");
+    await user.waitForText("187 rows in total");
+  });
+
+  for (const order of /** @type {const} */ (["oldest", "interleave"])) {
+    test(`${label}: after retention in ${order}, no unread row moves before the row to review from`, async (context) => {
+      const { source, user } = await startReview(context, order);
+      await source.deleteOldestRows(130);
+      await user.page.evaluate(() => sessionStorage.clear());
+      await user.page.reload();
+      await user.waitForText(/^Review from row 101 on/);
+      await user.waitForText("Rows 101 to 150");
+      const remainingRows = await user.rows.allTextContents();
+      const url = user.page.url();
+      await user.clickButton("Previous page");
+      await user.page.waitForURL((current) => current.href !== url);
+      // No row precedes the bookmark. The mixed order can only read its stored token again, which renumbers the rows.
+      const firstRow = order === "oldest" ? 101 : 51;
+      await user.waitForText(`Rows ${firstRow} to ${firstRow + 49}`);
+      await user.waitForText(new RegExp(`^Review from row ${firstRow} on`));
+      assert.deepEqual(await user.rows.allTextContents(), remainingRows);
+      await readScreens(user, `Rows ${firstRow + 50} to ${firstRow + 53} of ${firstRow + 53}`);
+    });
+  }
+
+  test(`${label}: rows that arrived behind the position are mentioned`, async (context) => {
+    const { source, user } = await startReview(context, "newest");
+    await source.addRows(20);
+    await user.page.reload();
+    await user.waitForText(/Rows that have arrived since this search began may lie before this page/);
+    await readScreens(user, "Rows 151 to 184 of 184");
+    await user.waitForText("The count has 20 more rows than these pages");
+  });
+}

@@ -51,3 +51,26 @@ What each change did alone:
 
 A wrong guess: giving keywords the Turkish `i` of a query as a second spelling. `İpek` then found `ipek` but not the reverse, so
 keywords keep the released rule and need `~`.
+
+## Pasted lists of addresses
+
+Addresses on consecutive lines were joined by AND and matched nothing, and Outlook's `Name <address>; ...` was an error. A
+stored token holds its query as text, so changing the grammar would have changed the rows of old bookmarks.
+
+| Option | Why not |
+| --- | --- |
+| Convert the list in the web page | The CLI and the API would keep the fault. |
+| A third grammar, named in the token | It needs a new token format, which a rollback cannot open, and it freezes the heuristics for names for ever. |
+| Rewrite a new query into the second grammar, and store the result | Chosen. The heuristics can still improve. |
+
+The first version parsed a copy of the query that was padded to its typed length, so that error positions stayed right, and
+stored a compact copy. A fuzz test that compares the two found a difference within 2 s: a comma between digits after the list.
+Now only the stored text is parsed, and error positions are mapped back.
+
+The start of the first display name is ambiguous: in `kickback Dana Weiss <dana@x>`, dropping `kickback` widens the search and
+keeping `Dana Weiss` narrows it. A first word that is lower case, or is the value of a field that does not name people, is
+refused unless the address contains it. A capitalized term before a name is still taken as part of the name, which only
+widens the search, and the page shows the rewritten query.
+
+Matching a pattern against the whole rest of the query for each token took 356 ms for 64 KiB of mailboxes. Bounding the slice
+brought that to 18 ms (`BenchmarkParseLongestLists`, shared machine).

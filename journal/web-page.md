@@ -91,3 +91,19 @@ grammar, which the lookup of a row by its id needs.
 | Open a reference in a new profile | 689, 714 | 732, 819 |
 | 10 quick presses of `n` | 4,631, 4,945 | 3,056, 3,167 |
 | CSV export | 1,040, 1,069 | 4,190, 5,450 |
+
+## Old results shown as current
+
+Tokens are deterministic, so a repeated search has the tokens of the first one, and the cache of screens answered it with
+the old rows, the old end and even a source that had been dropped. The count was keyed by the query in the same way. An
+expiry time alone would leave the fault for its duration. Screens and the count now belong to one walk, and every search,
+link or pasted address starts a new one. The history entry holds the walk's id, which tells Back and Forward from a link.
+
+Previous used the stored token of the page that was read, but after retention that token no longer ends where the current
+page starts: unread rows took earlier numbers. The server's backward token now comes first unless the earlier page is still in
+memory, and a short first page is no longer filled with the rows after it. The mixed order has only the stored token, so the
+digest of its rows is stored with it, and the notice then names the earlier row.
+
+Rows that arrive behind a position could be found by reading the first page again when a bookmark opens. That doubles the
+cost of the main job and finds them only in newest first, so it was not built. The page reminds the user instead, and counts
+once a resumed walk reaches its end. Deletions can cancel arrivals in that comparison.

@@ -1,0 +1,37 @@
+# Source health
+
+## The problem
+
+A wrong password or a dead server showed only when someone searched. A probe from every node would fix that, but 200 nodes
+that probe every 15 s send 13 requests a second, which is more than the whole quota of many sources.
+
+## Options
+
+| Design | Probes in 10 minutes, 200 nodes | Why not |
+| --- | --- | --- |
+| Every node probes | 8,000 (computed) | It grows with the fleet. |
+| A probe for each request to the endpoint | depends on the users | An alert needs the metric when nobody asks. Not built. |
+| The owner probes and broadcasts | 40 (computed) | A node must know that it is the owner, which needs a failure detector of its own. Not built. |
+| Every node polls the owner, and whoever is polled probes | 40 | Chosen |
+
+A poll is routed like any request, so failover needs no new code, and "the node that watches the source" is simply a node
+that was polled in the last 30 s. The cost lies inside the fleet: 200 nodes and 60 sources exchange 2,400 small messages a
+second (computed), 40 for each source.
+
+`TestProbeCountDoesNotGrowWithNodeCount` counts the probes of 10 minutes on a fake clock: 40 for one node, 40 for 200
+pollers, 40 for 20 nodes with `fleet_size` and no peers, and 3 under a quota of 0.1 requests a second. With one search
+request every 10 s there is no probe at all.
+
+## Evidence from searches
+
+A success proves health. A failure does not prove the opposite, since an expired cursor or one expensive query fails on a
+healthy source. So a failure only ends the pause that successes give the probes, and the probe decides. The evidence comes
+from a wrapper around the connector, which needs nothing from the scheduler.
+
+## A wrong password that read `timeout`
+
+On loopback, 4153d1c answered `unreachable` for a wrong PostgreSQL password in all 9 searches that were tried. The pool took
+the rejection for a server at its connection limit and dialled again, and the policy retried the read three times. Across a
+WAN those logins add up to more than `source_timeout`. The same retries made 37 logins in an hour of probes, where 15 were intended.
+`source.Error.IsAuthenticationFailure` now ends both kinds of retry. A page keeps its released code, and only the health endpoint
+has the new code `authentication_failed`.

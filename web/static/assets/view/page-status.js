@@ -39,12 +39,12 @@ function describeRows({ screen, pendingStepCount }) {
   return status === "done" ? "No rows" : "";
 }
 
-/** @param {Screen | undefined} screen */
-function renderCoverage(screen) {
+/** @param {import("../model/pager.js").Pager} pager */
+function renderCoverage({ screen, isFirstScreen }) {
   const coverage = screen && describeCoverage(screen);
   const button = getElement("coverage", HTMLElement);
   // The last text stays while the next screen of the walk loads, so that the toolbar does not shift.
-  if (!coverage && screen?.status === "loading" && screen.bookmark) return;
+  if (!coverage && screen?.status === "loading" && !isFirstScreen) return;
   button.hidden = !coverage;
   button.textContent = coverage?.text ?? "";
   button.classList.toggle("warning", coverage?.isPartial === true);
@@ -102,7 +102,7 @@ export function renderPageStatus(pager, order) {
   document.title = hasRows && description ? `${description} · fedsearch` : "fedsearch";
   document.body.classList.toggle("loading", isLoading);
 
-  renderCoverage(screen);
+  renderCoverage(pager);
   renderPagingButtons(pager);
   setVisible("welcome", !screen || screen.problem?.code === "invalid_query");
   setVisible("arrival-reminder", needsArrivalReminder(pager));

@@ -39,7 +39,7 @@ func (w *Watcher) NewPoller(fetch FetchFunc) *Poller {
 
 // Run polls until ctx is done. A failed poll says nothing about the source, so it only lets the last report expire.
 func (p *Poller) Run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for {
 		health, err := p.fetch(ctx)
 		if err == nil {
 			p.report.Store(&timedHealth{health: health, expiryTime: time.Now().Add(reportLifetime)})
@@ -48,7 +48,9 @@ func (p *Poller) Run(ctx context.Context) {
 		if p.GetHealth().Status == api.HealthUnknown {
 			delay = unknownPollInterval
 		}
-		sleep.For(ctx, delay)
+		if err := sleep.For(ctx, delay); err != nil {
+			return
+		}
 	}
 }
 

@@ -4,14 +4,51 @@ package node_test
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
+
+// startDistantRelay returns an address that leads to target across a round trip of 300 ms. At that distance, repeated
+// logins take longer than source_timeout.
+func startDistantRelay(t *testing.T, target string) string {
+	t.Helper()
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = inner.Close() })
+	listener := link.NewListener(inner, link.Settings{RoundTrip: 300 * time.Millisecond, HandshakeRoundTrips: 1})
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go relayConnection(client, target)
+		}
+	}()
+	return inner.Addr().String()
+}
+
+func relayConnection(client net.Conn, target string) {
+	defer client.Close()
+	server, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer server.Close()
+		_, _ = io.Copy(server, client)
+	}()
+	_, _ = io.Copy(client, server)
+}
 
 func TestWrongPasswordsAreNamedOnRealServers(t *testing.T) {
 	accessRules := testserver.NewInstance(t, "access").WriteFile("pg_hba.conf", "host all postgres all trust\nhost all all all scram-sha-256\n")
@@ -23,10 +60,10 @@ func TestWrongPasswordsAreNamedOnRealServers(t *testing.T) {
 	)
 	node := newProcess(t, authNone+"sources:\n"+
 		fmt.Sprintf(tableEntry, "table", "right", postgres.Address())+
-		fmt.Sprintf(tableEntry, "table-wrong", "wrong", postgres.Address())+
+		fmt.Sprintf(tableEntry, "table-wrong", "wrong", startDistantRelay(t, postgres.Address()))+
 		fmt.Sprintf(tableEntry, "table-stopped", "right", testserver.NewInstance(t, "stopped").Address())+
 		fmt.Sprintf(mailEntry, "mail", testserver.MailPassword, dovecot.Address())+
-		fmt.Sprintf(mailEntry, "mail-wrong", "wrong", dovecot.Address())).start()
+		fmt.Sprintf(mailEntry, "mail-wrong", "wrong", startDistantRelay(t, dovecot.Address()))).start()
 
 	node.waitForHealth("table", api.HealthOK)
 	node.waitForHealth("mail", api.HealthOK)

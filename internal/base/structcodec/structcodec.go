@@ -1,7 +1,7 @@
 // Package structcodec encodes Go values exactly, for a reader that has the same type definitions.
 //
 // Unlike encoding/json it keeps invalid UTF-8 and every time.Time, and unlike encoding/gob it needs no state for a
-// stream. It walks the type by reflection, so a new field is encoded without a change here. Fields of interface type
+// stream. It walks the type by reflection, so a new field is encoded without a change here. Interfaces and channels
 // are capabilities of one process, and are skipped.
 package structcodec
 
@@ -34,7 +34,7 @@ func Describe(valueType reflect.Type) (string, error) {
 func describeType(layout *strings.Builder, valueType reflect.Type, isDescribed map[reflect.Type]bool) error {
 	fmt.Fprintf(layout, "%s %s;", valueType.Name(), valueType.Kind())
 	switch zero := reflect.Zero(valueType); valueType.Kind() {
-	case reflect.Bool, reflect.String, reflect.Interface:
+	case reflect.Bool, reflect.String, reflect.Interface, reflect.Chan:
 	case reflect.Pointer, reflect.Slice:
 		return describeType(layout, valueType.Elem(), isDescribed)
 	case reflect.Struct:
@@ -74,7 +74,7 @@ func appendValue(buffer []byte, value reflect.Value) []byte {
 		return binary.AppendUvarint(buffer, value.Uint())
 	case value.CanFloat():
 		return binary.AppendUvarint(buffer, math.Float64bits(value.Float()))
-	case kind == reflect.Interface:
+	case kind == reflect.Interface, kind == reflect.Chan:
 	case kind != reflect.Struct && value.IsZero():
 		return append(buffer, 0)
 	case kind == reflect.Bool:
@@ -132,7 +132,7 @@ func (d *decoder) readNumber() uint64 {
 
 func (d *decoder) readValue(target reflect.Value, depth int) {
 	kind := target.Kind()
-	if kind == reflect.Interface || d.isMalformed {
+	if kind == reflect.Interface || kind == reflect.Chan || d.isMalformed {
 		return
 	}
 	switch number := d.readNumber(); {

@@ -12,78 +12,76 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
-// OpenContent streams the content through the owner, which sends a chunk only when the reader asks for it. A slow
+// OpenContent may stream the content through another node, which sends a chunk only when the reader asks for it. A slow
 // download therefore holds up nothing else on the link.
 func (s *Source) OpenContent(ctx context.Context, id string) (*source.Content, error) {
-	reader, canRead := source.As[source.RecordReader](s.inner)
+	return contentOpener{Source: s}.OpenContent(ctx, id)
+}
+
+// contentOpener is the source.RecordReader of one request.
+type contentOpener struct {
+	*Source
+	isRelayed bool
+}
+
+func (o contentOpener) OpenContent(ctx context.Context, id string) (content *source.Content, err error) {
+	reader, canRead := source.As[source.RecordReader](o.inner)
 	if !canRead {
 		return nil, errors.ErrUnsupported
 	}
-	if policy.IsDirect(ctx) {
-		return reader.OpenContent(ctx, id)
+	readHop := func(opened *hop) error {
+		var header contentHeader
+		if _, err := structcodec.Decode(opened.chunk, &header); err != nil {
+			opened.close()
+			return err
+		}
+		opened.chunk = nil
+		body := &contentBody{hop: opened, receive: func() error { return opened.receive(ctx) }, closeHop: sync.OnceFunc(opened.close)}
+		content = &source.Content{Body: body, FileName: header.FileName, MediaType: header.MediaType, ByteCount: header.ByteCount}
+		return nil
 	}
-	r := s.startRoute(ctx, &operation{Kind: operationOpenContent, RecordID: id})
-	var header contentHeader
-	chunk, err := r.readChunk(ctx)
-	if err == nil {
-		_, err = structcodec.Decode(chunk, &header)
+	callConnector := func() (err error) {
+		content, err = reader.OpenContent(ctx, id)
+		return err
 	}
-	if err != nil {
-		r.close()
-		return nil, err
-	}
-	body := &contentReader{route: r, readChunk: func() ([]byte, error) { return r.readChunk(ctx) }, closeRoute: sync.OnceFunc(r.close)}
-	return &source.Content{Body: body, FileName: header.FileName, MediaType: header.MediaType, ByteCount: header.ByteCount}, nil
+	err = o.runAttempt(ctx, &operation{Kind: operationOpenContent, RecordID: id, IsRelayed: o.isRelayed}, readHop, callConnector)
+	return content, err
 }
 
-type contentReader struct {
-	route      *route
-	readChunk  func() ([]byte, error)
-	closeRoute func()
-	unread     []byte
-	err        error
+type contentBody struct {
+	hop      *hop
+	receive  func() error
+	closeHop func()
+	err      error
 }
 
-func (c *contentReader) Read(buffer []byte) (int, error) {
-	for len(c.unread) == 0 && c.err == nil {
-		if c.route.hasEnded {
+func (b *contentBody) Read(buffer []byte) (int, error) {
+	for len(b.hop.chunk) == 0 && b.err == nil {
+		if b.hop.hasEnded {
 			return 0, io.EOF
 		}
-		c.route.calls[0].Signal()
-		c.unread, c.err = c.readChunk()
+		b.hop.call.Signal()
+		b.err = b.receive()
 	}
-	if c.err != nil {
-		return 0, c.err
+	if b.err != nil {
+		return 0, b.err
 	}
-	length := copy(buffer, c.unread)
-	c.unread = c.unread[length:]
+	length := copy(buffer, b.hop.chunk)
+	b.hop.chunk = b.hop.chunk[length:]
 	return length, nil
 }
 
-func (c *contentReader) Close() error {
-	c.unread, c.err = nil, io.ErrClosedPipe
-	c.closeRoute()
+func (b *contentBody) Close() error {
+	b.err = io.ErrClosedPipe
+	b.closeHop()
 	return nil
 }
 
-func (s *Source) serveContent(ctx context.Context, exchange *link.Exchange, call policy.Call, id string) {
-	memory := memoryAccount{budget: &s.fleet.memory}
-	defer memory.releaseAll()
-	err := memory.Reserve(chunkBytes)
-	if err == nil {
-		err = s.streamContent(ctx, exchange, call, id)
+func (s *Source) serveContent(ctx context.Context, exchange *link.Exchange, call policy.Call, asked *operation, memory *memoryAccount) error {
+	if err := memory.Reserve(chunkBytes); err != nil {
+		return err
 	}
-	if err != nil {
-		sendResult(exchange, nil, newErrorResult(err))
-	}
-}
-
-func (s *Source) streamContent(ctx context.Context, exchange *link.Exchange, call policy.Call, id string) error {
-	reader, canRead := source.As[source.RecordReader](s.inner)
-	if !canRead {
-		return errors.ErrUnsupported
-	}
-	content, err := policy.OpenContent(ctx, s.policy, call, reader, id)
+	content, err := policy.OpenContent(ctx, s.policy, call, contentOpener{Source: s, isRelayed: asked.IsRelayed}, asked.RecordID)
 	if err != nil {
 		return err
 	}

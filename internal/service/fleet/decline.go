@@ -19,13 +19,13 @@ type declineTable struct {
 	endTimeByPeer map[*link.Peer]time.Time
 }
 
-func (t *declineTable) add(peer *link.Peer, duration time.Duration) {
+func (t *declineTable) add(peer *link.Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.endTimeByPeer == nil {
 		t.endTimeByPeer = map[*link.Peer]time.Time{}
 	}
-	t.endTimeByPeer[peer] = time.Now().Add(duration)
+	t.endTimeByPeer[peer] = time.Now().Add(declineDuration)
 	t.hasEntries.Store(true)
 }
 

@@ -26,12 +26,16 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/network"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
-	testTimeout = 20 * time.Second
-	sourceName  = "mail"
+	testTimeout   = 20 * time.Second
+	sourceName    = "mail"
+	oneSlot       = "limits: {max_concurrency: 1}"
+	panicOnOpenID = "panic on open"
+	panicOnReadID = "panic on read"
 )
 
 var testContent = bytes.Repeat([]byte("0123456789"), chunkBytes/2)
@@ -39,7 +43,8 @@ var testContent = bytes.Repeat([]byte("0123456789"), chunkBytes/2)
 // fakeConnector serves request.Limit rows, of which every tenth holds the word zebra.
 type fakeConnector struct {
 	requestCount atomic.Int64
-	isWarm       atomic.Bool
+	// isWarm is true while a whole pool is kept, and isMinimallyWarm while a minimal one is.
+	isWarm, isMinimallyWarm atomic.Bool
 	// beforeRow, if set, can delay or fail a request.
 	beforeRow atomic.Pointer[func(ctx context.Context, index int) error]
 }
@@ -51,9 +56,13 @@ func (c *fakeConnector) Capabilities() source.Capabilities {
 func (c *fakeConnector) Close() error { return nil }
 
 func (c *fakeConnector) KeepWarm(ctx context.Context) {
-	c.isWarm.Store(true)
+	isWarm := &c.isWarm
+	if network.IsMinimal(ctx) {
+		isWarm = &c.isMinimallyWarm
+	}
+	isWarm.Store(true)
 	<-ctx.Done()
-	c.isWarm.Store(false)
+	isWarm.Store(false)
 }
 
 func formatRow(index int) string {
@@ -75,6 +84,7 @@ func (c *fakeConnector) FetchPage(ctx context.Context, request source.PageReques
 		}
 		_, _ = row.Parse([]byte(formatRow(index)))
 		row.Cursor = []byte(strconv.Itoa(index))
+		row.Locator = []byte(strings.Join(request.Locators, "") + strconv.Itoa(index))
 		if err := yield(&row); err != nil {
 			return source.Cursor{}, err
 		}
@@ -100,6 +110,12 @@ func (c *fakeConnector) FetchRecord(_ context.Context, id string, yield func(*so
 }
 
 func (c *fakeConnector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
+	switch id {
+	case panicOnOpenID:
+		panic("parser fault")
+	case panicOnReadID:
+		return &source.Content{Body: io.NopCloser(nil)}, nil
+	}
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 	go func() {
@@ -155,6 +171,8 @@ type testNode struct {
 	connector fakeConnector
 	source    *Source
 	settings  Settings
+	// sourceTimeout applies from the next setSource.
+	sourceTimeout time.Duration
 }
 
 // startFleet returns nodes in the order of their candidacy for the one source, which has extraKeys.
@@ -164,7 +182,7 @@ func startFleet(t *testing.T, nodeCount int, extraKeys string) []*testNode {
 	var servers []*httptest.Server
 	nodeByAddress := map[string]*testNode{}
 	for range nodeCount {
-		n := &testNode{t: t, Fleet: New(Options{MemoryLimit: 256 << 20, Logger: slog.New(slog.DiscardHandler)})}
+		n := &testNode{t: t, sourceTimeout: testTimeout, Fleet: New(Options{MemoryLimit: 256 << 20, Logger: slog.New(slog.DiscardHandler)})}
 		server := httptest.NewUnstartedServer(n.WrapHandler(http.NotFoundHandler()))
 		n.listener = &pausableListener{Listener: server.Listener}
 		server.Listener = n.listener
@@ -199,9 +217,12 @@ func (n *testNode) setKeys(lines ...string) {
 }
 
 func (n *testNode) setSource(extraKeys string) {
-	settings, err := config.ParseSource("{name: " + sourceName + ", type: fake, hedging: off, " + extraKeys + "}")
+	if !strings.Contains(extraKeys, "hedging") {
+		extraKeys = "hedging: off, " + extraKeys
+	}
+	settings, err := config.ParseSource("{name: " + sourceName + ", type: fake, " + extraKeys + "}")
 	require.NoError(n.t, err)
-	n.source, err = n.NewSource(settings, &n.connector, policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
+	n.source, err = n.NewSource(settings, &n.connector, policy.New(settings, source.Environment{Timeout: n.sourceTimeout}, policy.NewMetrics(nil)))
 	require.NoError(n.t, err)
 	n.settings.Sources = []*Source{n.source}
 	n.Configure(n.settings)
@@ -221,11 +242,25 @@ func (n *testNode) setHook(hook func(ctx context.Context, index int) error) {
 	n.connector.beforeRow.Store(&hook)
 }
 
-// fetchRows returns the JSON of the rows, as the engine would ask for them.
+// fetchRows returns the JSON of the rows of a read that expects a large reply.
 func (n *testNode) fetchRows(ctx context.Context, request source.PageRequest) ([]string, error) {
-	delegated := policy.NewDelegated(&config.Source{}, policy.NewMetrics(nil), n.source)
-	return policy.Execute(ctx, delegated, policy.Call{}, func(ctx context.Context) (rows []string, err error) {
-		_, err = n.source.FetchPage(ctx, request, func(row *source.Row) error {
+	return readRows(ctx, n.source, policy.Call{ExpectedBytes: policy.LargeReplyBytes}, request)
+}
+
+func (n *testNode) fetchSmallPage() error {
+	_, err := readRows(n.t.Context(), n.source, policy.Call{ExpectedBytes: policy.LargeReplyBytes - 1}, source.PageRequest{Limit: 1})
+	return err
+}
+
+// execute runs attempt under the policy of client, as the engine does.
+func execute(ctx context.Context, client *Source, attempt func(context.Context) error) error {
+	_, err := policy.Execute(ctx, client.policy, policy.Call{}, func(ctx context.Context) (struct{}, error) { return struct{}{}, attempt(ctx) })
+	return err
+}
+
+func readRows(ctx context.Context, client *Source, call policy.Call, request source.PageRequest) ([]string, error) {
+	return policy.Execute(ctx, client.policy, call, func(ctx context.Context) (rows []string, err error) {
+		_, err = client.FetchPage(ctx, request, func(row *source.Row) error {
 			rows = append(rows, string(row.JSON))
 			return nil
 		})

@@ -1,5 +1,6 @@
-// Package fleet gives each source an owner among the nodes. The owner holds the source's connections, quota, hedging
-// and breaker, and the other nodes send it their requests over package link.
+// Package fleet gives each source an owner among the nodes, and routes each read by a fixed rule (route.go): either this node's
+// policy schedules it, or the owner's does (hop.go, owner.go). A node whose connection to a source fails sends its attempts
+// through one other node (path.go), and a node that stands in for an owner draws on that owner's limits (permit.go).
 //
 // Ownership is soft state, computed by each node from the list of peers. Any node can serve any source, and yields the
 // same rows, so a disagreement or a failure costs connections and time but never changes a page.
@@ -8,6 +9,7 @@ package fleet
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
@@ -57,7 +60,7 @@ type Fleet struct {
 	metrics  *metrics
 	memory   memoryBudget
 	view     atomic.Pointer[view]
-	// exchangeCount counts the requests of other nodes in flight.
+	// exchangeCount counts the requests of other nodes in flight, but for permits.
 	exchangeCount atomic.Int64
 	isDraining    atomic.Bool
 
@@ -103,7 +106,7 @@ func (f *Fleet) Configure(settings Settings) {
 
 // FollowDNS looks up the peers periodically, until ctx is done.
 func (f *Fleet) FollowDNS(ctx context.Context) {
-	for sleep(ctx, lookupInterval) {
+	for sleep.For(ctx, lookupInterval) == nil {
 		f.mutex.Lock()
 		if addresses := f.listAddresses(ctx); !slices.Equal(addresses, f.view.Load().addresses) {
 			f.updateView(addresses)
@@ -143,13 +146,16 @@ func (f *Fleet) updateView(addresses []string) {
 		candidatesByKey: map[string][]*link.Peer{}, sourceByDigest: map[settingsDigest]*Source{},
 	}
 	for _, address := range addresses {
-		if next.peerByAddress[address] = previous.peerByAddress[address]; next.peerByAddress[address] == nil {
+		next.peerByAddress[address] = previous.peerByAddress[address]
+		if next.peerByAddress[address] == nil {
 			next.peerByAddress[address] = f.endpoint.NewPeer(address)
 		}
 	}
 	var keys []string
 	for _, served := range f.settings.Sources {
-		next.sourceByDigest[served.digest], keys = served, append(keys, served.placementKey)
+		next.sourceByDigest[served.digest] = served
+		next.sourceByDigest[served.nameDigest] = served
+		keys = append(keys, served.placementKey)
 	}
 	if len(addresses) > 0 {
 		for key, candidates := range assignOwners(keys, addresses) {
@@ -208,26 +214,23 @@ func (f *Fleet) Close(timeout time.Duration) {
 
 // serveExchange answers a request of another node, which starts with the digest of that node's settings.
 func (f *Fleet) serveExchange(ctx context.Context, exchange *link.Exchange) {
-	f.exchangeCount.Add(1)
-	defer f.exchangeCount.Add(-1)
 	var digest settingsDigest
 	copy(digest[:], exchange.Request)
 	served := f.view.Load().sourceByDigest[digest]
-	// TryRLock fails only after Close was called.
-	if served == nil || f.isDraining.Load() || !served.usage.TryRLock() {
-		sendResult(exchange, nil, &result{Status: statusDeclined})
-		return
+	if served != nil && digest == served.digest {
+		f.exchangeCount.Add(1)
+		defer f.exchangeCount.Add(-1)
 	}
-	defer served.usage.RUnlock()
-	served.serveExchange(ctx, exchange)
-}
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
+	// A draining node still has reads queued, so it goes on granting permits. TryRLock fails only after Close was called.
+	isAccepted := served != nil && (!f.isDraining.Load() || digest == served.nameDigest) && served.usage.TryRLock()
+	err := errDeclined
+	if isAccepted {
+		defer served.usage.RUnlock()
+		err = served.serveExchange(ctx, exchange)
+	}
+	if errors.Is(err, errDeclined) {
+		exchange.Send(nil, true)
+	} else if err != nil && ctx.Err() == nil {
+		sendResult(exchange, nil, newErrorResult(err))
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"reflect"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -40,38 +39,38 @@ func TestEveryNodeSendsToOneOwnerOverAnEncryptedLink(t *testing.T) {
 	assert.NotContains(t, nodes[0].listener.written.String(), "zebra")
 }
 
-func TestStrippedRowsKeepTheirVerdictLengthAndPosition(t *testing.T) {
-	client := startFleet(t, 2, "")[1]
-	negated := query.Filter{Kind: query.KindNot, Children: []query.Filter{zebraFilter}}
-	for _, test := range []struct {
-		residual              query.Filter
-		expectedStrippedCount int
-	}{{zebraFilter, streamedRowCount * 9 / 10}, {negated, 0}} {
-		matcher, index, strippedCount := match.Compile(test.residual), 0, 0
-		request := source.PageRequest{Limit: streamedRowCount, Residual: test.residual, Cursor: source.NewCursor("\x00")}
-		next, err := client.source.FetchPage(t.Context(), request, func(row *source.Row) error {
-			var whole, reparsed source.Row
+func TestExcludedRowsKeepTheirLengthAndPosition(t *testing.T) {
+	client := startFleet(t, 2, oneSlot)[1].source
+	for _, residual := range []query.Filter{zebraFilter, {Kind: query.KindNot, Children: []query.Filter{zebraFilter}}} {
+		matcher := match.Compile(residual)
+		index := 0
+		checkRow := func(row *source.Row) error {
+			var whole source.Row
 			_, _ = whole.Parse([]byte(formatRow(index)))
-			_, err := reparsed.Parse(row.JSON)
-			require.NoError(t, err)
-			require.Equal(t, row.Members, reparsed.Members)
-			require.Equal(t, matcher.Match(&whole.Record), matcher.Match(&row.Record))
-			require.Len(t, row.JSON, len(whole.JSON))
-			require.Equal(t, [][]byte{whole.ID, whole.ID, whole.GetValue("time"), whole.ID}, [][]byte{row.ID, row.Cursor, row.GetValue("time"), row.GetValue("serial")})
-			if string(row.JSON) != string(whole.JSON) {
-				require.False(t, matcher.Match(&whole.Record))
-				strippedCount++
-			}
 			index++
+			require.Equal(t, matcher.Match(&whole.Record), row.IsMatch)
+			require.NotEqual(t, row.IsMatch, row.Excluded)
+			require.Equal(t, len(whole.JSON), row.GetByteCount())
+			require.Equal(t, [][]byte{whole.ID, whole.ID, whole.GetValue("time"), whole.ID}, [][]byte{row.ID, row.Cursor, row.GetValue("time"), row.GetValue("serial")})
+			if row.IsMatch {
+				require.Equal(t, whole.Record, row.Record)
+				require.Equal(t, "\xfe"+string(whole.ID), string(row.Locator))
+			} else {
+				require.Nil(t, row.GetValue("text"))
+			}
 			return nil
-		})
-		require.NoError(t, err)
-		assert.Equal(t, source.NewCursor("\x00\xff"), next)
-		assert.Equal(t, test.expectedStrippedCount, strippedCount)
+		}
+		request := source.PageRequest{Limit: streamedRowCount, Residual: residual, Cursor: source.NewCursor("\x00"), Locators: []string{"\xfe"}}
+		require.NoError(t, execute(t.Context(), client, func(ctx context.Context) error {
+			next, err := client.FetchPage(ctx, request, checkRow)
+			assert.Equal(t, source.NewCursor("\x00\xff"), next)
+			return err
+		}))
+		assert.Equal(t, streamedRowCount, index)
 	}
 }
 
-// TestHopCarriesEveryField fails when a field is added that rows.go or attempt.callConnector must handle.
+// TestHopCarriesEveryField fails when a field is added that rows.go or attempt.fetchRows must handle.
 func TestHopCarriesEveryField(t *testing.T) {
 	_, err := describeMessages()
 	require.NoError(t, err)
@@ -84,31 +83,40 @@ func TestHopCarriesEveryField(t *testing.T) {
 	for field := range reflect.TypeFor[source.Row]().Fields() {
 		names = append(names, field.Name)
 	}
-	assert.Equal(t, []string{"Memory", "IsRecovering", "Record", "Cursor", "Excluded", "MayRepeat"}, names)
+	assert.Equal(t, []string{"Memory", "IsRecovering", "Record", "Cursor", "Locator", "Excluded", "IsMatch", "OmittedBytes", "MayRepeat"}, names)
 }
 
 func TestOptionalInterfacesCrossTheHop(t *testing.T) {
-	client := startFleet(t, 2, "limits: {max_concurrency: 2}")[1].source
+	client := startFleet(t, 2, "limits: {max_concurrency: 2}")[1]
+	require.NoError(t, execute(t.Context(), client.source, func(ctx context.Context) error {
+		assertOptionalInterfaces(ctx, t, client.source)
+		return nil
+	}))
+	assert.InDelta(t, 5, testutil.ToFloat64(client.metrics.requests), 0)
+}
+
+func assertOptionalInterfaces(ctx context.Context, t *testing.T, client *Source) {
+	t.Helper()
 	var isRecovering bool
-	_, err := client.FetchPage(t.Context(), source.PageRequest{IsRecovering: &isRecovering}, nil)
+	_, err := client.FetchPage(ctx, source.PageRequest{IsRecovering: &isRecovering}, nil)
 	require.NoError(t, err)
 	assert.True(t, isRecovering)
 
-	hits, err := client.CountRows(t.Context(), query.Filter{Kind: query.KindOr, Children: []query.Filter{zebraFilter, zebraFilter}})
+	hits, err := client.CountRows(ctx, query.Filter{Kind: query.KindOr, Children: []query.Filter{zebraFilter, zebraFilter}})
 	require.NoError(t, err)
 	assert.Equal(t, api.HitCount{Count: 2, Exact: true}, hits)
 
 	errSeen := errors.New("the row was seen")
-	require.ErrorIs(t, client.FetchRecord(t.Context(), "7", func(row *source.Row) error {
+	require.ErrorIs(t, client.FetchRecord(ctx, "7", func(row *source.Row) error {
 		assert.Equal(t, formatRow(7), string(row.JSON))
 		return errSeen
 	}), errSeen)
-	require.ErrorIs(t, client.FetchRecord(t.Context(), "missing", nil), source.ErrRecordNotFound)
+	require.ErrorIs(t, client.FetchRecord(ctx, "missing", nil), source.ErrRecordNotFound)
 
-	content, err := client.OpenContent(t.Context(), "7")
+	content, err := client.OpenContent(ctx, "7")
 	require.NoError(t, err)
 	defer content.Body.Close()
-	_, err = client.CountRows(t.Context(), zebraFilter)
+	_, err = client.CountRows(ctx, zebraFilter)
 	require.NoError(t, err, "a download that nobody reads does not block the link")
 	body, err := io.ReadAll(content.Body)
 	require.NoError(t, err)
@@ -195,6 +203,12 @@ func TestOwnerWithoutMemoryRefusesAsOverloaded(t *testing.T) {
 	require.ErrorIs(t, err, limiter.ErrOverloaded)
 }
 
+func TestOwnerWithoutMemoryLeavesASourceWithoutLimitsToItsClient(t *testing.T) {
+	nodes := startFleet(t, 3, "")
+	nodes[0].memory.usedBytes.Store(nodes[0].memory.capacity)
+	waitUntilServedBy(nodes[2], nodes[2], nodes)
+}
+
 func TestCancellationReachesTheSource(t *testing.T) {
 	for _, extraKeys := range []string{"", "limits: {max_concurrency: 1}"} {
 		nodes := startFleet(t, 2, extraKeys)
@@ -214,25 +228,6 @@ func TestCancellationReachesTheSource(t *testing.T) {
 	}
 }
 
-func TestOnlyQueuedRequestsShareAReply(t *testing.T) {
-	const queuedCount = 8
-	nodes := startFleet(t, 3, "limits: {max_concurrency: 1}")
-	waitUntilServedBy(nodes[2], nodes[0], nodes)
-	initialCount, release := nodes[0].connector.requestCount.Load(), make(chan struct{})
-	nodes[0].setHook(func(context.Context, int) error { <-release; return nil })
-	var requests sync.WaitGroup
-	requests.Go(func() { nodes[2].assertPage(streamedRowCount) })
-	waitUntil(t, func() bool { return nodes[0].connector.requestCount.Load() > initialCount })
-	for range queuedCount {
-		requests.Go(func() { nodes[2].assertPage(streamedRowCount) })
-	}
-	waitUntil(t, func() bool { return testutil.ToFloat64(nodes[0].metrics.sharedRequests) == queuedCount-1 })
-	close(release)
-	requests.Wait()
-	// One request was in flight, and one served the queue. A loaded machine can add a needless hedge.
-	assert.Contains(t, []int64{2, 3, 4}, nodes[0].connector.requestCount.Load()-initialCount)
-}
-
 func TestLinksSurviveEachStepOfAKeyRotation(t *testing.T) {
 	nodes, oldKey, newKey := startFleet(t, 2, ""), token.GenerateKey(), token.GenerateKey()
 	for _, n := range nodes {
@@ -246,14 +241,16 @@ func TestLinksSurviveEachStepOfAKeyRotation(t *testing.T) {
 	}
 }
 
-func TestOnlyTheOwnerAndItsStandbysKeepConnections(t *testing.T) {
+func TestOnlyTheOwnerAndItsStandbysKeepWholePools(t *testing.T) {
 	for extraKeys, expected := range map[string][]bool{"": {true, true, true, false}, "limits: {max_concurrency: 5}": {true, false, false, false}} {
 		nodes := startFleet(t, 4, extraKeys)
 		for _, n := range nodes {
 			go n.source.KeepWarm(t.Context())
 		}
 		waitUntil(t, func() bool {
-			return slices.EqualFunc(expected, nodes, func(isWarm bool, n *testNode) bool { return n.connector.isWarm.Load() == isWarm })
+			return slices.EqualFunc(expected, nodes, func(isWarm bool, n *testNode) bool {
+				return n.connector.isWarm.Load() == isWarm && n.connector.isMinimallyWarm.Load() == (extraKeys == "")
+			})
 		})
 	}
 }

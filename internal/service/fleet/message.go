@@ -3,27 +3,29 @@ package fleet
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"reflect"
 	"sync"
-	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
-// A request is a settingsDigest, a priority and an operation. A reply is chunks of rows or of content. Its last chunk
-// ends with a result, and then the result's length in resultLengthBytes.
+// A request is a settingsDigest and a request. A reply is chunks of rows or of content. Its last chunk ends with a result,
+// and then the result's length in resultLengthBytes. An empty last chunk declines the request; that is all that nodes with
+// different layouts of the messages need to understand.
 const resultLengthBytes = 4
 
-// priority is the part of a policy.Call that decides when a request is sent.
-type priority struct {
-	Caller string
-	Slack  time.Duration
+type request struct {
+	Call policy.Call
 	// IsSpeculative is true until the client signals that the merge waits for the reply.
 	IsSpeculative bool
+	Operation     operation
 }
 
 type operationKind uint8
@@ -33,17 +35,19 @@ const (
 	operationCountRows
 	operationFetchRecord
 	operationOpenContent
+	operationFetchHealth
+	operationAcquirePermit
 )
 
-// operation determines a reply, so requests with equal operations can share one.
 type operation struct {
 	Kind operationKind
 	// Page holds only a Filter for operationCountRows.
-	Page                               source.PageRequest
-	RecordID                           string
-	IsBulk, AllowIncomplete, IsSuspect bool
-	// IsCrossCheck marks a request that only tests a path to the source, and whose failure starts no further test.
-	IsCrossCheck bool
+	Page     source.PageRequest
+	RecordID string
+	// IsRelayed marks an attempt that the receiver must send over its own path to the source.
+	IsRelayed bool
+	// Rank, with operationAcquirePermit, is the receiver's index among the sender's candidates.
+	Rank int
 }
 
 type status uint8
@@ -54,21 +58,28 @@ const (
 	statusFailed
 	// statusInterrupted is a failure of the source after some of its rows were sent. Only the client can retry it.
 	statusInterrupted
-	// statusDeclined sends the client to the next owner: this one has other settings, is shutting down, or cannot
-	// reach a source that the next one can.
-	statusDeclined
 	statusOverloaded
 	statusUnsupported
 	statusNotFound
 	statusInternal
 )
 
-// errInternal stands for an error of an unknown type, whose text could hold row content.
-var errInternal = errors.New("the source's owner failed to read the reply")
+var (
+	// errInternal stands for an error of an unknown type, whose text could hold row content.
+	errInternal = errors.New("the source's owner failed to read the reply")
+	// errDeclined sends the client to the next candidate: this one has other settings, or is shutting down.
+	errDeclined       = errors.New("the node declined the request")
+	errPeerOverloaded = fmt.Errorf("on the source's owner: %w", limiter.ErrOverloaded)
+)
 
 var errorByStatus = map[status]error{
-	statusDeclined: limiter.ErrOverloaded, statusOverloaded: limiter.ErrOverloaded, statusUnsupported: errors.ErrUnsupported,
+	statusOverloaded: limiter.ErrOverloaded, statusUnsupported: errors.ErrUnsupported,
 	statusNotFound: source.ErrRecordNotFound, statusInternal: errInternal,
+}
+
+// isHopFailure reports whether err is the failure of a node or a link, which says nothing about the source.
+func isHopFailure(err error) bool {
+	return errors.Is(err, errDeclined) || errors.Is(err, link.ErrSilent) || errors.Is(err, link.ErrDisconnected)
 }
 
 type result struct {
@@ -77,12 +88,8 @@ type result struct {
 	Next         source.Cursor
 	IsRecovering bool
 	Hits         api.HitCount
-	// ReferredRank, with statusDeclined, is the index of the first candidate that is worth trying.
-	ReferredRank int
-	// OwnerCount is the number of owners that the source's load needs, or 0 if the sender does not know.
-	OwnerCount int
-	// IsBusy is true if that load is too much for one.
-	IsBusy bool
+	Health       api.SourceHealth
+	Profile      profile.Totals
 }
 
 // contentHeader is the first chunk of the reply to operationOpenContent.
@@ -94,10 +101,9 @@ type contentHeader struct {
 // describeMessages is part of each digest, so that nodes of different releases never misread each other.
 var describeMessages = sync.OnceValues(func() (string, error) {
 	return structcodec.Describe(reflect.TypeFor[struct {
-		Priority  priority
-		Operation operation
-		Result    result
-		Content   contentHeader
+		Request request
+		Result  result
+		Content contentHeader
 	}]())
 })
 
@@ -117,6 +123,9 @@ func (r *result) getError() error {
 	if r.Failure != nil {
 		return r.Failure
 	}
+	if r.Status == statusOverloaded {
+		return errPeerOverloaded
+	}
 	return errorByStatus[r.Status]
 }
 
@@ -128,6 +137,9 @@ func sendResult(exchange *link.Exchange, rows []byte, outcome *result) {
 
 // splitLastChunk is the inverse of sendResult.
 func splitLastChunk(chunk []byte, outcome *result) (rows []byte, err error) {
+	if len(chunk) == 0 {
+		return nil, errDeclined
+	}
 	end := len(chunk) - resultLengthBytes
 	if end < 0 || int(binary.BigEndian.Uint32(chunk[end:])) > end {
 		return nil, structcodec.ErrMalformed

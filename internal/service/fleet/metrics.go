@@ -3,13 +3,16 @@ package fleet
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 )
 
 type metrics struct {
-	peerCount                                           prometheus.Gauge
-	ownership                                           *prometheus.GaugeVec
-	requests, sharedRequests                            prometheus.Counter
-	silentFailovers, brokenFailovers, declinedFailovers prometheus.Counter
+	peerCount prometheus.Gauge
+	ownership *prometheus.GaugeVec
+	requests  prometheus.Counter
+	// failoversByError has an entry for each error of isHopFailure.
+	failoversByError map[error]prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, memory *memoryBudget) *metrics {
@@ -18,17 +21,16 @@ func newMetrics(registerer prometheus.Registerer, memory *memoryBudget) *metrics
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "owner_used_bytes", Help: "Memory of the requests that this node serves as an owner."},
 		func() float64 { return float64(memory.usedBytes.Load()) })
 	failovers := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: prefix + "failovers_total", Help: "Requests that were also sent to the next owner.",
+		Name: prefix + "failovers_total", Help: "Requests that went on to the next owner.",
 	}, []string{"reason"})
 	return &metrics{
 		peerCount: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "peers", Help: "Nodes in the list of peers."}),
 		ownership: factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "source_owned", Help: "1 while this node serves the source."}, []string{"source"}),
-		requests:  factory.NewCounter(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests that this node has sent to an owner, itself included."}),
-		sharedRequests: factory.NewCounter(prometheus.CounterOpts{
-			Name: prefix + "shared_requests_total", Help: "Requests that joined an identical one in the queue of a source.",
-		}),
-		silentFailovers:   failovers.WithLabelValues("silent"),
-		brokenFailovers:   failovers.WithLabelValues("disconnected"),
-		declinedFailovers: failovers.WithLabelValues("declined"),
+		requests:  factory.NewCounter(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests of this node that another node has answered."}),
+		failoversByError: map[error]prometheus.Counter{
+			link.ErrSilent:       failovers.WithLabelValues("silent"),
+			link.ErrDisconnected: failovers.WithLabelValues("disconnected"),
+			errDeclined:          failovers.WithLabelValues("declined"),
+		},
 	}
 }

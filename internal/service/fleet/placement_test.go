@@ -50,17 +50,6 @@ func TestOwnersAreBalancedAndMoveLittle(t *testing.T) {
 	assert.Less(t, movedCount, 10)
 }
 
-func TestOwnerCountFollowsTheLoad(t *testing.T) {
-	var meter loadMeter
-	settle := func(totalShares float64) int {
-		for range 2 * maxOwnerCount {
-			meter.updateOwnerCount(scaleOwnerCapacity(totalShares/float64(max(meter.getOwnerCount(), 1))), maxOwnerCount)
-		}
-		return meter.getOwnerCount()
-	}
-	assert.Equal(t, []int{1, 3, 3, maxOwnerCount, 1}, []int{settle(0.9), settle(2.5), settle(1.5), settle(100), settle(0.1)})
-}
-
 func TestLargeRepliesWaitForMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var budget memoryBudget

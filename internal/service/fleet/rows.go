@@ -1,9 +1,7 @@
 package fleet
 
 import (
-	"bytes"
 	"encoding/binary"
-	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/query/match"
@@ -11,117 +9,126 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A row is four varints and two strings: its flags, the lengths of its JSON, its padding and its cursor, its JSON and
-// its cursor.
+// A row starts with a byte of flags and its cursor. A match continues with its locator and its JSON. An excluded row continues
+// with the length of its JSON, its id, and the value of each position field. A number is a varint, and a string is its length
+// and its bytes.
 const (
 	flagExcluded = 1 << iota
 	flagHasCursor
 	flagMayRepeat
 )
 
-// maxPaddingBytes bounds the buffer in which a client restores the length of a stripped row.
-const maxPaddingBytes = 256 << 20
-
-// rowEncoder strips the rows that fail the residual filter down to the members that position them, which for a scan
-// leaves a tenth of the bytes. A stripped row fails the filter too, and is padded with spaces to its length by the
-// client, so that neither the caller's verdict nor its limits on bytes can tell it from the whole row.
+// rowEncoder applies the residual filter on the owner. The client neither parses nor matches a row that fails it, and
+// receives a twentieth of its bytes.
 type rowEncoder struct {
-	// matcher is nil if every row is kept whole.
-	matcher    *match.Matcher
-	keptFields []string
-	stripped   record.Record
-	scratch    []byte
+	// matcher is nil if every row matches.
+	matcher        *match.Matcher
+	positionFields []string
 }
 
 func (e *rowEncoder) appendRow(chunk []byte, row *source.Row) []byte {
-	text, flags := row.JSON, uint64(0)
-	if row.MayRepeat {
-		flags |= flagMayRepeat
-	}
-	if row.Excluded {
+	isMatch := !row.Excluded && (row.IsMatch || e.matcher == nil || e.matcher.Match(&row.Record))
+	var flags byte
+	if !isMatch {
 		flags |= flagExcluded
-	} else if e.matcher != nil && !e.matcher.Match(&row.Record) && e.stripRow(row) {
-		text = e.scratch
 	}
 	if row.Cursor != nil {
 		flags |= flagHasCursor
 	}
-	for _, number := range [...]uint64{flags, uint64(len(text)), uint64(len(row.JSON) - len(text)), uint64(len(row.Cursor))} {
-		chunk = binary.AppendUvarint(chunk, number)
+	if row.MayRepeat {
+		flags |= flagMayRepeat
 	}
-	return append(append(chunk, text...), row.Cursor...)
+	chunk = appendString(append(chunk, flags), row.Cursor)
+	if isMatch {
+		return appendString(appendString(chunk, row.Locator), row.JSON)
+	}
+	chunk = appendString(binary.AppendUvarint(chunk, uint64(row.GetByteCount())), row.ID)
+	for _, name := range e.positionFields {
+		chunk = appendString(chunk, row.GetValue(name))
+	}
+	return chunk
 }
 
-// stripRow writes the stripped row to scratch, and reports whether it can stand for row.
-func (e *rowEncoder) stripRow(row *source.Row) bool {
-	e.scratch = record.AppendString(append(e.scratch[:0], `{"id":`...), string(row.ID))
-	for _, name := range e.keptFields {
-		if value := row.GetValue(name); value != nil {
-			e.scratch = append(append(record.AppendString(append(e.scratch, ','), name), ':'), value...)
-		}
-	}
-	if e.scratch = append(e.scratch, '}'); len(e.scratch) > len(row.JSON) || !utf8.Valid(row.ID) {
-		return false
-	}
-	_, err := e.stripped.Parse(e.scratch)
-	return err == nil && !e.matcher.Match(&e.stripped)
+func appendString(chunk, text []byte) []byte {
+	return append(binary.AppendUvarint(chunk, uint64(len(text))), text...)
 }
 
-// rowDecoder yields the rows of chunks.
+// rowDecoder is the inverse of rowEncoder.
 type rowDecoder struct {
-	row source.Row
-	// padded holds only spaces between two rows.
-	padded []byte
+	positionFields [][]byte
+	row            source.Row
+	unread         []byte
+	isMalformed    bool
 }
 
-func (d *rowDecoder) yieldRows(chunk []byte, memory source.MemoryAccount, yield func(*source.Row) error) error {
-	for len(chunk) > 0 {
-		var numbers [4]uint64
-		for index := range numbers {
-			number, length := binary.Uvarint(chunk)
-			if length <= 0 || number > 2*maxPaddingBytes {
-				return structcodec.ErrMalformed
-			}
-			numbers[index], chunk = number, chunk[length:]
-		}
-		flags, textBytes, paddingBytes, cursorBytes := numbers[0], int(numbers[1]), int(numbers[2]), int(numbers[3])
-		if textBytes+cursorBytes > len(chunk) {
+func newRowDecoder(positionFields []string) *rowDecoder {
+	d := &rowDecoder{}
+	for _, name := range positionFields {
+		d.positionFields = append(d.positionFields, []byte(name))
+	}
+	return d
+}
+
+func (d *rowDecoder) yieldRows(chunk []byte, yield func(*source.Row) error) error {
+	for d.unread = chunk; len(d.unread) > 0; {
+		d.readRow()
+		if d.isMalformed {
 			return structcodec.ErrMalformed
 		}
-		if _, err := d.row.Parse(chunk[:textBytes]); err != nil {
+		if err := yield(&d.row); err != nil {
 			return err
 		}
-		d.row.MayRepeat = flags&flagMayRepeat != 0
-		if d.row.Excluded, d.row.Cursor = flags&flagExcluded != 0, nil; flags&flagHasCursor != 0 {
-			d.row.Cursor = chunk[textBytes : textBytes+cursorBytes]
-		}
-		if err := d.yieldPadded(paddingBytes, memory, yield); err != nil {
-			return err
-		}
-		chunk = chunk[textBytes+cursorBytes:]
 	}
 	return nil
 }
 
-func (d *rowDecoder) yieldPadded(paddingBytes int, memory source.MemoryAccount, yield func(*source.Row) error) error {
-	if paddingBytes == 0 {
-		return yield(&d.row)
+func (d *rowDecoder) readRow() {
+	row := &d.row
+	flags := d.readNumber()
+	row.Excluded = flags&flagExcluded != 0
+	row.IsMatch = !row.Excluded
+	row.MayRepeat = flags&flagMayRepeat != 0
+	row.Cursor = d.readString()
+	if flags&flagHasCursor == 0 {
+		row.Cursor = nil
 	}
-	textBytes := len(d.row.JSON)
-	if length := textBytes + paddingBytes; length > len(d.padded) {
-		length = max(length, min(2*len(d.padded), chunkBytes))
-		if memory != nil && length > chunkBytes {
-			if err := memory.Reserve(length - len(d.padded)); err != nil {
-				return err
-			}
+	if row.IsMatch {
+		row.OmittedBytes = 0
+		row.Locator = d.readString()
+		_, err := row.Parse(d.readString())
+		d.isMalformed = d.isMalformed || err != nil
+		return
+	}
+	row.Locator = nil
+	row.JSON = nil
+	row.OmittedBytes = int(d.readNumber())
+	row.ID = d.readString()
+	row.Members = row.Members[:0]
+	for _, name := range d.positionFields {
+		value := d.readString()
+		if len(value) > 0 {
+			row.Members = append(row.Members, record.Member{Name: name, Value: value})
 		}
-		d.padded = bytes.Repeat([]byte{' '}, length)
 	}
-	copy(d.padded, d.row.JSON)
-	d.row.JSON = d.padded[:textBytes+paddingBytes]
-	err := yield(&d.row)
-	for index := range textBytes {
-		d.padded[index] = ' '
+}
+
+func (d *rowDecoder) readNumber() uint64 {
+	number, length := binary.Uvarint(d.unread)
+	if length <= 0 {
+		d.isMalformed = true
+		return 0
 	}
-	return err
+	d.unread = d.unread[length:]
+	return number
+}
+
+func (d *rowDecoder) readString() []byte {
+	length := d.readNumber()
+	if length > uint64(len(d.unread)) {
+		d.isMalformed = true
+		return nil
+	}
+	text := d.unread[:length:length]
+	d.unread = d.unread[length:]
+	return text
 }

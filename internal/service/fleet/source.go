@@ -10,60 +10,67 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
-// Source is the connector of one source in a fleet: it sends each request to the source's owner. It belongs behind
-// a policy of policy.NewDelegated. It also holds what this node needs to be that owner.
+// Source is the connector of one source in a fleet, and the policy.Router of its policy. It also serves the requests of
+// other nodes for that source.
 type Source struct {
-	fleet  *Fleet
-	name   string
-	digest settingsDigest
+	// ServeHealth answers FetchHealth on the source's owner. It is set before the Source is used.
+	ServeHealth func(context.Context) api.SourceHealth
+
+	fleet *Fleet
+	name  string
+	// digest is equal on the nodes that read the source identically, and nameDigest on all that have a source of this name.
+	digest, nameDigest settingsDigest
 	// placementKey is equal for sources that share a limit on connections, and so an owner.
-	placementKey string
-	// isExclusive is true if the source has limits, which only a single owner can keep.
-	isExclusive bool
+	placementKey                    string
+	hasLimits, hasScarceConnections bool
 
 	inner          source.Connector
 	policy         *policy.Policy
 	positionFields []string
-	// usage is read-locked by each request of another node.
-	usage                         sync.RWMutex
-	localPeer                     *link.Peer
-	flights                       flightTable
-	load                          loadMeter
-	isolation                     isolation
-	cheapFootprint, bulkFootprint replyFootprint
+	declines       declineTable
+	path           networkPath
 
-	// ownerCount and isOwnerBusy are the last report of the first owner's loadMeter.
-	ownerCount  atomic.Int64
-	isOwnerBusy atomic.Bool
-	declines    declineTable
-	direct      *directPath
+	// usage is read-locked by each request of another node. hasServed is true after one, until KeepWarm has seen it.
+	usage                          sync.RWMutex
+	hasServed                      atomic.Bool
+	smallFootprint, largeFootprint replyFootprint
 }
 
-// NewSource wraps connector, whose requests ownerPolicy governs while this node owns the source.
-func (f *Fleet) NewSource(settings *config.Source, connector source.Connector, ownerPolicy *policy.Policy) (*Source, error) {
+// NewSource wraps connector, and makes sourcePolicy route its reads.
+func (f *Fleet) NewSource(settings *config.Source, connector source.Connector, sourcePolicy *policy.Policy) (*Source, error) {
 	layout, err := describeMessages()
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{
-		fleet: f, name: settings.Name, placementKey: settings.Name, isExclusive: settings.Limits != config.Limits{},
-		inner: connector, policy: ownerPolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
-	}
-	s.direct = newDirectPath()
 	entryDigest := settings.ComputeDigest()
-	digest := sha256.Sum256(append(entryDigest[:], layout+" "+f.options.Version...))
-	copy(s.digest[:], digest[:])
-	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount {
-		s.placementKey, s.isExclusive = holder.GetAccountKey(), true
+	s := &Source{
+		fleet: f, name: settings.Name, placementKey: settings.Name, hasLimits: settings.Limits != config.Limits{},
+		digest:     computeDigest(layout + " " + f.options.Version + " " + string(entryDigest[:])),
+		nameDigest: computeDigest(layout + " " + settings.Name),
+		inner:      connector, policy: sourcePolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
 	}
-	s.localPeer, ownerPolicy.OnStall = link.NewLocalPeer(s.serveExchange), s.handleStall
+	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount {
+		s.placementKey = holder.GetAccountKey()
+		s.hasScarceConnections = true
+	}
+	sourcePolicy.Router = s
+	if s.hasLimits {
+		sourcePolicy.AcquirePermit = s.acquirePermit
+	}
 	return s, nil
 }
+
+func computeDigest(text string) settingsDigest {
+	digest := sha256.Sum256([]byte(text))
+	return settingsDigest(digest[:])
+}
+
+// isExclusive reports whether only the owner should read the source.
+func (s *Source) isExclusive() bool { return s.hasLimits || s.hasScarceConnections }
 
 // Unwrap lets source.As find the optional interfaces that perform no I/O.
 func (s *Source) Unwrap() source.Connector { return s.inner }
@@ -84,68 +91,69 @@ func (s *Source) Close() error {
 }
 
 func (s *Source) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	if policy.IsDirect(ctx) {
-		return s.inner.FetchPage(ctx, request, yield)
-	}
-	outcome, err := s.fetchRows(ctx, &operation{Kind: operationFetchPage, Page: request}, yield)
-	if err != nil {
-		return source.Cursor{}, err
-	}
+	outcome, err := s.fetchRows(ctx, operation{Kind: operationFetchPage, Page: request}, yield)
 	if outcome.IsRecovering && request.IsRecovering != nil {
 		*request.IsRecovering = true
 	}
-	return outcome.Next, nil
+	return outcome.Next, err
 }
 
 func (s *Source) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
-	counter, canCount := source.As[source.Counter](s.inner)
-	if !canCount {
+	if _, canCount := source.As[source.Counter](s.inner); !canCount {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
-	if policy.IsDirect(ctx) {
-		return counter.CountRows(ctx, filter)
-	}
-	outcome, err := s.fetchRows(ctx, &operation{Kind: operationCountRows, Page: source.PageRequest{Filter: filter}}, nil)
+	outcome, err := s.fetchRows(ctx, operation{Kind: operationCountRows, Page: source.PageRequest{Filter: filter}}, nil)
 	return outcome.Hits, err
 }
 
 func (s *Source) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
-	reader, canRead := source.As[source.RecordReader](s.inner)
-	if !canRead {
+	if _, canRead := source.As[source.RecordReader](s.inner); !canRead {
 		return errors.ErrUnsupported
 	}
-	if policy.IsDirect(ctx) {
-		return reader.FetchRecord(ctx, id, yield)
-	}
-	_, err := s.fetchRows(ctx, &operation{Kind: operationFetchRecord, RecordID: id}, yield)
+	_, err := s.fetchRows(ctx, operation{Kind: operationFetchRecord, RecordID: id}, yield)
 	return err
 }
 
-var decoderPool = sync.Pool{New: func() any { return new(rowDecoder) }}
-
-// fetchRows runs an operation whose reply is rows and a result.
-func (s *Source) fetchRows(ctx context.Context, asked *operation, yield func(*source.Row) error) (result, error) {
-	r := s.startRoute(ctx, asked)
-	defer r.close()
-	for largestChunkBytes := 0; ; {
-		chunk, err := r.readChunk(ctx)
-		if err != nil {
-			return result{}, err
-		}
-		if memory := asked.Page.Memory; memory != nil && !r.hasEnded && len(chunk) > largestChunkBytes {
-			// The chunks that wait in the route and the link are likely to be as large.
-			if err := memory.Reserve((len(chunk) - largestChunkBytes) * (2 + maxQueuedChunks)); err != nil {
-				return result{}, err
-			}
-			largestChunkBytes = len(chunk)
-		}
-		decoder := decoderPool.Get().(*rowDecoder)
-		err = decoder.yieldRows(chunk, asked.Page.Memory, yield)
-		if len(decoder.padded) <= chunkBytes && len(chunk) <= 2*chunkBytes {
-			decoderPool.Put(decoder)
-		}
-		if err != nil || r.hasEnded {
-			return r.result, err
-		}
+// fetchRows runs one attempt of an operation whose reply is rows and a result.
+func (s *Source) fetchRows(ctx context.Context, asked operation, yield func(*source.Row) error) (outcome result, err error) {
+	readHop := func(opened *hop) error {
+		defer opened.close()
+		err := opened.yieldRows(ctx, s.positionFields, asked.Page.Memory, yield)
+		outcome = opened.result
+		return err
 	}
+	callConnector := func() (err error) {
+		outcome, err = s.callConnector(ctx, &asked, yield)
+		return err
+	}
+	err = s.runAttempt(ctx, &asked, readHop, callConnector)
+	return outcome, err
+}
+
+// callConnector requires that the inner connector has the interface of asked.
+func (s *Source) callConnector(ctx context.Context, asked *operation, yield func(*source.Row) error) (outcome result, err error) {
+	switch asked.Kind {
+	case operationCountRows:
+		counter, _ := source.As[source.Counter](s.inner)
+		outcome.Hits, err = counter.CountRows(ctx, asked.Page.Filter)
+	case operationFetchRecord:
+		reader, _ := source.As[source.RecordReader](s.inner)
+		err = reader.FetchRecord(ctx, asked.RecordID, yield)
+	default:
+		outcome.Next, err = s.inner.FetchPage(ctx, asked.Page, yield)
+	}
+	return outcome, err
+}
+
+// FetchHealth returns the result of ServeHealth on the source's owner.
+func (s *Source) FetchHealth(ctx context.Context) (api.SourceHealth, error) {
+	opened, err := s.openHop(ctx, s.iterateOwners(), policy.Call{}, operation{Kind: operationFetchHealth})
+	if errors.Is(err, errNoPeer) {
+		return s.ServeHealth(ctx), nil
+	}
+	if err != nil {
+		return api.SourceHealth{}, err
+	}
+	defer opened.close()
+	return opened.result.Health, nil
 }

@@ -61,7 +61,7 @@ func TestReloadKeepsUnchangedSourcesAndClosesRemovedOnes(t *testing.T) {
 		assert.Len(t, page.Rows, 20)
 		pageErrors <- err
 	}()
-	waitUntil(t, "the source has a request", func() bool { return removed.requestCount.Load() > 0 })
+	waitUntil(t, "the source has the health probe and the request", func() bool { return removed.requestCount.Load() > 1 })
 	node.reloadAfter(func() {
 		node.writeConfig(authNone + "sources:\n" + kept.formatEntry("kept"))
 		node.signal(syscall.SIGHUP)
@@ -109,7 +109,7 @@ func TestDrainAnswersRequestsInFlight(t *testing.T) {
 		_, err := node.fetchPage(firstPage)
 		pageErrors <- err
 	}()
-	waitUntil(t, "the source has a request", func() bool { return source.requestCount.Load() > 0 })
+	waitUntil(t, "the source has the health probe and the request", func() bool { return source.requestCount.Load() > 1 })
 
 	node.signal(syscall.SIGTERM)
 	waitUntil(t, "the listener is closed", func() bool {

@@ -4,11 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,48 +17,76 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
+const quotaRequestsPerSecond = 20
+
 var fleetSize = flag.Int("fleet-size", 12, "the number of nodes in the tests of a source's limits")
 
-func TestFleetUsesAQuotaWithoutExceedingIt(t *testing.T) {
-	t.Parallel()
-	const requestsPerSecond, userCount = 10, 300
-	mock := startMockSource(t, 1_000_000)
-	entry := strings.Replace(mock.formatEntry("a"), "type: native", fmt.Sprintf("type: native, limits: {requests_per_second: %d}", requestsPerSecond), 1)
-	nodes := startPeers(t, *fleetSize, authNone+"source_timeout: 2s\nsources:\n"+entry)
-	for range 5 {
-		nodes[0].mustFetchPage(api.SearchRequest{Query: "*"})
-	}
+func formatQuotaSettings(mock *mockSource) string {
+	limits := fmt.Sprintf("type: native, limits: {requests_per_second: %d}", quotaRequestsPerSecond)
+	return authNone + "source_timeout: 2s\nsources:\n" + strings.Replace(mock.formatEntry("a"), "type: native", limits, 1)
+}
 
+// measureRequestRate returns the requests per second that mock receives while disturb runs, and while users ask nodes for far more
+// than the quota. Every refusal must be rate_limited.
+func measureRequestRate(t *testing.T, mock *mockSource, nodes []*process, userCount int, disturb func()) float64 {
+	t.Helper()
 	var users sync.WaitGroup
-	var otherError atomic.Pointer[error]
-	startTime, startCount := time.Now(), mock.requestCount.Load()
-	for user := range userCount {
+	var isStopped atomic.Bool
+	defer users.Wait()
+	defer isStopped.Store(true)
+	for range userCount {
 		users.Go(func() {
-			for time.Since(startTime) < 2*time.Second {
-				// The page sizes differ, so that few requests can share a reply.
-				if _, err := nodes[rand.N(len(nodes))].fetchPage(api.SearchRequest{Query: "*", PageSize: new(1 + user%90)}); err != nil && !strings.Contains(err.Error(), `"code":"rate_limited"`) {
-					otherError.Store(&err)
+			for !isStopped.Load() {
+				_, err := nodes[rand.N(len(nodes))].fetchPage(api.SearchRequest{Query: "*"})
+				if err != nil && !assert.ErrorContains(t, err, `"code":"rate_limited"`) {
+					return
 				}
 			}
 		})
 	}
-	users.Wait()
-	requestCount, elapsed := mock.requestCount.Load()-startCount, time.Since(startTime)
-	t.Logf("%d nodes sent %d requests in %v over %d connections", len(nodes), requestCount, elapsed, mock.openedCount.Load())
-	ownerCount := countPossibleOwners(nodes)
-	t.Logf("%d possible owners", ownerCount)
-	assert.LessOrEqual(t, float64(requestCount), 1.1*requestsPerSecond*elapsed.Seconds()*float64(ownerCount))
-	if err := otherError.Load(); err != nil {
-		assert.Greater(t, ownerCount, 1, "only a starved fleet may fail with %v", *err)
-	}
+	idleCount := mock.requestCount.Load()
+	waitUntil(t, "the quota's burst is spent", func() bool { return mock.requestCount.Load() > idleCount+quotaRequestsPerSecond/4 })
+	startTime := time.Now()
+	startCount := mock.requestCount.Load()
+	disturb()
+	rate := float64(mock.requestCount.Load()-startCount) / time.Since(startTime).Seconds()
+	t.Logf("%.1f requests/s over %d connections", rate, mock.openedCount.Load())
+	return rate
 }
 
-// countPossibleOwners returns how many nodes may have applied a source's limits. That is one, unless the machine was so busy
-// that the owner left a ping unanswered.
-func countPossibleOwners(nodes []*process) int {
-	failoverPattern := regexp.MustCompile(`fedsearch_fleet_failovers_total\{\w+="silent"\} [1-9]`)
-	if slices.ContainsFunc(nodes, func(node *process) bool { return failoverPattern.Match(node.mustSend("/metrics", nil).body) }) {
-		return len(nodes)
+func TestFleetUsesAQuotaWithoutExceedingIt(t *testing.T) {
+	t.Parallel()
+	mock := startMockSource(t, 1_000_000)
+	nodes := startPeers(t, *fleetSize, formatQuotaSettings(mock))
+	rate := measureRequestRate(t, mock, nodes, 300, func() { time.Sleep(4 * time.Second) })
+	assert.InEpsilon(t, quotaRequestsPerSecond, rate, 0.1)
+}
+
+func TestQuotaHoldsWhileTheOwnerChanges(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(owner *process){
+		"killed and restarted": func(owner *process) {
+			owner.stop(syscall.SIGKILL)
+			time.Sleep(time.Second)
+			owner.restart()
+		},
+		"reloaded with other settings": func(owner *process) {
+			owner.reloadAfter(func() {
+				owner.writeFile("fedsearch.yaml", strings.Replace(owner.readFile("fedsearch.yaml"), "type: native", "type: native, max_page_size: 99", 1))
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mock := startMockSource(t, 1_000_000)
+			nodes := startPeers(t, 4, formatQuotaSettings(mock))
+			ownerIndex := findOwner(t, nodes)
+			owner := nodes[ownerIndex]
+			rate := measureRequestRate(t, mock, slices.Delete(nodes, ownerIndex, ownerIndex+1), 60, func() {
+				disturb(owner)
+				time.Sleep(3 * time.Second)
+			})
+			assert.InEpsilon(t, quotaRequestsPerSecond, rate, 0.1)
+		})
 	}
-	return 1
 }

@@ -46,11 +46,58 @@ func startPeers(t *testing.T, nodeCount int, settings string) []*process {
 	return nodes
 }
 
+// findOwner returns the index of the node that owns source "a".
+func findOwner(t *testing.T, nodes []*process) int {
+	t.Helper()
+	var ownerIndexes []int
+	waitUntil(t, "one node owns the source", func() bool {
+		ownerIndexes = nil
+		for index, n := range nodes {
+			if strings.Contains(string(n.mustSend("/metrics", nil).body), `fedsearch_fleet_source_owned{source="a"} 1`) {
+				ownerIndexes = append(ownerIndexes, index)
+			}
+		}
+		return len(ownerIndexes) == 1
+	})
+	return ownerIndexes[0]
+}
+
+// formatLimitedEntry returns an item of the list `sources` that is read through its owner.
+func (s *mockSource) formatLimitedEntry(name string) string {
+	return strings.Replace(s.formatEntry(name), "type: native", "type: native, limits: {max_concurrency: 64}", 1)
+}
+
+func TestNoPageFailsDuringARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	releasedBinary := os.Getenv("FEDSEARCH_RELEASED_BINARY")
+	if releasedBinary == "" {
+		t.Skip("set FEDSEARCH_RELEASED_BINARY to the executable of an earlier release that has the setting peers")
+	}
+	mock := startMockSource(t, 1_000_000)
+	for _, entry := range []string{mock.formatEntry("a"), mock.formatLimitedEntry("a")} {
+		nodes := startPeers(t, 4, authNone+"sources:\n"+entry)
+		for _, n := range nodes {
+			n.stop(syscall.SIGKILL)
+			n.executable = releasedBinary
+			n.restart()
+		}
+		for index, n := range nodes {
+			load := startTraffic(t, slices.Concat(nodes[:index], nodes[index+1:])...)
+			load.waitForPages()
+			n.stop(syscall.SIGTERM)
+			n.executable = ""
+			n.restart()
+			load.waitForPages()
+			load.stop()
+		}
+	}
+}
+
 func TestPageHasTheSameBytesWithAndWithoutPeers(t *testing.T) {
 	t.Parallel()
 	mock := startMockSource(t, 700)
 	guarded := strings.Replace(mock.formatEntry("guarded"), "type: native", "type: native, loop_guard: run_ahead", 1)
-	settings := authNone + "sources:\n" + mock.formatEntry("a") + mock.formatEntry("b") + guarded
+	settings := authNone + "sources:\n" + mock.formatEntry("a") + mock.formatLimitedEntry("b") + guarded
 	nodes, alone := startPeers(t, 3, settings), newProcess(t, settings)
 	alone.writeFile("token.keys", nodes[0].readFile("token.keys"))
 	alone.start()
@@ -68,16 +115,9 @@ func TestPageHasTheSameBytesWithAndWithoutPeers(t *testing.T) {
 
 func TestNoPageFailsWhileOwnersArePausedDrainedAndKilled(t *testing.T) {
 	t.Parallel()
-	nodes := startPeers(t, 4, authNone+"sources:\n"+startMockSource(t, 1_000_000).formatEntry("a"))
+	nodes := startPeers(t, 4, authNone+"sources:\n"+startMockSource(t, 1_000_000).formatLimitedEntry("a"))
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGTERM, syscall.SIGKILL} {
-		ownerIndex := -1
-		waitUntil(t, "one node owns the source", func() bool {
-			nodes[0].mustFetchPage(api.SearchRequest{Query: "*"})
-			ownerIndex = slices.IndexFunc(nodes, func(n *process) bool {
-				return strings.Contains(string(n.mustSend("/metrics", nil).body), `fedsearch_fleet_source_owned{source="a"} 1`)
-			})
-			return ownerIndex >= 0
-		})
+		ownerIndex := findOwner(t, nodes)
 		owner := nodes[ownerIndex]
 		nodes = slices.Delete(nodes, ownerIndex, ownerIndex+1)
 		load := startTraffic(t, nodes...)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -58,6 +59,8 @@ type process struct {
 	bearerToken string
 	// shellSetup, if set, is a shell command that runs in the process before it becomes the node.
 	shellSetup string
+	// executable, if set, runs in place of the test binary.
+	executable string
 }
 
 // newProcess writes the files of a node. settings holds every top-level key but token_key_file.
@@ -87,7 +90,7 @@ func (p *process) writeConfig(settings string) {
 
 func (p *process) buildCommand(arguments ...string) *exec.Cmd {
 	arguments = append([]string{"serve", "--config", filepath.Join(p.directory, "fedsearch.yaml"), "--listen", "127.0.0.1:0"}, arguments...)
-	command := exec.CommandContext(p.t.Context(), os.Args[0], arguments...)
+	command := exec.CommandContext(p.t.Context(), cmp.Or(p.executable, os.Args[0]), arguments...)
 	if p.shellSetup != "" {
 		command = exec.CommandContext(p.t.Context(), "sh", append([]string{"-c", p.shellSetup + ` && exec "$0" "$@"`}, command.Args...)...)
 	}
@@ -137,6 +140,15 @@ func (p *process) waitForLog(text string, count int) {
 func (p *process) signal(signal syscall.Signal) {
 	require.NoError(p.t, p.command.Process.Signal(signal))
 }
+
+// stop sends signal, and waits for the process to end.
+func (p *process) stop(signal syscall.Signal) {
+	p.signal(signal)
+	_ = p.command.Wait()
+}
+
+// restart starts a stopped node on its previous address.
+func (p *process) restart() { p.start("--listen", strings.TrimPrefix(p.url, "http://")) }
 
 // reloadAfter calls change, and waits until the node has noticed the changed files.
 func (p *process) reloadAfter(change func()) {

@@ -46,10 +46,13 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: policy.New(settings, environment, n.policyMetrics)}
 	n.attachWatcher(opened, settings, hasPeers)
 	if hasPeers {
-		if opened.fleetSource, err = n.fleet.NewSource(settings, connector, opened.Policy); err != nil {
+		opened.fleetSource, err = n.fleet.NewSource(settings, opened.Connector, opened.Policy)
+		if err != nil {
 			return nil, errors.Join(err, connector.Close())
 		}
-		opened.Connector, opened.Policy = opened.fleetSource, policy.NewDelegated(settings, n.policyMetrics, opened.fleetSource)
+		opened.Connector = opened.fleetSource
+		opened.fleetSource.ServeHealth = opened.watcher.Check
+		opened.poller = opened.watcher.NewPoller(opened.fleetSource.FetchHealth)
 	}
 	return opened, nil
 }

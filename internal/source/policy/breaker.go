@@ -42,8 +42,8 @@ type replyLog struct {
 
 // outage describes the time since the source last sent anything.
 type outage struct {
-	overdueCount            int
-	hasTimedOut, hasStalled bool
+	overdueCount int
+	hasTimedOut  bool
 	// After hangEndTime the source may have recovered unseen.
 	hangEndTime time.Time
 }
@@ -123,10 +123,6 @@ func (x *exchange) checkBreaker() bool {
 	hangDuration := p.getHangDuration(now)
 	sampleCount := p.smallLatency.GetEstimate().SampleCount + p.largeLatency.GetEstimate().SampleCount
 	hasEvidence := b.outage.overdueCount >= minSampleCount && (sampleCount >= minSampleCount || b.outage.hasTimedOut)
-	if hasEvidence && x.sourceSilence >= hangDuration/2 && !b.outage.hasStalled && p.OnStall != nil {
-		b.outage.hasStalled = true
-		go p.OnStall()
-	}
 	if hasEvidence && x.sourceSilence >= hangDuration || now.Before(b.outage.hangEndTime) {
 		b.outage.hangEndTime = now.Add(p.timeout)
 		return true

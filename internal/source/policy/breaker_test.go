@@ -14,7 +14,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
-	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // executeSteadily starts a call every interval, and returns the outcomes in that order.
@@ -190,18 +189,4 @@ func TestScansYieldToCheapRequests(t *testing.T) {
 		assert.Less(t, slowCount.Load(), cheapCount.Load()/100)
 		assert.Greater(t, float64(scanCount.Load()), 0.7*2*float64(duration/scanWork), "scans use most of the source")
 	})
-}
-
-func TestDelegatedPolicyPassesTheCallAndRepeatsOnlyOnRequest(t *testing.T) {
-	failure := source.Errorf(api.SourceUnreachable, "connection refused")
-	for result, expectedAttemptCount := range map[error]int{failure: 1, &RepeatError{Err: failure}: 1 + maxRepeatCount} {
-		attemptCount := 0
-		_, err := Execute(t.Context(), NewDelegated(&config.Source{}, NewMetrics(nil), nil), Call{Caller: "dana"}, func(ctx context.Context) (int, error) {
-			attemptCount++
-			assert.Equal(t, "dana", GetCall(ctx).Caller)
-			return 0, result
-		})
-		assert.Same(t, failure, err)
-		assert.Equal(t, expectedAttemptCount, attemptCount)
-	}
 }

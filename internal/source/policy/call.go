@@ -36,6 +36,10 @@ type Call struct {
 	HasTimedOut bool
 	// Slack is the page's slowest expected latency minus this source's: how long a hedge can wait for free.
 	Slack time.Duration
+	// IsLocal keeps the read from Policy.Router: this node schedules it.
+	IsLocal bool
+	// IsLastAttempt forbids retries and hedges, because the read is one attempt of another node's read.
+	IsLastAttempt bool
 }
 
 // IsBulk reports whether the read yields to pages.

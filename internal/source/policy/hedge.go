@@ -38,7 +38,7 @@ type hedgePlan struct {
 func (r *read) planHedge() hedgePlan {
 	p := r.policy
 	estimate := p.selectEstimator(r.call).GetEstimate()
-	if p.hedging == config.HedgingOff || r.hasHedged || estimate.SampleCount < minSampleCount {
+	if p.hedging == config.HedgingOff || r.hasHedged || r.call.IsLastAttempt || estimate.SampleCount < minSampleCount {
 		return hedgePlan{}
 	}
 	p.hedgeBudget.deposit()

@@ -10,6 +10,7 @@
 package policy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -25,21 +26,19 @@ type Policy struct {
 	// AcquirePermit, if set before the first call, is asked before each attempt that the queue has admitted. The timeout is
 	// suspended while it waits.
 	AcquirePermit func(context.Context, Call) (release func(), err error)
-	// OnStall, if set before the first call, runs when the source has been silent for half the time that makes a hang.
-	OnStall func()
+	// Router, if set before the first call, may send a read to another node.
+	Router Router
 
 	timeout time.Duration
 	hedging config.Hedging
 	limits  config.Limits
 	metrics *sourceMetrics
-	// isDelegated is true for a policy of NewDelegated.
-	isDelegated bool
-	bypass      Bypass
 
 	queue   *queue
 	breaker breaker
 	// A large reply takes longer than a small one, so each size has its own estimate.
 	smallLatency, largeLatency latency.Estimator
+	forwardedLatency           latency.Estimator
 
 	retryBudget, hedgeBudget, spuriousHedgeBudget *budget
 }
@@ -68,15 +67,19 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 // The error is ctx.Err() if ctx ended the call. Otherwise it is a *source.Error, or an error of another type
 // that attempt returned, which is never retried.
 func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
-	if p.isDelegated {
-		return executeDelegated(ctx, p, call, attempt)
+	value, err := forward(ctx, p, call, attempt)
+	if !errors.Is(err, ErrNotForwarded) {
+		return value, err
 	}
 	pending := &read{policy: p, call: call, attempt: func(ctx context.Context) (any, error) { return attempt(ctx) }}
 	outcome := pending.run(ctx)
 	if failure, isFailure := errors.AsType[*source.Error](outcome.err); isFailure {
 		p.RecordFailure(failure.Code)
+		if p.Router != nil && !call.IsLocal {
+			return value, p.Router.AttributeFailure(ctx, failure)
+		}
 	}
-	value, _ := outcome.value.(T)
+	value, _ = outcome.value.(T)
 	return value, outcome.err
 }
 
@@ -95,18 +98,11 @@ func (p *Policy) GetLatency() time.Duration {
 	if median := p.smallLatency.GetEstimate().Median; median > 0 {
 		return median
 	}
-	return p.largeLatency.GetEstimate().Median
+	return cmp.Or(p.largeLatency.GetEstimate().Median, p.forwardedLatency.GetEstimate().Median)
 }
 
 // GetDeclaredLimits returns the source's configured limits, which are the same on every node.
 func (p *Policy) GetDeclaredLimits() config.Limits { return p.limits }
-
-// IsYielding reports whether reads are waiting in the queue.
-func (p *Policy) IsYielding() bool {
-	p.queue.mutex.Lock()
-	defer p.queue.mutex.Unlock()
-	return p.queue.waiterCount > 0
-}
 
 // RecordFailure counts a fault that was found outside Execute.
 func (p *Policy) RecordFailure(code api.SourceCode) {

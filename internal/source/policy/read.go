@@ -84,7 +84,7 @@ func (r *read) run(ctx context.Context) result {
 // the delay, because the queue applies it to all reads.
 func (r *read) planRetry(err error) (time.Duration, bool) {
 	failure, isTransient := getTransientFailure(err)
-	if !isTransient {
+	if !isTransient || r.call.IsLastAttempt {
 		return 0, false
 	}
 	if failure.RetryAfter > 0 {

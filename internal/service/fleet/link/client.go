@@ -1,25 +1,76 @@
 package link
 
-import "sync"
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
 
-// Event is a chunk of a reply, or the failure of the link that carried Call.
-type Event struct {
-	Call *Call
-	// Chunk is nil if the link has failed. The receiver releases it.
-	Chunk  *Buffer
-	IsLast bool
+const (
+	// MaxQueuedChunks chunks of a reply may wait for Receive. A further one stops the link's reader, which slows the sender.
+	MaxQueuedChunks = 2
+	// checksPerTimeout is how often a waiting call checks its node in each silence timeout. It counts checks and not time,
+	// so a pause of this process does not count against the other node.
+	checksPerTimeout = 4
+)
+
+// The failures of a call.
+var (
+	// ErrSilent means that the node has left a ping unanswered for the call's silence timeout.
+	ErrSilent = errors.New("link: the node is silent")
+	// ErrDisconnected means that the connection could not be opened, or has ended.
+	ErrDisconnected = errors.New("link: the connection to the node failed")
+)
+
+// Call is the client's side of one request. One goroutine at a time uses it.
+type Call struct {
+	// SignalTrigger, if set, makes Receive call Signal once after the channel is closed.
+	SignalTrigger <-chan struct{}
+
+	peer           *Peer
+	session        *clientSession
+	id             uint64
+	silenceTimeout time.Duration
+	chunks         chan frame
+	// current is the chunk that Receive returned last.
+	current *Buffer
+	closed  chan struct{}
 }
 
-// Call is the client's side of one request.
-type Call struct {
-	// Peer is the node that the request went to.
-	Peer *Peer
+// Receive returns the next chunk of the reply, which is valid until the next call of Receive or Close. Its error is
+// ErrSilent, ErrDisconnected or that of ctx. A reply may take any time while its node answers pings.
+func (c *Call) Receive(ctx context.Context) (chunk []byte, isLast bool, err error) {
+	c.releaseChunk()
+	interval := c.silenceTimeout / checksPerTimeout
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for silentCheckCount := 0; silentCheckCount <= checksPerTimeout; {
+		select {
+		case received := <-c.chunks:
+			c.current = received.payload
+			return received.payload.Bytes, received.kind == frameLastChunk, nil
+		case <-c.session.failed:
+			if len(c.chunks) == 0 {
+				return nil, false, ErrDisconnected
+			}
+		case <-c.SignalTrigger:
+			c.SignalTrigger = nil
+			c.Signal()
+		case <-ticker.C:
+			silentCheckCount = c.countSilentChecks(silentCheckCount, interval)
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		}
+	}
+	return nil, false, ErrSilent
+}
 
-	session *clientSession
-	id      uint64
-	events  chan<- Event
-	// closed stops the delivery of events.
-	closed chan struct{}
+// countSilentChecks pings a quiet node, and returns the number of checks that the unanswered ping has lasted for. A ping that
+// is older than the call counts for at most two checks at a time.
+func (c *Call) countSilentChecks(previousCount int, interval time.Duration) int {
+	c.peer.Ping(interval)
+	return min(previousCount+2, 1+int(c.peer.getSilence()/interval))
 }
 
 // Signal sends a value to the Signals of the server's Exchange.
@@ -27,45 +78,40 @@ func (c *Call) Signal() { c.session.send(frameSignal, c.id, nil) }
 
 // Close cancels the request unless its reply has ended. It must be called exactly once.
 func (c *Call) Close() {
+	c.releaseChunk()
 	close(c.closed)
-	if c.session.findCall(c.id, true) != nil {
+	wasInFlight := c.session.findCall(c.id, true) != nil
+	if wasInFlight {
 		c.session.send(frameCancel, c.id, nil)
 	}
 }
 
-// deliver blocks while the receiver is behind, which in turn slows the sender.
-func (c *Call) deliver(event Event) {
-	select {
-	case c.events <- event:
-	case <-c.closed:
+func (c *Call) releaseChunk() {
+	if c.current != nil {
+		c.current.Release()
+		c.current = nil
 	}
 }
 
 // clientSession holds the requests in flight on one connection.
 type clientSession struct {
 	send sendFunc
+	// failed is closed when the connection has ended.
+	failed chan struct{}
 
-	mutex  sync.Mutex
-	lastID uint64
-	// callByID is nil once the connection has failed.
+	mutex    sync.Mutex
+	lastID   uint64
 	callByID map[uint64]*Call
 }
 
-func (s *clientSession) startCall(peer *Peer, request []byte, events chan<- Event) *Call {
-	call := &Call{Peer: peer, session: s, events: events, closed: make(chan struct{})}
+func (s *clientSession) startCall(peer *Peer, request []byte, silenceTimeout time.Duration) *Call {
+	call := &Call{peer: peer, session: s, silenceTimeout: silenceTimeout, chunks: make(chan frame, MaxQueuedChunks), closed: make(chan struct{})}
 	s.mutex.Lock()
 	s.lastID++
 	call.id = s.lastID
-	hasFailed := s.callByID == nil
-	if !hasFailed {
-		s.callByID[call.id] = call
-	}
+	s.callByID[call.id] = call
 	s.mutex.Unlock()
-	if hasFailed {
-		go call.deliver(Event{Call: call, IsLast: true})
-	} else {
-		s.send(frameRequest, call.id, request)
-	}
+	s.send(frameRequest, call.id, request)
 	return call
 }
 
@@ -80,21 +126,15 @@ func (s *clientSession) findCall(id uint64, shouldRemove bool) *Call {
 	return call
 }
 
+// receive blocks while the call's reader is behind.
 func (s *clientSession) receive(received frame) {
-	isLast := received.kind == frameLastChunk
-	if call := s.findCall(received.id, isLast); call != nil {
-		call.deliver(Event{Call: call, Chunk: received.payload, IsLast: isLast})
-	} else {
+	call := s.findCall(received.id, received.kind == frameLastChunk)
+	if call == nil {
 		received.payload.Release()
+		return
 	}
-}
-
-func (s *clientSession) failAll() {
-	s.mutex.Lock()
-	calls := s.callByID
-	s.callByID = nil
-	s.mutex.Unlock()
-	for _, call := range calls {
-		go call.deliver(Event{Call: call, IsLast: true})
+	select {
+	case call.chunks <- received:
+	case <-call.closed:
 	}
 }

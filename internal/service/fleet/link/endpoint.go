@@ -8,15 +8,8 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/batchwriter"
-)
-
-const (
-	// The bounds of the time that a node has to answer a ping. Between them it follows the measured delays.
-	minAcknowledgementTimeout = 50 * time.Millisecond
-	maxAcknowledgementTimeout = time.Second
 )
 
 // Endpoint is one node's end of all its links. It is safe for concurrent use.
@@ -25,30 +18,35 @@ type Endpoint struct {
 	handler     Handler
 	logger      *slog.Logger
 	credentials atomic.Pointer[Credentials]
-	// meanPingDelay and pingDeviation are moving averages, as in TCP's retransmission timer.
-	meanPingDelay, pingDeviation atomic.Int64
 
-	mutex sync.Mutex
-	// queueBySocket holds the open links.
-	queueBySocket map[*tls.Conn]*batchwriter.Writer
-	isClosed      bool
+	mutex    sync.Mutex
+	links    map[*openLink]struct{}
+	isClosed bool
+}
+
+// openLink is an authenticated connection in either direction.
+type openLink struct {
+	socket *tls.Conn
+	queue  *batchwriter.Writer
+	// verify is the check of the other end that the handshake has applied.
+	verify func(*Credentials, tls.ConnectionState) error
 }
 
 // NewEndpoint returns an endpoint whose incoming requests go to handler. SetCredentials must precede any link.
 func NewEndpoint(handler Handler, logger *slog.Logger) *Endpoint {
-	e := &Endpoint{handler: handler, logger: logger, queueBySocket: map[*tls.Conn]*batchwriter.Writer{}}
+	e := &Endpoint{handler: handler, logger: logger, links: map[*openLink]struct{}{}}
 	_, _ = rand.Read(e.id[:]) // It never fails.
 	return e
 }
 
-// SetCredentials applies credentials to new links, and ends the links of keys that it no longer holds.
+// SetCredentials applies credentials to new links, and ends the links that they would refuse.
 func (e *Endpoint) SetCredentials(credentials *Credentials) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.credentials.Store(credentials)
-	for socket := range e.queueBySocket {
-		if credentials.verifyPeer(socket.ConnectionState()) != nil {
-			go socket.Close() // Closing a TLS connection writes to it, which can block.
+	for opened := range e.links {
+		if opened.verify(credentials, opened.socket.ConnectionState()) != nil {
+			go opened.socket.Close() // Closing a TLS connection writes to it, which can block.
 		}
 	}
 }
@@ -58,8 +56,8 @@ func (e *Endpoint) Close() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isClosed = true
-	for _, queue := range e.queueBySocket {
-		queue.Close()
+	for opened := range e.links {
+		opened.queue.Close()
 	}
 }
 
@@ -73,40 +71,27 @@ func (e *Endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	queue := batchwriter.New()
 	session := newServerSession(e.handler, newSocketSender(queue))
 	defer session.cancelAll()
-	_ = e.runSocket(socket, queue, session.receive) // The client reports the failure of a link.
+	opened := &openLink{socket: socket, queue: queue, verify: (*Credentials).verifyClient}
+	_ = e.runSocket(opened, session.receive) // The client reports the failure of a link.
 }
 
-// runSocket moves frames in both directions until either fails, and then closes socket and queue.
-func (e *Endpoint) runSocket(socket *tls.Conn, queue *batchwriter.Writer, receive func(frame)) error {
-	go queue.Run(socket, writeStallTimeout)
-	defer queue.Close()
+// runSocket moves frames in both directions until either fails, and then closes the link's socket and queue.
+func (e *Endpoint) runSocket(opened *openLink, receive func(frame)) error {
+	go opened.queue.Run(opened.socket, writeStallTimeout)
+	defer opened.queue.Close()
 	e.mutex.Lock()
 	// The credentials may have changed during the handshake.
-	err := e.credentials.Load().verifyPeer(socket.ConnectionState())
+	err := opened.verify(e.credentials.Load(), opened.socket.ConnectionState())
 	if e.isClosed {
 		err = context.Canceled
 	}
-	e.queueBySocket[socket] = queue
+	e.links[opened] = struct{}{}
 	e.mutex.Unlock()
 	if err == nil {
-		err = readFrames(socket, receive)
+		err = readFrames(opened.socket, receive)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	delete(e.queueBySocket, socket)
+	delete(e.links, opened)
 	return err
-}
-
-// GetAcknowledgementTimeout returns the time within which a healthy node answers a ping. It rises with the load of
-// the fleet, so that a busy node is not taken for a dead one.
-func (e *Endpoint) GetAcknowledgementTimeout() time.Duration {
-	return min(minAcknowledgementTimeout+time.Duration(e.meanPingDelay.Load()+4*e.pingDeviation.Load()), maxAcknowledgementTimeout)
-}
-
-// addPingDelay may lose an update to a concurrent one, which an average tolerates.
-func (e *Endpoint) addPingDelay(delay time.Duration) {
-	// The answer of a node that was paused says nothing about the others.
-	difference := int64(min(delay, 2*e.GetAcknowledgementTimeout())) - e.meanPingDelay.Load()
-	e.meanPingDelay.Add(difference / 16)
-	e.pingDeviation.Add((max(difference, -difference) - e.pingDeviation.Load()) / 16)
 }

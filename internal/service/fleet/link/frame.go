@@ -93,15 +93,6 @@ func newSocketSender(writer *batchwriter.Writer) sendFunc {
 	}
 }
 
-// newLocalSender returns a sender that calls receive, for a node's requests to itself.
-func newLocalSender(receive func(frame)) sendFunc {
-	return func(kind frameKind, id uint64, payload []byte) {
-		copied := allocatePayload(kind, len(payload))
-		copy(copied.Bytes, payload)
-		receive(frame{kind, id, copied})
-	}
-}
-
 // readFrames calls receive for each frame until a read fails. socket is a TLS connection, which has its own buffer.
 func readFrames(socket net.Conn, receive func(frame)) error {
 	var header [headerBytes]byte

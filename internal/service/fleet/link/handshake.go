@@ -24,19 +24,26 @@ const (
 	// SeedBytes is the size of a seed for NewCredentials.
 	SeedBytes = ed25519.SeedSize
 
-	protocolName = "fedsearch-peer/1"
+	// protocolName changes when a node could no longer read the other's refusal of a request. Nodes with different names
+	// pass over each other.
+	protocolName = "fedsearch-peer/2"
 	// handshakeTimeout also bounds the time from the end of a partition to the first new connection.
 	handshakeTimeout      = 2 * time.Second
 	maxUpgradeHeaderBytes = 4 << 10
 )
 
-var errUnknownKey = errors.New("the peer's first token key is not in this node's token_key_file")
+var (
+	errUnknownKey = errors.New("the peer's first token key is not in this node's token_key_file")
+	errRetiredKey = errors.New("the peer did not prove the first key of this node's token_key_file")
+	errNoUpgrade  = errors.New("expected a fedsearch node of a compatible release with the setting peers")
+)
 
-// Credentials proves and checks the possession of a token key. Both ends of a link present the key pair of their
-// first seed and accept that of any seed, so links survive each step of a key rotation.
+// Credentials proves and checks the possession of a token key. Both ends of a link prove the first key of the node that accepts it,
+// which the dialer may hold on any line. So links survive each step of a key rotation, and a retired key opens none.
 type Credentials struct {
-	certificate tls.Certificate
-	publicKeys  []ed25519.PublicKey
+	// certificates and publicKeys have an element for each token key.
+	certificates []tls.Certificate
+	publicKeys   []ed25519.PublicKey
 	// hasOuterTLS is true if the listen ports speak HTTPS.
 	hasOuterTLS bool
 }
@@ -45,35 +52,66 @@ type Credentials struct {
 func NewCredentials(seeds [][]byte, hasOuterTLS bool) (*Credentials, error) {
 	c := &Credentials{hasOuterTLS: hasOuterTLS}
 	for _, seed := range seeds {
-		c.publicKeys = append(c.publicKeys, ed25519.NewKeyFromSeed(seed).Public().(ed25519.PublicKey))
+		privateKey := ed25519.NewKeyFromSeed(seed)
+		publicKey := privateKey.Public().(ed25519.PublicKey)
+		encoded, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, publicKey, privateKey)
+		if err != nil {
+			return nil, err
+		}
+		c.publicKeys = append(c.publicKeys, publicKey)
+		c.certificates = append(c.certificates, tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey})
 	}
-	privateKey := ed25519.NewKeyFromSeed(seeds[0])
-	encoded, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, c.publicKeys[0], privateKey)
-	c.certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}
-	return c, err
+	return c, nil
 }
 
-// verifyPeer checks the public key of a connection. TLS has checked that the peer holds the private key.
-func (c *Credentials) verifyPeer(state tls.ConnectionState) error {
-	if len(state.PeerCertificates) > 0 && slices.ContainsFunc(c.publicKeys, func(key ed25519.PublicKey) bool {
-		return key.Equal(state.PeerCertificates[0].PublicKey)
-	}) {
-		return nil
-	}
-	return errUnknownKey
+// findPeerKey returns the index of the key that the other end has presented, or -1. TLS checks that it holds the private key.
+func (c *Credentials) findPeerKey(state tls.ConnectionState) int {
+	return slices.IndexFunc(c.publicKeys, func(key ed25519.PublicKey) bool {
+		return len(state.PeerCertificates) > 0 && key.Equal(state.PeerCertificates[0].PublicKey)
+	})
 }
 
-func (c *Credentials) buildTLSConfig() *tls.Config {
+func (c *Credentials) verifyServer(state tls.ConnectionState) error {
+	if c.findPeerKey(state) < 0 {
+		return errUnknownKey
+	}
+	return nil
+}
+
+func (c *Credentials) verifyClient(state tls.ConnectionState) error {
+	if c.findPeerKey(state) != 0 {
+		return errRetiredKey
+	}
+	return nil
+}
+
+// newTLSConfig returns a configuration in which verify pins a key, in place of the check of a chain, a name and a validity period.
+func newTLSConfig(verify func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
-		// verifyPeer pins the key, which replaces the check of a chain, a name and a validity period.
+		MinVersion:                  tls.VersionTLS13,
 		InsecureSkipVerify:          true,
 		ClientAuth:                  tls.RequireAnyClientCert,
-		VerifyConnection:            c.verifyPeer,
+		VerifyConnection:            verify,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+// buildClientConfig returns the configuration of one dial. TLS 1.3 verifies the server before it asks for the client's certificate.
+func (c *Credentials) buildClientConfig() *tls.Config {
+	var keyIndex int
+	config := newTLSConfig(func(state tls.ConnectionState) error {
+		keyIndex = c.findPeerKey(state)
+		return c.verifyServer(state)
+	})
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.certificates[keyIndex], nil }
+	return config
+}
+
+func (c *Credentials) buildServerConfig() *tls.Config {
+	config := newTLSConfig(c.verifyClient)
+	config.Certificates = c.certificates[:1]
+	return config
 }
 
 // instanceID identifies a process. A node finds its own address among the peers by receiving its own id.
@@ -88,11 +126,12 @@ func (c *Credentials) dial(ctx context.Context, address string) (*tls.Conn, inst
 		return nil, remoteID, err
 	}
 	_ = socket.SetDeadline(deadline) // The next read or write fails too.
-	if socket = rawconn.Wrap(socket); c.hasOuterTLS {
+	socket = rawconn.Wrap(socket)
+	if c.hasOuterTLS {
 		// The listener's certificate names the service and not this address. The inner handshake authenticates the node.
 		socket = tls.Client(socket, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
 	}
-	secured := tls.Client(socket, c.buildTLSConfig())
+	secured := tls.Client(socket, c.buildClientConfig())
 	if err = requestUpgrade(socket, address); err == nil {
 		_, err = io.ReadFull(secured, remoteID[:])
 	}
@@ -110,7 +149,7 @@ func requestUpgrade(socket net.Conn, address string) error {
 	// The server sends nothing after its header until the TLS handshake starts, so the reader cannot read too far.
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxUpgradeHeaderBytes)), nil) //nolint:bodyclose // The caller closes socket.
 	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
-		return fmt.Errorf("HTTP status %d; expected a fedsearch node with the setting peers", response.StatusCode)
+		return fmt.Errorf("HTTP status %d; %w", response.StatusCode, errNoUpgrade)
 	}
 	return err
 }
@@ -127,7 +166,7 @@ func (c *Credentials) accept(writer http.ResponseWriter, localID instanceID) (*t
 		return nil, err
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // The next read or write fails too.
-	secured := tls.Server(socket, c.buildTLSConfig())
+	secured := tls.Server(socket, c.buildServerConfig())
 	if _, err = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocolName); err == nil {
 		_, err = secured.Write(localID[:])
 	}

@@ -12,19 +12,20 @@ import (
 )
 
 const (
-	// redialDelay follows a connection that was refused or closed.
+	// redialDelay is how long a node that has refused a connection counts as unavailable.
 	redialDelay = 250 * time.Millisecond
 	// maxSilence ends a connection. After a partition a new one works sooner than TCP's next retransmission.
 	maxSilence      = 3 * time.Second
 	retirementDelay = time.Minute
 )
 
+var errSelf = errors.New("link: the address is that of this node")
+
 // Peer is the client of one node. It connects on demand, and is safe for concurrent use.
 type Peer struct {
-	// endpoint is nil for a peer of NewLocalPeer.
-	endpoint *Endpoint
-	address  string
-	isSelf   atomic.Bool
+	endpoint               *Endpoint
+	address                string
+	isSelf, isIncompatible atomic.Bool
 
 	mutex sync.Mutex
 	// session is nil while there is no connection and no dial. disconnect ends it.
@@ -40,56 +41,66 @@ type Peer struct {
 // NewPeer returns the client of the node that listens on address.
 func (e *Endpoint) NewPeer(address string) *Peer { return &Peer{endpoint: e, address: address} }
 
-// NewLocalPeer returns a peer that calls handler without a connection, and is always responsive.
-func NewLocalPeer(handler Handler) *Peer {
-	client := &clientSession{callByID: map[uint64]*Call{}}
-	server := newServerSession(handler, newLocalSender(client.receive))
-	server.isLocal, client.send = true, newLocalSender(server.receive)
-	return &Peer{session: client}
-}
-
-// IsSelf reports whether a connection has shown that the address is that of this process.
+// IsSelf reports whether a dial has shown that the address is that of this process. Calls to it fail.
 func (p *Peer) IsSelf() bool { return p.isSelf.Load() }
 
-// Start sends request, and copies it. The reply goes to events, which the caller must read until it closes the call.
-func (p *Peer) Start(request []byte, events chan<- Event) *Call {
+// IsReachable sends an empty request, and reports whether a server answers it, even one with another version of the protocol.
+func (p *Peer) IsReachable(ctx context.Context, silenceTimeout time.Duration) bool {
+	if p.IsSilent(silenceTimeout) {
+		return false
+	}
+	call := p.Start(nil, silenceTimeout)
+	defer call.Close()
+	_, _, err := call.Receive(ctx)
+	return err == nil || p.isIncompatible.Load()
+}
+
+// Start sends request, and copies it. The call fails if the node leaves a ping unanswered for silenceTimeout.
+func (p *Peer) Start(request []byte, silenceTimeout time.Duration) *Call {
 	p.mutex.Lock()
 	session := p.connect()
 	p.mutex.Unlock()
-	return session.startCall(p, request, events)
+	return session.startCall(p, request, silenceTimeout)
 }
 
-// Ping asks the node for a sign of life, unless it has given one within maxAge. It reports whether one is awaited.
-func (p *Peer) Ping(maxAge time.Duration) bool {
-	if p.endpoint == nil {
-		return false
-	}
+// Ping connects to the node, or asks it for a frame unless one has arrived within maxAge. It does not wait.
+func (p *Peer) Ping(maxAge time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now := time.Now(); p.session == nil && now.After(p.redialTime) {
-		p.connect()
-	} else if p.session != nil && p.pingTime.IsZero() && now.Sub(p.receiveTime) >= maxAge {
-		p.pingTime = now
-		p.session.send(framePing, 0, nil)
+	now := time.Now()
+	switch {
+	case p.session == nil:
+		if now.After(p.redialTime) && !p.IsSelf() {
+			p.connect()
+		}
+	case p.pingTime.IsZero():
+		if now.Sub(p.receiveTime) >= maxAge {
+			p.pingTime = now
+			p.session.send(framePing, 0, nil)
+		}
+	case min(now.Sub(p.pingTime), now.Sub(p.connectTime)) > maxSilence:
+		p.disconnect()
 	}
-	return !p.pingTime.IsZero()
 }
 
-// IsResponsive returns false if the node has just refused a connection, or has left a ping unanswered for timeout.
-// It keeps trying to reach such a node for as long as it is called.
-func (p *Peer) IsResponsive(timeout time.Duration) bool {
+// IsSilent reports whether the node has left a ping or a dial unanswered for timeout.
+func (p *Peer) IsSilent(timeout time.Duration) bool { return p.getSilence() >= timeout }
+
+// HasJustRefused reports whether a dial has failed within redialDelay, other than by a timeout.
+func (p *Peer) HasJustRefused() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.session == nil && time.Now().Before(p.redialTime)
+}
+
+// getSilence returns the age of the unanswered ping or dial, or zero.
+func (p *Peer) getSilence() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pingTime.IsZero() {
-		return p.session != nil || time.Now().After(p.redialTime)
+		return 0
 	}
-	silence := time.Since(p.pingTime)
-	if p.session == nil {
-		p.connect()
-	} else if min(silence, time.Since(p.connectTime)) > maxSilence {
-		p.disconnect()
-	}
-	return silence < timeout
+	return time.Since(p.pingTime)
 }
 
 // Retire ends the connection to a node that has left the fleet, once its requests have had time to end.
@@ -109,9 +120,11 @@ func (p *Peer) connect() *clientSession {
 		return p.session
 	}
 	queue := batchwriter.New()
-	session := &clientSession{send: newSocketSender(queue), callByID: map[uint64]*Call{}}
+	session := &clientSession{send: newSocketSender(queue), failed: make(chan struct{}), callByID: map[uint64]*Call{}}
 	ctx, cancel := context.WithCancel(context.Background())
-	p.session, p.disconnect, p.connectTime = session, cancel, time.Now()
+	p.session = session
+	p.disconnect = cancel
+	p.connectTime = time.Now()
 	if p.pingTime.IsZero() {
 		p.pingTime = p.connectTime
 	}
@@ -120,51 +133,59 @@ func (p *Peer) connect() *clientSession {
 		err := p.runSession(ctx, session, queue)
 		queue.Close()
 		p.recordFailure(err, ctx.Err() != nil)
-		session.failAll()
+		close(session.failed)
 	}()
 	return session
 }
 
 func (p *Peer) runSession(ctx context.Context, session *clientSession, queue *batchwriter.Writer) error {
 	socket, remoteID, err := p.endpoint.credentials.Load().dial(ctx, p.address)
+	p.isIncompatible.Store(errors.Is(err, errNoUpgrade))
 	if err != nil {
 		return err
 	}
+	if remoteID == p.endpoint.id {
+		p.isSelf.Store(true)
+		_ = socket.Close()
+		return errSelf
+	}
 	defer context.AfterFunc(ctx, func() { _ = socket.SetReadDeadline(time.Now()) })()
-	p.isSelf.Store(remoteID == p.endpoint.id)
-	p.recordReceipt(false)
-	return p.endpoint.runSocket(socket, queue, func(received frame) {
-		p.recordReceipt(true)
+	p.recordReceipt()
+	return p.endpoint.runSocket(&openLink{socket: socket, queue: queue, verify: (*Credentials).verifyServer}, func(received frame) {
+		p.recordReceipt()
 		session.receive(received)
 	})
 }
 
-func (p *Peer) recordReceipt(isFrame bool) {
-	now := time.Now()
+func (p *Peer) recordReceipt() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isFrame && !p.pingTime.IsZero() {
-		p.endpoint.addPingDelay(now.Sub(p.pingTime))
-	}
 	if p.hasFailed {
 		p.endpoint.logger.Info("a peer is reachable", "peer", p.address)
 	}
-	p.pingTime, p.receiveTime, p.hasFailed = time.Time{}, now, false
+	p.hasFailed = false
+	p.pingTime = time.Time{}
+	p.receiveTime = time.Now()
 }
 
-// recordFailure keeps a silent node unresponsive until it answers. Trying one that refuses costs a request no time.
+// recordFailure leaves a silent node silent until it answers. Trying one that refuses costs a request no time.
 func (p *Peer) recordFailure(err error, wasDisconnected bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.session = nil
 	networkError, isNetworkError := errors.AsType[net.Error](err)
-	if isSilent := wasDisconnected || isNetworkError && networkError.Timeout(); !isSilent {
+	isSilent := wasDisconnected || isNetworkError && networkError.Timeout()
+	if !isSilent {
 		p.pingTime = time.Time{}
-		// A connection that worked may have ended for a reason of its own, such as a retired key.
-		if p.receiveTime.Before(p.connectTime) {
-			p.redialTime = time.Now().Add(redialDelay)
-		}
 	}
-	if p.session = nil; !p.hasFailed && p.receiveTime.Before(p.connectTime) {
+	// A connection that worked may have ended for a reason of its own, such as a retired key.
+	if p.receiveTime.After(p.connectTime) || p.IsSelf() {
+		return
+	}
+	if !isSilent {
+		p.redialTime = time.Now().Add(redialDelay)
+	}
+	if !p.hasFailed {
 		p.hasFailed = true
 		p.endpoint.logger.Warn("a peer is unreachable; the next owners serve its sources", "peer", p.address, "error", err)
 	}

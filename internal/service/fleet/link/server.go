@@ -11,14 +11,14 @@ type Handler func(ctx context.Context, exchange *Exchange)
 // Exchange is the server's side of one request.
 type Exchange struct {
 	Request []byte
-	// IsLocal is true if the request comes from a peer of NewLocalPeer.
-	IsLocal bool
-	// Signals receives a value after the client has called Signal.
-	Signals chan struct{}
+	// Signals receives a value after the client has called Signal, and Signaled is closed after the first such call.
+	Signals, Signaled chan struct{}
 
-	id     uint64
-	send   sendFunc
-	cancel context.CancelFunc
+	// hasSignal belongs to the link's reader.
+	hasSignal bool
+	id        uint64
+	send      sendFunc
+	cancel    context.CancelFunc
 }
 
 // Send sends a chunk of the reply, and copies data. It blocks while the link has a long backlog.
@@ -34,7 +34,6 @@ func (x *Exchange) Send(data []byte, isLast bool) {
 type serverSession struct {
 	handler Handler
 	send    sendFunc
-	isLocal bool
 
 	mutex        sync.Mutex
 	exchangeByID map[uint64]*Exchange
@@ -60,16 +59,26 @@ func (s *serverSession) receive(received frame) {
 	case received.kind == frameCancel:
 		exchange.cancel()
 	case received.kind == frameSignal:
-		select {
-		case exchange.Signals <- struct{}{}:
-		default:
-		}
+		exchange.addSignal()
+	}
+}
+
+func (x *Exchange) addSignal() {
+	if !x.hasSignal {
+		x.hasSignal = true
+		close(x.Signaled)
+	}
+	select {
+	case x.Signals <- struct{}{}:
+	default:
 	}
 }
 
 func (s *serverSession) startExchange(received frame) {
 	ctx, cancel := context.WithCancel(context.Background())
-	exchange := &Exchange{Request: received.payload.Bytes, Signals: make(chan struct{}, 1), IsLocal: s.isLocal, id: received.id, send: s.send, cancel: cancel}
+	exchange := &Exchange{
+		Request: received.payload.Bytes, Signals: make(chan struct{}, 1), Signaled: make(chan struct{}), id: received.id, send: s.send, cancel: cancel,
+	}
 	s.mutex.Lock()
 	s.exchangeByID[exchange.id] = exchange
 	s.mutex.Unlock()

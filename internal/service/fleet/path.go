@@ -1,0 +1,169 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/network"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+const (
+	// probeInterval separates the attempts that test this node's own path while the others are relayed.
+	probeInterval = 2 * time.Second
+	// A cancelled attempt shows a silent path if it has lasted twice the source's latency, and at least this long. A relay
+	// would open connections of its own, so the bound is higher where those are scarce.
+	minPathSilence       = 100 * time.Millisecond
+	minScarcePathSilence = time.Second
+)
+
+// networkPath is the state of this node's own path to a source. After a connection has failed or was silent, attempts go through
+// one other node, the relay. They remain attempts of this node's policy, within its timeout, retry budget and limits.
+type networkPath struct {
+	// relayIndex is the index of the first candidate for a relay. It moves past one that cannot reach the source either.
+	relayIndex atomic.Int64
+
+	mutex       sync.Mutex
+	successTime time.Time
+	// probeTime is when the next attempt tests the path. It is zero unless the path has failed.
+	probeTime time.Time
+}
+
+// shouldRelay returns false for one attempt in each probeInterval while the path has failed.
+func (p *networkPath) shouldRelay(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.probeTime.IsZero() || now.Before(p.probeTime) {
+		return !p.probeTime.IsZero()
+	}
+	p.probeTime = now.Add(probeInterval)
+	return false
+}
+
+func (p *networkPath) isSilentSince(startTime time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.successTime.Before(startTime)
+}
+
+func (p *networkPath) recordSuccess() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.successTime = time.Now()
+	p.probeTime = time.Time{}
+}
+
+func (p *networkPath) setProbeTime(probeTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.probeTime = probeTime
+}
+
+func isConnectionFailure(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && failure.IsConnectionFailure
+}
+
+// sendToSource runs an attempt that this node's policy has admitted, like Source.runAttempt.
+func (s *Source) sendToSource(ctx context.Context, asked *operation, readHop func(*hop) error, callConnector func() error) error {
+	startTime := time.Now()
+	hedgesSilentPath := !s.hasScarceConnections && policy.IsHedge(ctx) && s.path.isSilentSince(startTime.Add(-s.policy.GetLatency()))
+	if !asked.IsRelayed && (hedgesSilentPath || s.path.shouldRelay(startTime)) {
+		err := s.relay(ctx, *asked, readHop)
+		if !errors.Is(err, errNoPeer) {
+			return err
+		}
+	}
+	err := callConnector()
+	if err == nil {
+		s.path.recordSuccess()
+	} else if s.hasPathFailed(ctx, err, startTime) && (ctx.Err() == nil || s.path.isSilentSince(startTime)) {
+		s.path.setProbeTime(time.Now().Add(probeInterval))
+	}
+	return err
+}
+
+// hasPathFailed reports whether an attempt ended with err because its connection failed or was silent.
+func (s *Source) hasPathFailed(ctx context.Context, err error, startTime time.Time) bool {
+	if ctx.Err() == nil {
+		return isConnectionFailure(err)
+	}
+	minSilence := minPathSilence
+	if s.hasScarceConnections {
+		minSilence = minScarcePathSilence
+	}
+	isUnanswered := isConnectionFailure(err) || errors.Is(err, ctx.Err())
+	return isUnanswered && time.Since(startTime) >= max(2*s.policy.GetLatency(), minSilence)
+}
+
+// relay sends one attempt through another node. It returns errNoPeer if none has begun to reply.
+func (s *Source) relay(ctx context.Context, asked operation, readHop func(*hop) error) error {
+	asked.IsRelayed = true
+	call := policy.Call{IsLastAttempt: true}
+	if network.IsBulk(ctx) {
+		call.ExpectedBytes = policy.LargeReplyBytes
+	}
+	startTime := time.Now()
+	relayIndex := int(s.path.relayIndex.Load())
+	opened, err := s.openHop(ctx, s.iterateRelays(&relayIndex), call, asked)
+	switch {
+	case err == nil:
+		err = readHop(opened)
+	case errors.Is(err, errPeerOverloaded):
+		return errNoPeer
+	case s.hasPathFailed(ctx, err, startTime):
+		s.path.relayIndex.Store(int64(relayIndex + 1))
+		s.path.setProbeTime(time.Time{})
+	}
+	if _, isRepeat := errors.AsType[*policy.RepeatError](err); isRepeat {
+		return source.Errorf(api.SourceUnreachable, "this node has no connection to the source, and the reply through another node was cut")
+	}
+	return err
+}
+
+// iterateRelays yields the available candidates, from the one at *index, which follows the iteration.
+func (s *Source) iterateRelays(index *int) iter.Seq[*link.Peer] {
+	return func(yield func(*link.Peer) bool) {
+		candidates := s.getCandidates()
+		for range candidates {
+			candidate := candidates[*index%len(candidates)]
+			if s.isAvailable(candidate) && !yield(candidate) {
+				return
+			}
+			candidate.Ping(silenceTimeout)
+			*index++
+		}
+	}
+}
+
+// AttributeFailure implements policy.Router. A node that reaches neither the source nor a peer refuses the page, so that the
+// client repeats it on another node.
+func (s *Source) AttributeFailure(ctx context.Context, failure *source.Error) error {
+	if (failure.IsConnectionFailure || failure.Code == api.SourceTimeout) && s.isIsolated(ctx) {
+		return limiter.ErrOverloaded
+	}
+	return failure
+}
+
+// isIsolated reports whether the source has other candidates, and none of them answers.
+func (s *Source) isIsolated(ctx context.Context) bool {
+	others := slices.DeleteFunc(slices.Clone(s.getCandidates()), (*link.Peer).IsSelf)
+	for _, candidate := range others {
+		if candidate.IsReachable(ctx, exclusiveSilenceTimeout) {
+			return false
+		}
+		for _, other := range others {
+			other.Ping(silenceTimeout)
+		}
+	}
+	return slices.ContainsFunc(others, func(other *link.Peer) bool { return !other.IsSelf() })
+}

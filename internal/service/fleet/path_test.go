@@ -1,0 +1,122 @@
+package fleet
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// maxAttemptCount is the first attempt of a read and its three retries.
+const maxAttemptCount = 4
+
+var errRefused = &source.Error{Code: api.SourceUnreachable, Detail: "connection refused", IsConnectionFailure: true}
+
+func refuseConnection(context.Context, int) error { return errRefused }
+
+func dropPackets(ctx context.Context, _ int) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func sumRequestCounts(nodes []*testNode) (sum int64) {
+	for _, count := range listRequestCounts(nodes) {
+		sum += count
+	}
+	return sum
+}
+
+func TestErrorThatTheSourceSentStaysWithinTheRetryBudgetAndOnItsRoute(t *testing.T) {
+	unavailable := source.Errorf(api.SourceUnreachable, "HTTP status 503")
+	for extraKeys, senderIndex := range map[string]int{oneSlot: 0, "": 7} {
+		nodes := startFleet(t, 8, extraKeys)
+		var activeCount atomic.Int64
+		for _, n := range nodes {
+			n.setHook(func(context.Context, int) error {
+				assert.EqualValues(t, 1, activeCount.Add(1))
+				defer activeCount.Add(-1)
+				time.Sleep(10 * time.Millisecond)
+				return unavailable
+			})
+		}
+		require.Equal(t, unavailable, nodes[7].fetchSmallPage())
+		expected := make([]int64, len(nodes))
+		expected[senderIndex] = maxAttemptCount
+		assert.Equal(t, expected, listRequestCounts(nodes))
+	}
+}
+
+func TestSourceThatRefusesEveryNodeIsNamedWithinTheRetryBudget(t *testing.T) {
+	for _, extraKeys := range []string{oneSlot, ""} {
+		nodes := startFleet(t, 8, extraKeys)
+		for _, n := range nodes {
+			n.setHook(refuseConnection)
+		}
+		require.Equal(t, errRefused, nodes[7].fetchSmallPage())
+		assert.EqualValues(t, maxAttemptCount, sumRequestCounts(nodes))
+	}
+}
+
+func TestNodeThatIsCutOffFromTheSourceSendsThroughOneThatIsNot(t *testing.T) {
+	t.Parallel()
+	for extraKeys, senderIndex := range map[string]int{oneSlot: 0, "": 4} {
+		nodes := startFleet(t, 5, extraKeys)
+		sender := nodes[senderIndex]
+		sender.setHook(refuseConnection)
+		// The first relay is cut off too.
+		nodes[max(1-senderIndex, 0)].setHook(refuseConnection)
+		for range 50 {
+			require.NoError(t, nodes[4].fetchSmallPage(), "the reads outnumber the retry budget")
+		}
+
+		sender.connector.beforeRow.Store(nil)
+		initialCount := sender.connector.requestCount.Load()
+		waitUntil(t, func() bool {
+			require.NoError(t, nodes[4].fetchSmallPage())
+			return sender.connector.requestCount.Load() > initialCount+20
+		})
+	}
+}
+
+func TestHedgeOfASilentPathGoesThroughAnotherNode(t *testing.T) {
+	t.Parallel()
+	client := startFleet(t, 3, "hedging: late")[2]
+	for range 8 {
+		require.NoError(t, client.fetchSmallPage())
+	}
+	client.setHook(dropPackets)
+	for range 50 {
+		require.NoError(t, client.fetchSmallPage(), "the reads outnumber the hedge budget")
+	}
+}
+
+func TestSilentSourceGetsOneTimeoutOnOneNode(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 3, "")
+	for _, n := range nodes {
+		n.sourceTimeout = 200 * time.Millisecond
+		n.setSource("")
+		n.setHook(dropPackets)
+	}
+	require.ErrorContains(t, nodes[2].fetchSmallPage(), string(api.SourceTimeout))
+	assert.Equal(t, []int64{0, 0, 1}, listRequestCounts(nodes))
+}
+
+func TestNodeThatReachesNeitherPeerNorSourceBlamesNoSource(t *testing.T) {
+	nodes := startFleet(t, 3, "")
+	nodes[0].kill()
+	nodes[1].kill()
+	nodes[2].setHook(refuseConnection)
+	require.ErrorIs(t, nodes[2].fetchSmallPage(), limiter.ErrOverloaded)
+
+	alone := startFleet(t, 1, "")[0]
+	alone.setHook(refuseConnection)
+	assert.Equal(t, errRefused, alone.fetchSmallPage())
+}

@@ -1,0 +1,67 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+func TestSeveralActingOwnersShareOneLimit(t *testing.T) {
+	const newSettings = oneSlot + ", max_page_size: 7"
+	for name, listSenders := range map[string]func(nodes []*testNode) []*Source{
+		"successors with queued reads": func(nodes []*testNode) []*Source { return []*Source{nodes[0].source, nodes[1].source, nodes[2].source} },
+		"the first owner is dead": func(nodes []*testNode) []*Source {
+			nodes[0].kill()
+			return []*Source{nodes[1].source, nodes[2].source}
+		},
+		"the first owner drains": func(nodes []*testNode) []*Source {
+			nodes[0].StartDrain()
+			return []*Source{nodes[0].source, nodes[1].source}
+		},
+		"the first owner has reloaded": func(nodes []*testNode) []*Source {
+			replaced := nodes[0].source
+			nodes[0].setSource(newSettings)
+			return []*Source{replaced, nodes[0].source, nodes[1].source}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := startFleet(t, 3, oneSlot)
+			var activeCount atomic.Int64
+			for _, n := range nodes {
+				n.setHook(func(context.Context, int) error {
+					assert.EqualValues(t, 1, activeCount.Add(1))
+					defer activeCount.Add(-1)
+					time.Sleep(2 * time.Millisecond)
+					return nil
+				})
+			}
+			var reads sync.WaitGroup
+			for _, sender := range listSenders(nodes) {
+				for range 20 {
+					reads.Go(func() {
+						_, err := readRows(t.Context(), sender, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+						assert.NoError(t, err)
+					})
+				}
+			}
+			reads.Wait()
+		})
+	}
+}
+
+func TestNodeGrantsNoPermitToOneThatRanksItEarlier(t *testing.T) {
+	nodes := startFleet(t, 2, oneSlot)
+	waitUntil(t, func() bool { return nodes[1].source.findOwnRank() == 1 && nodes[1].source.getCandidates()[1].IsSelf() })
+	sent := &request{Operation: operation{Kind: operationAcquirePermit, Rank: 0}}
+	permit := startHop(nodes[0].source.getCandidates()[1], nodes[0].source.nameDigest, sent, testTimeout)
+	defer permit.close()
+	require.ErrorIs(t, permit.receive(t.Context()), errDeclined)
+}

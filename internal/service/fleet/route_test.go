@@ -1,0 +1,95 @@
+package fleet
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
+)
+
+func TestSmallReplyGoesDirectlyUnlessTheSourceHasLimits(t *testing.T) {
+	for extraKeys, expected := range map[string][]int64{"": {1, 1, 1}, oneSlot: {3, 0, 0}} {
+		nodes := startFleet(t, 3, extraKeys)
+		for _, n := range nodes {
+			require.NoError(t, n.fetchSmallPage())
+		}
+		assert.Equal(t, expected, listRequestCounts(nodes))
+	}
+}
+
+func TestProfileCountsTheRequestsOfTheOwner(t *testing.T) {
+	nodes := startFleet(t, 2, oneSlot)
+	nodes[0].setHook(func(ctx context.Context, _ int) error {
+		profile.FromContext(ctx).StartRequest().End()
+		profile.FromContext(ctx).AddBytes(100)
+		return nil
+	})
+	var recorder profile.Source
+	_, err := nodes[1].fetchRows(profile.NewContext(t.Context(), &recorder), source.PageRequest{Limit: 3})
+	require.NoError(t, err)
+	totals := recorder.GetTotals()
+	assert.Equal(t, []int64{3, 3, 300}, []int64{totals.RequestCount, totals.RoundTripCount, totals.ByteCount})
+}
+
+func TestHealthComesFromTheFirstAvailableOwner(t *testing.T) {
+	nodes := startFleet(t, 3, oneSlot)
+	for index, n := range nodes {
+		n.source.ServeHealth = func(context.Context) api.SourceHealth { return api.SourceHealth{LatencyMilliseconds: int64(1 + index)} }
+	}
+	for ownerIndex, owner := range nodes {
+		health, err := nodes[2].source.FetchHealth(t.Context())
+		require.NoError(t, err)
+		assert.EqualValues(t, 1+ownerIndex, health.LatencyMilliseconds)
+		owner.kill()
+	}
+}
+
+func TestPanicInAConnectorFailsOnlyItsRequest(t *testing.T) {
+	nodes := startFleet(t, 2, oneSlot)
+	client := nodes[1].source
+	nodes[0].setHook(func(context.Context, int) error { panic("parser fault") })
+	require.ErrorIs(t, nodes[1].fetchSmallPage(), errInternal)
+	_, err := policy.OpenContent(t.Context(), client.policy, policy.Call{}, client, panicOnOpenID)
+	require.ErrorIs(t, err, errInternal)
+
+	content, err := policy.OpenContent(t.Context(), client.policy, policy.Call{}, client, panicOnReadID)
+	require.NoError(t, err)
+	defer content.Body.Close()
+	_, err = content.Body.Read(make([]byte, 1))
+	require.ErrorIs(t, err, errInternal)
+
+	nodes[0].connector.beforeRow.Store(nil)
+	waitUntilServedBy(nodes[1], nodes[0], nodes)
+}
+
+func TestRetiredKeyOpensNoLink(t *testing.T) {
+	nodes := startFleet(t, 2, oneSlot)
+	retiredKey := token.GenerateKey()
+	for _, n := range nodes {
+		n.setKeys(retiredKey)
+	}
+	waitUntilServedBy(nodes[1], nodes[0], nodes)
+	nodes[0].setKeys(token.GenerateKey(), retiredKey)
+	waitUntilServedBy(nodes[1], nodes[1], nodes)
+	assert.False(t, nodes[1].source.getCandidates()[0].IsReachable(t.Context(), testTimeout))
+}
+
+func TestNodeAmongThoseOfAnotherProtocolServesAndNamesSources(t *testing.T) {
+	other := httptest.NewServer(http.NotFoundHandler())
+	defer other.Close()
+	n := startFleet(t, 1, oneSlot)[0]
+	n.settings.Peers.Addresses = []string{other.Listener.Addr().String()}
+	n.Configure(n.settings)
+	n.assertPage(10)
+	n.setHook(refuseConnection)
+	assert.Equal(t, errRefused, n.fetchSmallPage())
+}

@@ -1,0 +1,92 @@
+package fleet
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/network"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// A node that has served a source as a successor keeps its connections this long after the last request. Those
+	// of an exclusive source are closed soon, because they count against the first owner's.
+	lingerDuration          = 30 * time.Second
+	exclusiveLingerDuration = 2 * time.Second
+	// standbyCount successors keep a whole pool. With a third of the fleet down, all are lost for 1 source in 27.
+	standbyCount = 2
+)
+
+// KeepWarm keeps a link to the source's owner, and the connections to the source that the routing rule needs: a whole pool on the
+// owner and, unless the source is exclusive, a whole pool on its standbys and a minimal one on every other node.
+func (s *Source) KeepWarm(ctx context.Context) {
+	warmer, hasPool := source.As[source.Warmer](s.inner)
+	linger := exclusiveLingerDuration
+	maxWarmRank := 0
+	var directPool, ownerPool poolWarmer
+	if !s.isExclusive() {
+		linger = lingerDuration
+		maxWarmRank = standbyCount
+		directPool.setActive(network.MarkMinimal(ctx), warmer, hasPool)
+	}
+	gauge := s.fleet.metrics.ownership.WithLabelValues(s.name)
+	var lingerEndTime time.Time
+	// The first intervals are short, so that the owners have their connections when the node becomes ready.
+	for interval := maintenanceInterval / 32; ctx.Err() == nil; interval = min(2*interval, maintenanceInterval) {
+		rank := s.findOwnRank()
+		hasServed := s.hasServed.Swap(false)
+		if hasServed || rank == 0 {
+			lingerEndTime = time.Now().Add(linger)
+			gauge.Set(1)
+		} else {
+			gauge.Set(0)
+		}
+		ownerPool.setActive(ctx, warmer, hasPool && (rank <= maxWarmRank || time.Now().Before(lingerEndTime)))
+		_ = sleep.For(ctx, interval) // The loop's condition checks ctx.
+	}
+}
+
+// findOwnRank returns this node's index among the available candidates, or math.MaxInt if it is not a standby. It pings the
+// owner, so that a node learns of its failure without a read that waits for it, and connects to the standbys.
+func (s *Source) findOwnRank() int {
+	rank := 0
+	for _, candidate := range s.getCandidates() {
+		if candidate.IsSelf() {
+			break
+		}
+		maxAge := time.Hour
+		if rank == 0 {
+			maxAge = maintenanceInterval / 2
+		}
+		isAvailable := s.isAvailable(candidate)
+		candidate.Ping(maxAge)
+		if isAvailable {
+			rank++
+		}
+		if rank > standbyCount {
+			return math.MaxInt
+		}
+	}
+	return rank
+}
+
+// poolWarmer runs a connector's KeepWarm while it is active.
+type poolWarmer struct {
+	cancel context.CancelFunc
+	done   sync.WaitGroup
+}
+
+func (w *poolWarmer) setActive(ctx context.Context, warmer source.Warmer, isActive bool) {
+	if isActive && w.cancel == nil {
+		ctx, w.cancel = context.WithCancel(ctx)
+		w.done.Go(func() { warmer.KeepWarm(ctx) })
+	} else if !isActive && w.cancel != nil {
+		w.cancel()
+		w.done.Wait()
+		w.cancel = nil
+	}
+}

@@ -104,3 +104,20 @@ func TestListsTextThatItMayHaveMisread(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, Result{Texts: []Text{{"a", sentence}}}, result)
 }
+
+// FuzzText reaches the readers that a file name selects.
+func FuzzText(f *testing.F) {
+	f.Add(`{"a":"b\n\u00c3\u00bc\ud840 &uuml; {\"c\":1}"}`)
+	f.Add("BEGIN:VCARD\nN;CHARSET=gbk;QUOTED-PRINTABLE:=B1=\n=B1\nContent-Transfer-Encoding: quoted-printable")
+	f.Add(`<a href="data:;base64,a2lja2JhY2s=">b<sup>1</sup></a><script>{"a":1}</script>`)
+	f.Add("From \nFrom: a\nContent-Type: multipart/mixed; boundary=b\n\n--b\n\n" + encodeBase64(compressGzip([]byte(sentence)), "\n") + "\n--b--\nc")
+	f.Fuzz(func(t *testing.T, content string) {
+		for _, name := range []string{"a", "a.json", "a.html", "a.xml", "a.vcf"} {
+			expected := readContent(t, name, []byte(content))
+			result, _ := readWithinMemory(t, File{Name: name, Content: []byte(content)}, 5*len(content))
+			if len(result.UnsearchableParts) == 0 {
+				require.Equal(t, expected, result)
+			}
+		}
+	})
+}

@@ -118,11 +118,16 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.gap, added.isLeftward = -offset-next.width/size, true
 	case added.gap < -maxOverlap && offset < 0, len(l.line) >= maxLineGlyphCount && (l.hasSpace || len(l.line) >= 8*maxLineGlyphCount):
 		l.endLine()
-	case shift > minScriptShift || (shift > minScriptShift/3 && math.Abs(previous.size-next.size) > size/10):
+	case isScriptShift(shift, math.Abs(previous.size-next.size)/size):
 		added.isScriptEdge = !added.isWordStart && added.gap < minWordGap
 		added.isWordStart = true
 	}
 	return added, true
+}
+
+// isScriptShift reports whether a change of the baseline and of the font size starts or ends a superscript or a subscript.
+func isScriptShift(shift, sizeChange float64) bool {
+	return shift > minScriptShift || (shift > minScriptShift/3 && sizeChange > 0.1)
 }
 
 // combineAccent merges next and the previous glyph, if one of them is an accent.

@@ -79,6 +79,10 @@ func (x *extraction) readSigned(file File) error {
 	if reason != "" {
 		return partError{Reason(reason)}
 	}
+	if len(content) == 0 {
+		// The file is a detached signature or a list of certificates.
+		return partError{ReasonUnsupported}
+	}
 	return x.readUnwrapped(File{Name: strings.TrimSuffix(file.Name, path.Ext(file.Name)), Content: content})
 }
 

@@ -14,8 +14,8 @@ type elementRule struct {
 	hasText bool
 	// isNote moves the text inside the element to the notes, and isEncoded makes it a value that may be base64.
 	isNote, isEncoded bool
-	// isSetting is true if the element's own character data is nothing that a person wrote. Of a formula, only the string
-	// literals are text.
+	// isSetting is true if the element's own character data, outside running text, is nothing that a person wrote. Of a
+	// formula, only the string literals are text.
 	isSetting, isFormula bool
 	// separator ends a word before and after the element. literal is the text that an empty element stands for.
 	separator, literal string
@@ -113,7 +113,7 @@ func (h *markupHandler) endElement(name []byte) error {
 
 func (h *markupHandler) addText(text []byte) error {
 	switch {
-	case h.current.isSetting:
+	case h.current.isSetting && h.textDepth == 0:
 		return nil
 	case h.current.isFormula:
 		return h.writeStringLiterals(string(text))

@@ -79,3 +79,8 @@ func TestListsEveryPartOfAPackageThatItCannotRead(t *testing.T) {
 		assert.Equal(t, test.expected, result.UnsearchableParts, test.name)
 	}
 }
+
+func TestReadsADateFieldButNotTheDateOfSaving(t *testing.T) {
+	result := readContent(t, "a", []byte(`<office:document><dc:date>2031-05-06</dc:date><text:p>Paid <text:date>1 March</text:date></text:p></office:document>`))
+	assert.Equal(t, Result{Texts: []Text{{"a", "Paid 1 March"}}}, result)
+}

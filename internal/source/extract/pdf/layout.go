@@ -118,7 +118,7 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.gap, added.isLeftward = -offset-next.width/size, true
 	case added.gap < -maxOverlap && offset < 0, len(l.line) >= maxLineGlyphCount && (l.hasSpace || len(l.line) >= 8*maxLineGlyphCount):
 		l.endLine()
-	case isScriptShift(shift, math.Abs(previous.size-next.size)/size):
+	case isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap):
 		added.isScriptEdge = !added.isWordStart && added.gap < minWordGap
 		added.isWordStart = true
 	}
@@ -126,7 +126,11 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 }
 
 // isScriptShift reports whether a change of the baseline and of the font size starts or ends a superscript or a subscript.
-func isScriptShift(shift, sizeChange float64) bool {
+func isScriptShift(shift, sizeChange, gap float64) bool {
+	if gap >= minWordGap {
+		return shift > minScriptShift && sizeChange > 0.1
+	}
+	// Less evidence suffices here, because the word is also searched in one piece.
 	return shift > minScriptShift || (shift > minScriptShift/3 && sizeChange > 0.1)
 }
 

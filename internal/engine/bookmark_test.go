@@ -196,7 +196,7 @@ func TestRetiredSourceIsDroppedFromATokenWithoutNames(t *testing.T) {
 	}
 }
 
-func bookmarkOf(t *testing.T, node *Engine, request api.SearchRequest) api.SearchRequest {
+func bookmarkOf(t testing.TB, node *Engine, request api.SearchRequest) api.SearchRequest {
 	t.Helper()
 	for range 40 {
 		request = api.SearchRequest{PageToken: requirePage(t, node, request).NextPageToken}

@@ -14,8 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	simscenario "github.com/fedsearch/fedsearch/internal/sim/scenario"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 var (
@@ -161,4 +164,41 @@ func TestReopeningOnUnevenFederations(t *testing.T) {
 		t.Logf("%s: %s", group, formatReopenSamples(samplesByGroup[group]))
 	}
 	assert.LessOrEqual(t, computeShare(samplesByGroup[seekableGroup], reopenSample.isLate), maxLateReopenShare)
+}
+
+// BenchmarkRowList measures what a list adds to a page of 60 sources with locators, and the length of its token.
+func BenchmarkRowList(b *testing.B) {
+	var bound []*Source
+	random := newRandom(1)
+	for _, each := range newTestSources(60, 1000, setPageSize(1000, source.CursorKeyset)) {
+		each.setTimePushdown(query.PushdownExact)
+		each.setCursorBytes(12)
+		for index := range each.rows {
+			each.rows[index].time = baseTime.Add(time.Duration(index*1000+random.IntN(1000)) * time.Second)
+		}
+		bound = append(bound, newEngineSource(each.name, locatorSource{each}, false))
+	}
+	node := newEngineOf(b, bound, 512<<20)
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest} {
+		request := bookmarkOf(b, node, api.SearchRequest{Query: "*", Order: order})
+		b.Run(string(order)+"/whole page", func(b *testing.B) {
+			for b.Loop() {
+				requirePage(b, node, request)
+			}
+		})
+		b.Run(string(order)+"/list", func(b *testing.B) {
+			opened, err := node.openWalk(Caller{}, &request)
+			require.NoError(b, err)
+			run, err := opened.start(b.Context(), merge.Options{})
+			require.NoError(b, err)
+			defer run.prefetcher.Close()
+			page, err := run.readOnlyPage()
+			require.NoError(b, err)
+			for b.Loop() {
+				require.NoError(b, run.addRowList(page))
+			}
+			b.ReportMetric(float64(len(request.PageToken)), "start-characters")
+			b.ReportMetric(float64(len(page.PageToken)), "bookmark-characters")
+		})
+	}
 }

@@ -19,6 +19,7 @@ const (
 	sizeWidth = 12
 	// minCopyWidth is about the number of bits that describe a copy. The index hashes as many, at each byte of the base.
 	minCopyWidth = 24
+	prefixMask   = 1<<minCopyWidth - 1
 	hashWidth    = 12
 	// maxCandidateCount bounds the offsets of the base that are compared with one offset of the target.
 	maxCandidateCount = 4
@@ -56,13 +57,19 @@ type matcher struct {
 	// heads and links chain the bytes of base by the hash of the bits that start there. They hold an index plus one.
 	heads [1 << hashWidth]uint16
 	links [MaxSize + 1]uint16
+	// tags holds, for each chain, the union of getTag of its members.
+	tags [1 << hashWidth]uint16
 }
 
 func hashBits(value uint64) uint32 { return uint32(value) * 0x9e3779b1 >> (32 - hashWidth) }
 
+func getTag(prefix uint64) uint16 { return 1 << (prefix & 15) }
+
 func (m *matcher) buildIndex() {
 	for index := (m.base.width - minCopyWidth) / 8; index >= 0; index-- {
-		hash := hashBits(m.base.load(8*index, minCopyWidth))
+		prefix := m.base.load(8*index, minCopyWidth)
+		hash := hashBits(prefix)
+		m.tags[hash] |= getTag(prefix)
 		m.links[index+1] = m.heads[hash]
 		m.heads[hash] = uint16(index + 1)
 	}
@@ -77,6 +84,23 @@ func (m *matcher) measureMatch(baseOffset, targetOffset int) int {
 		}
 	}
 	return maxWidth
+}
+
+// skipLiterals returns the first offset of target from offset on at which findMatch can succeed, or the end of target. It is the
+// inner loop, so it only compares hashes.
+func (m *matcher) skipLiterals(offset, distance int) int {
+	const stepWidth = wordWidth - minCopyWidth
+	for ; offset < m.target.width; offset += stepWidth {
+		word := m.target.load(offset, wordWidth)
+		difference := word ^ m.base.load(min(offset+distance, m.base.width), wordWidth)
+		for shift := stepWidth; shift > 0; shift-- {
+			prefix := word >> shift & prefixMask
+			if difference>>shift&prefixMask == 0 || m.tags[hashBits(prefix)]&getTag(prefix) != 0 {
+				return min(offset+stepWidth-shift, m.target.width)
+			}
+		}
+	}
+	return m.target.width
 }
 
 // findMatch returns the longest match for targetOffset. It prefers expectedOffset, which takes the fewest bits to describe.
@@ -123,7 +147,7 @@ func Write(writer *bitstream.Writer, base, target []byte) {
 	for offset := 0; offset+minCopyWidth <= m.target.width; {
 		baseOffset, width := m.findMatch(offset+distance, offset)
 		if width < minCopyWidth {
-			offset++
+			offset = m.skipLiterals(offset+1, distance)
 			continue
 		}
 		end := offset + width

@@ -17,7 +17,7 @@ const maxReadsPerBatch = 2
 
 // selectMethod chooses how to fetch the first matchCount matches of batches. It reports whether the stream has to start after the
 // last row of batches.
-func (s *sourceReads) selectMethod(definition *scan.Definition, batches []*position.Batch, scope Scope) (skipsToEnd bool) {
+func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*position.Batch, scope Scope) (skipsToEnd bool) {
 	matches := listMatches(batches, s.matchCount)
 	neededRowCount := countRows(batches)
 	s.streamRowCount = neededRowCount + arrivalRowCount
@@ -30,11 +30,8 @@ func (s *sourceReads) selectMethod(definition *scan.Definition, batches []*posit
 	s.streamMatchCount = s.matchCount
 	s.streamBatchCount = len(batches)
 
-	maxDenseRowCount := maxDenseRowsPerMatch * s.matchCount
-	if definition.Capabilities.ProgressMarkers { // Each marker stands for many rows.
-		maxDenseRowCount = s.matchCount
-	}
-	isSparse := neededRowCount > maxDenseRowCount
+	// Each progress marker stands for many rows.
+	isSparse := neededRowCount > maxDenseRowsPerMatch*s.matchCount || neededRowCount > s.matchCount && define().Capabilities.ProgressMarkers
 	hasLocators := s.matchCount > 0 && !slices.ContainsFunc(matches, func(match streamMatch) bool { return !canStoreLocator(match.locator) })
 	switch {
 	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse: // The reply that shows the end holds the rows too.
@@ -46,8 +43,11 @@ func (s *sourceReads) selectMethod(definition *scan.Definition, batches []*posit
 			s.locators = append(s.locators, match.locator)
 		}
 		s.streamMatchCount = 0
-	case definition.RangePushdown == query.PushdownExact || isSparse && !hasLooseRange(batches[len(batches)-1]):
-		s.selectKeys(definition, batches, matches)
+	default:
+		definition := define()
+		if definition.RangePushdown == query.PushdownExact || isSparse && !hasLooseRange(batches[len(batches)-1]) {
+			s.selectKeys(definition, batches, matches)
+		}
 	}
 	if s.streamMatchCount > 0 {
 		return false

@@ -96,7 +96,7 @@ func (r *Recorder) BuildList(start *token.Token, page *merge.Page, scope Scope, 
 		if !reads.hasEnded && reads.matchCount == 0 {
 			continue
 		}
-		skipsToEnd := reads.selectMethod(define(index), r.sources[index].batches, scope)
+		skipsToEnd := reads.selectMethod(func() *scan.Definition { return define(index) }, r.sources[index].batches, scope)
 		if !skipsToEnd {
 			continue
 		}

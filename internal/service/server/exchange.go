@@ -47,7 +47,7 @@ type exchange struct {
 	problem            *api.Problem
 	rowCount           int
 	sourceRequestCount int
-	// profile is nil unless a search asked for it.
+	// profile is nil until a search has returned.
 	profile *api.Profile
 }
 
@@ -106,7 +106,7 @@ func (x *exchange) convertError(err error) bool {
 	if problem.Code == api.CodeForbidden && x.identity.DenialReason != "" {
 		problem.Detail += ": " + x.identity.DenialReason
 	}
-	problem.Profile = x.profile
+	problem.Profile = x.getRequestedProfile()
 	x.problem = problem
 	x.auditRefusal()
 	return true

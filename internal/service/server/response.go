@@ -69,6 +69,12 @@ func (x *exchange) formatServerTiming() string {
 	if x.sourceRequestCount > 0 {
 		text = strconv.AppendInt(append(text, ", source_requests;desc="...), int64(x.sourceRequestCount), 10)
 	}
+	if x.profile != nil {
+		text = append(append(text, ", cause;desc="...), x.profile.Cause...)
+	}
+	if x.profile != nil && x.profile.SlowestSource != "" {
+		text = strconv.AppendQuoteToASCII(append(text, ", slowest_source;desc="...), x.profile.SlowestSource)
+	}
 	return string(text)
 }
 

@@ -17,7 +17,7 @@ func handleSearch(x *exchange) error {
 	}
 	ctx, recorder := profile.StartPage(x.request.Context())
 	page, err := x.backend.Engine.Search(ctx, x.getCaller(), &request.SearchRequest)
-	x.finishProfile(recorder, request.Profile)
+	x.finishProfile(recorder)
 	if err != nil {
 		return err
 	}
@@ -25,27 +25,32 @@ func handleSearch(x *exchange) error {
 	if err := x.recordPage(page); err != nil {
 		return err
 	}
-	page.Profile = x.profile
+	page.Profile = x.getRequestedProfile()
 	body := getBuffer()
 	defer body.release()
 	body.bytes = page.AppendJSON(growForRows(body.bytes, page))
 	return x.writeBody(http.StatusOK, contentTypeJSON, body.bytes)
 }
 
-// finishProfile counts the source requests of a page, whether it was served or refused, and logs its profile if it was slow.
-func (x *exchange) finishProfile(recorder *profile.Page, isRequested bool) {
+// finishProfile keeps the profile of a page, whether it was served or refused, and logs it if the page was slow.
+func (x *exchange) finishProfile(recorder *profile.Page) {
+	x.profile = recorder.BuildProfile()
 	x.sourceRequestCount = recorder.CountRequests()
-	if isRequested {
-		x.profile = recorder.BuildProfile()
-	}
 	threshold := x.backend.SlowPageThreshold
 	if threshold == 0 || time.Since(x.startTime) <= threshold {
 		return
 	}
 	isWithinRate := x.server.slowPageLog.Allow()
 	if isWithinRate {
-		x.server.logger.Info("slow page", "request_id", x.requestID, "profile", recorder.BuildProfile())
+		x.server.logger.Info("slow page", "request_id", x.requestID, "profile", x.profile)
 	}
+}
+
+func (x *exchange) getRequestedProfile() *api.Profile {
+	if x.searchRequest == nil || !x.searchRequest.Profile {
+		return nil
+	}
+	return x.profile
 }
 
 // growForRows makes space for an encoding of page. Growing by appends would allocate five times its size.

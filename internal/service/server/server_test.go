@@ -27,7 +27,7 @@ func TestSearchHeaders(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.Code)
 	assert.Equal(t, "application/json", response.Header().Get("Content-Type"))
 	assert.Equal(t, "no-store", response.Header().Get("Cache-Control"))
-	assert.Regexp(t, `^total;dur=[0-9.]+, source_requests;desc=2$`, response.Header().Get("Server-Timing"))
+	assert.Regexp(t, `^total;dur=[0-9.]+, source_requests;desc=2, cause;desc=node$`, response.Header().Get("Server-Timing"))
 	assert.Contains(t, f.log.String(), `"request_id":"`+response.Header().Get(requestIDHeader)+`"`)
 
 	assert.Equal(t, "abc-1", f.sendQuery("/v1/search", requestIDHeader, "abc-1").Header().Get(requestIDHeader))

@@ -83,6 +83,9 @@ func (w *walk) handleReply(request *api.SearchRequest, reply *apiclient.Reply) b
 		sample.Outcome, sample.ErrorCode = report.OutcomeWrong, "wrong_page"
 		w.recordViolation(w.group.Name, search.Search, violation)
 	}
+	if sample.IsLate() {
+		sample.Cause, sample.SlowestSource = reply.ParseCause()
+	}
 	w.window.addSample(w.samples, reply.StartTime, sample)
 
 	switch {

@@ -26,6 +26,7 @@ func classifyDelay(described *api.Profile) {
 			slowest = source
 		}
 	}
+	nodeMS += max(slowest.BlockedMS-slowest.SumMilliseconds(), 0)
 	type part struct {
 		cause        api.Cause
 		milliseconds float64

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -60,6 +61,8 @@ type Reply struct {
 	LastVersion  int          `json:"last_version,omitempty"`
 	Page         *Page        `json:"page,omitempty"`
 	Problem      *api.Problem `json:"problem,omitempty"`
+	// ServerTiming is the header of that name.
+	ServerTiming string `json:"-"`
 	// Malformed says why the body of a 200 is not a page.
 	Malformed string `json:"malformed,omitempty"`
 	// Failure is the error of the last attempt when no node answered.
@@ -75,6 +78,17 @@ func (r *Reply) ListFailures() []api.SourceFailure {
 		return r.Page.UnavailableSources
 	}
 	return nil
+}
+
+var causePattern = regexp.MustCompile(`cause;desc=(\w+)(?:, slowest_source;desc="([^"]*)")?`)
+
+// ParseCause returns the cause and the slowest source of the page's profile. The cause is "unknown" if the node reported none.
+func (r *Reply) ParseCause() (cause api.Cause, sourceName string) {
+	match := causePattern.FindStringSubmatch(r.ServerTiming)
+	if match == nil {
+		return "unknown", ""
+	}
+	return api.Cause(match[1]), match[2]
 }
 
 var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -109,6 +123,7 @@ func (c *Client) attemptSearch(ctx context.Context, request *api.SearchRequest, 
 		return err
 	}
 	defer response.Body.Close()
+	reply.ServerTiming = response.Header.Get("Server-Timing")
 	if response.StatusCode != http.StatusOK {
 		reply.Problem, err = readProblem(response)
 		reply.Latency = time.Since(reply.StartTime)

@@ -3,6 +3,8 @@ package report
 import (
 	"sync"
 	"time"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 // Outcome classifies one page.
@@ -42,6 +44,17 @@ type Sample struct {
 	RowCount       int
 	NeededRowCount int64
 	TokenLength    int
+	// Cause and SlowestSource come from the profile of a late page.
+	Cause         api.Cause
+	SlowestSource string
+}
+
+// maxFloorRatio is the multiple of its floor above which a page is late.
+const maxFloorRatio = 1.15
+
+// IsLate reports whether the page, served or not, took longer than its floor allows.
+func (s *Sample) IsLate() bool {
+	return s.Floor > 0 && float64(s.Latency) > maxFloorRatio*float64(s.Floor)
 }
 
 // Distribution holds a value for each served page of a set, and counts the others.
@@ -85,6 +98,8 @@ type Group struct {
 	// ResumeRatios and FirstPageRatios hold each page's latency over its own floor, with a millisecond for a ratio of 1.
 	ResumeRatios    Distribution `json:"resume_ratios"`
 	FirstPageRatios Distribution `json:"first_page_ratios"`
+	// LateCounts counts the late pages by their cause, and then by their slowest source.
+	LateCounts map[api.Cause]map[string]int64 `json:"late_counts,omitempty"`
 
 	mutex sync.Mutex
 }
@@ -119,6 +134,9 @@ func (g *Group) Add(sample Sample) {
 	if sample.Outcome != OutcomeServed {
 		g.ErrorCounts[sample.ErrorCode]++
 	}
+	if sample.IsLate() {
+		g.getLateCounts(sample.Cause)[sample.SlowestSource]++
+	}
 	if sample.Floor > 0 {
 		ratios := &g.FirstPageRatios
 		if sample.IsResume {
@@ -149,6 +167,16 @@ func (g *Group) getSecond(index int) *Distribution {
 	return &g.Timeline[index]
 }
 
+func (g *Group) getLateCounts(cause api.Cause) map[string]int64 {
+	if g.LateCounts == nil {
+		g.LateCounts = map[api.Cause]map[string]int64{}
+	}
+	if g.LateCounts[cause] == nil {
+		g.LateCounts[cause] = map[string]int64{}
+	}
+	return g.LateCounts[cause]
+}
+
 func (g *Group) merge(other *Group) {
 	g.WalkCount += other.WalkCount
 	g.FloorMilliseconds = max(g.FloorMilliseconds, other.FloorMilliseconds)
@@ -156,6 +184,9 @@ func (g *Group) merge(other *Group) {
 		addCounts(g.Latencies[outcome], other.Latencies[outcome])
 	}
 	addCounts(g.ErrorCounts, other.ErrorCounts)
+	for cause, counts := range other.LateCounts {
+		addCounts(g.getLateCounts(cause), counts)
+	}
 	g.RetryCount += other.RetryCount
 	g.RowCount += other.RowCount
 	g.NeededRowCount += other.NeededRowCount

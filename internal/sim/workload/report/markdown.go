@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -26,6 +27,7 @@ func (r *Result) WriteMarkdown(writer io.Writer, withTimeline bool) error {
 	writeTable(&text, r.listGroupRows(summary))
 	writeTable(&text, r.listOutcomeRows(summary))
 	writeTable(&text, r.listErrorRows())
+	writeTable(&text, r.listLateRows())
 	writeTable(&text, r.listCostRows(summary.Cost))
 	if withTimeline || len(r.Events) > 0 {
 		writeTable(&text, r.listTimelineRows(summary))
@@ -77,6 +79,23 @@ func (r *Result) listErrorRows() [][]string {
 	for _, group := range r.Groups {
 		for _, code := range slices.Sorted(maps.Keys(group.ErrorCounts)) {
 			rows = append(rows, formatCells("%s %s %d", group.Name, code, group.ErrorCounts[code]))
+		}
+	}
+	return rows
+}
+
+func (r *Result) listLateRows() [][]string {
+	rows := [][]string{{"group", "cause", "late pages", "of all pages", "most often the slowest source"}}
+	for _, group := range r.Groups {
+		for _, cause := range slices.Sorted(maps.Keys(group.LateCounts)) {
+			counts := group.LateCounts[cause]
+			var lateCount int64
+			for _, count := range counts {
+				lateCount += count
+			}
+			name := slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(left, right string) int { return cmp.Compare(counts[left], counts[right]) })
+			cells := formatCells("%s %s %d %.2f%%", group.Name, cause, lateCount, 100*float64(lateCount)/float64(group.CountPages(Outcomes...)))
+			rows = append(rows, append(cells, fmt.Sprintf("%s (%d)", cmp.Or(name, "none"), counts[name])))
 		}
 	}
 	return rows

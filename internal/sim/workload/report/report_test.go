@@ -104,3 +104,22 @@ func TestComparisonShowsTheMedianAndTheWorstRun(t *testing.T) {
 	assert.Contains(t, table, "| example | walks | baseline | 0 | - |")
 	assert.Contains(t, table, "| example | walks | candidate | 3 | 400 (unserved) | 400 (unserved) | 2.00 (unserved) |")
 }
+
+func TestLatePagesAreGroupedByCause(t *testing.T) {
+	result := newResult(0, 1)
+	for _, sample := range []report.Sample{
+		{Latency: 1100 * time.Millisecond, Cause: "source", SlowestSource: "mail"},
+		{Latency: 2 * time.Second, Cause: "connect", SlowestSource: "mail"},
+		{Latency: 2 * time.Second, Cause: "queue", SlowestSource: "mail"},
+		{Latency: 2 * time.Second, Cause: "queue", SlowestSource: "tickets"},
+		{Latency: 2 * time.Second, Cause: "queue", SlowestSource: "tickets"},
+	} {
+		sample.Outcome = report.OutcomeServed
+		sample.Floor = time.Second
+		result.Groups[0].Add(sample)
+	}
+	var text strings.Builder
+	require.NoError(t, result.WriteMarkdown(&text, false))
+	assert.Contains(t, strings.Join(strings.Fields(text.String()), " "),
+		"--- | | walks | connect | 1 | 20.00% | mail (1) | | walks | queue | 3 | 60.00% | tickets (2) | | cost")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
+	"github.com/fedsearch/fedsearch/internal/source/registry"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -25,7 +26,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			settings.Listen = cmp.Or(listen, settings.Listen)
-			opened, err := gateway.New(settings, getVersion(), command.ErrOrStderr())
+			opened, err := gateway.New(settings, registry.Open, getVersion(), command.ErrOrStderr())
 			if err != nil {
 				return err
 			}

@@ -25,24 +25,7 @@ func (b *boundSource) describe(info *api.SourceInfo) {
 	if describer, canDescribe := source.As[source.ScopeDescriber](b.Connector); canDescribe {
 		info.Scope = describer.DescribeScope()
 	}
-	_, info.HasContent = b.getRecordReader()
-}
-
-// getRecordReader returns the outermost reader, if the connector at the core has one. A wrapper has the methods
-// even if it can only answer errors.ErrUnsupported.
-func (b *boundSource) getRecordReader() (source.RecordReader, bool) {
-	core := b.Connector
-	for {
-		wrapper, isWrapper := core.(interface{ Unwrap() source.Connector })
-		if !isWrapper {
-			break
-		}
-		core = wrapper.Unwrap()
-	}
-	if _, canRead := core.(source.RecordReader); !canRead {
-		return nil, false
-	}
-	return source.As[source.RecordReader](b.Connector)
+	_, info.HasContent = source.GetRecordReader(b.Connector)
 }
 
 // FetchRecord calls emit with the row that reference names. The row is valid during the call.
@@ -79,7 +62,7 @@ func (e *Engine) useRecordReader(ctx context.Context, caller Caller, reference a
 	case !caller.canRead(bound.Name):
 		return newProblemWithSources(api.CodeForbidden, []api.SourceFailure{newForbiddenFailure(bound.Name)}, "ask an administrator for the grant")
 	}
-	reader, canRead := bound.getRecordReader()
+	reader, canRead := source.GetRecordReader(bound.Connector)
 	if !canRead {
 		return errors.ErrUnsupported
 	}

@@ -66,6 +66,8 @@ type Predicate struct {
 	IsLenient bool
 	// IgnoresAccents is true if a keyword or text is compared after fold.RemoveAccents.
 	IgnoresAccents bool
+	// IsRangeBound is true if the predicate is no term of the query, but bounds the range of keys that one request reads.
+	IsRangeBound bool
 	// Pattern is set for OpPattern.
 	Pattern *Pattern
 	// Superset is set if and only if no source can apply the predicate. It accepts every row that the predicate does,

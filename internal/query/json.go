@@ -21,7 +21,7 @@ var operatorsByType = map[FieldType][]Operator{
 }
 
 // AppendJSON appends f in the native source protocol: null for KindTrue, and an empty "or" for KindFalse.
-// f has no predicate with a Superset.
+// Only a gateway accepts a predicate with a Superset.
 func (f Filter) AppendJSON(buffer []byte) []byte {
 	switch f.Kind {
 	case KindTrue:
@@ -47,6 +47,9 @@ func (f Filter) AppendJSON(buffer []byte) []byte {
 func (p *Predicate) appendJSON(buffer []byte) []byte {
 	buffer = record.AppendString(append(buffer, `{"field":`...), p.Field)
 	buffer = record.AppendString(append(buffer, `,"op":`...), string(p.Operator))
+	if p.Superset != nil {
+		buffer = p.appendExtension(buffer)
+	}
 	buffer = append(buffer, `,"value":`...)
 	if p.Type == Number {
 		return append(append(buffer, p.Value...), '}')
@@ -62,10 +65,23 @@ type jsonFilter struct {
 	Field    string        `json:"field"`
 	Operator Operator      `json:"op"`
 	Value    any           `json:"value"`
+
+	Extension *jsonExtension `json:"extension"`
+}
+
+// filterDecoder converts filters over schema.
+type filterDecoder struct {
+	schema Schema
+	// acceptsExtensions permits predicates with a Superset, and acceptsWordSearch the operators of TraitWordSearch.
+	acceptsExtensions, acceptsWordSearch bool
 }
 
 // DecodeFilter is the inverse of AppendJSON. Empty data is KindTrue. Its errors never hold a predicate's value.
 func DecodeFilter(data []byte, schema Schema) (Filter, error) {
+	return filterDecoder{schema: schema}.decodeFilter(data)
+}
+
+func (d filterDecoder) decodeFilter(data []byte) (Filter, error) {
 	if len(data) == 0 {
 		return Filter{}, nil
 	}
@@ -79,10 +95,10 @@ func DecodeFilter(data []byte, schema Schema) (Filter, error) {
 	if err := decoder.Decode(&root); err != nil {
 		return Filter{}, fmt.Errorf("decode filter: %w", err)
 	}
-	return root.convertFilter(schema, 0)
+	return d.convertFilter(root, 0)
 }
 
-func (j *jsonFilter) convertFilter(schema Schema, depth int) (Filter, error) {
+func (d filterDecoder) convertFilter(j *jsonFilter, depth int) (Filter, error) {
 	switch {
 	case j == nil:
 		return Filter{}, nil
@@ -90,10 +106,12 @@ func (j *jsonFilter) convertFilter(schema Schema, depth int) (Filter, error) {
 		return Filter{}, fmt.Errorf("filter nesting exceeds %d levels", maxFilterDepth)
 	case j.countForms() != 1:
 		return Filter{}, errors.New(`filter must have exactly one of "and", "or", "not" and "field"`)
+	case j.Extension != nil:
+		return d.convertExtendedPredicate(j)
 	case j.Field != "":
-		return j.convertPredicate(schema)
+		return d.convertPredicate(j)
 	case j.Not != nil:
-		operand, err := j.Not.convertFilter(schema, depth+1)
+		operand, err := d.convertFilter(j.Not, depth+1)
 		return negate(operand), err
 	}
 	kind, children := KindAnd, j.And
@@ -103,7 +121,7 @@ func (j *jsonFilter) convertFilter(schema Schema, depth int) (Filter, error) {
 	operands := make([]Filter, len(children))
 	for index, child := range children {
 		var err error
-		if operands[index], err = child.convertFilter(schema, depth+1); err != nil {
+		if operands[index], err = d.convertFilter(child, depth+1); err != nil {
 			return Filter{}, err
 		}
 	}
@@ -119,12 +137,17 @@ func (j *jsonFilter) countForms() (formCount int) {
 	return formCount
 }
 
-func (j *jsonFilter) convertPredicate(schema Schema) (Filter, error) {
-	field, ok := schema.Find(j.Field)
+func newUndeclaredFieldError(name string) error {
+	return fmt.Errorf("filter field %q is not declared", name)
+}
+
+func (d filterDecoder) convertPredicate(j *jsonFilter) (Filter, error) {
+	field, ok := d.schema.Find(j.Field)
 	if !ok {
-		return Filter{}, fmt.Errorf("filter field %q is not declared", j.Field)
+		return Filter{}, newUndeclaredFieldError(j.Field)
 	}
-	if !slices.Contains(operatorsByType[field.Type], j.Operator) {
+	isWordSearch := d.acceptsWordSearch && field.Traits&TraitWordSearch != 0 && slices.Contains(operatorsByType[Text], j.Operator)
+	if !isWordSearch && !slices.Contains(operatorsByType[field.Type], j.Operator) {
 		return Filter{}, fmt.Errorf("filter operator %q does not apply to %s field %q", j.Operator, field.Type, field.Name)
 	}
 	predicate := &Predicate{Field: field.Name, Type: field.Type, Operator: j.Operator, IsLenient: field.isLenient()}

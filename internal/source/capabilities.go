@@ -71,6 +71,11 @@ type Capabilities struct {
 	OpaqueRowCursors bool
 	// ProgressMarkers is true if replies may hold rows marked Excluded.
 	ProgressMarkers bool
+	// AppliesWholeFilter is true for a gateway that applies any filter as the engine would, a predicate with a Superset too. The
+	// pushdown of Schema, and ConjunctionsOnly, then describe the source behind it, which alone applies the range bounds.
+	AppliesWholeFilter bool
+	// PrefersRanges is true if a walk should seek by ranges where it can, although the cursors are keysets.
+	PrefersRanges bool
 	// RequestsRunAhead is true if the configuration asks for the guard of package runahead, and HasGuardedCursors if the
 	// cursors hold the state of that guard.
 	RequestsRunAhead, HasGuardedCursors bool
@@ -79,9 +84,9 @@ type Capabilities struct {
 // Notice is a limit of a source that is stated beside the results of each search that it affects.
 type Notice struct {
 	// Field, if set, restricts the notice to the queries that read this field.
-	Field  string
-	Code   api.SourceCode
-	Detail string
+	Field  string         `json:"field,omitempty" yaml:"field,omitempty"`
+	Code   api.SourceCode `json:"code" yaml:"code"`
+	Detail string         `json:"detail" yaml:"detail"`
 }
 
 // GetMaxCursorBytes returns the bound on a cursor in order.

@@ -18,6 +18,23 @@ type RecordReader interface {
 	OpenContent(ctx context.Context, id string) (*Content, error)
 }
 
+// GetRecordReader returns the outermost reader of connector, if the connector at the core has one. A wrapper has the methods
+// even if it can only answer errors.ErrUnsupported.
+func GetRecordReader(connector Connector) (RecordReader, bool) {
+	core := connector
+	for {
+		wrapper, isWrapper := core.(interface{ Unwrap() Connector })
+		if !isWrapper {
+			break
+		}
+		core = wrapper.Unwrap()
+	}
+	if _, canRead := core.(RecordReader); !canRead {
+		return nil, false
+	}
+	return As[RecordReader](connector)
+}
+
 // Content is the original of a row.
 type Content struct {
 	// Body streams from the source. The caller closes it.

@@ -86,6 +86,11 @@ type PageRequest struct {
 	// KeepsSourceOrder forbids a gateway to serve OrderSource in another order that it can seek in. A walk of token format 1
 	// sets it.
 	KeepsSourceOrder bool
+	// HashesMarkerIDs makes a gateway send the hash of the id in every progress marker, as it does for an entry that does not
+	// describe its source.
+	HashesMarkerIDs bool
+	// MaxCursorBytes, if positive, makes a gateway leave out as much of a position as its cursors need to stay within this size.
+	MaxCursorBytes int
 	// Memory, if set, is charged by a connector that buffers a reply. The charge ends when FetchPage returns.
 	Memory MemoryAccount
 	// IsRecovering, if set, receives true if the reply is empty because a gateway is seeking an expired cursor again.

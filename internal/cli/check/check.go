@@ -13,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/registry"
 )
 
 // ProbeEngine checks the configuration file of an engine node, and the sources that it names.
@@ -49,7 +50,7 @@ func ProbeGateway(ctx context.Context, path string) *Report {
 		report.Findings.addFault("", "", "%v", err)
 		return report
 	}
-	opened, err := gateway.New(settings, "", io.Discard)
+	opened, err := gateway.New(settings, registry.Open, "", io.Discard)
 	if err != nil {
 		report.Findings.addFault("", "", "%v", err)
 		return report

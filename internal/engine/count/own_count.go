@@ -42,7 +42,11 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.RowsToScan[c.index] = min(max(total.Count, 0), position.MaxCount)
 	})
-	if !total.Exact || c.Definition.IsFiltered() || !c.ownsTally || total.Count < int64(minCountedReplies*c.Definition.Window) {
+	replyRowCount := c.Definition.Window
+	if c.Definition.Capabilities.ProgressMarkers { // The window of a gateway is much shorter than its replies.
+		replyRowCount = c.Definition.Capabilities.MaxPageSize
+	}
+	if !total.Exact || c.Definition.Residual.Kind != query.KindTrue || !c.ownsTally || total.Count < int64(minCountedReplies*replyRowCount) {
 		return
 	}
 	if months, err := c.countMonths(ctx, total.Count); err == nil {

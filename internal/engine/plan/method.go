@@ -40,23 +40,30 @@ func ListMethods(connector source.Connector, order source.Order) (methods []scan
 		ordering, undeclared = GetTimeOrdering(order), GetTimeOrdering(order)
 	}
 	isKeyset := capabilities.CursorType == source.CursorKeyset && !capabilities.OpaqueRowCursors
-	if isKeyset {
+	if isKeyset && !capabilities.PrefersRanges {
 		add(position.Keyset, false, order, undeclared)
 	}
-	if classifyRange(connector, &capabilities, ordering, false) != query.PushdownNone {
+	hasRange := classifyRange(connector, &capabilities, ordering, false) != query.PushdownNone
+	if hasRange {
 		add(position.Seekable, true, order, ordering)
 	} else if oldest := GetTimeOrdering(source.OrderOldest); order == source.OrderSource && capabilities.Sortable &&
 		classifyRange(connector, &capabilities, oldest, false) != query.PushdownNone {
 		add(position.Seekable, true, source.OrderOldest, oldest)
 	}
-	if isKeyset {
-		return methods
+	if isKeyset && capabilities.PrefersRanges {
+		add(position.Keyset, false, order, undeclared)
 	}
-	if ordering.Field != "" {
+	if !isKeyset && ordering.Field != "" {
 		_, hasKey := findKeyField(&capabilities, ordering)
 		add(position.Ordered, hasKey || order != source.OrderSource, order, ordering)
 	}
-	add(position.Unordered, false, order, undeclared)
+	if !isKeyset {
+		add(position.Unordered, false, order, undeclared)
+	}
+	// A gateway can reach any time by scanning its source from the start. That is slow, and needs no space for a cursor.
+	if capabilities.AppliesWholeFilter && order != source.OrderSource && !hasRange {
+		add(position.Seekable, true, order, ordering)
+	}
 	return methods
 }
 
@@ -74,11 +81,11 @@ func getSampleKey(fieldType query.FieldType, ordering source.Ordering) position.
 	return position.Key{Major: position.NewKey(1).Major, Minor: 1}
 }
 
-// classifyRange returns how connector applies the bound that starts a range of ordering, or the one that ends it. A gateway
-// applies any, but it may have to scan for it.
+// classifyRange returns how connector applies the bound that starts a range of ordering, or the one that ends it. That is
+// unknown for a gateway whose entry does not describe its source.
 func classifyRange(connector source.Connector, capabilities *source.Capabilities, ordering source.Ordering, isEnd bool) query.Pushdown {
 	field, isKey := findKeyField(capabilities, ordering)
-	if !isKey || capabilities.ProgressMarkers {
+	if !isKey || capabilities.ProgressMarkers && !capabilities.AppliesWholeFilter {
 		return query.PushdownNone
 	}
 	if classifier, hasClassifier := source.As[source.PredicateClassifier](connector); hasClassifier && field.Pushdown != query.PushdownNone {
@@ -86,6 +93,12 @@ func classifyRange(connector source.Connector, capabilities *source.Capabilities
 		return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
 	}
 	return field.Pushdown
+}
+
+// DescribeRange returns how connector applies the bound that starts a range of ordering, and whether it applies the one that ends it.
+func DescribeRange(connector source.Connector, ordering source.Ordering) (startPushdown query.Pushdown, hasEnd bool) {
+	capabilities := connector.Capabilities()
+	return classifyRange(connector, &capabilities, ordering, false), classifyRange(connector, &capabilities, ordering, true) != query.PushdownNone
 }
 
 // selectGuard returns connector with the run-ahead guard, if it requests that and method follows its cursors.
@@ -124,8 +137,10 @@ func getMaxIDBytes(capabilities *source.Capabilities) int {
 func define(connector source.Connector, method scan.Method) scan.Definition {
 	definition := scan.Definition{Method: method, Connector: connector, Capabilities: connector.Capabilities()}
 	if method.Class == position.Seekable {
-		definition.RangePushdown = classifyRange(connector, &definition.Capabilities, method.Ordering, false)
-		definition.PushesRangeEnd = classifyRange(connector, &definition.Capabilities, method.Ordering, true) != query.PushdownNone
+		definition.RangePushdown, definition.PushesRangeEnd = DescribeRange(connector, method.Ordering)
+		if definition.Capabilities.AppliesWholeFilter {
+			definition.RangePushdown = max(definition.RangePushdown, query.PushdownInexact)
+		}
 	}
 	return definition
 }

@@ -5,15 +5,17 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // CanSeekTime reports whether connector serves both time orders from any time.
 func CanSeekTime(connector source.Connector) bool {
-	isSeekable := func(method scan.Method) bool { return method.Class == position.Seekable }
-	return connector.Capabilities().Sortable && slices.ContainsFunc(ListMethods(connector, source.OrderOldest), isSeekable) &&
-		slices.ContainsFunc(ListMethods(connector, source.OrderNewest), isSeekable)
+	capabilities := connector.Capabilities()
+	hasRange := func(order source.Order) bool {
+		return classifyRange(connector, &capabilities, GetTimeOrdering(order), false) != query.PushdownNone
+	}
+	return capabilities.Sortable && hasRange(source.OrderOldest) && hasRange(source.OrderNewest)
 }
 
 // ReverseOrder returns the other time order.

@@ -50,6 +50,8 @@ type Source struct {
 	// MaxCursorBytes is zero unless the token reserves space for a cursor, and MaxIDBytes unless it does for an id.
 	MaxCursorBytes, MaxIDBytes int
 	FormatHash                 uint32
+	// PushesWholeFilter is source.Capabilities.AppliesWholeFilter as it was on the first page.
+	PushesWholeFilter bool
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
 	Fallbacks []Source
 }
@@ -82,8 +84,8 @@ func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
 
 func (p *Plan) buildSource(input Input) Source {
 	capabilities := input.Connector.Capabilities()
-	common := Source{Name: input.Name, Schema: p.Query.SelectFields(capabilities.Schema)}
-	filters := p.splitQuery(common.Schema, input.Connector, capabilities.ConjunctionsOnly)
+	common := Source{Name: input.Name, Schema: p.Query.SelectFields(capabilities.Schema), PushesWholeFilter: capabilities.AppliesWholeFilter}
+	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
 	common.IsFiltered = filters.residual.Kind != query.KindTrue || capabilities.ProgressMarkers
 	if common.IsFiltered {
@@ -159,8 +161,8 @@ func (p *Plan) GetMergePlan() *merge.Plan {
 // pushed filter, and with it the meaning of each cursor, stays the same when the source gains others.
 func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	planned := &p.Sources[index]
-	definition := define(p.selectConnector(index, connector), p.GetMethod(index, new(connector.Capabilities())))
-	filters := p.splitQuery(planned.Schema, connector, definition.Capabilities.ConjunctionsOnly)
+	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
+	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
 	definition.Pushed, definition.Residual, definition.GetMatcher = filters.pushed, filters.residual, filters.getMatcher
 	definition.Window, definition.SourceCount = planned.Window, len(p.Sources)
 	definition.MaxHistoryLength, definition.KeepsSourceOrder = position.MaxHistoryLength, p.IsFormat1
@@ -207,12 +209,15 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 		return source.Errorf(api.SourceReconfigured, "it is no longer sortable")
 	case method.Order == source.OrderSource && method.Ordering.Field != "" && method.Ordering.Field != source.IDField && method.Ordering != capabilities.OrderedBy:
 		return source.Errorf(api.SourceReconfigured, "its ordered_by is no longer %s", method.Ordering)
+	case planned.PushesWholeFilter && !capabilities.AppliesWholeFilter:
+		return source.Errorf(api.SourceReconfigured, "its entry no longer has the key upstream")
 	}
 	for _, pinned := range planned.Schema {
 		if pinned.Pushdown == query.PushdownNone {
 			continue
 		}
-		if current, _ := capabilities.Schema.Find(pinned.Name); current.Type != pinned.Type || current.Pushdown < pinned.Pushdown {
+		current, _ := capabilities.Schema.Find(pinned.Name)
+		if current.Type != pinned.Type || current.Pushdown < pinned.Pushdown && !capabilities.AppliesWholeFilter {
 			return source.Errorf(api.SourceReconfigured, "its field %q is no longer of type %s with pushdown %s", pinned.Name, pinned.Type, pinned.Pushdown)
 		}
 	}

@@ -70,6 +70,13 @@ func withFixedPageSize(c *source.Capabilities)    { c.FixedPageSize = true }
 func withOpaqueRowCursors(c *source.Capabilities) { c.OpaqueRowCursors = true }
 func withProgressMarkers(c *source.Capabilities)  { c.ProgressMarkers = true }
 
+func withGateway(c *source.Capabilities) {
+	c.CursorType = source.CursorKeyset
+	c.ProgressMarkers = true
+	c.AppliesWholeFilter = true
+	c.PrefersRanges = true
+}
+
 var (
 	withTimeRange = withPushdown("time", query.PushdownExact)
 	withKeyset    = withCursorType(source.CursorKeyset)
@@ -116,6 +123,12 @@ func TestBuildListsMethodsBestFirst(t *testing.T) {
 		"keyset":                {interleave, newTestConnector(withKeyset), []string{"keyset source"}},
 		"keyset and range":      {interleave, newTestConnector(withKeyset, withSorting, withTimeRange), []string{"keyset source", "seekable oldest key=time"}},
 		"unchecked row cursors": {interleave, newTestConnector(withKeyset, withOpaqueRowCursors), []string{unordered}},
+		"gateway over a seekable source": {
+			interleave, newTestConnector(withGateway, withSorting, withTimeRange), []string{"seekable oldest key=time", "keyset source"},
+		},
+		"gateway that must scan for a time": {
+			api.OrderNewest, newTestConnector(withGateway, withSorting), []string{"keyset newest", "seekable newest key=-time"},
+		},
 		"declared order precedes sorting": {
 			interleave, newTestConnector(withOrdering("number"), withPushdown("number", query.PushdownExact), withSorting, withTimeRange),
 			[]string{"seekable source key=number", "ordered source key=number", unordered},

@@ -9,26 +9,31 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// split is the query divided for the sources that have one schema and push by field alone.
+// split is the query divided for the sources that have one schema and push by field alone, or push all of it.
 type split struct {
-	schema           query.Schema
-	conjunctionsOnly bool
-	pushed, residual query.Filter
-	getMatcher       func() *match.Matcher
+	schema                    query.Schema
+	conjunctionsOnly, isWhole bool
+	pushed, residual          query.Filter
+	getMatcher                func() *match.Matcher
 }
 
 // splitQuery divides the query between connector and the engine. Most sources of a federation declare the same
 // fields, and a query of 100 names takes a quarter of a millisecond to divide and compile, so they share the result.
-func (p *Plan) splitQuery(schema query.Schema, connector source.Connector, conjunctionsOnly bool) split {
+func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjunctionsOnly bool) split {
 	_, hasClassifier := source.As[source.PredicateClassifier](connector)
+	isShared := !hasClassifier || connector.Capabilities().ProgressMarkers // A gateway classifies only range bounds.
+	created := split{schema: planned.Schema, conjunctionsOnly: conjunctionsOnly, isWhole: planned.PushesWholeFilter}
 	for _, known := range p.splits {
-		if !hasClassifier && known.conjunctionsOnly == conjunctionsOnly && slices.Equal(known.schema, schema) {
+		if isShared && known.conjunctionsOnly == conjunctionsOnly && known.isWhole == created.isWhole && slices.Equal(known.schema, created.schema) {
 			return known
 		}
 	}
-	pushed, residual := SplitFilter(p.Query.Bind(schema), schema, connector)
-	created := split{schema: schema, conjunctionsOnly: conjunctionsOnly, pushed: pushed, residual: residual, getMatcher: CompileOnce(residual)}
-	if !hasClassifier {
+	created.pushed = p.Query.Bind(created.schema)
+	if !created.isWhole {
+		created.pushed, created.residual = splitByPushdown(created.pushed, created.schema, connector)
+	}
+	created.getMatcher = CompileOnce(created.residual)
+	if isShared {
 		p.splits = append(p.splits, created)
 	}
 	return created
@@ -44,6 +49,14 @@ func CompileOnce(residual query.Filter) func() *match.Matcher {
 
 // SplitFilter divides filter between connector, whose fields push as much as schema says, and its caller.
 func SplitFilter(filter query.Filter, schema query.Schema, connector source.Connector) (pushed, residual query.Filter) {
+	if connector.Capabilities().AppliesWholeFilter {
+		return filter, query.Filter{}
+	}
+	return splitByPushdown(filter, schema, connector)
+}
+
+func splitByPushdown(filter query.Filter, schema query.Schema, connector source.Connector) (pushed, residual query.Filter) {
+	capabilities := connector.Capabilities()
 	classifier, hasClassifier := source.As[source.PredicateClassifier](connector)
 	return query.Split(filter, func(predicate *query.Predicate) query.Pushdown {
 		field, _ := schema.Find(predicate.Field)
@@ -51,5 +64,5 @@ func SplitFilter(filter query.Filter, schema query.Schema, connector source.Conn
 			return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
 		}
 		return field.Pushdown
-	}, connector.Capabilities().ConjunctionsOnly)
+	}, capabilities.ConjunctionsOnly && !capabilities.AppliesWholeFilter)
 }

@@ -23,7 +23,7 @@ func BuildBound(ordering source.Ordering, fieldType query.FieldType, key positio
 	if ordering.IsDescending {
 		operators = [2]query.Operator{query.OpLessOrEqual, query.OpGreater}
 	}
-	predicate := &query.Predicate{Field: ordering.Field, Type: fieldType, Operator: operators[0], IsLenient: true}
+	predicate := &query.Predicate{Field: ordering.Field, Type: fieldType, Operator: operators[0], IsLenient: true, IsRangeBound: true}
 	if isEnd {
 		predicate.Operator = operators[1]
 	}

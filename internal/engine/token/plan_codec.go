@@ -35,11 +35,12 @@ var sourceColumns = []sourceColumn{
 	newFormatHashColumn(0),
 	{
 		func(s *plan.Source) int {
-			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.Method.CursorType)<<4 | packFlags(s.IsPrefiltered)<<6
+			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.Method.CursorType)<<4 | packFlags(s.IsPrefiltered, s.PushesWholeFilter)<<6
 		},
 		func(s *plan.Source, value int) {
 			s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty = value&1 != 0, value&2 != 0, value&4 != 0, value&8 != 0
 			s.Method.CursorType, s.IsPrefiltered = source.CursorType(value>>4&3), value>>6&1 != 0
+			s.PushesWholeFilter = value>>7&1 != 0
 		},
 	},
 	newFormatHashColumn(8),

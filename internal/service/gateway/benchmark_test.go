@@ -1,8 +1,9 @@
-package gateway
+package gateway_test
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,28 @@ func BenchmarkSparsePage(b *testing.B) {
 					entries, links = append(entries, entry), append(links, wan)
 				}
 				measurePages(b, "zebra", entries, links)
+			})
+		}
+	}
+}
+
+// BenchmarkSeekableSource compares the two ways to read a gateway over a seekable source: by ranges, and by its cursors.
+func BenchmarkSeekableSource(b *testing.B) {
+	for _, test := range []struct {
+		text                  string
+		sourceCount, pageSize int
+	}{{"zebra", 1, 1000}, {"zebra", 10, 1000}, {"zebra", 10, 100}, {"custodian:bob", 10, 1000}} {
+		for _, prefersRanges := range []bool{true, false} {
+			b.Run(fmt.Sprintf("%s/sources=%d/page=%d/ranges=%t", test.text, test.sourceCount, test.pageSize, prefersRanges), func(b *testing.B) {
+				var entries []string
+				var links []*link.Listener
+				for index := range test.sourceCount {
+					_, entry := serveSimulator(b, federation.Settings{"seed": index + 1, "row_count": 1_000_000, "max_page_size": test.pageSize})
+					remote := startGateway(b, "", entry)
+					entries = append(entries, strings.Replace(remote.entry, "prefers_ranges: true", fmt.Sprint("prefers_ranges: ", prefersRanges), 1))
+					links = append(links, remote.link)
+				}
+				measurePages(b, test.text, entries, links)
 			})
 		}
 	}

@@ -21,8 +21,8 @@ const (
 	formatWidth = 16
 	// historyLength is enough to judge an anchor that has moved. The engine keeps a longer history of the gateway's rows.
 	historyLength = 7
-	// seekableCursorBytes holds a key, an id and the estimates, so that 60 such gateways fit in a token of the interleave.
-	seekableCursorBytes = 34
+	// keyBytes is the space for a key, an id and the estimates of a seekable stream.
+	keyBytes = 32
 	// searchBytes is the space for the progress of a search.
 	searchBytes = 16
 )
@@ -142,11 +142,12 @@ func isKeyed(connector source.Connector) bool {
 
 // computeMaxCursorBytes returns the max_cursor_bytes of the engine's entry for connector.
 func computeMaxCursorBytes(connector source.Connector) int {
-	switch method := plan.ListMethods(connector, source.OrderSource)[0]; {
-	case method.Class == position.Keyset:
+	switch plan.ListMethods(connector, source.OrderSource)[0].Class {
+	case position.Keyset:
 		return computeFormat1CursorBytes(connector)
-	case method.Order == source.OrderOldest && (method.IsAddressable() || plan.DefineStream(connector, query.Filter{}, method).RangePushdown == query.PushdownExact):
-		return seekableCursorBytes
+	case position.Seekable: // A token reserves no space for it, and holds it only inside a long run of ties.
+		return computeFormat1CursorBytes(connector) + searchBytes + keyBytes
+	default:
+		return computeFormat1CursorBytes(connector) + searchBytes
 	}
-	return computeFormat1CursorBytes(connector) + searchBytes
 }

@@ -1,14 +1,21 @@
 package gateway
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+	"github.com/fedsearch/fedsearch/internal/source/native"
 )
 
 // engineEntry is an element of `sources` in the engine's configuration.
@@ -22,8 +29,8 @@ type engineEntry struct {
 	MaxRowBytes    int                          `yaml:"max_row_bytes"`
 	Sortable       bool                         `yaml:"sortable"`
 	Keyed          bool                         `yaml:"keyed,omitempty"`
-	Participants   []string                     `yaml:"participants,omitempty,flow"`
 	Fields         map[string]*yaml.Node        `yaml:"fields"`
+	Upstream       native.GatewayDescription    `yaml:"upstream"`
 }
 
 // WriteEngineSources writes the `sources` by which an engine uses the gateway at baseURL. It writes no secret.
@@ -45,10 +52,11 @@ func (g *Gateway) WriteEngineSources(output io.Writer, baseURL string) error {
 }
 
 func (g *Gateway) buildEngineEntry(target *upstream, address *url.URL) engineEntry {
+	described := target.describe()
 	entry := engineEntry{
 		Name: target.name, Type: "gateway", URL: address.JoinPath(target.name).String(), Fields: map[string]*yaml.Node{},
 		MaxCursorBytes: computeMaxCursorBytes(target.connector), MaxRowBytes: target.capabilities.MaxRowBytes,
-		Sortable: target.capabilities.Sortable, Keyed: isKeyed(target.connector),
+		Sortable: target.capabilities.Sortable, Keyed: isKeyed(target.connector), Upstream: described.Upstream,
 	}
 	if len(g.access.tokenDigests) > 0 {
 		entry.Credentials = map[string]map[string]string{"bearer": {"token_file": "gateway.token"}}
@@ -56,13 +64,55 @@ func (g *Gateway) buildEngineEntry(target *upstream, address *url.URL) engineEnt
 	if g.access.requiresCertificate() {
 		entry.TLS = map[string]string{"certificate_file": "client.pem", "key_file": "client.key"}
 	}
-	for _, field := range target.capabilities.Schema {
-		if field.Traits&query.TraitParticipant != 0 {
-			entry.Participants = append(entry.Participants, field.Name)
-		}
-		entry.Fields[field.Name] = &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle, Content: []*yaml.Node{
-			{Kind: yaml.ScalarNode, Value: "type"}, {Kind: yaml.ScalarNode, Value: field.Type.String()},
-		}}
+	for name, field := range described.FieldByName {
+		node := &yaml.Node{}
+		_ = node.Encode(field) // It holds two strings.
+		node.Style = yaml.FlowStyle
+		entry.Fields[name] = node
 	}
 	return entry
+}
+
+// describe returns what an engine must know about the source, to plan as it would without the gateway.
+func (u *upstream) describe() native.GatewayDescribeReply {
+	capabilities := &u.capabilities
+	description := native.GatewayDescription{
+		Protocol: native.GatewayProtocol, TraitsByField: map[string]query.Traits{}, RangeByOrdering: u.listRanges(),
+		ConjunctionsOnly: capabilities.ConjunctionsOnly, OrdersTiesByID: capabilities.OrdersTiesByID,
+		ReversesTies: capabilities.ReversesTies, HasLocators: capabilities.HasLocators, Notices: capabilities.Notices,
+	}
+	_, description.HasRecords = source.GetRecordReader(u.connector)
+	if describer, canDescribe := source.As[source.ScopeDescriber](u.connector); canDescribe {
+		description.Scope = describer.DescribeScope()
+	}
+	for _, field := range capabilities.Schema {
+		if field.Traits != 0 {
+			description.TraitsByField[field.Name] = field.Traits
+		}
+	}
+	method := plan.ListMethods(u.connector, source.OrderSource)[0]
+	description.PrefersRanges = method.Class == position.Seekable
+	if description.PrefersRanges && method.Order == source.OrderSource {
+		description.OrderedBy = method.Ordering.String()
+	}
+	return native.NewGatewayDescribeReply(description, capabilities.Schema)
+}
+
+// listRanges returns how the source applies a range, for each ordering in which it applies one.
+func (u *upstream) listRanges() map[string]native.GatewayRange {
+	orderings := []source.Ordering{u.capabilities.OrderedBy}
+	if u.capabilities.Sortable {
+		orderings = append(orderings, plan.GetTimeOrdering(source.OrderOldest), plan.GetTimeOrdering(source.OrderNewest))
+	}
+	rangeByOrdering := map[string]native.GatewayRange{}
+	for _, ordering := range orderings {
+		if startPushdown, hasEnd := plan.DescribeRange(u.connector, ordering); startPushdown != query.PushdownNone {
+			rangeByOrdering[ordering.String()] = native.GatewayRange{StartPushdown: startPushdown.String(), HasEnd: hasEnd}
+		}
+	}
+	return rangeByOrdering
+}
+
+func describeSource(_ context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(x.upstream.describe()) }, nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package gateway_test
 
 import (
 	"context"
@@ -23,6 +23,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/service/gateway"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/sim/simsource"
@@ -34,6 +35,8 @@ import (
 
 const mailFields = "fields: {custodian: {type: keyword}, text: {type: text}, time: {type: time}}\n"
 
+var tokenKey = token.GenerateKey()
+
 func writeFile(t testing.TB, name, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
@@ -41,11 +44,16 @@ func writeFile(t testing.TB, name, content string) string {
 	return path
 }
 
-func newSimulator(t testing.TB, settings federation.Settings) *simsource.Server {
+func resolveSource(t testing.TB, settings federation.Settings) *federation.Source {
 	t.Helper()
 	resolved, err := (&federation.Spec{SourceCount: 1, Defaults: settings}).Resolve()
 	require.NoError(t, err)
-	simulator, err := simsource.New(&resolved.Sources[0])
+	return &resolved.Sources[0]
+}
+
+func newSimulator(t testing.TB, settings federation.Settings) *simsource.Server {
+	t.Helper()
+	simulator, err := simsource.New(resolveSource(t, settings))
 	require.NoError(t, err)
 	return simulator
 }
@@ -70,14 +78,14 @@ func serveLocalSource(t testing.TB, handler http.Handler, keys string) string {
 }
 
 // loadGateway opens a gateway with top-level keys and one source entry.
-func loadGateway(t testing.TB, keys, entry string, logOutput io.Writer) (*Gateway, error) {
+func loadGateway(t testing.TB, keys, entry string, logOutput io.Writer) (*gateway.Gateway, error) {
 	t.Helper()
 	text := keys + "\nsources:\n  - " + strings.ReplaceAll(strings.TrimSpace(entry), "\n", "\n    ")
 	settings, err := config.LoadGateway(writeFile(t, "gateway.yaml", text))
 	if err != nil {
 		return nil, err
 	}
-	opened, err := New(settings, "test", logOutput)
+	opened, err := gateway.New(settings, registry.Open, "test", logOutput)
 	if err == nil {
 		t.Cleanup(opened.Close)
 	}
@@ -86,7 +94,7 @@ func loadGateway(t testing.TB, keys, entry string, logOutput io.Writer) (*Gatewa
 
 // runningGateway is a gateway behind an emulated link.
 type runningGateway struct {
-	*Gateway
+	*gateway.Gateway
 	link *link.Listener
 	url  string
 	// entry is the engine's entry that the gateway printed.
@@ -125,7 +133,7 @@ func openConnector(t testing.TB, entry string) source.Connector {
 // newEngine returns an engine over the entries, whose sources it names a, b and so on.
 func newEngine(t testing.TB, entries ...string) *engine.Engine {
 	t.Helper()
-	keys, err := token.ParseKeyRing([]byte(token.GenerateKey()))
+	keys, err := token.ParseKeyRing([]byte(tokenKey))
 	require.NoError(t, err)
 	metrics := prometheus.NewRegistry()
 	options, policyMetrics := engine.Options{Keys: keys, Limiter: limiter.New(512<<20, metrics)}, policy.NewMetrics(metrics)

@@ -20,7 +20,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/registry"
 )
 
 // Gateway is an http.Handler for the configured sources.
@@ -39,8 +38,11 @@ type Gateway struct {
 	metrics    *metrics
 }
 
+// Opener returns the connector of a source entry.
+type Opener = func(*config.Source, source.Environment) (source.Connector, error)
+
 // New reads the credentials and opens the connectors, without any I/O with a source. logOutput receives JSON Lines.
-func New(settings *config.Gateway, version string, logOutput io.Writer) (*Gateway, error) {
+func New(settings *config.Gateway, open Opener, version string, logOutput io.Writer) (*Gateway, error) {
 	var logLevel slog.Level
 	_ = logLevel.UnmarshalText([]byte(settings.LogLevel)) // The configuration is validated.
 	g := &Gateway{
@@ -57,7 +59,7 @@ func New(settings *config.Gateway, version string, logOutput io.Writer) (*Gatewa
 	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(int64(settings.MemoryLimit), false)
 	for index := range settings.Sources {
 		entry := &settings.Sources[index]
-		connector, err := registry.Open(entry, environment)
+		connector, err := open(entry, environment)
 		if err != nil {
 			g.Close()
 			return nil, err

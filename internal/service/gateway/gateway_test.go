@@ -1,4 +1,4 @@
-package gateway
+package gateway_test
 
 import (
 	"errors"
@@ -61,8 +61,7 @@ func TestConformance(t *testing.T) {
 	}
 	fields := strings.ReplaceAll(conformance.FieldsYAML, "keyword}", "keyword, pushdown: exact}")
 	forEachSourceKind(t, []string{"opaque", "keyset"}, settings, fields, func(t *testing.T, entry string) {
-		// An estimated count may be too low, which the suite does not allow.
-		conformance.Run(t, conformance.NewSubject(t, registry.Open, startGateway(t, "", entry).entry+"count: false"))
+		conformance.Run(t, conformance.NewSubject(t, registry.Open, entry))
 	})
 }
 
@@ -129,7 +128,7 @@ func TestMarkersRevealOnlyAHashAndOnlyOnRequest(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, 10, markerCount)
 
-	rows, next, err := conformance.FetchRows(t.Context(), openConnector(t, strings.Replace(remote.entry, "type: gateway", "type: native", 1)), request)
+	rows, next, err := conformance.FetchRows(t.Context(), openConnector(t, strings.Replace(removeDescription(remote.entry), "type: gateway", "type: native", 1)), request)
 	require.NoError(t, err)
 	assert.Empty(t, rows)
 	assert.True(t, next.Valid)

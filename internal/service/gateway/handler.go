@@ -4,31 +4,20 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"math"
 	"net"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/limiter"
-	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // writeTimeout bounds how long a client that does not read holds the memory of its reply.
 const writeTimeout = 30 * time.Second
 
-// statusBySourceCode lets a client that reads only the status act correctly. Every other code is a 502.
-var statusBySourceCode = map[api.SourceCode]int{
-	api.SourceCursorExpired: http.StatusGone,
-	api.SourceRateLimited:   http.StatusTooManyRequests,
-	api.SourceTimeout:       http.StatusGatewayTimeout,
-	api.SourceChanged:       http.StatusConflict,
-	api.SourceReconfigured:  http.StatusConflict,
-}
+var errBodyCut = errors.New("the body of the reply was not written whole")
 
 // operation computes the reply to an admitted request, and returns the function that writes its body.
 type operation func(ctx context.Context, x *exchange) (writeBody func(http.ResponseWriter) error, err error)
@@ -42,8 +31,17 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 		}
 	})
 	routes.Handle("GET /metrics", g.requireAccess(promhttp.HandlerFor(g.registry, promhttp.HandlerOpts{})))
-	routes.Handle("POST /{source}/search", g.requireAccess(gzhttp.GzipHandler(g.buildHandler(g.search))))
-	routes.Handle("POST /{source}/count", g.requireAccess(g.buildHandler(countMatches)))
+	for endpoint, handler := range map[string]http.Handler{
+		"search": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.search, g.settings.SourceTimeout))),
+		// A client that needs protocol 2 uses this path, so that an older gateway refuses it.
+		"search/v2": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.searchWithHeartbeat, max(maxReplyDuration, g.settings.SourceTimeout)))),
+		"count":     g.buildHandler(limitDuration(countMatches, g.settings.SourceTimeout)),
+		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
+		"content":   g.buildHandler(openContent),
+		"describe":  g.buildHandler(describeSource),
+	} {
+		routes.Handle("POST /{source}/"+endpoint, g.requireAccess(handler))
+	}
 	return routes
 }
 
@@ -80,41 +78,77 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 			return
 		}
 		start, code := time.Now(), "ok"
-		if err := g.serveSource(writer, request, target, operate); request.Context().Err() != nil {
+		x := &exchange{upstream: target, writer: writer}
+		err := g.serveSource(x, request, operate)
+		switch {
+		case request.Context().Err() != nil:
 			code = "canceled"
-		} else if err != nil {
-			code = g.writeFailure(writer, name, err)
+		case errors.Is(err, errBodyCut):
+			code = string(api.SourceInvalidResponse)
+		case err != nil:
+			code = g.writeFailure(x, err)
 		}
 		g.metrics.requests.WithLabelValues(name, code).Inc()
 		g.metrics.durations.WithLabelValues(name).Observe(time.Since(start).Seconds())
+		if errors.Is(err, errBodyCut) {
+			panic(http.ErrAbortHandler) // A return would end the body as if it were whole.
+		}
 	})
 }
 
-// serveSource writes a reply, or writes nothing and returns an error.
-func (g *Gateway) serveSource(writer http.ResponseWriter, request *http.Request, target *upstream, operate operation) error {
-	asked, err := decodeRequest(writer, request)
+// serveSource writes a reply, or returns an error. Unless that is errBodyCut, it has written at most a heartbeat.
+func (g *Gateway) serveSource(x *exchange, request *http.Request, operate operation) (err error) {
+	x.request, err = decodeRequest(x.writer, request)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), g.settings.SourceTimeout)
-	defer cancel()
+	var ctx context.Context
+	ctx, x.cancel = context.WithCancel(request.Context())
+	defer x.cancel()
 	callerID, _, _ := net.SplitHostPort(request.RemoteAddr)
-	x, err := target.admit(ctx, g.limiter, callerID, asked)
-	if err != nil {
+	if err := x.admit(ctx, g.limiter, callerID); err != nil {
 		return err
 	}
 	defer x.lease.Release()
+	defer x.heartbeat.stop() // After a panic too, the writer must not be used.
+	x.writer.Header().Set("Content-Type", "application/json")
 	writeBody, err := operate(ctx, x)
 	if err != nil {
 		return err
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = writeBody(writer) // The client has gone, or finds the body cut.
+	x.heartbeat.stop()
+	if err := writeBody(x.writer); err != nil {
+		return errBodyCut
+	}
 	return nil
 }
 
+// writeFailure answers with the problem that err stands for, and returns its code for the metrics.
+func (g *Gateway) writeFailure(x *exchange, err error) (code string) {
+	problem, code := g.convertError(x.upstream.name, err)
+	if x.heartbeat.isSent {
+		writeLateProblem(x.writer, problem)
+	} else {
+		writeGatewayProblem(x.writer, problem)
+	}
+	return code
+}
+
+func limitDuration(operate operation, timeout time.Duration) operation {
+	return func(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return operate(ctx, x)
+	}
+}
+
+func (g *Gateway) searchWithHeartbeat(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	x.heartbeat.start(x.writer)
+	return g.search(ctx, x)
+}
+
 func (g *Gateway) search(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
-	if err := x.request.validateSearch(x.upstream.capabilities.Sortable); err != nil {
+	if err := x.request.validateSearch(&x.upstream.capabilities); err != nil {
 		return nil, err
 	}
 	result, err := x.search(ctx, g.settings.MaxScanRequests)
@@ -128,47 +162,4 @@ func (g *Gateway) search(ctx context.Context, x *exchange) (func(http.ResponseWr
 func countMatches(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
 	count, err := x.count(ctx)
 	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(count) }, err
-}
-
-// writeFailure answers with the problem that err stands for, and returns its code for the metrics.
-func (g *Gateway) writeFailure(writer http.ResponseWriter, sourceName string, err error) (code string) {
-	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
-		writeProblem(writer, problem)
-		return string(problem.Code)
-	}
-	failure := g.classifyError(err)
-	g.failureLog.Do(func() {
-		g.logger.Warn("request failed", "source", sourceName, "code", failure.Code, "detail", failure.Detail)
-	})
-	problem := api.NewProblem(api.CodeSourceFailed, "source %q failed", sourceName)
-	problem.Sources = []api.SourceFailure{{Source: sourceName, Code: failure.Code, Detail: failure.Detail}}
-	if status, ok := statusBySourceCode[failure.Code]; ok {
-		problem.Status, problem.Title = status, http.StatusText(status)
-	}
-	if failure.RetryAfter > 0 {
-		writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failure.RetryAfter.Seconds()))))
-	}
-	writeProblem(writer, problem)
-	return string(failure.Code)
-}
-
-func (g *Gateway) classifyError(err error) *source.Error {
-	failure, isFailure := errors.AsType[*source.Error](err)
-	switch {
-	case isFailure:
-		return failure
-	case errors.Is(err, context.DeadlineExceeded):
-		return source.Errorf(api.SourceTimeout, "no complete reply within source_timeout %v; if the source is slow and not "+
-			"down, lower max_scan_requests from %d", g.settings.SourceTimeout, g.settings.MaxScanRequests)
-	case errors.Is(err, limiter.ErrOverloaded):
-		return source.Errorf(api.SourceRateLimited, "the requests in flight use all of memory_limit")
-	}
-	// The text of an unknown error may hold row content.
-	return source.Errorf(api.SourceInvalidResponse, "internal error of type %T", err)
-}
-
-func writeProblem(writer http.ResponseWriter, problem *api.Problem) {
-	writer.Header().Set("Content-Type", "application/problem+json")
-	writer.WriteHeader(problem.Status)
-	_ = json.NewEncoder(writer).Encode(problem) // The client has gone.
 }

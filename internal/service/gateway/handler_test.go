@@ -1,4 +1,4 @@
-package gateway
+package gateway_test
 
 import (
 	"crypto/ecdsa"
@@ -80,6 +80,10 @@ func TestBearerTokens(t *testing.T) {
 	} {
 		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/mail/search", `{"limit":1}`, authorization).Code, authorization)
 		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/mail/count", `{}`, authorization).Code, authorization)
+		for _, endpoint := range []string{"search/v2", "record", "content", "describe"} {
+			status := sendRequest(opened, http.MethodPost, "/mail/"+endpoint, `{"limit":1}`, authorization).Code
+			assert.Equal(t, expected == http.StatusUnauthorized, status == http.StatusUnauthorized, "%s, %s", endpoint, authorization)
+		}
 		assert.Equal(t, expected, sendRequest(opened, http.MethodGet, "/metrics", "", authorization).Code, authorization)
 	}
 	assert.Equal(t, http.StatusOK, sendRequest(opened, http.MethodGet, "/healthz", "", "").Code)
@@ -119,7 +123,7 @@ func TestBadRequestsAreNamedWithoutTheirContent(t *testing.T) {
 		{"localhost/mail", `{"limit":1,"order":"newest"}`, http.StatusConflict, "not sortable"},
 		{"localhost/mail", `{"limit":1,"cursor":"secret"}`, http.StatusConflict, "cursor is malformed"},
 		{"localhost/mail", `{"limit":1,"filter":{"field":"to","op":"eq","value":"secret"}}`, http.StatusConflict, "not declared"},
-		{"localhost/mail", strings.Repeat(" ", maxRequestBytes+1), http.StatusRequestEntityTooLarge, "exceeds"},
+		{"localhost/mail", strings.Repeat(" ", 8<<20+1), http.StatusRequestEntityTooLarge, "exceeds"},
 		{"localhost/tickets", `{"limit":1}`, http.StatusNotFound, "no source is named"},
 		{"site.example/mail", `{"limit":1}`, http.StatusForbidden, "Host header"},
 	} {

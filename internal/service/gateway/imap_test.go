@@ -1,6 +1,6 @@
 //go:build connectors
 
-package gateway
+package gateway_test
 
 import (
 	"fmt"
@@ -8,15 +8,8 @@ import (
 	"testing"
 
 	"github.com/fedsearch/fedsearch/internal/sim/link"
-	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/source/registry"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
-
-func TestIMAPConformance(t *testing.T) {
-	remote := startGateway(t, "", testserver.StartDovecot(t).LoadDocuments(t)+"sortable: true")
-	conformance.Run(t, conformance.NewSubject(t, registry.Open, remote.entry))
-}
 
 // BenchmarkIMAPPage needs -benchtime 10x, since the mailbox holds 14 pages of the rarest query.
 func BenchmarkIMAPPage(b *testing.B) {

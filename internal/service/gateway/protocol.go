@@ -3,21 +3,31 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-const maxRequestBytes = 1 << 20
+// maxRequestBytes holds the longest query that fits in a token, bound to every field of a mail source.
+const maxRequestBytes = 8 << 20
 
-// request is the body of POST /search, and with only Filter that of POST /count.
+var getRequestDecoder = sync.OnceValue(func() *zstd.Decoder {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxRequestBytes)) // The option is valid.
+	return decoder
+})
+
+// request is the body of POST /search. That of POST /count has only Filter, and that of POST /record and POST /content only ID.
 type request struct {
 	Filter          json.RawMessage `json:"filter"`
 	Order           source.Order    `json:"order"`
@@ -29,12 +39,25 @@ type request struct {
 	AnyOrder bool `json:"any_order"`
 	// MaxCursorBytes bounds the cursors of the reply. If it is zero, they fit an entry that the first release printed.
 	MaxCursorBytes int `json:"max_cursor_bytes"`
+	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
+	Range json.RawMessage `json:"range"`
+	// MarkerIDs asks for the true id and key in each marker of a stream that has keys.
+	MarkerIDs   bool `json:"marker_ids"`
+	RowLocators bool `json:"row_locators"`
+	// Residual, OmitsContent and Locators, which are in base64url, are those of source.PageRequest.
+	Residual     json.RawMessage `json:"residual"`
+	OmitsContent bool            `json:"omits_content"`
+	Locators     []string        `json:"locators"`
+	ID           string          `json:"id"`
 }
 
 // decodeRequest returns an *api.Problem that quotes nothing of the body, since that holds search terms.
 func decodeRequest(writer http.ResponseWriter, httpRequest *http.Request) (*request, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+	if err == nil && httpRequest.Header.Get("Content-Encoding") == "zstd" {
+		body, err = getRequestDecoder().DecodeAll(body, nil)
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
 		return nil, api.NewProblem(api.CodeRequestTooLarge, "the body exceeds %d bytes", maxRequestBytes)
 	}
 	decoded := &request{Order: source.OrderSource}
@@ -45,14 +68,18 @@ func decodeRequest(writer http.ResponseWriter, httpRequest *http.Request) (*requ
 	return decoded, nil
 }
 
-func (r *request) validateSearch(isSortable bool) error {
+func (r *request) validateSearch(capabilities *source.Capabilities) error {
 	switch {
 	case r.Limit < 1:
 		return api.NewProblem(api.CodeInvalidRequest, "limit is %d, expected 1 or more", r.Limit)
 	case r.Order != source.OrderSource && r.Order != source.OrderNewest && r.Order != source.OrderOldest:
 		return api.NewProblem(api.CodeInvalidRequest, `order is %.64q, expected "source", "newest" or "oldest"`, r.Order)
-	case r.Order != source.OrderSource && !isSortable:
+	case r.Order != source.OrderSource && !capabilities.Sortable:
 		return source.Errorf(api.SourceReconfigured, "the source is not sortable in the gateway's configuration")
+	case len(r.Locators) > api.MaxPageSize:
+		return api.NewProblem(api.CodeInvalidRequest, "locators has %d elements, expected at most %d", len(r.Locators), api.MaxPageSize)
+	case len(r.Locators) > 0 && !capabilities.HasLocators:
+		return source.Errorf(api.SourceReconfigured, "the source has no locators in the gateway's configuration")
 	}
 	return nil
 }
@@ -72,7 +99,7 @@ type replyRow struct {
 	id string
 	// fields is a JSON object without the id.
 	fields              []byte
-	cursor              string
+	cursor, locator     string
 	isMarker, mayRepeat bool
 }
 
@@ -101,6 +128,9 @@ func (r *reply) write(output io.Writer, asked *request) error {
 			writeArray("repeats", r.newIndexAppender(mayRepeat))
 		}
 	}
+	if asked.RowLocators {
+		writeArray("locators", r.appendLocator)
+	}
 	writeArray("rows", r.appendRow)
 	if r.isRecovering {
 		_, _ = writer.WriteString(`"recovering":true,`)
@@ -115,6 +145,10 @@ func (r *reply) write(output io.Writer, asked *request) error {
 
 func (r *reply) appendCursor(buffer []byte, index int) []byte {
 	return record.AppendString(buffer, r.rows[index].cursor)
+}
+
+func (r *reply) appendLocator(buffer []byte, index int) []byte {
+	return record.AppendString(buffer, base64.RawURLEncoding.EncodeToString([]byte(r.rows[index].locator)))
 }
 
 func (r *reply) newIndexAppender(isListed func(replyRow) bool) func([]byte, int) []byte {

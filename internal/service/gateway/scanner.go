@@ -2,36 +2,23 @@ package gateway
 
 import (
 	"context"
-	"strconv"
-	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
-	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
-	// markersPerSourcePage is the expected number of progress markers in max_page_size rows that do not match. A turn
-	// of the engine therefore scans a few source pages, whatever their size. See journal/gateway.md.
-	markersPerSourcePage = 2
-	// minMarkerInterval keeps markers well below the rows that they stand for.
-	minMarkerInterval = 16
 	// maxReplyBytes ends a reply, give or take a row. It is below the size at which the engine asks again for less.
 	maxReplyBytes = 2 << 20
+	// rowCostPerRequest is the number of ordinary rows that count as one of max_scan_requests, in a source with a RowCost.
+	rowCostPerRequest = 1000
 )
 
-// scanner reads one reply from a stream.
-//
-// The gateway's own stream consists of the matches and of the progress markers: those other rows whose id has a
-// hash that is a multiple of markerInterval. That depends on no limit and no clock, so the engine can count markers
-// like any rows to end a turn. Where a reply ends depends only on the request and on the source's replies.
+// scanner reads one reply from a stream. Where the reply ends depends only on the request and on the source's replies.
 type scanner struct {
+	*exchange
 	stream *scan.Stream
-	codec  *cursorCodec
 	limit  int
-	// markerInterval is zero if the client did not ask for markers.
-	markerInterval uint64
 
 	reply reply
 	// position follows the rows that reply accounts for.
@@ -42,10 +29,9 @@ type scanner struct {
 // readReply reads until the reply is full, the stream ends, or maxRequestCount batches are consumed.
 func (s *scanner) readReply(ctx context.Context, maxRequestCount int) (_ *reply, err error) {
 	defer scan.RecoverPanic(&err)
-	isEmpty := s.stream.Pushed.Kind == query.KindFalse || s.stream.Residual.Kind == query.KindFalse
-	s.position.AtEnd = s.position.AtEnd || isEmpty
+	s.position.AtEnd = s.position.AtEnd || s.isEmpty()
 	// A search whose progress no cursor has space for must finish here.
-	for requestCount, isStored := 0, true; (requestCount < maxRequestCount || !isStored) && !s.position.AtEnd && !s.isFull(); {
+	for requestCount, isStored := 0, true; (max(requestCount, s.convertRowCost()) < maxRequestCount || !isStored) && !s.position.AtEnd && !s.isFull(); {
 		rowCount := s.reply.scannedRowCount + s.estimateMissingRows()
 		batch, err := s.stream.Next(ctx, position.Demand{MinRows: rowCount, ConsumedRows: rowCount})
 		if err != nil {
@@ -66,6 +52,11 @@ func (s *scanner) readReply(ctx context.Context, maxRequestCount int) (_ *reply,
 	return &s.reply, nil
 }
 
+// convertRowCost returns the number of ordinary requests that take as long as the extra cost of the scanned rows.
+func (s *scanner) convertRowCost() int {
+	return int(s.reply.scannedRowCount) * max(s.definition.Capabilities.RowCost-1, 0) / rowCostPerRequest
+}
+
 func (s *scanner) isFull() bool { return len(s.reply.rows) == s.limit || s.byteCount >= maxReplyBytes }
 
 // estimateMissingRows returns how many rows to ask of the source. The first request assumes that all of them match,
@@ -77,7 +68,7 @@ func (s *scanner) estimateMissingRows() int64 {
 		// Twice the expected number usually saves a further request.
 		missingRows = 2 * missingRows * (s.reply.scannedRowCount + 1) / (sentCount + 1)
 	}
-	return min(missingRows, int64(s.stream.Window))
+	return min(missingRows, int64(max(s.definition.Window, s.definition.Capabilities.MaxLimit)))
 }
 
 // addBatch consumes batch up to its end, or up to the last row for which the reply has space.
@@ -90,8 +81,11 @@ func (s *scanner) addBatch(batch *position.Batch) {
 		var row replyRow
 		var isSent bool
 		if isSent = len(matches) > 0 && matches[0].Index == index; isSent {
-			row, matches = replyRow{id: matches[0].ID, fields: matches[0].Fields, mayRepeat: matches[0].MayRepeat}, matches[1:]
+			row, matches = replyRow{id: matches[0].ID, fields: matches[0].Fields, locator: matches[0].Locator, mayRepeat: matches[0].MayRepeat}, matches[1:]
 		} else if row, isSent = s.buildMarker(batch, index); !isSent {
+			continue
+		}
+		if s.firstKey != position.FirstKey && batch.Keys[index].Compare(s.firstKey) < 0 {
 			continue
 		}
 		if s.isFull() {
@@ -104,24 +98,4 @@ func (s *scanner) addBatch(batch *position.Batch) {
 		s.byteCount += len(row.id) + len(row.fields)
 	}
 	s.position = batch.GetPosition(batch.CountRows())
-}
-
-// buildMarker returns the marker of the row at index, which does not match, if that row has one. Its id is the hash
-// of the row's: the engine's loop guards need no more, and so not even the id of such a row leaves the site.
-func (s *scanner) buildMarker(batch *position.Batch, index int) (marker replyRow, hasMarker bool) {
-	hash := batch.Hashes[index]
-	// The guards use the low bits.
-	if s.markerInterval == 0 || hash>>32%s.markerInterval != 0 {
-		return replyRow{}, false
-	}
-	marker = replyRow{id: "~" + strconv.FormatUint(hash, 36), fields: []byte("{}"), isMarker: true}
-	if s.stream.Order == source.OrderSource {
-		return marker, true
-	}
-	rowTime, hasTime := batch.Keys[index].GetTime(s.stream.Ordering.IsDescending)
-	if hasTime {
-		marker.fields = append(rowTime.AppendFormat([]byte(`{"time":"`), time.RFC3339Nano), `"}`...)
-	}
-	// An offset can move a time, in UTC, out of the years that RFC 3339 can express.
-	return marker, hasTime || !batch.Keys[index].HasValue()
 }

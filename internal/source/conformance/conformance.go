@@ -1,4 +1,4 @@
-// Package conformance is the test suite that every connector must pass.
+// Package conformance is the test suite that every connector must pass, both directly and through a gateway.
 //
 // A connector's test loads ListDocuments into a source, then calls Run with the configuration of that source.
 package conformance
@@ -64,10 +64,15 @@ func Run(t *testing.T, subject Subject) {
 	s := newSuite(t, subject)
 	t.Run("Documents", s.testDocuments)
 	s.runTests(t)
+	t.Run("Gateway", s.testGateway)
 }
 
 // RunOnAnyRows is Run for a subject that holds other rows.
-func RunOnAnyRows(t *testing.T, subject Subject) { newSuite(t, subject).runTests(t) }
+func RunOnAnyRows(t *testing.T, subject Subject) {
+	s := newSuite(t, subject)
+	s.runTests(t)
+	t.Run("Gateway", s.testGateway)
+}
 
 func newSuite(t *testing.T, subject Subject) *suite {
 	connector := subject.OpenConnector(t)
@@ -198,7 +203,7 @@ func (s *suite) testPushdown(t *testing.T) {
 			assert.Equal(t, listTimes(selectRows(returned, residual)), listTimes(selectRows(ReadRows(t, connector, request), residual)), "query %+q without content", text)
 		}
 		if counter, ok := connector.(source.Counter); ok && index%10 == 1 {
-			checkCount(t, counter, pushed, len(returned))
+			s.checkCount(t, counter, pushed, len(returned))
 		}
 	}
 }
@@ -212,7 +217,7 @@ func listTimes(rows []Row) map[string]string {
 	return times
 }
 
-func checkCount(t *testing.T, counter source.Counter, pushed query.Filter, rowCount int) {
+func (s *suite) checkCount(t *testing.T, counter source.Counter, pushed query.Filter, rowCount int) {
 	count, err := counter.CountRows(t.Context(), pushed)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return
@@ -220,7 +225,7 @@ func checkCount(t *testing.T, counter source.Counter, pushed query.Filter, rowCo
 	require.NoError(t, err)
 	if count.Exact {
 		assert.EqualValues(t, rowCount, count.Count, "count of %s", pushed)
-	} else {
+	} else if !s.capabilities.AppliesWholeFilter { // A gateway estimates from a sample, as the engine does for a residual filter.
 		assert.GreaterOrEqual(t, count.Count, int64(rowCount), "estimated count of %s", pushed)
 	}
 }

@@ -37,8 +37,7 @@ func (unpushedConnector) ClassifyPredicate(*query.Predicate) query.Pushdown {
 // testEngine walks queries as a client does, on two nodes that share only their keys: with and without pushdown, and
 // at several page sizes.
 func (s *suite) testEngine(t *testing.T) {
-	keys, err := token.ParseKeyRing([]byte(token.GenerateKey()))
-	require.NoError(t, err)
+	keys := generateKeyRing(t)
 	connectors := []source.Connector{s.OpenConnector(t), s.OpenConnector(t)}
 	nodes := []*engine.Engine{s.newEngine(t, keys, connectors[0]), s.newEngine(t, keys, connectors[1])}
 	unpushedNodes := []*engine.Engine{s.newEngine(t, keys, unpushedConnector{connectors[0]})}
@@ -65,6 +64,16 @@ func (s *suite) testEngine(t *testing.T) {
 			assert.Equal(t, ListIDs(selectRows(unpushedRows, filter)), walkPages(t, unpushedNodes, request), "without pushdown: %s", description)
 		}
 	}
+}
+
+func generateKeyRing(t *testing.T) *token.KeyRing {
+	keys, err := token.ParseKeyRing([]byte(token.GenerateKey()))
+	require.NoError(t, err)
+	return keys
+}
+
+func (s *suite) newSingleEngine(t *testing.T) *engine.Engine {
+	return s.newEngine(t, generateKeyRing(t), s.OpenConnector(t))
 }
 
 func (s *suite) newEngine(t *testing.T, keys *token.KeyRing, connector source.Connector) *engine.Engine {

@@ -128,3 +128,26 @@ func pickPrefix(random *rand.Rand, text string) string {
 	characters := []rune(match.FoldText(text))
 	return string(characters[:1+random.IntN(min(len(characters), 8))])
 }
+
+// generateEngineQueries returns a sample of generateQueries, and every form of term that no source applies.
+func generateEngineQueries(schema query.Schema, rows []Row) []string {
+	random := rand.New(rand.NewPCG(3, 3))
+	id := quoteTerm(string(rows[len(rows)/2].ID))
+	queries := append([]string{"*", "unsearchable:true", "unsearchable:false", "id:" + id, "id:" + id + "*", "participants:@example.com"},
+		pickValues(random, generateQueries(schema, rows), engineQueryCount)...)
+	for _, field := range schema {
+		values := slices.DeleteFunc(listValues(rows, field), func(value string) bool { return len(match.SplitWords(value)) == 0 })
+		if len(values) == 0 || field.Type != query.Text && field.Type != query.Keyword {
+			continue
+		}
+		words := match.SplitWords(pickValue(random, values))
+		templates := []string{"%[1]s:*%[3]s", "%[1]s:~%[2]s*", `participants:"%[2]s"`, `"%[2]s %[3]s"`}
+		if field.Type == query.Text {
+			templates = []string{"~%[2]s", "*%[3]s", "%[2]s NEAR/3 %[3]s", "%[1]s:%[2]s?"}
+		}
+		for _, template := range templates {
+			queries = append(queries, fmt.Sprintf(template, field.Name, words[0], words[len(words)-1]))
+		}
+	}
+	return queries
+}

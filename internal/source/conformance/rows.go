@@ -147,11 +147,14 @@ func ListUnsearchableParts(t testing.TB, connector source.Connector) map[string]
 	return partsByID
 }
 
-// CheckSearches checks the ids, separated by spaces, that the engine would deliver for each query.
+// CheckSearches checks the ids, separated by spaces, that the engine would deliver for each query, with and without a gateway.
 func CheckSearches(t testing.TB, connector source.Connector, idsByQuery map[string]string) {
 	t.Helper()
+	remote := StartGateway(t, connector).OpenConnector(t)
 	for text, expected := range idsByQuery {
-		assert.Equal(t, expected, strings.Join(SearchIDs(t, connector, text), " "), text)
+		ids := SearchIDs(t, connector, text)
+		assert.Equal(t, expected, strings.Join(ids, " "), text)
+		assert.ElementsMatch(t, ids, SearchIDs(t, remote, text), "%s through a gateway", text)
 	}
 }
 

@@ -1,36 +1,41 @@
 package native
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
-	"strconv"
+	"sync"
 
-	"github.com/fedsearch/fedsearch/api"
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 // GatewayPageSize is the most rows that a gateway sends in one reply.
 const GatewayPageSize = 1000
 
-const (
-	maxProblemBytes = 4 << 10
-	markersDetail   = `a gateway's reply must have one array "markers" of row indexes, between "cursors" and "rows"`
-)
+// minCompressedRequestBytes is a few packets. A list of addresses, bound to every field that names people, takes 100 KB and more.
+const minCompressedRequestBytes = 4 << 10
 
-// forwardedCodes lists the failures that a gateway reports on behalf of its source.
-var forwardedCodes = []api.SourceCode{
-	api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited, api.SourceOverlongPage, api.SourceCursorLoop,
-	api.SourceInvalidResponse, api.SourceCursorExpired, api.SourceChanged, api.SourceReconfigured,
+var getRequestEncoder = sync.OnceValue(func() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10)) // The options are valid.
+	return encoder
+})
+
+// gatewayConnector reads a gateway: a native source that applies any filter, and sends a cursor for each row and progress markers.
+type gatewayConnector struct {
+	*connector
+	// description is zero if the entry has none.
+	description GatewayDescription
 }
 
-// OpenGateway returns the connector of a source of type gateway: a native source with exact pushdown on every
-// field, a cursor for each row, and progress markers.
+// OpenGateway returns the connector of a source of type gateway.
 func OpenGateway(settings *config.Source, environment source.Environment) (source.Connector, error) {
 	o, err := decodeOptions(settings, max(environment.FleetSize, 1), options{CursorType: "keyset", Count: true, Compression: compressionAlways})
 	switch {
@@ -46,38 +51,74 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	capabilities.CursorFormat, capabilities.ProgressMarkers = "gateway", true
 	capabilities.OpaqueRowCursors, capabilities.OrdersTiesByID = !o.Keyed, false
 	capabilities.Schema = slices.Clone(capabilities.Schema)
-	for index := range capabilities.Schema {
-		capabilities.Schema[index].Pushdown = query.PushdownExact
+	gateway := &gatewayConnector{}
+	if o.Upstream == nil {
+		for index := range capabilities.Schema {
+			capabilities.Schema[index].Pushdown = query.PushdownExact
+		}
+	} else {
+		gateway.description = *o.Upstream
+		if err := gateway.description.applyTo(&capabilities, settings); err != nil {
+			return nil, err
+		}
 	}
-	return openConnector(settings, environment, o, capabilities)
+	gateway.connector, err = openConnector(settings, environment, o, capabilities)
+	if err != nil {
+		return nil, err
+	}
+	if o.Upstream != nil { // An older gateway would ignore the members that it does not know, and has no such path.
+		gateway.searchURL = gateway.searchURL.JoinPath("v2")
+	}
+	if o.Upstream == nil || o.Upstream.HasRecords {
+		return recordGatewayConnector{gateway}, nil
+	}
+	return gateway, nil
 }
 
-// readGatewayFailure replaces the code and the detail of failure by those in a gateway's problem body. The reply of
-// a proxy in front of the gateway has no such body, and keeps the meaning of its status.
-func readGatewayFailure(response *http.Response, failure *source.Error) {
-	var body bytes.Buffer
-	var problem api.Problem
-	if httpsource.ReadBody(&body, response, maxProblemBytes) != nil || json.Unmarshal(body.Bytes(), &problem) != nil {
-		return
-	}
-	if len(problem.Sources) == 1 && slices.Contains(forwardedCodes, problem.Sources[0].Code) {
-		failure.Code, failure.Detail = problem.Sources[0].Code, "gateway: "+problem.Sources[0].Detail
-	}
+func (c *gatewayConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	sent := &searchRequest{PageRequest: request}
+	sent.Limit = cmp.Or(len(request.Locators), request.Limit)
+	var bounds query.Filter
+	bounds, sent.Filter = request.Filter.SplitRangeBounds()
+	sent.gatewayMembers = c.encodeMembers(&request, bounds)
+	return c.search(ctx, sent, yield)
 }
 
-// parseRowIndexes reads an array of row indexes into isListed, which gets an element for each row cursor.
-func (p *replyParser) parseRowIndexes(isListed *[]bool, isParsed *bool) error {
-	*isListed = append((*isListed)[:0], make([]bool, len(p.rowCursorEnds))...)
-	return p.parseArray(isParsed, markersDetail, func() error {
-		literal, err := p.stream.readOverhead()
-		if err != nil {
-			return err
-		}
-		index, err := strconv.Atoi(string(literal))
-		if err != nil || index < 0 || index >= len(*isListed) {
-			return newInvalidError(markersDetail)
-		}
-		(*isListed)[index] = true
-		return nil
-	})
+// encodeMembers returns the members by which a request to a gateway extends the native protocol.
+func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds query.Filter) []byte {
+	maxCursorBytes := min(cmp.Or(request.MaxCursorBytes, math.MaxInt), c.capabilities.MaxCursorBytes)
+	members := fmt.Appendf(nil, `,"progress_markers":true,"any_order":%t,"max_cursor_bytes":%d`, !request.KeepsSourceOrder, maxCursorBytes)
+	if bounds.Kind != query.KindTrue {
+		members = bounds.AppendJSON(append(members, `,"range":`...))
+	}
+	if request.Residual.Kind != query.KindTrue {
+		members = request.Residual.AppendJSON(append(members, `,"residual":`...))
+	} else if request.OmitsContent {
+		members = append(members, `,"omits_content":true`...)
+	}
+	if c.capabilities.AppliesWholeFilter && !request.HashesMarkerIDs {
+		members = append(members, `,"marker_ids":true`...)
+	}
+	if c.capabilities.HasLocators && !request.OmitsContent {
+		members = append(members, `,"row_locators":true`...)
+	}
+	var locators []string
+	for _, locator := range request.Locators {
+		locators = append(locators, base64.RawURLEncoding.EncodeToString([]byte(locator)))
+	}
+	return appendStringArray(members, `,"locators":[`, locators)
+}
+
+// postToEndpoint is post for the endpoint with this name.
+func (c *gatewayConnector) postToEndpoint(ctx context.Context, name string, header http.Header, body []byte) (*http.Response, error) {
+	return c.post(ctx, c.countURL.JoinPath("..", name), header, body)
+}
+
+func compressGatewayRequest(header http.Header, body []byte) (http.Header, []byte) {
+	if len(body) < minCompressedRequestBytes {
+		return header, body
+	}
+	header = header.Clone()
+	header.Set("Content-Encoding", "zstd")
+	return header, getRequestEncoder().EncodeAll(body, nil)
 }

@@ -1,4 +1,4 @@
-package native
+package native_test
 
 import (
 	"io"
@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/source/native"
 )
 
 func TestGatewayReplyIsValidated(t *testing.T) {
@@ -25,17 +27,17 @@ func TestGatewayReplyIsValidated(t *testing.T) {
 		{http.StatusBadGateway, `{"sources":[{"code":"forbidden"}]}`, api.SourceUnreachable, "HTTP status 502"},
 		{http.StatusBadGateway, `<html>`, api.SourceUnreachable, "HTTP status 502"},
 	} {
-		settings := serveSource(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		settings := native.ServeSource(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(test.status)
 			_, _ = io.WriteString(writer, test.body)
 		}), "max_cursor_bytes: 8")
-		connector := conformance.Subject{Settings: settings, Open: OpenGateway}.OpenConnector(t)
-		conformance.RequireFailure(t, connector, firstRequest, test.code, test.detail)
+		connector := conformance.Subject{Settings: settings, Open: native.OpenGateway}.OpenConnector(t)
+		conformance.RequireFailure(t, connector, source.PageRequest{}, test.code, test.detail)
 	}
 }
 
 func TestGatewaySettingsAreValidated(t *testing.T) {
-	conformance.CheckRejections(t, OpenGateway, map[string]string{
+	conformance.CheckRejections(t, native.OpenGateway, map[string]string{
 		"url: 'https://gateway.invalid/mail'":                                      "--print-sources",
 		"url: 'https://gateway.invalid/mail', max_cursor_bytes: 8, ordered_by: id": "the gateway's own configuration",
 	})

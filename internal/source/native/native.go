@@ -54,10 +54,20 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if o.Keyed {
 		return nil, settings.Errorf("keyed", "it applies only to type gateway; declare the order of a native source with ordered_by")
 	}
-	return openConnector(settings, environment, o, o.buildCapabilities(settings))
+	if o.Upstream != nil {
+		return nil, settings.Errorf("upstream", "it applies only to type gateway")
+	}
+	opened, err := openConnector(settings, environment, o, o.buildCapabilities(settings))
+	if err != nil {
+		return nil, err
+	}
+	if o.Projection {
+		return projectingConnector{opened}, nil
+	}
+	return opened, nil
 }
 
-func openConnector(settings *config.Source, environment source.Environment, o *options, capabilities source.Capabilities) (source.Connector, error) {
+func openConnector(settings *config.Source, environment source.Environment, o *options, capabilities source.Capabilities) (*connector, error) {
 	baseURL, err := o.ParseURL(o.URL)
 	if err != nil {
 		return nil, settings.Errorf("url", "%v", err)
@@ -94,9 +104,6 @@ func openConnector(settings *config.Source, environment source.Environment, o *o
 		}),
 	}
 	c.meanRowBytes.Store(initialRowBytes)
-	if o.Projection {
-		return projectingConnector{c}, nil
-	}
 	return c, nil
 }
 
@@ -118,6 +125,8 @@ type searchRequest struct {
 	source.PageRequest
 	// fields and ids are sent unless nil.
 	fields, ids []string
+	// gatewayMembers holds further members, each after a comma.
+	gatewayMembers []byte
 }
 
 func (r *searchRequest) encode(limits replyLimits) []byte {
@@ -134,11 +143,7 @@ func (r *searchRequest) encode(limits replyLimits) []byte {
 	if limits.hasRowCursors {
 		body = append(body, `,"row_cursors":true`...)
 	}
-	if limits.hasMarkers {
-		body = append(body, `,"progress_markers":true`...)
-		body = strconv.AppendBool(append(body, `,"any_order":`...), !r.KeepsSourceOrder)
-		body = strconv.AppendInt(append(body, `,"max_cursor_bytes":`...), int64(limits.maxCursorBytes), 10)
-	}
+	body = append(body, r.gatewayMembers...)
 	body = appendStringArray(body, `,"fields":[`, r.fields)
 	body = appendStringArray(body, `,"ids":[`, r.ids)
 	return append(body, '}')
@@ -173,8 +178,10 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 		oversizedRowBytes: min(oversizedRowFactor*c.capabilities.MaxRowBytes, maxOversizedRowBytes),
 		memory:            request.Memory,
 		maxCursorBytes:    c.capabilities.MaxCursorBytes,
-		hasRowCursors:     c.capabilities.CursorType == source.CursorKeyset && request.ids == nil,
-		hasMarkers:        c.capabilities.ProgressMarkers,
+		hasRowCursors:     c.capabilities.CursorType == source.CursorKeyset && request.ids == nil && len(request.Locators) == 0,
+		hasMarkers:        c.capabilities.ProgressMarkers && len(request.Locators) == 0,
+		hasLocators:       c.capabilities.HasLocators,
+		isFromGateway:     c.capabilities.ProgressMarkers,
 	}
 	response, err := c.post(ctx, c.searchURL, c.selectHeader(limits.maxRowCount), request.encode(limits))
 	if err != nil {
@@ -202,6 +209,9 @@ func (c *connector) selectHeader(maxRowCount int) http.Header {
 
 // post returns a response with status 200, or a *source.Error.
 func (c *connector) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
+	if c.capabilities.AppliesWholeFilter {
+		header, body = compressGatewayRequest(header, body)
+	}
 	if c.authorizer != nil {
 		header = header.Clone()
 		if err := c.authorizer.Authorize(ctx, header); err != nil {
@@ -213,12 +223,12 @@ func (c *connector) post(ctx context.Context, address *url.URL, header http.Head
 		return nil, httpsource.ClassifyTransportError(err)
 	}
 	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
-		if c.capabilities.ProgressMarkers {
-			readGatewayFailure(response, failure)
-		}
-		_ = response.Body.Close()
+		defer response.Body.Close()
 		if response.StatusCode == http.StatusUnauthorized {
 			httpsource.DiscardRejectedToken(c.authorizer, header)
+		}
+		if c.capabilities.ProgressMarkers {
+			return nil, readGatewayFailure(response, failure)
 		}
 		return nil, failure
 	}

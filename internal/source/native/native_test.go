@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +20,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/simsource"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/conformance"
 )
 
 const (
@@ -69,25 +66,6 @@ func bindFilter(t *testing.T, opened source.Connector, text string) query.Filter
 	parsed, err := query.Parse(text)
 	require.NoError(t, err)
 	return parsed.Bind(opened.Capabilities().Schema)
-}
-
-func TestConformance(t *testing.T) {
-	var lines []byte
-	for _, document := range conformance.ListDocuments() {
-		lines = append(lines, document.FormatJSON()+"\n"...)
-	}
-	path := filepath.Join(t.TempDir(), "rows.jsonl")
-	require.NoError(t, os.WriteFile(path, lines, 0o600))
-	simulator := newSimulator(t, federation.Settings{
-		"records_file": path, "sortable": true, "encodings": []string{"zstd"},
-		"fields": map[string]string{"title": "text", "body": "text", "custodian": "keyword", "tags": "keyword", "amount": "number", "time": "time"},
-	})
-	fields := strings.ReplaceAll(conformance.FieldsYAML, "}", ", pushdown: exact}")
-	for _, keys := range []string{"cursor_type: opaque", "cursor_type: keyset\nhttp2: true\ncount: true"} {
-		t.Run(keys, func(t *testing.T) {
-			conformance.Run(t, conformance.Subject{Settings: serveSource(t, simulator, keys+"\nsortable: true\n"+fields), Open: Open})
-		})
-	}
 }
 
 func TestRequestFollowsTheProtocol(t *testing.T) {

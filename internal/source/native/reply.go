@@ -35,7 +35,8 @@ const (
 // replyLimits describes the replies that are legal for one request.
 type replyLimits struct {
 	maxRowCount, maxRowBytes, maxCursorBytes int
-	hasRowCursors, hasMarkers                bool
+	hasRowCursors, hasMarkers, hasLocators   bool
+	isFromGateway                            bool
 	// A row above maxRowBytes is yielded up to oversizedRowBytes, because the caller refuses it only if it matches.
 	oversizedRowBytes int
 	// memory, if set, is charged for the buffers that exceed the small window.
@@ -71,6 +72,8 @@ type replyState struct {
 	stream                                            jsonStream
 	yield                                             func(*source.Row) error
 	hasRows, hasNextCursor, hasCursors, hasMarkerList bool
+	// locators has an element for each row once "locators" has been read.
+	locators [][]byte
 }
 
 var parserPool = sync.Pool{New: func() any { return new(replyParser) }}
@@ -152,6 +155,10 @@ func (p *replyParser) parseMember() error {
 		return p.parseRowIndexes(&p.isMarker, &p.hasMarkerList)
 	case string(name) == "repeats" && p.hasMarkers:
 		return p.parseRowIndexes(&p.mayRepeat, new(bool))
+	case string(name) == "locators" && p.hasLocators:
+		return p.parseArray(new(bool), locatorsDetail, p.parseLocator)
+	case string(name) == "problem" && p.isFromGateway:
+		return p.parseLateProblem()
 	case string(name) == "next_cursor":
 		return p.parseNextCursor()
 	}
@@ -195,6 +202,10 @@ func (p *replyParser) parseRow() error {
 			return newInvalidError(markersDetail)
 		}
 		p.row.Excluded, p.row.MayRepeat = p.isMarker[p.rowCount], p.rowCount < len(p.mayRepeat) && p.mayRepeat[p.rowCount]
+	}
+	p.row.Locator = nil
+	if p.rowCount < len(p.locators) {
+		p.row.Locator = p.locators[p.rowCount]
 	}
 	p.rowCount++
 	p.rowBytes += len(text)

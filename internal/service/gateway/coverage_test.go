@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// These tests fail when the connector interface grows. Carry the addition through the gateway and compare it in package
+// conformance, or list it as local: it then concerns only one of the two hops.
+
+type coverage struct{ carried, local string }
+
+func (c coverage) check(t *testing.T, description string, names []string) {
+	t.Helper()
+	assert.ElementsMatch(t, strings.Fields(c.carried+" "+c.local), names, "the gateway must account for every member of %s", description)
+}
+
+func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
+	for structType, expected := range map[reflect.Type]coverage{
+		reflect.TypeFor[source.Capabilities](): {
+			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies HasLocators Notices",
+			local: "MaxPageSize MaxLimit FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
+				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors",
+		},
+		reflect.TypeFor[source.PageRequest](): {
+			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder HashesMarkerIDs MaxCursorBytes IsRecovering", local: "Memory",
+		},
+		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
+		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount"},
+		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure"},
+		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},
+		reflect.TypeFor[query.Field]():    {carried: "Name Type Pushdown Traits"},
+		reflect.TypeFor[query.Pattern]():  {carried: "Kind Text Operands Distance"},
+		reflect.TypeFor[query.Predicate](): {
+			carried: "Field Type Operator Value Time IsLenient IgnoresAccents IsRangeBound Pattern Superset",
+		},
+	} {
+		var names []string
+		for field := range structType.Fields() {
+			names = append(names, field.Name)
+		}
+		expected.check(t, structType.String(), names)
+	}
+}
+
+func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
+	paths, err := filepath.Glob("../../source/*.go")
+	require.NoError(t, err)
+	var names []string
+	for _, path := range paths {
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, 0)
+		require.NoError(t, err)
+		for node := range ast.Preorder(file) {
+			if spec, isType := node.(*ast.TypeSpec); isType && reflect.TypeOf(spec.Type) == reflect.TypeFor[*ast.InterfaceType]() {
+				names = append(names, spec.Name.Name)
+			}
+		}
+	}
+	coverage{
+		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber",
+		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor",
+	}.check(t, "package source", names)
+}

@@ -1,0 +1,73 @@
+package gateway_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+)
+
+// fetchAfterHeartbeat reads one reply of a gateway whose source serves one request, and passes the others to handler once the
+// gateway has sent a kilobyte of whitespace.
+func fetchAfterHeartbeat(t *testing.T, simulator, handler http.Handler) ([]conformance.Row, error) {
+	var requestCount atomic.Int64
+	heartbeat, signalHeartbeat := context.WithCancel(t.Context())
+	defer signalHeartbeat()
+	remote := startGateway(t, "source_timeout: 1m", serveLocalSource(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestNumber := requestCount.Add(1)
+		if requestNumber == 1 {
+			simulator.ServeHTTP(writer, request)
+			return
+		}
+		<-heartbeat.Done()
+		handler.ServeHTTP(writer, request)
+	}), "hedging: off\n"+mailFields))
+
+	target, err := url.Parse(remote.url)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		defer signalHeartbeat()
+		start, err := io.ReadAll(io.LimitReader(response.Body, 1000))
+		assert.Equal(t, strings.Repeat(" ", 1000), string(start))
+		return err
+	}
+	observer := httptest.NewServer(proxy)
+	t.Cleanup(observer.Close)
+	rows, _, err := conformance.FetchRows(t.Context(), openConnector(t, strings.Replace(remote.entry, remote.url, observer.URL, 1)), source.PageRequest{})
+	return rows, err
+}
+
+func TestSlowReplyFollowsAHeartbeat(t *testing.T) {
+	t.Parallel()
+	simulator := newSimulator(t, federation.Settings{"row_count": 300})
+	rows, err := fetchAfterHeartbeat(t, simulator, simulator)
+	require.NoError(t, err)
+	assert.Len(t, rows, 300)
+}
+
+func TestFailureAfterAHeartbeatKeepsItsCode(t *testing.T) {
+	t.Parallel()
+	_, err := fetchAfterHeartbeat(t, newSimulator(t, federation.Settings{}), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Retry-After", "3600")
+		writer.WriteHeader(http.StatusTooManyRequests)
+	}))
+	var failure *source.Error
+	require.ErrorAs(t, err, &failure)
+	assert.Equal(t, api.SourceRateLimited, failure.Code)
+	assert.Greater(t, failure.RetryAfter, time.Second)
+}

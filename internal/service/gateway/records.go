@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"encoding/base64"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/native"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+const (
+	// contentReadTimeout bounds one read of an original. The whole transfer has no limit, since a file has any size.
+	contentReadTimeout = 30 * time.Second
+	// contentLeaseBytes is the most of an original that a connector holds at a time.
+	contentLeaseBytes  = 2 << 20
+	contentBufferBytes = 64 << 10
+)
+
+// addRow appends a copy of row, a match, to result.
+func (x *exchange) addRow(result *reply, row *source.Row) error {
+	if maxRowBytes := x.upstream.capabilities.MaxRowBytes; len(row.JSON) > maxRowBytes {
+		return source.Errorf(api.SourceOverlongPage, "a row of %d bytes exceeds max_row_bytes %d", len(row.JSON), maxRowBytes)
+	}
+	if err := x.Reserve(len(row.JSON)); err != nil {
+		return err
+	}
+	x.definition.GetMatcher().MarkUnreadable(&row.Record)
+	result.rows = append(result.rows, replyRow{id: string(row.ID), fields: row.AppendFields(nil), locator: string(row.Locator)})
+	return nil
+}
+
+// fetchLocatedRows returns the matches that have the locators of the request.
+func (x *exchange) fetchLocatedRows(ctx context.Context) (*reply, error) {
+	definition := &x.definition
+	request := source.PageRequest{
+		Filter: definition.Pushed, Residual: definition.Residual, Order: definition.Order, KeepsSourceOrder: definition.KeepsSourceOrder,
+		Limit: definition.Capabilities.MaxPageSize, Memory: x,
+	}
+	for _, text := range x.request.Locators {
+		locator, err := base64.RawURLEncoding.DecodeString(text)
+		if err != nil {
+			return nil, api.NewProblem(api.CodeInvalidRequest, "an element of locators is not base64url")
+		}
+		request.Locators = append(request.Locators, string(locator))
+	}
+	if x.isEmpty() {
+		return &reply{}, nil
+	}
+	return policy.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
+		defer scan.RecoverPanic(&err)
+		result := &reply{}
+		_, err = definition.Connector.FetchPage(ctx, request, func(row *source.Row) error {
+			result.scannedRowCount++
+			switch {
+			case result.scannedRowCount > int64(len(request.Locators)):
+				return source.Errorf(api.SourceOverlongPage, "a reply has more rows than its %d locators", len(request.Locators))
+			case !isMatch(definition.GetMatcher(), row):
+				return nil
+			}
+			return x.addRow(result, row)
+		})
+		return result, err
+	})
+}
+
+func fetchRecord(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	reader, canRead := source.GetRecordReader(x.upstream.connector)
+	if !canRead {
+		return nil, errors.ErrUnsupported
+	}
+	x.heartbeat.start(x.writer)
+	result, err := policy.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
+		defer scan.RecoverPanic(&err)
+		result := &reply{}
+		err = reader.FetchRecord(x.heartbeat.monitorProgress(ctx), x.request.ID, func(row *source.Row) error { return x.addRow(result, row) })
+		if err == nil && len(result.rows) == 0 {
+			err = source.ErrRecordNotFound
+		}
+		return result, err
+	})
+	return func(writer http.ResponseWriter) error { return result.write(writer, &request{}) }, err
+}
+
+// openContent reads the first bytes of the original, so that a failure before them is an ordinary problem response.
+func openContent(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	reader, canRead := source.GetRecordReader(x.upstream.connector)
+	if !canRead {
+		return nil, errors.ErrUnsupported
+	}
+	if err := x.Reserve(contentLeaseBytes); err != nil {
+		return nil, err
+	}
+	content, err := policy.OpenContent(ctx, x.upstream.policy, policy.Call{Caller: x.call.Caller, Class: policy.ClassScan}, reader, x.request.ID)
+	if err != nil {
+		return nil, err
+	}
+	body := bufio.NewReaderSize(timedReader{content.Body, x.cancel}, contentBufferBytes)
+	if _, err := body.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, content.Body.Close())
+	}
+	return func(writer http.ResponseWriter) error {
+		defer content.Body.Close()
+		// The length is no Content-Length, which would cut a longer body to it, so that the client could not notice.
+		header := writer.Header()
+		header.Set("Content-Type", "application/octet-stream")
+		header.Set(native.GatewayByteCountHeader, strconv.FormatInt(content.ByteCount, 10))
+		header.Set(native.GatewayFileNameHeader, url.PathEscape(content.FileName))
+		header.Set(native.GatewayMediaTypeHeader, url.PathEscape(content.MediaType))
+		_, err := body.WriteTo(timedWriter{writer})
+		return err
+	}, nil
+}
+
+// timedReader calls cancel if one read takes contentReadTimeout.
+type timedReader struct {
+	reader io.Reader
+	cancel context.CancelFunc
+}
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	timer := time.AfterFunc(contentReadTimeout, r.cancel)
+	defer timer.Stop()
+	return r.reader.Read(buffer)
+}
+
+// timedWriter moves the write deadline, so that it allows for one write and the read after it.
+type timedWriter struct{ writer http.ResponseWriter }
+
+func (w timedWriter) Write(data []byte) (int, error) {
+	// It fails only for a writer that is not a connection.
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(time.Now().Add(writeTimeout + contentReadTimeout))
+	return w.writer.Write(data)
+}

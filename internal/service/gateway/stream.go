@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/native"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+// defineStream sets the stream that the request reads, and its start. The source gets the requests that an engine would send it.
+func (x *exchange) defineStream() error {
+	target, asked := x.upstream, x.request
+	filter, filterErr := query.DecodeGatewayFilter(asked.Filter, target.capabilities.Schema)
+	bounds, boundsErr := query.DecodeFilter(asked.Range, target.capabilities.Schema)
+	clientResidual, residualErr := query.DecodeGatewayFilter(asked.Residual, target.capabilities.Schema)
+	err := errors.Join(filterErr, boundsErr, residualErr)
+	if err != nil {
+		return source.Errorf(api.SourceReconfigured, "%v; the engine's entry must have the fields that --print-sources prints", err)
+	}
+	x.codec, x.start, err = target.openCursor(filter, asked)
+	if err != nil {
+		return err
+	}
+	x.definition = x.codec.definition
+	x.applyRange(bounds)
+	x.connector = &requestConnector{
+		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,
+		getMatcher: x.definition.GetMatcher, positionFields: x.definition.Ordering.ListPositionFields(),
+	}
+	x.definition.Connector = x.connector
+	if asked.ProgressMarkers {
+		x.markers = newMarkerSelector(x.codec.markerWindow)
+	}
+	if asked.MarkerIDs && (asked.Order != source.OrderSource || x.definition.Class == position.Seekable) {
+		x.connector.namedMarkers = x.markers
+	}
+	return nil
+}
+
+// applyRange pushes as much of bounds as the source applies. The rest must not become a residual filter: the client takes a marker
+// beyond its range for proof that it has received every match before that marker. Rows before the range are safe to omit.
+func (x *exchange) applyRange(bounds query.Filter) {
+	bounds = bounds.MapPredicates(func(leaf query.Filter) query.Filter {
+		bound := *leaf.Predicate
+		bound.IsRangeBound = true // The source may be another gateway.
+		return query.NewFilter(bound)
+	})
+	pushed, _ := plan.SplitFilter(bounds, x.definition.Capabilities.Schema, x.definition.Connector)
+	x.definition.Pushed = query.And(x.definition.Pushed, pushed)
+	if pushed.Kind != query.KindTrue || bounds.Kind != query.KindPredicate || x.request.Order == source.OrderSource {
+		return
+	}
+	key := position.NewTimeKey(bounds.Predicate.Time, x.definition.Ordering.IsDescending)
+	start, hasLiteral := scan.BuildBound(x.definition.Ordering, query.Time, key, false)
+	if hasLiteral && bounds.Predicate.Field == start.Field && bounds.Predicate.Operator == start.Operator {
+		x.firstKey = key
+	}
+}
+
+// search returns the reply to the request, after at most maxRequestCount requests to the source.
+func (x *exchange) search(ctx context.Context, maxRequestCount int) (*reply, error) {
+	if len(x.request.Locators) > 0 {
+		return x.fetchLocatedRows(ctx)
+	}
+	s := &scanner{exchange: x, position: x.start, limit: min(x.request.Limit, native.GatewayPageSize)}
+	s.stream = scan.NewStream(x.definition, x, x.start, position.FirstKey)
+	return s.readReply(ctx, maxRequestCount)
+}
+
+// isEmpty reports whether the filter rejects every row, so that the source need not be asked.
+func (x *exchange) isEmpty() bool {
+	return x.definition.Pushed.Kind == query.KindFalse || x.definition.Residual.Kind == query.KindFalse
+}
+
+// count returns the number of matches, or nil if there is no cheap way to know. Where the source counts only a
+// superset, the matches among its first rows give the number itself or their share.
+func (x *exchange) count(ctx context.Context) (*api.HitCount, error) {
+	if x.definition.Residual.Kind == query.KindTrue && !x.isEmpty() {
+		return x.countPushed(ctx)
+	}
+	x.request.Limit = native.GatewayPageSize
+	x.request.Locators = nil
+	x.connector.omitsContent = true
+	sample, err := x.search(ctx, config.MinScanRequests)
+	if err != nil {
+		return nil, err
+	}
+	if sample.nextCursor == "" {
+		return &api.HitCount{Count: int64(len(sample.rows)), Exact: true}, nil
+	}
+	if sample.matchCount == 0 { // An estimate of zero would pass for a search without results.
+		return nil, nil
+	}
+	superset, err := x.countPushed(ctx)
+	if superset == nil {
+		return nil, err
+	}
+	return &api.HitCount{Count: int64(math.Round(float64(superset.Count) * float64(sample.matchCount) / float64(sample.scannedRowCount)))}, nil
+}
+
+func (x *exchange) countPushed(ctx context.Context) (*api.HitCount, error) {
+	counter, canCount := source.As[source.Counter](x.upstream.connector)
+	if !canCount {
+		return nil, nil
+	}
+	count, err := policy.Execute(ctx, x.upstream.policy, policy.Call{Caller: x.call.Caller, Class: policy.ClassBackground},
+		func(ctx context.Context) (api.HitCount, error) { return counter.CountRows(ctx, x.definition.Pushed) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &count, nil
+}

@@ -1,0 +1,142 @@
+package conformance
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// comparison holds two engines over the source of a suite: one that reads it directly, and one that does through a gateway.
+type comparison struct {
+	*suite
+	direct, remote *engine.Engine
+}
+
+// compare expects the same lines of observe from both engines, and a refusal with the same code or none.
+func (c comparison) compare(t *testing.T, description string, observe func(*engine.Engine) ([]string, error)) {
+	t.Helper()
+	listLines := func(node *engine.Engine) []string {
+		lines, err := observe(node)
+		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+			t.Logf("%s: %v", description, problem)
+			return append(lines, string(problem.Code))
+		}
+		require.NoError(t, err, description)
+		return lines
+	}
+	assert.Equal(t, listLines(c.direct), listLines(c.remote), description)
+}
+
+func (c comparison) compareDescriptions(t *testing.T) {
+	c.compare(t, "sources", func(node *engine.Engine) ([]string, error) {
+		info := node.ListSources(engine.Caller{}).Sources[0]
+		info.Type = ""
+		return []string{fmt.Sprintf("%+v", info)}, nil
+	})
+}
+
+func formatRow(row *api.Row) string {
+	return fmt.Sprintf("%q %s late=%t may_repeat=%t", row.ID, row.Fields, row.Late, row.MayRepeat)
+}
+
+// followTokens returns the rows of the pages from request on, and the last page. It reverses each page if isBackward.
+func followTokens(t *testing.T, node *engine.Engine, request api.SearchRequest, isBackward bool) (rows []string, last api.PageInfo, err error) {
+	for range maxRequestCount {
+		page, err := node.Search(t.Context(), engine.Caller{}, &request)
+		if err != nil {
+			return nil, last, err
+		}
+		for index := range page.Rows {
+			rows = append(rows, formatRow(&page.Rows[index]))
+		}
+		last = page.PageInfo
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+		if isBackward && page.StopReason != api.StopRecovering {
+			slices.Reverse(rows[len(rows)-len(page.Rows):])
+			request.PageToken = page.PreviousPageToken
+		}
+		page.Release()
+		if request.PageToken == "" {
+			return rows, last, nil
+		}
+	}
+	return nil, last, errors.New("the walk does not end")
+}
+
+func (c comparison) compareSearches(t *testing.T) {
+	queries, orders := generateEngineQueries(c.capabilities.Schema, c.rows), c.listOrders()
+	for index, text := range queries {
+		if c.IsSlow && index%4 != 0 {
+			continue
+		}
+		request := api.SearchRequest{Query: text, Order: engineOrders[orders[index%len(orders)]], PageSize: new(len(c.rows)/3 + 1)}
+		c.compare(t, fmt.Sprintf("query %+q, order %s", text, request.Order), func(node *engine.Engine) ([]string, error) {
+			rows, last, err := followTokens(t, node, request, false)
+			return append(rows, fmt.Sprint(last.Complete, last.SkippedSources, last.Notices)), err
+		})
+		if index%5 != 0 {
+			continue
+		}
+		c.compare(t, fmt.Sprintf("count of %+q", text), func(node *engine.Engine) (lines []string, err error) {
+			err = node.Count(t.Context(), engine.Caller{}, &request, func(report *engine.CountReport) error {
+				lines = []string{fmt.Sprint(report.Counts.Count, report.Counts.CountsByMonth)}
+				return nil
+			})
+			return lines, err
+		})
+	}
+}
+
+// compareNavigation walks from the first row and from a start time to the end, and from there back.
+func (c comparison) compareNavigation(t *testing.T) {
+	bounds := c.listTimeBounds()
+	queries := generateEngineQueries(c.capabilities.Schema, c.rows)
+	for index, order := range []api.Order{api.OrderOldest, api.OrderNewest, api.OrderNewest, api.OrderOldest} {
+		request := api.SearchRequest{Query: "*", Order: order, PageSize: new(len(c.rows)/7 + 1)}
+		if index%2 == 1 {
+			request.Query = "NOT (" + queries[len(queries)-1] + ")"
+		}
+		if index >= 2 {
+			request.StartTime = bounds[len(bounds)/2].Format(time.RFC3339Nano)
+		}
+		c.compare(t, fmt.Sprintf("query %+q, order %s, start_time %q", request.Query, order, request.StartTime), func(node *engine.Engine) ([]string, error) {
+			forward, last, err := followTokens(t, node, request, false)
+			if err != nil {
+				return nil, err
+			}
+			backward, first, err := followTokens(t, node, api.SearchRequest{PageToken: last.PageToken}, true)
+			return slices.Concat(forward, backward, []string{string(first.NoPreviousReason)}), err
+		})
+	}
+}
+
+func (c comparison) compareRecords(t *testing.T) {
+	for _, id := range []string{string(c.rows[0].ID), string(c.rows[len(c.rows)-1].ID), "987654321"} {
+		reference := api.RecordReference{Source: c.Settings.Name, ID: id}
+		c.compare(t, "record "+id, func(node *engine.Engine) (lines []string, err error) {
+			err = node.FetchRecord(t.Context(), engine.Caller{}, reference, func(row *api.Row) error {
+				lines = append(lines, formatRow(row))
+				return nil
+			})
+			return lines, err
+		})
+		c.compare(t, "original "+id, func(node *engine.Engine) (lines []string, err error) {
+			err = node.StreamContent(t.Context(), engine.Caller{}, reference, func(content *source.Content) error {
+				body, err := io.ReadAll(content.Body)
+				lines = append(lines, content.FileName, content.MediaType, fmt.Sprint(content.ByteCount), string(body))
+				return err
+			})
+			return lines, err
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package native
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// The headers of the reply to POST /content, which hold the fields of a source.Content. The texts are percent-encoded.
+const (
+	GatewayByteCountHeader = "Fedsearch-Byte-Count"
+	GatewayFileNameHeader  = "Fedsearch-File-Name"
+	GatewayMediaTypeHeader = "Fedsearch-Media-Type"
+)
+
+// recordGatewayConnector is the connector of a gateway whose source can fetch a row by its id, or may be able to.
+type recordGatewayConnector struct{ *gatewayConnector }
+
+func encodeRecordRequest(id string) []byte {
+	return append(record.AppendString([]byte(`{"id":`), id), '}')
+}
+
+func (c recordGatewayConnector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
+	response, err := c.postToEndpoint(ctx, "record", c.selectHeader(1), encodeRecordRequest(id))
+	if errors.Is(err, errUnknownEndpoint) { // The caller then searches for the id, which any gateway can serve.
+		return errors.ErrUnsupported
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	limits := replyLimits{maxRowCount: 1, maxRowBytes: c.capabilities.MaxRowBytes, isFromGateway: true}
+	reply, err := parseSearchReply(ctx, response, limits, yield)
+	if err == nil && reply.rowCount != 1 {
+		return newInvalidError("a gateway's reply to a request for a record must have one row")
+	}
+	return err
+}
+
+func (c recordGatewayConnector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
+	response, err := c.postToEndpoint(ctx, "content", identityHeader, encodeRecordRequest(id)) //nolint:bodyclose // The caller closes it.
+	if errors.Is(err, errUnknownEndpoint) {                                                    // The row must not pass for an original that may exist.
+		return nil, source.Errorf(api.SourceReconfigured, "its gateway is too old to serve originals; upgrade the gateway")
+	}
+	if err != nil {
+		return nil, err
+	}
+	byteCount, err := strconv.ParseInt(response.Header.Get(GatewayByteCountHeader), 10, 64)
+	if err != nil {
+		_ = response.Body.Close()
+		return nil, newInvalidError("a gateway's reply to a request for an original must have the header " + GatewayByteCountHeader)
+	}
+	content := &source.Content{Body: response.Body, ByteCount: byteCount}
+	content.FileName, _ = url.PathUnescape(response.Header.Get(GatewayFileNameHeader)) // Either may be empty.
+	content.MediaType, _ = url.PathUnescape(response.Header.Get(GatewayMediaTypeHeader))
+	return content, nil
+}

@@ -15,12 +15,15 @@ that probe every 15 s send 13 requests a second, which is more than the whole qu
 | Every node polls the owner, and whoever is polled probes | 40 | Chosen |
 
 A poll is routed like any request, so failover needs no new code, and "the node that watches the source" is simply a node
-that was polled in the last 30 s. The cost lies inside the fleet: 200 nodes and 60 sources exchange 2,400 small messages a
+that was polled in the last 15 s. The cost lies inside the fleet: 200 nodes and 60 sources exchange 2,400 small messages a
 second (computed), 40 for each source.
 
 `TestProbeCountDoesNotGrowWithNodeCount` counts the probes of 10 minutes on a fake clock: 40 for one node, 40 for 200
 pollers, 40 for 20 nodes with `fleet_size` and no peers, and 3 under a quota of 0.1 requests a second. With one search
 request every 10 s there is no probe at all.
+
+With real processes and one mock source, 1 peer and 40 peers each sent 4 probes in a minute. After the source went down, the one
+node reported it in 13 s, and all 40 in 17 s (one run each, shared machine).
 
 ## Evidence from searches
 
@@ -31,7 +34,7 @@ from a wrapper around the connector, which needs nothing from the scheduler.
 ## A wrong password that read `timeout`
 
 On loopback, 4153d1c answered `unreachable` for a wrong PostgreSQL password in all 9 searches that were tried. The pool took
-the rejection for a server at its connection limit and dialled again, and the policy retried the read three times. Across a
-WAN those logins add up to more than `source_timeout`. The same retries made 37 logins in an hour of probes, where 15 were intended.
+the rejection for a server at its connection limit and dialled again, and the policy retried the read three times. Behind a
+round trip of 300 ms those logins took longer than `source_timeout`, and 4153d1c answered `timeout` after 5 s. The same retries made 37 logins in an hour of probes, where 15 were intended.
 `source.Error.IsAuthenticationFailure` now ends both kinds of retry. A page keeps its released code, and only the health endpoint
 has the new code `authentication_failed`.

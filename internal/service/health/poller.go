@@ -13,8 +13,10 @@ const (
 	pollInterval = 5 * time.Second
 	// unknownPollInterval applies while the watching node has no observation, as during its first probe.
 	unknownPollInterval = time.Second
-	// reportLifetime is how long a node relies on one poll, and how long a node that was polled is the watching one.
+	// reportLifetime is how long a node relies on one poll.
 	reportLifetime = 30 * time.Second
+	// watchDuration is how long a node that was polled is the watching one.
+	watchDuration = 3 * pollInterval
 )
 
 // FetchFunc returns the result of Watcher.Check on the watching node.

@@ -166,7 +166,7 @@ func (w *Watcher) logChange(previous, current api.SourceHealth) {
 func (w *Watcher) getWatchedStatus() api.HealthStatus {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.isProbing && time.Since(w.lastCheckTime) > reportLifetime {
+	if !w.isProbing && time.Since(w.lastCheckTime) > watchDuration {
 		return api.HealthUnknown
 	}
 	return w.observation.getHealth(w.options.Name).Status

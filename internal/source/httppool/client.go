@@ -55,6 +55,9 @@ type Options struct {
 	MaxConnections  int
 	// DialTimeout includes the TLS handshake.
 	DialTimeout time.Duration
+
+	// requiresHTTP1 is shared by the pools of a client. It is true once the server has answered HTTP_1_1_REQUIRED.
+	requiresHTTP1 *atomic.Bool
 }
 
 // Request is read by the client until its response is closed.
@@ -97,6 +100,7 @@ type Client struct {
 
 // New returns a client without opening a connection.
 func New(options Options) *Client {
+	options.requiresHTTP1 = new(atomic.Bool)
 	c := &Client{http2: newHTTP2Pool(options)}
 	c.http1 = newHTTP1Pool(options, func() { c.isHTTP2.Store(true) })
 	c.isHTTP2.Store(options.UnencryptedHTTP2 && options.URL.Scheme == "http")
@@ -117,7 +121,10 @@ func (c *Client) Send(ctx context.Context, request *Request) (*http.Response, er
 		}
 	}
 	response, err := c.http2.send(ctx, request)
-	if errors.Is(err, errNegotiatedHTTP1) {
+	if errors.Is(err, errHTTP1Required) {
+		c.http1.options.requiresHTTP1.Store(true)
+	}
+	if errors.Is(err, errNegotiatedHTTP1) || errors.Is(err, errHTTP1Required) {
 		c.isHTTP2.Store(false)
 		return c.http1.send(ctx, request)
 	}
@@ -148,7 +155,9 @@ func (c *Client) startMaintenance() {
 			time.Sleep(maintenanceInterval)
 		}
 		// A request or KeepWarm may have begun after the last pass.
-		if c.isMaintaining.Store(false); c.maintain() {
+		c.isMaintaining.Store(false)
+		isActive := c.maintain()
+		if isActive {
 			c.startMaintenance()
 		}
 	}()
@@ -156,11 +165,14 @@ func (c *Client) startMaintenance() {
 
 // maintain reports whether it needs to be called again.
 func (c *Client) maintain() bool {
-	isWarm, isHTTP2, warmCount := c.warmerCount.Load() > 0, c.isHTTP2.Load(), c.http1.options.WarmConnections
+	isWarm := c.warmerCount.Load() > 0
+	isHTTP2 := c.isHTTP2.Load()
+	warmCount := c.http1.options.WarmConnections
 	if c.fullWarmerCount.Load() == 0 {
 		warmCount = min(warmCount, minimalWarmCount)
 	}
-	isHTTP1Active, isHTTP2Active := c.http1.maintain(isWarm && !isHTTP2, warmCount), c.http2.maintain(isWarm && isHTTP2, warmCount)
+	isHTTP1Active := c.http1.maintain(isWarm && !isHTTP2, warmCount)
+	isHTTP2Active := c.http2.maintain(isWarm && isHTTP2, warmCount)
 	return isHTTP1Active || isHTTP2Active
 }
 

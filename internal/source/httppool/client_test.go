@@ -18,11 +18,15 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 type protocol struct {
 	name           string
 	isTLS, isHTTP2 bool
+	// serveHTTP2, if set, replaces the HTTP/2 server, and the server offers HTTP/1.1 too.
+	serveHTTP2 func(*http.Server, *tls.Conn, http.Handler)
 }
 
 var (
@@ -55,6 +59,10 @@ func newFixture(t *testing.T, p protocol, warmConnections, maxConnections int) *
 	}
 	f.server.Config.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: 100}
 	options := Options{UnencryptedHTTP2: p.isHTTP2, WarmConnections: warmConnections, MaxConnections: maxConnections, DialTimeout: time.Minute}
+	if p.serveHTTP2 != nil {
+		f.server.TLS = &tls.Config{NextProtos: []string{protocolHTTP2, protocolHTTP1}}
+		f.server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocolHTTP2: p.serveHTTP2}
+	}
 	if p.isTLS {
 		f.server.EnableHTTP2 = p.isHTTP2
 		f.server.StartTLS()
@@ -155,6 +163,20 @@ func TestKeepWarmOpensAndReplacesConnectionsWithoutRequests(t *testing.T) {
 		waitUntil(t, func() bool { return f.acceptCount.Load() >= acceptCount+3 && f.getIdleCount() == 3 })
 		assert.Zero(t, f.requestCount.Load())
 		f.assertEcho(t, "warm")
+	})
+}
+
+func TestProfileCountsRequestsBytesAndTheDial(t *testing.T) {
+	runProtocols(t, allProtocols, func(t *testing.T, p protocol) {
+		f := newFixture(t, p, 0, 10)
+		var recorder profile.Source
+		for range 3 {
+			_, err := post(profile.NewContext(t.Context(), &recorder), f.Client, f.url, "hello")
+			require.NoError(t, err)
+		}
+		totals := recorder.GetTotals()
+		assert.Equal(t, []int64{3, 3, 15}, []int64{totals.RequestCount, totals.RoundTripCount, totals.ByteCount})
+		assert.Positive(t, totals.ConnectTime)
 	})
 }
 

@@ -35,12 +35,17 @@ func (o *Options) dial(ctx context.Context, protocol string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if opened = rawconn.Wrap(opened); o.URL.Scheme == "http" {
+	opened = rawconn.Wrap(opened)
+	if o.URL.Scheme == "http" {
 		return opened, nil
 	}
 
 	config := o.TLSConfig.Clone()
-	config.ServerName, config.NextProtos = cmp.Or(config.ServerName, o.URL.Hostname()), []string{protocolHTTP2, protocolHTTP1}
+	config.ServerName = cmp.Or(config.ServerName, o.URL.Hostname())
+	config.NextProtos = []string{protocolHTTP2, protocolHTTP1}
+	if o.requiresHTTP1.Load() {
+		config.NextProtos = []string{protocolHTTP1}
+	}
 	socket := tls.Client(opened, config)
 	if err := socket.HandshakeContext(ctx); err != nil {
 		_ = opened.Close()

@@ -94,17 +94,22 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 		}
 		mayRetry := c.mayBeStale && retryCount < maxStaleRetryCount
 		retryCount++
-		if err = c.send(ctx, request); err != nil && ctx.Err() == nil && !mayRetry {
-			return nil, err
-		} else if err != nil {
-			continue
-		}
-		response, err := c.readResponse()
+		isUnanswered := false
+		response, err := meterRequest(ctx, func() (*http.Response, error) {
+			if err := c.send(ctx, request); err != nil {
+				isUnanswered = true
+				return nil, err
+			}
+			return c.readResponse()
+		})
 		// A server that closes an idle connection may send 408 first, and the request may cross it.
-		if err != nil || response.StatusCode != http.StatusRequestTimeout || !mayRetry {
+		isIdleTimeout := err == nil && response.StatusCode == http.StatusRequestTimeout
+		switch {
+		case isIdleTimeout && mayRetry:
+			_ = response.Body.Close()
+		case !isUnanswered || !mayRetry && ctx.Err() == nil:
 			return response, err
 		}
-		response.Body.(*responseBody).finish()
 	}
 	return nil, ctx.Err()
 }
@@ -223,7 +228,8 @@ func (c *connection) readResponse() (*http.Response, error) {
 		}
 		if response.StatusCode >= http.StatusOK {
 			c.readLimit = math.MaxInt64
-			body.content, body.isKeepAlive = response.Body, !response.Close
+			body.content = response.Body
+			body.isKeepAlive = !response.Close && response.StatusCode != http.StatusRequestTimeout
 			response.Body = body
 			return response, nil
 		}

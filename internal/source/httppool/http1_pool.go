@@ -100,6 +100,8 @@ func (p *http1Pool) waitForGrant(ctx context.Context, queue *list.List) grant {
 	granted := make(chan grant, 1)
 	element := queue.PushBack(granted)
 	p.startDials()
+	endWait := startWait(ctx, p.openCount == 0 || queue == &p.waiters && queue.Len() <= p.dialCount)
+	defer endWait()
 	p.mutex.Unlock()
 
 	select {
@@ -122,7 +124,9 @@ func (p *http1Pool) waitForGrant(ctx context.Context, queue *list.List) grant {
 func (p *http1Pool) release(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if c.mayBeStale, p.useTime = true, time.Now(); p.isClosed || p.useTime.Before(p.distrustEndTime) || c.slowness > maxUsefulSlowness {
+	c.mayBeStale = true
+	p.useTime = time.Now()
+	if p.isClosed || p.useTime.Before(p.distrustEndTime) || c.slowness > maxUsefulSlowness {
 		p.remove(c)
 		return
 	}
@@ -225,7 +229,8 @@ func (p *http1Pool) addConnection() {
 
 	p.openCount++
 	c := newConnection(p, socket)
-	if c.mayBeStale = p.waiters.Len() == 0; c.mayBeStale {
+	c.mayBeStale = p.waiters.Len() == 0
+	if c.mayBeStale {
 		p.idle = slices.Insert(p.idle, 0, c)
 	} else {
 		grantToWaiter(&p.waiters, grant{connection: c})

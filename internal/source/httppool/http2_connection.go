@@ -3,9 +3,7 @@ package httppool
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
-	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -49,6 +47,8 @@ type http2Connection struct {
 	// streamCount and bulkCount include the streams that are reserved. maxStreamCount is 0 once the connection takes
 	// no new stream.
 	streamCount, bulkCount, maxStreamCount atomic.Int64
+	// isReplaced is guarded by the pool's mutex.
+	isReplaced bool
 
 	// mutex guards the remaining fields and the state of the streams, and orders the frames.
 	mutex      sync.Mutex
@@ -63,10 +63,13 @@ type http2Connection struct {
 	err                          error
 
 	throughput
-	receivedBytes, creditedBytes int64
-	// pingTime is when the PING was sent that nothing has followed, or zero.
-	receiveTime, pingTime time.Time
-	pingTimer             *time.Timer
+	receivedBytes, creditedBytes       int64
+	dialTime, prefaceTime, receiveTime time.Time
+	// awaitTime is when the first request or PING was sent that no frame has followed, and pingTime when the first such
+	// PING was. Each is zero if there is none.
+	awaitTime, pingTime time.Time
+	// hasAnswered is true once the server has acknowledged the preface, and isCheckDue while checkLiveness is scheduled.
+	hasAnswered, isCheckDue bool
 }
 
 type queueWriter struct{ *batchwriter.Writer }
@@ -79,10 +82,10 @@ func (w queueWriter) Write(data []byte) (int, error) {
 
 // The results of the framer's writes are ignored throughout: they fail only for arguments that are out of range.
 
-func newHTTP2Connection(pool *http2Pool, socket net.Conn) *http2Connection {
+func newHTTP2Connection(pool *http2Pool, socket net.Conn, dialTime time.Time) *http2Connection {
 	c := &http2Connection{
 		pool: pool, socket: socket, queue: batchwriter.New(), streamByID: map[uint32]*http2Stream{}, nextID: 1,
-		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes, receiveTime: time.Now(),
+		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes, dialTime: dialTime, prefaceTime: time.Now(),
 	}
 	c.writer, c.encoder = http2.NewFramer(queueWriter{c.queue}, nil), hpack.NewEncoder(&c.block)
 	c.maxStreamCount.Store(initialMaxStreamCount)
@@ -96,33 +99,6 @@ func newHTTP2Connection(pool *http2Pool, socket net.Conn) *http2Connection {
 	go c.queue.Run(socket, writeStallTimeout)
 	go func() { c.fail(c.readFrames()) }()
 	return c
-}
-
-// send uses a stream that the pool has reserved, and returns once the request is queued.
-func (c *http2Connection) send(ctx context.Context, request *Request, isBulk bool) (*http2Stream, error) {
-	s := &http2Stream{connection: c, ctx: ctx, isBulk: isBulk, sendTime: time.Now(), updated: make(chan struct{}, 1)}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isRetired {
-		c.endStream(s, errStreamRefused)
-		return nil, cmp.Or(c.err, errStreamRefused)
-	}
-	s.id, s.sendWindow = c.nextID, c.streamSendWindow
-	if c.streamByID[s.id], c.nextID = s, c.nextID+2; c.nextID > math.MaxInt32 {
-		c.retire()
-	}
-	c.writeHeaders(s.id, request)
-	// A server may answer before it has read the body, and then ends the stream.
-	for s.unsent = request.Body; len(s.unsent) > 0 && s.err == nil; {
-		length := min(int64(len(s.unsent)), initialFrameBytes, c.sendWindow, s.sendWindow)
-		if length <= 0 {
-			s.waitForUpdate()
-			continue
-		}
-		_ = c.writer.WriteData(s.id, length == int64(len(s.unsent)), s.unsent[:length])
-		s.unsent, s.sendWindow, c.sendWindow = s.unsent[length:], s.sendWindow-length, c.sendWindow-length
-	}
-	return s, nil
 }
 
 func (c *http2Connection) writeHeaders(id uint32, request *Request) {
@@ -160,11 +136,13 @@ func (c *http2Connection) writeHeaders(id uint32, request *Request) {
 // endStream frees the stream's slot. Its reader gets err after the bytes that have arrived.
 func (c *http2Connection) endStream(s *http2Stream, err error) {
 	delete(c.streamByID, s.id)
-	if s.err = err; s.isBulk {
+	s.err = err
+	if s.isBulk {
 		c.bulkCount.Add(-1)
 	}
 	s.signalUpdate()
-	if c.streamCount.Add(-1) == 0 && c.isRetired {
+	remainingCount := c.streamCount.Add(-1)
+	if remainingCount == 0 && c.isRetired {
 		c.queue.Close()
 	}
 	c.pool.signalChange()
@@ -179,7 +157,8 @@ func (c *http2Connection) resetStream(s *http2Stream, code http2.ErrCode, err er
 // retire takes no further stream, and closes the connection after the last.
 func (c *http2Connection) retire() {
 	c.isRetired = true
-	if c.maxStreamCount.Store(0); c.streamCount.Load() == 0 {
+	c.maxStreamCount.Store(0)
+	if c.streamCount.Load() == 0 {
 		c.queue.Close()
 	}
 }
@@ -191,10 +170,10 @@ func (c *http2Connection) close() {
 }
 
 func (c *http2Connection) fail(err error) {
-	_ = c.socket.Close()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.err = cmp.Or(c.err, err)
+	go c.socket.Close() // Closing a TLS connection writes to it, which can block.
 	c.retire()
 	for _, s := range c.streamByID {
 		c.endStream(s, c.err)

@@ -2,6 +2,7 @@ package httppool
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -18,7 +19,11 @@ const frameBufferSize = 16 << 10
 var (
 	errHTTP2Protocol = errors.New("httppool: the server broke the HTTP/2 protocol")
 	errStreamReset   = errors.New("httppool: the server reset the HTTP/2 stream")
+	errHTTP1Required = errors.New("httppool: the server requires HTTP/1.1")
 )
+
+// errorByCode holds the codes with which a server says that it has not processed a request.
+var errorByCode = map[http2.ErrCode]error{http2.ErrCodeRefusedStream: errStreamRefused, http2.ErrCodeHTTP11Required: errHTTP1Required}
 
 // readFrames returns the error that ends the connection.
 func (c *http2Connection) readFrames() error {
@@ -37,7 +42,8 @@ func (c *http2Connection) readFrames() error {
 			return err
 		}
 		c.mutex.Lock()
-		c.receiveTime, c.pingTime = time.Now(), time.Time{}
+		c.receiveTime = time.Now()
+		c.awaitTime, c.pingTime = time.Time{}, time.Time{}
 		if !isStreamError {
 			err = c.handleFrame(frame)
 		} else if s := c.streamByID[streamError.StreamID]; s != nil {
@@ -63,10 +69,8 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 			c.handleHeaders(s, frame)
 		}
 	case *http2.RSTStreamFrame:
-		if s != nil && frame.ErrCode == http2.ErrCodeRefusedStream {
-			c.endStream(s, errStreamRefused)
-		} else if s != nil {
-			c.endStream(s, errStreamReset)
+		if s != nil {
+			c.endStream(s, cmp.Or(errorByCode[frame.ErrCode], errStreamReset))
 		}
 	case *http2.WindowUpdateFrame:
 		if s != nil {
@@ -81,6 +85,10 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 			defer c.pool.signalChange()
 			return errors.Join(frame.ForeachSetting(c.applySetting), c.writer.WriteSettingsAck())
 		}
+		c.hasAnswered = true
+		c.pool.answeredDialTime.Store(c.dialTime.UnixNano())
+		// This sample includes no work of the server, so it also follows a rise of the round trip.
+		c.pool.roundTrip.nanoseconds.Store(int64(c.receiveTime.Sub(c.prefaceTime)))
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			return c.writer.WritePing(true, frame.Data)
@@ -99,8 +107,8 @@ func (c *http2Connection) handleGoAway(frame *http2.GoAwayFrame) {
 	}
 	c.retire()
 	for id, s := range c.streamByID {
-		if id > frame.LastStreamID {
-			c.endStream(s, errStreamRefused)
+		if id > frame.LastStreamID || frame.ErrCode == http2.ErrCodeHTTP11Required && s.response == nil {
+			c.endStream(s, cmp.Or(errorByCode[frame.ErrCode], errStreamRefused))
 		}
 	}
 }
@@ -144,9 +152,12 @@ func (c *http2Connection) handleHeaders(s *http2Stream, frame *http2.MetaHeaders
 		c.resetStream(s, http2.ErrCodeProtocol, errHTTP2Protocol)
 	case status >= http.StatusOK:
 		s.response = newHTTP2Response(status, frame.RegularFields(), s) //nolint:bodyclose // The caller of Send closes it.
-		s.headerTime, s.startBytes, s.expectedBytes = c.receiveTime, c.receivedBytes, s.response.ContentLength
+		s.headerTime = c.receiveTime
+		s.startBytes = c.receivedBytes
+		s.expectedBytes = s.response.ContentLength
 		c.pool.roundTrip.add(s.headerTime.Sub(s.sendTime))
-		if s.signalUpdate(); frame.StreamEnded() {
+		s.signalUpdate()
+		if frame.StreamEnded() {
 			c.finishStream(s)
 		}
 	}
@@ -167,7 +178,8 @@ func newHTTP2Response(status int, fields []hpack.HeaderField, body io.ReadCloser
 
 func (c *http2Connection) handleData(s *http2Stream, frame *http2.DataFrame) {
 	// Padding counts against the windows.
-	if c.receivedBytes += int64(frame.Length); c.receivedBytes-c.creditedBytes >= connectionWindowBytes/2 {
+	c.receivedBytes += int64(frame.Length)
+	if c.receivedBytes-c.creditedBytes >= connectionWindowBytes/2 {
 		_ = c.writer.WriteWindowUpdate(0, uint32(c.receivedBytes-c.creditedBytes))
 		c.creditedBytes = c.receivedBytes
 	}
@@ -186,7 +198,7 @@ func (c *http2Connection) handleData(s *http2Stream, frame *http2.DataFrame) {
 func (c *http2Connection) finishStream(s *http2Stream) {
 	// The bytes of other streams count too, since they shared the congestion window.
 	if s.isBulk && c.addSample(c.receivedBytes-s.startBytes, c.receiveTime.Sub(s.headerTime), c.pool.roundTrip.get()) {
-		c.keepWindowOpen()
+		c.pool.keepWindowsOpen()
 	}
 	err := io.EOF
 	if s.expectedBytes >= 0 && s.expectedBytes != s.bodyBytes {

@@ -1,95 +1,141 @@
 package httppool
 
 import (
-	"math"
+	"cmp"
+	"errors"
+	"slices"
 	"time"
 )
 
 const (
-	// idlePingInterval is shorter than the idle timeouts of common firewalls.
-	idlePingInterval = 30 * time.Second
-	// A connection that leaves a PING unanswered is avoided after suspectPingDelay, and closed after pingTimeout.
-	suspectPingDelay = time.Second
-	pingTimeout      = 5 * time.Second
-
-	// windowPingDelay keeps the gaps in what the server sends below its retransmission timeout, after which it
-	// would start slowly again. Each PING follows the answer to the last, so they number a few a second.
+	// maxPingsPerSecond bounds the PINGs with which a whole pool keeps its congestion windows open.
+	maxPingsPerSecond = 10
+	// windowPingDelay plus a round trip separates those PINGs. The gaps in what the server sends then stay below its
+	// retransmission timeout, after which it would start slowly again.
 	windowPingDelay = minRetransmissionTimeout * 6 / 10
 	// windowPingDuration is how long after its last large reply a connection is pinged.
 	windowPingDuration = 30 * time.Second
 )
 
-// sendPing does nothing while a PING is unanswered. The mutex is held.
-func (c *http2Connection) sendPing() {
-	if c.pingTime.IsZero() {
-		c.pingTime = time.Now()
-		_ = c.writer.WritePing(false, [8]byte{})
-	}
-}
+var errConnectionDead = errors.New("httppool: the HTTP/2 connection left a PING unanswered, while a newer one works")
 
-// checkHealth pings an idle connection, and closes one that does not answer.
-func (c *http2Connection) checkHealth() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.receiveTime) > idlePingInterval {
-		c.sendPing()
+// keepWindowsOpen is called after a large reply. It pings the fastest connections for as long as one has an open window.
+func (p *http2Pool) keepWindowsOpen() {
+	wasPinging := p.isPinging.Swap(true)
+	if wasPinging {
+		return
 	}
-	if !c.pingTime.IsZero() && time.Since(c.pingTime) > pingTimeout {
-		// The reader still gets the frames that have arrived, which it may not have seen if this process was paused.
-		if c.isRetired {
-			go c.socket.Close()
+	go func() {
+		defer p.isPinging.Store(false)
+		for open := p.listOpenWindows(); len(open) > 0 && !p.refusesPings.Load(); open = p.listOpenWindows() {
+			interval := p.roundTrip.get() + windowPingDelay
+			for _, window := range open[:min(len(open), int(maxPingsPerSecond*interval.Seconds()))] {
+				window.connection.pingWindow()
+			}
+			time.Sleep(interval)
 		}
-		c.retire()
-	}
+	}()
 }
 
-// keepWindowOpen is called with the mutex held after a large reply.
-func (c *http2Connection) keepWindowOpen() {
-	if c.pingTimer == nil && c.slowness < maxOpenSlowness {
-		c.pingTimer = time.AfterFunc(windowPingDelay, c.pingWindow)
+type openWindow struct {
+	connection *http2Connection
+	slowness   float64
+}
+
+// listOpenWindows returns the fastest connection first.
+func (p *http2Pool) listOpenWindows() (open []openWindow) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	for _, c := range p.connections {
+		c.mutex.Lock()
+		slowness := c.getSlowness(now, p.roundTrip.get())
+		if !c.isRetired && slowness < maxOpenSlowness && now.Sub(c.measureTime) < windowPingDuration {
+			open = append(open, openWindow{c, slowness})
+		}
+		c.mutex.Unlock()
 	}
+	slices.SortStableFunc(open, func(left, right openWindow) int { return cmp.Compare(left.slowness, right.slowness) })
+	return open
 }
 
 func (c *http2Connection) pingWindow() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isRetired || c.slowness >= maxOpenSlowness || time.Since(c.measureTime) > windowPingDuration || c.pool.refusesPings.Load() {
-		c.pingTimer = nil
+	// The window is kept until the next PING, so it does not age against a connection that was used since.
+	c.activeTime = time.Now().Add(c.pool.roundTrip.get() + windowPingDelay)
+	c.sendPing()
+}
+
+// sendPing is called with the mutex held.
+func (c *http2Connection) sendPing() {
+	_ = c.writer.WritePing(false, [8]byte{})
+	if c.pingTime.IsZero() {
+		c.pingTime = time.Now()
+	}
+	c.awaitFrame(c.pingTime)
+}
+
+// getSilenceDelay returns the time within which a live connection answers, even if TCP has to repeat a packet.
+func (p *http2Pool) getSilenceDelay() time.Duration {
+	return 2*p.roundTrip.get() + minRetransmissionTimeout
+}
+
+// awaitFrame is called with the mutex held, when something is sent that the server must answer.
+func (c *http2Connection) awaitFrame(now time.Time) {
+	if c.awaitTime.IsZero() {
+		c.awaitTime = now
+	}
+	if !c.isCheckDue {
+		c.isCheckDue = true
+		time.AfterFunc(c.pool.getSilenceDelay(), c.checkLiveness)
+	}
+}
+
+// checkLiveness finds a connection that has died without a reset, as when a firewall has dropped its state. After one silence
+// delay it sends a PING. After another, the pool replaces its silent connections. The streams fail, and so are sent again, only once
+// a newer connection has answered, because until then the server may merely be slow.
+func (c *http2Connection) checkLiveness() {
+	delay := c.pool.getSilenceDelay()
+	c.mutex.Lock()
+	awaitTime := c.awaitTime
+	c.isCheckDue = !awaitTime.IsZero() && c.err == nil
+	if !c.isCheckDue {
+		c.mutex.Unlock()
 		return
 	}
-	c.activeTime = c.receiveTime
-	delay := windowPingDelay - time.Since(c.receiveTime)
-	if delay <= 0 {
+	time.AfterFunc(max(delay-time.Since(awaitTime), delay/4), c.checkLiveness)
+	if c.pingTime.IsZero() && time.Since(awaitTime) >= delay {
 		c.sendPing()
-		delay = windowPingDelay
 	}
-	c.pingTimer.Reset(delay)
+	pingTime := c.pingTime
+	c.mutex.Unlock()
+
+	if pingTime.IsZero() || time.Since(pingTime) < delay {
+		return
+	}
+	if c.pool.answeredDialTime.Load() > pingTime.UnixNano() {
+		c.fail(errConnectionDead)
+	} else {
+		c.pool.replaceSilentConnections(c, awaitTime)
+	}
 }
 
-// estimateCost returns the relative time for a further request. A large reply costs the time until the connection
-// has delivered it. A small one avoids the connections that carry large ones, and those with many streams: one that
-// is stalled by a lost packet accumulates streams, so a hedge goes elsewhere.
-func (c *http2Connection) estimateCost(isBulk bool, now time.Time) float64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	slowness, roundTrip := c.getSlowness(now, c.pool.roundTrip.get()), c.pool.roundTrip.get()
-	switch {
-	case !c.pingTime.IsZero() && now.Sub(c.pingTime) > suspectPingDelay+roundTrip:
-		return math.MaxFloat64
-	case isBulk && slowness < maxOpenSlowness:
-		// An open window grows with its load, so sharing it costs less than in proportion.
-		return slowness * math.Sqrt(float64(c.bulkCount.Load()+1))
-	case isBulk:
-		return slowness * float64(c.bulkCount.Load()+1)
-	case slowness < maxOpenSlowness:
-		return float64(c.streamCount.Load() + c.bulkCount.Load()*targetStreamCount + targetStreamCount/2)
+// replaceSilentConnections retires silent and the connections that have received nothing since silenceStartTime, which are likely
+// to have died with it, and dials a new one.
+func (p *http2Pool) replaceSilentConnections(silent *http2Connection, silenceStartTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if silent.isReplaced {
+		return
 	}
-	return float64(c.streamCount.Load() + c.bulkCount.Load()*targetStreamCount)
-}
-
-// isSlowerThanNew reports whether lost packets have left the connection's window below what slow start gives.
-func (c *http2Connection) isSlowerThanNew() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.slowness > maxUsefulSlowness
+	silent.isReplaced = true
+	for _, c := range p.connections {
+		c.mutex.Lock()
+		if c == silent || c.hasAnswered && c.receiveTime.Before(silenceStartTime) {
+			c.retire()
+		}
+		c.mutex.Unlock()
+	}
+	p.startDials(p.countUsable() + 1)
 }

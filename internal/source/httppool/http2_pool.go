@@ -3,7 +3,6 @@ package httppool
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -21,13 +20,10 @@ const (
 	// targetStreamCount is the load of a connection above which the pool grows. It is below the 100 concurrent
 	// streams that RFC 9113 recommends as a server's least limit, so growth starts before a request has to queue.
 	targetStreamCount = 48
-	// A small reply takes about five packets, so on a quiet connection a second one can exceed TCP's initial window
-	// and wait a round trip. Small requests therefore get idle connections, up to idleSeekingFactor times the warm
-	// ones. Only on a connection that maxBatchCount streams keep open do that many follow each other within
+	// On a connection with more than maxBatchCount streams, that many small requests may follow each other within
 	// batchDuration, so that one write carries them.
-	idleSeekingFactor = 2
-	batchDuration     = 2 * time.Millisecond
-	maxBatchCount     = 4
+	batchDuration = 2 * time.Millisecond
+	maxBatchCount = 4
 )
 
 // http2Pool spreads requests over several HTTP/2 connections. http.Transport would use only one until it is full.
@@ -36,13 +32,16 @@ type http2Pool struct {
 	roundTrip roundTripMeter
 	// refusesPings is true once the server has answered ENHANCE_YOUR_CALM.
 	refusesPings atomic.Bool
+	isPinging    atomic.Bool
+	// answeredDialTime is when the connection that last answered its preface was dialed, in Unix nanoseconds.
+	answeredDialTime atomic.Int64
 	// changed, unless nil, is closed when a stream or a dial has ended.
 	changed atomic.Pointer[chan struct{}]
 
 	mutex sync.Mutex
 	// connections includes the retired ones until their last streams have ended.
-	connections                                  []*http2Connection
-	nextIndex, dialCount, waiterCount, warmCount int
+	connections                       []*http2Connection
+	nextIndex, dialCount, waiterCount int
 	// dialErr is the error of the last dial that failed. No dial ahead of demand starts before redialTime.
 	dialErr         error
 	failedDialCount int
@@ -67,13 +66,9 @@ func (p *http2Pool) send(ctx context.Context, request *Request) (*http.Response,
 		if err != nil {
 			return nil, err
 		}
-		var response *http.Response
-		s, err := c.send(ctx, request, isBulk)
-		if err == nil {
-			response, err = s.waitForResponse()
-		}
-		isStale := errors.Is(err, errStreamRefused) || c.maxStreamCount.Load() == 0
-		if err == nil || ctx.Err() != nil || !isStale || retryCount == maxStaleRetryCount {
+		s := &http2Stream{connection: c, ctx: ctx, isBulk: isBulk, updated: make(chan struct{}, 1)}
+		response, err := meterRequest(ctx, func() (*http.Response, error) { return s.send(request) })
+		if err == nil || ctx.Err() != nil || !s.isStale(err) || retryCount == maxStaleRetryCount {
 			return response, err
 		}
 	}
@@ -100,20 +95,28 @@ func (p *http2Pool) acquire(ctx context.Context, isBulk bool) (*http2Connection,
 		}
 		// The connections are examined once more after subscribing, so that no change is missed.
 		if changed != nil {
-			p.waiterCount++
-			p.mutex.Unlock()
-			select {
-			case <-*changed:
-			case <-ctx.Done():
-			}
-			p.mutex.Lock()
-			if p.waiterCount--; ctx.Err() != nil {
-				return nil, ctx.Err()
+			if err := p.waitForChange(ctx, *changed); err != nil {
+				return nil, err
 			}
 		}
 		changed = p.subscribe()
 	}
 	return nil, ErrClosed
+}
+
+// waitForChange releases the mutex while it waits.
+func (p *http2Pool) waitForChange(ctx context.Context, changed <-chan struct{}) error {
+	endWait := startWait(ctx, p.dialCount > 0)
+	defer endWait()
+	p.waiterCount++
+	p.mutex.Unlock()
+	select {
+	case <-changed:
+	case <-ctx.Done():
+	}
+	p.mutex.Lock()
+	p.waiterCount--
+	return ctx.Err()
 }
 
 // subscribe returns a channel that the next signalChange closes. The mutex is held.
@@ -128,7 +131,8 @@ func (p *http2Pool) subscribe() *chan struct{} {
 
 func (p *http2Pool) signalChange() {
 	if p.changed.Load() != nil {
-		if changed := p.changed.Swap(nil); changed != nil {
+		changed := p.changed.Swap(nil)
+		if changed != nil {
 			close(*changed)
 		}
 	}
@@ -159,13 +163,13 @@ func (p *http2Pool) selectConnection(isBulk bool) (selected *http2Connection) {
 }
 
 func (p *http2Pool) reserveStream(c *http2Connection, isBulk bool) {
-	if streamCount := c.streamCount.Add(1); !isBulk {
+	streamCount := c.streamCount.Add(1)
+	if !isBulk {
+		if streamCount > targetStreamCount/2 {
+			p.busyTime = p.useTime
+		}
 		if streamCount > targetStreamCount && p.useTime.After(p.redialTime) {
 			p.grow()
-		} else if streamCount > 1 && len(p.connections) <= idleSeekingFactor*p.warmCount || streamCount > targetStreamCount/2 {
-			if p.busyTime = p.useTime; p.useTime.After(p.redialTime) {
-				p.startDials(min(len(p.connections)+p.dialCount+2, idleSeekingFactor*p.warmCount))
-			}
 		}
 		return
 	}
@@ -214,10 +218,12 @@ func (p *http2Pool) startDials(targetSize int) {
 }
 
 func (p *http2Pool) addConnection() {
+	dialTime := time.Now()
 	socket, err := p.options.dial(context.Background(), protocolHTTP2)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.dialCount--; p.dialCount > 0 && err == nil {
+	p.dialCount--
+	if p.dialCount > 0 && err == nil {
 		// The other dials end about now too, and the waiters should spread over all of them.
 		time.AfterFunc(2*batchDuration, p.signalChange)
 	} else {
@@ -230,7 +236,7 @@ func (p *http2Pool) addConnection() {
 	case p.isClosed:
 		_ = socket.Close()
 	default:
-		p.connections = append(p.connections, newHTTP2Connection(p, socket))
+		p.connections = append(p.connections, newHTTP2Connection(p, socket, dialTime))
 	}
 }
 
@@ -239,14 +245,10 @@ func (p *http2Pool) addConnection() {
 func (p *http2Pool) maintain(isWarm bool, warmCount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, c := range p.connections {
-		c.checkHealth()
-	}
 	keptCount := 0
 	if isWarm {
 		keptCount = warmCount
 	}
-	p.warmCount = keptCount
 	if time.Since(p.useTime) < idleTimeout {
 		keptCount = max(keptCount, 1)
 	}

@@ -2,7 +2,10 @@ package httppool
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -44,6 +47,8 @@ type http2Stream struct {
 	chargedBytes int
 	// drained, unless nil, is closed when unread becomes empty.
 	drained chan struct{}
+	// hasSlowReader is true once that has taken longer than maxBacklogWait, as for a download to a slow client.
+	hasSlowReader bool
 	// windowBytes is the part of the stream's window that the server has used.
 	bodyBytes, expectedBytes, windowBytes int64
 	// err is set once the stream has ended, and is io.EOF after a whole body.
@@ -75,20 +80,31 @@ func (s *http2Stream) waitForUpdate() {
 }
 
 func (s *http2Stream) cancel(err error) {
-	c := s.connection
-	if s.err != nil {
-		return
+	if s.err == nil {
+		s.connection.resetStream(s, http2.ErrCodeCancel, err)
 	}
-	// A request that was given up may be the first sign of a connection that has died without a reset.
-	if c.receiveTime.Before(s.sendTime) {
-		c.sendPing()
-	}
-	c.resetStream(s, http2.ErrCodeCancel, err)
 }
 
-func (s *http2Stream) waitForResponse() (*http.Response, error) {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
+// send uses the slot that the pool has reserved, and waits for the response header.
+func (s *http2Stream) send(request *Request) (*http.Response, error) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isRetired {
+		c.endStream(s, errStreamRefused)
+		return nil, cmp.Or(c.err, errStreamRefused)
+	}
+	s.id = c.nextID
+	s.sendWindow = c.streamSendWindow
+	s.sendTime = time.Now()
+	c.streamByID[s.id] = s
+	c.nextID += 2
+	if c.nextID > math.MaxInt32 {
+		c.retire()
+	}
+	c.awaitFrame(s.sendTime)
+	c.writeHeaders(s.id, request)
+	s.writeBody(request.Body)
 	for s.response == nil && s.err == nil {
 		s.waitForUpdate()
 	}
@@ -98,9 +114,36 @@ func (s *http2Stream) waitForResponse() (*http.Response, error) {
 	return s.response, nil
 }
 
+// writeBody stops if the server answers before it has read the body, and ends the stream.
+func (s *http2Stream) writeBody(body []byte) {
+	c := s.connection
+	for s.unsent = body; len(s.unsent) > 0 && s.err == nil; {
+		length := min(int64(len(s.unsent)), initialFrameBytes, c.sendWindow, s.sendWindow)
+		if length <= 0 {
+			s.waitForUpdate()
+			continue
+		}
+		_ = c.writer.WriteData(s.id, length == int64(len(s.unsent)), s.unsent[:length])
+		s.unsent = s.unsent[length:]
+		s.sendWindow -= length
+		c.sendWindow -= length
+	}
+}
+
+// isStale reports whether the request that failed with err can be sent again outside the retry budget: it was not sent, the server
+// refused it, or a connection that had worked ended without a frame since.
+func (s *http2Stream) isStale(err error) bool {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasDied := c.err != nil && c.hasAnswered && c.receiveTime.Before(s.sendTime)
+	return s.id == 0 || hasDied || errors.Is(err, errStreamRefused) || errors.Is(err, errConnectionDead)
+}
+
 // appendData returns false if the server has exceeded the stream's window.
 func (s *http2Stream) appendData(data []byte, frameBytes int64) bool {
-	if s.windowBytes += frameBytes; s.windowBytes > streamWindowBytes {
+	s.windowBytes += frameBytes
+	if s.windowBytes > streamWindowBytes {
 		return false
 	}
 	if s.unread == nil {
@@ -125,7 +168,8 @@ func (s *http2Stream) Read(buffer []byte) (int, error) {
 		s.waitForUpdate()
 	}
 	length, _ := s.unread.Read(buffer) // It is not empty.
-	if s.creditWindow(); s.unread.Len() == 0 {
+	s.creditWindow()
+	if s.unread.Len() == 0 {
 		s.signalDrained()
 	}
 	return length, nil
@@ -133,16 +177,18 @@ func (s *http2Stream) Read(buffer []byte) (int, error) {
 
 // waitForReader is called by the connection's reader, with the mutex held, after it has appended data.
 func (s *http2Stream) waitForReader() {
-	if s.err != nil || s.unread.Len() < minBacklogBytes || processBufferBytes.Load() < maxProcessBufferBytes {
+	if s.err != nil || s.hasSlowReader || s.unread.Len() < minBacklogBytes || processBufferBytes.Load() < maxProcessBufferBytes {
 		return
 	}
 	drained := make(chan struct{})
 	s.drained = drained
 	s.connection.mutex.Unlock()
-	defer s.connection.mutex.Lock()
 	select {
 	case <-drained:
+		s.connection.mutex.Lock()
 	case <-time.After(maxBacklogWait):
+		s.connection.mutex.Lock()
+		s.hasSlowReader = true
 	}
 }
 
@@ -167,12 +213,15 @@ func (s *http2Stream) creditWindow() {
 func (s *http2Stream) Close() error {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	if s.cancel(http.ErrBodyReadAfterClose); s.unread != nil && s.unread.Cap() <= maxPooledBodyBytes {
+	s.cancel(http.ErrBodyReadAfterClose)
+	if s.unread != nil && s.unread.Cap() <= maxPooledBodyBytes {
 		s.unread.Reset()
 		bodyPool.Put(s.unread)
 	}
 	s.signalDrained()
 	processBufferBytes.Add(-int64(s.chargedBytes))
-	s.unread, s.chargedBytes, s.err = nil, 0, http.ErrBodyReadAfterClose
+	s.unread = nil
+	s.chargedBytes = 0
+	s.err = http.ErrBodyReadAfterClose
 	return nil
 }

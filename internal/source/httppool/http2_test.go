@@ -2,11 +2,14 @@ package httppool
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +22,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/network"
 )
 
+// scriptedRoundTrip is the round trip that a scriptedServer makes its client measure.
+const scriptedRoundTrip = 5 * minMeasuredRoundTrip
+
 // scriptedServer writes chosen frames in answer to each request.
 type scriptedServer struct {
 	*http2.Framer
@@ -28,6 +34,8 @@ type scriptedServer struct {
 	// id is the stream of the current request, and index counts the requests of all connections.
 	id    uint32
 	index int64
+	// pause, while locked, holds the new connections.
+	pause *sync.RWMutex
 }
 
 func (s *scriptedServer) writeHeaders(endsStream bool, namesAndValues ...string) {
@@ -47,17 +55,25 @@ func startScriptedServer(t *testing.T, pingCount *atomic.Int64, answer func(*scr
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var requestCount atomic.Int64
+	var pause sync.RWMutex
 	serve := func(socket net.Conn) {
 		defer socket.Close()
-		s := &scriptedServer{Framer: http2.NewFramer(socket, socket), socket: socket}
+		s := &scriptedServer{Framer: http2.NewFramer(socket, socket), socket: socket, pause: &pause}
 		s.encoder = hpack.NewEncoder(&s.block)
 		_, _ = io.CopyN(io.Discard, socket, int64(len(http2.ClientPreface)))
+		pause.RLock()
 		_ = s.WriteSettings()
+		pause.RUnlock()
 		for frame, err := s.ReadFrame(); err == nil; frame, err = s.ReadFrame() {
 			switch frame := frame.(type) {
 			case *http2.HeadersFrame:
 				s.id, s.index = frame.StreamID, requestCount.Add(1)-1
 				answer(s)
+			case *http2.SettingsFrame:
+				if !frame.IsAck() {
+					time.Sleep(scriptedRoundTrip)
+					_ = s.WriteSettingsAck()
+				}
 			case *http2.PingFrame:
 				pingCount.Add(1)
 				_ = s.WritePing(true, frame.Data)
@@ -70,7 +86,7 @@ func startScriptedServer(t *testing.T, pingCount *atomic.Int64, answer func(*scr
 		}
 	}()
 	address := &url.URL{Scheme: "http", Host: listener.Addr().String()}
-	client := New(Options{URL: address, UnencryptedHTTP2: true, MaxConnections: 4})
+	client := New(Options{URL: address, UnencryptedHTTP2: true, WarmConnections: 12, MaxConnections: 12})
 	t.Cleanup(client.Close)
 	t.Cleanup(func() { _ = listener.Close() })
 	return client, address
@@ -133,7 +149,9 @@ func TestStreamBuffersNoMoreThanItsWindow(t *testing.T) {
 	response, err := client.Send(t.Context(), &Request{Method: http.MethodGet, URL: address})
 	require.NoError(t, err)
 	defer response.Body.Close()
-	waitUntil(t, func() bool { return response.Body.(*http2Stream).connection.streamCount.Load() == 0 })
+	waitUntil(t, func() bool {
+		return response.Body.(*meteredBody).ReadCloser.(*http2Stream).connection.streamCount.Load() == 0
+	})
 	length, err := io.Copy(io.Discard, response.Body)
 	require.ErrorIs(t, err, errHTTP2Protocol)
 	assert.EqualValues(t, streamWindowBytes, length)
@@ -186,4 +204,96 @@ func TestConnectionIsPingedOnlyAfterALargeReply(t *testing.T) {
 	_, err = post(network.MarkBulk(t.Context()), client, address, "")
 	require.NoError(t, err)
 	waitUntil(t, func() bool { return pingCount.Load() >= 2 })
+}
+
+func TestPingsOfAWholePoolKeepTheirRate(t *testing.T) {
+	t.Parallel()
+	var pingCount atomic.Int64
+	client, _ := startScriptedServer(t, &pingCount, nil)
+	for _, c := range warmHTTP2Pool(t, client) {
+		c.mutex.Lock()
+		c.addSample(minMeasuredBytes, 0, scriptedRoundTrip)
+		c.mutex.Unlock()
+	}
+	startTime := time.Now()
+	client.http2.keepWindowsOpen()
+	waitUntil(t, func() bool { return pingCount.Load() > maxPingsPerSecond })
+	sentCount := pingCount.Load()
+	duration := time.Since(startTime) + client.http2.roundTrip.get() + windowPingDelay
+	assert.LessOrEqual(t, float64(sentCount), maxPingsPerSecond*duration.Seconds())
+}
+
+// warmHTTP2Pool returns the warm connections once the server has answered on each.
+func warmHTTP2Pool(t *testing.T, client *Client) (connections []*http2Connection) {
+	go client.KeepWarm(t.Context())
+	waitUntil(t, func() bool {
+		client.http2.mutex.Lock()
+		defer client.http2.mutex.Unlock()
+		connections = slices.DeleteFunc(slices.Clone(client.http2.connections), func(c *http2Connection) bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return !c.hasAnswered
+		})
+		return len(connections) == client.http2.options.WarmConnections
+	})
+	return connections
+}
+
+func TestNoRequestFailsWhenEveryOpenConnectionHasDiedSilently(t *testing.T) {
+	t.Parallel()
+	var deadAddresses sync.Map
+	client, address := startScriptedServer(t, new(atomic.Int64), func(s *scriptedServer) {
+		if _, isDead := deadAddresses.Load(s.socket.RemoteAddr().String()); isDead {
+			_, _ = io.Copy(io.Discard, s.socket)
+		}
+		s.writeOK()
+	})
+	for _, c := range warmHTTP2Pool(t, client) {
+		deadAddresses.Store(c.socket.LocalAddr().String(), true)
+	}
+	for range 3 {
+		reply, err := post(t.Context(), client, address, "")
+		require.NoError(t, err)
+		assert.Equal(t, "ok", reply)
+	}
+}
+
+func TestRequestToAServerThatAnswersNothingForAWhileIsSentOnce(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	client, address := startScriptedServer(t, new(atomic.Int64), func(s *scriptedServer) {
+		requestCount.Add(1)
+		s.pause.Lock()
+		defer s.pause.Unlock()
+		time.Sleep(30 * scriptedRoundTrip)
+		s.writeOK()
+	})
+	_, err := post(t.Context(), client, address, "")
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, requestCount.Load())
+}
+
+func TestServerThatRequiresHTTP1GetsIt(t *testing.T) {
+	for name, refuse := range map[string]func(*http2.Framer, uint32) error{
+		"RST_STREAM": func(f *http2.Framer, id uint32) error { return f.WriteRSTStream(id, http2.ErrCodeHTTP11Required) },
+		"GOAWAY":     func(f *http2.Framer, id uint32) error { return f.WriteGoAway(id, http2.ErrCodeHTTP11Required, nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var refusalCount atomic.Int64
+			f := newFixture(t, protocol{isTLS: true, isHTTP2: true, serveHTTP2: func(_ *http.Server, socket *tls.Conn, _ http.Handler) {
+				_, _ = io.CopyN(io.Discard, socket, int64(len(http2.ClientPreface)))
+				framer := http2.NewFramer(socket, socket)
+				for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+					if frame.Header().Type == http2.FrameHeaders {
+						refusalCount.Add(1)
+						_ = refuse(framer, frame.Header().StreamID)
+					}
+				}
+			}}, 0, 10)
+			for range 3 {
+				f.assertEcho(t, "hello")
+			}
+			assert.EqualValues(t, 1, refusalCount.Load())
+		})
+	}
 }

@@ -47,7 +47,7 @@ func (m *roundTripMeter) add(sample time.Duration) {
 type throughput struct {
 	// slowness is the time for a byte, relative to a new connection. It is 0 before the first sample.
 	slowness float64
-	// activeTime is when the server last sent enough to keep its window.
+	// activeTime is until when the server sends enough to keep its window.
 	measureTime, activeTime time.Time
 }
 
@@ -65,7 +65,9 @@ func (t *throughput) addSample(byteCount int64, duration, roundTrip time.Duratio
 		t.slowness = math.Sqrt(t.slowness * sample)
 	}
 	t.measureTime = time.Now()
-	t.activeTime = t.measureTime
+	if t.activeTime.Before(t.measureTime) {
+		t.activeTime = t.measureTime
+	}
 	return true
 }
 
@@ -76,4 +78,30 @@ func (t *throughput) getSlowness(now time.Time, roundTrip time.Duration) float64
 	}
 	halvingCount := now.Sub(t.activeTime).Seconds() / (roundTrip + minRetransmissionTimeout).Seconds()
 	return max(min(t.slowness*math.Exp2(halvingCount), 0.99), t.slowness)
+}
+
+// estimateCost returns the relative time for a further request. A large reply costs the time until the connection
+// has delivered it. A small one avoids the connections that carry large ones, and those with many streams: one that
+// is stalled by a lost packet accumulates streams, so a hedge goes elsewhere.
+func (c *http2Connection) estimateCost(isBulk bool, now time.Time) float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	slowness := c.getSlowness(now, c.pool.roundTrip.get())
+	switch {
+	case isBulk && slowness < maxOpenSlowness:
+		// An open window grows with its load, so sharing it costs less than in proportion.
+		return slowness * math.Sqrt(float64(c.bulkCount.Load()+1))
+	case isBulk:
+		return slowness * float64(c.bulkCount.Load()+1)
+	case slowness < maxOpenSlowness:
+		return float64(c.streamCount.Load() + c.bulkCount.Load()*targetStreamCount + targetStreamCount/2)
+	}
+	return float64(c.streamCount.Load() + c.bulkCount.Load()*targetStreamCount)
+}
+
+// isSlowerThanNew reports whether lost packets have left the connection's window below what slow start gives.
+func (c *http2Connection) isSlowerThanNew() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.slowness > maxUsefulSlowness
 }

@@ -46,6 +46,7 @@ type bodyReader struct {
 // gatedReader gives up its slot of parseGate for the duration of each read.
 type gatedReader struct {
 	done         <-chan struct{}
+	monitor      source.Monitor
 	body         io.Reader
 	byteCount    int64
 	maxByteCount int64
@@ -71,7 +72,7 @@ var errBodyTooLarge = errors.New("body exceeds its limit")
 
 // open prepares to read response, of which at most maxBytes may cross the network. close must follow.
 func (b *bodyReader) open(ctx context.Context, response *http.Response, maxBytes int64, memory source.MemoryAccount) error {
-	*b = bodyReader{network: gatedReader{done: ctx.Done(), body: response.Body, maxByteCount: maxBytes}}
+	*b = bodyReader{network: gatedReader{done: ctx.Done(), monitor: source.GetMonitor(ctx), body: response.Body, maxByteCount: maxBytes}}
 	b.decoded = &b.network
 	if response.ContentLength > maxBytes {
 		return b.classifyError(errBodyTooLarge)
@@ -186,9 +187,24 @@ func (g *gatedReader) acquireSlotIf(isLarge bool) error {
 	if !isLarge || g.hasSlot {
 		return nil
 	}
+	g.isLarge = true
 	select {
 	case parseGate <- struct{}{}:
-		g.isLarge, g.hasSlot = true, true
+	default:
+		if err := g.waitForSlot(); err != nil {
+			return err
+		}
+	}
+	g.hasSlot = true
+	return nil
+}
+
+// waitForSlot suspends the timeout, because a wait for a processor is no silence of the source.
+func (g *gatedReader) waitForSlot() error {
+	resumeTimeout := g.monitor.SuspendTimeout()
+	defer resumeTimeout()
+	select {
+	case parseGate <- struct{}{}:
 		return nil
 	case <-g.done:
 		return context.Canceled

@@ -17,8 +17,6 @@ import (
 const (
 	// contentReadTimeout bounds one read of an original. The whole transfer has no limit, since a file has any size.
 	contentReadTimeout = 30 * time.Second
-	// maxContentBufferBytes is the most of an original that a connector holds at a time.
-	maxContentBufferBytes = 2 << 20
 )
 
 // StreamContent calls emit with the original of the row that reference names, and then closes it. Where the source
@@ -44,11 +42,8 @@ func (l *recordLookup) streamContent(parent context.Context, emit func(*source.C
 		return err
 	}
 	defer content.Body.Close()
-	bufferBytes := min(content.ByteCount, maxContentBufferBytes)
-	if bufferBytes < 0 {
-		bufferBytes = maxContentBufferBytes
-	}
-	if !l.lease.Grow(bufferBytes, true) {
+	isGranted := l.lease.Grow(content.GetBufferBytes(), true)
+	if !isGranted {
 		return limiter.ErrOverloaded
 	}
 	checked := *content

@@ -45,6 +45,17 @@ type Content struct {
 	ByteCount int64
 }
 
+// maxContentBufferBytes is the most of an original that a connector holds at a time.
+const maxContentBufferBytes = 2 << 20
+
+// GetBufferBytes returns the memory that Body may hold while it is read slowly.
+func (c *Content) GetBufferBytes() int64 {
+	if c.ByteCount < 0 {
+		return maxContentBufferBytes
+	}
+	return min(c.ByteCount, maxContentBufferBytes)
+}
+
 // As returns the first connector of type T among connector and those that it wraps. A wrapper takes part by
 // having the method Unwrap.
 func As[T any](connector Connector) (found T, isFound bool) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
@@ -86,6 +87,12 @@ func (s *Source) serveContent(ctx context.Context, exchange *link.Exchange, call
 		return err
 	}
 	defer content.Body.Close()
+	heldBytes := memory.reservedBytes.Load() + content.GetBufferBytes()
+	isAdmitted := s.fleet.memory.downloads.TryAcquire(heldBytes)
+	if !isAdmitted {
+		return limiter.ErrOverloaded
+	}
+	defer s.fleet.memory.downloads.Release(heldBytes)
 	exchange.Send(structcodec.Append(nil, &contentHeader{content.FileName, content.MediaType, content.ByteCount}), false)
 	buffer := make([]byte, chunkBytes)
 	for {

@@ -26,10 +26,14 @@ type memoryBudget struct {
 	usedBytes atomic.Int64
 	// expected admits the requests with large replies, against half of capacity.
 	expected *semaphore.Weighted
+	// downloads bounds the buffers of originals, which last as long as their clients take, so that reads always find memory.
+	downloads *semaphore.Weighted
 }
 
 func (b *memoryBudget) setCapacity(capacity int64) {
-	b.capacity, b.expected = capacity, semaphore.NewWeighted(capacity/2)
+	b.capacity = capacity
+	b.expected = semaphore.NewWeighted(capacity / 2)
+	b.downloads = semaphore.NewWeighted(capacity / 2)
 }
 
 // admit waits until the memory that a reply is expected to take is likely to be free when it arrives. A reply that

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
@@ -69,6 +70,16 @@ func TestPanicInAConnectorFailsOnlyItsRequest(t *testing.T) {
 
 	nodes[0].connector.beforeRow.Store(nil)
 	waitUntilServedBy(nodes[1], nodes[0], nodes)
+}
+
+func TestDownloadsThatNobodyReadsLeaveTheOwnerMemoryForPages(t *testing.T) {
+	client := startFleet(t, 2, oneSlot)[1]
+	var err error
+	for err == nil {
+		_, err = policy.OpenContent(t.Context(), client.source.policy, policy.Call{}, client.source, "7")
+	}
+	require.ErrorIs(t, err, limiter.ErrOverloaded)
+	client.assertPage(streamedRowCount)
 }
 
 func TestRetiredKeyOpensNoLink(t *testing.T) {

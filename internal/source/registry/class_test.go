@@ -30,6 +30,10 @@ const (
 	restEntry   = "type: rest, credentials: {bearer: {token: test}}, " + httpURL
 )
 
+func formatBucketEntry(address string) string {
+	return "type: s3, url: '" + address + "', credentials: {access_key_id: a, secret_access_key: test}"
+}
+
 // formatRESTEntry returns an entry whose request has a parameter for each placeholder.
 func formatRESTEntry(paging string, placeholders ...string) string {
 	var parameters []string
@@ -72,7 +76,7 @@ func TestPositionClassOfEveryConnector(t *testing.T) {
 		"type: postgres, dsn: 'postgres://reader:test@127.0.0.1:1/a', table: a, id_column: id, " + timeField: "seekable seekable seekable",
 		"type: opensearch, index: a, id_field: id, " + httpURL + timeField:                                   "seekable seekable seekable",
 		"type: imap, url: 'imap://127.0.0.1:1/INBOX', username: a, password: test, sortable: true":           "seekable seekable seekable",
-		"type: s3, url: 'http://127.0.0.1:1/a', credentials: {access_key_id: a, secret_access_key: test}":    "seekable refused refused",
+		formatBucketEntry("http://127.0.0.1:1/a"):                                                            "seekable refused refused",
 
 		restEntry + "preset: gitea, variables: {owner: a, repository: b}": "ordered refused refused",
 		restEntry + "preset: graph_mail, variables: {mailbox: a}":         "seekable seekable seekable",

@@ -13,7 +13,7 @@ import (
 )
 
 func TestDateRangeOnABucketSaysThatItReadsUploadTimes(t *testing.T) {
-	node := newEngine(t, "type: s3, url: '"+s3mock.Start(t).URL+"', credentials: {access_key_id: a, secret_access_key: test}, aliases: {sent: time}", 1)
+	node := newEngine(t, formatBucketEntry(s3mock.Start(t).URL)+", aliases: {sent: time}", 1)
 	for queryText, expectedCount := range map[string]int{"zebra": 0, "time>=2024-01-01": 1, "zebra OR NOT sent<2024-01-01": 1, "time:2024-01-01 sent:2024-01-01": 1} {
 		page, err := node.Search(t.Context(), engine.Caller{}, &api.SearchRequest{Query: queryText})
 		require.NoError(t, err)

@@ -8,6 +8,8 @@ description: the issues and pull requests of the Gitea repository {owner}/{repos
 ordered_by: -time
 request:
   path: /api/v1/repos/{owner}/{repository}/issues
+  # Each issue with comments takes a request, so most pages need more than the default.
+  pipeline_depth: 32
   query:
     state: all
     limit: "{limit}"

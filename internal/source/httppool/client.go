@@ -52,7 +52,9 @@ type Options struct {
 	UnencryptedHTTP2 bool
 	// WarmConnections is the least number of connections that KeepWarm holds open.
 	WarmConnections int
-	MaxConnections  int
+	// BurstConnections, if set, is the number of connections that one reply needs at once. They are opened without a ramp.
+	BurstConnections int
+	MaxConnections   int
 	// DialTimeout includes the TLS handshake.
 	DialTimeout time.Duration
 

@@ -57,7 +57,7 @@ type grant struct {
 }
 
 func newHTTP1Pool(options Options, onNegotiatedHTTP2 func()) *http1Pool {
-	p := &http1Pool{options: options, onNegotiatedHTTP2: onNegotiatedHTTP2, sizeLimit: max(initialSizeLimit, options.WarmConnections)}
+	p := &http1Pool{options: options, onNegotiatedHTTP2: onNegotiatedHTTP2, sizeLimit: max(initialSizeLimit, options.WarmConnections, options.BurstConnections)}
 	p.windowEndTime = time.Now().Add(demandWindow)
 	p.dialContext, p.cancelDials = context.WithCancel(context.Background())
 	return p
@@ -245,7 +245,7 @@ func (p *http1Pool) maintain(isWarm bool, warmCount int) bool {
 	if now := time.Now(); now.After(p.windowEndTime) {
 		p.previousPeakDemand, p.peakDemand, p.windowEndTime = p.peakDemand, 0, now.Add(demandWindow)
 	}
-	p.sizeLimit = max(initialSizeLimit, p.options.WarmConnections, 2*min(p.openCount+p.dialCount, max(p.peakDemand, p.previousPeakDemand)))
+	p.sizeLimit = max(initialSizeLimit, p.options.WarmConnections, p.options.BurstConnections, 2*min(p.openCount+p.dialCount, max(p.peakDemand, p.previousPeakDemand)))
 	p.demoteClosedWindows()
 	surplusCount := p.openCount - p.getTargetSize()
 	if processConnectionCount.Load() >= maxProcessConnections {

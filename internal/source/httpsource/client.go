@@ -1,7 +1,6 @@
 package httpsource
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -30,7 +29,7 @@ func (o *Options) BuildClient(settings *config.Source, environment source.Enviro
 	if err != nil {
 		return nil, err
 	}
-	maxConnections := cmp.Or(o.Pool.MaxCount, defaultMaxConnections)
+	maxConnections := max(o.Pool.WarmCount+o.Pool.BurstCount, defaultMaxConnections)
 	if limit := settings.Limits.MaxConcurrency; limit > 0 {
 		maxConnections = max(1, limit/max(1, environment.FleetSize))
 	}
@@ -41,7 +40,7 @@ func (o *Options) BuildClient(settings *config.Source, environment source.Enviro
 		dialer, err := o.Proxy.BuildHTTPDialer(origin)
 		return httppool.Options{
 			URL: origin, TLSConfig: tlsConfig, Dialer: dialer, DialTimeout: environment.Timeout,
-			WarmConnections: min(o.Pool.WarmCount, maxConnections), MaxConnections: maxConnections,
+			WarmConnections: min(o.Pool.WarmCount, maxConnections), BurstConnections: o.Pool.BurstCount, MaxConnections: maxConnections,
 		}, err
 	}}
 	if authorizer == nil {

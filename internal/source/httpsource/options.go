@@ -23,8 +23,8 @@ type Options struct {
 type PoolSize struct {
 	// WarmCount is the number of connections that KeepWarm holds open.
 	WarmCount int
-	// MaxCount is defaultMaxConnections if it is zero.
-	MaxCount int
+	// BurstCount, if set, is the number of requests that one reply sends at once. The pool allows them beside WarmCount.
+	BurstCount int
 }
 
 // TLSOptions is the type of the key tls.

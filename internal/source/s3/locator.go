@@ -14,23 +14,25 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A locator is a key without the prefix of the walk, and then a trailer. The trailer comes last because a token stores only what a
-// locator does not share with the one before it. The last byte gives the form (journal/connector-locators.md).
+// A locator is a key without the prefix of the walk, and then a trailer of 16 bits (journal/connector-locators.md). The trailer
+// comes last because a token stores only what a locator does not share with the one before it.
 const (
-	// formWhole is found by a listing.
-	formWhole = iota
-	// formHashed holds the start of a key that no earlier key has, and a hash of the whole key. A listing gives the rest.
-	formHashed
-	// formTimed is found by its download alone, whose Last-Modified header lacks only the milliseconds of a row's time. The other
-	// bits of the last two bytes hold that time in milliseconds, modulo timeModulus.
-	formTimed = 0x80
+	// flagTimed marks an object that is found by its download alone, whose Last-Modified header lacks only the milliseconds of a
+	// row's time. The lower bits hold those of that time in milliseconds.
+	flagTimed = 1 << 15
+	// Any other object is found by a listing. With flagHashed the locator holds only the start of the key that no earlier key has,
+	// and then a hash of the key. The lower bits hold the key's ordinal, which shows how far apart the keys of one reply were.
+	flagHashed = 1 << 14
+
+	trailerBytes = 2
 )
 
 const (
-	timeModulus = 1 << 15
+	// maxSharedListedCount keeps a listing that serves several locators within TCP's initial window.
+	maxSharedListedCount = 64
 	// maxLocatedTailBytes bounds the bytes of a key after those that distinguish it, so that 50 locators fit in a token.
 	maxLocatedTailBytes = 24
-	// hashedListedCount allows for keys that were added before the one of a formHashed.
+	// hashedListedCount allows for keys that were added before the one of a locator with flagHashed.
 	hashedListedCount = 8
 )
 
@@ -39,8 +41,8 @@ type lookup struct {
 	// key is only the start of the key if hash is set.
 	key, hash string
 	isTimed   bool
-	// timeRemainder is the remainder of formTimed.
-	timeRemainder int64
+	// timeRemainder and ordinal are the lower bits of the trailer, with and without isTimed.
+	timeRemainder, ordinal int
 	// listRange, if set, returns a listing that several lookups share.
 	listRange func() (*listing, error)
 }
@@ -48,27 +50,30 @@ type lookup struct {
 // encodeLocator returns the locator of listed. previousKey is the key before it, without the prefix of the walk.
 func (o *operation) encodeLocator(listed *object, previousKey string, isDownloaded bool) []byte {
 	key := listed.Key[len(o.prefix):]
+	trailer := o.ordinal % flagHashed
 	switch length := countDistinguishingBytes(previousKey, key); {
 	case len(key)-length > maxLocatedTailBytes:
-		return append([]byte(key[:length]+hashKey(listed.Key)), formHashed)
-	case isDownloaded && listed.LastModified.Nanosecond()%int(time.Millisecond) == 0:
-		return binary.LittleEndian.AppendUint16([]byte(key), uint16(listed.LastModified.UnixMilli())|timeModulus)
-	default:
-		return append([]byte(key), formWhole)
+		key = key[:length] + hashKey(listed.Key)
+		trailer |= flagHashed
+	case isDownloaded && listed.LastModified.Nanosecond()%int(time.Millisecond) == 0 && isPlainPath(listed.Key):
+		trailer = uint16(listed.LastModified.UnixMilli()) | flagTimed
 	}
+	return binary.LittleEndian.AppendUint16([]byte(key), trailer)
 }
 
 func (o *operation) decodeLocator(locator string) (*lookup, error) {
-	end := len(locator) - 1
-	switch {
-	case end >= 0 && locator[end] == formWhole:
-		return &lookup{key: o.prefix + locator[:end]}, nil
-	case end >= hashBytes && locator[end] == formHashed:
-		return &lookup{key: o.prefix + locator[:end-hashBytes], hash: locator[end-hashBytes : end]}, nil
-	case end >= 1 && locator[end] >= formTimed:
-		key := o.prefix + locator[:end-1]
-		remainder := int64(binary.LittleEndian.Uint16([]byte(locator[end-1:]))) % timeModulus
-		return &lookup{key: key, isTimed: isPlainPath(key), timeRemainder: remainder}, nil
+	end := len(locator) - trailerBytes
+	if end < 0 {
+		return nil, errMalformedCursor
+	}
+	key := o.prefix + locator[:end]
+	switch trailer := int(binary.LittleEndian.Uint16([]byte(locator[end:]))); {
+	case trailer < flagHashed:
+		return &lookup{key: key, ordinal: trailer}, nil
+	case trailer < flagTimed && end >= hashBytes:
+		return &lookup{key: key[:len(key)-hashBytes], hash: key[len(key)-hashBytes:], ordinal: trailer - flagHashed}, nil
+	case trailer >= flagTimed && isPlainPath(key):
+		return &lookup{key: key, isTimed: true, timeRemainder: trailer - flagTimed}, nil
 	default:
 		return nil, errMalformedCursor
 	}
@@ -92,32 +97,36 @@ func (o *operation) locateEntries(ctx context.Context) error {
 			listed = append(listed, decoded)
 		}
 	}
-	readsOnlyKey := !slices.ContainsFunc(o.Filter.ListFields(), func(name string) bool { return name != fieldKey })
-	if isDense := readsOnlyKey && o.possible == nil; isDense || len(listed) > o.admission.PipelineDepth {
-		o.shareListings(ctx, listed, isDense)
+	slices.SortFunc(listed, func(left, right *lookup) int { return strings.Compare(left.key, right.key) })
+	maxKeyCount := maxSharedListedCount
+	if len(listed) > o.admission.PipelineDepth {
+		maxKeyCount = maxListedCount
+	}
+	for len(listed) > 0 {
+		listed = listed[o.shareListing(ctx, listed, maxKeyCount):]
 	}
 	return nil
 }
 
-// shareListings lets the lookups of each directory, after its first, share one listing. isDense is true if their keys are
-// probably consecutive.
-func (o *operation) shareListings(ctx context.Context, lookups []*lookup, isDense bool) {
-	slices.SortFunc(lookups, func(left, right *lookup) int { return strings.Compare(left.key, right.key) })
-	for len(lookups) > 0 {
-		request := listRequest{prefix: getDirectory(lookups[0].key, o.prefix), after: lookups[0].key, maxCount: maxListedCount}
-		count := 1
-		for count < len(lookups) && getDirectory(lookups[count].key, o.prefix) == request.prefix {
-			count++
+// shareListing lets the leading lookups share one listing of up to maxKeyCount keys in one directory, and returns their number.
+func (o *operation) shareListing(ctx context.Context, lookups []*lookup, maxKeyCount int) (count int) {
+	first := lookups[0]
+	request := listRequest{prefix: getDirectory(first.key, o.prefix), after: first.key}
+	for ; count < len(lookups); count++ {
+		keyCount := (lookups[count].ordinal-first.ordinal)&(flagHashed-1) + 1
+		if keyCount > maxKeyCount || getDirectory(lookups[count].key, o.prefix) != request.prefix {
+			break
 		}
-		if isDense {
-			request.maxCount = count
-		}
-		listRange := sync.OnceValues(func() (*listing, error) { return o.continueListing(ctx, request, o.extractor.Memory) })
-		for _, following := range lookups[1:count] {
-			following.listRange = listRange
-		}
-		lookups = lookups[count:]
+		request.maxCount = keyCount
 	}
+	listRange := sync.OnceValues(func() (*listing, error) { return o.continueListing(ctx, request, o.extractor.Memory) })
+	for _, sharing := range lookups[:count] {
+		// The listing starts after the first key, unless that is only the start of one.
+		if count > 1 && (sharing != first || first.hash != "") {
+			sharing.listRange = listRange
+		}
+	}
+	return count
 }
 
 // readLocatedEntry builds the row of an entry that has only a lookup.
@@ -150,7 +159,7 @@ func (o *operation) readLocatedEntry(ctx context.Context, current *entry) error 
 	}
 }
 
-// downloadUnlistedObject returns nil unless the download shows that the object of a formTimed is unchanged.
+// downloadUnlistedObject returns nil unless the download shows that the object of a locator with flagTimed is unchanged.
 func (o *operation) downloadUnlistedObject(ctx context.Context, sought *lookup) (*object, *download, error) {
 	if !sought.isTimed {
 		return nil, nil, nil
@@ -162,7 +171,7 @@ func (o *operation) downloadUnlistedObject(ctx context.Context, sought *lookup) 
 	headerTime, timeErr := http.ParseTime(received.header.Get("Last-Modified"))
 	// A store may round the header down or to the nearest second.
 	earliest := headerTime.Add(-time.Second)
-	offset := time.Duration((sought.timeRemainder-earliest.UnixMilli())&(timeModulus-1)) * time.Millisecond
+	offset := time.Duration((int64(sought.timeRemainder)-earliest.UnixMilli())&(flagTimed-1)) * time.Millisecond
 	isStoredSize := received.header.Get("Content-Length") == strconv.Itoa(len(received.content))
 	if timeErr != nil || offset >= 2*time.Second || !isStoredSize {
 		received.memory.Release()

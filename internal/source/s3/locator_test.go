@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -27,10 +28,10 @@ func TestRequestsForLocatedRows(t *testing.T) {
 	}{
 		{"prefix: short/", "zebra", 0, 50},
 		{"prefix: short/", "*", 4, 0},
-		{"prefix: short/", "extension:csv", 50, 0},
-		{"prefix: short/\nlimits: {max_concurrency: 8}", "extension:csv", 8, 0},
-		{"prefix: long/", "zebra", 50, 50},
-		{"prefix: long/", "*", 2, 0},
+		{"prefix: short/", "extension:csv", 8, 0},
+		{"prefix: long/", "zebra", 3, 50},
+		{"prefix: long/\nlimits: {max_concurrency: 8}", "zebra", 1, 50},
+		{"prefix: long/", "*", 1, 0},
 	} {
 		connector := newSubject(t, bucket, test.settings).OpenConnector(t)
 		request := conformance.NewRequest(t, connector, test.queryText)
@@ -57,8 +58,10 @@ func TestLocatorsGiveTheCurrentObjects(t *testing.T) {
 	}
 	bucket.Put("too large now", make([]byte, 100))
 	expected := conformance.ListMatches(t, connector, request)
-	require.Equal(t, "replaced", string(expected[2].ID))
-	expected[2].Locator = located[3].Locator
+	require.Len(t, expected, 5)
+	for index, row := range expected {
+		expected[index].Locator = located[slices.Index(conformance.ListIDs(located), string(row.ID))].Locator
+	}
 	conformance.CheckLocators(t, connector, request, located, expected)
 }
 
@@ -69,7 +72,7 @@ func FuzzLocator(f *testing.F) {
 		request.URL.Path = path.Clean(request.URL.Path)
 		return false
 	})
-	for _, locator := range []string{"", "\x01", "\x80", "a\x00", "../payroll/a\x00\xd0", "../payroll/a\x00"} {
+	for _, locator := range []string{"", "\x01", "\x80", "a\x00\x00", "a\x00\x40", "../payroll/a\x00\xd0", "../payroll/a\x00\x00"} {
 		f.Add(locator)
 	}
 	f.Fuzz(func(t *testing.T, locator string) {

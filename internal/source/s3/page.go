@@ -58,7 +58,9 @@ type operation struct {
 	// entries have not been yielded yet.
 	entries       []*entry
 	downloadBytes int64
-	access        accessRecord
+	// ordinal counts the listed keys. Its start depends on the cursor, so that the keys of two replies do not appear adjacent.
+	ordinal uint16
+	access  accessRecord
 }
 
 func (c *connector) newOperation(request source.PageRequest) *operation {
@@ -113,6 +115,7 @@ func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
 	if o.Filter.Kind != query.KindTrue {
 		request.maxCount = min(sampleInterval*o.Limit, maxListedCount)
 	}
+	o.ordinal = uint16(xxh3.HashString(o.Cursor.Value))
 	for listingCount := 0; listingCount < maxListingCount && len(o.entries) == 0; listingCount++ {
 		if o.Cursor.Valid || listingCount > 0 {
 			request.after = request.prefix + current.key
@@ -127,6 +130,7 @@ func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
 				return source.NewCursor(string(current.encode(maxCursorBytes))), err
 			}
 			current = advanced
+			o.ordinal++
 		}
 		if !reply.IsTruncated {
 			return source.Cursor{}, nil

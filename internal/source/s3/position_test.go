@@ -82,8 +82,14 @@ func TestLongKeysComeOnceWhileTheBucketChanges(t *testing.T) {
 		unmarked, marked := walkWithChanges(t, connector, 7, func(string) {})
 		require.Equal(t, stable, unmarked, "seed %d", seed)
 		require.Empty(t, marked)
-		whole := conformance.ReadRows(t, connector, source.PageRequest{})
-		require.Equal(t, whole, conformance.ReadRows(t, connector, source.PageRequest{Limit: 11}), "a cursor does not depend on the limit")
+		readWithoutLocators := func(limit int) []conformance.Row {
+			rows := conformance.ReadRows(t, connector, source.PageRequest{Limit: limit})
+			for index := range rows {
+				rows[index].Locator = ""
+			}
+			return rows
+		}
+		require.Equal(t, readWithoutLocators(maxListedCount), readWithoutLocators(11), "a cursor does not depend on the limit")
 
 		unmarked, marked = walkWithChanges(t, connector, 3, func(lastKey string) {
 			// Retention removes the last row, often with its directory.

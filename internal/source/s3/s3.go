@@ -35,8 +35,6 @@ const (
 	pipelineDepth = 256
 	// warmConnectionCount lets the objects of a page of 50 rows be downloaded at once over HTTP/1.1, the only protocol of S3.
 	warmConnectionCount = 56
-	// maxConnectionCount leaves such a page its connections beside a scan.
-	maxConnectionCount = pipelineDepth + warmConnectionCount
 )
 
 // The fields that a listing gives, besides the id and the time.
@@ -126,7 +124,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err := c.validate(settings); err != nil {
 		return nil, err
 	}
-	clientOptions := httpsource.Options{TLS: c.TLS, Proxy: c.Proxy, Pool: httpsource.PoolSize{WarmCount: warmConnectionCount, MaxCount: maxConnectionCount}}
+	clientOptions := httpsource.Options{TLS: c.TLS, Proxy: c.Proxy, Pool: httpsource.PoolSize{WarmCount: warmConnectionCount, BurstCount: pipelineDepth}}
 	if c.client, err = clientOptions.BuildClient(settings, environment); err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}

@@ -143,7 +143,7 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 		if err := emit(page); err != nil {
 			return err
 		}
-		run.prefetcher.ReleaseBatches(func(index int) bool { return run.state.Sources[index].Status == merge.Active })
+		run.prefetcher.ReleaseRows(&run.lastMerged)
 		if page.StopReason != api.StopEnd && page.StopReason != api.StopUnavailable {
 			continue
 		}

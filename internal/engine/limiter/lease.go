@@ -21,14 +21,18 @@ func (l *Lease) GetSize() int64 {
 	return l.granted
 }
 
-// GetExportShare returns the bytes that one export should hold. That is an equal part of the read-ahead, and no more
-// than three quarters of what the others leave, because an export whose client stops reading keeps what it has.
+// GetExportShare returns the bytes that one export should hold. That is an equal part of the read-ahead, but at most
+// half, and no more than three quarters of what the others leave, because an export whose client stops reading keeps what it has.
 func (l *Lease) GetExportShare() int64 {
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
 	exports := &l.limiter.classes[Export]
-	equalShare := exports.capacity * exportReadAheadPercent / exportPercent / int64(max(exports.leaseCount, 1))
+	equalShare := l.limiter.getExportReadAheadBytes() / int64(max(exports.leaseCount, 2))
 	return max(min(equalShare, (exports.capacity-exports.used+l.granted)*3/4), 0)
+}
+
+func (l *Limiter) getExportReadAheadBytes() int64 {
+	return l.classes[Export].capacity * exportReadAheadPercent / exportPercent
 }
 
 // Grow adds byteCount bytes without waiting, and reports whether it could. A reply that the page needs may exceed
@@ -72,6 +76,8 @@ func (l *Lease) canSpeculate(byteCount int64) bool {
 	case l.class != Export && isNearEstimate && size <= limiter.classes[Bulk].capacity/16:
 		return used <= (limiter.capacity+limiter.hardLimit)/2
 	case l.class != Export && !isNearEstimate && used > limiter.capacity/2:
+		return false
+	case l.class == Export && limiter.classes[Export].used+byteCount > limiter.getExportReadAheadBytes():
 		return false
 	}
 	return !limiter.hasWaiters() && limiter.hasCapacity(l.class, byteCount, 0)

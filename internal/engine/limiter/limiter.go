@@ -29,9 +29,10 @@ const (
 	reservePercent = 7
 	// bulkPercent bounds scans and exports together, so that cheap pages always find space.
 	bulkPercent = 28
-	// exportPercent bounds exports, so that scans always find space. They divide exportReadAheadPercent.
+	// exportPercent bounds exports, so that scans always find space. They divide exportReadAheadPercent, and the
+	// rest is for the replies that they wait for.
 	exportPercent          = 22
-	exportReadAheadPercent = 16
+	exportReadAheadPercent = 20
 
 	// bulkBytesPerCore bounds the bulk class on a node with few cores. It amounts to a scan backlog of a fraction of
 	// a second, so that admitted scans finish long before source_timeout.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -58,9 +59,8 @@ type Prefetcher struct {
 	usage *limiter.Usage
 
 	// mutex guards the fields below and the queues of the workers.
-	mutex               sync.Mutex
-	maxSpeculativeBytes int64
-	requestCount        int
+	mutex        sync.Mutex
+	requestCount int
 	// consumedBytes is the memory of batches that the merge has replaced.
 	consumedBytes    int64
 	exportShareBytes int64
@@ -146,7 +146,6 @@ func (p *Prefetcher) admit() error {
 	}
 	p.lease = lease
 	p.usage = limiter.NewUsage(lease, limiter.PageOverheadBytes)
-	p.updateSpeculationLimit()
 	for _, first := range p.firstDemands {
 		p.Request(first.index, first.demand)
 	}
@@ -172,29 +171,36 @@ func (p *Prefetcher) reserve(byteCount int64, isNeeded bool) bool {
 	if isNeeded {
 		return p.usage.Reserve(byteCount) == nil
 	}
-	isReserved := p.usage.ReserveSpeculation(byteCount, p.maxSpeculativeBytes)
+	isReserved := p.usage.ReserveSpeculation(byteCount, p.getMaxSpeculativeBytes())
 	p.hasPausedWorker = p.hasPausedWorker || !isReserved
 	return isReserved
 }
 
-// ReleaseBatches returns the memory of the batches that the merge has left behind, whose rows the caller no longer holds,
-// and resumes the streams that had paused.
-func (p *Prefetcher) ReleaseBatches(hasRemainingRows func(index int) bool) {
+// ReleaseRows returns the memory of the rows of a page, which the caller no longer holds, and of the batches that the merge has
+// left behind. It resumes the streams that had paused.
+func (p *Prefetcher) ReleaseRows(page *merge.Page) {
 	if p.lease == nil {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	for _, row := range page.Rows {
+		p.workers[row.SourceIndex].undeliveredCount--
+	}
+	var active []*worker
 	for _, current := range p.demanded {
-		if !hasRemainingRows(current.index) {
+		current.dropDeliveredFields()
+		if page.Next.Sources[current.index].Status != merge.Active {
 			p.consumedBytes += int64(current.currentBytes)
 			current.currentBytes = 0
+		} else if current.failure == nil {
+			active = append(active, current)
 		}
 	}
 	p.usage.Free(p.consumedBytes)
 	p.consumedBytes = 0
 	p.usage.ShrinkLease(0)
-	p.updateSpeculationLimit()
+	p.divideExportShare(active)
 	p.hasPausedWorker = true // The bound on queued batches also pauses a worker.
 	p.resumeWorkers()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -220,7 +221,7 @@ func TestSpeculationPausesWithoutMemoryAndLosesNoRow(t *testing.T) {
 				nextID++
 			}
 			require.Less(t, prefetcher.getLeasedBytes(t), float64(memoryLimit))
-			prefetcher.ReleaseBatches(func(int) bool { return true })
+			prefetcher.ReleaseRows(&merge.Page{Next: &merge.State{Sources: make([]merge.SourceState, 2)}})
 		}
 	})
 }

@@ -1,6 +1,11 @@
 package prefetch
 
-import "github.com/fedsearch/fedsearch/internal/engine/position"
+import (
+	"math"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+)
 
 const (
 	// maxPageSpeculationBytes bounds what one page holds before its speculation pauses. The merge may need a reply of
@@ -8,58 +13,76 @@ const (
 	maxPageSpeculationBytes = 48 << 20
 	// maxStepBytes bounds what a request reserves before its reply arrives.
 	maxStepBytes = 1 << 20
-	// maxExportAdmissionBytes is all that an export needs to start.
+	// maxExportAdmissionBytes is all that an export needs to start. Its first replies divide it.
 	maxExportAdmissionBytes = 4 << 20
 	// minExportReplyBytes keeps an export from sending a request for each row when its share is small.
-	minExportReplyBytes = 32 << 10
+	minExportReplyBytes = 48 << 10
+	// exportRepliesPerSource is what an export holds of each source: the next reply, and the undelivered part of the one that the merge is
+	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/export-memory.md).
+	exportRepliesPerSource = 1.75
 )
 
-// updateSpeculationLimit follows an export's share of the node. The caller holds the mutex, or no worker exists yet.
-func (p *Prefetcher) updateSpeculationLimit() {
-	if p.maxSpeculativeBytes = maxPageSpeculationBytes; p.options.IsExport {
-		// The share sizes the replies. Rows take more than their text, and a stream that pauses for that difference
-		// costs the merge a round trip of its own.
-		p.exportShareBytes = p.lease.GetExportShare()
-		p.maxSpeculativeBytes = p.exportShareBytes * 3 / 2
+// The caller of each function in this file holds Prefetcher.mutex.
+
+// getMaxSpeculativeBytes has no bound for an export, whose replies are sized to its share. When the share falls, a bound would pause
+// all streams, and the merge would then wait for them one at a time.
+func (p *Prefetcher) getMaxSpeculativeBytes() int64 {
+	if p.options.IsExport {
+		return math.MaxInt64
+	}
+	return maxPageSpeculationBytes
+}
+
+// divideExportShare sizes the replies of the active workers by their sources' latencies. A source delivers one reply
+// in each round trip, and the merge advances at the pace of the slowest, so equal sizes would waste memory on the near ones.
+// Half of the share is divided equally, which lets the near ones catch up after the merge has waited for another.
+func (p *Prefetcher) divideExportShare(active []*worker) {
+	meanReplyBytes := float64(p.lease.GetExportShare()/int64(max(len(active), 1))-requestOverheadBytes) / exportRepliesPerSource
+	var totalLatency time.Duration
+	for _, current := range active {
+		totalLatency += current.policy.GetLatency()
+	}
+	for _, current := range active {
+		weight := 1.0
+		if latency := current.policy.GetLatency(); latency > 0 && totalLatency > 0 {
+			weight = (1 + float64(latency)*float64(len(active))/float64(totalLatency)) / 2
+		}
+		current.exportReplyBytes = int64(weight * meanReplyBytes)
 	}
 }
 
-// getExportReplyBytes divides an export's share so that each source has two replies: one that the merge is consuming,
-// which cannot be shed, and the next. The caller holds the mutex.
-func (p *Prefetcher) getExportReplyBytes() int64 {
-	return max(p.exportShareBytes/int64(2*p.options.SourceCount)-largeReplyOverheadBytes, minExportReplyBytes)
-}
+// getExportReplyBytes returns the memory that one reply of an export may take.
+func (w *worker) getExportReplyBytes() int64 { return max(w.exportReplyBytes, minExportReplyBytes) }
 
 // limitRetainedBytes lowers the bytes of matches that one reply of an export keeps. A page keeps byteCount, because
 // the size of its replies can show in its next token.
-func (p *Prefetcher) limitRetainedBytes(byteCount int) int {
-	if !p.options.IsExport {
+func (w *worker) limitRetainedBytes(byteCount int) int {
+	if !w.prefetcher.options.IsExport {
 		return byteCount
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return min(byteCount, int(p.getExportReplyBytes()))
+	rowBytes := w.footprint.RowSize.GetBytes()
+	return min(byteCount, int(w.getExportReplyBytes()*rowBytes/(rowBytes+scan.RowOverheadBytes+scan.MatchOverheadBytes)))
 }
 
-// limitStepBytes bounds what a step reserves before its replies arrive. The caller holds the mutex.
-func (p *Prefetcher) limitStepBytes(heldBytes int64) int64 {
-	if p.options.IsExport {
-		heldBytes = min(heldBytes, p.getExportReplyBytes()+requestOverheadBytes)
+// limitStepBytes bounds what a step reserves before its replies arrive.
+func (w *worker) limitStepBytes(heldBytes int64) int64 {
+	if w.prefetcher.options.IsExport {
+		heldBytes = min(heldBytes, w.getExportReplyBytes()+requestOverheadBytes)
 	}
 	return min(heldBytes, maxStepBytes)
 }
 
-// isFarEnoughAhead reports whether a stream with these unconsumed batches pauses. Without it the nearest sources
-// would take an export's whole share, and the merge would wait for the others in turn. The caller holds the mutex.
-func (p *Prefetcher) isFarEnoughAhead(batches []*position.Batch) bool {
-	if !p.options.IsExport {
+// isFarEnoughAhead reports whether the stream pauses because of its unconsumed batches. Without it the nearest sources
+// would take an export's whole share, and the merge would wait for the others in turn.
+func (w *worker) isFarEnoughAhead() bool {
+	if !w.prefetcher.options.IsExport {
 		return false
 	}
 	var byteCount int64
-	for _, batch := range batches {
+	for _, batch := range w.batches {
 		byteCount += int64(batch.ByteCount)
 	}
-	isAhead := 2*byteCount > p.getExportReplyBytes()
-	p.hasPausedWorker = p.hasPausedWorker || isAhead
+	isAhead := 2*byteCount > w.getExportReplyBytes()
+	w.prefetcher.hasPausedWorker = w.prefetcher.hasPausedWorker || isAhead
 	return isAhead
 }

@@ -25,6 +25,7 @@ type worker struct {
 	policy      *policy.Policy
 	footprint   Footprint
 	hasTimedOut bool
+	maxPageSize int
 	stream      *scan.Stream
 	// needed is closed when the merge first waits for this source. updated signals a change of the fields below.
 	needed, updated chan struct{}
@@ -39,10 +40,16 @@ type worker struct {
 	// class is that of the step in progress. finished counts the rows of the steps before it.
 	class    policy.Class
 	finished cost
-	// currentBytes is the memory of the batch that the merge is consuming.
-	currentBytes int
+	// hasAdvanced is true if the last batch had rows.
+	hasAdvanced bool
+	// currentBytes is the memory of the batch that the merge is consuming, and currentMatches its matches that still hold their fields.
+	// undeliveredCount counts the matches that the merge has received and that no page has delivered.
+	currentMatches   []position.Match
+	undeliveredCount int
+	currentBytes     int
 	// creditBytes is the memory that was reserved for the step in progress and that its replies have yet to use.
-	creditBytes int64
+	creditBytes      int64
+	exportReplyBytes int64
 }
 
 func newWorker(prefetcher *Prefetcher, index int) *worker {
@@ -53,6 +60,8 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 		return created
 	}
 	opened.Definition.IsOptional = prefetcher.options.AllowIncomplete
+	created.exportReplyBytes = maxExportAdmissionBytes / int64(prefetcher.options.SourceCount)
+	created.maxPageSize = opened.Definition.Capabilities.MaxPageSize
 	created.policy = opened.Policy
 	created.footprint = opened.Footprint
 	created.hasTimedOut = opened.HasTimedOut
@@ -71,16 +80,32 @@ func (w *worker) start() {
 	}
 }
 
-// beginStep reserves the memory of the stream's next step, if it has one and may take it now.
-func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
-	for w.failure == nil && len(w.demands) > 0 && w.stream.CountMissingRows(w.demands[0]) == 0 {
+// selectDemand returns the demand of the next step. An export reads every row in the end, so its stream asks for a full reply
+// whenever it has the memory, also where the merge has asked for less so far.
+func (w *worker) selectDemand() (demand position.Demand, hasMissingRows bool) {
+	for len(w.demands) > 0 && w.stream.CountMissingRows(w.demands[0]) == 0 {
 		w.demands = w.demands[1:]
 	}
-	if w.failure != nil || len(w.demands) == 0 || len(w.batches) >= maxQueuedBatches || w.prefetcher.isFarEnoughAhead(w.batches) {
+	if len(w.demands) > 0 {
+		demand = w.demands[0]
+	}
+	if w.prefetcher.options.IsExport && w.hasAdvanced {
+		demand.MinRows = max(demand.MinRows, w.finished.rowCount+int64(w.maxPageSize))
+	}
+	return demand, w.stream.CountMissingRows(demand) > 0
+}
+
+// beginStep reserves the memory of the stream's next step, if it has one and may take it now.
+func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
+	if w.failure != nil {
 		return position.Demand{}, false
 	}
-	step := w.footprint.estimateCost(w.stream.EstimateNextRows(w.demands[0]))
-	held := w.prefetcher.limitStepBytes(step.heldBytes)
+	demand, hasStep = w.selectDemand()
+	if !hasStep || len(w.batches) >= maxQueuedBatches || w.isFarEnoughAhead() {
+		return position.Demand{}, false
+	}
+	step := w.footprint.estimateCost(w.stream.EstimateNextRows(demand))
+	held := w.limitStepBytes(step.heldBytes)
 	if !w.prefetcher.reserve(held, w.isNeeded()) {
 		if w.isNeeded() {
 			w.failure = limiter.ErrOverloaded
@@ -89,7 +114,7 @@ func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
 	}
 	w.creditBytes = held - requestOverheadBytes
 	w.class = w.selectClass(step)
-	return w.demands[0], true
+	return demand, true
 }
 
 func (w *worker) selectClass(step cost) policy.Class {
@@ -112,6 +137,7 @@ func (w *worker) run(demand position.Demand) {
 		w.creditBytes = 0
 		if err == nil {
 			w.batches = append(w.batches, batch)
+			w.hasAdvanced = batch.CountRows() > 0
 			w.finished = w.finished.add(cost{rowCount: int64(batch.CountRows()), matchCount: int64(len(batch.Matches))})
 		} else if !errors.Is(err, errShed) {
 			w.failure = err
@@ -167,7 +193,20 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 	w.batches[0], w.batches = nil, w.batches[1:]
 	prefetcher.consumedBytes += int64(w.currentBytes)
 	w.currentBytes = batch.ByteCount
+	w.currentMatches = batch.Matches
+	w.undeliveredCount += len(batch.Matches)
 	return batch, nil
+}
+
+// dropDeliveredFields lets the garbage collector have the delivered rows of the current batch. The caller holds the mutex.
+func (w *worker) dropDeliveredFields() {
+	for len(w.currentMatches) > w.undeliveredCount {
+		byteCount := min(len(w.currentMatches[0].Fields), w.currentBytes)
+		w.currentBytes -= byteCount
+		w.prefetcher.consumedBytes += int64(byteCount)
+		w.currentMatches[0].Fields = nil
+		w.currentMatches = w.currentMatches[1:]
+	}
 }
 
 // executeError wraps a failure that the policy has already counted.
@@ -216,5 +255,7 @@ func (w *worker) Release(byteCount int) {
 
 // LimitRetainedBytes implements scan.Transport.
 func (w *worker) LimitRetainedBytes(byteCount int) int {
-	return w.prefetcher.limitRetainedBytes(byteCount)
+	w.prefetcher.mutex.Lock()
+	defer w.prefetcher.mutex.Unlock()
+	return w.limitRetainedBytes(byteCount)
 }

@@ -27,8 +27,10 @@ func (l *Lease) GetExportShare() int64 {
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
 	exports := &l.limiter.classes[Export]
-	equalShare := l.limiter.getExportReadAheadBytes() / int64(max(exports.leaseCount, 2))
-	return max(min(equalShare, (exports.capacity-exports.used+l.granted)*3/4), 0)
+	readAheadBytes := l.limiter.getExportReadAheadBytes()
+	equalShare := readAheadBytes / int64(max(exports.leaseCount, 2))
+	otherBytes := exports.used - l.granted
+	return max(min(equalShare, readAheadBytes-otherBytes, (exports.capacity-otherBytes)*3/4), 0)
 }
 
 func (l *Limiter) getExportReadAheadBytes() int64 {

@@ -125,7 +125,8 @@ func TestStalledExportsLeaveRoomForScansAndPages(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, lease.Grow(lease.GetExportShare()-lease.GetSize(), false))
 	}
-	require.False(t, lease.Grow(pageBytes, true))
+	require.True(t, lease.Grow(exportPercent*pageBytes-limiter.getUsed(), true), "read-ahead leaves room for needed replies")
+	require.False(t, lease.Grow(1, true))
 	require.Len(t, fill(t, limiter, "a", Bulk), bulkPercent-exportPercent)
 	require.Len(t, fill(t, limiter, "a", Cheap), capacityPercent-bulkPercent)
 }

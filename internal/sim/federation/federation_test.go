@@ -93,6 +93,8 @@ func TestLoadNamesTheInvalidSetting(t *testing.T) {
 		"defaults: {page_size: 3}":                 "source 0: defaults: field page_size not found",
 		"defaults: {cursor_style: raw}":            "cursor_bytes 16 is less than 20",
 		"defaults: {link: {loss_percent: 101}}":    "loss_percent 101",
+		"defaults: {tail_fraction: 2}":             "tail_fraction 2 is outside 0 to 1",
+		"defaults: {latency_step: 1s}":             "needs a positive latency_step_interval",
 		"defaults: {name: a}":                      `source 1: name "a" is already in use`,
 		"overrides: [{indexes: [60]}]":             "index 60 is outside 0 to 59",
 		"{min_round_trip: 2s, max_round_trip: 1s}": "min_round_trip 2s exceeds max_round_trip 1s",
@@ -130,4 +132,28 @@ func TestRecordsFileBecomesOneSource(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, spec.Sources, 1)
 	assert.Equal(t, "notes", spec.Sources[0]["name"])
+}
+
+func TestServiceTimeHasATailAndSteps(t *testing.T) {
+	source := Source{ServiceTime: time.Millisecond, LatencyStep: 30 * time.Millisecond, LatencyStepInterval: 10 * time.Second}
+	assert.Equal(t, time.Millisecond, source.DrawServiceTime(9*time.Second))
+	assert.Equal(t, 31*time.Millisecond, source.DrawServiceTime(10*time.Second))
+	source.TailFraction = 1
+	source.TailTime = time.Second
+	assert.Equal(t, 1001*time.Millisecond, source.DrawServiceTime(20*time.Second))
+}
+
+func TestRandomPresetDrawsEachConstraint(t *testing.T) {
+	federation, err := (&Spec{Preset: PresetRandom, Seed: 1, SourceCount: 200}).Resolve()
+	require.NoError(t, err)
+	for name, hasConstraint := range map[string]func(Source) bool{
+		"declared quota":   func(s Source) bool { return s.RequestsPerSecond > 0 && s.Engine["limits"] != nil },
+		"undeclared quota": func(s Source) bool { return s.RequestsPerSecond > 0 && s.Engine["limits"] == nil },
+		"bandwidth":        func(s Source) bool { return s.Link.MegabitsPerSecond > 0 },
+		"large rows":       func(s Source) bool { return s.Dataset.MeanRowBytes > 1000 },
+		"tail":             func(s Source) bool { return s.TailFraction > 0 },
+		"latency step":     func(s Source) bool { return s.LatencyStep > 0 },
+	} {
+		assert.True(t, slices.ContainsFunc(federation.Sources, hasConstraint), name)
+	}
 }

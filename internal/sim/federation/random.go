@@ -43,6 +43,30 @@ func applyRandomPreset(source *Source, seed uint64, index int) {
 	source.ServiceTime = time.Duration(random.IntN(10)) * time.Millisecond
 	source.HTTP2 = random.Float64() < 0.3
 	source.Encodings = drawOne(random, nil, nil, []string{"gzip"})
+	drawConstraint(random, source)
+}
+
+// drawConstraint gives one source in four a quota, a slow link, large rows, a tail of slow requests or latency steps. The limits are
+// sized for some hundreds of walks.
+func drawConstraint(random *rand.Rand, source *Source) {
+	switch random.IntN(20) {
+	case 0:
+		source.RequestsPerSecond = drawOne(random, 300.0, 1000, 3000)
+		isDeclared := drawOne(random, false, true)
+		if isDeclared {
+			source.Engine = map[string]any{"limits": map[string]any{"requests_per_second": int(source.RequestsPerSecond)}}
+		}
+	case 1:
+		source.Link.MegabitsPerSecond = drawOne(random, 100.0, 300, 1000)
+	case 2:
+		source.Dataset.MeanRowBytes = drawOne(random, 2000, 4000, 8000)
+	case 3:
+		source.TailFraction = drawOne(random, 0.002, 0.01, 0.05)
+		source.TailTime = drawOne(random, 50*time.Millisecond, 500*time.Millisecond)
+	case 4:
+		source.LatencyStep = drawOne(random, 30*time.Millisecond, 100*time.Millisecond)
+		source.LatencyStepInterval = time.Duration(3+random.IntN(8)) * time.Second
+	}
 }
 
 func drawRows(random *rand.Rand, options *dataset.Options) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -96,6 +97,12 @@ type Source struct {
 	HidesOffset bool `yaml:"hides_offset,omitempty"`
 
 	ServiceTime time.Duration `yaml:"service_time"`
+	// TailFraction of the requests take TailTime longer.
+	TailFraction float64       `yaml:"tail_fraction,omitempty"`
+	TailTime     time.Duration `yaml:"tail_time,omitempty"`
+	// All requests take LatencyStep longer in every second LatencyStepInterval after the source's start.
+	LatencyStep         time.Duration `yaml:"latency_step,omitempty"`
+	LatencyStepInterval time.Duration `yaml:"latency_step_interval,omitempty"`
 	// RequestsPerSecond is the rate above which the source answers 429. Zero means no limit.
 	RequestsPerSecond float64 `yaml:"requests_per_second"`
 	// Encodings lists the content codings that the source applies on request, in order of preference.
@@ -133,6 +140,18 @@ func (s *Source) ListFields() map[string]Field {
 // GetRequestLatency returns the least time in which the source answers a request on an open connection.
 func (s *Source) GetRequestLatency() time.Duration { return s.Link.RoundTrip + s.ServiceTime }
 
+// DrawServiceTime returns the service time of one request to a source that has been running for uptime.
+func (s *Source) DrawServiceTime(uptime time.Duration) time.Duration {
+	serviceTime := s.ServiceTime
+	if s.TailFraction > 0 && rand.Float64() < s.TailFraction {
+		serviceTime += s.TailTime
+	}
+	if s.LatencyStep > 0 && uptime/s.LatencyStepInterval%2 == 1 {
+		serviceTime += s.LatencyStep
+	}
+	return serviceTime
+}
+
 // Validate reports every setting that is out of range.
 func (s *Source) Validate() error {
 	return errors.Join(
@@ -140,6 +159,7 @@ func (s *Source) Validate() error {
 		s.Link.Validate(),
 		s.validatePaging(),
 		s.validateOrder(),
+		s.validateTiming(),
 		checkChoices("time_range", []TimeRange{TimeRangeCoarse, TimeRangeIgnored}, cmp.Or(s.TimeRange, TimeRangeCoarse)),
 		checkChoices("cursor_style", cursorStyles, s.CursorStyle),
 		checkChoices("pushdown", pushdownLevels, s.Pushdown),
@@ -147,6 +167,18 @@ func (s *Source) Validate() error {
 		checkChoices("fields", fieldTypes, slices.Collect(maps.Values(s.Fields))...),
 		checkChoices("encodings", encodings, s.Encodings...),
 	)
+}
+
+func (s *Source) validateTiming() error {
+	switch {
+	case s.TailFraction < 0 || s.TailFraction > 1:
+		return fmt.Errorf("tail_fraction %v is outside 0 to 1", s.TailFraction)
+	case s.TailTime < 0 || s.LatencyStep < 0:
+		return fmt.Errorf("tail_time %v and latency_step %v must not be negative", s.TailTime, s.LatencyStep)
+	case s.LatencyStep > 0 && s.LatencyStepInterval <= 0:
+		return fmt.Errorf("latency_step %v needs a positive latency_step_interval", s.LatencyStep)
+	}
+	return nil
 }
 
 func (s *Source) validatePaging() error {

@@ -9,6 +9,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/simsource"
@@ -53,11 +54,11 @@ func (c *Connector) Capabilities() source.Capabilities { return c.capabilities }
 
 // FetchPage reads the rows when half of Latency has passed, and yields them when all of it has.
 func (c *Connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	if err := sleepContext(ctx, c.Latency/2); err != nil {
+	if err := sleep.For(ctx, c.Latency/2); err != nil {
 		return source.Cursor{}, err
 	}
 	rows, nextCursor, readErr := c.ReadRows(request.Filter, string(request.Order), request.Cursor.Value, request.Limit)
-	switch err := sleepContext(ctx, c.Latency-c.Latency/2); {
+	switch err := sleep.For(ctx, c.Latency-c.Latency/2); {
 	case err != nil:
 		return source.Cursor{}, err
 	case errors.Is(readErr, simsource.ErrCursorExpired):
@@ -81,11 +82,3 @@ func (c *Connector) FetchPage(ctx context.Context, request source.PageRequest, y
 }
 
 func (c *Connector) Close() error { return nil }
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
-}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/live"
 )
@@ -68,19 +69,6 @@ func closeConnection(ctx context.Context) {
 	panic(http.ErrAbortHandler)
 }
 
-// sleepContext reports whether duration passed before ctx was done.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	if duration <= 0 {
-		return true
-	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // writeFaultyBody writes a damaged form of body if an active fault calls for one, and reports whether it did.
 func writeFaultyBody(ctx context.Context, writer http.ResponseWriter, body []byte, faults *faultSet) bool {
 	switch {
@@ -97,7 +85,8 @@ func writeFaultyBody(ctx context.Context, writer http.ResponseWriter, body []byt
 	case faults.has(admin.FaultDrip):
 		delay := faults.getDelay(admin.FaultDrip, 100*time.Millisecond)
 		for part := range slices.Chunk(body, 1) {
-			if writeAndFlush(writer, part); !sleepContext(ctx, delay) {
+			writeAndFlush(writer, part)
+			if sleep.For(ctx, delay) != nil {
 				break
 			}
 		}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
@@ -39,8 +40,9 @@ type Server struct {
 	// Certificate, if it is set before Serve, makes the native protocol use TLS.
 	Certificate *tls.Certificate
 
-	settings federation.Source
-	catalog  *catalog
+	settings  federation.Source
+	catalog   *catalog
+	startTime time.Time
 	// rateLimiter is nil without a rate limit.
 	rateLimiter *rate.Limiter
 	faults      atomic.Pointer[faultSet]
@@ -59,7 +61,7 @@ func New(settings *federation.Source) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{settings: *settings, catalog: catalog}
+	s := &Server{startTime: time.Now(), settings: *settings, catalog: catalog}
 	s.faults.Store(&faultSet{})
 	if generated, ok := catalog.table.(*generatedTable); ok {
 		s.changes.present = settings.NewLiveState(generated.rows)
@@ -165,11 +167,11 @@ func (s *Server) admitRequest(ctx context.Context, writer http.ResponseWriter, f
 		http.Error(writer, "simulated failure", http.StatusServiceUnavailable)
 		return false
 	}
-	delay := s.settings.ServiceTime
+	delay := s.settings.DrawServiceTime(time.Since(s.startTime))
 	if faults.has(admin.FaultSlow) {
 		delay += faults.getDelay(admin.FaultSlow, time.Minute)
 	}
-	return sleepContext(ctx, delay)
+	return sleep.For(ctx, delay) == nil
 }
 
 func (s *Server) serveCount(writer http.ResponseWriter, request *searchRequest, faults *faultSet) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/live"
 )
 
@@ -44,7 +45,7 @@ func checkChangeTargets(changes []ChangeSpec, target *Target, schedule Schedule)
 }
 
 func (d *driver) runChange(ctx context.Context, change *ChangeSpec, random *rand.Rand) error {
-	for due := d.window.start.Add(change.At); due.Before(d.window.end) && sleepUntil(ctx, due); due = due.Add(change.Every) {
+	for due := d.window.start.Add(change.At); due.Before(d.window.end) && sleep.Until(ctx, due) == nil; due = due.Add(change.Every) {
 		if err := d.applyChange(ctx, change, random); err != nil || change.Every == 0 {
 			return err
 		}

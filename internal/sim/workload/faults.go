@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/cluster"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/report"
@@ -87,7 +88,7 @@ func checkFaultTargets(faults []FaultSpec, target *Target) error {
 // flight complete and a running cluster is left as it was.
 func (d *driver) runFault(ctx context.Context, fault *FaultSpec, active *activeFaults) error {
 	for startTime := d.window.start.Add(fault.At); startTime.Before(d.window.end); startTime = startTime.Add(fault.Every) {
-		if !sleepUntil(ctx, startTime) {
+		if sleep.Until(ctx, startTime) != nil {
 			return nil
 		}
 		if err := d.switchFault(ctx, fault, active, true); err != nil {
@@ -98,7 +99,7 @@ func (d *driver) runFault(ctx context.Context, fault *FaultSpec, active *activeF
 			endTime = d.window.end
 		}
 		if fault.Action != ActionRestart {
-			sleepUntil(ctx, endTime)
+			_ = sleep.Until(ctx, endTime)
 			if err := d.switchFault(context.WithoutCancel(ctx), fault, active, false); err != nil {
 				return err
 			}

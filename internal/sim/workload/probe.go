@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/report"
 )
@@ -62,7 +63,7 @@ func Probe(ctx context.Context, spec ProbeSpec, target *Target, schedule Schedul
 	var tasks errgroup.Group
 	tasks.Go(func() error { return measureUsage(ctx, target, w, result) })
 	random := rand.New(rand.NewPCG(spec.Seed, uint64(schedule.Shard)))
-	for due := w.warmUpStart; due.Before(w.end) && sleepUntil(ctx, due); {
+	for due := w.warmUpStart; due.Before(w.end) && sleep.Until(ctx, due) == nil; {
 		firstSource := random.IntN(len(sources))
 		tasks.Go(func() error {
 			startTime := time.Now()

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -61,15 +60,4 @@ func (w window) addSample(group *report.Group, startTime time.Time, sample repor
 	if sample.StartOffset = startTime.Sub(w.start); sample.StartOffset >= 0 && startTime.Before(w.end) {
 		group.Add(sample)
 	}
-}
-
-// sleepUntil returns false if ctx ends first.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-	return ctx.Err() == nil
 }

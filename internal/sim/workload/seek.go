@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
@@ -120,7 +121,7 @@ func (d *driver) seekOffset(ctx context.Context, current *position, rowOffset in
 			case reply.Page == nil && time.Since(lastProgressTime) > d.spec.PageTimeout:
 				return fmt.Errorf("no progress within page_timeout %v: %s", d.spec.PageTimeout, describeFailure(reply))
 			case reply.Page == nil:
-				sleepUntil(ctx, time.Now().Add(seekRetryDelay))
+				_ = sleep.For(ctx, seekRetryDelay)
 			case reply.Page.NextPageToken == "":
 				return fmt.Errorf("the walk ends after %d rows", next.RowOffset)
 			default:

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/report"
 )
@@ -44,7 +45,7 @@ type processMeter struct {
 
 // measureUsage fills in the usage figures of result, for the measurement window.
 func measureUsage(ctx context.Context, target *Target, w window, result *report.Result) error {
-	if !sleepUntil(ctx, w.start) {
+	if sleep.Until(ctx, w.start) != nil {
 		return nil
 	}
 	driverMeter := newProcMeter(os.Getpid)
@@ -105,7 +106,7 @@ func (m *processMeter) run(ctx context.Context, end time.Time) {
 			}
 			m.total.residentBytes, previous = max(m.total.residentBytes, reading.residentBytes), reading
 		}
-		sleepUntil(ctx, time.Now().Add(min(m.interval, time.Until(end))))
+		_ = sleep.For(ctx, min(m.interval, time.Until(end)))
 	}
 }
 
@@ -150,7 +151,7 @@ func measureSources(ctx context.Context, sources admin.Clients, end time.Time) (
 	var readers errgroup.Group
 	for index, source := range sources {
 		readers.Go(func() (err error) {
-			if before[index], err = source.GetCounters(ctx); err == nil && sleepUntil(ctx, end) {
+			if before[index], err = source.GetCounters(ctx); err == nil && sleep.Until(ctx, end) == nil {
 				after[index], err = source.GetCounters(ctx)
 			}
 			return err

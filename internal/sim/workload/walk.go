@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/report"
@@ -40,7 +41,7 @@ func (w *walk) run(ctx context.Context) {
 	// The walks begin in the middle of a think time, or else over the first half of the warm-up.
 	rampDuration := max(w.group.ThinkTime.draw(w.random), w.spec.WarmUp/2)
 	requestTime := w.window.warmUpStart.Add(Range[time.Duration]{Max: rampDuration}.draw(w.random))
-	for requestTime.Before(w.window.end) && sleepUntil(ctx, requestTime) && time.Now().Before(w.window.end) {
+	for requestTime.Before(w.window.end) && sleep.Until(ctx, requestTime) == nil && time.Now().Before(w.window.end) {
 		request := w.current.search.BuildRequest(w.current.token)
 		request.PageSize, request.AllowIncomplete = new(w.current.search.pageSize), w.group.AllowIncomplete
 		request.RestartSources = w.lostSources

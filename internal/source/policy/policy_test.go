@@ -122,13 +122,14 @@ func TestCancellationIsNotAFailureOfTheSource(t *testing.T) {
 
 func TestOnlyTransientFailuresAreRetried(t *testing.T) {
 	for failure, isRetried := range map[error]bool{
-		&source.Error{Code: api.SourceUnreachable}:                      true,
-		&source.Error{Code: api.SourceRateLimited}:                      true,
-		&source.Error{Code: api.SourceInvalidResponse, Transient: true}: true,
-		&source.Error{Code: api.SourceInvalidResponse}:                  false,
-		&source.Error{Code: api.SourceOverlongPage}:                     false,
-		&source.Error{Code: api.SourceCursorExpired}:                    false,
-		errors.New("abort"):                                             false,
+		&source.Error{Code: api.SourceUnreachable}:                                true,
+		&source.Error{Code: api.SourceRateLimited}:                                true,
+		&source.Error{Code: api.SourceInvalidResponse, Transient: true}:           true,
+		&source.Error{Code: api.SourceInvalidResponse}:                            false,
+		&source.Error{Code: api.SourceOverlongPage}:                               false,
+		&source.Error{Code: api.SourceCursorExpired}:                              false,
+		errors.New("abort"):                                                       false,
+		&source.Error{Code: api.SourceUnreachable, IsAuthenticationFailure: true}: false,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			index, err := Execute(t.Context(), newPolicy(config.Source{}, 1), Call{}, newFakeSource(reply{err: failure}, reply{}).fetch)

@@ -38,7 +38,8 @@ func IsAuthenticationFailure(err error) bool {
 	return isFailure && failure.IsAuthenticationFailure
 }
 
-// IsRetryable reports whether another attempt may not meet this failure.
+// IsRetryable reports whether another attempt may not meet this failure. Rejected credentials are not sent again unless the
+// connector asks for it, because that locks accounts.
 func (e *Error) IsRetryable() bool {
-	return e.Transient || e.Code == api.SourceUnreachable || e.Code == api.SourceRateLimited
+	return e.Transient || e.Code == api.SourceUnreachable && !e.IsAuthenticationFailure || e.Code == api.SourceRateLimited
 }

@@ -134,7 +134,7 @@ func (r *Row) GetByteCount() int { return len(r.JSON) + r.OmittedBytes }
 type Environment struct {
 	// FleetSize is the number of engine nodes that share the source.
 	FleetSize int
-	// Timeout bounds one request, retries included.
+	// Timeout bounds the silence of the source during one read, retries included.
 	Timeout time.Duration
 	// MaxFileMemoryBytes bounds the memory for reading one file, or is 0 for no bound. A file that needs more is listed
 	// as unsearchable, since every request for it would be refused. It follows from the configuration alone.

@@ -11,7 +11,7 @@ import (
 )
 
 // probeCall gives probes a turn of their own in the source's queue. As pages they would make every export yield.
-var probeCall = policy.Call{Caller: "health probe", Class: policy.ClassScan, IsLocal: true}
+var probeCall = policy.Call{Caller: "health probe", Class: policy.ClassScan, ExpectedBytes: 1, IsLocal: true}
 
 var errConnectorPanic = errors.New("the connector panicked during a probe")
 

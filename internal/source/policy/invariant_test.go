@@ -103,6 +103,7 @@ func runLoad(t *testing.T, drawn conditions, offered load) *measurement {
 		}
 		users.Wait()
 		time.Sleep(testTimeout)
+		synctest.Wait()
 		assert.Zero(t, p.queue.activeCount+p.queue.waiterCount+p.queue.window.getBulkBytes(), "every grant is released")
 	})
 	assert.Empty(t, m.failures)

@@ -64,6 +64,7 @@ type grant struct {
 	// byteCount is the part of the window that it holds. precedingBytes were in flight before it: of all bulk
 	// work, or for a page, of background work.
 	byteCount, precedingBytes int
+	isTrivial                 bool
 }
 
 // observation is what a request revealed about the source. The zero value is nothing.

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/network"
@@ -106,15 +105,10 @@ func (r *read) planRetry(err error) (time.Duration, bool) {
 	return delay/2 + rand.N(delay/2), true
 }
 
-// getTransientFailure returns err as a failure of the source if another attempt may succeed. Rejected credentials are not sent
-// again unless the connector asks for it, because that locks accounts.
+// getTransientFailure returns err as a failure of the source if another attempt may succeed.
 func getTransientFailure(err error) (*source.Error, bool) {
 	failure, isFailure := errors.AsType[*source.Error](err)
-	if !isFailure {
-		return nil, false
-	}
-	isUnreachable := failure.Code == api.SourceUnreachable && !failure.IsAuthenticationFailure
-	return failure, failure.Transient || isUnreachable || failure.Code == api.SourceRateLimited
+	return failure, isFailure && failure.IsRetryable()
 }
 
 // IsTransient reports whether err is a failure of the source that another attempt may not meet.

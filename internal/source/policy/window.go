@@ -19,6 +19,8 @@ const (
 	minToleratedDelay      = 15 * time.Millisecond
 	// A window that stays full is drained once in drainIntervalRoundTrips, to measure the baseline again. That costs one round trip.
 	drainIntervalRoundTrips = 32
+	// A reply below trivialReplyBytes, such as that of a health probe, comes sooner than a full one can, so it is no baseline.
+	trivialReplyBytes = 1 << 10
 	// minBackgroundDuty is the least fraction of the time for which background work has a read in flight, however late pages are.
 	minBackgroundDuty = 0.125
 	// pageMemory is how long after the last page the source is taken to have readers. It exceeds their think time.
@@ -123,6 +125,7 @@ func (w *window) add(call *Call, admitted *grant) {
 		return
 	}
 	admitted.precedingBytes = w.getBulkBytes()
+	admitted.isTrivial = call.ExpectedBytes > 0 && call.ExpectedBytes < trivialReplyBytes
 	// A small reply can be much work for the source, as a count is.
 	admitted.byteCount = max(call.ExpectedBytes, LargeReplyBytes)
 	w.inFlightBytes[call.Class] += admitted.byteCount
@@ -145,6 +148,9 @@ func (w *window) recordSuccess(admitted grant, delay time.Duration, now time.Tim
 	delay = max(delay, time.Microsecond)
 	if admitted.class == ClassPage {
 		w.adjustBackgroundBytes(admitted, delay, now)
+		return
+	}
+	if admitted.isTrivial {
 		return
 	}
 	w.adjustSize(admitted, delay, now)

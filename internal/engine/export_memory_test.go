@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+const exportRoundTrip = 100 * time.Millisecond
+
+func newExportedSource(name string, rowCount, maxPageSize int) *testSource {
+	served := newTestSource(name, rowCount, matchAll)
+	served.capabilities.MaxPageSize = maxPageSize
+	served.capabilities.CursorType = source.CursorKeyset
+	served.latency = func() time.Duration { return exportRoundTrip }
+	for index := range served.rows {
+		served.rows[index].padding = 450
+	}
+	return served
+}
+
+// checkExport exports every row, and returns the longest time between two checkpoints.
+func checkExport(t *testing.T, node *Engine, callerID string, expectedRowCount int) (maxInterval time.Duration) {
+	rowCount := 0
+	checkpointTime := time.Now()
+	err := node.Export(t.Context(), Caller{ID: callerID}, &api.SearchRequest{Query: "*"}, func(page *Page) error {
+		for _, row := range page.Rows {
+			if len(row.Fields) > 0 {
+				rowCount++
+			}
+		}
+		maxInterval = max(maxInterval, time.Since(checkpointTime))
+		checkpointTime = time.Now()
+		return nil
+	})
+	assert.Equal(t, expectedRowCount, rowCount)
+	assert.NoError(t, err)
+	return maxInterval
+}
+
+// completingConnector finishes a reply even if its context was cancelled, as one does whose body has already arrived.
+type completingConnector struct{ *testSource }
+
+func (c completingConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	return c.testSource.FetchPage(context.WithoutCancel(ctx), request, yield)
+}
+
+func TestExportReleasesTheRepliesOfLosingHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 30_000
+		hedged := policy.New(&config.Source{Name: "a", Hedging: config.HedgingLate}, source.Environment{Timeout: testTimeout}, testMetrics)
+		served := newExportedSource("a", rowCount, 50)
+		// Every tenth request is so late that its hedge wins.
+		var mutex sync.Mutex
+		requestCount := 0
+		served.latency = func() time.Duration {
+			mutex.Lock()
+			defer mutex.Unlock()
+			requestCount++
+			if requestCount%10 == 0 {
+				return 10 * exportRoundTrip
+			}
+			return exportRoundTrip
+		}
+		checkExport(t, newEngineOf(t, []*Source{{Name: "a", Connector: completingConnector{served}, Policy: hedged}}, 5<<20), "", rowCount)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestConcurrentExportsAreNeitherRefusedNorStalled(t *testing.T) {
+	const sourceCount, rowCount = 30, 1500
+	for _, startInterval := range []time.Duration{0, 3 * exportRoundTrip} {
+		synctest.Test(t, func(t *testing.T) {
+			var sources []*Source
+			for index := range sourceCount {
+				name := fmt.Sprint("s", index)
+				sources = append(sources, newEngineSource(name, newExportedSource(name, rowCount, 1000), false))
+			}
+			node := newEngineOf(t, sources, 128<<20)
+			var exports sync.WaitGroup
+			for index := range 3 {
+				exports.Go(func() {
+					assert.LessOrEqual(t, checkExport(t, node, fmt.Sprint(index), sourceCount*rowCount), 5*exportRoundTrip)
+				})
+				time.Sleep(startInterval)
+			}
+			exports.Wait()
+		})
+	}
+}

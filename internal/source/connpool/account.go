@@ -18,6 +18,10 @@ const (
 	refusalDuration = 10 * time.Second
 	// accountWarmDivisor bounds the warm connections of an account to a third of its maximum.
 	accountWarmDivisor = 3
+	// loginRetryInterval separates the logins with credentials that the server has rejected, since each may lock the
+	// account. The rejection is reported until a login succeeds or loginFailureLifetime has passed without one.
+	loginRetryInterval   = 15 * time.Second
+	loginFailureLifetime = 2 * time.Minute
 )
 
 var errClosed = errors.New("connpool: the pool is closed")
@@ -36,8 +40,8 @@ type account struct {
 
 	// mutex also guards the members.
 	mutex sync.Mutex
-	// slotCount counts the connections that are open or being opened.
-	slotCount int
+	// slotCount counts the connections that are open or being opened, and dialCount the latter.
+	slotCount, dialCount int
 	// idle is ordered by idleTime, and waiters by arrival.
 	idle           []*resource
 	waiters        []*waiter
@@ -47,16 +51,16 @@ type account struct {
 
 // member is the state of one pool.
 type member struct {
-	account *account
-	size    Size
-	connect func() (Connection, error)
-	// slots counts the same as slotCount, for Close.
-	slots     sync.WaitGroup
-	slotCount int
+	*group
+	login                string
+	slotCount, dialCount int
+	// warmCount is the number of connections that stay open while the pool is idle.
+	warmCount int
 	// generation rises when the open connections are presumed broken.
 	generation int
-	// keepsIdle is false once KeepWarm has ended, and after Close.
-	keepsIdle, isClosed bool
+	// loginFailure is set if the server rejected the credentials of the last dial, which ended at loginFailureTime.
+	loginFailure     error
+	loginFailureTime time.Time
 }
 
 type resource struct {
@@ -64,19 +68,6 @@ type resource struct {
 	member     *member
 	generation int
 	idleTime   time.Time
-}
-
-type waiter struct {
-	member *member
-	// isPreferred is nil if every connection of the member is.
-	isPreferred         func(Connection) bool
-	hasDial, wasRefused bool
-	granted             chan grant
-}
-
-type grant struct {
-	resource *resource
-	err      error
 }
 
 // joinAccount returns an account of its own for the empty key.
@@ -101,29 +92,6 @@ func (a *account) leave() {
 	}
 }
 
-// acquire returns a connection, which the caller passes to release.
-func (m *member) acquire(ctx context.Context, isPreferred func(Connection) bool) (*resource, error) {
-	a, w := m.account, &waiter{member: m, isPreferred: isPreferred, granted: make(chan grant, 1)}
-	a.mutex.Lock()
-	a.waiters = append(a.waiters, w)
-	a.dispatch()
-	a.mutex.Unlock()
-	select {
-	case result := <-w.granted:
-		return result.resource, result.err
-	case <-ctx.Done():
-	}
-	a.mutex.Lock()
-	wasWaiting := a.removeWaiter(w)
-	a.mutex.Unlock()
-	if !wasWaiting {
-		if result := <-w.granted; result.err == nil {
-			m.release(result.resource, nil)
-		}
-	}
-	return nil, ctx.Err()
-}
-
 // release closes the connection if err is set.
 func (m *member) release(r *resource, err error) {
 	a := m.account
@@ -140,8 +108,9 @@ func (m *member) release(r *resource, err error) {
 	} else {
 		r.idleTime, a.idle = time.Now(), append(a.idle, r)
 	}
-	if a.dispatch(); !m.keepsIdle {
-		m.closeIdle()
+	m.rebalance()
+	if errors.Is(err, context.Canceled) {
+		m.dialWarmConnections()
 	}
 }
 
@@ -193,48 +162,31 @@ func (m *member) hasAccountRoom() bool {
 	return a.slotCount < max(m.size.AccountMax, m.size.Max) && !isRefused
 }
 
-func (a *account) dispatch() { a.waiters = slices.DeleteFunc(a.waiters, a.serveWaiter) }
-
-// serveWaiter reports whether w has its result. Otherwise it may start a dial for it.
-func (a *account) serveWaiter(w *waiter) bool {
-	m := w.member
-	if m.isClosed {
-		w.granted <- grant{err: errClosed}
-		return true
+// rebalance serves the waiters, and closes the connections that the pool may not keep.
+func (m *member) rebalance() {
+	m.account.dispatch()
+	if !m.keepsIdle {
+		m.closeIdle()
 	}
-	ownIndex, isPreferred := -1, false
-	for index, r := range slices.Backward(a.idle) {
-		if r.member != m {
-			continue
-		}
-		if isPreferred = w.isPreferred == nil || w.isPreferred(r.Connection); isPreferred || ownIndex < 0 {
-			ownIndex = index
-		}
-		if isPreferred {
-			break
-		}
-	}
-	switch hasRoom := m.slotCount < m.size.Max; {
-	case ownIndex >= 0 && (isPreferred || !w.hasDial && (!hasRoom || !m.hasAccountRoom())):
-		w.granted <- grant{resource: a.idle[ownIndex]}
-		a.idle = slices.Delete(a.idle, ownIndex, ownIndex+1)
-		return true
-	case w.hasDial || !hasRoom:
-	case m.hasAccountRoom():
-		m.startDial(w)
-	case len(a.idle) > 0 && (m.slotCount == 0 || time.Since(a.idle[0].idleTime) >= minEvictionAge):
-		a.closeResource(a.idle[0])
-		a.idle = slices.Delete(a.idle, 0, 1)
-		m.startDial(w)
-	}
-	return false
 }
 
-// startDial opens a connection for w, or a warm one if w is nil. It continues if w leaves.
+// dialWarmConnections opens the missing warm connections. The first is opened alone, to test the credentials once.
+func (m *member) dialWarmConnections() {
+	for m.keepsIdle && m.slotCount < m.warmCount && m.account.slotCount < m.accountWarmCount && m.hasAccountRoom() {
+		if m.dialCount > 0 && m.dialCount == m.slotCount {
+			return
+		}
+		m.startDial(nil)
+	}
+}
+
+// startDial opens a connection for w, or one for later requests if w is nil. It continues if w leaves.
 func (m *member) startDial(w *waiter) {
 	m.slots.Add(1)
 	m.slotCount++
+	m.dialCount++
 	m.account.slotCount++
+	m.account.dialCount++
 	if w != nil {
 		w.hasDial = true
 	}
@@ -242,40 +194,54 @@ func (m *member) startDial(w *waiter) {
 }
 
 func (m *member) addConnection(w *waiter) {
-	connection, err := m.connect()
+	connection, err := m.connect(m.login)
 	a := m.account
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err == nil {
-		if r := (&resource{Connection: connection, member: m, generation: m.generation, idleTime: time.Now()}); a.removeWaiter(w) {
-			w.granted <- grant{resource: r}
-		} else {
-			a.idle = append(a.idle, r)
-		}
+	defer m.rebalance()
+	m.dialCount--
+	a.dialCount--
+	m.loginFailure = nil
+	if err != nil {
+		m.recordDialFailure(w, err)
+		return
+	}
+	r := &resource{Connection: connection, member: m, generation: m.generation, idleTime: time.Now()}
+	if a.removeWaiter(w) {
+		w.granted <- grant{resource: r}
 	} else {
-		m.slots.Done()
-		m.slotCount--
-		a.slotCount--
-		// A server that is at its limit still serves the open connections, so the request waits for one of them.
-		isAtLimit := a.slotCount > 0 && hasCode(err, api.SourceUnreachable, api.SourceRateLimited)
-		if a.refusalEndTime = (time.Time{}); isAtLimit {
-			a.refusedCount, a.refusalEndTime = a.slotCount, time.Now().Add(refusalDuration)
-		}
-		if isAtLimit && w != nil && !w.wasRefused {
-			w.hasDial, w.wasRefused = false, true
-		} else if a.removeWaiter(w) {
-			w.granted <- grant{err: err}
-		}
-		// Without any connection, a dial for each further waiter would only repeat the failure.
-		a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool {
-			hasFailed := a.slotCount == 0 && other.member == m
-			if hasFailed {
-				other.granted <- grant{err: err}
-			}
-			return hasFailed
-		})
+		a.idle = append(a.idle, r)
 	}
-	if a.dispatch(); !m.keepsIdle {
-		m.closeIdle()
+	m.dialWarmConnections()
+}
+
+func (m *member) recordDialFailure(w *waiter, err error) {
+	a := m.account
+	m.slots.Done()
+	m.slotCount--
+	a.slotCount--
+	// A server that is at its limit still serves the open connections, so the request waits for one of them.
+	isAtLimit := a.slotCount > 0 && hasCode(err, api.SourceUnreachable, api.SourceRateLimited)
+	switch {
+	case source.IsAuthenticationFailure(err):
+		isAtLimit = false
+		m.loginFailure, m.loginFailureTime = err, time.Now()
+	case isAtLimit:
+		a.refusedCount, a.refusalEndTime = a.slotCount, time.Now().Add(refusalDuration)
+	default:
+		a.refusalEndTime = time.Time{}
 	}
+	if isAtLimit && w != nil && !w.wasRefused {
+		w.hasDial, w.wasRefused = false, true
+	} else if a.removeWaiter(w) {
+		w.granted <- grant{err: err}
+	}
+	// Without any connection, a dial for each further waiter would only repeat the failure.
+	a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool {
+		hasFailed := a.slotCount == 0 && other.member == m
+		if hasFailed {
+			other.granted <- grant{err: err}
+		}
+		return hasFailed
+	})
 }

@@ -5,8 +5,8 @@
 package connpool
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -58,43 +58,51 @@ func DivideSize(defaults Size, settings *config.Source, environment source.Envir
 }
 
 // Pool holds the connections to one source. It is safe for concurrent use.
-type Pool[C Connection] struct {
-	member
-	cancelDials context.CancelFunc
-}
+type Pool[C Connection] struct{ *member }
 
 // New returns an empty pool.
 func New[C Connection](size Size, connect func(context.Context) (C, error)) (*Pool[C], error) {
-	if size.Max < 1 {
-		return nil, fmt.Errorf("connpool: size.Max is %d; expected at least 1", size.Max)
+	group, err := NewGroup(size, func(ctx context.Context, _ string) (C, error) { return connect(ctx) })
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool[C]{cancelDials: cancel, member: member{
-		account: joinAccount(size.AccountKey), size: size, keepsIdle: true,
-		connect: func() (Connection, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-			defer cancel()
-			return connect(ctx)
-		},
-	}}, nil
+	return group.GetPool(""), nil
+}
+
+// KeepWarm opens the warm connections, replaces the broken ones and closes the surplus, until ctx is done. From then
+// on the pool keeps no idle connection, since another node has become the source's owner.
+func (p *Pool[C]) KeepWarm(ctx context.Context) {
+	p.group.keepWarm(ctx, func(context.Context) []string { return []string{p.login} })
+}
+
+// Close closes the connections once the operations in flight have ended.
+func (p *Pool[C]) Close() { p.group.close() }
+
+// VisitIdle calls visit with each idle connection. visit must not block or keep the connection.
+func (p *Pool[C]) VisitIdle(visit func(C)) {
+	p.account.mutex.Lock()
+	defer p.account.mutex.Unlock()
+	for _, r := range p.account.idle {
+		if r.member == p.member {
+			visit(r.Connection.(C))
+		}
+	}
 }
 
 type preferenceKey struct{}
 
-// Prefer returns a context with which Use and FetchPage take an idle connection that isPreferred accepts, or else
-// a new one if there is room, or else any. isPreferred must not block.
-func Prefer[C Connection](ctx context.Context, isPreferred func(C) bool) context.Context {
-	return context.WithValue(ctx, preferenceKey{}, func(connection Connection) bool { return isPreferred(connection.(C)) })
+// Prefer returns a context with which Use and FetchPage take the idle connection of the least cost. getCost must not block.
+func Prefer[C Connection](ctx context.Context, getCost func(C) int) context.Context {
+	return context.WithValue(ctx, preferenceKey{}, func(connection Connection) int { return getCost(connection.(C)) })
 }
 
 // Use calls operation with a connection, and returns its result. An error of operation closes the connection.
 //
-// Use returns as soon as ctx is done. The operation then continues for up to drainTimeout, so it must not write to
-// the caller's variables.
+// Use returns as soon as ctx is done. The operation then continues for up to drainTimeout, so the caller must not read
+// what it writes.
 func Use[C Connection, R any](ctx context.Context, pool *Pool[C], operation func(context.Context, C) (R, error)) (R, error) {
 	var zero R
-	isPreferred, _ := ctx.Value(preferenceKey{}).(func(Connection) bool)
-	resource, err := pool.acquire(ctx, isPreferred)
+	resource, err := pool.acquire(ctx)
 	if err != nil {
 		return zero, network.ClassifyError(err)
 	}
@@ -106,7 +114,8 @@ func Use[C Connection, R any](ctx context.Context, pool *Pool[C], operation func
 	go func() {
 		defer cancelOperation()
 		result, operationErr = operation(operationContext, resource.Connection.(C))
-		pool.release(resource, operationErr)
+		// The failure of an operation that was interrupted says nothing about the other connections.
+		pool.release(resource, cmp.Or(operationContext.Err(), operationErr))
 	}()
 	select {
 	case <-operationContext.Done():
@@ -150,69 +159,4 @@ func FetchPage[C Connection](
 		return source.Cursor{}, yieldErr
 	}
 	return cursor, err
-}
-
-// KeepWarm opens the warm connections, replaces the broken ones and closes the surplus, until ctx is done. From then
-// on the pool keeps no idle connection, since another node has become the source's owner.
-func (p *Pool[C]) KeepWarm(ctx context.Context) {
-	p.setKeepsIdle(true)
-	defer p.setKeepsIdle(false)
-	for {
-		p.checkIdleConnections(ctx)
-		p.account.mutex.Lock()
-		// The next request meets the failure of such a dial, and reports it.
-		for p.keepsIdle && p.slotCount < p.size.Warm && p.account.slotCount < p.getAccountWarmCount() && p.hasAccountRoom() {
-			p.startDial(nil)
-		}
-		p.account.mutex.Unlock()
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(maintenanceInterval):
-		}
-	}
-}
-
-func (m *member) getAccountWarmCount() int {
-	return max(m.size.Warm, m.size.AccountMax/accountWarmDivisor)
-}
-
-func (m *member) setKeepsIdle(keepsIdle bool) {
-	m.account.mutex.Lock()
-	defer m.account.mutex.Unlock()
-	if m.keepsIdle = keepsIdle && !m.isClosed; !m.keepsIdle {
-		m.closeIdle()
-	}
-	m.account.dispatch()
-}
-
-func (m *member) checkIdleConnections(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	var pings sync.WaitGroup
-	a := m.account
-	a.mutex.Lock()
-	for _, r := range a.takeIdle(func(r *resource) bool { return r.member == m && time.Since(r.idleTime) >= maintenanceInterval }) {
-		if m.slotCount > m.size.Warm || a.slotCount > m.getAccountWarmCount() {
-			a.closeResource(r)
-		} else {
-			pings.Go(func() { m.release(r, r.Ping(ctx)) })
-		}
-	}
-	a.dispatch()
-	a.mutex.Unlock()
-	pings.Wait()
-}
-
-// Close closes the connections once the operations in flight have ended.
-func (p *Pool[C]) Close() {
-	p.account.mutex.Lock()
-	wasClosed := p.isClosed
-	p.isClosed = true
-	p.account.mutex.Unlock()
-	p.setKeepsIdle(false)
-	p.cancelDials()
-	if p.slots.Wait(); !wasClosed {
-		p.account.leave()
-	}
 }

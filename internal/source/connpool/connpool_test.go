@@ -2,6 +2,9 @@ package connpool
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 var errUnreachable = source.Errorf(api.SourceUnreachable, "connection reset")
@@ -176,18 +180,115 @@ func TestServerThatIsDownFailsEveryRequest(t *testing.T) {
 	})
 }
 
-func TestPreferredConnectionIsReused(t *testing.T) {
-	pool, err := New(Size{Max: 2}, func(context.Context) (*fakeServer, error) { return new(fakeServer), nil })
-	require.NoError(t, err)
-	defer pool.Close()
-	usePreferred := func(preferred *fakeServer) *fakeServer {
-		ctx := Prefer(t.Context(), func(candidate *fakeServer) bool { return candidate == preferred })
-		used, err := Use(ctx, pool, func(_ context.Context, connection *fakeServer) (*fakeServer, error) { return connection, nil })
+func TestCheapestIdleConnectionIsUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, err := New(Size{Max: 3, Warm: 2}, func(context.Context) (*fakeServer, error) { return new(fakeServer), nil })
 		require.NoError(t, err)
-		return used
+		defer pool.Close()
+		go pool.KeepWarm(t.Context())
+		synctest.Wait()
+		var idle []*fakeServer
+		pool.VisitIdle(func(connection *fakeServer) { idle = append(idle, connection) })
+		require.Len(t, idle, 2)
+		for _, expected := range idle {
+			ctx := Prefer(t.Context(), func(candidate *fakeServer) int { return map[*fakeServer]int{expected: -1}[candidate] })
+			used, err := Use(ctx, pool, func(_ context.Context, connection *fakeServer) (*fakeServer, error) { return connection, nil })
+			require.NoError(t, err)
+			assert.Same(t, expected, used)
+		}
+	})
+}
+
+func TestInterruptedRequestLeavesThePoolWarm(t *testing.T) {
+	runWithPool(t, func(t *testing.T, server *fakeServer, pool *Pool[*fakeServer]) {
+		go pool.KeepWarm(t.Context())
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := Use(ctx, pool, func(ctx context.Context, _ *fakeServer) (bool, error) {
+			<-ctx.Done()
+			return false, errUnreachable
+		})
+		require.ErrorContains(t, err, "timeout")
+		time.Sleep(2 * drainTimeout)
+		assert.EqualValues(t, 2, server.openCount.Load())
+		assert.EqualValues(t, 3, server.dialCount.Load(), "only the interrupted connection is replaced")
+	})
+}
+
+// TestRejectedLoginIsReportedAtOnce has a server that delays each further rejection, as Dovecot does.
+func TestRejectedLoginIsReportedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errRejected := &source.Error{Code: api.SourceUnreachable, IsAuthenticationFailure: true}
+		var server fakeServer
+		server.isFailing.Store(true)
+		pool, err := New(Size{Max: 4, Warm: 4}, func(context.Context) (*fakeServer, error) {
+			if !server.isFailing.Load() {
+				return &server, nil
+			}
+			time.Sleep(time.Second << min(server.dialCount.Add(1), 4))
+			return nil, errRejected
+		})
+		require.NoError(t, err)
+		defer pool.Close()
+		go pool.KeepWarm(t.Context())
+		time.Sleep(3 * time.Second)
+		assert.EqualValues(t, 1, server.dialCount.Load())
+		for range 300 {
+			require.Same(t, errRejected, fetchRowAfter(t.Context(), pool, 0, time.Millisecond, nil))
+			time.Sleep(time.Second)
+		}
+		assert.LessOrEqual(t, server.dialCount.Load(), int64(300*time.Second/loginRetryInterval))
+
+		server.isFailing.Store(false)
+		time.Sleep(2 * maintenanceInterval)
+		require.NoError(t, fetchRowAfter(t.Context(), pool, 0, time.Millisecond, new(atomic.Int64)))
+	})
+}
+
+func TestGroupKeepsEachLoginWarm(t *testing.T) {
+	for loginCount, expectedWarmCount := range map[int]int64{2: 3, 5: 2, 11: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			serverByLogin := map[string]*fakeServer{}
+			for index := range loginCount {
+				serverByLogin[strconv.Itoa(index)] = new(fakeServer)
+			}
+			group, err := NewGroup(Size{Max: 4, Warm: 3, AccountMax: 10}, func(_ context.Context, login string) (*fakeServer, error) {
+				serverByLogin[login].openCount.Add(1)
+				return serverByLogin[login], nil
+			})
+			require.NoError(t, err)
+			defer group.Close()
+			go group.KeepWarm(t.Context(), func(context.Context) []string { return slices.Collect(maps.Keys(serverByLogin)) })
+			for login := range serverByLogin {
+				require.NoError(t, fetchRowAfter(t.Context(), group.GetPool(login), 0, time.Second, new(atomic.Int64)))
+			}
+			time.Sleep(10*maintenanceInterval + time.Second)
+			for login, server := range serverByLogin {
+				assert.Equal(t, expectedWarmCount, server.openCount.Load(), "login %s of %d", login, loginCount)
+			}
+		})
 	}
-	first, second := usePreferred(nil), usePreferred(nil)
-	assert.NotSame(t, first, second)
-	assert.Same(t, first, usePreferred(first))
-	assert.Same(t, first, usePreferred(nil), "a full pool gives its most recent connection")
+}
+
+func TestWaitsAreProfiled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var server limitedServer
+		server.limit.Store(1)
+		pool, err := New(Size{Max: 1}, server.connect)
+		require.NoError(t, err)
+		defer pool.Close()
+		var (
+			recorders [2]profile.Source
+			requests  sync.WaitGroup
+		)
+		for index := range recorders {
+			ctx := profile.NewContext(t.Context(), &recorders[index])
+			requests.Go(func() { assert.NoError(t, fetchRowAfter(ctx, pool, time.Second, time.Minute, new(atomic.Int64))) })
+			synctest.Wait()
+		}
+		requests.Wait()
+		assert.Equal(t, profile.Totals{ConnectTime: 100 * time.Millisecond}, recorders[0].GetTotals())
+		assert.Equal(t, profile.Totals{ConnectTime: 100 * time.Millisecond, QueueTime: time.Second}, recorders[1].GetTotals())
+	})
 }

@@ -11,6 +11,9 @@ type Monitor interface {
 	// RecordBytes reports that byteCount bytes of a reply have arrived. A connector calls it as it reads, not at the end,
 	// because a reply that reports nothing is cancelled after the timeout.
 	RecordBytes(byteCount int)
+	// RecordProgress restarts the timeout. A connector calls it when the source has completed one of a bounded number of
+	// commands, whose replies may be too short for RecordBytes to show progress.
+	RecordProgress()
 	// AdmitRequest waits until the source's request rate allows one more request, and restarts the timeout. A connector
 	// that can send several requests in one call calls it before each of them. The first returns at once. The only
 	// error is that of ctx.
@@ -38,6 +41,8 @@ func GetMonitor(ctx context.Context) Monitor {
 type nopMonitor struct{}
 
 func (nopMonitor) RecordBytes(int) {}
+
+func (nopMonitor) RecordProgress() {}
 
 func (nopMonitor) AdmitRequest(ctx context.Context) error { return ctx.Err() }
 

@@ -17,6 +17,8 @@ const (
 	day = 24 * time.Hour
 	// zoneMargin covers the zone of a message or of the server: SEARCH compares local dates.
 	zoneMargin = day
+	// The dates of a search stay between 1971 and 2037, which 32-bit servers accept.
+	firstSearchTime, lastSearchTime = 31_536_000, 2_114_380_800
 
 	// maxSpellings bounds the search keys of one word, and maxWords the words of one term.
 	maxSpellings = 16
@@ -29,7 +31,8 @@ const (
 	// imported archive.
 	undatedKey = "NOT (SENTSINCE 3-Jan-1970 SENTBEFORE 1-Jan-2036)"
 	// attachmentKey accepts the messages that may have an attachment whose text the server cannot read.
-	attachmentKey = `OR HEADER Content-Type "application" (HEADER Content-Type "multipart" TEXT "application")`
+	attachmentKey = `OR OR HEADER Content-Type "application" HEADER Content-Disposition "attachment" ` +
+		`(HEADER Content-Type "multipart" OR TEXT "application" TEXT "attachment")`
 )
 
 var headerByField = func() map[string]string {
@@ -90,11 +93,17 @@ func (b criteriaBuilder) buildKey(filter query.Filter) string {
 		return buildOr(b.buildWordKey(predicate), attachmentKey)
 	case !isTimePredicate(predicate):
 		return b.buildWordKey(predicate)
-	case b.usesArrival:
-		return b.buildDateKey(getTimeRange(predicate))
 	default:
-		return buildOr(b.buildDateKey(getTimeRange(predicate)), undatedKey)
+		return b.buildTimeKey(getTimeRange(predicate))
 	}
+}
+
+// buildTimeKey accepts every message whose time is in times.
+func (b criteriaBuilder) buildTimeKey(times timeRange) string {
+	if b.usesArrival {
+		return b.buildDateKey(times)
+	}
+	return buildOr(b.buildDateKey(times), undatedKey)
 }
 
 // isCoveredByText reports whether a sibling in an OR searches the whole message for the term of operand.
@@ -142,10 +151,8 @@ func getTimeRange(predicate *query.Predicate) timeRange {
 	}
 }
 
-// buildDateKey accepts every message whose time is in times, if the server can read its date. Its dates stay in the
-// years that 32-bit servers accept.
+// buildDateKey accepts every message whose time is in times, if the server can read its date.
 func (b criteriaBuilder) buildDateKey(times timeRange) string {
-	const firstUnixTime, lastUnixTime = 31_536_000, 2_114_380_800 // 1971 and 2037
 	formatKey := func(name string, unixTime int64) string {
 		if !b.usesArrival {
 			name = "SENT" + name
@@ -153,11 +160,11 @@ func (b criteriaBuilder) buildDateKey(times timeRange) string {
 		return name + time.Unix(unixTime, 0).UTC().Format(" 2-Jan-2006")
 	}
 	var keys []string
-	if since := times.earliest - int64(zoneMargin.Seconds()); since >= firstUnixTime {
-		keys = append(keys, formatKey("SINCE", min(since, lastUnixTime)))
+	if since := times.earliest - int64(zoneMargin.Seconds()); since >= firstSearchTime {
+		keys = append(keys, formatKey("SINCE", min(since, lastSearchTime)))
 	}
-	if before := times.latest + int64((day + zoneMargin).Seconds()); before <= lastUnixTime {
-		keys = append(keys, formatKey("BEFORE", max(before, firstUnixTime)))
+	if before := times.latest + int64((day + zoneMargin).Seconds()); before <= lastSearchTime {
+		keys = append(keys, formatKey("BEFORE", max(before, firstSearchTime)))
 	}
 	return buildAnd(keys...)
 }

@@ -17,6 +17,8 @@ const (
 	mailboxKeyBytes = 6
 	// timeBytes reaches beyond the year 9999.
 	timeBytes = 5
+	// spacingFlag marks a stored time that has 32 bits, with a spacing in the 7 above them. No time reaches this bit.
+	spacingFlag = 1 << (8*timeBytes - 1)
 )
 
 // location identifies a message.
@@ -25,14 +27,32 @@ type location struct {
 	folderKey, uid uint32
 }
 
+// spacing is the mean distance between the matches near a cursor, in UIDs or seconds, on a logarithmic scale of 7 bits.
+// Zero means unknown. It tells a request how far to search, and has no effect on the rows.
+type spacing uint8
+
+const (
+	spacingStepsPerDoubling         = 4
+	maxSpacing              spacing = 1<<7 - 1
+)
+
+func newSpacing(distance, matchCount int64) spacing {
+	mean := max(1, float64(distance)/float64(max(1, matchCount)))
+	return spacing(min(float64(maxSpacing), 1+math.Round(spacingStepsPerDoubling*math.Log2(mean))))
+}
+
+// getDistance returns the distance that is expected to hold matchCount matches. An unknown spacing counts as 1.
+func (s spacing) getDistance(matchCount int) int64 {
+	return int64(float64(matchCount) * math.Exp2(float64(max(s, 1)-1)/spacingStepsPerDoubling))
+}
+
 // uidPosition is a cursor of OrderSource, which is by mailbox, folder and UID. A folderKey of 0 is the start of the mailbox.
 type uidPosition struct {
 	location
 	progress progress
-	// upcoming lists the next messages of the folder that satisfy the search, as far as they are known and fit.
-	//
-	// It lets a page FETCH without waiting for a SEARCH. It stays true because a message never changes and a new one
-	// gets a higher UID. A message that has been deleted since is missing from the reply to FETCH.
+	spacing  spacing
+	// upcoming lists the next messages of the folder that satisfy the search, as far as they are known and fit. It lets a
+	// request FETCH them without waiting for its SEARCH.
 	upcoming []uint32
 }
 
@@ -85,8 +105,12 @@ func (l cursorLayout) readLocation(reader *bytes.Buffer) location {
 }
 
 // encodeTimeCursor requires a time that is not before 1970.
-func (l cursorLayout) encodeTimeCursor(key timeKey) []byte {
-	cursor := appendLittleEndian(l.encodeLocation(key.location), uint64(key.unixTime), timeBytes)
+func (l cursorLayout) encodeTimeCursor(key timeKey, matchSpacing spacing) []byte {
+	stored := uint64(key.unixTime)
+	if matchSpacing != 0 && stored <= math.MaxUint32 {
+		stored |= spacingFlag | uint64(matchSpacing)<<32
+	}
+	cursor := appendLittleEndian(l.encodeLocation(key.location), stored, timeBytes)
 	if l.hasFolders {
 		return appendLittleEndian(cursor, uint64(key.identity), 4)
 	}
@@ -95,25 +119,33 @@ func (l cursorLayout) encodeTimeCursor(key timeKey) []byte {
 
 var errMalformedCursor = source.Errorf(api.SourceReconfigured, "the cursor is not of this source's format")
 
-func (l cursorLayout) decodeTimeCursor(cursor string) (timeKey, error) {
-	if len(cursor) != len(l.encodeTimeCursor(timeKey{})) {
-		return timeKey{}, errMalformedCursor
+func (l cursorLayout) decodeTimeCursor(cursor string) (key timeKey, matchSpacing spacing, err error) {
+	if len(cursor) != len(l.encodeTimeCursor(timeKey{}, 0)) {
+		return timeKey{}, 0, errMalformedCursor
 	}
 	reader := bytes.NewBufferString(cursor)
-	key := timeKey{location: l.readLocation(reader), unixTime: int64(readLittleEndian(reader, timeBytes))}
+	key = timeKey{location: l.readLocation(reader), unixTime: int64(readLittleEndian(reader, timeBytes))}
+	if key.unixTime&spacingFlag != 0 {
+		matchSpacing = spacing(key.unixTime>>32) & maxSpacing
+		key.unixTime &= math.MaxUint32
+	}
 	if l.hasFolders {
 		key.identity = uint32(readLittleEndian(reader, 4))
 	}
-	return key, nil
+	return key, matchSpacing, nil
 }
 
 // encodeUIDCursor writes as many upcoming UIDs as fit in maxBytes. Each run of consecutive UIDs is a varint of the
 // UIDs skipped before it, shifted left. Its low bit says that a varint with the run's remaining length follows.
+// A spacing precedes the runs as a varint with a redundant second byte, which no run has.
 func (l cursorLayout) encodeUIDCursor(position uidPosition) []byte {
 	const maxOneByteLength = 128
 	cursor := l.encodeLocation(position.location)
 	if l.hasFolders {
 		cursor = position.progress.appendTo(cursor)
+	}
+	if position.spacing != 0 && len(cursor)+2 <= l.maxBytes {
+		cursor = append(cursor, byte(^maxSpacing|position.spacing), 0)
 	}
 	previous, upcoming := position.uid, position.upcoming[:min(len(position.upcoming), maxUpcomingCount)]
 	for len(upcoming) > 0 {
@@ -145,6 +177,9 @@ func (l cursorLayout) decodeUIDCursor(cursor string) (uidPosition, error) {
 	position := uidPosition{location: l.readLocation(reader)}
 	if l.hasFolders {
 		position.progress = readProgress(reader)
+	}
+	if rest := reader.Bytes(); len(rest) >= 2 && spacing(rest[0]) > maxSpacing && rest[1] == 0 {
+		position.spacing = spacing(reader.Next(2)[0]) & maxSpacing
 	}
 	for previous := uint64(position.uid); reader.Len() > 0; {
 		var remainingLength uint64

@@ -28,9 +28,9 @@ func (c *connector) Diagnose(ctx context.Context, others []source.Connector) []s
 	}
 	var findings []source.Finding
 	// A wrong password of a master user would otherwise be tried on every mailbox.
-	for batch := range slices.Chunk(mailboxes, c.poolSize.Max) {
+	for batch := range slices.Chunk(mailboxes, mailboxBatchSize) {
 		failureCount := 0
-		for _, current := range runInMailboxes(ctx, r, batch, 0, func(o *operation) ([]source.Finding, error) { return o.diagnoseMailbox(siblings) }) {
+		for _, current := range runInMailboxes(ctx, r, batch, func(o *operation) ([]source.Finding, error) { return o.diagnoseMailbox(siblings) }) {
 			if findings = append(findings, current.result...); current.err != nil {
 				findings, failureCount = append(findings, newFault(current.err)), failureCount+1
 			}
@@ -72,10 +72,7 @@ func (o *operation) diagnoseMailbox(siblings []*connector) (findings []source.Fi
 	if o.mailbox.name != "" {
 		loginName, owner = o.mailbox.name, fmt.Sprintf("the mailbox %q", o.mailbox.name)
 	}
-	covered, err := o.listCoveredFolders(0)
-	if err == nil && !o.layout.hasFolders {
-		err = o.runSteps(step{folder: covered[0]})
-	}
+	covered, err := o.listFolders()
 	switch {
 	case o.client != nil && o.endpoint.folderName != "" && (err != nil || len(covered) == 0) && !slices.ContainsFunc(entries, o.coversFolder):
 		var names []string
@@ -105,13 +102,11 @@ func (o *operation) diagnoseMailbox(siblings []*connector) (findings []source.Fi
 
 // describeFolders returns the name and the size of each of entries.
 func (s *session) describeFolders(entries []listEntry) (descriptions []string, err error) {
-	folders, stateByName := make([]folder, len(entries)), map[string]folderState{}
-	for index, entry := range entries {
-		folders[index] = entry.folder
-	}
-	if err := s.fetchStates(folders, stateByName); err != nil {
+	states := s.newStateQuery(listEntryFolders(entries))
+	if err := s.execute(states.commands...); err != nil {
 		return nil, err
 	}
+	stateByName := states.parseStates()
 	slices.SortStableFunc(entries, func(a, b listEntry) int {
 		return int(stateByName[b.encodedName].messageCount) - int(stateByName[a.encodedName].messageCount)
 	})

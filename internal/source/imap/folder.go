@@ -36,13 +36,22 @@ func (f folderState) hasIdentity(other folderState) bool {
 	return f.uidValidity == other.uidValidity && (f.objectID == other.objectID || f.objectID == "")
 }
 
-// isLarge is true where opening a Maildir takes longer than a WAN round trip.
-func (f folderState) isLarge() bool { return f.messageCount >= 10_000 }
+// getUIDsPerMessage is at least 1.
+func (f folderState) getUIDsPerMessage() uint64 {
+	return uint64(max(1, f.lastUID/max(1, f.messageCount)))
+}
 
-// newOnlyFolder returns the folder of a source that has one. A uidValidity of 0 accepts any.
-func (c *connector) newOnlyFolder(uidValidity uint32) *folder {
-	name := c.endpoint.folderName
-	return &folder{encodedName: utf7.EncodeMailboxName(name), name: name, key: uidValidity, folderState: folderState{uidValidity: uidValidity}}
+// parseUIDValidity also accepts 0 and numbers beyond 32 bits, which some servers send. It returns 0 for no value.
+func parseUIDValidity(value wire.Value) uint32 {
+	if number := value.ParseNumber(); number > 0 || len(value.Bytes) == 0 {
+		return number
+	}
+	return max(1, uint32(xxh3.Hash(value.Bytes)))
+}
+
+// newOnlyFolder returns the folder of a source that has one, with any UIDVALIDITY.
+func (c *connector) newOnlyFolder() *folder {
+	return &folder{encodedName: utf7.EncodeMailboxName(c.endpoint.folderName), name: c.endpoint.folderName}
 }
 
 func newExamineCommand(target *folder) *wire.Command {
@@ -57,7 +66,7 @@ func parseExamineResponses(examine *wire.Command) folderState {
 		case response.Name == "EXISTS":
 			state.messageCount = response.Number
 		case response.HasCode("UIDVALIDITY"):
-			state.uidValidity = value.ParseNumber()
+			state.uidValidity = parseUIDValidity(value)
 		case response.HasCode("UIDNEXT"):
 			state.lastUID = value.ParseNumber() - 1
 		case response.HasCode("MAILBOXID"):
@@ -76,37 +85,12 @@ func newStatusCommand(encodedName string) *wire.Command {
 // because STATUS of Cyrus 3.6 returns random bytes for it.
 func (s *session) usesObjectIDs() bool { return s.owner.layout.hasFolders && s.extensions["OBJECTID"] }
 
-// fetchStates adds the states of folders to stateByName in one round trip, which also runs otherCommands. It leaves out
-// a folder that the server refuses.
-func (s *session) fetchStates(folders []folder, stateByName map[string]folderState, otherCommands ...*wire.Command) error {
-	commands := make([]*wire.Command, len(folders))
-	for index := range folders {
-		if commands[index] = newStatusCommand(folders[index].encodedName); s.usesObjectIDs() {
-			commands[index], s.selected = newExamineCommand(&folders[index]), folder{}
-		}
-	}
-	if len(folders)+len(otherCommands) > 0 {
-		// STATUS of the open folder omits the changes that the server has not reported yet.
-		otherCommands = append(otherCommands, wire.NewCommand("NOOP"))
-	}
-	if err := s.execute(slices.Concat(otherCommands, commands)...); err != nil {
-		return err
-	}
-	for index, command := range commands {
-		if command.IsBarrier && checkStatus(command) == nil {
-			stateByName[folders[index].encodedName] = parseExamineResponses(command)
-		}
-		parseStatusResponses(command, stateByName)
-	}
-	return nil
-}
-
 // parseStatusResponses adds to stateByName, whose keys are results of normalizeFolderName.
 func parseStatusResponses(command *wire.Command, stateByName map[string]folderState) {
 	for _, response := range command.Responses {
 		if items := response.Data.GetElement(1); response.Name == "STATUS" {
 			stateByName[normalizeFolderName(response.Data.GetElement(0).String())] = folderState{
-				uidValidity: items.FindElement("UIDVALIDITY").ParseNumber(), lastUID: items.FindElement("UIDNEXT").ParseNumber() - 1,
+				uidValidity: parseUIDValidity(items.FindElement("UIDVALIDITY")), lastUID: items.FindElement("UIDNEXT").ParseNumber() - 1,
 				messageCount: items.FindElement("MESSAGES").ParseNumber(),
 			}
 		}
@@ -165,49 +149,6 @@ func (c *connector) coversFolder(entry listEntry) bool {
 	return entry.isSelectable && (name == "" || entry.isWithin(name)) && !slices.ContainsFunc(c.options.ExcludeFolders, entry.isWithin)
 }
 
-// listFolders returns the folders that the source covers, in the order of their keys. It takes one round trip if the
-// connection has listed the same folders before, and otherwise two.
-func (s *session) listFolders() ([]folder, error) {
-	list, stateByName := newListCommand("*"), map[string]folderState{}
-	if err := s.fetchStates(s.knownFolders, stateByName, list); err != nil {
-		return nil, err
-	}
-	if err := checkStatus(list); err != nil {
-		return nil, err
-	}
-	entries := parseListResponses(list)
-	hash := hashFolderNames(entries)
-	if s.hasOpenedFolder && hash != s.folderNamesHash {
-		s.forgetFolders(errFolderReplaced)
-		return nil, errFolderReplaced
-	}
-	s.folderNamesHash, entries = hash, slices.DeleteFunc(entries, func(entry listEntry) bool { return !s.owner.coversFolder(entry) })
-	var unknown []folder
-	for _, entry := range entries {
-		if _, isKnown := stateByName[entry.encodedName]; !isKnown {
-			unknown = append(unknown, entry.folder)
-		}
-	}
-	if err := s.fetchStates(unknown, stateByName); err != nil {
-		return nil, err
-	}
-	folders := make([]folder, len(entries))
-	for index, entry := range entries {
-		if entry.folderState = stateByName[entry.encodedName]; entry.uidValidity == 0 {
-			// Dovecot repairs a damaged index for the next connection.
-			s.client = nil
-			return nil, s.owner.newFolderRefusal(entry.name)
-		}
-		folders[index] = entry.folder
-	}
-	if len(folders) == 0 && !s.owner.layout.hasMailboxes {
-		return nil, source.Errorf(api.SourceUnreachable, "the account has no such folder; check the folder in url")
-	}
-	err := assignFolderKeys(folders)
-	s.knownFolders = folders
-	return slices.Clone(folders), err
-}
-
 // assignFolderKeys gives each folder a key that a rename keeps, where the server allows that, and sorts by it.
 //
 // Dovecot gives each folder of a mailbox another UIDVALIDITY. Cyrus does not, but has MAILBOXID. Otherwise only the name is
@@ -251,8 +192,7 @@ func (c *connector) newFolderRefusal(name string) error {
 // findFolder returns the folder with key, or nil.
 func findFolder(folders []folder, key uint32) *folder {
 	if index := slices.IndexFunc(folders, func(candidate folder) bool { return candidate.key == key }); index >= 0 {
-		found := folders[index]
-		return &found
+		return &folders[index]
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -21,15 +20,19 @@ import (
 
 const (
 	defaultMaxPageSize = 100
-	// defaultMaxCursorBytes leaves at least two bytes after the position, which list one run of upcoming UIDs.
+	// defaultMaxLimit is about 16 MB of typical mail, which takes a server or a link longer than a WAN round trip.
+	defaultMaxLimit = 4096
+	// defaultMaxCursorBytes leaves at least two bytes after the position, which hold its spacing.
 	defaultMaxCursorBytes = 24
 )
 
+// The sizes leave space in the 10 connections that Dovecot allows a user from one address.
 var (
-	// accountPoolSize leaves space in the 10 connections that Dovecot allows a user from one address.
-	accountPoolSize = connpool.Size{Max: 3, Warm: 2, AccountMax: 6}
-	// mailboxesPoolSize keeps no connection warm, since a connection serves one mailbox.
-	mailboxesPoolSize = connpool.Size{Max: 8, AccountMax: 8}
+	folderPoolSize = connpool.Size{Max: 4, Warm: 2, AccountMax: 6}
+	// accountPoolSize and mailboxesPoolSize have a further warm connection for the largest folder.
+	accountPoolSize = connpool.Size{Max: 6, Warm: 3, AccountMax: 6}
+	// mailboxesPoolSize has a third of the 100 login processes that Dovecot allows by default.
+	mailboxesPoolSize = connpool.Size{Max: 4, Warm: 3, AccountMax: 32}
 )
 
 // The members of a row that say where its message is.
@@ -43,22 +46,24 @@ type connector struct {
 	endpoint     endpoint
 	layout       cursorLayout
 	capabilities source.Capabilities
-	timeout      time.Duration
-	poolSize     connpool.Size
-	pool         *connpool.Pool[*session]
+	pools        *connpool.Group[*session]
+	// maxConnectionCount bounds the connections of all mailboxes together.
+	maxConnectionCount int
+	// scanSlotsByMailbox holds a *semaphore.Weighted of maxScanCount for each mailbox key.
+	scanSlotsByMailbox sync.Map
+	maxScanCount       int
+	// maxTimeOrderMailboxCount bounds the mailboxes of a request in a time order.
+	maxTimeOrderMailboxCount int
 	// getAccessToken is nil unless the source logs in with XOAUTH2.
 	getAccessToken accessTokenGetter
 	mailboxes      mailboxDirectory
-	// refusalByLogin holds a *loginRefusal for each name whose last login was refused.
-	refusalByLogin sync.Map
-	workDivisors   workDivisors
 	// maxFileMemoryBytes is what the received attachments leave of source.Environment.MaxFileMemoryBytes.
 	maxFileMemoryBytes int
 }
 
 // Open returns the connector of a source of type imap.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
-	c := &connector{timeout: environment.Timeout, workDivisors: newWorkDivisors()}
+	c := new(connector)
 	var err error
 	if c.options, err = decodeOptions(settings); err != nil {
 		return nil, err
@@ -71,9 +76,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, err
 	}
 	c.layout = cursorLayout{hasFolders: c.endpoint.includesSubfolders || c.options.hasMailboxes(), hasMailboxes: c.options.hasMailboxes()}
-	c.poolSize, c.layout.maxBytes = accountPoolSize, cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes)
+	c.layout.maxBytes = cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes)
 	if c.layout.hasMailboxes {
-		c.poolSize, c.layout.maxBytes = mailboxesPoolSize, cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes+mailboxKeyBytes)
+		c.layout.maxBytes = cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes+mailboxKeyBytes)
 	}
 	if minBytes := len(c.layout.encodeUIDCursor(uidPosition{})); c.layout.maxBytes < minBytes {
 		return nil, settings.Errorf("max_cursor_bytes", "expected at least %d", minBytes)
@@ -88,10 +93,12 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		Schema:             c.buildSchema(),
 		Sortable:           settings.Sortable,
 		MaxPageSize:        cmp.Or(settings.MaxPageSize, defaultMaxPageSize),
+		MaxLimit:           cmp.Or(settings.MaxPageSize, defaultMaxLimit),
+		HasLocators:        true,
 		MaxRowBytes:        settings.MaxRowBytes,
 		CursorType:         source.CursorKeyset,
 		MaxCursorBytes:     c.layout.maxBytes,
-		MaxTimeCursorBytes: len(c.layout.encodeTimeCursor(timeKey{})),
+		MaxTimeCursorBytes: len(c.layout.encodeTimeCursor(timeKey{}, 0)),
 		CursorFormat:       fmt.Sprintf("imap %q %s", c.endpoint.folderName, c.options.TimeSource),
 		OrdersTiesByID:     !c.layout.hasFolders,
 		ReversesTies:       true, ReversesCursors: !c.layout.hasFolders,
@@ -99,10 +106,31 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if c.layout.hasFolders {
 		c.capabilities.CursorFormat += fmt.Sprintf(" subfolders %t mailboxes %t", c.endpoint.includesSubfolders, c.layout.hasMailboxes)
 	}
-	c.poolSize.AccountKey = c.GetAccountKey()
-	c.poolSize = connpool.DivideSize(c.poolSize, settings, environment)
-	c.pool, err = connpool.New(c.poolSize, c.openSession)
-	return c, err
+	return c, c.createPools(settings, environment)
+}
+
+func (c *connector) createPools(settings *config.Source, environment source.Environment) (err error) {
+	var size connpool.Size
+	accountKey := c.GetAccountKey()
+	switch {
+	case c.layout.hasMailboxes:
+		// limits.max_concurrency bounds the sum of this source, and a server counts each mailbox on its own.
+		size = mailboxesPoolSize
+		size.AccountMax = connpool.DivideSize(connpool.Size{Max: size.AccountMax}, settings, environment).Max
+		size.Max = min(size.Max, size.AccountMax)
+		size.Warm /= max(1, environment.FleetSize)
+		accountKey += " " + settings.Name
+	case c.layout.hasFolders:
+		size = connpool.DivideSize(accountPoolSize, settings, environment)
+	default:
+		size = connpool.DivideSize(folderPoolSize, settings, environment)
+	}
+	size.AccountKey = accountKey
+	c.maxConnectionCount = max(size.Max, size.AccountMax)
+	c.maxScanCount = max(1, size.Max-1)
+	c.maxTimeOrderMailboxCount = c.maxConnectionCount * max(1, int(environment.Timeout/minLoginTime))
+	c.pools, err = connpool.NewGroup(size, c.openSession)
+	return err
 }
 
 func (c *connector) buildSchema() query.Schema {
@@ -143,10 +171,22 @@ func (c *connector) GetAccountKey() string {
 	return "imap " + c.endpoint.address + " " + strings.ToLower(c.options.Username)
 }
 
-func (c *connector) KeepWarm(ctx context.Context) { c.pool.KeepWarm(ctx) }
+func (c *connector) KeepWarm(ctx context.Context) {
+	c.pools.KeepWarm(ctx, func(ctx context.Context) (logins []string) {
+		// A request reports a failure of the discovery.
+		mailboxes, _ := c.newRequest(source.PageRequest{}).listMailboxes(ctx, query.Filter{})
+		for _, listed := range mailboxes {
+			logins = append(logins, listed.name)
+		}
+		if c.options.MailboxesPrefix != "" {
+			logins = append(logins, "")
+		}
+		return logins
+	})
+}
 
 func (c *connector) Close() error {
-	c.pool.Close()
+	c.pools.Close()
 	return nil
 }
 
@@ -169,29 +209,4 @@ func (c *connector) DescribeScope() string {
 		owners = append(owners, "the mailboxes under "+c.options.MailboxesPrefix)
 	}
 	return fmt.Sprintf("%s of %s on %s", folders, cmp.Or(strings.Join(owners, " and "), owner), c.endpoint.host)
-}
-
-// page is the reply to a request.
-type page struct {
-	messages []*message
-	next     source.Cursor
-}
-
-func (c *connector) FetchPage(ctx context.Context, pageRequest source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	r := c.newRequest(pageRequest)
-	defer r.memory.detach()
-	fetch := r.fetchPageByTime
-	if pageRequest.Order == source.OrderSource {
-		fetch = r.fetchPageByUID
-	}
-	fetched, err := fetch(ctx)
-	if err != nil {
-		return source.Cursor{}, err
-	}
-	for _, message := range fetched.messages {
-		if err := yield(&message.row); err != nil {
-			return source.Cursor{}, err
-		}
-	}
-	return fetched.next, nil
 }

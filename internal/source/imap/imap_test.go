@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -69,9 +68,10 @@ func TestReleasedCursors(t *testing.T) {
 	position, err := c.layout.decodeUIDCursor("\x00\x00\x00\x07\x00\x00\x01\x00\x01\x02\x0a")
 	require.NoError(t, err)
 	assert.Equal(t, uidPosition{location: location{folderKey: 7, uid: 256}, upcoming: []uint32{257, 258, 259, 265}}, position)
-	key, err := c.layout.decodeTimeCursor("\x00\x00\x00\x07\x00\x00\x01\x00\x01\x02\x00\x00\x00")
+	key, matchSpacing, err := c.layout.decodeTimeCursor("\x00\x00\x00\x07\x00\x00\x01\x00\x01\x02\x00\x00\x00")
 	require.NoError(t, err)
 	assert.Equal(t, timeKey{unixTime: 513, location: location{folderKey: 7, uid: 256}}, key)
+	assert.Zero(t, matchSpacing)
 }
 
 func FuzzCursor(f *testing.F) {
@@ -143,17 +143,4 @@ func TestMovedMessagesAreReadOrReported(t *testing.T) {
 		}
 	}
 	assert.Greater(t, reportedCount, 10)
-}
-
-func TestSlowQueryGetsSmallerRequests(t *testing.T) {
-	c := openConnector(t, "{name: test, type: imap, url: 'imap://127.0.0.1', username: a, password: b}").(*connector)
-	slow, other := conformance.NewRequest(t, c, "zebra"), conformance.NewRequest(t, c, "lion")
-	slow.Limit, other.Limit = 100, 100
-	var limits []int
-	for _, duration := range []time.Duration{c.timeout, c.timeout, c.timeout / 2, 0, 0, 0} {
-		c.newRequest(slow).recordDuration(duration)
-		limits = append(limits, c.newRequest(slow).Limit)
-	}
-	assert.Equal(t, []int{12, 1, 1, 3, 6, 12}, limits)
-	assert.Equal(t, 100, c.newRequest(other).Limit)
 }

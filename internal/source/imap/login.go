@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -16,22 +15,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/network"
 )
 
-// refusalLifetime is how long a refused login is reported without another attempt. A server delays each refusal by
-// seconds, so that retries would end in a timeout that hides the cause, and might lock the account.
-const refusalLifetime = 15 * time.Second
-
-type loginRefusal struct {
-	err        error
-	expiryTime time.Time
-}
-
-// connect replaces the connection with one that is logged in. prepareConnection must follow.
-func (s *session) connect(ctx context.Context, mailboxName string) error {
-	if stored, ok := s.owner.refusalByLogin.Load(mailboxName); ok && time.Now().Before(stored.(*loginRefusal).expiryTime) {
-		return stored.(*loginRefusal).err
-	}
+// connect replaces the connection with one that is logged in. identifyServer must follow.
+func (s *session) connect(ctx context.Context) error {
 	s.replaceSocket(nil)
-	s.connection = connection{mailboxName: mailboxName}
+	s.connection = connection{}
 	socket, err := s.owner.endpoint.dialer.DialContext(ctx, "tcp", s.owner.endpoint.address)
 	if err != nil {
 		return network.ClassifyError(err)
@@ -106,7 +93,6 @@ func (s *session) logIn(ctx context.Context) error {
 		}
 		detail := fmt.Sprintf("the server refused %s; check %s", subject, hint)
 		err = &source.Error{Code: api.SourceUnreachable, Detail: detail, IsAuthenticationFailure: true}
-		s.owner.refusalByLogin.Store(s.mailboxName, &loginRefusal{err: err, expiryTime: time.Now().Add(refusalLifetime)})
 	}
 	return err
 }
@@ -119,30 +105,36 @@ func (s *session) formatAuthenticate(mechanism, response string) string {
 	return "AUTHENTICATE " + mechanism + separator + base64.StdEncoding.EncodeToString([]byte(response))
 }
 
-// prepareConnection asks, in one round trip, what the server is. A refusal leaves the defaults.
-//
-// For a source of one folder it also opens the folder, and with readsByte reads from it. In a large Maildir each of the
-// two scans the directory, which takes seconds, so a warm connection does that before its first request.
-func (s *session) prepareConnection(readsByte bool) error {
+// identifyServer asks what the server is, in one round trip that also runs otherCommands. A refusal leaves the defaults.
+func (s *session) identifyServer(otherCommands ...*wire.Command) error {
 	identify := wire.NewCommand("ID NIL", "ID")
-	commands := []*wire.Command{wire.NewCommand("CAPABILITY"), identify}
-	target := s.owner.newOnlyFolder(0)
-	examine := newExamineCommand(target)
-	if !s.owner.layout.hasFolders {
-		commands = append(commands, examine)
-	}
-	if readsByte {
-		commands = append(commands, wire.NewCommand("FETCH 1 "+formatSectionItem("", 1)))
-	}
-	if err := s.execute(commands...); err != nil {
-		return err
-	}
+	err := s.execute(append([]*wire.Command{wire.NewCommand("CAPABILITY"), identify}, otherCommands...)...)
 	for _, response := range identify.Responses {
 		s.isDovecot = response.Data.GetElement(0).FindElement("name").String() == "Dovecot"
 	}
-	if examine.Status != nil && checkStatus(examine) == nil {
-		s.selected = *target
-		s.selected.folderState = parseExamineResponses(examine)
+	return err
+}
+
+// prepareConnection is identifyServer that also sets knownFolders.
+//
+// For a source of one folder it opens the folder and reads a byte from it. In a large Maildir each of the two scans the
+// directory, which can take seconds.
+func (s *session) prepareConnection() error {
+	switch layout := s.owner.layout; {
+	case layout.hasMailboxes && s.mailboxName == "":
+		// This account only discovers the mailboxes, and may see the folders of all of them.
+		return s.identifyServer()
+	case layout.hasFolders:
+		listing := s.newListing()
+		if err := s.identifyServer(listing.commands...); err != nil {
+			return err
+		}
+		return s.finishListing(listing)
 	}
-	return nil
+	target := s.owner.newOnlyFolder()
+	examine := newExamineCommand(target)
+	if err := s.identifyServer(examine, wire.NewCommand("FETCH 1 "+formatSectionItem("", 1))); err != nil {
+		return err
+	}
+	return s.verifyFolder(target, examine)
 }

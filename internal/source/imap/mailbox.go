@@ -27,8 +27,6 @@ type mailbox struct {
 	name string
 	// key orders the mailboxes, and identifies this one in cursors. It does not depend on the other mailboxes.
 	key uint64
-	// preferredFolderKey, if set, asks for a session that has this folder open.
-	preferredFolderKey uint32
 }
 
 // buildMailboxes returns the distinct mailboxes in the order of their keys.
@@ -100,7 +98,7 @@ func (r *request) discoverMailboxes(ctx context.Context) ([]mailbox, error) {
 	if isCurrent {
 		return mailboxes, nil
 	}
-	entries, err := runOperation(ctx, r, mailbox{}, 0, func(o *operation) ([]listEntry, error) {
+	entries, err := runOperation(ctx, r, mailbox{}, func(o *operation) ([]listEntry, error) {
 		return o.listEntries(utf7.EncodeMailboxName(prefix) + "%")
 	})
 	if err != nil {
@@ -139,13 +137,13 @@ type outcome[R any] struct {
 }
 
 // runInMailboxes is runOperation for each of mailboxes, as many at once as the pool allows.
-func runInMailboxes[R any](ctx context.Context, r *request, mailboxes []mailbox, maxMessageCount int, run func(*operation) (R, error)) []outcome[R] {
+func runInMailboxes[R any](ctx context.Context, r *request, mailboxes []mailbox, run func(*operation) (R, error)) []outcome[R] {
 	outcomes := make([]outcome[R], len(mailboxes))
 	var group errgroup.Group
-	group.SetLimit(r.poolSize.Max)
+	group.SetLimit(r.maxConnectionCount)
 	for index, target := range mailboxes {
 		group.Go(func() error {
-			outcomes[index].result, outcomes[index].err = runOperation(ctx, r, target, maxMessageCount, run)
+			outcomes[index].result, outcomes[index].err = runOperation(ctx, r, target, run)
 			return nil
 		})
 	}

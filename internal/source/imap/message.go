@@ -1,6 +1,8 @@
 package imap
 
 import (
+	"cmp"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -10,96 +12,134 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/rowfit"
 )
 
+// placeholderSubject starts the subject of the notice that Exchange sends in place of a message that it cannot convert.
+const placeholderSubject = "Retrieval using the IMAP4 protocol failed"
+
+type messageState uint8
+
+const (
+	statePending messageState = iota
+	// stateNeedsSections follows the first FETCH of a large message.
+	stateNeedsSections
+	stateBuilt
+	// stateGone is that of a message that its folder no longer has.
+	stateGone
+)
+
 // message is a message on its way to a row.
 type message struct {
-	folder *folder
-	uid    uint32
-	// isRequested is true once the first FETCH for its row has been sent. isFound is true if a FETCH has returned it.
-	isRequested, isFound bool
-	// isRefused is true if the server cannot send it.
-	isRefused bool
+	location
+	owner mailbox
+	// cursor follows the message, and keyTime is the time that ranks it in a time order. A located message has neither.
+	cursor  []byte
+	keyTime time.Time
 
-	arrival   time.Time
-	structure wire.Value
-	// sections is keyed by the section of BODY[], without a list of header fields.
-	sections map[string][]byte
-	// knownTime is the time of its key in a time order, or zero.
-	knownTime time.Time
-	root      *email.Part
-	row       source.Row
+	state      messageState
+	folderName string
+	// draft is set in stateNeedsSections.
+	draft *draft
+	// index, cost and row belong to the batch.
+	index, cost int
+	row         source.Row
 }
 
-func newMessages(target *folder, uids []uint32) []*message {
-	messages := make([]*message, len(uids))
-	for index, uid := range uids {
-		messages[index] = &message{folder: target, uid: uid}
-	}
-	return messages
+func (m *message) isFinished() bool { return m.state == stateBuilt || m.state == stateGone }
+
+// draft is the content of a message that has no row yet.
+type draft struct {
+	root *email.Part
+	// time is zero for a message that the server does not send.
+	time time.Time
+	// missing lists the sections that root lacks.
+	missing           []section
+	unsearchableParts []string
+	reservedBytes     int
 }
 
-// parseHeader returns the message without its body.
-func (m *message) parseHeader() *email.Part {
-	header, _ := email.ParseHeader(m.sections[headerSection])
-	return email.NewPart(header, nil)
+// newRefusedDraft returns the draft of a message of which the server sends no more than partial, which may be nil.
+func newRefusedDraft(partial *draft) *draft {
+	refused := cmp.Or(partial, &draft{root: email.NewPart(email.Header{}, nil)})
+	refused.unsearchableParts = append(refused.unsearchableParts, "message: refused by the server")
+	return refused
 }
 
-func (r *request) getUnixTime(fetched *message, header email.Header) int64 {
-	if r.options.TimeSource == timeFromDate {
+func (c *connector) getUnixTime(header email.Header, arrival time.Time) int64 {
+	if c.options.TimeSource == timeFromDate {
 		if date, ok := email.ParseDate(header); ok {
 			return date.Unix()
 		}
 	}
-	return max(0, fetched.arrival.Unix())
+	return max(0, arrival.Unix())
 }
 
-// parseMessage sets the root of a message that has had its first round trip, and returns the sections that it lacks.
-func (o *operation) parseMessage(fetched *message) ([]section, error) {
-	fetched.root = fetched.parseHeader()
-	body, isPresent := fetched.sections[textSection]
-	if !isPresent && !fetched.structure.GetElement(0).IsList && !fetched.root.IsMessage() {
-		body, isPresent = fetched.sections[firstPartSection]
+// parseDraft reads the first FETCH of a message. It returns nil if the server has left out what any row needs.
+func (r *request) parseDraft(items *fetchedItems) *draft {
+	if !items.hasHeader() {
+		return nil
 	}
-	if isPresent && len(body) <= smallMessageBytes {
-		fetched.root.Body = body
-		return nil, nil
+	parsed := &draft{root: items.parseHeader()}
+	header := parsed.root.Header
+	parsed.time = time.Unix(r.getUnixTime(header, items.arrival), 0)
+	if len(items.sections[headerSection]) >= maxHeaderBytes {
+		parsed.unsearchableParts = append(parsed.unsearchableParts, "header: too large")
 	}
-	if !fetched.structure.IsList {
-		return nil, errMissingItems
+	if strings.HasPrefix(header.Get("Subject"), placeholderSubject) {
+		parsed.unsearchableParts = append(parsed.unsearchableParts, "message: replaced by the server")
 	}
-	planner := sectionPlanner{readsAttachments: o.readsAttachments, fetched: fetched.sections}
-	header := fetched.root.Header
-	fetched.root = planner.buildMessage(fetched.structure, "", scope{})
-	setHeader(fetched.root, header)
+	body := items.sections[textSection]
+	if body == nil && !items.structure.GetElement(0).IsList && !parsed.root.IsMessage() {
+		body = items.sections[firstPartSection]
+	}
+	if body != nil && len(body) <= smallMessageBytes {
+		parsed.root.Body = body
+		return parsed
+	}
+	if !items.structure.IsList {
+		return nil
+	}
+	planner := sectionPlanner{readsAttachments: r.readsAttachments, fetched: items.sections}
+	parsed.root = planner.buildMessage(items.structure, "", scope{})
+	setHeader(parsed.root, header)
 	// A row may be far shorter than the text that was searched for it.
-	maxTextBytes := min(max(16*o.capabilities.MaxRowBytes, 1<<20), wire.MaxLiteralBytes)
-	return planner.selectSections(maxTextBytes, int(o.options.MaxAttachmentBytes)), nil
+	maxTextBytes := min(max(16*r.capabilities.MaxRowBytes, 1<<20), wire.MaxLiteralBytes)
+	parsed.missing = planner.selectSections(maxTextBytes, int(r.options.MaxAttachmentBytes))
+	return parsed
 }
 
-func (o *operation) buildRow(fetched *message) error {
+// buildRow returns the row of a message. One that fails the residual filter is reduced to its id and its time, so that a
+// request can scan thousands of them.
+func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err error) {
 	var readFile email.FileReader
 	if o.readsAttachments {
 		readFile = o.readFile
 	}
-	content, err := fetched.root.Extract(readFile)
+	content, err := parsed.root.Extract(readFile)
 	if err != nil {
-		return err
+		return row, err
 	}
-	document := rowfit.Document{ID: o.layout.formatID(o.mailbox, fetched.folder.key, fetched.uid), Time: fetched.knownTime}
-	if fetched.isRefused {
-		content.UnsearchableParts = []string{"message: refused by the server"}
-	} else {
-		document.Time = time.Unix(o.getUnixTime(fetched, fetched.root.Header), 0)
+	content.UnsearchableParts = append(content.UnsearchableParts, parsed.unsearchableParts...)
+	document := rowfit.Document{ID: o.layout.formatID(built.owner, built.folderKey, built.uid), Time: parsed.time}
+	if !built.keyTime.IsZero() {
+		// The two differ only if the server has sent the message once and not the other time.
+		document.Time = built.keyTime
 	}
-	if len(fetched.sections[headerSection]) >= maxHeaderBytes {
-		content.UnsearchableParts = append(content.UnsearchableParts, "header: too large")
-	}
-	document.Members = append(fetched.root.ListHeaderMembers(), content.ListMembers(o.Residual)...)
+	document.Members = append(parsed.root.ListHeaderMembers(), content.ListMembers(o.Residual)...)
 	if o.layout.hasFolders {
-		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: []string{fetched.folder.name}, IsScalar: true},
-			o.mailbox.getCustodian())
+		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: []string{built.folderName}, IsScalar: true},
+			built.owner.getCustodian())
 	}
-	fetched.root, fetched.sections = nil, nil
-	return document.BuildRow(&fetched.row.Record, o.capabilities.MaxRowBytes, o.Residual)
+	if err := document.BuildRow(&row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
+		return row, err
+	}
+	if o.residual != nil && !o.residual.Match(&row.Record) {
+		row = source.Row{Excluded: true}
+		err := rowfit.Document{ID: document.ID, Time: document.Time}.Encode(&row.Record)
+		return row, err
+	}
+	if document.Time.Equal(parsed.time) {
+		row.Locator = o.layout.encodeLocator(built.location)
+	}
+	return row, nil
 }
 
 func (o *operation) readFile(name, mediaType string, content []byte) ([]email.Attachment, []string, error) {

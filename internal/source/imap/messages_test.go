@@ -50,7 +50,7 @@ func (f fixture) testMessages(t *testing.T) {
 		}
 	}
 	connector := openConnector(t, f.CreateMailbox(t, "Entwürfe und mehr", messages))
-	rows := conformance.ReadRows(t, connector, source.PageRequest{Residual: conformance.NewRequest(t, connector, "attachment_text:zebra").Residual})
+	rows := conformance.ReadRows(t, connector, source.PageRequest{Residual: conformance.NewRequest(t, connector, "-attachment_text:okapi").Residual})
 	require.Len(t, rows, len(samples))
 	for index, sample := range samples {
 		sample.CheckRow(t, &rows[index].Record)

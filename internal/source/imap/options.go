@@ -57,7 +57,7 @@ type options struct {
 	// takes the arrival time for a header that it cannot read, and so loses matches. Turn it on for a server that
 	// holds only well-formed mail. See journal/imap-folders.md.
 	TrustServerDates bool `yaml:"trust_server_dates"`
-	// SearchWindow bounds the messages that one request searches, and so the time that the server spends on a page.
+	// SearchWindow bounds the messages of one SEARCH command, and so the time for which the server is silent.
 	SearchWindow       int             `yaml:"search_window"`
 	MaxAttachmentBytes config.ByteSize `yaml:"max_attachment_bytes"`
 }

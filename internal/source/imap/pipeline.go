@@ -17,10 +17,14 @@ import (
 type step struct {
 	folder   *folder
 	commands []*wire.Command
-	// messages receives the items that commands fetch.
-	messages []*message
-	// finish, if set, reads the responses once every command has succeeded.
+	// allowsRefusal leaves it to finish to notice that the server refused a command.
+	allowsRefusal bool
+	// finish, if set, reads the responses.
 	finish func() error
+}
+
+func (s step) isRefused() bool {
+	return slices.ContainsFunc(s.commands, func(command *wire.Command) bool { return checkStatus(command) != nil })
 }
 
 // runSteps runs steps in one round trip, and updates the state of their folders.
@@ -28,7 +32,10 @@ type step struct {
 // A folder stays open between requests, because EXAMINE and the first FETCH after it each scan a Maildir. A request that
 // finds its folder open sends LIST and STATUS, which show whether the name still means that folder, and NOOP, which
 // makes new messages visible. After a rename Dovecot goes on serving the old name, without its messages.
-func (s *session) runSteps(steps ...step) error {
+func (s *session) runSteps(steps ...step) error { return s.runPipeline(nil, steps) }
+
+// runPipeline is runSteps with commands before the steps.
+func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 	getRank := func(candidate step) int64 {
 		if candidate.folder.encodedName == s.selected.encodedName {
 			return -1
@@ -36,7 +43,6 @@ func (s *session) runSteps(steps ...step) error {
 		return int64(candidate.folder.key)
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(getRank(a), getRank(b)) })
-	var commands []*wire.Command
 	openings := make([]*wire.Command, len(steps))
 	openName := s.selected.encodedName
 	var list *wire.Command
@@ -52,7 +58,8 @@ func (s *session) runSteps(steps ...step) error {
 			}
 			commands = append(commands, list, openings[index], wire.NewCommand("NOOP"))
 		}
-		s.isSynchronized, commands = true, append(commands, current.commands...)
+		s.isSynchronized = true
+		commands = append(commands, current.commands...)
 	}
 	err := s.execute(commands...)
 	if err == nil && list != nil && !s.hasSameFolders(list) {
@@ -65,10 +72,11 @@ func (s *session) runSteps(steps ...step) error {
 		s.forgetFolders(err)
 		return err
 	}
-	distributeItems(steps)
 	for _, current := range steps {
 		for _, command := range current.commands {
-			err = cmp.Or(err, checkStatus(command))
+			if !current.allowsRefusal {
+				err = cmp.Or(err, checkStatus(command))
+			}
 		}
 		if err == nil && current.finish != nil {
 			err = current.finish()
@@ -80,7 +88,9 @@ func (s *session) runSteps(steps ...step) error {
 // forgetFolders drops what the connection knows after a failure. It drops the connection too if the open folder may have
 // been renamed, because STATUS would go on describing that folder under its old name.
 func (s *session) forgetFolders(cause error) {
-	if s.selected, s.knownFolders = (folder{}), nil; errors.Is(cause, errFolderReplaced) {
+	s.selected = folder{}
+	s.knownFolders = nil
+	if errors.Is(cause, errFolderReplaced) {
 		s.client = nil
 	}
 }
@@ -111,9 +121,7 @@ func (s *session) verifyFolder(target *folder, opening *wire.Command) error {
 	switch {
 	case opening == nil:
 	case opening.IsBarrier:
-		if failure, ok := errors.AsType[*source.Error](checkStatus(opening)); ok && failure.Code == api.SourceRateLimited {
-			return failure
-		} else if ok {
+		if checkStatus(opening) != nil {
 			return s.owner.newFolderRefusal(target.name)
 		}
 		s.selected, s.hasOpenedFolder, s.hasReadBodies = *target, true, false
@@ -132,12 +140,14 @@ func (s *session) verifyFolder(target *folder, opening *wire.Command) error {
 		return source.Errorf(api.SourceInvalidResponse, "the folder has no UIDVALIDITY")
 	case target.uidValidity == 0:
 		target.key = s.selected.uidValidity
-	case target.hasIdentity(s.selected.folderState):
-	case s.owner.layout.hasFolders:
+	case !target.hasIdentity(s.selected.folderState):
 		return errFolderReplaced
-	default:
-		return staleError{source.Errorf(api.SourceChanged, "the UIDVALIDITY of the folder has changed")}
 	}
 	target.folderState = s.selected.folderState
+	if !s.owner.layout.hasFolders {
+		s.knownFolders = []folder{*target}
+	} else if known := findFolder(s.knownFolders, target.key); known != nil {
+		known.folderState = target.folderState
+	}
 	return nil
 }

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
 )
 
 // contentChunkBytes of an original are fetched at a time, so that a slow reader holds no connection.
@@ -31,42 +29,22 @@ func (r *request) findMailbox(ctx context.Context, target location) (mailbox, er
 	return mailboxes[index], nil
 }
 
-// locateMessage returns nil if the folder does not exist. A source of one folder expects target.folderKey unless it is 0.
-func (o *operation) locateMessage(target location) (*message, error) {
-	o.needsArrivals = true
-	found := o.newOnlyFolder(target.folderKey)
-	if o.layout.hasFolders {
-		if found = findFolder(o.knownFolders, target.folderKey); found == nil {
-			folders, err := o.listFolders()
-			if found = findFolder(folders, target.folderKey); err != nil || found == nil {
-				return nil, err
-			}
-		}
-	}
-	return &message{folder: found, uid: target.uid}, nil
-}
-
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
-	r, target := c.newRequest(source.PageRequest{}), c.layout.parseID(id)
+	r := c.newRequest(source.PageRequest{})
 	r.readsText, r.readsAttachments = true, true
+	target := c.layout.parseID(id)
 	owner, err := r.findMailbox(ctx, target)
 	if err != nil {
 		return err
 	}
-	fetched, err := runOperation(ctx, r, owner, 1, func(o *operation) (*message, error) {
-		located, err := o.locateMessage(target)
-		if err == nil && located != nil {
-			_, err = o.fetchMessages([]*message{located})
-		}
-		return located, err
-	})
+	fetched, err := r.fetchRows(ctx, []*message{{location: target, owner: owner}})
 	switch {
 	case err != nil:
 		return err
-	case fetched == nil || !fetched.isFound:
+	case fetched[0].state == stateGone:
 		return source.ErrRecordNotFound
 	default:
-		return yield(&fetched.row)
+		return yield(&fetched[0].row)
 	}
 }
 
@@ -108,28 +86,54 @@ func (c *contentReader) Read(buffer []byte) (int, error) {
 	return c.chunk.Read(buffer)
 }
 
+// contentChunk is a part of an original. content is nil if the message does not exist.
+type contentChunk struct {
+	content   []byte
+	folderKey uint32
+}
+
+func (o *operation) fetchChunk(target location, offset int) (chunk contentChunk, err error) {
+	o.needsArrivals = true
+	folders, err := o.resolveFolders([]uint32{target.folderKey})
+	found := folders[target.folderKey]
+	if err != nil || found == nil {
+		return chunk, err
+	}
+	chunk.folderKey = found.key
+	uids := []uint32{target.uid}
+	commands := o.listFetchCommands(uids, fmt.Sprintf("BODY.PEEK[]<%d.%d>", offset, contentChunkBytes), false)
+	err = o.runSteps(newFetchStep(found, commands, nil, func(items *fetchedItems) error {
+		chunk.content = items.sections[""]
+		return nil
+	}))
+	if err != nil || chunk.content != nil {
+		return chunk, err
+	}
+	existing, err := o.findExistingUIDs(map[*folder][]uint32{found: uids})
+	if len(existing[found]) > 0 {
+		return chunk, errFetchRefused
+	}
+	return chunk, err
+}
+
 func (c *contentReader) fetchChunk() error {
-	target, item := c.target, fmt.Sprintf("BODY.PEEK[]<%d.%d>", c.offset, contentChunkBytes)
-	fetched, err := runOperation(c.ctx, c.request, c.owner, 0, func(o *operation) (*message, error) {
-		located, err := o.locateMessage(target)
-		if err != nil || located == nil {
-			return nil, err
-		}
-		command := newFetchCommand(strconv.FormatUint(uint64(target.uid), 10), item)
-		return located, o.runSteps(newFetchStep([]*message{located}, []*wire.Command{command}, nil))
+	target, offset := c.target, c.offset
+	chunk, err := runOperation(preferFolder(c.ctx, target.folderKey), c.request, c.owner, func(o *operation) (contentChunk, error) {
+		return o.fetchChunk(target, offset)
 	})
 	switch {
 	case err != nil:
 		return err
-	case fetched != nil && fetched.isFound:
+	case chunk.content != nil:
 	case c.offset == 0:
 		return source.ErrRecordNotFound
 	default:
 		return source.Errorf(api.SourceChanged, "the message was deleted or moved during the download")
 	}
-	chunk := fetched.sections[""]
-	c.chunk.Reset(chunk)
-	c.target.folderKey, c.offset, c.isAtEnd = fetched.folder.key, c.offset+len(chunk), len(chunk) < contentChunkBytes
+	c.chunk.Reset(chunk.content)
+	c.target.folderKey = chunk.folderKey
+	c.offset += len(chunk.content)
+	c.isAtEnd = len(chunk.content) < contentChunkBytes
 	return nil
 }
 
@@ -140,11 +144,11 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 	if err != nil {
 		return api.HitCount{}, err
 	}
-	if len(mailboxes) > c.poolSize.Max || slices.ContainsFunc(listPredicates(filter), isBodyPredicate) {
+	if len(mailboxes) > c.maxConnectionCount || slices.ContainsFunc(listPredicates(filter), isBodyPredicate) {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
 	total := api.HitCount{Exact: true}
-	for _, current := range runInMailboxes(ctx, r, mailboxes, 0, (*operation).countMessages) {
+	for _, current := range runInMailboxes(ctx, r, mailboxes, (*operation).countMessages) {
 		if current.err != nil {
 			return api.HitCount{}, current.err
 		}
@@ -155,32 +159,22 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 
 func (o *operation) countMessages() (api.HitCount, error) {
 	o.needsArrivals = true
-	folders, err := o.listCoveredFolders(0)
+	folders, err := o.listFolders()
 	if err != nil {
 		return api.HitCount{}, err
 	}
-	var (
-		steps    []step
-		segments []*segment
-	)
-	selector := newSelector(o.Filter, o.layout)
-	for _, current := range folders {
-		counted := &segment{folder: current, uids: o.listAllUIDs(current), filter: selector.specializeFilter(o.mailbox, current)}
-		switch segments = append(segments, counted); {
-		case counted.filter.Kind != query.KindTrue && counted.filter.Kind != query.KindFalse:
-			steps = append(steps, o.listSearchSteps(counted)...)
-		case !o.layout.hasFolders:
-			steps = append(steps, step{folder: current})
-		}
-	}
-	err = o.runSteps(steps...)
 	total := api.HitCount{Exact: true}
-	for _, counted := range segments {
+	var filtered []*segment
+	for _, counted := range o.listWholeFolders(folders, o.Filter) {
 		if counted.filter.Kind == query.KindTrue {
 			total.Count += int64(counted.folder.messageCount)
-		} else if counted.filter.Kind != query.KindFalse {
-			total = api.HitCount{Count: total.Count + int64(len(counted.matches))}
+		} else {
+			filtered = append(filtered, counted)
 		}
+	}
+	err = o.runSteps(o.listSearchSteps(filtered)...)
+	for _, counted := range filtered {
+		total = api.HitCount{Count: total.Count + int64(len(counted.matches))}
 	}
 	return total, err
 }

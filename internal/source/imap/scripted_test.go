@@ -84,7 +84,7 @@ func (s scriptedServer) buildReply(words []string) string {
 	default:
 		for _, uid := range slices.Backward(s.selectUIDs(words[2])) {
 			fmt.Fprintf(&reply, `* 1 FETCH (UID %d INTERNALDATE "01-Mar-2024 08:00:00 +0000" `+
-				`BODYSTRUCTURE ("text" "plain" NIL NIL NIL "7bit" 5 1) BODY[1]<0> "zebra" BODY[TEXT]<0> {5}`+"\r\nzebra)\r\n", uid)
+				`BODYSTRUCTURE ("text" "plain" NIL NIL NIL "7bit" 5 1) BODY[HEADER.FIELDS (Date)]<0> "" BODY[1]<0> "zebra" BODY[TEXT]<0> {5}`+"\r\nzebra)\r\n", uid)
 		}
 	}
 	if reply.Len() == 0 {
@@ -121,17 +121,18 @@ func TestSparseUIDs(t *testing.T) {
 }
 
 func TestFaultyServer(t *testing.T) {
+	afterUID3 := cursorLayout{}.newUIDCursor(uidPosition{location: location{folderKey: 7, uid: 3}})
 	for _, test := range []struct {
 		original, replacement string
 		expected              api.SourceCode
 	}{
-		{"SEARCH 5", "SEARCH 5 999999", api.SourceCursorLoop},
+		{"SEARCH 5", "SEARCH 2 5", api.SourceCursorLoop},
 		{"UIDVALIDITY 7", "UIDNEXT 7", api.SourceInvalidResponse},
 		{"zebra)\r\n", "ze", api.SourceUnreachable},
 		{"zebra)", "zebra))", api.SourceInvalidResponse},
 	} {
 		server := scriptedServer{uids: []uint32{5}, editReply: strings.NewReplacer(test.original, test.replacement).Replace}
-		conformance.RequireFailure(t, server.openConnector(t), source.PageRequest{}, test.expected, "")
+		conformance.RequireFailure(t, server.openConnector(t), source.PageRequest{Cursor: afterUID3}, test.expected, "")
 	}
 }
 

@@ -1,32 +1,26 @@
 package imap
 
 import (
-	"cmp"
-	"errors"
+	"math"
 	"slices"
 	"strings"
-	"time"
-	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/query/match"
-	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
-	"github.com/fedsearch/fedsearch/internal/source/rowfit"
 )
 
 const (
 	// substringKey accepts a message only if the server searches it by substring. A full-text index, which no capability
 	// reveals, has no token for "@", and so finds no message, or every message for both keys.
 	substringKey = `(HEADER From "@" NOT HEADER From "@~@")`
-	// maxKeyBytes leaves space for the UIDs in the 8,000 bytes of a command.
-	maxKeyBytes = 4500
-	// maxBodyKeyCount is where a download becomes cheaper than a SEARCH, which reads each message once for each key.
-	maxBodyKeyCount = 16
 	// maxResultCount bounds the memory of one SEARCH, whose result may be one short range.
 	maxResultCount = 1 << 24
+	// maxCommandCount bounds the commands into which MESSAGELIMIT divides one search.
+	maxCommandCount = 1 << 16
+	// arrivalMargin is the number of UIDs beyond the known ones that a search covers if it is sent before the listing.
+	arrivalMargin = 256
 )
 
 // segment is a search among some messages of a folder.
@@ -37,72 +31,118 @@ type segment struct {
 	filter query.Filter
 	// dateKey, unless empty, is a further search key.
 	dateKey string
+	// isSaved asks the server to keep the matches as "$", which requires canSave.
+	isSaved bool
+
 	// matches is the result: an ascending superset of the messages that satisfy filter.
 	matches []uint32
-	// lastUID is that of folder at the time of the search.
-	lastUID uint32
 	// needsHeaders is true if the server could not apply the predicates on the header.
 	needsHeaders bool
 	// bodyKey is a search key that remains to be applied to matches.
 	bodyKey string
 }
 
-// trustsDates reports whether a search by date finds every message.
-func (o *operation) trustsDates() bool {
-	return o.options.TimeSource == timeFromArrival || o.isDovecot || o.options.TrustServerDates
-}
-
-func (o *operation) newCriteriaBuilder(allowsSubstring bool) criteriaBuilder {
-	return criteriaBuilder{layout: o.layout, usesArrival: o.options.TimeSource == timeFromArrival, allowsSubstring: allowsSubstring}
-}
-
-// buildServerKey returns the key for the predicates of filter that satisfy isKept and that the server can apply.
-func (o *operation) buildServerKey(filter query.Filter, allowsSubstring bool, isKept func(*query.Predicate) bool) string {
-	build := func(includesBody bool) string {
-		return o.newCriteriaBuilder(allowsSubstring).buildKey(keepPredicates(filter, func(predicate *query.Predicate) bool {
-			return isKept(predicate) && (!isTimePredicate(predicate) || o.trustsDates()) && (!isBodyPredicate(predicate) || includesBody)
-		}))
+func countMatches(segments []*segment) (matchCount int) {
+	for _, current := range segments {
+		matchCount += len(current.matches)
 	}
-	for _, includesBody := range []bool{true, false} {
-		if key := build(includesBody); len(key) <= maxKeyBytes && countBodyKeys(key) <= maxBodyKeyCount {
-			return key
+	return matchCount
+}
+
+// addUIDs returns uid+count, or the highest possible UID.
+func addUIDs(uid uint32, count uint64) uint32 { return uint32(min(uint64(uid)+count, math.MaxUint32)) }
+
+// listWholeFolders returns a segment for each of folders in which filter can match.
+func (o *operation) listWholeFolders(folders []folder, filter query.Filter) (segments []*segment) {
+	selector := newSelector(filter, o.layout)
+	for _, current := range folders {
+		specialized := selector.specializeFilter(o.mailbox, &current)
+		if specialized.Kind != query.KindFalse && current.messageCount > 0 {
+			segments = append(segments, &segment{folder: &current, uids: wire.Set{{First: 1, Last: max(1, current.lastUID)}}, filter: specialized})
 		}
 	}
-	return ""
+	return segments
 }
 
-func countBodyKeys(key string) int {
-	return strings.Count(key, `TEXT "`) + strings.Count(key, "TEXT {")
+// A request sends its searches in the same round trip as the listing, for the folders as the connection last saw them.
+// Its reply must not depend on that, so it plans them again from the listing, and reuses only the results that cover the
+// new plan. These segments have one range of UIDs.
+
+// extendGuesses lets the guessed segments that end their folders cover the messages that have arrived since.
+func extendGuesses(guesses []*segment) {
+	for _, guess := range guesses {
+		if uids := &guess.uids[0]; uids.Last == guess.folder.lastUID {
+			uids.Last = addUIDs(uids.Last, arrivalMargin)
+		}
+	}
 }
 
-func acceptAny(*query.Predicate) bool { return true }
-
-// computeSearchWindow returns the number of messages that one request may search with filter.
-func (o *operation) computeSearchWindow(filter query.Filter) uint32 {
-	const bodyKeysPerWindow = 2
-	keyCount := max(bodyKeysPerWindow, countBodyKeys(o.buildServerKey(filter, true, acceptAny)))
-	return uint32(max(1, o.options.SearchWindow*bodyKeysPerWindow/keyCount/o.workDivisor))
+// reuseGuesses copies the results of guesses to the segments of planned that they cover, and returns the other segments.
+func reuseGuesses(planned, guesses []*segment) (remaining []*segment) {
+	for _, current := range planned {
+		uids := current.uids[0]
+		index := slices.IndexFunc(guesses, func(guess *segment) bool {
+			isSameFolder := guess.folder.key == current.folder.key && guess.folder.name == current.folder.name
+			return isSameFolder && guess.uids[0].First == uids.First && guess.uids[0].Last >= uids.Last
+		})
+		if index < 0 {
+			remaining = append(remaining, current)
+			continue
+		}
+		guess := guesses[index]
+		current.matches = slices.DeleteFunc(guess.matches, func(uid uint32) bool { return uid > uids.Last })
+		current.needsHeaders = guess.needsHeaders
+		current.bodyKey = guess.bodyKey
+	}
+	return remaining
 }
 
-// newSearchStep returns a step that stores in result the ascending UIDs among uids that satisfy key.
+// canSave reports whether one command can search a whole folder and keep its result (RFC 5182).
+func (s *session) canSave() bool {
+	return s.extensions["SEARCHRES"] && s.extensions["ESEARCH"] && s.messageLimit == math.MaxUint32
+}
+
+// newSearchCommand returns a command for the messages that satisfy each of keys. A server without ESEARCH gets no returnOptions.
+func (s *session) newSearchCommand(returnOptions string, keys ...string) *wire.Command {
+	text := "UID SEARCH "
+	if s.extensions["ESEARCH"] {
+		text += "RETURN (" + returnOptions + ") "
+	}
+	criteria := strings.TrimSpace(strings.Join(keys, " "))
+	if !isASCII(criteria) {
+		text += "CHARSET UTF-8 "
+	}
+	return wire.NewCommand(text+criteria, "SEARCH", "ESEARCH")
+}
+
+// newSearchStep returns a step that stores in result the ascending UIDs among uids that satisfy key. Each of its commands
+// covers about search_window messages, so that the server shows progress.
 func (o *operation) newSearchStep(target *folder, uids wire.Set, key string, result *[]uint32) step {
-	prefix := "UID SEARCH "
-	if o.extensions["ESEARCH"] {
-		prefix += "RETURN (ALL) "
+	width := addUIDs(0, o.computeSearchWindow(key)*target.getUIDsPerMessage())
+	if key == "" {
+		width = math.MaxUint32
 	}
-	if !isASCII(key) {
-		prefix += "CHARSET UTF-8 "
+	if target.messageCount > o.messageLimit {
+		width = min(width, o.messageLimit)
 	}
-	searching := step{folder: target}
-	for _, piece := range uids.Split(o.messageLimit) {
-		text := strings.TrimSuffix(prefix+"UID "+piece.String()+" "+key, " ")
-		searching.commands = append(searching.commands, wire.NewCommand(text, "SEARCH", "ESEARCH"))
+	if uids.CountUIDs()/uint64(width) > maxCommandCount {
+		return step{folder: target, finish: func() error {
+			return source.Errorf(api.SourceOverlongPage, "searching a folder %d UIDs at a time, as search_window or the server's "+
+				"MESSAGELIMIT requires, takes more than %d commands", width, maxCommandCount)
+		}}
 	}
-	searching.finish = func() (err error) {
-		*result, err = o.parseSearchResults(searching.commands, uids)
+	var commands []*wire.Command
+	for _, piece := range uids.Split(width) {
+		commands = append(commands, o.newSearchCommand("ALL", "UID "+piece.String(), key))
+	}
+	return o.newResultStep(target, commands, uids, result)
+}
+
+func (o *operation) newResultStep(target *folder, commands []*wire.Command, requested wire.Set, result *[]uint32) step {
+	return step{folder: target, commands: commands, finish: func() (err error) {
+		*result, err = o.parseSearchResults(commands, requested)
 		return err
-	}
-	return searching
+	}}
 }
 
 func (o *operation) parseSearchResults(commands []*wire.Command, requested wire.Set) (uids []uint32, err error) {
@@ -129,29 +169,46 @@ func (o *operation) parseSearchResults(commands []*wire.Command, requested wire.
 	return slices.Compact(uids), o.memory.Reserve(4 * cap(uids))
 }
 
-// listSearchSteps returns the steps of the first round trip of a segment.
+// listSearchSteps returns the steps that set the matches of segments in one round trip. refineSegments may narrow them.
+func (o *operation) listSearchSteps(segments []*segment) (steps []step) {
+	for _, current := range segments {
+		wordlessKey := o.buildServerKey(current.filter, true, isWordless)
+		wholeKey := o.buildServerKey(current.filter, true, acceptAny)
+		hasWords := wholeKey != wordlessKey && wholeKey != ""
+		current.needsHeaders = (!o.trustsDates() && isNarrowedBy(current.filter, isTimePredicate)) ||
+			(!hasWords && isNarrowedBy(current.filter, isHeaderPredicate))
+		steps = append(steps, o.newSegmentStep(current, wordlessKey, current.isSaved && !hasWords, &current.matches))
+		if hasWords {
+			steps = append(steps, o.listExclusionSteps(current, wholeKey)...)
+		}
+	}
+	return steps
+}
+
+func (o *operation) newSegmentStep(current *segment, key string, isSaved bool, result *[]uint32) step {
+	key = buildAnd(current.dateKey, key)
+	if !isSaved {
+		return o.newSearchStep(current.folder, current.uids, key, result)
+	}
+	command := o.newSearchCommand("SAVE ALL", "UID "+current.uids.String(), key)
+	return o.newResultStep(current.folder, []*wire.Command{command}, current.uids, result)
+}
+
+// listExclusionSteps returns the steps that remove the matches that fail wholeKey. The server excludes a message by its
+// words only if that message satisfies substringKey.
 //
-// The server excludes a message by its words only if that message satisfies substringKey.
-func (o *operation) listSearchSteps(current *segment) []step {
-	isWordless := func(predicate *query.Predicate) bool {
-		return !isHeaderPredicate(predicate) && !isBodyPredicate(predicate)
-	}
-	wordlessKey, wholeKey := o.buildServerKey(current.filter, true, isWordless), o.buildServerKey(current.filter, true, acceptAny)
-	hasPredicates := func(isKept func(*query.Predicate) bool) bool {
-		return keepPredicates(current.filter, func(p *query.Predicate) bool { return isKept(p) || isTimePredicate(p) }).Kind != query.KindTrue &&
-			slices.ContainsFunc(listPredicates(current.filter), isKept)
-	}
-	current.needsHeaders = !o.trustsDates() && hasPredicates(isTimePredicate)
-	steps := []step{o.newSearchStep(current.folder, current.uids, buildAnd(current.dateKey, wordlessKey), &current.matches)}
-	if wholeKey == wordlessKey || wholeKey == "" {
-		current.needsHeaders = current.needsHeaders || hasPredicates(isHeaderPredicate)
-		return steps
-	}
+// One search for "substringKey NOT wholeKey" would halve the server's work, but Dovecot 2.3 evaluates some negated trees
+// wrongly, and then excludes matches.
+func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step {
 	var searchable, matching []uint32
+	searching := o.newSegmentStep(current, buildAnd(substringKey, wholeKey), current.isSaved, &matching)
+	// Exchange refuses any key beyond ASCII, and most words have such a spelling, as "smith" has "ſmith".
+	searching.allowsRefusal = !isASCII(wholeKey)
 	combine := func() error {
-		if len(searchable) == 0 {
-			current.needsHeaders = current.needsHeaders || hasPredicates(isHeaderPredicate)
+		if len(searchable) == 0 || searching.isRefused() {
+			current.needsHeaders = current.needsHeaders || isNarrowedBy(current.filter, isHeaderPredicate)
 			current.bodyKey = o.buildServerKey(current.filter, false, isBodyPredicate)
+			return nil
 		}
 		current.matches = slices.DeleteFunc(current.matches, func(uid uint32) bool {
 			_, isSearchable := slices.BinarySearch(searchable, uid)
@@ -160,79 +217,27 @@ func (o *operation) listSearchSteps(current *segment) []step {
 		})
 		return nil
 	}
-	return append(steps, o.newSearchStep(current.folder, current.uids, buildAnd(current.dateKey, substringKey), &searchable),
-		o.newSearchStep(current.folder, current.uids, buildAnd(current.dateKey, substringKey, wholeKey), &matching), step{folder: current.folder, finish: combine})
+	return []step{o.newSegmentStep(current, substringKey, false, &searchable), searching, {folder: current.folder, finish: combine}}
 }
 
-func listPredicates(filter query.Filter) (predicates []*query.Predicate) {
-	if filter.Kind == query.KindPredicate {
-		return []*query.Predicate{filter.Predicate}
+// findExistingUIDs returns those of uidsByFolder that SEARCH still finds. It opens the folders anew, because an open
+// one still lists the messages whose deletion the server has not reported.
+func (o *operation) findExistingUIDs(uidsByFolder map[*folder][]uint32) (map[*folder][]uint32, error) {
+	existing := map[*folder][]uint32{}
+	if len(uidsByFolder) == 0 {
+		return existing, nil
 	}
-	for _, child := range filter.Children {
-		predicates = append(predicates, listPredicates(child)...)
+	if err := o.reconnect(o.ctx); err != nil {
+		return nil, err
 	}
-	return predicates
-}
-
-// searchSegments sets the matches of segments. It takes one round trip, which also runs otherSteps, and a second one to
-// download the headers that the server cannot search.
-func (o *operation) searchSegments(segments []*segment, otherSteps ...step) error {
-	steps := otherSteps
-	for _, current := range segments {
-		steps = append(steps, o.listSearchSteps(current)...)
+	o.selected = folder{}
+	var steps []step
+	for target, uids := range uidsByFolder {
+		var found []uint32
+		steps = append(steps, o.newSearchStep(target, wire.NewSet(uids), "", &found), step{folder: target, finish: func() error {
+			existing[target] = found
+			return nil
+		}})
 	}
-	if err := o.runSteps(steps...); err != nil {
-		return err
-	}
-	steps = nil
-	for _, current := range segments {
-		current.lastUID = current.folder.lastUID
-		if len(current.matches) > 0 && current.bodyKey != "" {
-			steps = append(steps, o.newSearchStep(current.folder, wire.NewSet(current.matches), current.bodyKey, &current.matches))
-		}
-		if len(current.matches) > 0 && current.needsHeaders {
-			steps = append(steps, o.newHeaderFilterStep(current))
-		}
-	}
-	// The filter only saves downloads, so a header that the server refuses is left to the FETCH of its message.
-	if err := o.runSteps(steps...); !errors.Is(err, errFetchRefused) {
-		return err
-	}
-	return o.startRequest(o.ctx, o.mailbox.name, o.memory)
-}
-
-// newHeaderFilterStep returns a step that removes the matches whose header fails the filter.
-func (o *operation) newHeaderFilterStep(current *segment) step {
-	fieldNames := []string{"Date"}
-	matcher := match.Compile(replacePredicates(current.filter, func(leaf query.Filter) query.Filter {
-		predicate := *leaf.Predicate
-		if isHeaderPredicate(&predicate) {
-			fieldNames = append(fieldNames, headerByField[predicate.Field])
-		} else if !isTimePredicate(&predicate) {
-			return newConstant(true)
-		}
-		if predicate.Operator == query.OpMatch || predicate.Operator == query.OpMatchPrefix {
-			predicate.Type = query.Text
-		}
-		return query.Filter{Kind: query.KindPredicate, Predicate: &predicate}
-	}))
-	messages := newMessages(current.folder, current.matches)
-	return o.newHeaderStep(messages, slices.Compact(slices.Sorted(slices.Values(fieldNames))), func() error {
-		var (
-			row record.Record
-			err error
-		)
-		isExcluded := map[uint32]bool{}
-		for _, fetched := range messages {
-			// The charset of an 8-bit header follows from the body.
-			if raw := fetched.sections[headerSection]; fetched.isFound && utf8.Valid(raw) && len(raw) < maxHeaderBytes {
-				root := fetched.parseHeader()
-				document := rowfit.Document{ID: "header", Time: time.Unix(o.getUnixTime(fetched, root.Header), 0), Members: root.ListHeaderMembers()}
-				err = cmp.Or(err, document.Encode(&row))
-				isExcluded[fetched.uid] = !matcher.Match(&row)
-			}
-		}
-		current.matches = slices.DeleteFunc(current.matches, func(uid uint32) bool { return isExcluded[uid] })
-		return err
-	})
+	return existing, o.runSteps(steps...)
 }

@@ -2,7 +2,6 @@ package imap
 
 import (
 	"context"
-	"errors"
 	"math"
 	"net"
 	"strings"
@@ -11,22 +10,27 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
-	"github.com/fedsearch/fedsearch/internal/source/network"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // memoryFactor covers the decoded text and the row besides the bytes that were received.
 const memoryFactor = 3
 
-// session is a slot of the pool. It holds at most one connection, and replaces it to serve another mailbox.
+// session is a slot of the pool of one mailbox. It holds at most one connection, and replaces one that is lost.
 type session struct {
 	owner *connector
+	// mailboxName is "" for the account username.
+	mailboxName string
 	// mutex guards socket and isClosed, because Close interrupts an operation.
 	mutex    sync.Mutex
 	socket   net.Conn
 	isClosed bool
 
 	connection
-	account source.MemoryAccount
+	// account, monitor and recorder belong to the current or the last request.
+	account  source.MemoryAccount
+	monitor  source.Monitor
+	recorder *profile.Source
 	// isSynchronized is true if the selected folder was opened or polled during this request. hasArrivals and hasExpunges
 	// are true if the server has reported such changes to it.
 	isSynchronized, hasArrivals, hasExpunges bool
@@ -35,10 +39,9 @@ type session struct {
 // connection is the state that ends with the socket.
 type connection struct {
 	// client is nil if there is no connection.
-	client      *wire.Conn
-	mailboxName string
-	extensions  map[string]bool
-	isDovecot   bool
+	client     *wire.Conn
+	extensions map[string]bool
+	isDovecot  bool
 	// messageLimit is the most messages that the server processes in one command (RFC 9738). wasCut is true if it has
 	// cut a result.
 	messageLimit uint32
@@ -55,35 +58,49 @@ type connection struct {
 	folderNamesHash uint64
 }
 
-// openSession logs in, unless only a request can say to which mailbox.
-func (c *connector) openSession(ctx context.Context) (*session, error) {
-	s := &session{owner: c}
-	if c.layout.hasMailboxes {
-		return s, nil
-	}
+// openSession logs in and lists the folders, so that a request on a warm connection takes one round trip.
+func (c *connector) openSession(ctx context.Context, mailboxName string) (*session, error) {
+	s := &session{owner: c, mailboxName: mailboxName}
+	s.attachRequest(ctx, nil)
 	defer s.closeOnCancel(ctx)()
-	err := s.connect(ctx, "")
-	if err == nil {
-		err = s.prepareConnection(!c.layout.hasFolders)
-	}
-	// A first message that the server cannot read must not keep the request from connecting again.
-	if err != nil && !errors.Is(err, errFetchRefused) {
+	if err := s.connect(ctx); err != nil {
 		s.Close()
 		return nil, unwrapStaleError(err)
+	}
+	// The request meets any failure from here on again, and reports it.
+	if s.prepareConnection() != nil {
+		s.client = nil
 	}
 	return s, nil
 }
 
-// startRequest connects to the mailbox called mailboxName, or for "" to the account username.
-func (s *session) startRequest(ctx context.Context, mailboxName string, account source.MemoryAccount) error {
+func (s *session) attachRequest(ctx context.Context, account source.MemoryAccount) {
 	s.account = account
-	if s.client == nil || s.mailboxName != mailboxName {
-		if err := s.connect(ctx, mailboxName); err != nil {
-			return err
-		}
-		if err := s.prepareConnection(false); err != nil {
-			return err
-		}
+	s.monitor = source.GetMonitor(ctx)
+	s.recorder = profile.FromContext(ctx)
+}
+
+// reconnect replaces the connection if it was lost.
+func (s *session) reconnect(ctx context.Context) error {
+	if s.client != nil {
+		return nil
+	}
+	span := s.recorder.StartConnect()
+	defer span.End()
+	err := s.connect(ctx)
+	if err == nil {
+		err = s.identifyServer()
+	}
+	if err != nil {
+		s.client = nil
+	}
+	return err
+}
+
+// startAttempt forgets the changes that the server has reported.
+func (s *session) startAttempt(ctx context.Context) error {
+	if err := s.reconnect(ctx); err != nil {
+		return err
 	}
 	// The messages of the open folder also seem to be expunged when another folder takes its name. And other servers
 	// than Dovecot may answer STATUS with its state at EXAMINE.
@@ -94,15 +111,16 @@ func (s *session) startRequest(ctx context.Context, mailboxName string, account 
 	return nil
 }
 
-// suitsMailbox reports whether the session can serve target without a login, and without closing or opening a large folder.
-func (s *session) suitsMailbox(target mailbox) bool {
-	switch layout := s.owner.layout; {
-	case layout.hasMailboxes:
-		return s.client == nil || s.mailboxName == target.name
-	case target.preferredFolderKey != 0:
-		return s.selected.key == target.preferredFolderKey && s.hasReadBodies
+// getOpeningCost ranks the idle sessions for a request that reads the folder with folderKey. Opening a folder and
+// reading its first body takes time in proportion to its messages, which is lost when another one replaces it.
+func (s *session) getOpeningCost(folderKey uint32) int {
+	switch {
+	case !s.hasReadBodies:
+		return 0
+	case s.selected.key == folderKey:
+		return -1
 	default:
-		return !layout.hasFolders || !s.selected.isLarge() || !s.hasReadBodies
+		return int(s.selected.messageCount)
 	}
 }
 
@@ -135,28 +153,42 @@ func (s *session) Ping(ctx context.Context) error {
 	if s.client == nil {
 		return nil
 	}
+	s.attachRequest(ctx, nil)
 	defer s.closeOnCancel(ctx)()
 	return s.execute(wire.NewCommand("NOOP"))
 }
 
+// monitoredStream reports the bytes that a session receives to its request.
+type monitoredStream struct {
+	net.Conn
+	session *session
+}
+
+func (m monitoredStream) Read(buffer []byte) (int, error) {
+	byteCount, err := m.Conn.Read(buffer)
+	m.session.monitor.RecordBytes(byteCount)
+	m.session.recorder.AddBytes(byteCount)
+	return byteCount, err
+}
+
 func (s *session) attachClient(stream net.Conn) {
-	s.client = wire.NewConn(stream, func(byteCount int) error {
+	s.client = wire.NewConn(monitoredStream{stream, s}, func(byteCount int) error {
 		if s.account == nil {
 			return nil
 		}
 		if err := s.account.Reserve(memoryFactor * byteCount); err != nil {
-			return memoryError{err}
+			return localError{err}
 		}
 		return nil
 	})
 	s.client.Observe, s.extensions, s.messageLimit = s.observeResponse, nil, math.MaxUint32
 }
 
-// memoryError carries the error of a memory account through the client.
-type memoryError struct{ error }
-
 // observeResponse records what a server may report during any command.
 func (s *session) observeResponse(response *wire.Response, isAccepted bool) {
+	if response.IsTagged() {
+		s.monitor.RecordProgress()
+	}
 	switch {
 	case response.Name == "CAPABILITY":
 		var names []string
@@ -194,63 +226,31 @@ func (s *session) lowerMessageLimit(text string) {
 	}
 }
 
-// execute runs a pipeline. It fails only if the connection does, or if the server has cut a result.
+// execute runs a pipeline. It fails only if the connection does, or if the server has throttled a command or cut a result.
 func (s *session) execute(commands ...*wire.Command) error {
-	s.wasCut = false
-	if err := s.client.Execute(commands...); err != nil {
-		s.client = nil
-		return classifyConnectionError(err)
-	}
-	if s.wasCut {
-		return staleError{source.Errorf(api.SourceInvalidResponse, "the server cuts its results below its own MESSAGELIMIT")}
-	}
-	return nil
-}
-
-// errFetchRefused means that the server cannot deliver one of the requested messages.
-var errFetchRefused = source.Errorf(api.SourceUnreachable, "the server refused FETCH")
-
-func classifyConnectionError(err error) error {
-	if failure, ok := errors.AsType[memoryError](err); ok {
-		return failure.error
-	}
-	farewell, isFarewell := errors.AsType[wire.ByeError](err)
-	switch {
-	case errors.Is(err, wire.ErrSyntax):
-		return source.Errorf(api.SourceInvalidResponse, "a response of the server is not IMAP, or is too long")
-	case !isFarewell:
-		return network.ClassifyError(err)
-	case strings.Contains(farewell.Text, "FETCH failed"):
-		// This is how Dovecot refuses a message whose file it cannot read.
-		return errFetchRefused
-	default:
-		// Dovecot also ends a connection when its folder is renamed.
-		return staleError{classifyRefusal("the connection", farewell.Response)}
-	}
-}
-
-var hintByCommand = map[string]string{"STARTTLS": "; use imaps:// or enable STARTTLS on the server"}
-
-// checkStatus returns the failure of a command that has run, or nil.
-func checkStatus(command *wire.Command) error {
-	if command.Status.Name == "OK" {
+	if len(commands) == 0 {
 		return nil
 	}
-	name, _, _ := strings.Cut(strings.TrimPrefix(command.Text, "UID "), " ")
-	return classifyRefusal(name, command.Status)
-}
-
-// classifyRefusal leaves out the server's text, which may quote a search key.
-func classifyRefusal(commandName string, status *wire.Response) error {
+	s.wasCut = false
+	span := s.recorder.StartRequest()
+	err := s.client.Execute(commands...)
+	span.End()
+	if err != nil {
+		s.client = nil
+	}
+	// Exchange closes the connection after it has throttled several commands.
+	for _, command := range commands {
+		if isThrottled(command.Status) {
+			return checkStatus(command)
+		}
+	}
 	switch {
-	case status.HasCode("LIMIT", "UNAVAILABLE", "THROTTLED", "INUSE"):
-		return source.Errorf(api.SourceRateLimited, "the server refused %s with %s; it may limit the connections of a user",
-			commandName, status.Code[0])
-	case status.Name == "BAD":
-		return source.Errorf(api.SourceInvalidResponse, "the server does not support %s%s", commandName, hintByCommand[commandName])
-	case commandName == "FETCH":
-		return errFetchRefused
+	case err != nil:
+		return classifyConnectionError(err)
+	case s.wasCut:
+		s.knownFolders = nil
+		return staleError{source.Errorf(api.SourceInvalidResponse, "the server cuts its results below its own MESSAGELIMIT")}
 	default:
-		return source.Errorf(api.SourceUnreachable, "the server refused %s%s", commandName, hintByCommand[commandName])
+		return nil
 	}
 }

@@ -17,6 +17,8 @@ const (
 	maxSectionCount = 10_000
 	// sectionsPerCommand keeps a FETCH below 8,000 bytes.
 	sectionsPerCommand = 30
+	// unknownPartBytes stands for the size of a part that the server does not report.
+	unknownPartBytes = 8 << 20
 )
 
 // section is a part of a large message that must be fetched.
@@ -60,8 +62,8 @@ func (p *sectionPlanner) buildPart(structure wire.Value, name, childPrefix strin
 	if role == email.RoleUnread || (inner.isAttachment && !p.readsAttachments) || inner.depth > maxStructureDepth {
 		return part
 	}
-	switch body, isFetched := p.fetched[name]; {
-	case isFetched && len(body) <= smallMessageBytes:
+	switch body := p.fetched[name]; {
+	case body != nil && len(body) <= smallMessageBytes:
 		part.Body = body
 	case len(children) == 0:
 		p.sections = append(p.sections, section{name: name, part: part, byteCount: byteCount, isAttachment: inner.isAttachment})
@@ -88,7 +90,7 @@ func parseStructure(structure wire.Value) (part *email.Part, children []wire.Val
 		children, extensionIndex = structure.List[:childCount], childCount+2
 		// A server reports one empty part in a multipart whose boundary never occurs.
 		if first := children[0]; childCount == 1 && !first.GetElement(0).IsList && first.GetElement(6).ParseNumber() == 0 {
-			children, byteCount = nil, maxBatchBytes
+			children, byteCount = nil, unknownPartBytes
 		}
 	} else {
 		part = &email.Part{MediaType: getText(0) + "/" + getText(1), Parameters: parseParameters(structure.GetElement(2)), TransferEncoding: getText(5)}
@@ -150,33 +152,40 @@ func countBytes(sections []section) (byteCount int) {
 	return byteCount
 }
 
-// newPartsStep returns a step that fetches sections into their parts.
-func newPartsStep(owner *message, sections []section) step {
-	var commands []*wire.Command
+// listSectionCommands returns the commands that fetch sections of the message with uid.
+func listSectionCommands(uid uint32, sections []section) (commands []*wire.Command) {
 	for chunk := range slices.Chunk(sections, sectionsPerCommand) {
 		items := make([]string, len(chunk))
 		for index, current := range chunk {
 			// One more byte shows whether the part goes on.
-			if items[index] = formatSectionItem(current.name, min(current.maxBytes+1, wire.MaxLiteralBytes)); current.isHeader() {
+			items[index] = formatSectionItem(current.name, min(current.maxBytes+1, wire.MaxLiteralBytes))
+			if current.isHeader() {
 				items[index] = formatHeaderItem(strings.TrimSuffix(current.name, headerSection), rowFieldNames)
 			}
-			delete(owner.sections, current.name)
 		}
-		commands = append(commands, newFetchCommand(strconv.FormatUint(uint64(owner.uid), 10), strings.Join(items, " ")))
+		commands = append(commands, newFetchCommand(wire.NewSet([]uint32{uid}).String(), strings.Join(items, " ")))
 	}
-	return newFetchStep([]*message{owner}, commands, func() error {
-		for _, current := range sections {
-			content, isPresent := owner.sections[current.name]
-			switch {
-			case !isPresent:
-				return errMissingItems
-			case current.isHeader():
-				header, _ := email.ParseHeader(content)
-				setHeader(current.part, header)
-			default:
-				current.part.Body, current.part.IsCut = content, len(content) > current.maxBytes || len(content) == wire.MaxLiteralBytes
-			}
-		}
-		return nil
+	return commands
+}
+
+// hasSections reports whether the server has answered for each of sections, with NIL for none but an empty one.
+func (f *fetchedItems) hasSections(sections []section) bool {
+	return !slices.ContainsFunc(sections, func(current section) bool {
+		content, isPresent := f.sections[current.name]
+		return !isPresent || (content == nil && current.byteCount > 0)
 	})
+}
+
+// fillParts stores the content of sections in their parts.
+func (f *fetchedItems) fillParts(sections []section) {
+	for _, current := range sections {
+		content := f.sections[current.name]
+		if current.isHeader() {
+			header, _ := email.ParseHeader(content)
+			setHeader(current.part, header)
+			continue
+		}
+		current.part.Body = content
+		current.part.IsCut = len(content) > current.maxBytes || len(content) == wire.MaxLiteralBytes
+	}
 }

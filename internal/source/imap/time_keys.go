@@ -11,123 +11,236 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
 )
 
-// keySearch finds the next keys in one mailbox.
+const (
+	// maxSurplusKeyCount is the number of keys that cost less to download than the round trip that avoids them.
+	maxSurplusKeyCount = 2000
+	// keyBytes is the memory of one key in a map.
+	keyBytes = 100
+)
+
+// keySearch finds the next keys in one mailbox: it searches a period, and fetches the date of each message in it.
 type keySearch struct {
 	*timeWalk
 	operation *operation
-	// segments has one element for each folder. It is a template without UIDs.
-	segments []segment
-	// window is the number of messages that the request may search with its filter, or 0 if it has none.
-	window int
-	// filtered, if set, holds a superset of the matches up to its horizon.
-	filtered *period
+	// keyByLocation holds the keys that have been fetched.
+	keyByLocation map[location]timeKey
 }
 
-func (w *timeWalk) listKeys(o *operation) (keyRange, error) {
+// listKeys searches the period that the spacing of the cursor suggests if usesSpacing. Otherwise it searches the whole
+// remainder, and shortens that if it holds too many messages.
+func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 	o.needsArrivals = true
-	folders, err := o.listCoveredFolders(w.after.folderKey)
+	k := &keySearch{timeWalk: w, operation: o, keyByLocation: map[location]timeKey{}}
+	result := keyRange{horizon: w.end}
+	usesSpacing = usesSpacing && o.trustsDates()
+	if usesSpacing {
+		result.horizon = w.estimateHorizon()
+	}
+	folders, err := o.getKnownFolders()
 	if err != nil {
-		return keyRange{}, err
+		return result, err
 	}
-	search, selector := &keySearch{timeWalk: w, operation: o}, newSelector(w.untimedFilter, w.layout)
-	for _, current := range folders {
-		filter := selector.specializeFilter(o.mailbox, current)
-		if filter.Kind == query.KindFalse || (w.layout.hasFolders && current.messageCount == 0) {
-			continue
-		}
-		if search.segments = append(search.segments, segment{folder: current, filter: filter}); filter.Kind != query.KindTrue {
-			search.window = int(o.computeSearchWindow(filter))
-		}
-	}
-	chosen, err := search.findMatches()
+	guesses := k.listSegments(folders, result.horizon, usesSpacing)
+	extendGuesses(guesses)
+	folders, err = o.listFolders(k.listPeriodSteps(guesses)...)
 	if err != nil {
-		return keyRange{}, err
+		return result, err
 	}
-	candidates, err := search.fetchKeys(chosen.uidsByFolder)
-	candidates = w.sortCandidates(candidates, chosen.horizon)
-	result := keyRange{candidates: slices.Clone(candidates[:min(len(candidates), w.Limit+1)]), horizon: chosen.horizon}
+	if err := o.checkUIDValidity(folders, w.after.folderKey); err != nil {
+		return result, err
+	}
 	if !w.layout.hasFolders {
 		result.uidValidity = folders[0].uidValidity
 	}
+	segments := k.listSegments(folders, result.horizon, usesSpacing)
+	err = o.runSteps(k.listPeriodSteps(reuseGuesses(segments, guesses))...)
+	if err == nil && !usesSpacing && o.trustsDates() {
+		result.horizon, err = k.chooseHorizon(segments)
+		if err == nil && result.horizon != w.end {
+			segments = k.listSegments(folders, result.horizon, true)
+			err = o.runSteps(k.listPeriodSteps(segments)...)
+		}
+	}
+	if err == nil {
+		err = k.applyFilter(segments)
+	}
+	if err != nil {
+		return result, err
+	}
+	keys, err := k.fetchKeys(segments)
+	result.keys = w.sortKeys(keys, result.horizon)
 	return result, err
 }
 
-// listCoveredFolders returns the folders of the mailbox. uidValidity is the expected one of a source of one folder, or 0.
-func (o *operation) listCoveredFolders(uidValidity uint32) (covered []*folder, err error) {
-	if !o.layout.hasFolders {
-		only := o.newOnlyFolder(uidValidity)
-		// The size is an estimate until the folder is opened. A search of it must be split by its real size.
-		if only.messageCount = o.selected.messageCount; o.messageLimit < math.MaxUint32 {
-			err = o.runSteps(step{folder: only})
-		}
-		return []*folder{only}, err
-	}
-	folders, err := o.listFolders()
-	for index := range folders {
-		covered = append(covered, &folders[index])
-	}
-	return covered, err
-}
-
-// listAllUIDs returns a set that holds every message of the folder.
-func (o *operation) listAllUIDs(target *folder) wire.Set {
-	if o.messageLimit < math.MaxUint32 {
-		return wire.Set{{First: 1, Last: max(1, target.lastUID)}}
-	}
-	return wire.Set{{First: 1, Last: math.MaxUint32}}
-}
-
-// applyFilter removes from chosen the messages that the server excludes.
-func (k *keySearch) applyFilter(chosen period) error {
-	var searched []*segment
-	for index := range k.segments {
-		if k.segments[index].uids = wire.NewSet(chosen.uidsByFolder[index]); len(k.segments[index].uids) > 0 {
-			searched = append(searched, &k.segments[index])
-		}
-	}
-	err := k.operation.searchSegments(searched)
-	for index, current := range k.segments {
-		chosen.uidsByFolder[index] = current.matches
-	}
-	return err
-}
-
-// fetchKeys takes one round trip.
-func (k *keySearch) fetchKeys(uidsByFolder [][]uint32) ([]candidate, error) {
+// listSegments returns the searches for the messages from the start of the walk to horizon. They leave the predicates on the
+// body to applyFilter. With isShort they also fetch the keys, if the server can do that in the same round trip.
+func (k *keySearch) listSegments(folders []folder, horizon int64, isShort bool) []*segment {
 	o := k.operation
-	var (
-		steps    []step
-		messages []*message
-	)
-	fieldNames := []string{"Date"}
+	dateKey := ""
+	if o.trustsDates() {
+		dateKey = o.newCriteriaBuilder(false).buildTimeKey(timeRange{min(k.start, horizon), max(k.start, horizon)})
+	}
+	segments := o.listWholeFolders(folders, k.untimedFilter)
+	for _, current := range segments {
+		current.filter = keepPredicates(current.filter, func(predicate *query.Predicate) bool { return !isBodyPredicate(predicate) })
+		current.dateKey = dateKey
+		current.isSaved = isShort && o.canSave() && !searchesBodies(k.untimedFilter)
+	}
+	return segments
+}
+
+func (k *keySearch) listPeriodSteps(segments []*segment) []step {
+	steps := k.operation.listSearchSteps(segments)
+	for _, current := range segments {
+		if current.isSaved {
+			// fetchKeys requests any key that this leaves out.
+			steps = append(steps, k.newKeyStep(current.folder, []*wire.Command{newFetchCommand("$", k.formatKeyItems())}, false))
+		}
+	}
+	return steps
+}
+
+// chooseHorizon returns the end of the walk if segments hold few matches. Otherwise it takes a round trip for a sample
+// of their dates, and returns the time at which enough messages have passed.
+func (k *keySearch) chooseHorizon(segments []*segment) (int64, error) {
+	targetCount := k.Limit
+	if searchesBodies(k.untimedFilter) || slices.ContainsFunc(segments, func(current *segment) bool { return current.needsHeaders }) {
+		targetCount = max(targetCount, k.options.SearchWindow)
+	}
+	matchCount := countMatches(segments)
+	if matchCount <= 2*targetCount+maxSurplusKeyCount {
+		return k.end, nil
+	}
+	// This stride makes the sample about as large as the surplus that its resolution causes.
+	stride := int(math.Sqrt(float64(matchCount) / 2))
+	sample := make([]*segment, len(segments))
+	passedCount := 0
+	for index, current := range segments {
+		sample[index] = &segment{folder: current.folder}
+		for _, uid := range current.matches {
+			passedCount++
+			if passedCount%stride == 0 {
+				sample[index].matches = append(sample[index].matches, uid)
+			}
+		}
+	}
+	keys, err := k.fetchKeys(sample)
+	keys = k.sortKeys(keys, k.end)
+	if index := 2 + targetCount*5/4/stride; index < len(keys) {
+		return k.roundHorizon(keys[index].unixTime), err
+	}
+	return k.end, err
+}
+
+// applyFilter applies what listSegments has left out, and what the server could not apply.
+func (k *keySearch) applyFilter(segments []*segment) error {
+	o := k.operation
+	segments = slices.DeleteFunc(slices.Clone(segments), func(current *segment) bool { return len(current.matches) == 0 })
+	if searchesBodies(k.untimedFilter) {
+		selector := newSelector(k.untimedFilter, k.layout)
+		for _, current := range segments {
+			*current = segment{folder: current.folder, uids: wire.NewSet(current.matches), filter: selector.specializeFilter(o.mailbox, current.folder)}
+		}
+		if err := o.runSteps(o.listSearchSteps(segments)...); err != nil {
+			return err
+		}
+	}
+	return o.refineSegments(segments)
+}
+
+func (k *keySearch) formatKeyItems() string {
 	if k.layout.hasFolders {
-		fieldNames = append(fieldNames, "Message-ID")
+		return formatHeaderItems([]string{"Date", "Message-ID"})
 	}
-	for index, uids := range uidsByFolder {
-		if group := newMessages(k.segments[index].folder, uids); len(group) > 0 {
-			steps, messages = append(steps, o.newHeaderStep(group, fieldNames, nil)), append(messages, group...)
+	return formatHeaderItems([]string{"Date"})
+}
+
+// newKeyStep returns a step that adds to keyByLocation. With acceptsArrival a message needs no header for that.
+func (k *keySearch) newKeyStep(target *folder, commands []*wire.Command, acceptsArrival bool) step {
+	return newFetchStep(target, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
+		k.releaseItems(items)
+		if !items.hasHeader() && (!acceptsArrival || !items.hasArrival) {
+			return nil
 		}
-	}
-	if err := o.runSteps(steps...); err != nil {
-		return nil, err
-	}
-	candidates := make([]candidate, 0, len(messages))
-	for _, fetched := range messages {
-		if o.hasExpunges = o.hasExpunges || !fetched.isFound; !fetched.isFound && k.layout.hasFolders {
-			return nil, errMissingItems
-		}
-		header, _ := email.ParseHeader(fetched.sections[headerSection])
-		key := timeKey{unixTime: o.getUnixTime(fetched, header), location: location{o.mailbox.key, fetched.folder.key, fetched.uid}}
+		header, _ := email.ParseHeader(items.sections[headerSection])
+		key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
 		if k.layout.hasFolders {
 			key.identity = uint32(xxh3.HashString(email.ParseMessageID(header)))
 		}
-		owner := o.mailbox
-		if k.layout.hasFolders && !k.layout.hasMailboxes && fetched.folder.isLarge() {
-			owner.preferredFolderKey = fetched.folder.key
-		}
-		if fetched.isFound {
-			candidates = append(candidates, candidate{key, owner, fetched.folder})
+		k.keyByLocation[key.location] = key
+		return k.memory.Reserve(keyBytes)
+	})
+}
+
+func (k *keySearch) getLocation(target *folder, uid uint32) location {
+	return location{k.operation.mailbox.key, target.key, uid}
+}
+
+// listMissingUIDs returns the matches of segments whose keys are unknown.
+func (k *keySearch) listMissingUIDs(segments []*segment) map[*folder][]uint32 {
+	uidsByFolder := map[*folder][]uint32{}
+	for _, current := range segments {
+		for _, uid := range current.matches {
+			if _, isKnown := k.keyByLocation[k.getLocation(current.folder, uid)]; !isKnown {
+				uidsByFolder[current.folder] = append(uidsByFolder[current.folder], uid)
+			}
 		}
 	}
-	return candidates, nil
+	return uidsByFolder
+}
+
+// requestKeys takes one round trip unless uidsByFolder is empty.
+func (k *keySearch) requestKeys(uidsByFolder map[*folder][]uint32) error {
+	var steps []step
+	for target, uids := range uidsByFolder {
+		steps = append(steps, k.newKeyStep(target, k.operation.listFetchCommands(uids, k.formatKeyItems(), false), false))
+	}
+	return k.operation.runSteps(steps...)
+}
+
+// retryKeys is requestKeys for messages that the server has left out. It may still send their arrival, which can rank a
+// message unless the server searches the periods by a header that only it has read.
+func (k *keySearch) retryKeys(uidsByFolder map[*folder][]uint32) error {
+	o := k.operation
+	acceptsArrival := k.options.TimeSource == timeFromArrival || !o.trustsDates()
+	var steps []step
+	for target, uids := range uidsByFolder {
+		if commands := append(o.listFetchCommands(uids, "INTERNALDATE", true), o.listFetchCommands(uids, k.formatKeyItems(), true)...); len(commands) > 0 {
+			steps = append(steps, k.newKeyStep(target, commands, acceptsArrival))
+		}
+	}
+	return o.runSteps(steps...)
+}
+
+// fetchKeys returns the keys of the matches of segments. A message whose date the server does not send ranks in 1970.
+func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
+	if err := k.requestKeys(k.listMissingUIDs(segments)); err != nil {
+		return nil, err
+	}
+	existing, err := k.operation.findExistingUIDs(k.listMissingUIDs(segments))
+	if err != nil {
+		return nil, err
+	}
+	if err := k.retryKeys(existing); err != nil {
+		return nil, err
+	}
+	for _, current := range segments {
+		for _, uid := range current.matches {
+			target := k.getLocation(current.folder, uid)
+			key, isKnown := k.keyByLocation[target]
+			_, isExisting := slices.BinarySearch(existing[current.folder], uid)
+			switch {
+			case isKnown:
+				keys = append(keys, key)
+			case isExisting && k.operation.trustsDates():
+				// The search of the period around 1970 would not return it.
+				return nil, errDateRefused
+			case isExisting:
+				keys = append(keys, timeKey{location: target})
+			case k.layout.hasFolders:
+				return nil, errMessageMoved
+			}
+		}
+	}
+	return keys, nil
 }

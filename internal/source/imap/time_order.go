@@ -3,7 +3,6 @@ package imap
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,8 +12,13 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// minLoginTime is about the least time in which a server opens and searches a mailbox.
-const minLoginTime = 100 * time.Millisecond
+const (
+	// minLoginTime is about the least time in which a server opens and searches a mailbox.
+	minLoginTime = 100 * time.Millisecond
+	// maxMarginKeyCount is the number of keys, of about 170 bytes each, that a request fetches to make a second search unlikely.
+	maxMarginKeyCount = 300
+	secondsPerDay     = int64(day / time.Second)
+)
 
 // timeWalk is a request in a time order. It orders the messages by the times that their rows show, and uses the server
 // only to narrow them down: SORT cannot resume, is missing from large providers, and reads some dates differently.
@@ -22,25 +26,19 @@ type timeWalk struct {
 	*request
 	// direction is 1 for OrderOldest and -1 for OrderNewest.
 	direction int64
-	// after is the cursor, if the request has one.
-	after timeKey
+	// after and spacing are those of the cursor, if the request has one.
+	after   timeKey
+	spacing spacing
 	// start and end are the first and the last time to deliver, in the direction of the walk.
 	start, end int64
 	// untimedFilter is the pushed filter without the conjuncts that start and end hold.
 	untimedFilter query.Filter
 }
 
-// candidate is a message with its key.
-type candidate struct {
-	timeKey
-	owner  mailbox
-	folder *folder
-}
-
-// keyRange lists, in order, all matches from the cursor to the time horizon, or the first Limit+1 of them.
+// keyRange lists, in order, the keys of all matches from the cursor to the time horizon.
 type keyRange struct {
-	candidates []candidate
-	horizon    int64
+	keys    []timeKey
+	horizon int64
 	// uidValidity is that of the folder of a source that has one.
 	uidValidity uint32
 }
@@ -55,18 +53,22 @@ func (r *request) newTimeWalk() (*timeWalk, error) {
 	for _, conjunct := range conjuncts {
 		if conjunct.Kind == query.KindPredicate && isTimePredicate(conjunct.Predicate) {
 			bounds := getTimeRange(conjunct.Predicate)
-			times, isBound[conjunct.Predicate] = timeRange{max(times.earliest, bounds.earliest), min(times.latest, bounds.latest)}, true
+			times = timeRange{max(times.earliest, bounds.earliest), min(times.latest, bounds.latest)}
+			isBound[conjunct.Predicate] = true
 		}
 	}
 	w.untimedFilter = keepPredicates(r.Filter, func(predicate *query.Predicate) bool { return !isBound[predicate] })
-	if w.start, w.end = times.earliest, times.latest; r.Order == source.OrderNewest {
-		w.direction, w.start, w.end = -1, w.end, w.start
+	w.start, w.end = times.earliest, times.latest
+	if r.Order == source.OrderNewest {
+		w.direction = -1
+		w.start, w.end = w.end, w.start
 	}
 	if !r.Cursor.Valid {
 		return w, nil
 	}
 	var err error
-	if w.after, err = r.layout.decodeTimeCursor(r.Cursor.Value); w.isLater(w.after.unixTime, w.start) {
+	w.after, w.spacing, err = r.layout.decodeTimeCursor(r.Cursor.Value)
+	if w.isLater(w.after.unixTime, w.start) {
 		w.start = w.after.unixTime
 	}
 	return w, err
@@ -75,17 +77,17 @@ func (r *request) newTimeWalk() (*timeWalk, error) {
 // isLater reports whether the walk reaches unixTime after other.
 func (w *timeWalk) isLater(unixTime, other int64) bool { return w.direction*(unixTime-other) > 0 }
 
-// sortCandidates returns those of candidates that lie after the cursor and up to horizon, in order.
-func (w *timeWalk) sortCandidates(candidates []candidate, horizon int64) []candidate {
-	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
-		return w.isLater(w.start, c.unixTime) || w.isLater(c.unixTime, horizon) || (w.Cursor.Valid && int(w.direction)*c.compare(w.after) <= 0)
+// sortKeys returns those of keys that lie after the cursor and up to horizon, in order.
+func (w *timeWalk) sortKeys(keys []timeKey, horizon int64) []timeKey {
+	keys = slices.DeleteFunc(keys, func(key timeKey) bool {
+		return w.isLater(w.start, key.unixTime) || w.isLater(key.unixTime, horizon) || (w.Cursor.Valid && int(w.direction)*key.compare(w.after) <= 0)
 	})
-	slices.SortFunc(candidates, func(a, b candidate) int { return int(w.direction) * a.compare(b.timeKey) })
-	return candidates
+	slices.SortFunc(keys, func(a, b timeKey) int { return int(w.direction) * a.compare(b) })
+	return keys
 }
 
-// fetchPageByTime takes three round trips: for the UIDs of a period, for their dates, and for the messages.
-func (r *request) fetchPageByTime(ctx context.Context) (page, error) {
+// listMessagesByTime takes one round trip if the cursor knows the spacing of the matches, and otherwise two or three.
+func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	w, err := r.newTimeWalk()
 	if err != nil {
 		return page{}, err
@@ -94,43 +96,92 @@ func (r *request) fetchPageByTime(ctx context.Context) (page, error) {
 	if err != nil || w.isLater(w.start, w.end) {
 		return page{}, err
 	}
-	if r.timeout > 0 && time.Duration(len(mailboxes)/r.poolSize.Max)*minLoginTime > r.timeout {
+	if len(mailboxes) > r.maxTimeOrderMailboxCount {
 		return page{}, source.Errorf(api.SourceOverlongPage, "a page in a time order opens all %d selected mailboxes, which outlasts "+
 			"source_timeout; select some with custodian:, search in the order interleave, or raise limits.max_concurrency", len(mailboxes))
 	}
-	merged := keyRange{horizon: w.end}
-	for _, current := range runInMailboxes(ctx, r, mailboxes, 0, w.listKeys) {
-		if current.err != nil {
-			return page{}, current.err
+	if w.spacing != 0 {
+		found, err := w.mergeKeys(ctx, mailboxes, true)
+		if err != nil || len(found.keys) >= r.Limit || found.horizon == w.end {
+			return w.buildPage(found, mailboxes), err
 		}
-		merged.candidates, merged.uidValidity = append(merged.candidates, current.result.candidates...), current.result.uidValidity
+	}
+	found, err := w.mergeKeys(ctx, mailboxes, false)
+	return w.buildPage(found, mailboxes), err
+}
+
+// mergeKeys returns the keys of all mailboxes up to the nearest of their horizons.
+func (w *timeWalk) mergeKeys(ctx context.Context, mailboxes []mailbox, usesSpacing bool) (keyRange, error) {
+	merged := keyRange{horizon: w.end}
+	for _, current := range runInMailboxes(ctx, w.request, mailboxes, func(o *operation) (keyRange, error) { return w.listKeys(o, usesSpacing) }) {
+		if current.err != nil {
+			return keyRange{}, current.err
+		}
+		merged.keys = append(merged.keys, current.result.keys...)
+		merged.uidValidity = current.result.uidValidity
 		if w.isLater(merged.horizon, current.result.horizon) {
 			merged.horizon = current.result.horizon
 		}
 	}
-	candidates := w.sortCandidates(merged.candidates, merged.horizon)
-	fetched, err := w.fetchCandidates(ctx, candidates[:min(len(candidates), r.Limit)])
-	if err != nil {
-		return page{}, err
-	}
-	var result page
-	for index, current := range fetched {
-		key := candidates[index].timeKey
+	merged.keys = w.sortKeys(merged.keys, merged.horizon)
+	return merged, nil
+}
+
+// buildPage returns the first messages of found. mailboxes is in the order of their keys.
+func (w *timeWalk) buildPage(found keyRange, mailboxes []mailbox) (result page) {
+	matchSpacing := w.estimateSpacing(found)
+	for index, key := range found.keys[:min(len(found.keys), w.Limit+1)] {
+		ownerIndex, _ := slices.BinarySearchFunc(mailboxes, key.mailboxKey, func(listed mailbox, key uint64) int { return cmp.Compare(listed.key, key) })
+		listed := &message{location: key.location, owner: mailboxes[ownerIndex], keyTime: time.Unix(key.unixTime, 0)}
 		// A cursor after all copies of a message still follows it when the message is moved.
-		if r.layout.hasFolders && (index+1 == len(candidates) || candidates[index+1].unixTime != key.unixTime || candidates[index+1].identity != key.identity) {
+		later := found.keys[index+1:]
+		if w.layout.hasFolders && (len(later) == 0 || later[0].unixTime != key.unixTime || later[0].identity != key.identity) {
 			key.location = w.getLastKey(key.unixTime, 0).location
 		}
-		current.row.Cursor = r.layout.encodeTimeCursor(key)
-		if result.next = source.NewCursor(string(current.row.Cursor)); current.isFound {
-			result.messages = append(result.messages, current)
-		}
+		listed.cursor = w.layout.encodeTimeCursor(key, matchSpacing)
+		result.messages = append(result.messages, listed)
 	}
-	if len(fetched) == len(candidates) {
-		if result.next = source.NewCursor(string(r.layout.encodeTimeCursor(w.getLastKey(merged.horizon, merged.uidValidity)))); merged.horizon == w.end {
-			result.next = source.Cursor{}
-		}
+	if found.horizon != w.end {
+		result.next = source.NewCursor(string(w.layout.encodeTimeCursor(w.getLastKey(found.horizon, found.uidValidity), matchSpacing)))
 	}
-	return result, nil
+	result.truncate(w.Limit)
+	return result
+}
+
+// estimateSpacing returns the spacing of the middle half of the keys, since real mail has outliers in any year.
+func (w *timeWalk) estimateSpacing(found keyRange) spacing {
+	const minKeyCount = 8
+	switch keyCount := len(found.keys); {
+	case searchesBodies(w.Filter):
+		return 0 // The work of such a search depends on the number of messages, and not on that of the matches.
+	case found.horizon == w.end && keyCount <= w.Limit+maxMarginKeyCount:
+		return maxSpacing // The next request searches to the end too, so the last page needs no second search.
+	case keyCount < minKeyCount:
+		return 0
+	default:
+		first, last := keyCount/4, keyCount*3/4
+		return newSpacing(w.direction*(found.keys[last].unixTime-found.keys[first].unixTime), int64(last-first))
+	}
+}
+
+// estimateHorizon returns a time before which the spacing of the cursor expects more than the requested messages. The
+// margin carries the period across a weekend.
+func (w *timeWalk) estimateHorizon() int64 {
+	const spareKeyCount, marginSeconds = 50, 3 * secondsPerDay
+	margin := min(marginSeconds, w.spacing.getDistance(maxMarginKeyCount))
+	return w.roundHorizon(w.start + w.direction*(w.spacing.getDistance(w.Limit*3/2+spareKeyCount)+margin))
+}
+
+// roundHorizon extends horizon to the end of its day, which SEARCH returns anyway, but not beyond the end of the walk.
+func (w *timeWalk) roundHorizon(horizon int64) int64 {
+	horizon -= horizon % secondsPerDay
+	if w.direction > 0 {
+		horizon += secondsPerDay - 1
+	}
+	if w.isLater(horizon, w.end) || (w.direction > 0 && horizon > lastSearchTime) {
+		return w.end
+	}
+	return horizon
 }
 
 // getLastKey returns the key that follows every message of unixTime in the walk.
@@ -141,41 +192,4 @@ func (w *timeWalk) getLastKey(unixTime int64, uidValidity uint32) timeKey {
 	}
 	key.folderKey = cmp.Or(uidValidity, key.folderKey)
 	return key
-}
-
-// fetchCandidates returns the messages of the first of candidates, at least one. Each mailbox, and each large folder of a
-// source of one mailbox, has a session of its own.
-func (w *timeWalk) fetchCandidates(ctx context.Context, candidates []candidate) ([]*message, error) {
-	candidatesByMailbox := map[mailbox][]candidate{}
-	for _, current := range candidates {
-		candidatesByMailbox[current.owner] = append(candidatesByMailbox[current.owner], current)
-	}
-	mailboxes := slices.Collect(maps.Keys(candidatesByMailbox))
-	outcomes := runInMailboxes(ctx, w.request, mailboxes, len(candidates), func(o *operation) ([]*message, error) {
-		var messages []*message
-		for _, current := range candidatesByMailbox[o.mailbox] {
-			messages = append(messages, &message{folder: current.folder, uid: current.uid, knownTime: time.Unix(current.unixTime, 0)})
-		}
-		return o.fetchMessages(messages)
-	})
-	messagesByMailbox := map[mailbox][]*message{}
-	for index, current := range outcomes {
-		if current.err != nil {
-			return nil, current.err
-		}
-		messagesByMailbox[mailboxes[index]] = current.result
-	}
-	var fetched []*message
-	for _, current := range candidates {
-		remaining := messagesByMailbox[current.owner]
-		// A message that has just left its folder may be in another one, where the next request finds it.
-		if len(remaining) == 0 || (!remaining[0].isFound && w.layout.hasFolders) {
-			break
-		}
-		fetched, messagesByMailbox[current.owner] = append(fetched, remaining[0]), remaining[1:]
-	}
-	if len(fetched) == 0 && len(candidates) > 0 {
-		return nil, errMissingItems.error
-	}
-	return fetched, nil
 }

@@ -24,6 +24,8 @@ type request struct {
 	admittedCount, queuedCount int
 	suspensionCount            int
 	hasEnded                   bool
+	// progressCount counts the calls of RecordProgress.
+	progressCount int
 }
 
 // IsHedge reports whether ctx belongs to an attempt that duplicates another in flight.
@@ -111,6 +113,13 @@ func (r *request) RecordBytes(byteCount int) {
 	r.read.policy.breaker.recordReply(r.grant.time, byteCount)
 }
 
+// RecordProgress implements source.Monitor.
+func (r *request) RecordProgress() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.progressCount++
+}
+
 // AdmitRequest implements source.Monitor.
 func (r *request) AdmitRequest(ctx context.Context) error {
 	r.mutex.Lock()
@@ -155,7 +164,7 @@ func (r *request) getProgress() progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return progress{
-		byteCount: r.byteCount, continuationCount: max(r.admittedCount-r.queuedCount-1, 0),
+		byteCount: r.byteCount, continuationCount: max(r.admittedCount-r.queuedCount-1, 0) + r.progressCount,
 		isQueued: r.queuedCount > 0, isSuspended: r.suspensionCount > 0,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -70,7 +71,12 @@ type Response struct {
 	// Code holds the words of the response code of a status, and Text the rest. Text may quote the command.
 	Code []string
 	Text string
+	// ReservedBytes is the sum of the calls of reserve for this response.
+	ReservedBytes int
 }
+
+// IsTagged reports whether the response completes a command.
+func (r *Response) IsTagged() bool { return r.tag != "*" && r.tag != "+" }
 
 // HasCode reports whether the response code is one of names.
 func (r *Response) HasCode(names ...string) bool {
@@ -85,6 +91,13 @@ type reader struct {
 	line           []byte
 	remainingBytes int
 	reserve        func(byteCount int) error
+	// reservedBytes belongs to the current response.
+	reservedBytes int
+}
+
+func (r *reader) reserveBytes(byteCount int) error {
+	r.reservedBytes += byteCount
+	return r.reserve(byteCount)
 }
 
 func (r *reader) readLine() error {
@@ -98,7 +111,7 @@ func (r *reader) readLine() error {
 			return err
 		}
 		// A line of short atoms takes far more memory as values.
-		if err := r.reserve(len(fragment) * valueBytes / 4); err != nil {
+		if err := r.reserveBytes(len(fragment) * valueBytes / 4); err != nil {
 			return err
 		}
 	}
@@ -112,6 +125,7 @@ func (r *reader) readWord() string {
 
 func (r *reader) readResponse() (*Response, error) {
 	r.remainingBytes = maxLineBytes
+	r.reservedBytes = 0
 	if err := r.readLine(); err != nil {
 		return nil, err
 	}
@@ -131,9 +145,29 @@ func (r *reader) readResponse() (*Response, error) {
 			response.Code, response.Text = strings.Fields(code[1:]), text
 		}
 	default:
+		r.quoteFolderName(response.Name)
 		response.Data, err = r.readValues(response.Name == "FETCH")
 	}
+	response.ReservedBytes = r.reservedBytes
 	return response, err
+}
+
+// bareNamePatternByResponse captures a folder name that is neither quoted nor a literal.
+var bareNamePatternByResponse = map[string]*regexp.Regexp{
+	"STATUS": regexp.MustCompile(`^ *([^"{ ].*?) +\([^()]*\) *$`),
+	"LIST":   regexp.MustCompile(`^ *\([^()]*\) +\S+ +([^"{ ].*?) *$`),
+}
+
+// quoteFolderName adds the quotes that Exchange leaves out around a name with spaces or parentheses.
+func (r *reader) quoteFolderName(responseName string) {
+	pattern := bareNamePatternByResponse[responseName]
+	if pattern == nil {
+		return
+	}
+	if bounds := pattern.FindSubmatchIndex(r.line); bounds != nil {
+		name := quoteString(string(r.line[bounds[2]:bounds[3]]))
+		r.line = slices.Concat(r.line[:bounds[2]], []byte(name), r.line[bounds[3]:])
+	}
 }
 
 // readValues reads to the end of the response. With hasSections, an atom such as BODY[HEADER.FIELDS (To)] extends to
@@ -176,7 +210,7 @@ func (r *reader) readValues(hasSections bool) (Value, error) {
 
 func (r *reader) readAtom(hasSections bool) []byte {
 	length := 0
-	for ; length < len(r.line) && !strings.ContainsRune(" ()", rune(r.line[length])); length++ {
+	for ; length < len(r.line) && r.line[length] != ' ' && r.line[length] != '(' && r.line[length] != ')'; length++ {
 		if hasSections && r.line[length] == '[' {
 			length += max(0, bytes.IndexByte(r.line[length:], ']'))
 		}
@@ -209,7 +243,7 @@ func (r *reader) readLiteral() ([]byte, error) {
 	if err != nil || length < 0 || length > MaxLiteralBytes {
 		return nil, ErrSyntax
 	}
-	if err := r.reserve(length); err != nil {
+	if err := r.reserveBytes(length); err != nil {
 		return nil, err
 	}
 	literal := make([]byte, length)

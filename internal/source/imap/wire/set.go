@@ -37,16 +37,24 @@ func (s Set) String() string {
 	return strings.TrimPrefix(string(text), ",")
 }
 
+// CountUIDs returns the size of the set.
+func (s Set) CountUIDs() (uidCount uint64) {
+	for _, uids := range s {
+		uidCount += uint64(uids.Last-uids.First) + 1
+	}
+	return uidCount
+}
+
 // Contains reports whether uid is in the set.
 func (s Set) Contains(uid uint32) bool {
 	index, _ := slices.BinarySearchFunc(s, uid, func(uids Range, uid uint32) int { return cmp.Compare(uids.Last, uid) })
 	return index < len(s) && s[index].First <= uid
 }
 
-// Split returns the set in pieces of at most maxUIDCount UIDs. It also keeps each piece below the 8,000 bytes of a
-// command that RFC 7162 asks servers to accept.
+// Split returns the set in pieces of at most maxUIDCount UIDs. It also keeps each piece below 3,400 bytes, which leaves
+// space for a search key in the 8,000 bytes of a command that RFC 7162 asks servers to accept.
 func (s Set) Split(maxUIDCount uint32) (pieces []Set) {
-	const maxRangeCount = 300
+	const maxRangeCount = 150
 	var remainingCount uint32
 	for _, uids := range s {
 		for isDone := false; !isDone; {

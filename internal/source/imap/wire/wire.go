@@ -26,6 +26,8 @@ type Command struct {
 	// IsBarrier is true of a command that a server starts only after those before it, such as EXAMINE. No earlier
 	// response goes to it or to a later command.
 	IsBarrier bool
+	// Receive, if set, gets each accepted response as it arrives, in place of Responses. Its error ends Execute.
+	Receive func(*Response) error
 	// Responses and Status are set by Execute. A server may answer pipelined FETCH or STATUS commands at once, and
 	// then one of them receives the responses of both.
 	Responses []*Response
@@ -141,6 +143,8 @@ func (c *Conn) receiveResponse(commands []*Command) (*Response, error) {
 	}
 	index := findRecipient(commands, tag, response.Name)
 	switch {
+	case index >= 0 && response.tag == "*" && commands[index].Receive != nil:
+		err = commands[index].Receive(response)
 	case index >= 0 && response.tag == "*":
 		commands[index].Responses = append(commands[index].Responses, response)
 	case index >= 0:
@@ -151,7 +155,7 @@ func (c *Conn) receiveResponse(commands []*Command) (*Response, error) {
 	if c.Observe != nil {
 		c.Observe(response, index >= 0)
 	}
-	return response, nil
+	return response, err
 }
 
 // findRecipient returns the index of the command that a response belongs to, or -1. The first command is unfinished.
@@ -180,5 +184,9 @@ func Quote(text string) string {
 	if strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
 		return fmt.Sprintf("{%d}\r\n%s", len(text), text)
 	}
+	return quoteString(text)
+}
+
+func quoteString(text string) string {
 	return `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(text) + `"`
 }

@@ -1,0 +1,300 @@
+package imap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/email"
+	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
+)
+
+// smallMessageBytes bounds a section in the first round trip. The parts that a row needs beyond it cost a second one
+// for the request.
+const smallMessageBytes = 64 << 10
+
+var rowFieldNames = append([]string{"Message-ID", "Content-Type", "Content-Transfer-Encoding", "Content-Disposition"}, email.ForwardedFieldNames...)
+
+// download turns messages of a batch into rows on one session. It parses each message while the next ones arrive.
+type download struct {
+	*operation
+	batch       *batch
+	folderByKey map[uint32]*folder
+	parsers     errgroup.Group
+}
+
+func (o *operation) newDownload(b *batch) *download { return &download{operation: o, batch: b} }
+
+// fetchMessages finishes those of messages that stay in the batch.
+//
+// A message that FETCH leaves out is gone only if SEARCH does too: Exchange leaves out or refuses messages that exist,
+// and Dovecot closes the connection at one. Such a message gets a row that says so.
+func (d *download) fetchMessages(messages []*message) error {
+	d.ignoresExpunges = true
+	if err := d.assignFolders(messages); err != nil {
+		return err
+	}
+	err := d.fetchOnce(messages, false)
+	for len(d.listUnfinished(messages)) > 0 && (err == nil || errors.Is(err, errFetchRefused)) {
+		wasInterrupted := err != nil
+		if err := d.markGoneMessages(messages); err != nil {
+			return err
+		}
+		retried := d.listUnfinished(messages)
+		if wasInterrupted && len(retried) > 0 {
+			// The server sends the messages of a folder in the order of their UIDs, so it stopped at the lowest.
+			retried = []*message{slices.MinFunc(retried, func(a, b *message) int {
+				return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.folderKey, b.folderKey), cmp.Compare(a.uid, b.uid))
+			})}
+		}
+		err = d.fetchOnce(retried, true)
+		if err != nil && (!errors.Is(err, errFetchRefused) || len(retried) > 1) {
+			continue
+		}
+		if err := d.markRefusedMessages(retried); err != nil {
+			return err
+		}
+		err = d.fetchOnce(messages, false)
+	}
+	if errors.Is(err, errFetchRefused) {
+		return nil // The message is beyond the batch.
+	}
+	return err
+}
+
+func (d *download) assignFolders(messages []*message) (err error) {
+	isRequested := map[uint32]bool{}
+	for _, current := range messages {
+		isRequested[current.folderKey] = true
+	}
+	d.folderByKey, err = d.resolveFolders(slices.Collect(maps.Keys(isRequested)))
+	if err != nil {
+		return err
+	}
+	for _, current := range messages {
+		if d.isRepeated {
+			current.state = statePending // The earlier attempt may have read another folder.
+		}
+		if found := d.folderByKey[current.folderKey]; found != nil {
+			current.folderName = found.name
+		} else {
+			current.state = stateGone
+		}
+	}
+	return nil
+}
+
+func (d *download) listUnfinished(messages []*message) []*message {
+	return slices.DeleteFunc(slices.Clone(messages), func(current *message) bool { return current.isFinished() || !d.batch.contains(current) })
+}
+
+// messageGroup holds messages of one folder by their UIDs.
+type messageGroup map[uint32]*message
+
+func (g messageGroup) listUIDs() []uint32 { return slices.Sorted(maps.Keys(g)) }
+
+// groupByFolder returns those of messages that are in the batch and in one of states.
+func (d *download) groupByFolder(messages []*message, states ...messageState) map[*folder]messageGroup {
+	groups := map[*folder]messageGroup{}
+	for _, current := range messages {
+		if !slices.Contains(states, current.state) || !d.batch.contains(current) {
+			continue
+		}
+		target := d.folderByKey[current.folderKey]
+		if groups[target] == nil {
+			groups[target] = messageGroup{}
+		}
+		groups[target][current.uid] = current
+	}
+	return groups
+}
+
+// fetchOnce requests what each of messages lacks. isIsolated is that of listFetchCommands.
+func (d *download) fetchOnce(messages []*message, isIsolated bool) error {
+	var steps []step
+	for target, group := range d.groupByFolder(messages, statePending) {
+		steps = append(steps, d.newStartStep(target, group, isIsolated))
+	}
+	if err := d.waitForParsers(d.runSteps(steps...)); err != nil {
+		return err
+	}
+	steps = nil
+	for target, group := range d.groupByFolder(messages, stateNeedsSections) {
+		steps = append(steps, d.newSectionsStep(target, group))
+	}
+	return d.waitForParsers(d.runSteps(steps...))
+}
+
+// waitForParsers must follow a pipeline with steps of the download, whose result is pipelineErr.
+func (d *download) waitForParsers(pipelineErr error) error {
+	d.hasReadBodies = true
+	defer d.monitor.SuspendTimeout()()
+	return cmp.Or(pipelineErr, d.parsers.Wait())
+}
+
+// newStartStep returns the first FETCH of group.
+//
+// A search that reads text fetches the start of each body. Any other fetches only the first part, and so no attachment.
+// With SEARCHRES it adds the second part where that is an alternative, which would otherwise cost a round trip. The
+// server could also select by size, but Dovecot then rewrites the file list of a Maildir for every page.
+func (d *download) newStartStep(target *folder, group messageGroup, isIsolated bool) step {
+	bodySection := firstPartSection
+	if d.readsText {
+		bodySection = textSection
+	}
+	uids := group.listUIDs()
+	commands := d.listFetchCommands(uids, "BODYSTRUCTURE "+formatHeaderItems(rowFieldNames)+" "+formatSectionItem(bodySection, smallMessageBytes+1), isIsolated)
+	addsAlternatives := !d.readsText && len(commands) == 1 && d.canSave()
+	if addsAlternatives {
+		commands = append(commands, wire.NewCommand("UID SEARCH RETURN (SAVE) UID "+wire.NewSet(uids).String()+` HEADER Content-Type "alternative"`),
+			newFetchCommand("$", formatSectionItem(secondPartSection, smallMessageBytes+1)))
+	}
+	isComplete := func(items *fetchedItems) bool {
+		needsAlternative := addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
+		return items.hasHeader() && items.structure.IsList && items.sections[bodySection] != nil && !needsAlternative
+	}
+	return newFetchStep(target, commands, isComplete, func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) })
+}
+
+func hasAlternatives(structure wire.Value) bool {
+	return slices.ContainsFunc(structure.List, func(element wire.Value) bool { return strings.EqualFold(element.String(), "alternative") })
+}
+
+// newSectionsStep returns the second FETCH of group.
+func (d *download) newSectionsStep(target *folder, group messageGroup) step {
+	var commands []*wire.Command
+	for _, uid := range group.listUIDs() {
+		commands = append(commands, listSectionCommands(uid, group[uid].draft.missing)...)
+	}
+	isComplete := func(items *fetchedItems) bool {
+		return group[items.uid] != nil && items.hasSections(group[items.uid].draft.missing)
+	}
+	return newFetchStep(target, commands, isComplete, func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseSections) })
+}
+
+// startParser calls parse on another goroutine, unless requested is nil. While it waits for its turn, TCP holds back the server.
+func (d *download) startParser(requested *message, items *fetchedItems, parse func(*message, *fetchedItems) error) error {
+	if requested == nil || !d.batch.contains(requested) {
+		d.releaseItems(items)
+		return nil
+	}
+	weight := int64(min(max(items.reservedBytes, maxParsedBytes/runtime.GOMAXPROCS(0)), maxParsedBytes))
+	if err := acquireLocally(d.ctx, d.batch.parsing, weight); err != nil {
+		return err
+	}
+	d.parsers.Go(func() (err error) {
+		defer d.batch.parsing.Release(weight)
+		defer d.releaseItems(items)
+		defer func() {
+			// The value may hold row content.
+			if recovered := recover(); recovered != nil {
+				err = fmt.Errorf("parsing a message panicked with a value of type %T", recovered)
+			}
+		}()
+		return parse(requested, items)
+	})
+	return nil
+}
+
+func (d *download) parseStart(fetched *message, items *fetchedItems) error {
+	parsed := d.parseDraft(items)
+	if parsed == nil {
+		return nil
+	}
+	if len(parsed.missing) == 0 {
+		return d.finishMessage(fetched, parsed)
+	}
+	for _, content := range items.sections {
+		if len(content) <= smallMessageBytes {
+			parsed.reservedBytes += len(content)
+		}
+	}
+	fetched.draft = parsed
+	fetched.state = stateNeedsSections
+	return cmp.Or(d.memory.Reserve(parsed.reservedBytes), d.batch.recordResult(fetched, countBytes(parsed.missing), source.Row{}))
+}
+
+func (d *download) parseSections(fetched *message, items *fetchedItems) error {
+	if !items.hasSections(fetched.draft.missing) {
+		return nil
+	}
+	items.fillParts(fetched.draft.missing)
+	return d.finishMessage(fetched, fetched.draft)
+}
+
+func (d *download) finishMessage(fetched *message, parsed *draft) error {
+	defer d.memory.Release(parsed.reservedBytes)
+	row, err := d.buildRow(fetched, parsed)
+	if err != nil {
+		return err
+	}
+	fetched.draft = nil
+	fetched.state = stateBuilt
+	return d.batch.recordResult(fetched, countBytes(parsed.missing), row)
+}
+
+// markGoneMessages takes one round trip if any of messages is unfinished.
+func (d *download) markGoneMessages(messages []*message) error {
+	groups := d.groupByFolder(messages, statePending, stateNeedsSections)
+	uidsByFolder := map[*folder][]uint32{}
+	for target, group := range groups {
+		uidsByFolder[target] = group.listUIDs()
+	}
+	existing, err := d.findExistingUIDs(uidsByFolder)
+	if err != nil {
+		return err
+	}
+	for target, group := range groups {
+		for _, uid := range existing[target] {
+			delete(group, uid)
+		}
+		for _, current := range group {
+			current.state = stateGone
+		}
+	}
+	return nil
+}
+
+// markRefusedMessages finishes those of messages that the server has twice failed to send.
+func (d *download) markRefusedMessages(messages []*message) error {
+	if err := d.markGoneMessages(messages); err != nil {
+		return err
+	}
+	for target, group := range d.groupByFolder(messages, statePending, stateNeedsSections) {
+		if err := d.checkFolderIsReadable(target); err != nil {
+			return err
+		}
+		for _, refused := range group {
+			if err := d.finishMessage(refused, newRefusedDraft(refused.draft)); err != nil {
+				return err
+			}
+		}
+	}
+	return d.reconnect(d.ctx)
+}
+
+// checkFolderIsReadable fails if the server refuses the first, the middle and the last message of target. The fault is
+// then the server's, and every message would be reported.
+func (d *download) checkFolderIsReadable(target *folder) error {
+	sequenceNumbers := []string{"1", "*", fmt.Sprint(target.messageCount/2 + 1)}
+	if int(target.messageCount) < len(sequenceNumbers) {
+		return nil
+	}
+	for _, sequenceNumber := range sequenceNumbers {
+		if err := d.reconnect(d.ctx); err != nil {
+			return err
+		}
+		probe := wire.NewCommand("FETCH " + sequenceNumber + " " + formatSectionItem("", 1))
+		if err := d.runSteps(step{folder: target, commands: []*wire.Command{probe}}); !errors.Is(err, errFetchRefused) {
+			return err
+		}
+	}
+	return errFetchRefused
+}

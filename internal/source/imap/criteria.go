@@ -30,9 +30,14 @@ const (
 	// time: email.ParseDate is more lenient, and falls back on the arrival. A bound on the arrival would accept all of an
 	// imported archive.
 	undatedKey = "NOT (SENTSINCE 3-Jan-1970 SENTBEFORE 1-Jan-2036)"
-	// attachmentKey accepts the messages that may have an attachment whose text the server cannot read.
-	attachmentKey = `OR OR HEADER Content-Type "application" HEADER Content-Disposition "attachment" ` +
-		`(HEADER Content-Type "multipart" OR TEXT "application" TEXT "attachment")`
+)
+
+// attachmentKey accepts the messages that may have a part whose text the server cannot read: all but plain text, HTML and
+// the two as alternatives. The keys without NOT also serve a full-text index.
+var attachmentKey = buildOr(
+	`(HEADER Content-Type "/" NOT HEADER Content-Type "text/plain" NOT HEADER Content-Type "text/html" NOT HEADER Content-Type "/alternative")`,
+	`HEADER Content-Type "application"`, `HEADER Content-Type "name"`, `HEADER Content-Type "mixed"`, `HEADER Content-Disposition "attachment"`,
+	`(HEADER Content-Type "multipart" OR TEXT "application" TEXT "calendar")`,
 )
 
 var headerByField = func() map[string]string {

@@ -20,10 +20,10 @@ func TestScanCost(t *testing.T) {
 		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
 	}
 	for _, current := range []struct {
-		name, word                      string
-		order                           api.Order
-		sourceCount, pageCount          int
-		maxFloorRatio, maxRowsPerNeeded float64
+		name, word                         string
+		order                              api.Order
+		sourceCount, pageCount             int
+		maxRoundTripsP99, maxRowsPerNeeded float64
 	}{
 		{"60 sources", "zebra", api.OrderInterleave, 60, 40, 1.15, 1.6},
 		{"3 sources", "zebra", api.OrderInterleave, 3, 8, 2, 2.2},
@@ -38,14 +38,16 @@ func TestScanCost(t *testing.T) {
 					"field_pushdown": map[string]string{"text": "none"}, "max_page_size": 100,
 				}}).Resolve()
 				require.NoError(t, err)
-				opened, cost := openSimulatedFederation(t, sources), &resumeCost{causes: map[string]int{}}
+				opened := openSimulatedFederation(t, sources)
+				var costs pageCosts
 				for _, year := range []string{"2022", "2023"} {
 					definition := oracle.Definition{Query: "text:" + current.word + " time>=" + year + "-01-01 time<" + year + "-12-01", Order: current.order}
-					opened.measureWalk(t, simscenario.Search{Definition: definition, PageSize: api.DefaultPageSize}, 3, current.pageCount, cost)
+					costs = append(costs, opened.measureWalk(t, simscenario.Search{Definition: definition, PageSize: api.DefaultPageSize}, current.pageCount)[3:]...)
 				}
-				t.Logf("total %s: %v", current.name, cost)
-				require.LessOrEqual(t, cost.getP99(), current.maxFloorRatio)
-				require.LessOrEqual(t, float64(cost.rowCount)/float64(cost.needRows), current.maxRowsPerNeeded)
+				t.Logf("total %s: %v", current.name, costs)
+				_, p99 := costs.getRoundTrips()
+				require.LessOrEqual(t, p99, current.maxRoundTripsP99)
+				require.LessOrEqual(t, costs.getRowsPerNeeded(), current.maxRowsPerNeeded)
 			})
 		})
 	}
@@ -56,14 +58,15 @@ func TestEarlyTimeOrderCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sources, err := (&federation.Spec{}).Resolve()
 		require.NoError(t, err)
-		opened, cost := openSimulatedFederation(t, sources), &resumeCost{causes: map[string]int{}}
+		opened := openSimulatedFederation(t, sources)
+		var costs pageCosts
 		for _, custodian := range dataset.Custodians[:20] {
 			definition := oracle.Definition{Query: "custodian:" + custodian, Order: api.OrderNewest}
-			opened.measureWalk(t, simscenario.Search{Definition: definition, PageSize: api.DefaultPageSize}, 9, 14, cost)
+			costs = append(costs, opened.measureWalk(t, simscenario.Search{Definition: definition, PageSize: api.DefaultPageSize}, 14)[9:]...)
 		}
-		t.Logf("total: %v", cost)
-		require.LessOrEqual(t, cost.getLateShare(), 0.01)
-		require.LessOrEqual(t, cost.requestCount, int64(50*len(cost.floorRatios)))
-		require.LessOrEqual(t, cost.rowCount, 6*cost.needRows)
+		t.Logf("total: %v", costs)
+		require.LessOrEqual(t, costs.getSlowShare(), 0.01)
+		require.LessOrEqual(t, costs.sumCounts().requestCount, int64(50*len(costs)))
+		require.LessOrEqual(t, costs.getRowsPerNeeded(), 6.0)
 	})
 }

@@ -84,7 +84,7 @@ type Source struct {
 	MaxPageSize   int  `yaml:"max_page_size"`
 	FixedPageSize bool `yaml:"fixed_page_size"`
 	// ShortPageFraction and EmptyPageFraction are the fractions of replies that are short or empty although rows
-	// remain. The cursor decides which, so a repeated request gets the same reply.
+	// remain. The first row decides which, so a repeated request gets the same reply.
 	ShortPageFraction float64 `yaml:"short_page_fraction"`
 	EmptyPageFraction float64 `yaml:"empty_page_fraction"`
 

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -113,13 +112,11 @@ func (p *pager) buildPage() page {
 	if p.request.RowCursors {
 		result.rowCursors = []string{}
 	}
-	// The seed makes the same filter, order and cursor get the same reply.
-	random := rand.New(rand.NewPCG(p.server.settings.Dataset.Seed^p.stream.hash, uint64(p.start.position)*scrambleMultiplier))
-	if step, ok := p.findEmptyPageStep(random); ok {
+	isEmptyFirst, limit := p.drawReply()
+	if step, ok := p.findEmptyPageStep(isEmptyFirst); ok {
 		result.nextCursor = p.issueCursor(p.start.position, step)
 		return result
 	}
-	limit := p.getLimit(random)
 	position := p.start.position
 	if p.faults.has(admin.FaultFirstPage) {
 		position = 0
@@ -140,8 +137,7 @@ func (p *pager) buildPage() page {
 }
 
 // findEmptyPageStep returns the step of the next cursor if the reply is an empty page.
-func (p *pager) findEmptyPageStep(random *rand.Rand) (step int, ok bool) {
-	isDrawn := random.Float64() < p.server.settings.EmptyPageFraction
+func (p *pager) findEmptyPageStep(isDrawn bool) (step int, ok bool) {
 	switch {
 	case p.faults.has(admin.FaultEmptyCycle):
 		return (p.start.step + 1) % p.faults.getCount(admin.FaultEmptyCycle, 2), true
@@ -151,19 +147,19 @@ func (p *pager) findEmptyPageStep(random *rand.Rand) (step int, ok bool) {
 	return 1, isDrawn && p.start.step == 0
 }
 
-func (p *pager) getLimit(random *rand.Rand) int {
-	settings := &p.server.settings
-	limit := settings.MaxPageSize
-	if !settings.FixedPageSize {
-		limit = min(limit, p.request.Limit)
+// drawReply gives the same filter, order and cursor the same reply.
+func (p *pager) drawReply() (isEmptyFirst bool, limit int) {
+	settings, firstIndex := p.server.settings, p.stream.hash
+	if key, _, hasRow := p.stream.findRow(p.start.position); hasRow {
+		firstIndex = uint64(key.index)
 	}
-	switch {
-	case p.faults.has(admin.FaultOverlongPage):
-		return limit + p.faults.getCount(admin.FaultOverlongPage, 1)
-	case random.Float64() < settings.ShortPageFraction && limit > 1:
-		return 1 + random.IntN(limit-1)
+	excessCount := 0
+	if p.faults.has(admin.FaultOverlongPage) {
+		settings.ShortPageFraction = 0
+		excessCount = p.faults.getCount(admin.FaultOverlongPage, 1)
 	}
-	return limit
+	isEmptyFirst, limit = settings.DrawReply(firstIndex, p.request.Limit)
+	return isEmptyFirst, limit + excessCount
 }
 
 // setNextCursor sets the cursor of position, or the wrong cursor that an active fault calls for.

@@ -68,7 +68,8 @@ func Probe(ctx context.Context, spec ProbeSpec, target *Target, schedule Schedul
 		tasks.Go(func() error {
 			startTime := time.Now()
 			sample := spec.fetchPage(ctx, sources, firstSource, startTime)
-			sample.Floor, sample.IsResume = floor, true
+			sample.Floor, sample.RoundTrip = floor, floor
+			sample.IsResume = true
 			w.addSample(samples, startTime, sample)
 			return nil
 		})

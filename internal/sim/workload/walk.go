@@ -79,7 +79,9 @@ func (w *walk) handleReply(request *api.SearchRequest, reply *apiclient.Reply) b
 
 	sample := buildSample(reply)
 	sample.NeededRowCount = next.NeededRowCount - w.current.state.NeededRowCount
-	sample.IsResume, sample.Floor = request.PageToken != "", search.ComputePageFloor(w.current.state, next)
+	sample.IsResume = request.PageToken != ""
+	floor := search.ComputePageFloor(w.current.state, next)
+	sample.Floor, sample.RoundTrip = floor.Duration, floor.RoundTrip
 	if violation != nil {
 		sample.Outcome, sample.ErrorCode = report.OutcomeWrong, "wrong_page"
 		w.recordViolation(w.group.Name, search.Search, violation)

@@ -3,33 +3,64 @@ package oracle
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
-
-	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
-// ComputePageFloor returns the floor of the page that leads from before to after: one request to the slowest source
-// that has rows left to send, or on the first page to the slowest of all. A source with neither ranges nor offsets
-// takes one request after another, for each reply that its rows of this page fill.
-func (s *Search) ComputePageFloor(before, after State) time.Duration {
-	floor, sentCount := s.findSlowestRemaining(before), int64(0)
-	for streamIndex, rows := range s.streams {
-		settings := rows.settings
-		if settings.GetClass() == federation.ClassSeekable || settings.CursorStyle == federation.CursorOffset {
-			continue
+// PageFloor is what one page costs the plain reader.
+type PageFloor struct {
+	// Duration is its time on the slowest source, and at least RoundTrip.
+	Duration time.Duration
+	// RoundTrip is one request to the slowest source that has rows left to send, or on the first page to the slowest of all.
+	RoundTrip time.Duration
+	// RequestCount sums the requests to all sources.
+	RequestCount int64
+}
+
+// ComputePageFloor returns the floor of the page that leads from before to after.
+func (s *Search) ComputePageFloor(before, after State) PageFloor {
+	roundTrip := s.findSlowestRemaining(before)
+	floor := PageFloor{Duration: roundTrip, RoundTrip: roundTrip}
+	for streamIndex := range s.streams {
+		rows, start, end := s.findNeededRows(streamIndex, before, after)
+		if start < end {
+			cost := rows.computePlainCost(start, end)
+			floor.Duration = max(floor.Duration, cost.computeDuration(rows.settings))
+			floor.RequestCount += cost.requestCount
 		}
-		if streamIndex == s.streamIndexes[settings.Name] {
-			sentCount = 0
-		}
-		for position := int(before.Positions[streamIndex]); position < int(after.Positions[streamIndex]); position++ {
-			var count int64
-			position, count, _ = rows.findMatch(position)
-			sentCount += count
-		}
-		replyCount := (sentCount + int64(settings.MaxPageSize) - 1) / int64(settings.MaxPageSize)
-		floor = max(floor, time.Duration(replyCount)*settings.GetRequestLatency())
 	}
 	return floor
+}
+
+// findNeededRows returns the positions that a page needs of the stream at streamIndex. In the interleave they lead from the last
+// match before the page to its last match. In a time order they cover the times of the page, and one row that shows their end.
+func (s *Search) findNeededRows(streamIndex int, before, after State) (rows *stream, start, end int) {
+	_, start = s.streams[streamIndex].resolvePosition(before.Positions[streamIndex])
+	rows, end = s.streams[streamIndex].resolvePosition(after.Positions[streamIndex])
+	if !s.isTimeOrder || streamIndex != s.streamIndexes[rows.settings.Name] {
+		return rows, start, end
+	}
+	if start < end && rows.getTimeKey(end-1) == after.SortKey { // The page ends with this row.
+		return rows, rows.seekTime(start, before.SortKey), end
+	}
+	start = rows.seekTime(start, before.SortKey)
+	end = rows.seekTime(end, after.SortKey)
+	if start >= end {
+		return rows, start, start
+	}
+	if first, _ := rows.findSent(start); first >= end {
+		return rows, start, start
+	}
+	following, _ := rows.findSent(end)
+	return rows, start, following + 1
+}
+
+// seekTime returns the first position from start on whose time does not precede key.
+func (s *stream) seekTime(start int, key int64) int {
+	if start >= s.rows.GetRowCount() || s.getTimeKey(start) >= key {
+		return start
+	}
+	return start + sort.Search(s.rows.GetRowCount()-start, func(offset int) bool { return s.getTimeKey(start+offset) >= key })
 }
 
 func (s *Search) findSlowestRemaining(state State) time.Duration {

@@ -133,12 +133,16 @@ func TestPageFloorFollowsTheDataAndWhatTheSourceCanDo(t *testing.T) {
 	for _, testCase := range []struct {
 		settings     federation.Settings
 		slowPosition int32
-		expected     time.Duration
+		expected     PageFloor
 	}{
-		{federation.Settings{}, 2, slow},
-		{federation.Settings{}, 3, fast},
-		{federation.Settings{"sortable": false, "cursor_style": "offset"}, 3, fast},
-		{federation.Settings{"sortable": false}, 2, 3 * fast},
+		{federation.Settings{}, 2, PageFloor{3 * fast, slow, 3}},
+		{federation.Settings{}, 3, PageFloor{3 * fast, fast, 3}},
+		{federation.Settings{"sortable": false, "cursor_style": "offset"}, 3, PageFloor{3 * fast, fast, 3}},
+		{federation.Settings{"sortable": false}, 2, PageFloor{5 * fast, slow, 5}},
+		{federation.Settings{"requests_per_second": 2}, 2, PageFloor{time.Second + fast, slow, 3}},
+		{federation.Settings{"engine": map[string]any{"limits": map[string]any{"requests_per_second": 2}}}, 2, PageFloor{time.Second + fast, slow, 3}},
+		// 51 rows of 500 bytes are 0.204 megabits.
+		{federation.Settings{"link": map[string]any{"megabits_per_second": 0.204}}, 2, PageFloor{time.Second + 3*fast, slow, 3}},
 	} {
 		sources, err := (&federation.Spec{
 			Defaults: testCase.settings,

@@ -33,8 +33,8 @@ type Sample struct {
 	StartOffset time.Duration
 	// Latency runs from the first attempt to the last byte of the last attempt.
 	Latency time.Duration
-	// Floor is the least latency that the data and the links allow for this page. Zero means unknown.
-	Floor time.Duration
+	// Floor is the plain reader's time for this page, and RoundTrip that of one request to the slowest source. Zero means unknown.
+	Floor, RoundTrip time.Duration
 	// IsResume is true if the request held a token.
 	IsResume bool
 	Outcome  Outcome
@@ -98,6 +98,8 @@ type Group struct {
 	// ResumeRatios and FirstPageRatios hold each page's latency over its own floor, with a millisecond for a ratio of 1.
 	ResumeRatios    Distribution `json:"resume_ratios"`
 	FirstPageRatios Distribution `json:"first_page_ratios"`
+	// ResumeRoundTrips holds the latency of each resume over its Sample.RoundTrip, in the same unit.
+	ResumeRoundTrips Distribution `json:"resume_round_trips"`
 	// LateCounts counts the late pages by their cause, and then by their slowest source.
 	LateCounts map[api.Cause]map[string]int64 `json:"late_counts,omitempty"`
 
@@ -113,6 +115,7 @@ func NewGroup(name string, walkCount int, floor time.Duration) *Group {
 		Latencies:         map[Outcome]Histogram{},
 		ErrorCounts:       map[string]int64{},
 		ResumeRatios:      Distribution{Served: Histogram{}},
+		ResumeRoundTrips:  Distribution{Served: Histogram{}},
 		FirstPageRatios:   Distribution{Served: Histogram{}},
 	}
 	for _, outcome := range Outcomes {
@@ -142,8 +145,16 @@ func (g *Group) Add(sample Sample) {
 		if sample.IsResume {
 			ratios = &g.ResumeRatios
 		}
-		ratios.add(sample.Outcome, time.Duration(float64(sample.Latency)/float64(sample.Floor)*float64(time.Millisecond)))
+		ratios.add(sample.Outcome, encodeRatio(sample.Latency, sample.Floor))
 	}
+	if sample.RoundTrip > 0 && sample.IsResume {
+		g.ResumeRoundTrips.add(sample.Outcome, encodeRatio(sample.Latency, sample.RoundTrip))
+	}
+}
+
+// encodeRatio returns latency over unit, with a millisecond for a ratio of 1.
+func encodeRatio(latency, unit time.Duration) time.Duration {
+	return time.Duration(float64(latency) / float64(unit) * float64(time.Millisecond))
 }
 
 // CountPages returns the number of pages with any of outcomes.
@@ -192,6 +203,7 @@ func (g *Group) merge(other *Group) {
 	g.NeededRowCount += other.NeededRowCount
 	g.LongestToken = max(g.LongestToken, other.LongestToken)
 	g.ResumeRatios.merge(other.ResumeRatios)
+	g.ResumeRoundTrips.merge(other.ResumeRoundTrips)
 	g.FirstPageRatios.merge(other.FirstPageRatios)
 	for index, second := range other.Timeline {
 		g.getSecond(index).merge(second)

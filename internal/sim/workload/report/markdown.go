@@ -42,7 +42,7 @@ func (r *Result) WriteMarkdown(writer io.Writer, withTimeline bool) error {
 func (r *Result) listGroupRows(summary Summary) [][]string {
 	rows := [][]string{{
 		"group", "walks", "pages/s", "rows/s", "floor ms", "p50", "p99", "p99.9", "worst",
-		"resume p50/floor", "resume p99/floor", "first p99/floor", "unserved", "retries", "longest token",
+		"resume p50/floor", "resume p99/floor", "resume p99/round trip", "first p99/floor", "unserved", "retries", "longest token",
 	}}
 	for index, group := range r.Groups {
 		figures := summary.Groups[index]
@@ -52,6 +52,7 @@ func (r *Result) listGroupRows(summary Summary) [][]string {
 			[]string{
 				formatFigure("%.2f", figures.ResumeP50OverFloor, group.ResumeRatios.UnservedCount),
 				formatFigure("%.2f", figures.ResumeP99OverFloor, group.ResumeRatios.UnservedCount),
+				formatFigure("%.2f", figures.ResumeP99RoundTrips, group.ResumeRoundTrips.UnservedCount),
 				formatFigure("%.2f", figures.FirstPageP99OverFloor, group.FirstPageRatios.UnservedCount),
 			},
 			formatCells("%d %d %d", figures.UnservedCount, group.RetryCount, group.LongestToken),

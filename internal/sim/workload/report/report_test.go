@@ -33,7 +33,7 @@ func TestHistogramRoundsUpToFourDigits(t *testing.T) {
 func TestFastRefusalsRankAsSlowest(t *testing.T) {
 	result := newResult(0, 1)
 	for index := range 995 {
-		result.Groups[0].Add(report.Sample{Outcome: report.OutcomeServed, Latency: time.Duration(index+1) * time.Millisecond, Floor: 300 * time.Millisecond, IsResume: true})
+		result.Groups[0].Add(report.Sample{Outcome: report.OutcomeServed, Latency: time.Duration(index+1) * time.Millisecond, RoundTrip: 150 * time.Millisecond, Floor: 300 * time.Millisecond, IsResume: true})
 	}
 	for range 5 {
 		result.Groups[0].Add(report.Sample{Outcome: report.OutcomeOverloaded, ErrorCode: "overloaded", Latency: time.Millisecond, Floor: time.Second, IsResume: true})
@@ -45,7 +45,7 @@ func TestFastRefusalsRankAsSlowest(t *testing.T) {
 
 	var text strings.Builder
 	require.NoError(t, result.WriteMarkdown(&text, true))
-	assert.Contains(t, strings.Join(strings.Fields(text.String()), " "), "| 300 | 500.0 | 990.0 | unserved | unserved | 1.67 | 3.30 | - | 5 |")
+	assert.Contains(t, strings.Join(strings.Fields(text.String()), " "), "| 300 | 500.0 | 990.0 | unserved | unserved | 1.67 | 3.30 | 6.57 | - | 5 |")
 }
 
 func TestMergedShardFilesEqualOneRun(t *testing.T) {

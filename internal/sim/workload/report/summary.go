@@ -15,6 +15,8 @@ type GroupSummary struct {
 	ResumeP50OverFloor    *float64 `json:"resume_p50_over_floor"`
 	ResumeP99OverFloor    *float64 `json:"resume_p99_over_floor"`
 	FirstPageP99OverFloor *float64 `json:"first_page_p99_over_floor"`
+	// ResumeP99RoundTrips counts in round trips to the slowest source, whatever the page needs.
+	ResumeP99RoundTrips *float64 `json:"resume_p99_round_trips"`
 
 	ByOutcome      map[Outcome]Percentiles `json:"by_outcome"`
 	PagesPerSecond float64                 `json:"pages_per_second"`
@@ -79,6 +81,7 @@ func (g *Group) summarize(durationSeconds float64) GroupSummary {
 	}
 	resumes := g.ResumeRatios.computePercentiles()
 	summary.ResumeP50OverFloor, summary.ResumeP99OverFloor = resumes.P50, resumes.P99
+	summary.ResumeP99RoundTrips = g.ResumeRoundTrips.computePercentiles().P99
 	summary.FirstPageP99OverFloor = g.FirstPageRatios.computePercentiles().P99
 	for outcome, histogram := range g.Latencies {
 		if len(histogram) > 0 {

@@ -1,0 +1,260 @@
+package engine
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/sim/memsource"
+	simscenario "github.com/fedsearch/fedsearch/internal/sim/scenario"
+	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
+	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+var unevenTrace = flag.String("uneven.trace", "", "log the requests of each late page whose order and cause contain this text")
+
+// maxFloorRatio is the multiple of its floor above which a page is late.
+const maxFloorRatio = 1.15
+
+// tracedRequest is one request of a page, with times from the start of that page.
+type tracedRequest struct {
+	source.PageRequest
+	source     *tracedSource
+	start, end time.Duration
+	rowCount   int
+	byteCount  int
+	hasNext    bool
+	isAnswered bool
+}
+
+// pageTrace collects the requests of the page in progress.
+type pageTrace struct {
+	mutex    sync.Mutex
+	start    time.Time
+	requests []tracedRequest
+}
+
+type tracedSource struct {
+	*memsource.Connector
+	trace      *pageTrace
+	isSeekable bool
+	settings   string
+}
+
+func (s *tracedSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	traced := tracedRequest{PageRequest: request, source: s, start: time.Since(s.trace.start)}
+	next, err := s.Connector.FetchPage(ctx, request, func(row *source.Row) error {
+		traced.rowCount++
+		traced.byteCount += row.GetByteCount()
+		return yield(row)
+	})
+	traced.end, traced.hasNext, traced.isAnswered = time.Since(s.trace.start), next.Valid, err == nil
+	s.trace.mutex.Lock()
+	defer s.trace.mutex.Unlock()
+	s.trace.requests = append(s.trace.requests, traced)
+	return next, err
+}
+
+// findCause names why the last reply of a page that took latency was not requested at the start, and returns its source.
+func (p *pageTrace) findCause(latency time.Duration) (string, *tracedSource) {
+	last := p.requests[slices.IndexFunc(p.requests, func(each tracedRequest) bool { return each.isAnswered && each.end == latency })].source
+	cause := "source not asked"
+	for _, each := range p.requests {
+		switch {
+		case each.source != last:
+		case each.hasNext && each.rowCount < each.Limit:
+			return "short reply", last
+		case each.start > 0:
+		case !last.isSeekable:
+			cause = "source without ranges"
+		case each.hasNext && each.Limit == last.Capabilities().MaxPageSize:
+			cause = "full reply"
+		case cause != "full reply":
+			cause = "limit too low"
+		}
+	}
+	return cause, last
+}
+
+func (p *pageTrace) format(selected *tracedSource) string {
+	lines := []string{fmt.Sprintf("%d requests; %s", len(p.requests), selected.settings)}
+	for _, each := range p.requests {
+		if each.source == selected || len(p.requests) < 20 {
+			lines = append(lines, fmt.Sprintf("  %v to %v %s: %v, order %s, cursor %q, limit %d: %d rows, next %t",
+				each.start, each.end, each.source.Name, each.Filter, each.Order, each.Cursor.Value, each.Limit, each.rowCount, each.hasNext))
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+// pageCost is the measurement of one page.
+type pageCost struct {
+	// index counts the pages before this one in its walk.
+	index, pageSize int
+	latency         time.Duration
+	floor           oracle.PageFloor
+	// cause is empty unless the page is late.
+	cause                                             string
+	requestCount, rowCount, byteCount, neededRowCount int64
+	// deliveringCount is the number of sources with a row in the page.
+	deliveringCount, sourceCount int64
+}
+
+type pageCosts []pageCost
+
+func (c pageCosts) selectPages(isSelected func(page pageCost) bool) pageCosts {
+	return slices.DeleteFunc(slices.Clone(c), func(page pageCost) bool { return !isSelected(page) })
+}
+
+// sumCounts returns the totals of the counts.
+func (c pageCosts) sumCounts() (total pageCost) {
+	for _, page := range c {
+		total.requestCount += page.requestCount
+		total.rowCount += page.rowCount
+		total.byteCount += page.byteCount
+		total.neededRowCount += page.neededRowCount
+		total.deliveringCount += page.deliveringCount
+		total.sourceCount += page.sourceCount
+		total.floor.RequestCount += page.floor.RequestCount
+	}
+	return total
+}
+
+func (c pageCosts) getRowsPerNeeded() float64 {
+	total := c.sumCounts()
+	return float64(total.rowCount) / float64(total.neededRowCount)
+}
+
+func (c pageCosts) getLateShare() float64 {
+	return float64(len(c.selectPages(func(page pageCost) bool { return page.cause != "" }))) / float64(len(c))
+}
+
+func (c *pageCost) countRoundTrips() float64 { return float64(c.latency) / float64(c.floor.RoundTrip) }
+
+// getSlowShare returns the share of the pages that took more than one round trip, whatever their floor.
+func (c pageCosts) getSlowShare() float64 {
+	return float64(len(c.selectPages(func(page pageCost) bool { return page.countRoundTrips() > maxFloorRatio }))) / float64(len(c))
+}
+
+// getRoundTrips returns the mean and the p99 of the latencies, in round trips to the slowest source.
+func (c pageCosts) getRoundTrips() (mean, p99 float64) {
+	counts := make([]float64, len(c))
+	for index := range c {
+		counts[index] = c[index].countRoundTrips()
+		mean += counts[index] / float64(len(c))
+	}
+	slices.Sort(counts)
+	return mean, counts[len(c)*99/100]
+}
+
+func (c pageCosts) String() string {
+	pageCount, total := float64(len(c)), c.sumCounts()
+	mean, p99 := c.getRoundTrips()
+	text := fmt.Sprintf("%d pages, %.2f%% late; %.2f%% above one round trip, mean %.2f, p99 %.2f; %.1f requests a page (plain reader %.1f), %.2f rows for each needed",
+		len(c), 100*c.getLateShare(), 100*c.getSlowShare(), mean, p99, float64(total.requestCount)/pageCount, float64(total.floor.RequestCount)/pageCount, c.getRowsPerNeeded())
+	causeCounts := map[string]float64{}
+	for _, page := range c {
+		causeCounts[page.cause]++
+	}
+	delete(causeCounts, "")
+	for _, cause := range slices.Sorted(maps.Keys(causeCounts)) {
+		text += fmt.Sprintf("; %s %.2f%%", cause, 100*causeCounts[cause]/pageCount)
+	}
+	return text
+}
+
+// simulatedFederation is an engine over simulated sources, on a fake clock.
+type simulatedFederation struct {
+	node   *Engine
+	oracle *oracle.Oracle
+	trace  pageTrace
+}
+
+func openSimulatedFederation(t *testing.T, sources *federation.Federation) *simulatedFederation {
+	t.Helper()
+	opened := &simulatedFederation{}
+	var bound []*Source
+	for index := range sources.Sources {
+		settings := &sources.Sources[index]
+		connector, err := memsource.Open(settings)
+		require.NoError(t, err)
+		rows := &settings.Dataset
+		bound = append(bound, newEngineSource(settings.Name, &tracedSource{
+			Connector: connector, trace: &opened.trace, isSeekable: settings.GetClass() == federation.ClassSeekable,
+			settings: fmt.Sprintf("%s, %s cursors, max_page_size %d, fixed %t, short %v, %d rows in %d days, bursts of %d, ties of %d, unit %v",
+				settings.GetClass(), settings.CursorStyle, settings.MaxPageSize, settings.FixedPageSize, settings.ShortPageFraction,
+				rows.RowCount, rows.DayCount, rows.BurstRows, rows.TieRows, rows.TimeUnit),
+		}, false))
+		if quota := settings.GetQuota(); quota > 0 {
+			limited := &config.Source{Name: settings.Name, Hedging: config.HedgingOff, Limits: config.Limits{RequestsPerSecond: quota}}
+			bound[index].Policy = policy.New(limited, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)
+		}
+	}
+	var err error
+	opened.oracle, err = oracle.New(sources.Sources)
+	require.NoError(t, err)
+	opened.node = newEngineOf(t, bound, 512<<20)
+	return opened
+}
+
+// measureWalk checks and measures up to pageCount pages of searched.
+func (f *simulatedFederation) measureWalk(t *testing.T, searched simscenario.Search, pageCount int) (costs pageCosts) {
+	t.Helper()
+	compiled, err := f.oracle.Compile(searched.Definition)
+	require.NoError(t, err)
+	state, pageToken := compiled.NewState(), ""
+	for pageIndex := 0; pageIndex == 0 || pageIndex < pageCount && pageToken != ""; pageIndex++ {
+		request := searched.BuildRequest(pageToken)
+		request.PageSize = &searched.PageSize
+		f.trace.start, f.trace.requests = time.Now(), nil
+		page := requirePage(t, f.node, *request)
+		cost := pageCost{index: pageIndex, pageSize: searched.PageSize, latency: time.Since(f.trace.start), sourceCount: int64(page.SourceCount)}
+		synctest.Wait()
+		reply, sourceNames := &apiclient.Reply{Page: &apiclient.Page{PageInfo: page.PageInfo}}, map[string]bool{}
+		for _, row := range page.Rows {
+			reply.Page.Rows = append(reply.Page.Rows, apiclient.Row{Source: row.Source, ID: row.ID, FieldsDigest: apiclient.DigestFields(row.Fields), MayRepeat: row.MayRepeat, Late: row.Late})
+			sourceNames[row.Source] = true
+		}
+		next, violation := compiled.CheckReply(state, request, reply)
+		require.Nil(t, violation, "%+v", searched)
+		cost.floor = compiled.ComputePageFloor(state, next)
+		cost.neededRowCount = next.NeededRowCount - state.NeededRowCount
+		cost.deliveringCount = int64(len(sourceNames))
+		f.addTrace(t, searched, &cost)
+		costs = append(costs, cost)
+		state, pageToken = next, page.NextPageToken
+	}
+	return costs
+}
+
+// addTrace adds the requests of the last page to its cost.
+func (f *simulatedFederation) addTrace(t *testing.T, searched simscenario.Search, cost *pageCost) {
+	t.Helper()
+	for _, each := range f.trace.requests {
+		cost.requestCount++
+		cost.rowCount += int64(each.rowCount)
+		cost.byteCount += int64(each.byteCount)
+	}
+	if float64(cost.latency) <= maxFloorRatio*float64(cost.floor.Duration) {
+		return
+	}
+	cause, last := f.trace.findCause(cost.latency)
+	cost.cause = cause
+	if label := fmt.Sprintf("%s: %s", searched.Order, cause); *unevenTrace != "" && strings.Contains(label, *unevenTrace) {
+		t.Logf("%s: page %d of %d rows, %q on %d sources, %v for a floor of %v, %s",
+			label, cost.index+1, searched.PageSize, searched.Query, cost.sourceCount, cost.latency, cost.floor.Duration, f.trace.format(last))
+	}
+}

@@ -193,12 +193,13 @@ func startFleet(t *testing.T, nodeCount int, extraKeys string) []*testNode {
 	slices.Sort(addresses)
 	key := token.GenerateKey()
 	var nodes []*testNode
-	for _, address := range assignOwners([]string{sourceName}, addresses)[sourceName] {
-		n := nodeByAddress[address]
+	for _, n := range nodeByAddress {
 		n.settings.Peers.Addresses = addresses
 		n.setKeys(key)
 		n.setSource(extraKeys)
-		nodes = append(nodes, n)
+	}
+	for _, address := range assignOwners([]string{sourceName}, addresses)[sourceName] {
+		nodes = append(nodes, nodeByAddress[address])
 	}
 	for _, server := range servers {
 		server.Start()

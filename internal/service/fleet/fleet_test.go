@@ -243,7 +243,7 @@ func TestLinksSurviveEachStepOfAKeyRotation(t *testing.T) {
 
 func TestOnlyTheOwnerAndItsStandbysKeepWholePools(t *testing.T) {
 	for extraKeys, expected := range map[string][]bool{"": {true, true, true, false}, "limits: {max_concurrency: 5}": {true, false, false, false}} {
-		nodes := startFleet(t, 4, extraKeys)
+		nodes := startFleet(t, maxWholePoolCount+1, extraKeys)[:len(expected)]
 		for _, n := range nodes {
 			go n.source.KeepWarm(t.Context())
 		}

@@ -19,6 +19,11 @@ const (
 	exclusiveLingerDuration = 2 * time.Second
 	// standbyCount successors keep a whole pool. With a third of the fleet down, all are lost for 1 source in 27.
 	standbyCount = 2
+	// In a fleet of up to maxWholePoolCount nodes each keeps a whole pool, and a source still has fewer connections than from the
+	// minimal pools of 200.
+	maxWholePoolCount = 32
+	// startupDuration is how long a candidate that is unavailable is taken to be starting together with this node.
+	startupDuration = 3 * time.Second
 )
 
 // KeepWarm keeps a link to the source's owner, and the connections to the source that the routing rule needs: a whole pool on the
@@ -35,9 +40,10 @@ func (s *Source) KeepWarm(ctx context.Context) {
 	}
 	gauge := s.fleet.metrics.ownership.WithLabelValues(s.name)
 	var lingerEndTime time.Time
+	startTime := time.Now()
 	// The first intervals are short, so that the owners have their connections when the node becomes ready.
 	for interval := maintenanceInterval / 32; ctx.Err() == nil; interval = min(2*interval, maintenanceInterval) {
-		rank := s.findOwnRank()
+		rank := s.findOwnRank(time.Since(startTime) < startupDuration)
 		hasServed := s.hasServed.Swap(false)
 		if hasServed || rank == 0 {
 			lingerEndTime = time.Now().Add(linger)
@@ -45,14 +51,15 @@ func (s *Source) KeepWarm(ctx context.Context) {
 		} else {
 			gauge.Set(0)
 		}
-		ownerPool.setActive(ctx, warmer, hasPool && (rank <= maxWarmRank || time.Now().Before(lingerEndTime)))
+		isSmallFleet := !s.isExclusive() && len(s.fleet.view.Load().addresses) <= maxWholePoolCount
+		ownerPool.setActive(ctx, warmer, hasPool && (isSmallFleet || rank <= maxWarmRank || time.Now().Before(lingerEndTime)))
 		_ = sleep.For(ctx, interval) // The loop's condition checks ctx.
 	}
 }
 
 // findOwnRank returns this node's index among the available candidates, or math.MaxInt if it is not a standby. It pings the
 // owner, so that a node learns of its failure without a read that waits for it, and connects to the standbys.
-func (s *Source) findOwnRank() int {
+func (s *Source) findOwnRank(countsUnavailable bool) int {
 	rank := 0
 	for _, candidate := range s.getCandidates() {
 		if candidate.IsSelf() {
@@ -64,7 +71,7 @@ func (s *Source) findOwnRank() int {
 		}
 		isAvailable := s.isAvailable(candidate)
 		candidate.Ping(maxAge)
-		if isAvailable {
+		if isAvailable || countsUnavailable {
 			rank++
 		}
 		if rank > standbyCount {

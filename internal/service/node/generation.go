@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
@@ -19,12 +20,15 @@ import (
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/server"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/network"
 )
 
 const (
-	// warmupDelay is the time that new connection pools get before they serve: more than the TCP handshake with a
-	// source 300 ms away. It is fixed, so that a source that is down cannot keep a node out of service.
-	warmupDelay         = 400 * time.Millisecond
+	// New connection pools serve once their handshakes and logins have ended, within these bounds. The first lets every pool
+	// start to dial. The second keeps a source that is down from holding a node out of service.
+	minWarmupDelay      = 400 * time.Millisecond
+	maxWarmupDelay      = 3 * time.Second
+	warmupPollInterval  = 20 * time.Millisecond
 	keyFingerprintBytes = 4
 )
 
@@ -146,17 +150,21 @@ func (n *node) activate(g *generation) {
 	}
 }
 
-// warm starts to maintain the new connection pools, and waits for warmupDelay if there is one.
+// warm starts to maintain the new connection pools, and waits for their first connections.
 func (g *generation) warm(ctx context.Context) {
-	var delay time.Duration
+	hasNewPool := false
 	for _, opened := range g.sourceByName {
-		if opened.startWarming() {
-			delay = warmupDelay
-		}
+		hasStarted := opened.startWarming()
+		hasNewPool = hasNewPool || hasStarted
 	}
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
+	if !hasNewPool {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWarmupDelay)
+	defer cancel()
+	err := sleep.For(ctx, minWarmupDelay)
+	for err == nil && network.IsDialing() {
+		err = sleep.For(ctx, warmupPollInterval)
 	}
 }
 

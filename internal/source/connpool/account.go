@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/network"
 )
 
 const (
@@ -194,6 +195,8 @@ func (m *member) startDial(w *waiter) {
 }
 
 func (m *member) addConnection(w *waiter) {
+	endDial := network.TrackDial()
+	defer endDial()
 	connection, err := m.connect(m.login)
 	a := m.account
 	a.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/rawconn"
+	"github.com/fedsearch/fedsearch/internal/source/network"
 )
 
 const (
@@ -28,6 +29,8 @@ var (
 func (o *Options) dial(ctx context.Context, protocol string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.DialTimeout, defaultDialTimeout))
 	defer cancel()
+	endDial := network.TrackDial()
+	defer endDial()
 	if o.isForwarded(protocol) {
 		return o.Dialer.DialProxy(ctx)
 	}

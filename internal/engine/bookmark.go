@@ -32,8 +32,7 @@ const (
 // addRowList adds a bookmark.List to the page_token of page, the only page of r, unless merging again is as good or no list fits.
 func (r *walkRun) addRowList(page *Page) error {
 	merged := &r.lastMerged
-	hasLocators := func(index int) bool { return r.sources[index].capabilities.HasLocators }
-	if len(merged.Failures) > 0 || page.StopReason == api.StopRecovering || r.recorder.WasMergeCheap(len(page.Rows), hasLocators) {
+	if len(merged.Failures) > 0 || page.StopReason == api.StopRecovering || r.recorder.WasMergeCheap(len(page.Rows), r.hidesWork) {
 		page.RowListResult = RowListUnneeded
 		return nil
 	}
@@ -47,6 +46,12 @@ func (r *walkRun) addRowList(page *Page) error {
 	}
 	page.RowListResult = RowListTooLarge
 	return nil
+}
+
+// hidesWork reports whether one reply of the source at index may stand for a scan at a gateway, or for several round trips.
+func (w *openedWalk) hidesWork(index int) bool {
+	capabilities := &w.sources[index].capabilities
+	return capabilities.ProgressMarkers || capabilities.HasLocators
 }
 
 func (r *walkRun) sealBookmark(page *Page, scope bookmark.Scope) (string, error) {

@@ -42,10 +42,8 @@ func planKeyReads(definition *scan.Definition, matches []streamMatch, maxReadCou
 	if definition.Class != position.Seekable || !definition.PushesRangeEnd || slices.ContainsFunc(matches, lacksKey) {
 		return nil
 	}
-	// A gateway that sends progress markers has scanned many rows between two matches, even between adjacent ones.
-	hidesRows := definition.Capabilities.ProgressMarkers && len(matches) > 0 && matches[len(matches)-1].index-matches[0].index >= len(matches)
 	for index, match := range matches {
-		isAdded := index > 0 && reads[len(reads)-1].tryAdd(definition, matches[index-1], matches[index:], hidesRows)
+		isAdded := index > 0 && reads[len(reads)-1].tryAdd(definition, matches[index-1], matches[index:])
 		if !isAdded {
 			reads = append(reads, keyRead{ranges: []keyRange{{match.run.key, match.run.key}}, skipCount: match.index - match.run.start, rowCount: 1, matchCount: 1})
 		}
@@ -59,7 +57,7 @@ func planKeyReads(definition *scan.Definition, matches []streamMatch, maxReadCou
 }
 
 // tryAdd extends the read, which ends with previous, by the first of following, and reports whether it could.
-func (r *keyRead) tryAdd(definition *scan.Definition, previous streamMatch, following []streamMatch, hidesRows bool) bool {
+func (r *keyRead) tryAdd(definition *scan.Definition, previous streamMatch, following []streamMatch) bool {
 	match := following[0]
 	gapRowCount := 0
 	if match.run != previous.run {
@@ -75,7 +73,8 @@ func (r *keyRead) tryAdd(definition *scan.Definition, previous streamMatch, foll
 	switch isFull := r.countTransferredRows(definition)+last.index-previous.index-gapRowCount > definition.Capabilities.MaxPageSize; {
 	case isFull && (match.run != previous.run || canAddress(definition)):
 		return false
-	case match.run == previous.run || gapRowCount == 0 && !hidesRows:
+	case match.run == previous.run || gapRowCount == 0 && !definition.Capabilities.ProgressMarkers:
+		// A gateway may have scanned many rows between two that it sent, so only another source gets one range for both.
 		r.ranges[len(r.ranges)-1].last = match.run.key
 	case definition.Capabilities.ConjunctionsOnly || len(r.ranges) == maxRangeCount:
 		return false

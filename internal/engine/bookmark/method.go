@@ -30,9 +30,11 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 	s.streamMatchCount = s.matchCount
 	s.streamBatchCount = len(batches)
 
-	// Each progress marker stands for many rows.
-	isSparse := neededRowCount > maxDenseRowsPerMatch*s.matchCount || neededRowCount > s.matchCount && define().Capabilities.ProgressMarkers
 	hasLocators := s.matchCount > 0 && !slices.ContainsFunc(matches, func(match streamMatch) bool { return !canStoreLocator(match.locator) })
+	isSparse := neededRowCount > maxDenseRowsPerMatch*s.matchCount
+	if !hasLocators || scope == ScopeSparse {
+		isSparse = isSparse || define().Capabilities.ProgressMarkers // A gateway does not send the rows that it scans.
+	}
 	switch {
 	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse: // The reply that shows the end holds the rows too.
 		return false

@@ -61,16 +61,16 @@ func (r *Recorder) Next(index int) (*position.Batch, error) {
 }
 
 // WasMergeCheap reports whether merging the page of rowCount rows again is as good as a list: it took one reply of each source,
-// all asked for at once, and few spare rows. One reply of a source with locators may take many round trips, so it never is.
+// all asked for at once, and few spare rows. It never is if it read a source for which hidesWork is true.
 // The result depends only on what the merge consumed, so it is the same on every node.
-func (r *Recorder) WasMergeCheap(rowCount int, hasLocators func(index int) bool) bool {
+func (r *Recorder) WasMergeCheap(rowCount int, hidesWork func(index int) bool) bool {
 	readRowCount := 0
 	for index, recorded := range r.sources {
 		readRowCount += recorded.demandedRowCount
 		if len(recorded.batches) == 0 {
 			continue
 		}
-		if len(recorded.batches) > 1 || hasLocators(index) {
+		if len(recorded.batches) > 1 || hidesWork(index) {
 			return false
 		}
 		batch := recorded.batches[0]

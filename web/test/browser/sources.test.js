@@ -104,6 +104,7 @@ test("source details say where the page's time went", async (context) => {
   await user.waitForText(/^This page took [\d.]+ m?s, mostly /);
   assert.equal(await user.page.getByRole("region", { name: "Timing" }).getByRole("img").count(), 3);
   const { requests, round_trips, rows } = profile.sources[0];
+  assert.ok(requests > 0 && round_trips > 0 && rows > 0);
   await user.waitForText(new RegExp(`^${requests} requests? in ${round_trips} round trips?, ${rows} rows, `));
 });
 

@@ -39,6 +39,7 @@ linters:
           files: ["**/api/*.go", "**/client/*.go", "!$test"]
           allow:
             - github.com/fedsearch/fedsearch/internal/base/filename$
+            - github.com/fedsearch/fedsearch/internal/base/sleep$
             - github.com/fedsearch/fedsearch/internal/record$
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal

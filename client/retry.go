@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 )
 
 const (
@@ -57,12 +58,7 @@ func (c *Client) waitForRetry(ctx context.Context, err error, attemptCount int) 
 	if c.options.OnRetry != nil {
 		c.options.OnRetry(err, delay)
 	}
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return sleep.For(ctx, delay)
 }
 
 func isTransient(err error) bool {

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/balancer"
 )
 
@@ -142,10 +143,8 @@ func (p *Process) waitUntilReady(ctx context.Context, exited <-chan struct{}) er
 		}
 	}()
 	for interval := readinessPollInterval; !balancer.IsReady(ctx, probeTransport, p.readinessURL); interval += readinessPollInterval {
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, interval) != nil {
 			return fmt.Errorf("%s did not become ready: %s", p.Name, p.readLogTail())
-		case <-time.After(interval):
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -105,10 +106,8 @@ func (c *connector) KeepWarm(ctx context.Context) {
 	go httpsource.KeepWarm(ctx, c.client, c.indexURL)
 	for {
 		_, _ = c.reloadMapping(ctx) // The next request meets the same failure, and reports it.
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, mappingRefreshInterval) != nil {
 			return
-		case <-time.After(mappingRefreshInterval):
 		}
 	}
 }

@@ -12,11 +12,6 @@ const (
 	overdueFactor = 1.5
 	// unknownLatencyDivisor derives the overdue delay from the timeout, for a source that has never answered.
 	unknownLatencyDivisor = 8
-
-	// A source hangs once minSampleCount reads are overdue and it has sent nothing for minHangDuration and a fifth of the
-	// timeout, or for longer if it has recently been that slow. A few slow queries therefore get the whole timeout.
-	hangTimeoutDivisor = 5
-	minHangDuration    = time.Second
 )
 
 // breaker tracks whether the source is silent. It blocks no request, so recovery is seen at once. It only ends reads as soon
@@ -30,7 +25,6 @@ type breaker struct {
 	// probeLatency is the duration of the last probe that was answered. Later reads wait for longer than that, so that a slow but
 	// healthy source is not passed over for ever.
 	probeLatency time.Duration
-	probeEndTime time.Time
 }
 
 // replyLog counts what the source has sent to any request.
@@ -81,7 +75,6 @@ func (p *Policy) finishProbe(duration time.Duration, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isProbing = false
-	b.probeEndTime = time.Now()
 	switch {
 	case err == nil:
 		b.probeLatency = duration
@@ -119,23 +112,12 @@ func (x *exchange) checkBreaker() bool {
 		b.outage.hasTimedOut = true
 	}
 
+	// A source hangs once it has been silent for a whole timeout, and to more reads than a few slow queries would explain.
 	now := time.Now()
-	hangDuration := p.getHangDuration(now)
-	sampleCount := p.smallLatency.GetEstimate().SampleCount + p.largeLatency.GetEstimate().SampleCount
-	hasEvidence := b.outage.overdueCount >= minSampleCount && (sampleCount >= minSampleCount || b.outage.hasTimedOut)
-	if hasEvidence && x.sourceSilence >= hangDuration || now.Before(b.outage.hangEndTime) {
+	if x.sourceSilence >= p.timeout && b.outage.overdueCount >= minSampleCount || now.Before(b.outage.hangEndTime) {
 		b.outage.hangEndTime = now.Add(p.timeout)
 		return true
 	}
 	hasFailedWalk := x.call.HasTimedOut && x.sourceSilence >= scale(b.probeLatency, overdueFactor)
 	return x.call.AllowIncomplete && (b.outage.hasTimedOut || hasFailedWalk)
-}
-
-// getHangDuration returns the silence from which the source hangs. The caller holds breaker.mutex.
-func (p *Policy) getHangDuration(now time.Time) time.Duration {
-	slowLatency := max(p.smallLatency.GetEstimate().Maximum, p.largeLatency.GetEstimate().Median)
-	if now.Sub(p.breaker.probeEndTime) < p.timeout {
-		slowLatency = max(slowLatency, p.breaker.probeLatency)
-	}
-	return max(minHangDuration, p.timeout/hangTimeoutDivisor, scale(slowLatency, overdueFactor))
 }

@@ -29,14 +29,14 @@ func executeSteadily(t *testing.T, p *Policy, call Call, s *fakeSource, interval
 	return outcomes
 }
 
-func TestHangingSourceIsRefusedQuicklyAfterTheFirstSecond(t *testing.T) {
+func TestHangingSourceIsRefusedQuicklyAfterTheFirstTimeout(t *testing.T) {
 	for _, call := range []Call{{}, {AllowIncomplete: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			p := newTrainedPolicy(config.HedgingLate, roundTrip)
 			// A slow probe of an earlier outage does not delay the detection.
 			p.breaker.probeLatency = testTimeout
 			outcomes := executeSteadily(t, p, call, newFakeSource(reply{latency: never}), 100*time.Millisecond, 200)
-			for _, result := range outcomes[10:] {
+			for _, result := range outcomes[testTimeout/(100*time.Millisecond):] {
 				require.Equal(t, api.SourceTimeout, result.code)
 				require.Less(t, result.elapsed, 2*roundTrip)
 			}
@@ -53,6 +53,7 @@ func TestSlowQueriesKeepTheWholeTimeout(t *testing.T) {
 		callCount                  int
 	}{
 		"a few queries":          {isTrained: true, callCount: minSampleCount - 1},
+		"many queries":           {isTrained: true, callCount: 30},
 		"one split scan":         {isTrained: true, call: Call{Class: ClassScan}, callCount: 30},
 		"beside prompt ones":     {isTrained: true, hasOtherTraffic: true, callCount: 30},
 		"the latency is unknown": {callCount: 30},
@@ -91,22 +92,11 @@ func TestCancelledCallsAndIdleTimeAreNoHang(t *testing.T) {
 	})
 }
 
-func TestLongTimeoutToleratesALongerStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const stall = 4 * time.Second
-		p := newTrainedPolicy(config.HedgingOff, roundTrip)
-		p.timeout = 30 * time.Second
-		for _, result := range executeConcurrently(t, p, Call{}, newFakeSource(reply{latency: stall}), 30) {
-			assert.Equal(t, outcome{elapsed: stall}, result)
-		}
-	})
-}
-
-func TestSourceThatBecomesSlowIsServedAfterItsFirstReply(t *testing.T) {
+func TestSourceThatBecomesSlowIsAlwaysServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const latency = 2 * time.Second
 		p := newTrainedPolicy(config.HedgingOff, roundTrip)
-		for _, result := range executeSteadily(t, p, Call{}, newFakeSource(reply{latency: latency}), 100*time.Millisecond, 200)[21:] {
+		for _, result := range executeSteadily(t, p, Call{}, newFakeSource(reply{latency: latency}), 100*time.Millisecond, 200) {
 			require.Equal(t, outcome{elapsed: latency}, result)
 		}
 	})

@@ -13,6 +13,8 @@ const (
 	// checkInterval separates the checks of an overdue request. A check adds the interval to the silence, and not the time that
 	// has passed, so time for which this process was paused or had no CPU does not count against the source.
 	checkInterval = 50 * time.Millisecond
+	// minCheckCount checks at least make up a timeout, which bounds its error.
+	minCheckCount = 5
 	// minBytesPerSecond is the slowest delivery that is not silence.
 	minBytesPerSecond = 1 << 10
 )
@@ -129,7 +131,7 @@ func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
 func (x *exchange) getInterval() time.Duration {
 	interval := checkInterval
 	if x.age < x.overdueDelay {
-		interval = min(x.overdueDelay-x.age, x.policy.timeout/hangTimeoutDivisor)
+		interval = min(x.overdueDelay-x.age, x.policy.timeout/minCheckCount)
 	}
 	if x.age < x.plan.delay {
 		interval = min(interval, x.plan.delay-x.age)

@@ -50,7 +50,6 @@ func TestHedgesStayWithinTheBudgetWhenTheSourceStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newFakeSource(reply{latency: 2 * time.Second})
 		executeConcurrently(t, newTrainedPolicy(config.HedgingLate, roundTrip), Call{}, s, 1000)
-		time.Sleep(testTimeout)
 		assert.EqualValues(t, 1000+hedgeBurst, s.requestCount.Load())
 	})
 }

@@ -183,8 +183,8 @@ func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) 
 	w.sizeBytes = min(max(w.sizeBytes+replyBytes*(headroom-1), replyBytes), maxBytes)
 
 	// A drain would delay scans that otherwise do not wait.
-	mayDrain := usedBytes >= w.sizeBytes || admitted.class == ClassBackground && w.inFlightBytes[ClassScan] == 0
-	if hasQueue && mayDrain && now.Sub(w.lastDrainTime) > drainIntervalRoundTrips*target.baseline {
+	mayDrain := hasQueue && usedBytes >= w.sizeBytes || admitted.class == ClassBackground && w.inFlightBytes[ClassScan] == 0
+	if mayDrain && now.Sub(w.lastDrainTime) > drainIntervalRoundTrips*target.baseline {
 		// The time limit keeps one slow read from holding up all others.
 		w.joinTime = now.Add(2 * now.Sub(admitted.time))
 		w.lastDrainTime = now

@@ -1,7 +1,6 @@
 package httpsource
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -42,11 +41,4 @@ func BufferBody(response *http.Response, maxBytes int64, memory source.MemoryAcc
 		}
 	}
 	return nil, source.Errorf(api.SourceOverlongPage, "the reply exceeds %d bytes", maxBytes)
-}
-
-// ReadBody appends the decoded body of response to buffer, like BufferBody without a memory account.
-func ReadBody(buffer *bytes.Buffer, response *http.Response, maxBytes int64) error {
-	body, err := BufferBody(response, maxBytes, nil)
-	buffer.Write(body)
-	return err
 }

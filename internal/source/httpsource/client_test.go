@@ -1,7 +1,6 @@
 package httpsource
 
 import (
-	"bytes"
 	"compress/gzip"
 	"crypto/tls"
 	"crypto/x509"
@@ -68,13 +67,13 @@ func fetchBody(t *testing.T, client *http.Client, address string) (string, *sour
 	if failure := ClassifyStatus(response.StatusCode, response.Header); failure != nil {
 		return "", failure
 	}
-	var body bytes.Buffer
-	if err := ReadBody(&body, response, 1000); err != nil {
+	body, err := BufferBody(response, 1000, nil)
+	if err != nil {
 		var failure *source.Error
 		require.ErrorAs(t, err, &failure)
 		return "", failure
 	}
-	return body.String(), nil
+	return string(body), nil
 }
 
 func TestConstantCredentials(t *testing.T) {

@@ -140,7 +140,6 @@ func (c *gatewayConnector) fetchDescription(ctx context.Context) ([]byte, error)
 		return nil, err
 	}
 	defer response.Body.Close()
-	var body bytes.Buffer
-	err = httpsource.ReadBody(&body, response, maxDescriptionBytes)
-	return bytes.TrimSpace(body.Bytes()), err
+	body, err := httpsource.BufferBody(response, maxDescriptionBytes, nil)
+	return bytes.TrimSpace(body), err
 }

@@ -1,7 +1,6 @@
 package native
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -46,9 +45,8 @@ var forwardedCodes = []api.SourceCode{
 // readGatewayFailure returns the error that a gateway's problem body stands for. The reply of a proxy in front of the gateway
 // has no such body, and keeps failure, the meaning of its status.
 func readGatewayFailure(response *http.Response, failure *source.Error) error {
-	var body bytes.Buffer
-	err := httpsource.ReadBody(&body, response, maxProblemBytes)
-	if reported := decodeGatewayProblem(body.Bytes()); err == nil && reported != nil {
+	body, err := httpsource.BufferBody(response, maxProblemBytes, nil)
+	if reported := decodeGatewayProblem(body); err == nil && reported != nil {
 		if forwarded, isFailure := errors.AsType[*source.Error](reported); isFailure {
 			forwarded.RetryAfter = failure.RetryAfter // An older gateway states it only in the header.
 		}

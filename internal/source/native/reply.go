@@ -253,15 +253,15 @@ func appendStringValue(buffer, literal []byte) ([]byte, bool) {
 }
 
 func parseCountReply(response *http.Response) (api.HitCount, error) {
-	var body bytes.Buffer
-	if err := httpsource.ReadBody(&body, response, maxCountReplyBytes); err != nil {
+	body, err := httpsource.BufferBody(response, maxCountReplyBytes, nil)
+	if err != nil {
 		return api.HitCount{}, err
 	}
-	if string(bytes.TrimSpace(body.Bytes())) == "null" {
+	if string(bytes.TrimSpace(body)) == "null" {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
 	count := api.HitCount{Count: -1}
-	if err := json.Unmarshal(body.Bytes(), &count); err != nil || count.Count < 0 {
+	if err := json.Unmarshal(body, &count); err != nil || count.Count < 0 {
 		return api.HitCount{}, newInvalidError(`the reply is not an object whose "count" is a non-negative integer`)
 	}
 	return count, nil

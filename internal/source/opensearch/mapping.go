@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -24,7 +25,7 @@ const (
 	maxMappingAge = time.Minute
 
 	mappingParameters = "expand_wildcards=all&filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid," +
-		"*.settings.index.mapping.ignore_above,*.settings.index.mode"
+		"*.settings.index.mapping.ignore_above,*.settings.index.mode,*.settings.index.max_result_window"
 
 	// logsIgnoreAbove is the default of index.mapping.ignore_above in Elasticsearch's index mode logsdb.
 	logsIgnoreAbove = 8191
@@ -61,7 +62,8 @@ type indexDescription struct {
 				// IgnoreAbove is a number in quotes.
 				IgnoreAbove json.Number `json:"ignore_above"`
 			} `json:"mapping"`
-			Mode string `json:"mode"`
+			Mode            string `json:"mode"`
+			MaxResultWindow int    `json:"max_result_window,string"`
 		} `json:"index"`
 	} `json:"settings"`
 }
@@ -91,6 +93,8 @@ type mapping struct {
 	constants map[[2]string]json.RawMessage
 	// topLevelNames lists the mapped members of a document.
 	topLevelNames []string
+	// maxResultWindow is the greatest size of a search that every index allows.
+	maxResultWindow int
 	// sortPath is the field whose doc values hold the ids.
 	sortPath string
 	// integerIDBits is the width of the ids, or zero if they are keywords.
@@ -150,7 +154,9 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 		fieldByPath: map[string]indexedField{}, dateByPath: map[string]*dateField{}, computedPaths: map[string]bool{},
 		constants: map[[2]string]json.RawMessage{}, sortPath: c.options.IDField, compareIDs: strings.Compare, loadTime: time.Now(),
 	}
+	m.maxResultWindow = maxResultWindow
 	for _, index := range indexes {
+		m.maxResultWindow = min(m.maxResultWindow, cmp.Or(index.Settings.Index.MaxResultWindow, maxResultWindow))
 		m.topLevelNames = slices.AppendSeq(m.topLevelNames, maps.Keys(index.Mappings.Properties))
 	}
 	slices.Sort(m.topLevelNames)

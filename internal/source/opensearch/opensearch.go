@@ -156,6 +156,7 @@ func (c *connector) searchRows(ctx context.Context, m *mapping, request source.P
 	if err != nil {
 		return source.Cursor{}, err
 	}
+	request.Limit = min(request.Limit, max(m.maxResultWindow-1, 1))
 	body, err := c.buildSearch(m, request, clause, after)
 	if err != nil {
 		return source.Cursor{}, err

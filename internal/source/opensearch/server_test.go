@@ -33,6 +33,7 @@ func TestServer(t *testing.T) {
 	t.Run("Values", f.testValues)
 	t.Run("TermLists", f.testTermLists)
 	t.Run("ExtremeIDs", f.testExtremeIDs)
+	t.Run("ResultWindow", f.testResultWindow)
 	t.Run("Failures", f.testFailures)
 }
 
@@ -142,4 +143,10 @@ func (f fixture) testExtremeIDs(t *testing.T) {
 			assert.Error(t, err, "a document without an id of type %s", typeName)
 		}
 	}
+}
+
+func (f fixture) testResultWindow(t *testing.T) {
+	entry := f.LoadDocuments(t, "capped", `"amount": {"type": "double"}`)
+	f.Send(t, http.MethodPut, "/capped/_settings", `{"index.max_result_window": 20}`)
+	assert.Len(t, conformance.SearchIDs(t, conformance.NewSubject(t, Open, entry).OpenConnector(t), "*"), len(conformance.ListDocuments()))
 }

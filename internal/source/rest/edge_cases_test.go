@@ -99,6 +99,12 @@ func formatUniversalEntry(paging, responseKeys string, maxPageSize int) string {
 		paging, responseKeys, maxPageSize)
 }
 
+// formatSeekableEntry returns an entry that pages by cursor, and pushes ranges of time.
+func formatSeekableEntry(maxPageSize int) string {
+	paging := strings.NewReplacer("offset", "cursor", "type: time", "type: cursor, next: next").Replace(entryByPagingType["time"])
+	return strings.Replace(formatUniversalEntry(paging, "total: total", maxPageSize), "{type: time}", "{type: time, pushdown: inexact}", 1)
+}
+
 // walkEveryPagingType walks the rows of handle through an engine, with and without a declared total.
 func walkEveryPagingType(t *testing.T, handle func(http.ResponseWriter, *http.Request) any, responseKeys string, check func(pagingType string, result walk)) {
 	address := startAPI(t, handle).url

@@ -251,3 +251,23 @@ func TestBookmarksOfFormat1KeepTheirRows(t *testing.T) {
 		assert.Equal(t, bookmark.IDs, strings.Join(result.ids, " "), "bookmark %d of %s", index, bookmark.Source)
 	}
 }
+
+// Both releases read this source without ranges, in its order source. A new walk reads it in the order oldest.
+func TestStoredTokensOfASourceThatIsNowSeekableKeepTheirOrder(t *testing.T) {
+	content, err := os.ReadFile("testdata/unordered_tokens.json")
+	require.NoError(t, err)
+	var stored struct {
+		Key    string
+		Tokens map[string]string
+	}
+	require.NoError(t, json.Unmarshal(content, &stored))
+	require.Len(t, stored.Tokens, 2)
+	mock := newUniversalAPI("1", 45)
+	node := newEngine(t, stored.Key, sourceEntry{startAPI(t, mock.serve).url, strings.Replace(formatSeekableEntry(10), "source: asc", "source: desc", 1)})
+	assert.Equal(t, walk{ids: mock.formatIDs()}, walkEngine(t, node, api.SearchRequest{Query: "*"}, nil))
+	expected := mock.formatIDs()[:45-17]
+	slices.Reverse(expected)
+	for format, pageToken := range stored.Tokens {
+		assert.Equal(t, walk{ids: expected}, walkEngine(t, node, api.SearchRequest{PageToken: pageToken}, nil), format)
+	}
+}

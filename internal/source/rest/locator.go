@@ -104,8 +104,7 @@ func (d *rowDraft) formatOrigin(request *source.PageRequest, preceding []entry) 
 	}
 }
 
-// isRangeBound is true of the predicates that the engine adds to the filter of a walk in order to seek.
-func isRangeBound(predicate *query.Predicate) bool { return predicate.IsLenient }
+func isRangeBound(predicate *query.Predicate) bool { return predicate.IsRangeBound }
 
 func (c *connector) getOffsetBlockSize() int {
 	if c.capabilities.FixedPageSize {

@@ -17,8 +17,6 @@ import (
 
 func TestRequestsForLocatedRows(t *testing.T) {
 	t.Parallel()
-	seekableCursor := strings.NewReplacer(`offset: "{offset}"`, `cursor: "{cursor}"`, "type: time}\no", "type: cursor, next: next}\no",
-		"time: {type: time}", "time: {type: time, pushdown: inexact}")
 	formatEntry := func(paging string) string { return formatUniversalEntry(paging, "total: total", 100) }
 	for _, test := range []struct {
 		entry                   string
@@ -27,7 +25,7 @@ func TestRequestsForLocatedRows(t *testing.T) {
 		{formatEntry(strings.Replace(keysetPaging, "after_id", `ids: "{id.in}", after_id`, 1)), 1, 1},
 		{formatEntry(keysetPaging), 1, 20},
 		{formatEntry(entryByPagingType["time"]), 1, 20},
-		{seekableCursor.Replace(formatEntry(entryByPagingType["time"])), 1, 20},
+		{formatSeekableEntry(100), 1, 20},
 		{formatEntry(cursorPaging), 2, 20},
 		{formatEntry(offsetPaging), 3, 20},
 		{formatEntry(pagePaging), 2, 20},

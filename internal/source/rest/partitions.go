@@ -157,10 +157,14 @@ func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error
 			return nil, err
 		}
 		rows := received.body.Get(cmp.Or(list.Rows, "@this"))
-		if !rows.IsArray() {
+		next, err := received.readNext(list.Next, list.LinkParameter)
+		if err != nil {
+			return nil, err
+		}
+		if !rows.IsArray() && !c.isEmptyList(received, rows, next != "") {
 			return nil, newInvalidReplyError("the reply has no array at partitions.list.rows")
 		}
-		for _, item := range rows.ForEach {
+		for _, item := range rows.Array() {
 			var names []string
 			for _, path := range list.Names {
 				names = append(names, item.Get(path).String())
@@ -171,9 +175,8 @@ func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error
 			}
 			partitions = append(partitions, c.newPartition(strings.Clone(id), names))
 		}
-		next, err := received.readNext(list.Next, list.LinkParameter)
-		if err != nil || next == "" {
-			return sortPartitions(partitions), err
+		if next == "" {
+			return sortPartitions(partitions), nil
 		}
 		values[placeholderCursor] = c.newUntrustedValue(next)
 	}

@@ -41,6 +41,13 @@ var sampledQueries = []string{"custodian:carol", "otter", "zebra"}
 var searchesByFederation = map[string]func([]federation.Source) []api.SearchRequest{
 	"kinds": listSmallSearches,
 	"sixty": listLargeSearches,
+	"sparse": func(sources []federation.Source) []api.SearchRequest {
+		searches := []api.SearchRequest{{Query: "zebra", Order: api.OrderInterleave}, {Query: "otter heron custodian:bob", Order: api.OrderInterleave}}
+		for _, current := range sources {
+			searches = append(searches, api.SearchRequest{Query: "otter heron custodian:bob", Sources: []string{current.Name}, Order: api.OrderInterleave})
+		}
+		return searches
+	},
 	"deferred": func([]federation.Source) []api.SearchRequest {
 		return []api.SearchRequest{{Query: "custodian:carol", Order: api.OrderInterleave}, {Query: "otter", Order: api.OrderInterleave}}
 	},

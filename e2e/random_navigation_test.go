@@ -16,8 +16,14 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
-func TestRandomSourcesAreCountedAndPagedBackwards(t *testing.T) {
-	walkRandomSeeds(t, 40, false, func(t *testing.T, c *testCluster, sources []*changingSource, random *rand.Rand) {
+func TestRandomSourcesAreCountedAndPagedBackwards(t *testing.T) { navigateRandomSeeds(t, 40, false) }
+
+func TestRandomSourcesBehindAGatewayAreCountedAndPagedBackwards(t *testing.T) {
+	navigateRandomSeeds(t, 20, true)
+}
+
+func navigateRandomSeeds(t *testing.T, seedCount uint64, hasGateway bool) {
+	walkRandomSeeds(t, seedCount, hasGateway, func(t *testing.T, c *testCluster, sources []*changingSource, random *rand.Rand) {
 		t.Helper()
 		walk := startChangingWalk(t, c, sources, random)
 		if !slices.ContainsFunc(sources, func(source *changingSource) bool { return !source.settings.Sortable }) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"flag"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -100,11 +101,11 @@ func (s sampler) addToken(walk *sampledWalk, kind, token string) {
 		return
 	}
 	sample := tokenSample{Kind: kind, Token: token}
-	first, following, err := readToEnd(s.t, s.url, api.SearchRequest{PageToken: token})
+	first, following, err := readRows(s.t, s.url, api.SearchRequest{PageToken: token}, math.MaxInt)
 	if err == nil {
 		sample.RowIndex = max(len(walk.Rows)-len(following), 0) / fingerprintLength
 		sample.HasPrevious = first.PreviousPageToken != ""
-		err = walk.checkToken(s.t, s.url, sample)
+		err = walk.checkToken(s.t, s.url, sample, math.MaxInt)
 	}
 	if err != nil {
 		s.t.Logf("%s: the release fails its own %s token: %v", walk.formatName(), kind, err)
@@ -132,7 +133,7 @@ func (s sampler) fetchPageAt(search api.SearchRequest, rowIndex int) *api.Page {
 
 // sampleWalk returns tokens from the start, the middle and the end of search, unless the release refuses it.
 func (s sampler) sampleWalk(search api.SearchRequest) (*sampledWalk, error) {
-	_, rows, err := readToEnd(s.t, s.url, search)
+	_, rows, err := readRows(s.t, s.url, search, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}

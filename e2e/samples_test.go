@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -29,7 +31,8 @@ const (
 	// gatewayPlaceholder stands for the gateway's URL in a stored configuration.
 	gatewayPlaceholder = "http://gateway.invalid"
 	// fingerprintLength is the number of characters, of 6 bits each, that stand for one row.
-	fingerprintLength = 2
+	fingerprintLength     = 2
+	maxSampledSourceCount = 60
 )
 
 // sampleFile holds what one release issued for one federation.
@@ -135,10 +138,11 @@ func formatFingerprints(rows []api.Row) string {
 	return fingerprints.String()
 }
 
-// readToEnd returns the page of request, and the fingerprints of all rows from there on. It varies the size of later pages.
-func readToEnd(t *testing.T, url string, request api.SearchRequest) (first *api.Page, fingerprints string, err error) {
+// readRows returns the page of request, and the fingerprints of the rows from there on: all of them, or at least minRowCount from
+// two pages or more. It varies the size of the later pages.
+func readRows(t *testing.T, url string, request api.SearchRequest, minRowCount int) (first *api.Page, fingerprints string, err error) {
 	t.Helper()
-	for pageSize, pageCount := 33, 0; pageCount < maxEmptyPageCount; pageCount++ {
+	for pageSize, pageCount := 5, 0; pageCount < maxEmptyPageCount; pageCount++ {
 		page, err := fetchSampledPage(t, url, request)
 		if err != nil {
 			return nil, "", fmt.Errorf("page %d, after %d rows: %w", pageCount, len(fingerprints)/fingerprintLength, err)
@@ -147,7 +151,7 @@ func readToEnd(t *testing.T, url string, request api.SearchRequest) (first *api.
 			first = page
 		}
 		fingerprints += formatFingerprints(page.Rows)
-		if page.NextPageToken == "" {
+		if page.NextPageToken == "" || pageCount > 0 && len(fingerprints)/fingerprintLength >= minRowCount {
 			return first, fingerprints, nil
 		}
 		request = api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(pageSize)}
@@ -157,13 +161,16 @@ func readToEnd(t *testing.T, url string, request api.SearchRequest) (first *api.
 }
 
 // checkToken returns an error unless the rows after sample, and the page before it, are those of the walk.
-func (w *sampledWalk) checkToken(t *testing.T, url string, sample tokenSample) error {
+func (w *sampledWalk) checkToken(t *testing.T, url string, sample tokenSample, minRowCount int) error {
 	t.Helper()
-	first, actual, err := readToEnd(t, url, api.SearchRequest{PageToken: sample.Token})
+	first, actual, err := readRows(t, url, api.SearchRequest{PageToken: sample.Token}, minRowCount)
 	if err != nil {
 		return err
 	}
 	preceding, expected := w.Rows[:sample.RowIndex*fingerprintLength], w.Rows[sample.RowIndex*fingerprintLength:]
+	if len(actual)/fingerprintLength >= minRowCount {
+		expected = expected[:min(len(actual), len(expected))]
+	}
 	if actual != expected {
 		equalLength := 0
 		for equalLength < min(len(actual), len(expected)) && actual[equalLength] == expected[equalLength] {
@@ -209,15 +216,20 @@ func (s *exportSample) checkResume(t *testing.T, url string) {
 	assert.True(t, manifest.Complete)
 }
 
-// checkSamples checks every sample on a node of this build with config.
-func (f *sampleFile) checkSamples(t *testing.T, config string) {
+// checkSamples checks every sample on a node of executable with config. With -short, one token of each walk is followed to the
+// end, and the others until every source has had two turns.
+func (f *sampleFile) checkSamples(t *testing.T, executable, config string) {
 	t.Parallel()
-	url := f.startEngine(t, binaryPath, config)
-	for _, walk := range f.Walks {
+	url := f.startEngine(t, executable, config)
+	for walkIndex, walk := range f.Walks {
 		t.Run(walk.formatName(), func(t *testing.T) {
 			t.Parallel()
-			for _, sample := range walk.Tokens {
-				if err := walk.checkToken(t, url, sample); err != nil {
+			for index, sample := range walk.Tokens {
+				minRowCount := math.MaxInt
+				if testing.Short() && index != walkIndex%len(walk.Tokens) {
+					minRowCount = 2 * cmp.Or(len(walk.Sources), maxSampledSourceCount)
+				}
+				if err := walk.checkToken(t, url, sample, minRowCount); err != nil {
 					t.Errorf("%s token at row %d: %v", sample.Kind, sample.RowIndex, err)
 				}
 			}
@@ -226,6 +238,18 @@ func (f *sampleFile) checkSamples(t *testing.T, config string) {
 	for _, export := range f.Exports {
 		t.Run(export.FileName, func(t *testing.T) { export.checkResume(t, url) })
 	}
+}
+
+// selectHalfIfShort returns f, or with -short only its walks whose index has this parity.
+func (f *sampleFile) selectHalfIfShort(parity int) *sampleFile {
+	selected := *f
+	selected.Walks = nil
+	for index, walk := range f.Walks {
+		if !testing.Short() || index%2 == parity {
+			selected.Walks = append(selected.Walks, walk)
+		}
+	}
+	return &selected
 }
 
 func TestSamplesOfEveryReleaseKeepTheirRowsAndOrder(t *testing.T) {
@@ -240,14 +264,14 @@ func TestSamplesOfEveryReleaseKeepTheirRowsAndOrder(t *testing.T) {
 				samples, release := loadSampleFile(t, path), filepath.Base(filepath.Dir(path))
 				config := addresses.Replace(samples.Config)
 				if samples.GatewayConfig == "" {
-					t.Run(release+",direct", func(t *testing.T) { samples.checkSamples(t, config) })
+					t.Run(release+",direct", func(t *testing.T) { samples.checkSamples(t, binaryPath, config) })
 					continue
 				}
 				// An operator may keep the entries that the release printed, or print them again.
 				reprinted, gatewayURL := startGatewayOf(t, binaryPath, []byte(config))
 				kept := strings.ReplaceAll(samples.GatewayConfig, gatewayPlaceholder, gatewayURL)
-				t.Run(release+",gateway", func(t *testing.T) { samples.checkSamples(t, kept) })
-				t.Run(release+",gateway,reprinted", func(t *testing.T) { samples.checkSamples(t, string(reprinted)) })
+				t.Run(release+",gateway", func(t *testing.T) { samples.selectHalfIfShort(0).checkSamples(t, binaryPath, kept) })
+				t.Run(release+",gateway,reprinted", func(t *testing.T) { samples.selectHalfIfShort(1).checkSamples(t, binaryPath, string(reprinted)) })
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,12 +26,18 @@ type releasedCluster struct {
 	releasedPath, enginePath string
 }
 
-func startReleasedCluster(t *testing.T, specText string) *releasedCluster {
+func getReleasedBinary(t *testing.T) (path string) {
 	t.Helper()
-	c := &releasedCluster{releasedPath: os.Getenv(releasedBinaryVariable), enginePath: filepath.Join(t.TempDir(), "fedsearch")}
-	if c.releasedPath == "" {
+	path = os.Getenv(releasedBinaryVariable)
+	if path == "" {
 		t.Skip(releasedBinaryVariable + " is not set")
 	}
+	return path
+}
+
+func startReleasedCluster(t *testing.T, specText string) *releasedCluster {
+	t.Helper()
+	c := &releasedCluster{releasedPath: getReleasedBinary(t), enginePath: filepath.Join(t.TempDir(), "fedsearch")}
 	require.NoError(t, os.Symlink(c.releasedPath, c.enginePath))
 	c.testCluster = startClusterWithEngine(t, specText, c.enginePath)
 	return c
@@ -111,6 +118,21 @@ func TestExportOfAnEarlierReleaseResumesToTheSameFile(t *testing.T) {
 			require.NoError(t, err)
 		}
 		assert.True(t, bytes.Equal(contents[0], contents[1]), "%s has %d bytes, expected %d", name, len(contents[0]), len(contents[1]))
+	}
+}
+
+// The owners of a gateway and of the engine upgrade at different times.
+func TestEngineAndGatewayWorkWithThoseOfAnEarlierRelease(t *testing.T) {
+	releasedPath := getReleasedBinary(t)
+	samples := loadSampleFile(t, filepath.Join(releasesDirectory, "4153d1c", "kinds-gateway.yaml"))
+	config := startSampledSources(t, "kinds").Replace(samples.Config)
+	for name, executables := range map[string]struct{ engine, gateway string }{
+		"earlier engine": {releasedPath, binaryPath}, "earlier gateway": {binaryPath, releasedPath},
+	} {
+		_, gatewayURL := startGatewayOf(t, executables.gateway, []byte(config))
+		t.Run(name, func(t *testing.T) {
+			samples.checkSamples(t, executables.engine, strings.ReplaceAll(samples.GatewayConfig, gatewayPlaceholder, gatewayURL))
+		})
 	}
 }
 

@@ -66,7 +66,7 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	if !s.HasKey {
 		s.position.Key = earliest
 	}
-	if s.Capabilities.ProgressMarkers { // A marker's id is a hash, and the gateway follows the trends itself.
+	if s.Capabilities.ProgressMarkers && (s.Class != position.Seekable || !s.Capabilities.OrdersTiesByID) { // A marker's id may be a hash, and the gateway follows the trends itself.
 		s.position.Guard.BrokenTrends |= position.IDTrends
 	}
 	if s.position.Range.Tail == position.TailUnknown && requiresField(s.Pushed, s.Ordering.Field) {

@@ -107,6 +107,21 @@ func TestSeekableSourceGivesTheSameRowsInBothDirections(t *testing.T) {
 	}
 }
 
+func TestPreviousPagesInsideALongRunOfTies(t *testing.T) {
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 78, "tie_rows": 40})
+	node := newEngine(t, startGateway(t, "", entry).entry)
+	page := fetchPage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(75)})
+	expected := listIDs(page)[:2]
+	for _, step := range []int{2, -74, -2, 1, 3, -3} {
+		request := api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(step)}
+		if step < 0 {
+			request = api.SearchRequest{PageToken: page.PreviousPageToken, PageSize: new(-step)}
+		}
+		page = fetchPage(t, node, request)
+	}
+	assert.Equal(t, expected, listIDs(page))
+}
+
 // Short replies of the gateway make the engine split its reads into ranges, whose ends the source may apply coarsely or not at all.
 func TestRangesLoseNoMatchBeyondTheirEnd(t *testing.T) {
 	for name, settings := range seekableKinds {

@@ -140,11 +140,22 @@ func TestOneQueryFindsEveryFormatOnEveryServer(t *testing.T) {
 		assert.EqualValues(t, len(expected), countRows(t, node, request).Count)
 		assert.ElementsMatch(t, expectedUnsearchable, listReferences(readPages(t, api.SearchRequest{Query: "unsearchable:true"}, node)))
 	})
-	t.Run("export the originals", func(t *testing.T) {
+	exportOriginals := func(t *testing.T, node *client.Client) {
 		path := filepath.Join(t.TempDir(), "rows.jsonl")
 		output, err := exec.CommandContext(t.Context(), f.binaryPath, "export", "--server", node.GetServerURL(), "--output", path, "--originals", request.Query).CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		checkExport(t, path, listReferences(pages), originalByReference)
+		checkExport(t, path, listReferences(readPages(t, request, node)), originalByReference)
+	}
+	t.Run("export the originals", func(t *testing.T) { exportOriginals(t, node) })
+	t.Run("through a gateway", func(t *testing.T) {
+		remote := f.startGateway(t).startNode(t)
+		exportOriginals(t, remote)
+		for _, text := range []string{"~zurich NOT *ever", "(*ansfer NEAR/1 Zürich) OR unsearchable:true"} {
+			compared := api.SearchRequest{Query: text, PageSize: new(api.MaxPageSize)}
+			directRows := listRows(readPages(t, compared, node))
+			require.NotEmpty(t, directRows, text)
+			assert.ElementsMatch(t, directRows, listRows(readPages(t, compared, remote)), text)
+		}
 	})
 }
 

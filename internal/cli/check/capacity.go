@@ -13,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/service/gateway"
 )
 
 const peersChange = "peers: the addresses of all nodes, so that a few of them hold each source's connections and quota"
@@ -61,10 +62,10 @@ func (p *prober) checkScanDuration(settings *config.Gateway) {
 		change = fmt.Sprintf("max_scan_requests: %d", requestCount)
 	}
 	addFinding := p.addAdvice
-	if scanDuration > settings.SourceTimeout {
+	if scanDuration > max(settings.SourceTimeout, gateway.MaxReplyDuration) {
 		addFinding = p.addFault
 	}
-	addFinding(change, "a scan of max_scan_requests %d pages takes about %v, and source_timeout is %v",
+	addFinding(change, "a scan of max_scan_requests %d pages takes about %v, and an engine's entry without `upstream` allows it source_timeout %v",
 		settings.MaxScanRequests, scanDuration.Round(time.Millisecond), settings.SourceTimeout)
 }
 

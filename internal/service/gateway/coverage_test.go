@@ -29,8 +29,8 @@ func (c coverage) check(t *testing.T, description string, names []string) {
 func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
-			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies HasLocators Notices",
-			local: "MaxPageSize MaxLimit FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
+			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies HasLocators Notices MaxLimit",
+			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors",
 		},
 		reflect.TypeFor[source.PageRequest](): {

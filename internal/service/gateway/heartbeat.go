@@ -17,8 +17,8 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// heartbeatBytes for each interval is twice the rate below which an engine takes a reply for silence.
 	heartbeatBytes = 1 << 10
-	// maxReplyDuration bounds a reply that has a heartbeat, unless source_timeout is longer.
-	maxReplyDuration = time.Minute
+	// MaxReplyDuration bounds a reply that has a heartbeat, unless source_timeout is longer.
+	MaxReplyDuration = time.Minute
 )
 
 // heartbeat sends whitespace ahead of a slow reply for as long as the source keeps delivering. The client's timeout then

@@ -132,14 +132,16 @@ func TestRangesLoseNoMatchBeyondTheirEnd(t *testing.T) {
 	}
 }
 
-func TestDeletionAmongTiesHasTheSameOutcome(t *testing.T) {
+func TestDeletedTiesCauseNoRepeat(t *testing.T) {
 	for _, order := range allOrders {
 		simulator, entry := serveSimulator(t, federation.Settings{"tie_rows": 2000})
-		direct := newWalk(newEngine(t, entry), "otter", order, 10)
-		remote := newWalk(newEngine(t, startGateway(t, "", entry).entry), "otter", order, 10)
-		require.Equal(t, direct.readRows(t, 50), remote.readRows(t, 50))
+		current := newWalk(newEngine(t, startGateway(t, "", entry).entry), "otter", order, 10)
+		before := slices.Clone(current.readRows(t, 50))
 		require.NoError(t, simulator.ApplyChanges(live.Change{Kind: live.Deletion, Offset: 600, Count: 800}, live.Change{Kind: live.Expiry}))
-		assert.Equal(t, direct.readRows(t, math.MaxInt), remote.readRows(t, math.MaxInt), order)
+		remaining := slices.DeleteFunc(newWalk(newEngine(t, entry), "otter", order, 1000).readRows(t, math.MaxInt), func(row string) bool {
+			return slices.Contains(before, row)
+		})
+		assert.Equal(t, slices.Concat(before, remaining), current.readRows(t, math.MaxInt), order)
 	}
 }
 

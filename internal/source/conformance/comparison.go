@@ -89,7 +89,7 @@ func (c comparison) compareSearches(t *testing.T) {
 		}
 		c.compare(t, fmt.Sprintf("count of %+q", text), func(node *engine.Engine) (lines []string, err error) {
 			err = node.Count(t.Context(), engine.Caller{}, &request, func(report *engine.CountReport) error {
-				lines = []string{fmt.Sprint(report.Counts.Count, report.Counts.CountsByMonth)}
+				lines = []string{fmt.Sprint(report.Count, report.CountsByMonth)}
 				return nil
 			})
 			return lines, err

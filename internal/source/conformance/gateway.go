@@ -40,7 +40,7 @@ func StartGateway(t testing.TB, connector source.Connector) Subject {
 // testGateway runs the suite again through a gateway, and compares what a client gets each way.
 func (s *suite) testGateway(t *testing.T) {
 	subject := StartGateway(t, s.OpenConnector(t))
-	subject.IsSlow = s.IsSlow
+	subject.IsSlow = true // A gateway scans the whole source for each query that it cannot push.
 	subject.Settings.Name = s.Settings.Name
 	remote := newSuite(t, subject)
 	require.ElementsMatch(t, listJSON(s.rows), listJSON(remote.rows))

@@ -31,6 +31,8 @@ type GatewayDescription struct {
 	TraitsByField map[string]query.Traits `json:"traits,omitempty" yaml:"traits,omitempty,flow"`
 	// RangeByOrdering has an element for each ordering in which the source can seek.
 	RangeByOrdering map[string]GatewayRange `json:"ranges,omitempty" yaml:"ranges,omitempty,flow"`
+	// StreamsPages is true if the source has a source.Capabilities.MaxLimit, so that one long read is cheaper than parallel ones.
+	StreamsPages bool `json:"streams_pages,omitempty" yaml:"streams_pages,omitempty"`
 
 	// The other fields are those of source.Capabilities.
 	OrderedBy        string `json:"ordered_by,omitempty" yaml:"ordered_by,omitempty"`
@@ -94,6 +96,9 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.ReversesTies = d.ReversesTies
 	capabilities.HasLocators = d.HasLocators
 	capabilities.Notices = d.Notices
+	if d.StreamsPages {
+		capabilities.MaxLimit = capabilities.MaxPageSize
+	}
 	return nil
 }
 

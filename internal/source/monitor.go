@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"io"
+	"time"
 )
 
 // Monitor is the scheduler's view of one call of a connector. The context of such a call has no deadline: the scheduler
@@ -18,6 +19,9 @@ type Monitor interface {
 	// that can send several requests in one call calls it before each of them. The first returns at once. The only
 	// error is that of ctx.
 	AdmitRequest(ctx context.Context) error
+	// RecordOutcome reports how the source answered a request that AdmitRequest admitted at sendTime. failure is nil if the source
+	// served it. A rate limit then slows the remaining requests of the call.
+	RecordOutcome(sendTime time.Time, failure *Error)
 	// SuspendTimeout stops the timeout until resume is called. A connector calls it while it waits in a queue of this
 	// process, such as for a pooled connection that another call holds, but not while it dials.
 	SuspendTimeout() (resume func())
@@ -45,6 +49,8 @@ func (nopMonitor) RecordBytes(int) {}
 func (nopMonitor) RecordProgress() {}
 
 func (nopMonitor) AdmitRequest(ctx context.Context) error { return ctx.Err() }
+
+func (nopMonitor) RecordOutcome(time.Time, *Error) {}
 
 func (nopMonitor) SuspendTimeout() func() { return func() {} }
 

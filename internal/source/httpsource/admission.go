@@ -2,10 +2,12 @@ package httpsource
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -70,6 +72,8 @@ func NewTimeoutError() *source.Error { return source.Errorf(api.SourceTimeout, "
 type admittedBody struct {
 	io.ReadCloser
 	release func()
+	// recordOutcome reports the answer to the request to its source.Monitor.
+	recordOutcome func(*source.Error)
 }
 
 func (b admittedBody) Close() error {
@@ -82,11 +86,23 @@ func (a *Admission) Send(client *http.Client, request *http.Request) (*http.Resp
 	if err := a.acquire(request.Context()); err != nil {
 		return nil, err
 	}
+	sendTime := time.Now()
 	response, err := client.Do(request)
 	if err != nil {
 		a.release()
 		return nil, ClassifyTransportError(err)
 	}
-	response.Body = admittedBody{ReadCloser: response.Body, release: sync.OnceFunc(a.release)}
+	recordOutcome := func(failure *source.Error) { source.GetMonitor(request.Context()).RecordOutcome(sendTime, failure) }
+	if response.StatusCode == http.StatusOK {
+		recordOutcome(nil)
+	}
+	response.Body = admittedBody{ReadCloser: response.Body, release: sync.OnceFunc(a.release), recordOutcome: recordOutcome}
 	return response, nil
+}
+
+// RecordFailure tells the scheduler what a response of Send stands for, so that a rate limit slows the other requests of the reply.
+func RecordFailure(response *http.Response, err error) {
+	if failure, isFailure := errors.AsType[*source.Error](err); isFailure {
+		response.Body.(admittedBody).recordOutcome(failure)
+	}
 }

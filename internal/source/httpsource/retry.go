@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	maxRetryCount   = 3
-	firstRetryDelay = 25 * time.Millisecond
-	retryGrowth     = 3
+	maxRetryCount = 3
+	// maxRateLimitedRetryCount allows for the time that the scheduler takes to learn an undeclared quota.
+	maxRateLimitedRetryCount = 6
+	// The delay before a retry is retryDelayStep times its number.
+	retryDelayStep = 50 * time.Millisecond
 	// maxRetryDelay is the longest Retry-After that is waited for inside a reply. The scheduler handles a longer one.
 	maxRetryDelay = 2 * time.Second
 )
@@ -21,17 +23,26 @@ const (
 // RetryRowRequest calls send, the request for one row's content, until it succeeds or fails for good. The scheduler can only
 // repeat a whole reply, and a reply of 1,000 requests would rarely pass a store that fails 1 request in 500.
 func RetryRowRequest(ctx context.Context, send func() error) error {
-	delay := firstRetryDelay
-	for retryCount := 0; ; retryCount++ {
+	for attemptCount := 1; ; attemptCount++ {
 		err := send()
 		failure, isFailure := errors.AsType[*source.Error](err)
-		if !isFailure || !failure.IsRetryable() || retryCount == maxRetryCount || failure.RetryAfter > maxRetryDelay {
+		if !isFailure || attemptCount > getRetryLimit(failure) {
 			return err
 		}
-		if sleep.For(ctx, max(delay, failure.RetryAfter)) != nil {
+		if sleep.For(ctx, max(time.Duration(attemptCount)*retryDelayStep, failure.RetryAfter)) != nil {
 			return err
 		}
-		delay *= retryGrowth
+	}
+}
+
+func getRetryLimit(failure *source.Error) int {
+	switch {
+	case !failure.IsRetryable() || failure.RetryAfter > maxRetryDelay:
+		return 0
+	case failure.Code == api.SourceRateLimited:
+		return maxRateLimitedRetryCount
+	default:
+		return maxRetryCount
 	}
 }
 

@@ -105,5 +105,7 @@ func (c *connector) exchangeJSON(request *http.Request, hasCursor bool, memory s
 		return nil, err
 	}
 	defer response.Body.Close()
-	return c.readReply(response, hasCursor, memory)
+	received, err := c.readReply(response, hasCursor, memory)
+	httpsource.RecordFailure(response, err)
+	return received, err
 }

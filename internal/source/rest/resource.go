@@ -132,5 +132,6 @@ func (c *connector) openResource(ctx context.Context, target resource, values bi
 	defer response.Body.Close()
 	received, _ := c.readReply(response, false, nil)
 	failure := httpsource.ClassifyStatus(response.StatusCode, response.Header)
+	httpsource.RecordFailure(response, failure)
 	return nil, received, withoutExpiry(failure)
 }

@@ -103,7 +103,9 @@ func (c *connector) sendGet(ctx context.Context, key string, parameters url.Valu
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		return nil, readRefusal(response), nil
+		refused := readRefusal(response)
+		httpsource.RecordFailure(response, refused.failure)
+		return nil, refused, nil
 	}
 	return response, nil, nil
 }

@@ -52,7 +52,7 @@ func (q *queue) canAdmitAtOnce(class Class, level urgency, now time.Time) bool {
 
 // admit accounts for a request that is sent now.
 func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
-	q.quota.charge(q.getEffectiveClass(call.Class), now)
+	q.quota.charge(q.getEffectiveClass(call.Class), q.window.hasReaders(now), now)
 	q.skipCounts[call.Class] = 0
 	for lower := call.Class + 1; lower < classCount && q.waiterCount > 0; lower++ {
 		if q.hasWaiters(lower) {

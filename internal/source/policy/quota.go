@@ -20,6 +20,8 @@ const (
 	learnedRateFraction = 0.8
 	rateDoublingTime    = 4 * time.Second
 	learnedRateLifetime = time.Minute
+	// Each 429 pauses the pages too, so beside readers the rate grows this much more slowly for the sake of bulk work.
+	readerGrowthDivisor = 8
 
 	// firstPause follows a 429 without Retry-After. It doubles until a request succeeds.
 	firstPause = 200 * time.Millisecond
@@ -90,9 +92,14 @@ func (q *quota) getDelay(class Class, now time.Time) time.Duration {
 }
 
 // charge accounts for a request that is sent now.
-func (q *quota) charge(class Class, now time.Time) {
+func (q *quota) charge(class Class, hasReaders bool, now time.Time) {
 	interval := scale(time.Second, 1/q.getRate(now))
-	q.pacedDuration += interval
+	growth := interval
+	isPageHeldBack := class == ClassPage && now.Sub(q.pageSpentTime) < maxTimerLag
+	if hasReaders && !isPageHeldBack {
+		growth /= readerGrowthDivisor
+	}
+	q.pacedDuration += growth
 	q.spentTime = now.Add(max(q.spentTime.Sub(now), 0) + interval)
 	if class == ClassPage {
 		q.pageSpentTime = now.Add(max(q.pageSpentTime.Sub(now), 0) + interval)

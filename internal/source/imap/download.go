@@ -2,7 +2,6 @@ package imap
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -31,43 +30,6 @@ type download struct {
 }
 
 func (o *operation) newDownload(b *batch) *download { return &download{operation: o, batch: b} }
-
-// fetchMessages finishes those of messages that stay in the batch.
-//
-// A message that FETCH leaves out is gone only if SEARCH does too: Exchange leaves out or refuses messages that exist,
-// and Dovecot closes the connection at one. Such a message gets a row that says so.
-func (d *download) fetchMessages(messages []*message) error {
-	d.ignoresExpunges = true
-	if err := d.assignFolders(messages); err != nil {
-		return err
-	}
-	err := d.fetchOnce(messages, false)
-	for len(d.listUnfinished(messages)) > 0 && (err == nil || errors.Is(err, errFetchRefused)) {
-		wasInterrupted := err != nil
-		if err := d.markGoneMessages(messages); err != nil {
-			return err
-		}
-		retried := d.listUnfinished(messages)
-		if wasInterrupted && len(retried) > 0 {
-			// The server sends the messages of a folder in the order of their UIDs, so it stopped at the lowest.
-			retried = []*message{slices.MinFunc(retried, func(a, b *message) int {
-				return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.folderKey, b.folderKey), cmp.Compare(a.uid, b.uid))
-			})}
-		}
-		err = d.fetchOnce(retried, true)
-		if err != nil && (!errors.Is(err, errFetchRefused) || len(retried) > 1) {
-			continue
-		}
-		if err := d.markRefusedMessages(retried); err != nil {
-			return err
-		}
-		err = d.fetchOnce(messages, false)
-	}
-	if errors.Is(err, errFetchRefused) {
-		return nil // The message is beyond the batch.
-	}
-	return err
-}
 
 func (d *download) assignFolders(messages []*message) (err error) {
 	isRequested := map[uint32]bool{}
@@ -145,12 +107,23 @@ func (d *download) waitForParsers(pipelineErr error) error {
 // With SEARCHRES it adds the second part where that is an alternative, which would otherwise cost a round trip. The
 // server could also select by size, but Dovecot then rewrites the file list of a Maildir for every page.
 func (d *download) newStartStep(target *folder, group messageGroup, isIsolated bool) step {
-	bodySection := firstPartSection
+	body := section{name: firstPartSection, maxBytes: smallMessageBytes}
 	if d.readsText {
-		bodySection = textSection
+		body.name = textSection
 	}
-	uids := group.listUIDs()
-	commands := d.listFetchCommands(uids, "BODYSTRUCTURE "+formatHeaderItems(rowFieldNames)+" "+formatSectionItem(bodySection, smallMessageBytes+1), isIsolated)
+	commonItems := "BODYSTRUCTURE " + formatHeaderItems(rowFieldNames) + " "
+	var (
+		uids            []uint32
+		locatedCommands []*wire.Command
+	)
+	for _, uid := range group.listUIDs() {
+		if names := group[uid].sectionNames; len(names) > 0 {
+			locatedCommands = append(locatedCommands, d.listFetchCommands([]uint32{uid}, commonItems+d.formatLocatedItems(body, names), true)...)
+		} else {
+			uids = append(uids, uid)
+		}
+	}
+	commands := d.listFetchCommands(uids, commonItems+formatSectionItems([]section{body}), isIsolated)
 	addsAlternatives := !d.readsText && len(commands) == 1 && d.canSave()
 	if addsAlternatives {
 		commands = append(commands, wire.NewCommand("UID SEARCH RETURN (SAVE) UID "+wire.NewSet(uids).String()+` HEADER Content-Type "alternative"`),
@@ -158,9 +131,22 @@ func (d *download) newStartStep(target *folder, group messageGroup, isIsolated b
 	}
 	isComplete := func(items *fetchedItems) bool {
 		needsAlternative := addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
-		return items.hasHeader() && items.structure.IsList && items.sections[bodySection] != nil && !needsAlternative
+		return items.hasHeader() && items.structure.IsList && items.sections[body.name] != nil && !needsAlternative
 	}
-	return newFetchStep(target, commands, isComplete, func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) })
+	consume := func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) }
+	return newFetchStep(target, append(commands, locatedCommands...), isComplete, consume)
+}
+
+// formatLocatedItems returns the items for body and for all that a row can need of the sections called names.
+func (d *download) formatLocatedItems(body section, names []string) string {
+	var sections []section
+	if !slices.Contains(names, body.name) {
+		sections = append(sections, body)
+	}
+	for _, name := range names {
+		sections = append(sections, section{name: name, maxBytes: max(d.getMaxTextBytes(), int(d.options.MaxAttachmentBytes))})
+	}
+	return formatSectionItems(sections)
 }
 
 func hasAlternatives(structure wire.Value) bool {
@@ -208,7 +194,9 @@ func (d *download) parseStart(fetched *message, items *fetchedItems) error {
 	if parsed == nil {
 		return nil
 	}
-	if len(parsed.missing) == 0 {
+	isUnnamed := func(missing section) bool { return !slices.Contains(fetched.sectionNames, missing.name) }
+	if !slices.ContainsFunc(parsed.missing, isUnnamed) && items.hasSections(parsed.missing) {
+		items.fillParts(parsed.missing)
 		return d.finishMessage(fetched, parsed)
 	}
 	for _, content := range items.sections {
@@ -238,63 +226,4 @@ func (d *download) finishMessage(fetched *message, parsed *draft) error {
 	fetched.draft = nil
 	fetched.state = stateBuilt
 	return d.batch.recordResult(fetched, countBytes(parsed.missing), row)
-}
-
-// markGoneMessages takes one round trip if any of messages is unfinished.
-func (d *download) markGoneMessages(messages []*message) error {
-	groups := d.groupByFolder(messages, statePending, stateNeedsSections)
-	uidsByFolder := map[*folder][]uint32{}
-	for target, group := range groups {
-		uidsByFolder[target] = group.listUIDs()
-	}
-	existing, err := d.findExistingUIDs(uidsByFolder)
-	if err != nil {
-		return err
-	}
-	for target, group := range groups {
-		for _, uid := range existing[target] {
-			delete(group, uid)
-		}
-		for _, current := range group {
-			current.state = stateGone
-		}
-	}
-	return nil
-}
-
-// markRefusedMessages finishes those of messages that the server has twice failed to send.
-func (d *download) markRefusedMessages(messages []*message) error {
-	if err := d.markGoneMessages(messages); err != nil {
-		return err
-	}
-	for target, group := range d.groupByFolder(messages, statePending, stateNeedsSections) {
-		if err := d.checkFolderIsReadable(target); err != nil {
-			return err
-		}
-		for _, refused := range group {
-			if err := d.finishMessage(refused, newRefusedDraft(refused.draft)); err != nil {
-				return err
-			}
-		}
-	}
-	return d.reconnect(d.ctx)
-}
-
-// checkFolderIsReadable fails if the server refuses the first, the middle and the last message of target. The fault is
-// then the server's, and every message would be reported.
-func (d *download) checkFolderIsReadable(target *folder) error {
-	sequenceNumbers := []string{"1", "*", fmt.Sprint(target.messageCount/2 + 1)}
-	if int(target.messageCount) < len(sequenceNumbers) {
-		return nil
-	}
-	for _, sequenceNumber := range sequenceNumbers {
-		if err := d.reconnect(d.ctx); err != nil {
-			return err
-		}
-		probe := wire.NewCommand("FETCH " + sequenceNumber + " " + formatSectionItem("", 1))
-		if err := d.runSteps(step{folder: target, commands: []*wire.Command{probe}}); !errors.Is(err, errFetchRefused) {
-			return err
-		}
-	}
-	return errFetchRefused
 }

@@ -33,6 +33,9 @@ type message struct {
 	// cursor follows the message, and keyTime is the time that ranks it in a time order. A located message has neither.
 	cursor  []byte
 	keyTime time.Time
+	// locator is set for a located message, and sectionNames lists the sections that it names.
+	locator      string
+	sectionNames []string
 
 	state      messageState
 	folderName string
@@ -100,10 +103,13 @@ func (r *request) parseDraft(items *fetchedItems) *draft {
 	planner := sectionPlanner{readsAttachments: r.readsAttachments, fetched: items.sections}
 	parsed.root = planner.buildMessage(items.structure, "", scope{})
 	setHeader(parsed.root, header)
-	// A row may be far shorter than the text that was searched for it.
-	maxTextBytes := min(max(16*r.capabilities.MaxRowBytes, 1<<20), wire.MaxLiteralBytes)
-	parsed.missing = planner.selectSections(maxTextBytes, int(r.options.MaxAttachmentBytes))
+	parsed.missing = planner.selectSections(r.getMaxTextBytes(), int(r.options.MaxAttachmentBytes))
 	return parsed
+}
+
+// getMaxTextBytes bounds the text that is searched of one message, which may be far longer than its row.
+func (c *connector) getMaxTextBytes() int {
+	return min(max(16*c.capabilities.MaxRowBytes, 1<<20), wire.MaxLiteralBytes)
 }
 
 // buildRow returns the row of a message. One that fails the residual filter is reduced to its id and its time, so that a
@@ -136,8 +142,11 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 		err := rowfit.Document{ID: document.ID, Time: document.Time}.Encode(&row.Record)
 		return row, err
 	}
-	if document.Time.Equal(parsed.time) {
-		row.Locator = o.layout.encodeLocator(built.location)
+	switch {
+	case built.locator != "":
+		row.Locator = []byte(built.locator)
+	case document.Time.Equal(parsed.time):
+		row.Locator = o.layout.encodeLocator(built.location, parsed.missing)
 	}
 	return row, nil
 }

@@ -155,17 +155,21 @@ func countBytes(sections []section) (byteCount int) {
 // listSectionCommands returns the commands that fetch sections of the message with uid.
 func listSectionCommands(uid uint32, sections []section) (commands []*wire.Command) {
 	for chunk := range slices.Chunk(sections, sectionsPerCommand) {
-		items := make([]string, len(chunk))
-		for index, current := range chunk {
-			// One more byte shows whether the part goes on.
-			items[index] = formatSectionItem(current.name, min(current.maxBytes+1, wire.MaxLiteralBytes))
-			if current.isHeader() {
-				items[index] = formatHeaderItem(strings.TrimSuffix(current.name, headerSection), rowFieldNames)
-			}
-		}
-		commands = append(commands, newFetchCommand(wire.NewSet([]uint32{uid}).String(), strings.Join(items, " ")))
+		commands = append(commands, newFetchCommand(wire.NewSet([]uint32{uid}).String(), formatSectionItems(chunk)))
 	}
 	return commands
+}
+
+func formatSectionItems(sections []section) string {
+	items := make([]string, len(sections))
+	for index, current := range sections {
+		// One more byte shows whether the part goes on.
+		items[index] = formatSectionItem(current.name, min(current.maxBytes+1, wire.MaxLiteralBytes))
+		if current.isHeader() {
+			items[index] = formatHeaderItem(strings.TrimSuffix(current.name, headerSection), rowFieldNames)
+		}
+	}
+	return strings.Join(items, " ")
 }
 
 // hasSections reports whether the server has answered for each of sections, with NIL for none but an empty one.
@@ -185,7 +189,7 @@ func (f *fetchedItems) fillParts(sections []section) {
 			setHeader(current.part, header)
 			continue
 		}
-		current.part.Body = content
+		current.part.Body = content[:min(len(content), current.maxBytes+1)]
 		current.part.IsCut = len(content) > current.maxBytes || len(content) == wire.MaxLiteralBytes
 	}
 }

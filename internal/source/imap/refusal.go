@@ -1,0 +1,106 @@
+package imap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
+)
+
+// fetchMessages finishes those of messages that stay in the batch.
+//
+// A message that FETCH leaves out is gone only if SEARCH does too: Exchange leaves out or refuses messages that exist,
+// and Dovecot closes the connection at one. Such a message gets a row that says so.
+func (d *download) fetchMessages(messages []*message) error {
+	d.ignoresExpunges = true
+	if err := d.assignFolders(messages); err != nil {
+		return err
+	}
+	err := d.fetchOnce(messages, false)
+	for len(d.listUnfinished(messages)) > 0 && (err == nil || errors.Is(err, errFetchRefused)) {
+		wasInterrupted := err != nil
+		if err := d.markGoneMessages(messages); err != nil {
+			return err
+		}
+		retried := d.listUnfinished(messages)
+		if wasInterrupted && len(retried) > 0 {
+			// The server sends the messages of a folder in the order of their UIDs, so it stopped at the lowest.
+			retried = []*message{slices.MinFunc(retried, func(a, b *message) int {
+				return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.folderKey, b.folderKey), cmp.Compare(a.uid, b.uid))
+			})}
+		}
+		err = d.fetchOnce(retried, true)
+		if err != nil && (!errors.Is(err, errFetchRefused) || len(retried) > 1) {
+			continue
+		}
+		if err := d.markRefusedMessages(retried); err != nil {
+			return err
+		}
+		err = d.fetchOnce(messages, false)
+	}
+	if errors.Is(err, errFetchRefused) {
+		return nil // The message is beyond the batch.
+	}
+	return err
+}
+
+// markGoneMessages takes one round trip if any of messages is unfinished.
+func (d *download) markGoneMessages(messages []*message) error {
+	groups := d.groupByFolder(messages, statePending, stateNeedsSections)
+	uidsByFolder := map[*folder][]uint32{}
+	for target, group := range groups {
+		uidsByFolder[target] = group.listUIDs()
+	}
+	existing, err := d.findExistingUIDs(uidsByFolder)
+	if err != nil {
+		return err
+	}
+	for target, group := range groups {
+		for _, uid := range existing[target] {
+			delete(group, uid)
+		}
+		for _, current := range group {
+			current.state = stateGone
+		}
+	}
+	return nil
+}
+
+// markRefusedMessages finishes those of messages that the server has twice failed to send.
+func (d *download) markRefusedMessages(messages []*message) error {
+	if err := d.markGoneMessages(messages); err != nil {
+		return err
+	}
+	for target, group := range d.groupByFolder(messages, statePending, stateNeedsSections) {
+		if err := d.checkFolderIsReadable(target); err != nil {
+			return err
+		}
+		for _, refused := range group {
+			if err := d.finishMessage(refused, newRefusedDraft(refused.draft)); err != nil {
+				return err
+			}
+		}
+	}
+	return d.reconnect(d.ctx)
+}
+
+// checkFolderIsReadable fails if the server refuses the first, the middle and the last message of target. The fault is
+// then the server's, and every message would be reported.
+func (d *download) checkFolderIsReadable(target *folder) error {
+	sequenceNumbers := []string{"1", "*", fmt.Sprint(target.messageCount/2 + 1)}
+	if int(target.messageCount) < len(sequenceNumbers) {
+		return nil
+	}
+	for _, sequenceNumber := range sequenceNumbers {
+		if err := d.reconnect(d.ctx); err != nil {
+			return err
+		}
+		probe := wire.NewCommand("FETCH " + sequenceNumber + " " + formatSectionItem("", 1))
+		if err := d.runSteps(step{folder: target, commands: []*wire.Command{probe}}); !errors.Is(err, errFetchRefused) {
+			return err
+		}
+	}
+	return errFetchRefused
+}

@@ -18,7 +18,11 @@ func (b *binder) bindTextSpellings(field Field, term *term) Filter {
 	if term.proximity != nil {
 		return term.applyAccents(b.bindTextPattern(field, *term.proximity))
 	}
-	return term.bindSpellings(term.texts, func(text spelling) Filter {
+	texts := term.texts
+	if field.Traits&TraitAnyNameOrder != 0 {
+		texts = addNameOrders(texts)
+	}
+	return term.bindSpellings(texts, func(text spelling) Filter {
 		operator := OpMatch
 		if text.isPrefix {
 			operator = OpMatchPrefix

@@ -96,3 +96,31 @@ func (b *binder) bindName(index int, term *term) Filter {
 	}
 	return combine(KindOr, names, b.bindText(b.schema[index], term))
 }
+
+// AllowAnyNameOrder sets TraitAnyNameOrder on the fields of s that name people. The engine does so in the schema that it
+// stores in the token of a new walk. Older tokens lack the trait, and so keep their rows.
+func (s Schema) AllowAnyNameOrder() {
+	for index := range s {
+		if s[index].isParticipant() {
+			s[index].Traits |= TraitAnyNameOrder
+		}
+	}
+}
+
+// addNameOrders adds the rotations of each phrase that may be a name, so that "Dana Weiss" matches "Weiss, Dana" and
+// "Berg, Jan van" matches "Jan van Berg".
+func addNameOrders(texts []spelling) []spelling {
+	const maxNameWords = 4
+	isNoName := func(character rune) bool { return character == '@' || unicode.IsDigit(character) }
+	all := slices.Clone(texts)
+	for _, text := range texts {
+		words := strings.FieldsFunc(text.text, func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
+		if text.isGlob || text.isPrefix || len(words) > maxNameWords || strings.ContainsFunc(text.text, isNoName) {
+			continue
+		}
+		for index := 1; index < len(words); index++ {
+			all = appendDistinct(all, spelling{text: strings.Join(slices.Concat(words[index:], words[:index]), " ")})
+		}
+	}
+	return all
+}

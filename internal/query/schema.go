@@ -52,6 +52,9 @@ const (
 	TraitWordSearch
 	// TraitRowID marks the inexact keyword field IDField, on which a connector accepts OpEqual and may compare bytewise.
 	TraitRowID
+	// TraitAnyNameOrder marks a field that names people in which a phrase also matches with the surname first. No source
+	// declares it: see AllowAnyNameOrder.
+	TraitAnyNameOrder
 )
 
 // The members of a row that the language refers to.

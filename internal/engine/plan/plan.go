@@ -85,6 +85,7 @@ func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
 func (p *Plan) buildSource(input Input) Source {
 	capabilities := input.Connector.Capabilities()
 	common := Source{Name: input.Name, Schema: p.Query.SelectFields(capabilities.Schema), PushesWholeFilter: capabilities.AppliesWholeFilter}
+	common.Schema.AllowAnyNameOrder()
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
 	common.IsFiltered = filters.residual.Kind != query.KindTrue || capabilities.ProgressMarkers

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -94,6 +95,8 @@ func BindQuery(t testing.TB, text string, schema query.Schema) query.Filter {
 	parsed, err := query.Parse(text)
 	require.NoError(t, err, text)
 	require.NoError(t, parsed.Check([]query.Schema{schema}), text)
+	schema = slices.Clone(schema)
+	schema.AllowAnyNameOrder()
 	return parsed.Bind(schema)
 }
 

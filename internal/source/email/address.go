@@ -12,7 +12,7 @@ type People struct {
 }
 
 var (
-	// addressTokenPattern yields encoded words, quoted strings, comments, angle addresses, separators and other runs. A
+	// addressTokenPattern matches an encoded word, a quoted string, a comment, an angle address, a separator or another run. A
 	// delimiter without its partner is a token of its own.
 	addressTokenPattern = regexp.MustCompile(`=\?[^?\s]+\?[BbQq]\?[^?]*\?=|"(?:[^"\\]|\\.)*"|\((?:[^()\\]|\\.|\([^()]*\))*\)|` +
 		`<(?:"(?:[^"\\]|\\.)*"|[^<>])*>|(?:\[[\w:.]*\]|[^\s"()<>,;:])+|\s+|.`)
@@ -23,8 +23,10 @@ var (
 // field, which net/mail and the ENVELOPE of a server reduce to nothing or to its first address.
 func (p *People) addField(value string) {
 	var mailbox []string
-	for _, token := range addressTokenPattern.FindAllString(value, -1) {
-		if token == "," || token == ";" || token == ":" {
+	tokens := addressTokenPattern.FindAllString(value, -1)
+	for index, token := range tokens {
+		isSeparator := token == ";" || token == ":" || (token == "," && !isCommaInName(mailbox, tokens[index+1:]))
+		if isSeparator {
 			p.addMailbox(mailbox)
 			mailbox = mailbox[:0]
 		} else {
@@ -32,6 +34,17 @@ func (p *People) addField(value string) {
 		}
 	}
 	p.addMailbox(mailbox)
+}
+
+// isCommaInName reports whether a comma belongs to a name that lacks its quotes, as in: Weiss, Dana <dana@example.com>.
+func isCommaInName(before, after []string) bool {
+	isWord := func(token string) bool { return strings.TrimSpace(token) != "" }
+	endsName := func(token string) bool {
+		return token == "," || token == ";" || token == ":" || strings.Contains(token, "@")
+	}
+	end := slices.IndexFunc(after, endsName)
+	return end >= 0 && isAngleAddress(after[end]) && slices.ContainsFunc(after[:end], isWord) &&
+		slices.ContainsFunc(before, isWord) && !slices.ContainsFunc(before, endsName)
 }
 
 func (p *People) addMailbox(tokens []string) {

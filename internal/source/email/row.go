@@ -43,10 +43,7 @@ var AddressFields = []AddressField{
 func (p *Part) ListHeaderMembers() []rowfit.Member {
 	var members []rowfit.Member
 	for _, field := range AddressFields {
-		var people People
-		for _, value := range p.Header.Values(field.HeaderName) {
-			people.addField(p.transcodeValue(value))
-		}
+		people := p.parsePeople(field.HeaderName)
 		members = append(members,
 			rowfit.Member{Name: field.Member, Values: people.Addresses, IsScalar: field.isScalar, IsAlwaysPresent: field.isAlwaysPresent},
 			rowfit.Member{Name: field.Member + NameSuffix, Values: people.Names, IsScalar: field.isScalar, IsText: true})

@@ -11,6 +11,7 @@ import (
 	"math"
 
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 // MaxFileBytes bounds a file, and a file inside an archive. A caller need not download a larger one.
@@ -66,6 +67,8 @@ type Result struct {
 	Texts []Text
 	// UnsearchableParts holds "NAME: REASON" for each part that was not read, or not all of it.
 	UnsearchableParts []string
+	// Parties holds the senders and the recipients of the messages in the file.
+	Parties email.People
 }
 
 // Extractor reads the files of one request. It is safe for concurrent use.

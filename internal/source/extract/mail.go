@@ -100,12 +100,14 @@ func (x *extraction) readMessage(raw []byte) error {
 		return err
 	}
 	prefix := x.part.name + "/"
-	content, err := email.Parse(raw).ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
+	message := email.Parse(raw)
+	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
 		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
 	})
 	if err := x.recordFailure(err); err != nil {
 		return err
 	}
+	x.result.Parties.Add(message.ListAllParties(content.Text))
 	for _, unsearchable := range content.UnsearchableParts {
 		x.result.UnsearchableParts = append(x.result.UnsearchableParts, prefix+unsearchable)
 	}

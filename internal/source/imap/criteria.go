@@ -40,17 +40,30 @@ var attachmentKey = buildOr(
 	`(HEADER Content-Type "multipart" OR TEXT "application" TEXT "calendar")`,
 )
 
-var headerByField = func() map[string]string {
-	headers := map[string]string{email.FieldMessageID: "Message-ID", email.FieldSubject: "Subject"}
-	for _, field := range email.AddressFields {
-		headers[field.Member], headers[field.Member+email.NameSuffix] = field.HeaderName, field.HeaderName
+// headersByField lists the header fields that a field of the schema comes from.
+var headersByField = func() map[string][]string {
+	headers := map[string][]string{email.FieldMessageID: {"Message-ID"}, email.FieldSubject: {"Subject"}}
+	addPeople := func(member string, headerNames ...string) {
+		headers[member] = headerNames
+		headers[member+email.NameSuffix] = headerNames
 	}
+	for _, field := range email.AddressFields {
+		addPeople(field.Member, field.HeaderName)
+	}
+	addPeople(email.FieldOtherParties, email.RoutingFieldNames...)
 	return headers
 }()
 
+// readsJournalReports reports whether predicate may match a journal report by its text, whatever its header.
+func readsJournalReports(predicate *query.Predicate) bool {
+	return strings.TrimSuffix(predicate.Field, email.NameSuffix) == email.FieldOtherParties
+}
+
 func isTimePredicate(predicate *query.Predicate) bool { return predicate.Type == query.Time }
 
-func isHeaderPredicate(predicate *query.Predicate) bool { return headerByField[predicate.Field] != "" }
+func isHeaderPredicate(predicate *query.Predicate) bool {
+	return headersByField[predicate.Field] != nil
+}
 
 func isBodyPredicate(predicate *query.Predicate) bool {
 	return predicate.Type == query.Text && !isHeaderPredicate(predicate)
@@ -201,20 +214,36 @@ func listWordSpellings(predicate *query.Predicate, allowsSubstring bool) [][]str
 
 func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
 
+// buildWordKey uses TEXT, which unlike BODY includes the headers of the parts and so the names of attachments. It uses
+// HEADER, which unlike FROM and TO sees an address that the server cannot parse.
 func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
-	// Unlike BODY, TEXT includes the headers of the parts, which name the attachments. Unlike FROM and TO, HEADER sees an
-	// address that the server cannot parse.
-	name := "TEXT "
-	if isHeaderPredicate(predicate) {
-		name = "HEADER " + headerByField[predicate.Field] + " "
+	words := listWordSpellings(predicate, b.allowsSubstring)
+	if !isHeaderPredicate(predicate) {
+		return buildWordsKey("TEXT ", words)
 	}
-	var words []string
-	for _, spellings := range listWordSpellings(predicate, b.allowsSubstring) {
+	var keys []string
+	if readsJournalReports(predicate) {
+		// One word for each of the many fields keeps the key short.
+		words = words[:min(1, len(words))]
+		// Cyrus does not find a field without a value. Exchange also marks a report in its Message-ID.
+		keys = append(keys, "HEADER "+email.JournalFieldName+` ""`, `HEADER Message-ID "@journal.report.generator"`)
+	}
+	for _, name := range headersByField[predicate.Field] {
+		keys = append(keys, buildWordsKey("HEADER "+name+" ", words))
+	}
+	return buildOr(keys...)
+}
+
+// buildWordsKey sorts the words, so that both orders of a name give one key.
+func buildWordsKey(prefix string, words [][]string) string {
+	wordKeys := make([]string, len(words))
+	for wordIndex, spellings := range words {
 		keys := make([]string, len(spellings))
 		for index, text := range spellings {
-			keys[index] = name + wire.Quote(text)
+			keys[index] = prefix + wire.Quote(text)
 		}
-		words = append(words, buildOr(keys...))
+		wordKeys[wordIndex] = buildOr(keys...)
 	}
-	return buildAnd(words...)
+	slices.Sort(wordKeys)
+	return buildAnd(wordKeys...)
 }

@@ -19,7 +19,8 @@ import (
 // for the request.
 const smallMessageBytes = 64 << 10
 
-var rowFieldNames = append([]string{"Message-ID", "Content-Type", "Content-Transfer-Encoding", "Content-Disposition"}, email.ForwardedFieldNames...)
+var rowFieldNames = slices.Concat(email.ForwardedFieldNames, email.RoutingFieldNames,
+	[]string{"Message-ID", "Content-Type", "Content-Transfer-Encoding", "Content-Disposition", email.JournalFieldName})
 
 // download turns messages of a batch into rows on one session. It parses each message while the next ones arrive.
 type download struct {

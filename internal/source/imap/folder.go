@@ -32,8 +32,9 @@ type folderState struct {
 	lastUID, messageCount uint32
 }
 
+// hasIdentity compares the object ids only if both states have one, since STATUS gives none.
 func (f folderState) hasIdentity(other folderState) bool {
-	return f.uidValidity == other.uidValidity && (f.objectID == other.objectID || f.objectID == "")
+	return f.uidValidity == other.uidValidity && (f.objectID == other.objectID || f.objectID == "" || other.objectID == "")
 }
 
 // getUIDsPerMessage is at least 1.

@@ -3,7 +3,6 @@
 package imap
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -23,8 +22,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
-var allOrders = []source.Order{source.OrderSource, source.OrderOldest, source.OrderNewest}
-
 // generateMessages returns messages whose subjects and ids are prefix and a number. Their dates are shared and unordered.
 func generateMessages(prefix string, count int) (messages []string) {
 	for index := range count {
@@ -33,14 +30,6 @@ func generateMessages(prefix string, count int) (messages []string) {
 			prefix, index, index%3, date))
 	}
 	return messages
-}
-
-func listMember(t testing.TB, rows []conformance.Row, name string) []string {
-	values := make([]string, len(rows))
-	for index, row := range rows {
-		require.NoError(t, json.Unmarshal(row.GetValue(name), &values[index]))
-	}
-	return values
 }
 
 func (f fixture) testAllFolders(t *testing.T) {

@@ -146,6 +146,8 @@ func (c *connector) buildSchema() query.Schema {
 		{Name: query.UnsearchablePartsField, Type: query.Keyword},
 		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown},
 		{Name: email.FieldMessageID, Type: query.Keyword, Pushdown: headerPushdown},
+		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitWordSearch},
+		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant},
 	}
 	for _, name := range []string{email.FieldAttachments, email.FieldAttachmentText, email.FieldLinks, email.FieldSubject, email.FieldText} {
 		schema = append(schema, query.Field{Name: name, Type: query.Text, Pushdown: textPushdown})

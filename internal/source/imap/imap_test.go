@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -17,6 +18,14 @@ import (
 
 func openConnector(t *testing.T, entry string) source.Connector {
 	return conformance.NewSubject(t, Open, entry).OpenConnector(t)
+}
+
+func listMember(t testing.TB, rows []conformance.Row, name string) []string {
+	values := make([]string, len(rows))
+	for index, row := range rows {
+		require.NoError(t, json.Unmarshal(row.GetValue(name), &values[index]))
+	}
+	return values
 }
 
 func TestInvalidConfiguration(t *testing.T) {
@@ -72,6 +81,39 @@ func TestReleasedCursors(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, timeKey{unixTime: 513, location: location{folderKey: 7, uid: 256}}, key)
 	assert.Zero(t, matchSpacing)
+}
+
+func TestSpacingLeavesTheKeyOfACursor(t *testing.T) {
+	layout := cursorLayout{maxBytes: 12}
+	for stored := range maxSpacing + 1 {
+		position := uidPosition{location: location{folderKey: 7, uid: 9}, spacing: stored, upcoming: []uint32{74}}
+		decoded, err := layout.decodeUIDCursor(string(layout.encodeUIDCursor(position)))
+		require.NoError(t, err)
+		require.Equal(t, position, decoded)
+		for unixTime, expectedSpacing := range map[int64]spacing{0: stored, math.MaxUint32: stored, math.MaxUint32 + 1: 0, 253_402_300_799: 0} {
+			key, decodedSpacing, err := layout.decodeTimeCursor(string(layout.encodeTimeCursor(timeKey{unixTime: unixTime}, stored)))
+			require.NoError(t, err)
+			require.Equal(t, unixTime, key.unixTime)
+			require.Equal(t, expectedSpacing, decodedSpacing)
+		}
+	}
+}
+
+func FuzzLocator(f *testing.F) {
+	layout := cursorLayout{hasFolders: true, hasMailboxes: true}
+	for _, name := range []string{"2." + headerSection, "1]\r\n", ""} {
+		f.Add(layout.encodeLocator(location{5, 7, 300}, []section{{name: "2.1"}, {name: name}}))
+	}
+	f.Fuzz(func(t *testing.T, locator []byte) {
+		located := layout.decodeLocator(string(locator))
+		if located == nil {
+			return
+		}
+		require.Equal(t, located.location, layout.decodeLocator(string(layout.encodeLocator(located.location, nil))).location)
+		for _, name := range located.sectionNames {
+			require.Regexp(t, `^[0-9A-Z.]+$`, name)
+		}
+	})
 }
 
 func FuzzCursor(f *testing.F) {

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,7 +130,8 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 		// The two differ only if the server has sent the message once and not the other time.
 		document.Time = built.keyTime
 	}
-	document.Members = append(parsed.root.ListHeaderMembers(), content.ListMembers(o.Residual)...)
+	otherParties := parsed.root.ListOtherParties(content.Text)
+	document.Members = slices.Concat(parsed.root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties), content.ListMembers(o.Residual))
 	if o.layout.hasFolders {
 		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: []string{built.folderName}, IsScalar: true},
 			built.owner.getCustodian())

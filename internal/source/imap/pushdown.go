@@ -10,6 +10,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
 	"github.com/fedsearch/fedsearch/internal/source/rowfit"
 )
@@ -114,11 +115,11 @@ func (o *operation) listBodySearchSteps(current *segment) []step {
 
 // listHeaderFilterSteps returns the steps that remove the matches whose header fails the filter.
 func (o *operation) listHeaderFilterSteps(current *segment) []step {
-	fieldNames := []string{"Date"}
+	fieldNames := []string{"Date", email.JournalFieldName}
 	matcher := match.Compile(replacePredicates(current.filter, func(leaf query.Filter) query.Filter {
 		predicate := *leaf.Predicate
 		if isHeaderPredicate(&predicate) {
-			fieldNames = append(fieldNames, headerByField[predicate.Field])
+			fieldNames = append(fieldNames, headersByField[predicate.Field]...)
 		} else if !isTimePredicate(&predicate) {
 			return newConstant(true)
 		}
@@ -129,6 +130,7 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 	}))
 	slices.Sort(fieldNames)
 	commands := o.listFetchCommands(current.matches, formatHeaderItems(slices.Compact(fieldNames)), false)
+	keepsJournalReports := slices.ContainsFunc(listPredicates(current.filter), readsJournalReports)
 	var row record.Record
 	isExcluded := map[uint32]bool{}
 	fetching := newFetchStep(current.folder, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
@@ -138,7 +140,12 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 			return nil
 		}
 		root := items.parseHeader()
-		document := rowfit.Document{ID: "header", Time: time.Unix(o.getUnixTime(root.Header, items.arrival), 0), Members: root.ListHeaderMembers()}
+		if keepsJournalReports && root.IsJournalReport() {
+			return nil
+		}
+		otherParties := root.ListOtherParties("")
+		document := rowfit.Document{ID: "header", Time: time.Unix(o.getUnixTime(root.Header, items.arrival), 0)}
+		document.Members = append(root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties)...)
 		err := document.Encode(&row)
 		isExcluded[items.uid] = err == nil && !matcher.Match(&row)
 		return err

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,11 +25,21 @@ type scriptedServer struct {
 	uids []uint32
 	// editReply may change the untagged replies to a command. The connection closes if the result lacks its line end.
 	editReply func(reply string) string
+	// getStatus may replace the status "OK done" of a command. One that gets BAD has no untagged reply.
+	getStatus func(command string) string
 	// messageLimit, if set, cuts each result to its highest UIDs as in RFC 9738.
 	messageLimit int
 }
 
-func (s scriptedServer) openConnector(t *testing.T) source.Connector {
+func (s scriptedServer) openConnector(t *testing.T) source.Connector { return s.openFolder(t, "", "") }
+
+// openFolder returns a connector for the path folderName, with further keys of its entry.
+func (s scriptedServer) openFolder(t *testing.T, folderName, keys string) source.Connector {
+	return openConnector(t, s.startListening(t, folderName, keys))
+}
+
+// startListening returns the source entry of the server.
+func (s scriptedServer) startListening(t *testing.T, folderName, keys string) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
@@ -37,7 +48,7 @@ func (s scriptedServer) openConnector(t *testing.T) source.Connector {
 			go s.serveConnection(connection)
 		}
 	}()
-	return openConnector(t, fmt.Sprintf("{name: test, type: imap, url: 'imap://%s', username: a, password: b}", listener.Addr()))
+	return fmt.Sprintf("{name: test, type: imap, url: 'imap://%s/%s', username: a, password: b, %s}", listener.Addr(), folderName, keys)
 }
 
 func (s scriptedServer) serveConnection(connection net.Conn) {
@@ -46,6 +57,15 @@ func (s scriptedServer) serveConnection(connection net.Conn) {
 	for lines := bufio.NewScanner(connection); lines.Scan(); {
 		tag, command, _ := strings.Cut(lines.Text(), " ")
 		words, code := strings.Fields(command), ""
+		status := ""
+		if s.getStatus != nil {
+			status = s.getStatus(command)
+		}
+		// The refusal of a literal also ends its command.
+		if strings.HasPrefix(status, "BAD") || (status != "" && strings.HasSuffix(command, "}")) {
+			fmt.Fprintf(connection, "%s %s\r\n", tag, status)
+			continue
+		}
 		limited := s
 		if words[0] == "UID" && s.messageLimit > 0 {
 			if limited.uids = s.selectUIDs(words[map[string]int{"SEARCH": 3, "FETCH": 2}[words[1]]]); len(limited.uids) > s.messageLimit {
@@ -60,7 +80,7 @@ func (s scriptedServer) serveConnection(connection net.Conn) {
 		if fmt.Fprint(connection, reply); !strings.HasSuffix(reply, "\r\n") {
 			return
 		}
-		fmt.Fprintf(connection, "%s OK %sdone\r\n", tag, code)
+		fmt.Fprintf(connection, "%s %s\r\n", tag, cmp.Or(status, "OK "+code+"done"))
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	// substringKey accepts a message only if the server searches it by substring. A full-text index, which no capability
 	// reveals, has no token for "@", and so finds no message, or every message for both keys.
 	substringKey = `(HEADER From "@" NOT HEADER From "@~@")`
+	// indexedKey accepts every message that substringKey does. It makes Dovecot use its index, as any key on the body does.
+	indexedKey = `OR HEADER From "" TEXT "@"`
 	// maxResultCount bounds the memory of one SEARCH, whose result may be one short range.
 	maxResultCount = 1 << 24
 	// maxCommandCount bounds the commands into which MESSAGELIMIT divides one search.
@@ -204,6 +206,10 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 	searching := o.newSegmentStep(current, buildAnd(substringKey, wholeKey), current.isSaved, &matching)
 	// Exchange refuses any key beyond ASCII, and most words have such a spelling, as "smith" has "ſmith".
 	searching.allowsRefusal = !isASCII(wholeKey)
+	probeKey := substringKey
+	if countBodyKeys(wholeKey) > 0 {
+		probeKey = buildAnd(substringKey, indexedKey)
+	}
 	combine := func() error {
 		if len(searchable) == 0 || searching.isRefused() {
 			current.needsHeaders = current.needsHeaders || isNarrowedBy(current.filter, isHeaderPredicate)
@@ -217,7 +223,7 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 		})
 		return nil
 	}
-	return []step{o.newSegmentStep(current, substringKey, false, &searchable), searching, {folder: current.folder, finish: combine}}
+	return []step{o.newSegmentStep(current, probeKey, false, &searchable), searching, {folder: current.folder, finish: combine}}
 }
 
 // findExistingUIDs returns those of uidsByFolder that SEARCH still finds. It opens the folders anew, because an open

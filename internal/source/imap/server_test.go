@@ -38,7 +38,7 @@ var commonTests = map[string]func(fixture, *testing.T){
 	"TextBeyondLimits": fixture.testTextBeyondLimits, "MalformedDates": fixture.testMalformedDates, "People": fixture.testPeople,
 	"Changes": fixture.testChanges, "NewMail": fixture.testNewMail, "Records": fixture.testRecords, "Attachments": fixture.testAttachments,
 	"AllFolders": fixture.testAllFolders, "FolderChanges": fixture.testFolderChanges, "LiveWalks": fixture.testLiveWalks,
-	"Diagnose": fixture.testDiagnose,
+	"Diagnose": fixture.testDiagnose, "Participants": fixture.testParticipants, "Locators": fixture.testLocators,
 }
 
 func TestDovecot(t *testing.T) {
@@ -71,7 +71,9 @@ func TestMinimalServer(t *testing.T) {
 
 func TestDovecotWithIndex(t *testing.T) {
 	t.Parallel()
-	runTests(t, testserver.StartDovecot(t, testserver.DovecotIndex).MailServer, map[string]func(fixture, *testing.T){"People": fixture.testPeople})
+	runTests(t, testserver.StartDovecot(t, testserver.DovecotIndex).MailServer, map[string]func(fixture, *testing.T){
+		"People": fixture.testPeople, "Participants": fixture.testParticipants,
+	})
 }
 
 func newConformanceTest(keys string) func(fixture, *testing.T) {
@@ -216,6 +218,27 @@ func (f fixture) testPeople(t *testing.T) {
 			"bcc:dana@north.example": "3", `bcc_name:"dana weiss"`: "3", "sender:desk@x.example": "4", "reply_to:jo*": "5",
 			"to:cy@example.com from:ann@example.com": "6", "from:legal* trans*": "1 2", "from:nobody@x.example": "",
 			strings.Join(addresses, "") + "from:legal@x.example": "1",
+		})
+	}
+}
+
+func (f fixture) testParticipants(t *testing.T) {
+	const (
+		report   = "\r\nSender: ann@north.example\r\nSubject: hello\r\nTo: lee@north.example, Expanded: board@north.example\r\nBcc: kim@south.example"
+		enclosed = "Content-Type: message/rfc822\r\n\r\nFrom: Ann Novak <ann@north.example>\r\n\r\nAs you wrote\r\nFrom: quoted@north.example"
+	)
+	entry := f.CreateMailbox(t, "Participants", []string{
+		"From: \"Weiss, Dana\" <dw@north.example>\r\n\r\nbody", "To: bob@north.example, Weiss, Dana <dw@north.example>\r\n\r\nbody",
+		"From: bob@north.example\r\nResent-To: Dana Weiss <dw@north.example>\r\n\r\nbody", "From: bob@north.example\r\nDelivered-To: lee@north.example\r\n\r\nbody",
+		"From: journal@north.example\r\nX-MS-Journal-Report:\r\nMessage-ID: <1@journal.report.generator>\r\n" + formatMultipart("a", report, enclosed),
+		"From: Dana Lee <dl@north.example>\r\nTo: Jo Weiss <jw@north.example>, \"van Berg, Jan\" <jb@north.example>\r\n" + report,
+	})
+	for _, keys := range []string{"", "server_search: text", "server_search: none"} {
+		conformance.CheckSearches(t, openConnector(t, entry+keys), map[string]string{
+			`participants:"Dana Weiss"`: "1 2 3", `participants:"Weiss, Dana"`: "1 2 3", `"Dana Weiss"`: "1 2 3", `from:"Dana Weiss"`: "1",
+			`to:"Jan van Berg"`: "6", "participants:dw@north.example": "1 2 3", "participants:lee@north.example": "4 5",
+			"participants:board@north.example": "5", "participants:@south.example": "5", `participants:"Ann Novak"`: "5",
+			"participants:quoted@north.example": "", "-participants:lee@north.example": "1 2 3 6",
 		})
 	}
 }

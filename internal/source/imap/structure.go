@@ -16,7 +16,7 @@ const (
 	// maxSectionCount is the number of parts that package email reads.
 	maxSectionCount = 10_000
 	// sectionsPerCommand keeps a FETCH below 8,000 bytes.
-	sectionsPerCommand = 30
+	sectionsPerCommand = 20
 	// unknownPartBytes stands for the size of a part that the server does not report.
 	unknownPartBytes = 8 << 20
 )

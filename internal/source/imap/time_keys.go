@@ -30,7 +30,10 @@ type keySearch struct {
 // remainder, and shortens that if it holds too many messages.
 func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 	o.needsArrivals = true
-	k := &keySearch{timeWalk: w, operation: o, keyByLocation: map[location]timeKey{}}
+	k := &keySearch{timeWalk: w, operation: o, keyByLocation: w.keysByMailbox[o.mailbox]}
+	if o.isRepeated {
+		clear(k.keyByLocation) // The earlier attempt may have read another folder.
+	}
 	result := keyRange{horizon: w.end}
 	usesSpacing = usesSpacing && o.trustsDates()
 	if usesSpacing {

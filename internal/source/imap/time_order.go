@@ -33,6 +33,8 @@ type timeWalk struct {
 	start, end int64
 	// untimedFilter is the pushed filter without the conjuncts that start and end hold.
 	untimedFilter query.Filter
+	// keysByMailbox holds the keys that the request has fetched, so that a second search need not fetch them again.
+	keysByMailbox map[mailbox]map[location]timeKey
 }
 
 // keyRange lists, in order, the keys of all matches from the cursor to the time horizon.
@@ -99,6 +101,10 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	if len(mailboxes) > r.maxTimeOrderMailboxCount {
 		return page{}, source.Errorf(api.SourceOverlongPage, "a page in a time order opens all %d selected mailboxes, which outlasts "+
 			"source_timeout; select some with custodian:, search in the order interleave, or raise limits.max_concurrency", len(mailboxes))
+	}
+	w.keysByMailbox = map[mailbox]map[location]timeKey{}
+	for _, listed := range mailboxes {
+		w.keysByMailbox[listed] = map[location]timeKey{}
 	}
 	if w.spacing != 0 {
 		found, err := w.mergeKeys(ctx, mailboxes, true)

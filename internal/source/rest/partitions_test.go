@@ -176,6 +176,24 @@ func TestGraphParticipants(t *testing.T) {
 		`reply_to:replyTo@north.example "Dana from" "Dana sender" "Dana replyTo" "Dana toRecipients" "Dana ccRecipients" "Dana bccRecipients"`))
 }
 
+func TestGraphOtherParties(t *testing.T) {
+	newMessage := func(id, fieldName, value, text string) object {
+		return object{"id": id, "internetMessageHeaders": []object{{"name": fieldName, "value": value}}, "body": object{"content": text}}
+	}
+	const report = "Sender: ann@north.example\r\nSubject: hello\r\nBcc: lee@north.example, Expanded: board@north.example\r\n"
+	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		assert.Contains(t, strings.Split(request.FormValue("$select"), ","), "internetMessageHeaders")
+		return object{"value": []object{
+			newMessage("a", "RESENT-TO", `bob@north.example, "Weiss, Dana" <dw@north.example>`, ""),
+			newMessage("b", "X-MS-Journal-Report", "", report), newMessage("c", "X-Mailer", "a quotation", report),
+		}}
+	})
+	opened := openConnector(t, mock.url, presetEntries["graph_mail"])
+	for value, expectedID := range map[string]string{"dw@north.example": "a", `"Dana Weiss"`: "a", "lee@north.example": "b", "board@north.example": "b"} {
+		assert.Equal(t, []string{expectedID}, conformance.SearchIDs(t, opened, "participants:"+value), value)
+	}
+}
+
 func TestMailboxesOnPremisesAreNamed(t *testing.T) {
 	tenant := startCompany(t, map[string][]document{"alice": listTimedDocuments()[:3], "dana": nil, "erik": nil, "frida": listTimedDocuments()[3:5]})
 	opened := openConnector(t, tenant.url, companyEntry)

@@ -102,6 +102,7 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 		rowfit.Member{Name: email.FieldAttachmentText, Values: texts, IsText: true, MaxBytes: shownTextBytes},
 		rowfit.Member{Name: email.FieldMatchedAttachments, Values: matchedNames},
 		rowfit.Member{Name: query.UnsearchablePartsField, Values: result.UnsearchableParts})
+	document.Members = append(document.Members, result.Parties.ListMembers(email.FieldParties)...)
 	if err := document.BuildRow(&current.row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
 		return err
 	}

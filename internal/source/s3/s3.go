@@ -54,6 +54,8 @@ var schema = query.Schema{
 	{Name: query.IDField, Type: query.Keyword, Pushdown: query.PushdownInexact, Traits: query.TraitRowID},
 	{Name: fieldKey, Type: query.Keyword, Pushdown: query.PushdownInexact},
 	{Name: fieldName, Type: query.Text, Pushdown: query.PushdownInexact},
+	{Name: email.FieldParties, Type: query.Keyword, Traits: query.TraitParticipant},
+	{Name: email.FieldParties + email.NameSuffix, Type: query.Text, Traits: query.TraitParticipant},
 	{Name: fieldSize, Type: query.Number, Pushdown: query.PushdownInexact},
 	{Name: email.FieldText, Type: query.Text},
 	{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact},

@@ -220,3 +220,12 @@ func TestRejectsInvalidSettings(t *testing.T) {
 		"url: 'http://store.example/records', credentials: {access_key_id: a, secret_access_key: secret}": "without TLS",
 	})
 }
+
+func TestParticipantsOfMailFiles(t *testing.T) {
+	connector := newSubject(t, startBucket(t, map[string][]byte{
+		"a.eml":    []byte("From: \"Weiss, Dana\" <dw@north.example>\r\nDelivered-To: lee@north.example\r\n\r\nhello"),
+		"b.eml":    []byte("From: journal@north.example\r\nX-MS-Journal-Report:\r\n\r\nSender: ann@north.example\r\nBcc: lee@north.example\r\n"),
+		"memo.txt": []byte("Dana Weiss wrote to lee@north.example"),
+	}), "").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{`participants:"Dana Weiss"`: "a.eml", "participants:lee@north.example": "a.eml b.eml"})
+}

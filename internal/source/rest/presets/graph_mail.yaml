@@ -13,7 +13,8 @@ request:
     # An immutable id survives a move to another folder.
     Prefer: outlook.body-content-type="text", IdType="ImmutableId"
   query:
-    $select: &properties subject,body,from,sender,replyTo,toRecipients,ccRecipients,bccRecipients,internetMessageId,receivedDateTime,hasAttachments
+    $select: &properties
+      subject,body,from,sender,replyTo,toRecipients,ccRecipients,bccRecipients,internetMessageId,internetMessageHeaders,receivedDateTime,hasAttachments
     # hasAttachments is false for a message whose attachments are all inline.
     $expand: &expansion attachments($select=id,name,contentType,size)
     $filter: "{filter}"
@@ -56,6 +57,8 @@ response:
     bcc_name: [bccRecipients.#.emailAddress.name]
     sender_name: sender.emailAddress.name
     reply_to_name: [replyTo.#.emailAddress.name]
+    other_parties: "@graph_parties.other_parties"
+    other_parties_name: "@graph_parties.other_parties_name"
     message_id: internetMessageId
     time: receivedDateTime
 details:
@@ -91,7 +94,10 @@ checks:
   archive_mailboxes:
     message: >-
       Graph does not list the messages of archive mailboxes (In-Place Archive) or of Recoverable Items, so they are not searched
+participants: [other_parties, other_parties_name]
 fields:
+  other_parties: {type: keyword}
+  other_parties_name: {type: text}
   bcc: {type: keyword}
   sender: {type: keyword}
   reply_to: {type: keyword}

@@ -133,7 +133,7 @@ func (o *operation) verifyAccess(ctx context.Context) error {
 	if refused == nil || slices.Contains(o.Residual.ListFields(), query.UnsearchablePartsField) {
 		return nil
 	}
-	if key := o.access.readableKey.Load(); key != nil && o.canDownload(ctx, *key) {
+	if key := o.access.readableKey.Load(); key != nil && o.isAuthorized(ctx, *key) {
 		return nil
 	}
 	reply, err := o.requireListing(ctx, listRequest{prefix: o.Prefix, maxCount: maxListedCount}, o.extractor.Memory)
@@ -142,7 +142,7 @@ func (o *operation) verifyAccess(ctx context.Context) error {
 	}
 	const sampleCount = 8
 	for sample := range slices.Chunk(reply.Contents, len(reply.Contents)/sampleCount+1) {
-		if o.canDownload(ctx, sample[len(sample)-1].Key) {
+		if o.isAuthorized(ctx, sample[len(sample)-1].Key) {
 			return nil
 		}
 	}
@@ -151,10 +151,11 @@ func (o *operation) verifyAccess(ctx context.Context) error {
 	return &failure
 }
 
-func (c *connector) canDownload(ctx context.Context, key string) bool {
-	response, _, _ := c.sendGet(ctx, key, nil) // Any failure means no.
+// isAuthorized reports whether the store serves the object, or refuses it for a reason that it checks after the credentials.
+func (c *connector) isAuthorized(ctx context.Context, key string) bool {
+	response, refused, _ := c.sendGet(ctx, key, nil) // A failed request means no.
 	if response != nil {
 		_ = response.Body.Close() // Nothing was read.
 	}
-	return response != nil
+	return response != nil || refused != nil && reasonByCode[refused.code] != ""
 }

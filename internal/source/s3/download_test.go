@@ -30,7 +30,10 @@ func TestOneRefusedObjectBlocksNoOther(t *testing.T) {
 		}
 		return statusByCode[code] != 0
 	})
-	conformance.CheckSearches(t, newSubject(t, bucket, "").OpenConnector(t), map[string]string{
+	connector := newSubject(t, bucket, "").OpenConnector(t)
+	_, err := connector.(source.RecordReader).OpenContent(t.Context(), "NoSuchKey")
+	require.ErrorContains(t, err, "listed but not served")
+	conformance.CheckSearches(t, connector, map[string]string{
 		"zebra": "readable", "unsearchable:true": "AccessDenied InvalidObjectState InvalidRequest InvalidURI NoSuchKey",
 		`unsearchable_parts:"InvalidObjectState: archived"`: "InvalidObjectState", "zebra id:AccessDenied": "",
 	})

@@ -46,9 +46,12 @@ func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content
 	case refused == nil:
 		return &source.Content{Body: response.Body, FileName: path.Base(id), MediaType: response.Header.Get("Content-Type"), ByteCount: response.ContentLength}, nil
 	case refused.code == "NoSuchKey":
-		return nil, source.ErrRecordNotFound
-	case refused.getReason() != "":
-		refused.failure.Detail = "the store does not serve this object: " + string(refused.getReason())
+		if _, err := c.findRecord(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	if reason := refused.getReason(); reason != "" {
+		refused.failure.Detail = "the store does not serve this object: " + string(reason)
 	}
 	return nil, refused.failure
 }

@@ -272,7 +272,7 @@ func TestChangedPageIsMergedAgain(t *testing.T) {
 				}
 			})
 			expected := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: api.OrderOldest, Sources: []string{changed.name}, PageSize: new(200)})
-			require.NotEqual(t, page.Rows, expected.Rows)
+			require.NotEqual(t, expected.Rows, page.Rows)
 			requireSameReply(t, expected, requirePage(t, node, api.SearchRequest{PageToken: page.PageToken}))
 		})
 	}

@@ -50,12 +50,12 @@ func FormatWaterfall(profile *api.Profile) string {
 // formatTimeline returns timelineWidth characters that span durationMS.
 func formatTimeline(source *api.SourceProfile, durationMS float64) string {
 	const symbols = " .+#"
-	var timeline string
+	var timeline strings.Builder
 	var endMS float64
 	for index, milliseconds := range [len(symbols)]float64{source.StartMS, source.QueueMS, source.ConnectMS, source.WaitMS} {
 		endMS += milliseconds
 		end := int(math.Round(min(endMS/max(durationMS, 1), 1) * timelineWidth))
-		timeline += strings.Repeat(symbols[index:index+1], max(end-len(timeline), 0))
+		timeline.WriteString(strings.Repeat(symbols[index:index+1], max(end-timeline.Len(), 0)))
 	}
-	return fmt.Sprintf("%-*s", timelineWidth, timeline)
+	return fmt.Sprintf("%-*s", timelineWidth, timeline.String())
 }

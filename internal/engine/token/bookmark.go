@@ -55,8 +55,8 @@ func (r *KeyRing) OpenPayload(text string) Payload {
 func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
 	scratch := getScratch()
 	defer scratchPool.Put(scratch)
-	payload := append(scratch[:0], rowListPrefix...)
-	payload = append(appendSection(payload, start), rowList...)
+	payload := appendSection(append(scratch[:0], rowListPrefix...), start)
+	payload = append(payload, rowList...)
 	if len(payload) > maxPayloadSize {
 		return "", ErrTooLarge
 	}

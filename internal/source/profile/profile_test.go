@@ -11,8 +11,8 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-func endAfter(span Span, milliseconds time.Duration) {
-	time.Sleep(milliseconds * time.Millisecond)
+func endAfter(span Span, milliseconds int) {
+	time.Sleep(time.Duration(milliseconds) * time.Millisecond)
 	span.End()
 }
 

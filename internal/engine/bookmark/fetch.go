@@ -48,8 +48,8 @@ func (l *List) EstimateBytes() int64 {
 	return int64(byteCount)
 }
 
-// Fetch sends all reads of list at once, and returns its rows. Its error is a *merge.SourceError if a source was too slow for a
-// request that a merge would send too, so that the caller need not wait for that source again.
+// Fetch sends all reads of list at once, and returns its rows. Its error is a *merge.SourceError if a merge would fail at that
+// source in the same way, so that the caller need not ask it again.
 func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -87,7 +87,7 @@ func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc
 		}
 		fetcher := &sourceFetcher{Source: f.OpenSource(index), memory: memory, meanRowBytes: list.meanRowBytes}
 		sourceContext := profile.WithSource(ctx, f.SourceNames[index])
-		start := func(fetch func() ([]*position.Match, error)) {
+		start := func(isPlainRange bool, fetch func() ([]*position.Match, error)) {
 			read := &pendingRead{sourceIndex: index, done: make(chan struct{})}
 			pending = append(pending, read)
 			go func() {
@@ -95,33 +95,29 @@ func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc
 				var err error
 				read.matches, err = fetch()
 				if err != nil {
-					cancel(err)
+					cancel(attributeFailure(index, err, isPlainRange))
 				}
 			}()
 		}
 		switch {
 		case reads.locators == nil:
 		case fetcher.Definition.Capabilities.HasLocators:
-			start(func() ([]*position.Match, error) { return fetcher.fetchLocators(sourceContext, reads.locators) })
+			start(false, func() ([]*position.Match, error) { return fetcher.fetchLocators(sourceContext, reads.locators) })
 		default: // The source was reconfigured.
 			cancel(ErrMismatch)
 		}
 		for _, read := range reads.keyReads {
-			start(func() ([]*position.Match, error) {
-				matches, err := fetcher.fetchKeys(sourceContext, &read)
-				if len(read.ranges) == 1 {
-					err = attributeDelay(index, err)
-				}
-				return matches, err
-			})
+			start(len(read.ranges) == 1, func() ([]*position.Match, error) { return fetcher.fetchKeys(sourceContext, &read) })
 		}
 	}
 	return pending
 }
 
-// attributeDelay returns err as a *merge.SourceError of the source at index if it is a failure that took a timeout.
-func attributeDelay(index int, err error) error {
-	if failure, ok := errors.AsType[*source.Error](err); ok && (failure.Code == api.SourceTimeout || failure.Code == api.SourceRateLimited) {
+// attributeFailure returns err as a *merge.SourceError of the source at index if a merge would meet it too, and only at the cost
+// of another wait or another rejected login. A timeout counts only if isPlainRange, since a selection may be what is slow.
+func attributeFailure(index int, err error, isPlainRange bool) error {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	if isFailure && (failure.IsAuthenticationFailure || failure.Code == api.SourceRateLimited || failure.Code == api.SourceTimeout && isPlainRange) {
 		return &merge.SourceError{SourceIndex: index, Err: failure}
 	}
 	return err
@@ -148,7 +144,7 @@ func (f *Fetcher) readStreams(ctx context.Context, list *List) ([][]*position.Ma
 		var err error
 		matchesBySource[index], err = readStream(streams, index, &list.sources[index])
 		if err != nil {
-			return matchesBySource, attributeDelay(index, err)
+			return matchesBySource, attributeFailure(index, err, true)
 		}
 	}
 	return matchesBySource, nil

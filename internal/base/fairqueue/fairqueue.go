@@ -97,7 +97,8 @@ func (e *Entry[T]) Remove() bool {
 	}
 	e.queue = nil
 	q.length--
-	if e.caller.entries.Remove(e.element); e.caller.entries.Len() == 0 {
+	e.caller.entries.Remove(e.element)
+	if e.caller.entries.Len() == 0 {
 		q.rotation.Remove(e.caller.element)
 		delete(q.byCaller, e.caller.id)
 	}

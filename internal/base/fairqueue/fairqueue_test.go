@@ -42,3 +42,15 @@ func TestRemoveSucceedsOnlyWhileQueued(t *testing.T) {
 	assert.False(t, entries["a2"].Remove())
 	assert.Zero(t, queue.Len())
 }
+
+func TestInsertOrdersTheValuesOfOneCallerByRank(t *testing.T) {
+	var queue Queue[int64]
+	for _, rank := range []int64{2, 0, 3, 1} {
+		queue.Insert("a", rank, rank)
+	}
+	for expected := range int64(4) {
+		if value, _ := queue.Pop(); value != expected {
+			t.Errorf("Pop returned %d, expected %d", value, expected)
+		}
+	}
+}

@@ -43,6 +43,14 @@ func (e *Estimator) GetEstimate() Estimate {
 	return Estimate{}
 }
 
+// Reset replaces all samples by one.
+func (e *Estimator) Reset(sample time.Duration) {
+	e.mutex.Lock()
+	e.sampleCount = 0
+	e.mutex.Unlock()
+	e.AddSample(sample)
+}
+
 // AddSample records one latency.
 func (e *Estimator) AddSample(sample time.Duration) {
 	e.mutex.Lock()

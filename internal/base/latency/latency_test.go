@@ -19,4 +19,6 @@ func TestMedianIgnoresOutliersAndFollowsAStep(t *testing.T) {
 		estimator.AddSample(2 * time.Second)
 	}
 	assert.Equal(t, 2*time.Second, estimator.GetEstimate().Median)
+	estimator.Reset(time.Minute)
+	assert.Equal(t, time.Minute, estimator.GetEstimate().Minimum)
 }

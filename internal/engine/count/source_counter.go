@@ -66,12 +66,13 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 		batch, err := stream.Next(ctx, demand)
 		switch {
 		case errors.Is(err, limiter.ErrOverloaded) && waitCount < maxMemoryWaits:
-			depth, waitCount = 1, waitCount+1
+			depth = 1
+			waitCount++
 			err = sleep.For(ctx, memoryBackoff/2+rand.N(memoryBackoff))
-		case depth > 1 && isCongestion(err):
-			depth, err = 1, nil
 		case err == nil:
-			depth, waitCount, rowCount = 2*depth, 0, rowCount+int64(batch.CountRows())
+			depth *= 2
+			waitCount = 0
+			rowCount += int64(batch.CountRows())
 			err = c.addBatch(batch)
 			memory.Release(batch.ByteCount)
 		}
@@ -87,12 +88,6 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// isCongestion reports whether fewer requests at once may avoid err.
-func isCongestion(err error) bool {
-	failure, isFailure := errors.AsType[*source.Error](err)
-	return isFailure && (failure.Code == api.SourceRateLimited || failure.Code == api.SourceTimeout)
 }
 
 func (c *sourceCounter) addBatch(batch *position.Batch) error {

@@ -42,7 +42,8 @@ type Histogram map[Month]int64
 // add adds other times sign, which is 1 or -1.
 func (h Histogram) add(other Histogram, sign int64) {
 	for month, count := range other {
-		if h[month] += sign * count; h[month] == 0 {
+		h[month] += sign * count
+		if h[month] == 0 {
 			delete(h, month)
 		}
 	}

@@ -40,7 +40,8 @@ func (c *class) acquireAccount(id string) *account {
 }
 
 func (c *class) releaseAccount(owner *account) {
-	if owner.referenceCount--; owner.referenceCount == 0 {
+	owner.referenceCount--
+	if owner.referenceCount == 0 {
 		delete(c.accounts, owner.id)
 	}
 }

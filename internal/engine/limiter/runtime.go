@@ -22,7 +22,8 @@ func (l *Limiter) TrackProcess(ctx context.Context) {
 	runtime.AddCleanup(new(*byte), func(ctx context.Context) {
 		samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 		runtimemetrics.Read(samples)
-		if l.adjustCapacity(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())); ctx.Err() == nil {
+		l.adjustCapacity(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64()))
+		if ctx.Err() == nil {
 			l.TrackProcess(ctx)
 		}
 	}, ctx)

@@ -142,7 +142,8 @@ func (w *worker) run(demand position.Demand) {
 		} else if !errors.Is(err, errShed) {
 			w.failure = err
 		}
-		if hasStep = err == nil || w.isNeeded(); hasStep {
+		hasStep = err == nil || w.isNeeded()
+		if hasStep {
 			demand, hasStep = w.beginStep()
 		}
 		w.isRunning = hasStep

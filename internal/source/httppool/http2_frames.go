@@ -88,7 +88,7 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 		c.hasAnswered = true
 		c.pool.answeredDialTime.Store(c.dialTime.UnixNano())
 		// This sample includes no work of the server, so it also follows a rise of the round trip.
-		c.pool.roundTrip.nanoseconds.Store(int64(c.receiveTime.Sub(c.prefaceTime)))
+		c.pool.roundTrip.samples.Reset(c.receiveTime.Sub(c.prefaceTime))
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			return c.writer.WritePing(true, frame.Data)

@@ -2,8 +2,9 @@ package httppool
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/latency"
 )
 
 // A server's congestion window decides how many round trips a large reply takes: four for 170 KB on a new connection,
@@ -29,19 +30,12 @@ const (
 )
 
 // roundTripMeter estimates the round trip to the origin from the times to a response header.
-type roundTripMeter struct{ nanoseconds atomic.Int64 }
+type roundTripMeter struct{ samples latency.Estimator }
 
-func (m *roundTripMeter) get() time.Duration { return time.Duration(m.nanoseconds.Load()) }
+// get returns the shortest of the recent samples, because each includes the server's work.
+func (m *roundTripMeter) get() time.Duration { return m.samples.GetEstimate().Minimum }
 
-// add follows a fall quickly and a rise slowly, because a sample includes the server's work.
-func (m *roundTripMeter) add(sample time.Duration) {
-	if current := m.get(); current > 0 && sample > current {
-		sample = current + min(sample-current, current)/64
-	} else if current > 0 {
-		sample = (current + sample) / 2
-	}
-	m.nanoseconds.Store(int64(sample))
-}
+func (m *roundTripMeter) add(sample time.Duration) { m.samples.AddSample(sample) }
 
 // throughput is what one connection has shown. The pool's mutex guards it.
 type throughput struct {

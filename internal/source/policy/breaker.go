@@ -7,12 +7,8 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-const (
-	// overdueFactor is the margin on a latency before a request counts as overdue.
-	overdueFactor = 1.5
-	// unknownLatencyDivisor derives the overdue delay from the timeout, for a source that has never answered.
-	unknownLatencyDivisor = 8
-)
+// overdueFactor is the margin on a latency before a request counts as overdue.
+const overdueFactor = 1.5
 
 // breaker tracks whether the source is silent. It blocks no request, so recovery is seen at once. It only ends reads as soon
 // as they are overdue: after one timeout those whose page can go on without the source, and while the source hangs all of them.
@@ -91,7 +87,7 @@ func (p *Policy) getOverdueDelay(call Call) time.Duration {
 	estimate := p.selectEstimator(call).GetEstimate()
 	delay := scale(estimate.Median+estimate.Spread, overdueFactor)
 	if estimate.SampleCount == 0 {
-		delay = max(p.timeout/unknownLatencyDivisor, 2*p.GetLatency())
+		delay = max(p.timeout/minCheckCount, 2*p.GetLatency())
 	}
 	return min(max(delay, minOverdueDelay), p.timeout)
 }

@@ -13,8 +13,8 @@ const (
 	// checkInterval separates the checks of an overdue request. A check adds the interval to the silence, and not the time that
 	// has passed, so time for which this process was paused or had no CPU does not count against the source.
 	checkInterval = 50 * time.Millisecond
-	// minCheckCount checks at least make up a timeout, which bounds its error.
-	minCheckCount = 5
+	// minCheckCount checks at least make up a timeout. A source that has never answered is overdue at the first.
+	minCheckCount = 8
 	// minBytesPerSecond is the slowest delivery that is not silence.
 	minBytesPerSecond = 1 << 10
 )
@@ -147,14 +147,14 @@ func (x *exchange) measureSilence(interval time.Duration) {
 	replies := x.policy.breaker.getReplyLog()
 
 	x.sourceSilence += interval
-	if replies.eventCount != x.seen.eventCount || current.isQueued || current.isSuspended {
+	if replies.eventCount != x.seen.eventCount || current.queuedCount > 0 || current.suspensionCount > 0 {
 		x.sourceSilence = 0
 		x.isCounted = false
 	}
 	x.seen = replies
 	switch {
-	case current.isQueued:
-	case current.isSuspended:
+	case current.queuedCount > 0:
+	case current.suspensionCount > 0:
 		// The connection that it waits for may be held by a request of the same attempt that hangs.
 		x.silence += interval / queueTimeoutFactor
 	default:
@@ -167,7 +167,7 @@ func (x *exchange) measureSilence(interval time.Duration) {
 		// at about the same time reach that queue in any order.
 		byteCount = replies.byteCount - x.silentSourceBytes
 	}
-	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || current.continuationCount > x.silentProgress.continuationCount {
+	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || current.stepCount > x.silentProgress.stepCount {
 		x.silence = 0
 		x.silentProgress = current
 		x.silentSourceBytes = replies.byteCount

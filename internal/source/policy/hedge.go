@@ -59,10 +59,10 @@ func (x *exchange) hedgeIfDue(timerLag time.Duration) {
 	// A large reply that is still arriving would only share its link with the duplicate.
 	waited := x.silence
 	current := x.original.getProgress()
-	if !x.call.expectsLargeReply() && current.continuationCount == 0 {
+	if !x.call.expectsLargeReply() && current.stepCount == 0 {
 		waited = x.age
 	}
-	if x.hasHedged || x.plan.delay == 0 || waited < x.plan.delay || timerLag > maxTimerLag || current.isQueued || current.isSuspended {
+	if x.hasHedged || x.plan.delay == 0 || waited < x.plan.delay || timerLag > maxTimerLag || current.queuedCount > 0 || current.suspensionCount > 0 {
 		return
 	}
 	hasToken := x.policy.hedgeBudget.withdraw()

@@ -216,8 +216,8 @@ func TestSlowSuspectSourceIsNotStarved(t *testing.T) {
 		const latency = 3 * time.Second
 		call, slow := Call{AllowIncomplete: true, HasTimedOut: true}, newFakeSource(reply{latency: latency})
 		for expectedWait, p := range map[time.Duration]*Policy{
-			roundTrip * 3 / 2:                   newTrainedPolicy(config.HedgingOff, roundTrip),
-			testTimeout / unknownLatencyDivisor: newPolicy(config.Source{}, 1),
+			roundTrip * 3 / 2:           newTrainedPolicy(config.HedgingOff, roundTrip),
+			testTimeout / minCheckCount: newPolicy(config.Source{}, 1),
 		} {
 			assert.Equal(t, outcome{api.SourceTimeout, expectedWait}, execute(t, p, call, slow))
 			time.Sleep(latency)

@@ -149,14 +149,13 @@ func (q *queue) wait(ctx context.Context, call *Call, level urgency, offerTime t
 
 // waitUntilDone counts the time in ticks, so that a pause of this process does not count.
 func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgency) {
-	const ticksPerTimeout = 10
 	var needed <-chan struct{}
 	if level == urgencySpeculative {
 		needed = pending.call.Needed
 	}
-	ticker := time.NewTicker(max(q.timeout/ticksPerTimeout, 1))
+	ticker := time.NewTicker(max(q.timeout/minCheckCount, 1))
 	defer ticker.Stop()
-	maxTickCount := ticksPerTimeout * getQueueTimeoutFactor(pending.call, level)
+	maxTickCount := minCheckCount * getQueueTimeoutFactor(pending.call, level)
 	for tickCount := 0; ; {
 		select {
 		case <-pending.done:

@@ -67,6 +67,7 @@ func TestQueueOrder(t *testing.T) {
 		a, b, bulk := Call{Caller: "a"}, Call{Caller: "b"}, Call{Caller: "B", Class: ClassScan}
 		assert.Equal(t, "ababaa", recordGrantOrder(t, func() {}, a, a, a, a, b, b), "callers alternate")
 		assert.Equal(t, "aaaaaaaBaaaaaaaBa", recordGrantOrder(t, func() {}, append([]Call{bulk, bulk}, slices.Repeat([]Call{a}, 15)...)...))
+		assert.Equal(t, "aBC", recordGrantOrder(t, func() {}, Call{Caller: "C", Class: ClassBackground}, bulk, a))
 
 		needed := make(chan struct{})
 		speculative, promoted := Call{Caller: "s", Needed: make(chan struct{})}, Call{Caller: "p", Needed: needed}
@@ -88,5 +89,16 @@ func TestWaitersThatLeaveFreeTheirPosition(t *testing.T) {
 		release()
 		assert.Equal(t, outcome{}, execute(t, p, Call{}, s))
 		assert.EqualValues(t, 1, s.requestCount.Load())
+	})
+}
+
+func TestWindowOpensToAWholeScanWithinThreeRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{}, 1)
+		for _, expected := range []time.Duration{3 * roundTrip, roundTrip} {
+			startTime := time.Now()
+			executeConcurrently(t, p, Call{Class: ClassScan, ExpectedBytes: 500_000}, newFakeSource(reply{latency: roundTrip}), 128)
+			assert.Equal(t, expected, time.Since(startTime))
+		}
 	})
 }

@@ -19,13 +19,19 @@ type request struct {
 
 	mutex                                 sync.Mutex
 	sendTime, lastSendTime, firstByteTime time.Time
-	byteCount                             int64
-	// admittedCount counts the calls of AdmitRequest, and queuedCount those that are waiting.
-	admittedCount, queuedCount int
-	suspensionCount            int
-	hasEnded                   bool
-	// progressCount counts the calls of RecordProgress.
-	progressCount int
+	progress
+	// admittedCount counts the calls of AdmitRequest.
+	admittedCount int
+	hasEnded      bool
+}
+
+// progress is what a request has reported.
+type progress struct {
+	byteCount int64
+	// stepCount counts the further requests that it has sent, and the calls of RecordProgress.
+	stepCount int
+	// queuedCount counts its waits for the request rate, and suspensionCount those for the connector's own resources.
+	queuedCount, suspensionCount int
 }
 
 // IsHedge reports whether ctx belongs to an attempt that duplicates another in flight.
@@ -117,7 +123,7 @@ func (r *request) RecordBytes(byteCount int) {
 func (r *request) RecordProgress() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.progressCount++
+	r.stepCount++
 }
 
 // AdmitRequest implements source.Monitor.
@@ -132,6 +138,7 @@ func (r *request) AdmitRequest(ctx context.Context) error {
 	r.updateQueuedCount(1)
 	defer r.updateQueuedCount(-1)
 	_, err := r.read.policy.queue.wait(ctx, &r.read.call, urgencyContinuation, r.read.offerTime)
+	r.RecordProgress()
 	return err
 }
 
@@ -149,22 +156,11 @@ func (r *request) resumeTimeout() {
 	r.suspensionCount--
 }
 
-// progress is the state of a request at one time.
-type progress struct {
-	byteCount int64
-	// continuationCount counts the further requests that the attempt has sent.
-	continuationCount     int
-	isQueued, isSuspended bool
-}
-
 func (r *request) getProgress() progress {
 	if r == nil {
 		return progress{}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return progress{
-		byteCount: r.byteCount, continuationCount: max(r.admittedCount-r.queuedCount-1, 0) + r.progressCount,
-		isQueued: r.queuedCount > 0, isSuspended: r.suspensionCount > 0,
-	}
+	return r.progress
 }

@@ -1,8 +1,8 @@
 package policy
 
 import (
+	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/latency"
@@ -30,28 +30,19 @@ const (
 // delayTarget is the time to a reply's first byte that a source has without our load.
 type delayTarget struct {
 	// baseline is zero before the first sample. Only a request that had no load ahead of it can raise it.
-	baseline, previousDelay time.Duration
-	unloadedDelays          [3]time.Duration
-	unloadedCount           int
+	baseline, unloadedDelay, previousDelay time.Duration
 	// jitter holds the differences of consecutive delays, which a standing queue does not inflate.
 	jitter latency.Estimator
 }
 
-// updateBaseline takes the median of the last three unloaded delays, so that one slow or one empty reply does not move it.
+// updateBaseline takes the lesser of the last two unloaded delays, so that one slow reply does not raise it.
 func (t *delayTarget) updateBaseline(unloadedDelay time.Duration) {
-	t.unloadedDelays[t.unloadedCount%len(t.unloadedDelays)] = unloadedDelay
-	t.unloadedCount++
-	delays := t.unloadedDelays
-	sorted := delays[:min(t.unloadedCount, len(delays))]
-	slices.Sort(sorted)
-	t.baseline = sorted[(len(sorted)-1)/2]
+	t.baseline = min(cmp.Or(t.unloadedDelay, unloadedDelay), unloadedDelay)
+	t.unloadedDelay = unloadedDelay
 }
 
 func (t *delayTarget) updateJitter(delay time.Duration) {
-	if t.previousDelay == 0 {
-		t.previousDelay = delay
-	}
-	t.jitter.AddSample((delay - t.previousDelay).Abs())
+	t.jitter.AddSample((delay - cmp.Or(t.previousDelay, delay)).Abs())
 	t.previousDelay = delay
 }
 
@@ -179,7 +170,7 @@ func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) 
 	}
 	replyBytes := float64(admitted.byteCount)
 	usedBytes := float64(admitted.precedingBytes) + replyBytes
-	maxBytes := max(w.sizeBytes, windowGrowthFactor*usedBytes)
+	maxBytes := max(w.sizeBytes, windowGrowthFactor*max(usedBytes, float64(w.getBulkBytes())))
 	w.sizeBytes = min(max(w.sizeBytes+replyBytes*(headroom-1), replyBytes), maxBytes)
 
 	// A drain would delay scans that otherwise do not wait.

@@ -87,3 +87,8 @@ func (m progressMonitor) RecordBytes(byteCount int) {
 	m.heartbeat.hasProgress.Store(true)
 	m.Monitor.RecordBytes(byteCount)
 }
+
+func (m progressMonitor) RecordProgress() {
+	m.heartbeat.hasProgress.Store(true)
+	m.Monitor.RecordProgress()
+}

@@ -42,16 +42,20 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.RowsToScan[c.index] = min(max(total.Count, 0), position.MaxCount)
 	})
-	replyRowCount := c.Definition.Window
-	if c.Definition.Capabilities.ProgressMarkers { // The window of a gateway is much shorter than its replies.
-		replyRowCount = c.Definition.Capabilities.MaxPageSize
-	}
-	if !total.Exact || c.Definition.Residual.Kind != query.KindTrue || !c.ownsTally || total.Count < int64(minCountedReplies*replyRowCount) {
+	if !total.Exact || c.Definition.Residual.Kind != query.KindTrue || !c.ownsTally || total.Count < int64(minCountedReplies*c.getReplyRowCount()) {
 		return
 	}
 	if months, err := c.countMonths(ctx, total.Count); err == nil {
 		c.replaceTally(months, position.Position{RowCount: c.position.RowCount, AtEnd: true})
 	}
+}
+
+// getReplyRowCount returns the number of new rows in a full reply. The window of a gateway is much shorter than that.
+func (c *sourceCounter) getReplyRowCount() int {
+	if c.Definition.Capabilities.ProgressMarkers {
+		return c.Definition.Capabilities.MaxPageSize
+	}
+	return c.Definition.Window
 }
 
 func (c *sourceCounter) countRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {

@@ -57,7 +57,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 	defer cancel()
 	memory := &transport{counter: c}
 	defer memory.close()
-	stream, replyRows := scan.NewStream(c.Definition, memory, c.position, position.FirstKey), c.Definition.Window
+	stream, replyRows := scan.NewStream(c.Definition, memory, c.position, position.FirstKey), c.getReplyRowCount()
 	var rowCount int64
 	for depth, waitCount := 1, 0; !c.position.AtEnd; {
 		depth = min(depth, c.job.getPipelineDepth(replyRows))

@@ -20,6 +20,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/sim/live"
 	"github.com/fedsearch/fedsearch/internal/sim/simsource"
+	"github.com/fedsearch/fedsearch/internal/source/native"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
@@ -211,4 +212,24 @@ func TestSixtyGatewaysOfEveryClassServeEveryOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCountAndExportReadFullReplies(t *testing.T) {
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 20_000, "max_page_size": 1000, "pushdown": "none", "ordered_by_id": true})
+	node, request := newEngine(t, startGateway(t, "", entry).entry), &api.SearchRequest{Query: "heron"}
+	var counted engine.CountReport
+	require.NoError(t, node.Count(t.Context(), engine.Caller{}, request, func(report *engine.CountReport) error {
+		counted = *report
+		return nil
+	}))
+	var rowCount, requestCount int
+	require.NoError(t, node.Export(t.Context(), engine.Caller{}, request, func(page *engine.Page) error {
+		rowCount += len(page.Rows)
+		requestCount = page.SourceRequestCount
+		return nil
+	}))
+	assert.EqualValues(t, rowCount, counted.Count)
+	maxRequestCount := 2 * (rowCount/native.GatewayPageSize + 1)
+	assert.LessOrEqual(t, counted.SourceRequestCount, maxRequestCount)
+	assert.LessOrEqual(t, requestCount, maxRequestCount)
 }

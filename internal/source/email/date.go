@@ -41,6 +41,22 @@ var (
 // It must accept every date that Dovecot does, or a search by date omits the message.
 func ParseDate(header Header) (date time.Time, ok bool) {
 	value := header.Get("Date")
+	if date, isUsual := parseUsualDate(value); isUsual {
+		return date, true
+	}
+	return parseAnyDate(value)
+}
+
+// parseUsualDate reads the one form that most mail has, without the cost of the patterns.
+func parseUsualDate(value string) (date time.Time, isUsual bool) {
+	const layout = "Mon, 2 Jan 2006 15:04:05 -0700"
+	value, _, _ = strings.Cut(value, " (")
+	date, err := time.Parse(layout, value)
+	isCanonical := err == nil && strings.Replace(value, ", 0", ", ", 1) == date.Format(layout)
+	return date.UTC(), isCanonical && date.Year() > 1970 && date.Year() < 9999 && numericZonePattern.MatchString(value[len(value)-5:])
+}
+
+func parseAnyDate(value string) (date time.Time, ok bool) {
 	for depth := 0; depth < maxNestingDepth && strings.Contains(value, ")"); depth++ {
 		value = commentPattern.ReplaceAllString(value, " ")
 	}

@@ -173,19 +173,7 @@ func (c *connector) GetAccountKey() string {
 	return "imap " + c.endpoint.address + " " + strings.ToLower(c.options.Username)
 }
 
-func (c *connector) KeepWarm(ctx context.Context) {
-	c.pools.KeepWarm(ctx, func(ctx context.Context) (logins []string) {
-		// A request reports a failure of the discovery.
-		mailboxes, _ := c.newRequest(source.PageRequest{}).listMailboxes(ctx, query.Filter{})
-		for _, listed := range mailboxes {
-			logins = append(logins, listed.name)
-		}
-		if c.options.MailboxesPrefix != "" {
-			logins = append(logins, "")
-		}
-		return logins
-	})
-}
+func (c *connector) KeepWarm(ctx context.Context) { c.pools.KeepWarm(ctx, c.listLogins) }
 
 func (c *connector) Close() error {
 	c.pools.Close()

@@ -19,8 +19,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/rowfit"
 )
 
-// discoveryLifetime is how long a node uses the result of a discovery. A new mailbox is searched that much later.
-const discoveryLifetime = 30 * time.Second
+// discoveryLifetime is how long a node uses the result of a discovery. KeepWarm renews it sooner, so that no page waits for one.
+const discoveryLifetime = time.Minute
 
 // mailbox is one person's account. The zero value is the account username.
 type mailbox struct {
@@ -71,15 +71,25 @@ type mailboxDirectory struct {
 	expiryTime time.Time
 }
 
+func (d *mailboxDirectory) getDiscovered() (mailboxes []mailbox, isCurrent bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.discovered, time.Now().Before(d.expiryTime)
+}
+
 // listMailboxes returns, in the order of their keys, the mailboxes in which filter can match.
 func (r *request) listMailboxes(ctx context.Context, filter query.Filter) ([]mailbox, error) {
 	if !r.layout.hasMailboxes {
 		return []mailbox{{}}, nil
 	}
-	mailboxes := r.mailboxes.listed
-	if r.options.MailboxesPrefix != "" {
+	mailboxes, isCurrent := r.mailboxes.getDiscovered()
+	switch {
+	case r.options.MailboxesPrefix == "":
+		mailboxes = r.mailboxes.listed
+	case !isCurrent:
 		var err error
-		if mailboxes, err = r.discoverMailboxes(ctx); err != nil {
+		mailboxes, err = r.discoverMailboxes(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -89,15 +99,25 @@ func (r *request) listMailboxes(ctx context.Context, filter query.Filter) ([]mai
 	}), nil
 }
 
+// listLogins returns the names whose connections stay warm, and renews the discovery.
+func (c *connector) listLogins(ctx context.Context) (logins []string) {
+	mailboxes := c.mailboxes.listed
+	if c.options.MailboxesPrefix != "" {
+		_, _ = c.newRequest(source.PageRequest{}).discoverMailboxes(ctx) // A request reports the failure.
+		mailboxes, _ = c.mailboxes.getDiscovered()
+	}
+	if c.options.MailboxesPrefix != "" || !c.layout.hasMailboxes {
+		logins = []string{""}
+	}
+	for _, listed := range mailboxes {
+		logins = append(logins, listed.name)
+	}
+	return logins
+}
+
 // discoverMailboxes lists the level under mailboxes_prefix, where the server shows username the other users.
 func (r *request) discoverMailboxes(ctx context.Context) ([]mailbox, error) {
 	directory, prefix := &r.mailboxes, r.options.MailboxesPrefix
-	directory.mutex.Lock()
-	mailboxes, isCurrent := directory.discovered, time.Now().Before(directory.expiryTime)
-	directory.mutex.Unlock()
-	if isCurrent {
-		return mailboxes, nil
-	}
 	entries, err := runOperation(ctx, r, mailbox{}, func(o *operation) ([]listEntry, error) {
 		return o.listEntries(utf7.EncodeMailboxName(prefix) + "%")
 	})
@@ -113,7 +133,8 @@ func (r *request) discoverMailboxes(ctx context.Context) ([]mailbox, error) {
 	if len(names) == 0 {
 		return nil, source.Errorf(api.SourceUnreachable, "username sees no mailbox under mailboxes_prefix %q", prefix)
 	}
-	if mailboxes, err = buildMailboxes(slices.Concat(r.options.Mailboxes, names)); err != nil {
+	mailboxes, err := buildMailboxes(slices.Concat(r.options.Mailboxes, names))
+	if err != nil {
 		return nil, source.Errorf(api.SourceInvalidResponse, "%v", err)
 	}
 	directory.mutex.Lock()

@@ -56,18 +56,16 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 		result.uidValidity = folders[0].uidValidity
 	}
 	segments := k.listSegments(folders, result.horizon, usesSpacing)
-	err = o.runSteps(k.listPeriodSteps(reuseGuesses(segments, guesses))...)
-	if err == nil && !usesSpacing && o.trustsDates() {
-		result.horizon, err = k.chooseHorizon(segments)
-		if err == nil && result.horizon != w.end {
-			segments = k.listSegments(folders, result.horizon, true)
-			err = o.runSteps(k.listPeriodSteps(segments)...)
+	if err := o.runSteps(k.listPeriodSteps(reuseGuesses(segments, guesses))...); err != nil {
+		return result, err
+	}
+	if !usesSpacing && o.trustsDates() {
+		segments, result.horizon, err = k.shortenPeriod(folders, segments)
+		if err != nil {
+			return result, err
 		}
 	}
-	if err == nil {
-		err = k.applyFilter(segments)
-	}
-	if err != nil {
+	if err := k.applyFilter(segments); err != nil {
 		return result, err
 	}
 	keys, err := k.fetchKeys(segments)
@@ -101,6 +99,21 @@ func (k *keySearch) listPeriodSteps(segments []*segment) []step {
 		}
 	}
 	return steps
+}
+
+// shortenPeriod returns the results of searching up to the result of chooseHorizon. remainder holds those up to the end.
+func (k *keySearch) shortenPeriod(folders []folder, remainder []*segment) (segments []*segment, horizon int64, err error) {
+	horizon, err = k.chooseHorizon(remainder)
+	if err != nil || horizon == k.end {
+		return remainder, horizon, err
+	}
+	segments = k.listSegments(folders, horizon, true)
+	err = k.operation.runSteps(k.listPeriodSteps(segments)...)
+	// A message that was moved since the listing lies beyond the UIDs that were searched.
+	if slices.ContainsFunc(segments, func(current *segment) bool { return current.folder.lastUID > current.uids[0].Last }) {
+		k.operation.hasArrivals = true
+	}
+	return segments, horizon, err
 }
 
 // chooseHorizon returns the end of the walk if segments hold few matches. Otherwise it takes a round trip for a sample

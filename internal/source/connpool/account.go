@@ -88,7 +88,8 @@ func joinAccount(key string) *account {
 func (a *account) leave() {
 	accountsMutex.Lock()
 	defer accountsMutex.Unlock()
-	if a.memberCount--; a.memberCount == 0 {
+	a.memberCount--
+	if a.memberCount == 0 {
 		delete(accountByKey, a.key)
 	}
 }

@@ -72,11 +72,11 @@ func New[C Connection](size Size, connect func(context.Context) (C, error)) (*Po
 // KeepWarm opens the warm connections, replaces the broken ones and closes the surplus, until ctx is done. From then
 // on the pool keeps no idle connection, since another node has become the source's owner.
 func (p *Pool[C]) KeepWarm(ctx context.Context) {
-	p.group.keepWarm(ctx, func(context.Context) []string { return []string{p.login} })
+	p.keepWarm(ctx, func(context.Context) []string { return []string{p.login} })
 }
 
 // Close closes the connections once the operations in flight have ended.
-func (p *Pool[C]) Close() { p.group.close() }
+func (p *Pool[C]) Close() { p.close() }
 
 // VisitIdle calls visit with each idle connection. visit must not block or keep the connection.
 func (p *Pool[C]) VisitIdle(visit func(C)) {
@@ -145,7 +145,8 @@ func FetchPage[C Connection](
 		if hasReturned || yieldErr != nil {
 			return
 		}
-		if yieldErr = yield(row); yieldErr != nil {
+		yieldErr = yield(row)
+		if yieldErr != nil {
 			cancel()
 		}
 	}

@@ -58,10 +58,12 @@ func joinFlowedLines(text string) string {
 	for line := range strings.SplitSeq(text, "\n") {
 		content := strings.TrimLeft(line, ">")
 		quoteDepth := len(line) - len(content)
-		if content = strings.TrimPrefix(content, " "); quoteDepth != openQuoteDepth {
+		content = strings.TrimPrefix(content, " ")
+		if quoteDepth != openQuoteDepth {
 			joined.WriteString("\n" + line[:len(line)-len(content)])
 		}
-		if openQuoteDepth = noOpenLine; strings.HasSuffix(content, " ") && content != "-- " {
+		openQuoteDepth = noOpenLine
+		if strings.HasSuffix(content, " ") && content != "-- " {
 			content, openQuoteDepth = content[:len(content)-1], quoteDepth
 		}
 		joined.WriteString(content)

@@ -31,7 +31,8 @@ func ParseHeader(raw []byte) (header Header, body []byte) {
 			length += len(line)
 		}
 		name, value, hasColon := bytes.Cut(body[:length], []byte(":"))
-		if name = bytes.TrimRight(name, " \t"); hasColon && isFieldName(name) {
+		name = bytes.TrimRight(name, " \t")
+		if hasColon && isFieldName(name) {
 			header.Add(string(name), unfoldValue(value))
 		} else if len(body) == len(raw) && !bytes.HasPrefix(raw, []byte("From ")) {
 			return header, raw
@@ -48,7 +49,8 @@ func isFieldName(name []byte) bool {
 func unfoldValue(value []byte) string {
 	var unfolded strings.Builder
 	for line := range bytes.Lines(value) {
-		if line = bytes.Trim(line, " \t\r\n"); len(line) > 0 && unfolded.Len() > 0 {
+		line = bytes.Trim(line, " \t\r\n")
+		if len(line) > 0 && unfolded.Len() > 0 {
 			unfolded.WriteByte(' ')
 		}
 		unfolded.Write(line)

@@ -136,7 +136,8 @@ func isCoveredByText(operand query.Filter, siblings []query.Filter) bool {
 }
 
 func buildAnd(operands ...string) string {
-	if operands = slices.DeleteFunc(operands, func(key string) bool { return key == "" }); len(operands) > 1 {
+	operands = slices.DeleteFunc(operands, func(key string) bool { return key == "" })
+	if len(operands) > 1 {
 		return "(" + strings.Join(operands, " ") + ")"
 	}
 	return strings.Join(operands, "")
@@ -144,7 +145,8 @@ func buildAnd(operands ...string) string {
 
 // buildOr returns a balanced tree of the distinct operands, because OR takes two keys and servers limit nesting.
 func buildOr(operands ...string) string {
-	if operands = slices.Compact(slices.Sorted(slices.Values(operands))); len(operands) == 1 || operands[0] == "" {
+	operands = slices.Compact(slices.Sorted(slices.Values(operands)))
+	if len(operands) == 1 || operands[0] == "" {
 		return operands[0]
 	}
 	middle := len(operands) / 2

@@ -31,11 +31,13 @@ func (c *connector) Diagnose(ctx context.Context, others []source.Connector) []s
 	for batch := range slices.Chunk(mailboxes, mailboxBatchSize) {
 		failureCount := 0
 		for _, current := range runInMailboxes(ctx, r, batch, func(o *operation) ([]source.Finding, error) { return o.diagnoseMailbox(siblings) }) {
-			if findings = append(findings, current.result...); current.err != nil {
+			findings = append(findings, current.result...)
+			if current.err != nil {
 				findings, failureCount = append(findings, newFault(current.err)), failureCount+1
 			}
 		}
-		if findings = slices.Compact(findings); failureCount == len(batch) || len(findings) >= maxListedCount {
+		findings = slices.Compact(findings)
+		if failureCount == len(batch) || len(findings) >= maxListedCount {
 			break
 		}
 	}

@@ -161,7 +161,8 @@ func assignFolderKeys(folders []folder) error {
 	}
 	for index := range folders {
 		listed := &folders[index]
-		if listed.key = listed.uidValidity; listed.objectID != "" || countByUIDValidity[listed.uidValidity] > 1 {
+		listed.key = listed.uidValidity
+		if listed.objectID != "" || countByUIDValidity[listed.uidValidity] > 1 {
 			listed.key = max(1, uint32(xxh3.HashStringSeed(cmp.Or(listed.objectID, listed.encodedName), uint64(listed.uidValidity))))
 		}
 	}

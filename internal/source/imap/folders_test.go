@@ -46,7 +46,8 @@ func (f fixture) testAllFolders(t *testing.T) {
 		f.CreateMailbox(t, name, messages)
 	}
 	subject := conformance.NewSubject(t, Open, f.FormatEntry("*")+"sortable: true\nsearch_window: 30")
-	if subject.IsSlow = true; f.isCyrus() {
+	subject.IsSlow = true
+	if f.isCyrus() {
 		// TestDiscoveredMailboxes covers its time orders.
 		subject.Settings = conformance.NewSubject(t, Open, f.FormatEntry("*")).Settings
 	}
@@ -75,7 +76,8 @@ func startWalks(t *testing.T, connector source.Connector, rowCount int) (rowsByO
 	rowsByOrder = map[source.Order][]conformance.Row{}
 	for _, order := range allOrders {
 		rows := conformance.ReadRows(t, connector, source.PageRequest{Order: order})
-		if rowsByOrder[order] = rows[:rowCount]; order == source.OrderSource {
+		rowsByOrder[order] = rows[:rowCount]
+		if order == source.OrderSource {
 			folders = slices.Compact(listMember(t, rows, fieldFolder))
 		}
 	}

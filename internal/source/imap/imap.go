@@ -65,14 +65,17 @@ type connector struct {
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
 	c := new(connector)
 	var err error
-	if c.options, err = decodeOptions(settings); err != nil {
+	c.options, err = decodeOptions(settings)
+	if err != nil {
 		return nil, err
 	}
 	c.divideFileMemory(environment)
-	if c.endpoint, err = c.options.parseEndpoint(settings); err != nil {
+	c.endpoint, err = c.options.parseEndpoint(settings)
+	if err != nil {
 		return nil, err
 	}
-	if c.getAccessToken, err = c.options.buildAccessTokenGetter(settings); err != nil {
+	c.getAccessToken, err = c.options.buildAccessTokenGetter(settings)
+	if err != nil {
 		return nil, err
 	}
 	c.layout = cursorLayout{hasFolders: c.endpoint.includesSubfolders || c.options.hasMailboxes(), hasMailboxes: c.options.hasMailboxes()}
@@ -86,7 +89,8 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if len(c.options.ExcludeFolders) > 0 && !c.endpoint.includesSubfolders {
 		return nil, settings.Errorf("exclude_folders", "expected a url that ends in /*")
 	}
-	if c.mailboxes.listed, err = buildMailboxes(c.options.Mailboxes); err != nil {
+	c.mailboxes.listed, err = buildMailboxes(c.options.Mailboxes)
+	if err != nil {
 		return nil, settings.Errorf("mailboxes", "%v", err)
 	}
 	c.capabilities = source.Capabilities{

@@ -163,7 +163,8 @@ func TestMovedMessagesAreReadOrReported(t *testing.T) {
 					from, to, count := random.IntN(len(folders)), random.IntN(len(folders)), 1+random.Uint32N(500)
 					folders[from].messageCount -= count
 					folders[to].messageCount, folders[to].lastUID = folders[to].messageCount+count, folders[to].lastUID+count
-					if hasLostSource = hasLostSource || from >= stepCount-1; to < stepCount-1 {
+					hasLostSource = hasLostSource || from >= stepCount-1
+					if to < stepCount-1 {
 						isGrown[to] = true
 					}
 				}

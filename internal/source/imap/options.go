@@ -123,7 +123,8 @@ func (o *options) readMailboxes(settings *config.Source) error {
 			return settings.Errorf("mailboxes_file", "%v", err)
 		}
 		for line := range strings.FieldsFuncSeq(string(content), func(character rune) bool { return character == '\r' || character == '\n' }) {
-			if line = strings.Trim(line, "\ufeff \t"); line != "" && line[0] != '#' {
+			line = strings.Trim(line, "\ufeff \t")
+			if line != "" && line[0] != '#' {
 				o.Mailboxes = append(o.Mailboxes, line)
 			}
 		}
@@ -172,13 +173,15 @@ func (o *options) parseEndpoint(settings *config.Source) (endpoint, error) {
 	if !parsed.includesSubfolders {
 		parsed.folderName = cmp.Or(parsed.folderName, "INBOX")
 	}
-	if parsed.dialer, err = o.Proxy.BuildDialer(); err != nil {
+	parsed.dialer, err = o.Proxy.BuildDialer()
+	if err != nil {
 		return endpoint{}, settings.Errorf("proxy", "%v", err)
 	}
 	if parsed.usesStartTLS && config.IsLoopbackHost(parsed.host) && o.TLS == (network.TLSOptions{}) && parsed.dialer.ProxyURL == nil {
 		return parsed, nil
 	}
-	if parsed.tlsConfig, err = o.TLS.BuildConfig(settings); err != nil {
+	parsed.tlsConfig, err = o.TLS.BuildConfig(settings)
+	if err != nil {
 		return endpoint{}, settings.Errorf("", "%v", err)
 	}
 	parsed.tlsConfig.ServerName = cmp.Or(parsed.tlsConfig.ServerName, parsed.host)

@@ -98,7 +98,8 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 		}
 	}
 	if finished != nil {
-		if p.sums = p.sums.addTerm(finished.getPoint(), uint64(finished.lastUID)); !p.isCatchingUp {
+		p.sums = p.sums.addTerm(finished.getPoint(), uint64(finished.lastUID))
+		if !p.isCatchingUp {
 			p.removals -= finished.getRemovalHash()
 		}
 	}

@@ -51,7 +51,8 @@ func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*sour
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	reader := &contentReader{ctx: ctx, request: c.newRequest(source.PageRequest{}), target: c.layout.parseID(id)}
 	var err error
-	if reader.owner, err = reader.request.findMailbox(ctx, reader.target); err != nil {
+	reader.owner, err = reader.request.findMailbox(ctx, reader.target)
+	if err != nil {
 		return nil, err
 	}
 	if err := reader.fetchChunk(); err != nil {

@@ -68,7 +68,8 @@ func (s scriptedServer) serveConnection(connection net.Conn) {
 		}
 		limited := s
 		if words[0] == "UID" && s.messageLimit > 0 {
-			if limited.uids = s.selectUIDs(words[map[string]int{"SEARCH": 3, "FETCH": 2}[words[1]]]); len(limited.uids) > s.messageLimit {
+			limited.uids = s.selectUIDs(words[map[string]int{"SEARCH": 3, "FETCH": 2}[words[1]]])
+			if len(limited.uids) > s.messageLimit {
 				limited.uids = limited.uids[len(limited.uids)-s.messageLimit:]
 				code = fmt.Sprintf("[MESSAGELIMIT %d %d] ", s.messageLimit, limited.uids[0])
 			}
@@ -77,7 +78,8 @@ func (s scriptedServer) serveConnection(connection net.Conn) {
 		if s.editReply != nil {
 			reply = s.editReply(reply)
 		}
-		if fmt.Fprint(connection, reply); !strings.HasSuffix(reply, "\r\n") {
+		fmt.Fprint(connection, reply)
+		if !strings.HasSuffix(reply, "\r\n") {
 			return
 		}
 		fmt.Fprintf(connection, "%s %s\r\n", tag, cmp.Or(status, "OK "+code+"done"))

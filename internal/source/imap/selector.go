@@ -32,7 +32,8 @@ func (l cursorLayout) parseID(id string) (target location) {
 		rest = rest[:max(0, index)]
 		return uint32(number)
 	}
-	if target.uid = cutNumber(); l.hasFolders {
+	target.uid = cutNumber()
+	if l.hasFolders {
 		target.folderKey = cutNumber()
 	}
 	if l.hasMailboxes {

@@ -131,7 +131,8 @@ func (s *session) replaceSocket(socket net.Conn) {
 	if s.socket != nil {
 		_ = s.socket.Close()
 	}
-	if s.socket = socket; s.isClosed && socket != nil {
+	s.socket = socket
+	if s.isClosed && socket != nil {
 		_ = socket.Close()
 	}
 }

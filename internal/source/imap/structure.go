@@ -97,7 +97,8 @@ func parseStructure(structure wire.Value) (part *email.Part, children []wire.Val
 		byteCount, extensionIndex = int(structure.GetElement(6).ParseNumber()), 8
 		if structure.GetElement(7).IsList && structure.GetElement(8).IsList {
 			// These encodings hide the structure of the enclosed message from the server.
-			if extensionIndex = 10; part.TransferEncoding != "base64" && part.TransferEncoding != "quoted-printable" {
+			extensionIndex = 10
+			if part.TransferEncoding != "base64" && part.TransferEncoding != "quoted-printable" {
 				children = structure.List[8:9]
 			}
 		}

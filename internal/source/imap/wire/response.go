@@ -103,10 +103,12 @@ func (r *reader) reserveBytes(byteCount int) error {
 func (r *reader) readLine() error {
 	for r.line = nil; ; {
 		fragment, err := r.input.ReadSlice('\n')
-		if r.remainingBytes -= len(fragment); r.remainingBytes < 0 {
+		r.remainingBytes -= len(fragment)
+		if r.remainingBytes < 0 {
 			return ErrSyntax
 		}
-		if r.line = append(r.line, fragment...); !errors.Is(err, bufio.ErrBufferFull) {
+		r.line = append(r.line, fragment...)
+		if !errors.Is(err, bufio.ErrBufferFull) {
 			r.line = bytes.TrimRight(r.line, "\r\n")
 			return err
 		}
@@ -138,7 +140,8 @@ func (r *reader) readResponse() (*Response, error) {
 		response.Number, word = uint32(number), r.readWord()
 	}
 	var err error
-	switch response.Name = strings.ToUpper(word); response.Name {
+	response.Name = strings.ToUpper(word)
+	switch response.Name {
 	case "OK", "NO", "BAD", "BYE", "PREAUTH":
 		response.Text = string(r.line)
 		if code, text, isClosed := strings.Cut(response.Text, "]"); isClosed && strings.HasPrefix(code, "[") {
@@ -175,7 +178,8 @@ func (r *reader) quoteFolderName(responseName string) {
 func (r *reader) readValues(hasSections bool) (Value, error) {
 	openLists := [][]Value{nil}
 	for {
-		if r.line = bytes.TrimLeft(r.line, " "); len(r.line) == 0 {
+		r.line = bytes.TrimLeft(r.line, " ")
+		if len(r.line) == 0 {
 			if len(openLists) > 1 {
 				return Value{}, ErrSyntax
 			}
@@ -217,7 +221,8 @@ func (r *reader) readAtom(hasSections bool) []byte {
 	}
 	atom := r.line[:length:length]
 	// Elsewhere NIL may be the name of a folder.
-	if r.line = r.line[length:]; hasSections && bytes.EqualFold(atom, []byte("NIL")) {
+	r.line = r.line[length:]
+	if hasSections && bytes.EqualFold(atom, []byte("NIL")) {
 		return nil
 	}
 	return atom

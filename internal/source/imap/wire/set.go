@@ -30,7 +30,8 @@ func NewSet(uids []uint32) (set Set) {
 func (s Set) String() string {
 	var text []byte
 	for _, uids := range s {
-		if text = strconv.AppendUint(append(text, ','), uint64(uids.First), 10); uids.Last != uids.First {
+		text = strconv.AppendUint(append(text, ','), uint64(uids.First), 10)
+		if uids.Last != uids.First {
 			text = strconv.AppendUint(append(text, ':'), uint64(uids.Last), 10)
 		}
 	}

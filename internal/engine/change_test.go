@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,11 +20,12 @@ func TestChangeBeforeThePosition(t *testing.T) {
 		"insertion near the position": func(rows []testRow) []testRow {
 			return slices.Insert(rows, 120, testRow{key: 1201}, testRow{key: 1202})
 		},
-		"deletion":                  func(rows []testRow) []testRow { return slices.Delete(rows, 110, 150) },
-		"insertion near the anchor": func(rows []testRow) []testRow { return slices.Insert(rows, 153, testRow{key: 1531}) },
-		"deletion near the anchor":  func(rows []testRow) []testRow { return slices.Delete(rows, 152, 153) },
-		"deletion up to the anchor": func(rows []testRow) []testRow { return slices.Delete(rows, 0, 154) },
-		"deletion of the anchor":    func(rows []testRow) []testRow { return slices.Delete(rows, 154, 155) },
+		"deletion":                    func(rows []testRow) []testRow { return slices.Delete(rows, 110, 150) },
+		"insertion near the anchor":   func(rows []testRow) []testRow { return slices.Insert(rows, 153, testRow{key: 1531}) },
+		"insertion three rows before": func(rows []testRow) []testRow { return slices.Insert(rows, 152, testRow{key: 1521}) },
+		"deletion near the anchor":    func(rows []testRow) []testRow { return slices.Delete(rows, 152, 153) },
+		"deletion up to the anchor":   func(rows []testRow) []testRow { return slices.Delete(rows, 0, 154) },
+		"deletion of the anchor":      func(rows []testRow) []testRow { return slices.Delete(rows, 154, 155) },
 	}
 	for name, change := range changes {
 		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber, source.CursorKeyset} {
@@ -40,12 +40,11 @@ func TestChangeBeforeThePosition(t *testing.T) {
 					expected := requireWalk(t, node, bookmark)
 					consumed := changed.listRowNames()[:155]
 					changed.update(func() { changed.rows = change(changed.rows) })
-					rows := requireRows(t, node, bookmark)
-					if strings.HasPrefix(name, "insertion near") && !isOrdered { // It looks like a move of the rows after it.
-						requireEachRowOnce(t, expected, rows, consumed...)
+					if name == "insertion near the anchor" && !isOrdered && cursorType == source.CursorOffset { // It looks like a swap.
+						requireEachRowOnce(t, expected, requireRows(t, node, bookmark), consumed...)
 						return
 					}
-					require.Equal(t, expected, listRowNames(rows))
+					require.Equal(t, expected, requireWalk(t, node, bookmark))
 				})
 			}
 		}

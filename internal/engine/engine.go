@@ -93,6 +93,8 @@ func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchR
 }
 
 func (w *openedWalk) search(ctx context.Context, allowsIncomplete bool) (*Page, error) {
+	// The tokens of a backward page lead past its rows, so they could not keep the position of a source that it lacks.
+	allowsIncomplete = allowsIncomplete && !w.token.State.IsBackward
 	if w.token.Bookmark != nil {
 		page, err := w.reopenBookmark(ctx, allowsIncomplete)
 		switch {
@@ -162,9 +164,6 @@ func (w *openedWalk) exportPreviousPage(ctx context.Context, allowsIncomplete bo
 		return nil, err
 	}
 	defer page.Release()
-	if slices.ContainsFunc(page.UnavailableSources, isUnrequestedOmission) { // The walk that follows starts after its rows.
-		return nil, newSourceProblem(page.UnavailableSources)
-	}
 	if err := emit(page); err != nil {
 		return nil, err
 	}

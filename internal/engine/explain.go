@@ -63,7 +63,7 @@ func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplana
 		entry.Searched, entry.Status, entry.Detail = true, api.StatusDeferred, "its further rows come later, when the token has space for its cursor"
 	case state.IsRecovering:
 		entry.Searched, entry.Status, entry.Detail = true, api.StatusRecovering, "its position is being sought again"
-		if search := &state.Position; search.Search.IsActive {
+		if search := &state.Position; search.Replay.IsActive {
 			entry.RowsToRecover = search.Rewind(planned.Method.Layout).Hint.Skip
 			entry.RowsRecovered = min(max(entry.RowsToRecover-search.Hint.Skip, 0), entry.RowsToRecover)
 		}

@@ -55,10 +55,10 @@ func isMarked(row api.Row) bool { return row.MayRepeat }
 func TestLostPositionOfAnUnorderedSourceIsRestarted(t *testing.T) {
 	const consumedCount, sourceCount = 101, 60
 	for name, change := range map[string]func(changed *testSource){
-		"anchor deleted": func(changed *testSource) { changed.rows = slices.Delete(changed.rows, 80, consumedCount) },
+		"anchor deleted": func(changed *testSource) { changed.rows = slices.Delete(changed.rows, 2, consumedCount) },
 		"anchor edited and shifted": func(changed *testSource) {
 			changed.rows[consumedCount-1].editCount++
-			changed.rows = slices.Delete(changed.rows, 70, consumedCount-1)
+			changed.rows = slices.Delete(changed.rows, 2, consumedCount-1)
 		},
 	} {
 		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
@@ -133,20 +133,28 @@ func TestCycleOfAnOrderlessSourceAmongSixtyRepeatsRowsUntilTheGuard(t *testing.T
 	})
 }
 
-func TestShortRunOfTiesThatLosesItsLastDeliveredRowRepeatsMarkedRows(t *testing.T) {
+func TestShortRunOfTiesThatLosesItsLastDeliveredRows(t *testing.T) {
 	const runStart, consumedCount, runEnd = 20, 25, 27
-	runOnFakeClock(t, "seekable", func(t *testing.T) {
-		changed := newTestSource(faultyName, 60, matchAll)
-		changed.setTimePushdown(query.PushdownExact)
-		for index := runStart; index < runEnd; index++ {
-			changed.rows[index].time = changed.rows[runStart].time
-		}
-		node, names := newTestEngine(t, []*testSource{changed}), changed.listRowNames()
-		bookmark := bookmarkAfter(t, node, consumedCount)
-		require.Equal(t, position.Seekable, requireOpened(t, node, bookmark).getClass(0))
-		changed.update(func() { changed.rows = slices.Delete(changed.rows, consumedCount-2, consumedCount) })
-		rows := requireRows(t, node, bookmark)
-		require.Equal(t, slices.Concat(names[runStart:consumedCount-2], names[consumedCount:]), listRowNames(rows))
-		require.Equal(t, slices.Concat(names[runStart:consumedCount-2], names[consumedCount:runEnd]), selectRows(rows, isMarked))
-	})
+	for _, ordersTies := range []bool{false, true} {
+		runOnFakeClock(t, fmt.Sprint("ordered by id: ", ordersTies), func(t *testing.T) {
+			changed := newTestSource(faultyName, 60, matchAll)
+			changed.setTimePushdown(query.PushdownExact)
+			changed.capabilities.OrdersTiesByID = ordersTies
+			for index := runStart; index < runEnd; index++ {
+				changed.rows[index].time = changed.rows[runStart].time
+			}
+			node, names := newTestEngine(t, []*testSource{changed}), changed.listRowNames()
+			bookmark := bookmarkAfter(t, node, consumedCount)
+			require.Equal(t, position.Seekable, requireOpened(t, node, bookmark).getClass(0))
+			changed.update(func() { changed.rows = slices.Delete(changed.rows, consumedCount-2, consumedCount) })
+			rows := requireRows(t, node, bookmark)
+			if ordersTies {
+				require.Equal(t, names[consumedCount:], listRowNames(rows))
+				require.Empty(t, selectRows(rows, isMarked))
+				return
+			}
+			require.Equal(t, slices.Concat(names[runStart:consumedCount-2], names[consumedCount:]), listRowNames(rows))
+			require.Equal(t, slices.Concat(names[runStart:consumedCount-2], names[consumedCount:runEnd]), selectRows(rows, isMarked))
+		})
+	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/record"
-	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // parseStartTime returns the key at which a walk in order starts. A bare date includes its whole UTC day.
@@ -89,12 +88,8 @@ func (r *turnReader) Next(index int) (*position.Batch, error) {
 	if index == r.watermarkIndex && r.firstBatch == nil && len(batch.Matches) > 0 {
 		r.firstBatch = batch
 	}
-	capabilities, opened := &r.walk.sources[index].capabilities, r.walk.token
-	if batch.Rules.Class != position.Seekable || capabilities.ReversesTies || r.hasUnorderedTies || scan.OrdersTies(batch, opened.Plan.Order == api.OrderNewest) {
-		return batch, nil
-	}
-	if r.hasUnorderedTies = true; opened.State.IsBackward {
-		return nil, source.Errorf(api.SourceInvalidResponse, "its rows with equal times do not follow their ids in the order %q, so the previous page is unknown", opened.Plan.Order)
+	if batch.BreaksTieOrder && !r.walk.sources[index].capabilities.ReversesTies {
+		r.hasUnorderedTies = true
 	}
 	return batch, nil
 }
@@ -122,8 +117,8 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 	return obstacle
 }
 
-// turnAround returns the token of the opposite order at the start of the run's only page, or the reason for none.
-func (r *walkRun) turnAround() (*token.Token, api.NoPreviousReason) {
+// buildReverseToken returns the token of the opposite order at the start of the run's only page, or the reason for none.
+func (r *walkRun) buildReverseToken() (*token.Token, api.NoPreviousReason) {
 	start, next, order, index := r.token.State, r.state, r.token.Plan.Order, r.turn.watermarkIndex
 	var inRun *position.Position
 	switch batch, state := r.turn.firstBatch, &next.Sources[index]; {
@@ -140,8 +135,9 @@ func (r *walkRun) turnAround() (*token.Token, api.NoPreviousReason) {
 	return turned, ""
 }
 
-// hasRowsBefore reports whether rows of the user's walk may precede state.
-func hasRowsBefore(state *merge.State) bool { return state.HasStartTime() || state.GetUserOffset() > 0 }
+// hasRowsBefore reports whether rows of the user's walk may precede state. The user's row offset does not tell, since rows
+// that arrive behind a position move the start below zero.
+func hasRowsBefore(state *merge.State) bool { return state.HasStartTime() || state.RowOffset > 0 }
 
 // addPreviousToken gives the first page of a forward run its previous_page_token or the reason for none.
 func (r *walkRun) addPreviousToken(page *Page) (err error) {
@@ -152,7 +148,7 @@ func (r *walkRun) addPreviousToken(page *Page) (err error) {
 		return nil
 	}
 	var turned *token.Token
-	if turned, page.NoPreviousReason = r.turnAround(); turned != nil {
+	if turned, page.NoPreviousReason = r.buildReverseToken(); turned != nil {
 		page.PreviousPageToken, err = r.sealToken(turned, turned.State)
 	}
 	return err
@@ -160,27 +156,35 @@ func (r *walkRun) addPreviousToken(page *Page) (err error) {
 
 // readBackwardPage returns the page that ends where the run starts, in the user's order.
 func (r *walkRun) readBackwardPage() (*Page, error) {
-	start, pageSize := r.token.State, int64(r.token.PageSize)
-	if !start.HasStartTime() {
-		pageSize = min(pageSize, start.GetUserOffset())
-	}
-	page, err := r.readPage(int(pageSize))
+	page, err := r.readPage(r.token.PageSize)
 	if err != nil || page.StopReason == api.StopRecovering {
 		return page, err
 	}
-	turned, _ := r.turnAround()
+	turned, _ := r.buildReverseToken()
 	if turned == nil { // The page has no rows, and the next token continues the search for its end.
 		page.StopReason = api.StopRecovering
 		return page, nil
 	}
 	slices.Reverse(page.Rows)
-	if page.RowOffset = r.state.GetUserOffset(); page.StopReason == api.StopEnd {
+	page.RowOffset = r.state.GetUserOffset()
+	obstacle := r.findObstacle(r.state)
+	switch {
+	case page.StopReason == api.StopEnd:
 		page.StopReason = api.StopPageFull
-	} else if hasRowsBefore(r.state) {
-		if page.NoPreviousReason = r.findObstacle(r.state); page.NoPreviousReason == "" {
-			page.PreviousPageToken = page.NextPageToken
-		}
+	case r.hasReachedStart():
+	case obstacle != "":
+		page.NoPreviousReason = obstacle
+	default:
+		page.PreviousPageToken = page.NextPageToken
 	}
 	page.NextPageToken, err = r.sealToken(turned, turned.State)
 	return page, err
+}
+
+// hasReachedStart reports whether no row precedes the backward page that r has read. It looks for one where the walk began.
+func (r *walkRun) hasReachedStart() bool {
+	if r.state.HasStartTime() || r.state.GetUserOffset() > 0 {
+		return false
+	}
+	return r.merge.IsAtEnd()
 }

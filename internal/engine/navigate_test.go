@@ -125,15 +125,17 @@ func TestPreviousTokenIsLeftOutWhereItCouldBeWrong(t *testing.T) {
 	}
 }
 
-func TestPreviousPageRefusesTiesThatBreakTheirDeclaredOrder(t *testing.T) {
+func TestPreviousPageEndsAtTiesThatBreakTheirDeclaredOrder(t *testing.T) {
 	sources := newSeekableSources(1, 200)
 	for index := range sources[0].rows[:20] {
 		sources[0].rows[index].time, sources[0].scramblesIDs = baseTime, true
 	}
 	node := newTestEngine(t, sources)
 	page := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: api.OrderOldest, StartTime: "2024-03-01T00:00:30Z"})
-	_, err := search(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-	requireSourceFailure(t, err, "source-000", api.SourceInvalidResponse)
+	previous := requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken, PageSize: new(25)})
+	require.Equal(t, sources[0].listRowNames()[5:30], listRowNames(previous.Rows))
+	require.Empty(t, previous.PreviousPageToken)
+	require.Equal(t, api.NoPreviousUnorderedTies, previous.NoPreviousReason)
 }
 
 func TestPreviousPageFollowsDeletionsInsideARunOfTies(t *testing.T) {

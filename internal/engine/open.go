@@ -268,7 +268,12 @@ func (w *openedWalk) authorize() error {
 	for index := range planned {
 		name := planned[index].Name
 		w.sources[index] = w.engine.sourcesByName[name]
-		if w.sources[index] != nil && w.token.State.Sources[index].Status != merge.Dropped && !w.caller.canRead(name) {
+		if w.sources[index] == nil {
+			continue
+		}
+		limits := w.sources[index].Policy.GetDeclaredLimits()
+		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
+		if w.token.State.Sources[index].Status != merge.Dropped && !w.caller.canRead(name) {
 			forbidden = append(forbidden, newForbiddenFailure(name))
 		}
 	}

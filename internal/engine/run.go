@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
@@ -105,8 +106,9 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 		return prefetch.Source{}, w.knownFailure.Err
 	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
+	definition := w.token.Plan.Define(index, bound.Connector)
 	return prefetch.Source{
-		Definition: w.token.Plan.Define(index, bound.Connector), Position: state.Position, Earliest: state.Bound,
+		Definition: definition, Position: definition.SkipTo(state.Position, w.token.State.GetResumeKey(index)), Earliest: state.Bound,
 		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,
 		Footprint: prefetch.Footprint{RowSize: &bound.rowSize, RowsPerMatch: state.EstimateRowsPerMatch(&w.token.Plan.Sources[index].Source)},
 	}, nil
@@ -164,7 +166,7 @@ func (w *openedWalk) buildPage(merged *merge.Page, pageToken string, rowOffset i
 	page.PageInfo = api.PageInfo{
 		PageToken: pageToken, RowOffset: rowOffset, StartTime: w.formatStartTime(), StopReason: merged.StopReason, RowsScanned: merged.Next.CountRowsScanned(),
 		UnavailableSources: w.listUnavailable(merged.Failures), DeferredSources: []string{},
-		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(), SourceCount: len(walkPlan.Sources),
+		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(merged.UnverifiedIndexes...), SourceCount: len(walkPlan.Sources),
 	}
 	page.Notices = w.listNotices()
 	page.Complete = len(page.UnavailableSources) == 0
@@ -210,11 +212,13 @@ func listSkipped(walkPlan *plan.Plan) []api.SourceFailure {
 	return skipped
 }
 
-// listUnverified returns the names of the sources that the walk reads without a key.
-func (w *openedWalk) listUnverified() []string {
+// listUnverified returns the names of the sources that the walk reads without a key, and of those at indexes.
+func (w *openedWalk) listUnverified(indexes ...int) []string {
 	names := []string{}
 	for index := range w.token.Plan.Sources {
-		if planned := &w.token.Plan.Sources[index]; !planned.IsEmpty && w.token.State.Sources[index].Status != merge.Dropped && w.getClass(index) == position.Unordered {
+		planned := &w.token.Plan.Sources[index]
+		isRead := !planned.IsEmpty && w.token.State.Sources[index].Status != merge.Dropped
+		if isRead && w.getClass(index) == position.Unordered || slices.Contains(indexes, index) {
 			names = append(names, planned.Name)
 		}
 	}

@@ -21,5 +21,5 @@ func isLastBatch(batch *position.Batch) bool { return batch.End.AtEnd }
 
 // hasLooseRange reports whether the source of batch was seen to return many rows outside a range.
 func hasLooseRange(batch *position.Batch) bool {
-	return batch.Start.Range.IsLoose || batch.End.Range.IsLoose
+	return batch.Start.Estimates.IsRangeLoose || batch.End.Estimates.IsRangeLoose
 }

@@ -24,9 +24,9 @@ const (
 
 // getSpacing returns the estimated difference between the keys of consecutive rows of the source at index, or zero.
 func (m *timeMerge) getSpacing(index int) float64 {
-	spacing := m.state.Sources[index].Position.Range.Spacing
+	spacing := m.state.Sources[index].Position.Estimates.Spacing
 	if batch := m.inputs[index].batch; batch != nil && !batch.End.AtEnd {
-		spacing = batch.End.Range.Spacing
+		spacing = batch.End.Estimates.Spacing
 	}
 	if !m.heads[index].Key.HasValue() {
 		return 0

@@ -62,8 +62,9 @@ func (r *testReader) Next(index int) (*position.Batch, error) {
 	}
 	rows := stream.rows[stream.nextIndex:min(stream.nextIndex+r.batchSize, len(stream.rows))]
 	batch := &position.Batch{
-		Start: position.Position{RowCount: int64(stream.nextIndex)},
-		Rules: &position.Rules{Layout: position.Layout{Class: position.Ordered, HasKey: true}},
+		Start:       position.Position{RowCount: int64(stream.nextIndex)},
+		Rules:       &position.Rules{Layout: position.Layout{Class: position.Ordered, HasKey: true}},
+		Checkpoints: position.Checkpoints{List: []position.Checkpoint{{}}},
 	}
 	for offset, row := range rows {
 		batch.Hashes, batch.Keys = append(batch.Hashes, uint64(stream.nextIndex+offset)), append(batch.Keys, row.key)

@@ -40,7 +40,9 @@ func (w *Walk) trackRecovery(index int, batch *position.Batch) {
 		current.recovery = cmp.Or(current.recovery, &recovery{})
 		current.recovery.position = batch.Advance(batch.Start, 0)
 		current.recovery.isNew = current.recovery.isNew || isNew
-		current.recovery.replyCount++
+		if !batch.IsPipelined {
+			current.recovery.replyCount++
+		}
 	}
 }
 

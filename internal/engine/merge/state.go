@@ -39,6 +39,10 @@ type Source struct {
 	IsSplittable bool
 	// CanExpire is true if a stored cursor may have to be sought again.
 	CanExpire bool
+	// HasTightQuota is true if the source declares so few requests a second that they matter more than round trips.
+	HasTightQuota bool
+	// MaxReplies, if positive, is the number of the source's replies at which a page ends with scan_limit.
+	MaxReplies int
 	// SlotWidth is the share of Plan.SlotBudget that the source's cursor takes, or zero if it needs none.
 	SlotWidth int
 }

@@ -100,6 +100,12 @@ func (m *timeMerge) seekMatch(index int) {
 	}
 	rowCount, hasMatch := current.countRowsBeforeMatch()
 	m.skipRows(index, rowCount)
+	for hasMatch && m.hasArrivedBehind(index) {
+		current.matchIndex++
+		current.matchCount++
+		rowCount, hasMatch = current.countRowsBeforeMatch()
+		m.skipRows(index, rowCount)
+	}
 	if !hasMatch && m.isLastBatch(index) {
 		m.markExhausted(index)
 		return
@@ -107,10 +113,32 @@ func (m *timeMerge) seekMatch(index int) {
 	switch batch := current.batch; {
 	case hasMatch:
 		m.heads[index].Key = batch.Keys[current.offset]
-	case batch != nil && (batch.CountRows() > 0 || batch.Rules.HasKey && batch.End.Key.Compare(m.heads[index].Key) > 0):
+	case batch != nil && batch.CountRows() > 0 && batch.End.Key == m.heads[index].Key:
+	case batch != nil && (batch.CountRows() > 0 || batch.Rules.HasKey) && batch.End.Key.Compare(m.heads[index].Key) > 0:
 		m.heads[index].Key = batch.End.Key
 	default:
 		return
 	}
 	state.Bound, state.HasHead = m.heads[index].Key, hasMatch
+}
+
+// hasArrivedBehind reports whether the next buffered row of the source at index has arrived behind the position. A source that
+// has consumed no row stands where the walk does, and had no row before its bound when it was last read.
+func (m *timeMerge) hasArrivedBehind(index int) bool {
+	current := &m.inputs[index]
+	head := Head{Key: current.batch.Keys[current.offset], SourceRank: m.heads[index].SourceRank}
+	return m.start.Sources[index].Position.RowCount == 0 && head.Key.HasValue() &&
+		head.Key.Compare(m.state.Sources[index].Bound) < 0 && head.compare(m.state.Watermark) < 0
+}
+
+// GetResumeKey returns a key before which the source at index has only rows that are consumed or have arrived behind the position.
+// It is position.FirstKey in the interleave.
+func (s *State) GetResumeKey(index int) position.Key {
+	switch current := &s.Sources[index]; {
+	case current.Position.RowCount > 0:
+		return position.FirstKey
+	case current.Bound.Compare(s.Watermark.Key) < 0:
+		return current.Bound
+	}
+	return s.Watermark.Key
 }

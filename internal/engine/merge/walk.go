@@ -1,7 +1,9 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
@@ -16,6 +18,8 @@ const (
 	MaxScannedRows = 120_000
 	// MaxMatchlessReplies is the number of one source's consecutive round trips without a match that does the same.
 	MaxMatchlessReplies = 16
+	// MaxReplies is the number of one source's replies that does the same, unless its Source.MaxReplies is set.
+	MaxReplies = 1024
 )
 
 // Reader supplies the batches of each source, starting at the positions with which the Walk was created.
@@ -44,9 +48,6 @@ type Row struct {
 	SourceIndex int
 	*position.Match
 	IsLate, MayRepeat bool
-	// Key is zero in a stream without keys. TieCount counts the rows beside this one that share it, and itself.
-	Key      position.Key
-	TieCount int
 }
 
 // SourceError is the error of the source at SourceIndex.
@@ -63,6 +64,8 @@ type Page struct {
 	StopReason api.StopReason
 	// Failures lists the sources that the Walk has passed over.
 	Failures []SourceError
+	// UnverifiedIndexes lists the sources with a key whose position the page has accepted without proof.
+	UnverifiedIndexes []int
 	// Next is the state after Rows. It is valid until the next call of Walk.NextPage.
 	Next *State
 }
@@ -98,9 +101,9 @@ type input struct {
 	rowCount, matchCount, requestedRows int64
 	// recovery is nil unless the source's position had to be sought before the Walk consumed any of its rows.
 	recovery *recovery
-	// matchlessReplies counts within the page in progress.
-	matchlessReplies int32
-	hasFailed        bool
+	// replyCount and matchlessReplies count within the page in progress.
+	replyCount, matchlessReplies int32
+	hasFailed                    bool
 }
 
 // NewWalk returns a Walk that starts at state.
@@ -116,7 +119,7 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 	w.page = Page{Rows: make([]Row, 0, pageSize), Failures: w.page.Failures}
 	w.pageSize, w.byteCount, w.scannedRows, w.missCount = pageSize, 0, 0, 0
 	for index := range w.inputs {
-		w.inputs[index].matchlessReplies = 0
+		w.inputs[index].replyCount, w.inputs[index].matchlessReplies = 0, 0
 	}
 	fillPage := w.mergeByTime
 	if w.plan.Order == api.OrderInterleave {
@@ -134,6 +137,15 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 	}
 	w.page.Next = w.state
 	return w.page, nil
+}
+
+// IsAtEnd reads on after the last page, and reports whether it can show that no row follows. The Walk is unusable afterwards, but
+// that page stays valid.
+func (w *Walk) IsAtEnd() bool {
+	w.state = w.state.Clone()
+	w.isUninterruptible = true
+	page, err := w.NextPage(1)
+	return err == nil && len(page.Rows) == 0 && page.StopReason == api.StopEnd
 }
 
 // storePositions brings the positions of the state up to the rows consumed.
@@ -210,7 +222,6 @@ func (w *Walk) deliverRow(index int, isLate bool) {
 		w.firstKey = current.batch.Keys[current.offset]
 	}
 	row := Row{SourceIndex: index, Match: match, IsLate: isLate, MayRepeat: match.MayRepeat || w.state.Sources[index].IsRestarted}
-	row.Key, row.TieCount = current.batch.DescribeKey(current.offset)
 	current.matchIndex++
 	current.matchCount++
 	w.skipRows(index, 1)
@@ -226,8 +237,10 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 	if w.needsRecoveringPage(index) {
 		return w.interruptPage()
 	}
-	if current.matchlessReplies >= MaxMatchlessReplies && !w.isUninterruptible {
-		if w.storePositions(); !w.state.Sources[index].Position.IsStalled() || w.canStore(w.state, index) {
+	hasUsedReplies := current.matchlessReplies >= MaxMatchlessReplies || int(current.replyCount) >= cmp.Or(w.plan.Sources[index].MaxReplies, MaxReplies)
+	if hasUsedReplies && !w.isUninterruptible {
+		w.storePositions()
+		if !w.state.Sources[index].Position.IsStalled() || w.canStore(w.state, index) {
 			w.page.StopReason = api.StopScanLimit
 			return nil
 		}
@@ -250,8 +263,13 @@ func (i *input) setBatch(batch *position.Batch) { i.batch, i.offset, i.matchInde
 
 func (w *Walk) acceptBatch(index int, batch *position.Batch) {
 	current := &w.inputs[index]
-	if current.setBatch(batch); len(batch.Matches) == 0 && !batch.IsPipelined {
+	current.setBatch(batch)
+	current.replyCount++
+	if len(batch.Matches) == 0 && !batch.IsPipelined {
 		current.matchlessReplies++
+	}
+	if batch.IsUnverified && !slices.Contains(w.page.UnverifiedIndexes, index) {
+		w.page.UnverifiedIndexes = append(w.page.UnverifiedIndexes, index)
 	}
 	w.state.Sources[index].HasTimedOut = false
 	w.trackRecovery(index, batch)

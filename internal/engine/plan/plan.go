@@ -52,6 +52,8 @@ type Source struct {
 	FormatHash                 uint32
 	// PushesWholeFilter is source.Capabilities.AppliesWholeFilter as it was on the first page.
 	PushesWholeFilter bool
+	// MaxConcurrency is set by SetLimits.
+	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
 	Fallbacks []Source
 }
@@ -166,6 +168,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
 	definition.Pushed, definition.Residual, definition.GetMatcher = filters.pushed, filters.residual, filters.getMatcher
 	definition.Window, definition.SourceCount = planned.Window, len(p.Sources)
+	definition.HasTightQuota, definition.MaxConcurrency = planned.HasTightQuota, planned.MaxConcurrency
 	definition.MaxHistoryLength, definition.KeepsSourceOrder = position.MaxHistoryLength, p.IsFormat1
 	return definition
 }

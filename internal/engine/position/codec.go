@@ -19,7 +19,7 @@ type Detail uint8
 const (
 	// DetailMinimal holds the key and the anchor.
 	DetailMinimal Detail = iota
-	// DetailGuarded adds the digest of the ties, the guard and the estimates.
+	// DetailGuarded adds the digest of the ties, the detectors and the estimates.
 	DetailGuarded
 	// DetailHinted adds one cursor, the progress of a search, and the id by which a stream is ordered.
 	DetailHinted
@@ -31,7 +31,7 @@ const (
 type Precision struct {
 	// AnchorNibbles selects the nibbles of the anchor of a stream without a key.
 	AnchorNibbles uint16
-	// IsRankShort shortens Guard.Extreme, and leaves out Guard.Predecessor and the id of an unordered stream.
+	// IsRankShort shortens Detectors.Extreme, and leaves out Detectors.Predecessor and the id of an unordered stream.
 	IsRankShort bool
 }
 
@@ -41,18 +41,15 @@ const (
 	keyedAnchorNibbles = 0x007f
 	trendsWidth        = 6
 	digestWidth        = 24
-	predecessorWidth   = 16
-	storedRecentLength = 12
+	neighborWidth      = 16
+	tailWidth          = 2
 	maxShortIDLength   = 20
-	lostAnchorWidth    = 24
 	// MaxCount bounds every count of rows.
 	MaxCount = 1<<40 - 1
-	// maxReplyRows is above any max_page_size.
-	maxReplyRows = 1 << 20
 )
 
 // Codec writes or reads the positions of one token or cursor, in the same order. It leaves RowCount, AtEnd and
-// Guard.History to its caller.
+// Detectors.History to its caller.
 type Codec struct {
 	*bitstream.Codec
 	Precision
@@ -64,71 +61,137 @@ type Codec struct {
 // Code writes position with at most detail, or reads it. It may change a position that it writes.
 func (c *Codec) Code(layout Layout, position *Position, detail Detail) {
 	bitstream.CodeBits(c.Codec, &detail, detailWidth)
-	switch {
-	case layout.HasKey:
-		c.codeRun(position)
-	case c.CodeFlag(position.MarkedRows > 0 || position.TieCount != position.RowCount):
-		c.CodeCount(&position.MarkedRows, MaxCount)
-		c.CodeCount(&position.TieCount, MaxCount)
-	default:
-		position.TieCount = position.RowCount
-	}
-	if position.TieCount > 0 {
-		c.codeAnchor(layout, position, detail)
-	}
 	if layout.HasKey {
-		bitstream.CodeBits(c.Codec, &position.Range.Tail, 2)
-		if position.TieCount == 1 {
-			position.TieDigest = uint32(position.Anchor.Bits) & DigestMask
-		}
+		c.codeKeyedProof(layout, position, detail)
+	} else {
+		c.codeKeylessProof(layout, position, detail)
 	}
-	if detail >= DetailGuarded {
-		c.codeGuard(layout, position)
-	} else if position.TieCount > 1 {
-		position.Guard.BrokenTrends = AllTrends
+	if detail >= DetailGuarded && layout.Class == Seekable {
+		c.codeRangeEstimates(&position.Estimates)
+	}
+	if countdown := &position.Estimates.ShortReplyCountdown; detail == DetailFull && c.CodeFlag(*countdown > 0) {
+		bitstream.CodeBits(c.Codec, countdown, bits.Len(MaxShortReplyCountdown))
 	}
 	rewound := position.Rewind(layout)
-	if detail >= DetailHinted && c.CodeFlag(position.Hint != rewound.Hint || position.IsStalled() || position.Guard.Suspect != Suspect{}) {
+	if detail >= DetailHinted && c.CodeFlag(position.Hint != rewound.Hint || position.hasProgress()) {
 		c.codeHint(layout, position, detail)
 	} else {
 		position.Hint = rewound.Hint
 	}
 }
 
-// codeRun writes or reads the key and its ties. Marks end with the key, so they need no count.
-func (c *Codec) codeRun(position *Position) {
-	if c.CodeKey(&position.Key); c.CodeFlag(position.MarkedRows > 0) {
-		position.MarkedRows = MaxCount
-		bitstream.CodeBits(c.Codec, &position.ResetCount, 2)
-	}
-	if c.CodeFlag(position.TieCount == 1) {
-		position.TieCount = 1
-		return
-	}
-	c.CodeSized(&position.TieCount)
+func (p *Position) hasProgress() bool {
+	return p.IsStalled() || p.Detectors.Candidate.Result != CheckNone
 }
 
-func (c *Codec) codeAnchor(layout Layout, position *Position, detail Detail) {
-	isOrderedByID := layout.Class == Ordered && !layout.HasKey
-	// With row cursors no row is read again, so only a stored id lets a trend continue.
-	isUnread := layout.Class == Unordered && layout.CursorType == source.CursorKeyset
-	needsID := position.Guard.HasIDTrend() && (isUnread || layout.Class == Ordered || layout.Class == Seekable)
-	canHoldID := detail == DetailFull || detail == DetailHinted && (isOrderedByID || isUnread && !c.IsRankShort)
-	maxLength := cursorpack.MaxLength
-	if !canHoldID && layout.Class == Seekable && detail > DetailMinimal { // A short id takes little more than the anchor.
-		canHoldID, maxLength = true, maxShortIDLength
-	}
-	if canHoldID && c.CodeFlag((needsID || isOrderedByID) && position.LastID != "" && len(position.LastID) <= maxLength) {
-		if cursorpack.Code(c.Codec, &position.LastID); layout.Class != Unordered {
-			position.Anchor = NewSignature(xxh3.HashString(position.LastID), 0)
-			return
+func (c *Codec) codeKeyedProof(layout Layout, position *Position, detail Detail) {
+	c.CodeKey(&position.Key)
+	bitstream.CodeBits(c.Codec, &position.Tail, tailWidth)
+	c.codeTieCount(&position.TieCount)
+	if repeats := &position.Repeats; c.CodeFlag(*repeats != Repeats{}) {
+		c.CodeCount(&repeats.RestartCount, MaxRestartCount)
+		// Marks end with the key, so they need no count. Without the earlier anchor, all remaining ties are marked.
+		if detail == DetailMinimal || c.CodeFlag(repeats.RowCount > 0) {
+			repeats.RowCount = MaxCount
+		}
+		if detail > DetailMinimal {
+			c.codeEarlierAnchor(repeats)
+			c.CodeBool(&repeats.EndsAtAnchor)
 		}
 	}
-	anchor, nibbles := &position.Anchor, c.AnchorNibbles
-	if layout.HasKey {
-		nibbles = keyedAnchorNibbles
+	c.codeTrends(&position.BrokenTrends, detail)
+	if position.TieCount == 0 {
+		return
 	}
-	if known := anchor.Known & nibbles; c.CodeFlag(known == nibbles) {
+	maxIDLength := 0
+	switch {
+	case position.BrokenTrends == AllTrends:
+	case detail == DetailFull:
+		maxIDLength = cursorpack.MaxLength
+	case detail > DetailMinimal && layout.Class == Seekable: // A short id takes little more than the anchor.
+		maxIDLength = maxShortIDLength
+	}
+	if !c.codeLastID(&position.Proof, maxIDLength) {
+		position.Anchor.Known = keyedAnchorNibbles
+		c.CodeMasked(&position.Anchor.Bits, position.Anchor.GetMask())
+	}
+	if position.TieCount == 1 {
+		position.TieDigest = AddToDigest(0, position.Anchor.Bits)
+	} else if detail > DetailMinimal {
+		bitstream.CodeBits(c.Codec, &position.TieDigest, digestWidth)
+	}
+	if detail > DetailMinimal && position.TieCount > firstEpochLength && c.CodeFlag(position.Detectors.Extreme != 0) {
+		c.codeExtreme(&position.Detectors.Extreme)
+	}
+}
+
+func (c *Codec) codeKeylessProof(layout Layout, position *Position, detail Detail) {
+	c.codeKeylessCounts(position)
+	if position.TieCount > 0 {
+		c.codeKeylessAnchor(layout, &position.Proof, detail)
+	}
+	if detail == DetailMinimal || layout.Class == Keyset {
+		if position.TieCount > 1 {
+			position.BrokenTrends = AllTrends
+		}
+		return
+	}
+	c.codeEarlierAnchor(&position.Repeats)
+	c.codeTrends(&position.BrokenTrends, detail)
+	c.codeDetectors(layout, position)
+	if successor := &position.Detectors.Successor; detail == DetailFull && layout.Class == Unordered && c.CodeFlag(*successor != 0) {
+		bitstream.CodeBits(c.Codec, successor, neighborWidth)
+	}
+}
+
+func (c *Codec) codeTieCount(tieCount *int64) {
+	if c.CodeFlag(*tieCount == 1) {
+		*tieCount = 1
+		return
+	}
+	c.CodeSized(tieCount)
+}
+
+func (c *Codec) codeKeylessCounts(position *Position) {
+	if !c.CodeFlag(position.Repeats.RowCount > 0 || position.TieCount != position.RowCount) {
+		position.TieCount = position.RowCount
+		return
+	}
+	c.CodeCount(&position.Repeats.RowCount, MaxCount)
+	c.CodeCount(&position.TieCount, MaxCount)
+}
+
+// codeLastID writes the anchor's id if it has at most maxLength bytes, or reads it, and reports whether there is one. It derives
+// the anchor from the id.
+func (c *Codec) codeLastID(proof *Proof, maxLength int) bool {
+	if maxLength == 0 || !c.CodeFlag(proof.LastID != "" && len(proof.LastID) <= maxLength) {
+		return false
+	}
+	cursorpack.Code(c.Codec, &proof.LastID)
+	proof.Anchor = NewSignature(xxh3.HashString(proof.LastID), 0)
+	return true
+}
+
+func (c *Codec) codeKeylessAnchor(layout Layout, proof *Proof, detail Detail) {
+	// With row cursors no row is read again, so only a stored id lets a trend continue.
+	isUnread := layout.Class == Unordered && layout.HasStableCursors()
+	maxIDLength := 0
+	if detail == DetailFull || detail == DetailHinted && (layout.IsOrderedByID() || isUnread && !c.IsRankShort) {
+		maxIDLength = cursorpack.MaxLength
+	}
+	if needsID := layout.IsOrderedByID() || isUnread && proof.HasIDTrend(); !needsID {
+		proof.LastID = ""
+	}
+	anchor := proof.Anchor
+	if c.codeLastID(proof, maxIDLength) && layout.Class != Unordered {
+		return
+	}
+	c.codeSignature(&anchor, c.AnchorNibbles)
+	proof.Anchor = anchor
+}
+
+func (c *Codec) codeSignature(anchor *Signature, nibbles uint16) {
+	if c.CodeFlag(anchor.Known&nibbles == nibbles) {
 		anchor.Known = nibbles
 	} else {
 		// The anchor comes from an older token, or has no content hash. It keeps as many nibbles, whichever they are.
@@ -144,108 +207,132 @@ func (c *Codec) codeAnchor(layout Layout, position *Position, detail Detail) {
 	c.CodeMasked(&anchor.Bits, anchor.GetMask())
 }
 
-func (c *Codec) codeGuard(layout Layout, position *Position) {
-	guard := &position.Guard
-	if layout.Class != Keyset && c.CodeFlag(position.LostAnchor != 0) {
-		bitstream.CodeBits(c.Codec, &position.LostAnchor, lostAnchorWidth)
+func (c *Codec) codeEarlierAnchor(repeats *Repeats) {
+	if c.CodeFlag(repeats.AnchorDigest != 0) {
+		bitstream.CodeBits(c.Codec, &repeats.AnchorDigest, digestWidth)
 	}
-	if layout.HasKey && position.TieCount > 1 {
-		bitstream.CodeBits(c.Codec, &position.TieDigest, digestWidth)
+}
+
+// codeTrends writes or reads brokenTrends. DetailMinimal holds only whether all of them are broken.
+func (c *Codec) codeTrends(brokenTrends *Trends, detail Detail) {
+	if c.CodeFlag(*brokenTrends == AllTrends) {
+		*brokenTrends = AllTrends
+	} else if detail > DetailMinimal {
+		bitstream.CodeBits(c.Codec, brokenTrends, trendsWidth)
 	}
-	if layout.Class == Seekable {
-		c.CodeBool(&position.Range.IsLoose)
-		c.codeSpacing(&position.Range.Spacing)
-		if bitstream.CodeBits(c.Codec, &position.Range.ShortReplies, 2); position.Range.ShortReplies == ShortLast {
-			replyRows := int64(position.Range.ReplyRows)
-			c.CodeCount(&replyRows, maxReplyRows)
-			position.Range.ReplyRows = int(replyRows)
-		}
-	}
-	if layout.Class == Keyset {
+}
+
+func (c *Codec) codeDetectors(layout Layout, position *Position) {
+	if position.TieCount <= 1 {
 		return
 	}
-	if c.CodeFlag(guard.BrokenTrends == AllTrends) {
-		guard.BrokenTrends = AllTrends
-	} else {
-		bitstream.CodeBits(c.Codec, &guard.BrokenTrends, trendsWidth)
+	if layout.Class == Unordered && !layout.HasStableCursors() && !c.IsRankShort {
+		bitstream.CodeBits(c.Codec, &position.Detectors.Predecessor, neighborWidth)
 	}
-	if layout.Class == Unordered && layout.CursorType != source.CursorKeyset && !c.IsRankShort && position.TieCount > 1 {
-		bitstream.CodeBits(c.Codec, &guard.Predecessor, predecessorWidth)
+	if !position.HasIDTrend() {
+		c.codeExtreme(&position.Detectors.Extreme)
 	}
-	if !guard.HasIDTrend() && position.TieCount > 1 {
-		mask, extreme := uint64(1<<32-1), uint64(guard.Extreme)
-		if c.IsRankShort {
-			mask &^= 1<<ShortRankShift - 1
-		}
-		c.CodeMasked(&extreme, mask)
-		guard.Extreme = uint32(extreme)
+}
+
+func (c *Codec) codeExtreme(extreme *uint32) {
+	mask, value := uint64(1<<32-1), uint64(*extreme)
+	if c.IsRankShort {
+		mask &^= 1<<ShortRankShift - 1
 	}
+	c.CodeMasked(&value, mask)
+	*extreme = uint32(value)
+}
+
+func (c *Codec) codeRangeEstimates(estimates *Estimates) {
+	c.CodeBool(&estimates.IsRangeLoose)
+	c.codeSpacing(&estimates.Spacing)
+	c.CodeCount(&estimates.SplitDebt, MaxSplitDebt)
 }
 
 // codeSpacing writes or reads spacing, rounded to 6 bits of exponent and 6 of mantissa of its float64.
 func (c *Codec) codeSpacing(spacing *float64) {
 	const width, shift, offset = 12, 46, 1023<<6 - 1
 	code := uint16(min(max(int64((math.Float64bits(*spacing)+1<<shift/2)>>shift)-offset, 0), 1<<width-1))
-	if bitstream.CodeBits(c.Codec, &code, width); code > 0 {
+	bitstream.CodeBits(c.Codec, &code, width)
+	if code > 0 {
 		*spacing = math.Float64frombits((uint64(code) + offset) << shift)
 	}
 }
 
 func (c *Codec) codeHint(layout Layout, position *Position, detail Detail) {
-	hint, guard := &position.Hint, &position.Guard
+	hint := &position.Hint
 	if layout.Class == Seekable {
 		c.CodeKey(&hint.Origin)
+		c.CodeKey(&hint.Bound)
 	}
-	if c.CodeFlag(position.IsStalled() || guard.Suspect != Suspect{}) {
+	if c.CodeFlag(position.hasProgress()) {
 		c.codeProgress(position)
-		detail = DetailFull
 	}
 	switch {
-	case layout.IsAddressable() && !position.Search.IsActive:
-		shift := hint.Index + hint.Skip - position.RowCount
-		c.CodeSigned(&shift)
-		*hint = Hint{Origin: hint.Origin, Skip: position.RowCount + shift}
+	case layout.IsAddressable() && !position.IsStalled():
+		c.codeRowIndex(position)
 		return
 	case layout.IsAddressable():
 		c.CodeCount(&hint.Index, MaxCount)
 	default:
 		c.CodeCursor(&hint.Cursor)
-		if detail == DetailFull {
-			c.CodeCursor(&hint.Next)
-		}
 	}
 	c.CodeSigned(&hint.Skip)
+	if hint.SkipsEmptyReplies || detail == DetailFull && !position.Replay.IsActive {
+		c.CodeCursor(&hint.Next)
+		if hint.Next.Valid {
+			c.CodeCount(&hint.NextOffset, MaxCount)
+		}
+	}
+}
+
+// codeRowIndex writes or reads the hint of an addressable stream as the number of rows before the position.
+func (c *Codec) codeRowIndex(position *Position) {
+	hint := &position.Hint
+	shift := hint.Index + hint.Skip - position.RowCount
+	c.CodeSigned(&shift)
+	*hint = Hint{Origin: hint.Origin, Bound: hint.Bound, Skip: position.RowCount + shift}
 }
 
 // CodeCursor writes or reads cursor.
 func (c *Codec) CodeCursor(cursor *source.Cursor) {
-	if c.CodeBool(&cursor.Valid); cursor.Valid {
+	c.CodeBool(&cursor.Valid)
+	if cursor.Valid {
 		cursorpack.Code(c.Codec, &cursor.Value)
 	}
 }
 
 func (c *Codec) codeProgress(position *Position) {
-	stall, suspect, search := &position.Guard.Stall, &position.Guard.Suspect, &position.Search
-	if c.CodeCount(&stall.Length, MaxStallLength); stall.Length > 0 {
-		bitstream.CodeBits(c.Codec, &stall.Hash, stallHashWidth)
-		c.CodeBool(&stall.HasRepeated)
-	}
-	if bitstream.CodeBits(c.Codec, &suspect.Verdict, 2); suspect.Verdict != VerdictNone {
-		bitstream.CodeBits(c.Codec, &suspect.Hash, 32)
-	}
-	if c.CodeBool(&search.IsActive); !search.IsActive {
+	c.codeStall(&position.Hint.Stall)
+	c.CodeBool(&position.Hint.SkipsEmptyReplies)
+	c.codeCandidate(&position.Detectors.Candidate)
+	replay := &position.Replay
+	c.CodeBool(&replay.IsActive)
+	if !replay.IsActive {
 		return
 	}
-	c.CodeBool(&search.IsWhole)
-	c.CodeBool(&search.IsFromStart)
-	c.CodeBool(&search.FollowsEmptyReply)
-	c.CodeSized(&search.TieCount)
-	if c.CodeFlag(search.TieDigest != 0) {
-		bitstream.CodeBits(c.Codec, &search.TieDigest, digestWidth)
+	c.CodeBool(&replay.IsWhole)
+	c.CodeBool(&replay.MustMeetAnchor)
+	c.CodeBool(&replay.IsHintAtStart)
+	c.CodeSized(&replay.TieCount)
+	if c.CodeFlag(replay.TieDigest != 0) {
+		bitstream.CodeBits(c.Codec, &replay.TieDigest, digestWidth)
 	}
-	c.CodeHistory(&search.Recent, storedRecentLength, false)
-	c.CodeBool(&search.IsCursorAtStart)
-	c.CodeCount(&search.MarkedRows, MaxCount)
+	c.CodeCount(&replay.MovedAnchorShift, MaxCount)
+}
+
+func (c *Codec) codeStall(stall *Stall) {
+	c.CodeCount(&stall.Length, MaxStallLength)
+	if stall.Length > 0 {
+		bitstream.CodeBits(c.Codec, &stall.Hash, stallHashWidth)
+	}
+}
+
+func (c *Codec) codeCandidate(candidate *DuplicateCandidate) {
+	bitstream.CodeBits(c.Codec, &candidate.Result, 2)
+	if candidate.Result != CheckNone {
+		bitstream.CodeBits(c.Codec, &candidate.Hash, 32)
+	}
 }
 
 // CodeHistory writes or reads the newest maxLength fingerprints of history. If isLengthShared, a reader knows maxLength
@@ -273,46 +360,4 @@ func (c *Codec) CodeHistory(history *History, maxLength int, isLengthShared bool
 		rest = rest[count:]
 	}
 	*history = History(fingerprints)
-}
-
-// The forms of a key: a multiple of one of keyUnits, a key with a Minor, or one without a value.
-var keyUnits = [...]int64{1_000_000, 1000, 1}
-
-const (
-	keyFormMinor = iota + len(keyUnits)
-	keyFormFirst
-	keyFormLast
-
-	keyFormWidth, minorWidth = 3, 10
-)
-
-// CodeKey writes or reads key as its difference from the previous one, in the coarsest unit that is exact.
-func (c *Codec) CodeKey(key *Key) {
-	form, value := 0, key.GetValue()
-	switch {
-	case *key == FirstKey:
-		form = keyFormFirst
-	case *key == LastKey:
-		form = keyFormLast
-	case key.Minor > 0:
-		form = keyFormMinor
-	default:
-		for value%keyUnits[form] != 0 {
-			form++
-		}
-	}
-	if bitstream.CodeBits(c.Codec, &form, keyFormWidth); form > keyFormMinor {
-		if *key = FirstKey; form == keyFormLast {
-			*key = LastKey
-		}
-		return
-	}
-	unit := keyUnits[min(form, len(keyUnits)-1)]
-	difference := value/unit - c.previousValue/unit
-	zigzag := difference<<1 ^ difference>>63
-	c.CodeSized(&zigzag)
-	c.previousValue = (c.previousValue/unit + (int64(uint64(zigzag)>>1) ^ -(zigzag & 1))) * unit
-	if key.Major = NewKey(c.previousValue).Major; form == keyFormMinor {
-		bitstream.CodeBits(c.Codec, &key.Minor, minorWidth)
-	}
 }

@@ -48,11 +48,11 @@ func generatePositions(seed uint64) []storedPosition {
 		stored.RowCount = 1 + random.Int64N(1<<random.IntN(40))
 		stored.TieCount, stored.LastID = stored.RowCount, strconv.Itoa(random.Int())
 		stored.Anchor = NewSignature(xxh3.HashString(stored.LastID), uint16(random.IntN(3)))
-		stored.Guard.BrokenTrends = Trends(random.IntN(int(AllTrends) + 1))
+		stored.BrokenTrends = Trends(random.IntN(int(AllTrends) + 1))
 		if stored.HasKey {
 			keys := []Key{FirstKey, LastKey, NewKey(maxKeyValue), NewKey(-maxKeyValue), NewKey(random.Int64()), NewTimeKey(generateTime(random), random.IntN(2) == 0)}
 			stored.Key, stored.TieCount = keys[random.IntN(len(keys))], 1+random.Int64N(stored.RowCount)
-			stored.TieDigest, stored.Range.Tail = random.Uint32()&DigestMask, Tail(random.IntN(3))
+			stored.TieDigest, stored.Tail = random.Uint32()&digestMask, Tail(random.IntN(3))
 		}
 		stored.Hint.Skip = random.Int64N(1000)
 		if stored.IsAddressable() {
@@ -96,7 +96,7 @@ func TestCodecKeepsWhatEachDetailHolds(t *testing.T) {
 			actual := decoded[index]
 			require.Equal(t, expected.Key, actual.Key, "seed %d", seed)
 			require.Equal(t, expected.TieCount, actual.TieCount, "seed %d", seed)
-			require.Equal(t, expected.Range.Tail, actual.Range.Tail, "seed %d", seed)
+			require.Equal(t, expected.Tail, actual.Tail, "seed %d", seed)
 			require.Equal(t, expected.Anchor.Bits&actual.Anchor.GetMask(), actual.Anchor.Bits, "seed %d", seed)
 			require.GreaterOrEqual(t, actual.Anchor.CountBits(), 28, "seed %d", seed)
 			if expected.detail >= DetailGuarded && expected.TieCount > 1 {
@@ -125,17 +125,17 @@ func getStoredHint(stored storedPosition) Hint {
 
 func TestCodecKeepsTheProgressOfASearch(t *testing.T) {
 	original := storedPosition{detail: DetailHinted, Position: Position{
-		RowCount: 500, TieCount: 500, Anchor: NewSignature(1, 1),
-		Hint:   Hint{Cursor: source.NewCursor("page-3"), Next: source.NewCursor(""), Skip: -7},
-		Guard:  Guard{Stall: Stall{Length: 9, Hash: 0xabcdef, HasRepeated: true}, Suspect: Suspect{Hash: 77, Verdict: VerdictNew}},
-		Search: Search{IsActive: true, IsFromStart: true, TieCount: 300, TieDigest: 5, Recent: NewHistory([]uint64{3 << 32, 9 << 32}), MarkedRows: 4},
+		RowCount: 500, Proof: Proof{TieCount: 500, Anchor: NewSignature(1, 1)},
+		Hint:      Hint{Cursor: source.NewCursor("page-3"), Next: source.NewCursor(""), NextOffset: 20, SkipsEmptyReplies: true, Skip: -7, Stall: Stall{Length: 9, Hash: 0xabcdef}},
+		Detectors: Detectors{Candidate: DuplicateCandidate{Hash: 77, Result: CheckNew}},
+		Replay:    Replay{IsActive: true, IsWhole: true, MustMeetAnchor: true, TieCount: 300, TieDigest: 5, MovedAnchorShift: 4},
 	}}
 	originals := []storedPosition{original}
 	decoded, reader := decodePositions(encodePositions(originals), originals)
 	require.NoError(t, reader.Err())
 	require.Equal(t, original.Hint, decoded[0].Hint)
-	require.Equal(t, original.Guard, decoded[0].Guard)
-	require.Equal(t, original.Search, decoded[0].Search)
+	require.Equal(t, original.Detectors, decoded[0].Detectors)
+	require.Equal(t, original.Replay, decoded[0].Replay)
 }
 
 func TestCodecRejectsTruncatedInput(t *testing.T) {

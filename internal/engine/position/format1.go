@@ -6,9 +6,9 @@ import "github.com/fedsearch/fedsearch/internal/base/bitstream"
 
 // NewFormat1Position returns the position after rowCount rows, of which no order is known.
 func NewFormat1Position(rowCount int64) Position {
-	position := Position{RowCount: rowCount, TieCount: rowCount, Hint: Hint{Skip: rowCount}}
+	position := Position{RowCount: rowCount, Proof: Proof{TieCount: rowCount}, Hint: Hint{Skip: rowCount}}
 	if rowCount > 1 {
-		position.Guard.BrokenTrends = AllTrends
+		position.BrokenTrends = AllTrends
 	}
 	return position
 }
@@ -18,7 +18,7 @@ func (p *Position) ReadFormat1Anchor(reader *bitstream.Reader, hashWidth int) {
 	p.Anchor = Signature{Bits: reader.ReadBits(hashWidth), Known: 1<<(hashWidth/4) - 1}
 }
 
-// ReadFormat1Guard reads hashCount hashes, of which only the anchor's is still used, and Guard.Extreme.
+// ReadFormat1Guard reads hashCount hashes, of which only the anchor's is still used, and Detectors.Extreme.
 func (p *Position) ReadFormat1Guard(reader *bitstream.Reader, hashWidth, hashCount int) {
 	p.ReadFormat1Anchor(reader, hashWidth)
 	for range hashCount - 1 {
@@ -28,5 +28,5 @@ func (p *Position) ReadFormat1Guard(reader *bitstream.Reader, hashWidth, hashCou
 	if hashWidth == 12 {
 		shift = ShortRankShift
 	}
-	p.Guard.Extreme = uint32(reader.ReadBits(32-shift) << shift)
+	p.Detectors.Extreme = uint32(reader.ReadBits(32-shift) << shift)
 }

@@ -1,7 +1,7 @@
 // Package position defines a point in a source's stream, the batches of rows that move it, and its encoding.
 //
-// A position is a key: it says which rows were consumed. Its Hint is only a way to get there, so a Hint may be stale,
-// expire or be dropped, which costs requests and never a row.
+// A position has a Proof, which says which rows were consumed. Its Hint and its Estimates only say how to get there cheaply,
+// so they may be stale, expire or be dropped. That costs requests and never a row.
 package position
 
 import "github.com/fedsearch/fedsearch/internal/source"
@@ -37,112 +37,85 @@ func (l Layout) IsAddressable() bool {
 	return l.CursorType == source.CursorOffset || l.CursorType == source.CursorPageNumber
 }
 
+// HasStableCursors reports whether a cursor stays between the same rows when others are inserted or deleted.
+func (l Layout) HasStableCursors() bool { return l.CursorType == source.CursorKeyset }
+
+// IsOrderedByID reports whether the ids alone order the stream. A keyword that orders it is prefixed to them.
+func (l Layout) IsOrderedByID() bool { return l.Class == Ordered && !l.HasKey }
+
 // Position is a point between two rows of a stream. The zero value is the start.
-//
-// Invariant: the rows consumed are those with a key below Key, and the first TieCount rows with that key.
 type Position struct {
 	// RowCount counts the rows consumed, whether or not they matched. Changes in the source never alter it.
 	RowCount int64
 	// AtEnd is true if no row follows. No other field but RowCount then has a meaning.
 	AtEnd bool
 
-	Key      Key
-	TieCount int64
-	// TieDigest is the sum of the ties' hashes in DigestMask, or zero if it is unknown.
-	TieDigest uint32
-	// Anchor identifies the last tie. LastID is its id, or empty if a token had no space for that.
-	Anchor Signature
-	LastID string
-	// MarkedRows is the number of following rows that may have been consumed before. A new key resets it.
-	MarkedRows int64
-	// ResetCount counts the times that the ties with Key were begun again.
-	ResetCount uint8
-	// LostAnchor, if not zero, is the hash of an earlier anchor that was not found. If that row comes after all, it is marked.
-	LostAnchor uint32
+	Proof
+	Detectors Detectors
+	Replay    Replay
 
-	Hint   Hint
-	Range  RangeFacts
-	Guard  Guard
-	Search Search
+	Hint      Hint
+	Estimates Estimates
 }
-
-// ShortenLostAnchor returns the bits of hash that Position.LostAnchor holds.
-func ShortenLostAnchor(hash uint64) uint32 { return uint32(hash) & (1<<lostAnchorWidth - 1) }
-
-// MaxResetCount bounds Position.ResetCount, since ties that change places on every request would never end.
-const MaxResetCount = 3
-
-// DigestMask selects the bits of Position.TieDigest.
-const DigestMask = 1<<24 - 1
 
 // Hint leads to a position.
 type Hint struct {
-	// Origin is the lower bound of the range that the cursors belong to, or FirstKey for no range.
-	Origin Key
-	// Cursor lay Skip rows before the position. If it is not Valid, it is the start of the range. A search that has
+	// Origin and Bound are the range of keys that the cursors belong to. FirstKey stands for no limit on that side.
+	Origin, Bound Key
+	// Cursor lay Skip rows before the position. If it is not Valid, it is the start of the range. A replay that has
 	// passed the expected index has a negative Skip.
 	Cursor source.Cursor
 	Skip   int64
-	// Index counts the rows before Cursor in an addressable stream.
+	// Index counts the rows before Cursor in an addressable stream. In another, only its differences have a meaning.
 	Index int64
-	// Next, if valid, follows those Skip rows, and any empty replies after them.
-	Next source.Cursor
+	// Next, if valid, follows the first NextOffset rows after Cursor, and any empty replies after them.
+	Next       source.Cursor
+	NextOffset int64
+	// SkipsEmptyReplies is true if there are such replies. Next is then progress, and does not just save a request.
+	SkipsEmptyReplies bool
+	Stall             Stall
 }
 
-// Tail says whether rows without a key end a stream. A range does not return them.
-type Tail uint8
-
-// The values of Tail.
-const (
-	TailUnknown Tail = iota
-	TailAbsent
-	TailPresent
-)
-
-// ShortReplies says when a source last ended a reply below its limit although rows remained.
-type ShortReplies uint8
-
-// The values of ShortReplies.
-const (
-	ShortNever ShortReplies = iota
-	ShortEarlier
-	ShortLast
-)
-
-// RangeFacts is what a stream has learned about its keys.
-type RangeFacts struct {
-	Tail Tail
-	// IsLoose is true if a range returns too many rows before its bound to be opened for each request.
-	IsLoose bool
-	// Spacing estimates the difference in Key.Major between consecutive rows. It is at least 1, or zero if it is unknown.
-	Spacing      float64
-	ShortReplies ShortReplies
-	// ReplyRows, if positive, is the most rows of several consecutive short replies.
-	ReplyRows int
+// Estimates is what the planner has learned about a stream.
+type Estimates struct {
+	// IsRangeLoose is true if a range returns too many rows before its origin to be opened for each request.
+	IsRangeLoose bool
+	// Spacing is the mean difference in Key.Major between consecutive rows. It is at least 1, or zero if it is unknown.
+	Spacing float64
+	// SplitDebt is the number of requests that parallel ranges have cost beyond what their rows have earned.
+	SplitDebt int64
+	// ShortReplyCountdown is the number of replies for which a short reply is still remembered.
+	ShortReplyCountdown uint8
 }
 
-// Search is the progress of reading from Hint.Cursor toward the position, as far as that cursor.
-type Search struct {
+// The bounds of the fields of Estimates.
+const (
+	MaxSplitDebt           = 255
+	MaxShortReplyCountdown = 31
+)
+
+// Replay is the progress of a search for the position, as far as Hint.Cursor.
+type Replay struct {
 	IsActive bool
-	// IsWhole is true if no tie lies before the rows that the search has passed.
+	// IsWhole is true if no tie of the position lies before the rows that the replay has passed.
 	IsWhole bool
-	// IsFromStart is true if the search began at the first row of its range, or at one that was found by its key.
-	IsFromStart bool
-	// FollowsEmptyReply is true if the cursor ended a reply without rows.
-	FollowsEmptyReply bool
-	// TieCount and TieDigest describe the ties passed, and Recent the last of them.
+	// TieCount and TieDigest describe the ties that it has passed.
 	TieCount  int64
 	TieDigest uint32
-	Recent    History
-	// IsCursorAtStart is true if the cursor that the search replaces led to the first row of the stream.
-	IsCursorAtStart bool
-	// MarkedRows is added to the position's if the search ends without the anchor.
-	MarkedRows int64
+	// MustMeetAnchor is true if a cursor that followed the anchor has given a row that seems to precede it. That is so only if
+	// the anchor comes again.
+	MustMeetAnchor bool
+
+	// IsHintAtStart is true if the cursor that the replay of an unordered stream replaces led to the first row.
+	IsHintAtStart bool
+	// MovedAnchorShift is the distance beyond its expected index at which that replay has seen and rejected the anchor.
+	MovedAnchorShift int64
 }
 
 // Rewind returns the same position without its cursors. Reading from it starts at the key or at the first row.
 func (p Position) Rewind(layout Layout) Position {
-	p.Hint, p.Search, p.Guard.Stall = Hint{Skip: p.TieCount}, Search{}, Stall{}
+	p.Hint = Hint{Skip: p.TieCount}
+	p.Replay = Replay{}
 	if layout.Class == Seekable {
 		p.Hint.Origin = p.Key
 	} else if layout.HasKey {
@@ -151,5 +124,15 @@ func (p Position) Rewind(layout Layout) Position {
 	return p
 }
 
-// IsStalled reports whether the cursors hold progress that the rest of the position does not.
-func (p *Position) IsStalled() bool { return p.Search.IsActive || p.Guard.Stall.Length > 0 }
+// SkipTo returns the position of a seekable stream before the rows with key. The caller knows that no unread row precedes them.
+func (p *Position) SkipTo(key Key) Position {
+	return Position{RowCount: p.RowCount, Proof: Proof{Key: key, BrokenTrends: p.BrokenTrends, Tail: p.Tail}, Hint: Hint{Origin: key}, Estimates: p.Estimates}
+}
+
+// IsStalled reports whether the cursors hold progress that the proof does not.
+func (p *Position) IsStalled() bool { return p.Replay.IsActive || p.Hint.Stall.Length > 0 }
+
+// HasDirectCursor reports whether Hint.Cursor lies directly after the anchor, so that a reply to it does not hold that row.
+func (p *Position) HasDirectCursor() bool {
+	return p.Hint.Cursor.Valid && p.Hint.Skip == 0 && !p.Replay.IsActive
+}

@@ -33,7 +33,7 @@ func StartAt(key Key, isDescending bool) Position {
 	if _, last := getTimeKeyRange(isDescending); key.Compare(last) > 0 {
 		key = last
 	}
-	return Position{Key: key, Hint: Hint{Origin: key}}
+	return Position{Proof: Proof{Key: key}, Hint: Hint{Origin: key}}
 }
 
 // StartAfter is StartAt for the position after those rows.

@@ -7,7 +7,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
 )
 
-// Sizing is an assumption about a position, from which the width of its encoding follows.
+// Sizing is an assumption about a position, from which a bound on the width of its encoding follows. The row order of a
+// walk that defers sources depends on these bounds, so they are frozen.
 type Sizing struct {
 	Precision
 	// CountWidth bounds the bits of a tie count, KeyWidth those of a key's difference, and SkipWidth those that a Skip takes.
@@ -20,7 +21,6 @@ func (s Sizing) GetMinimalWidth(layout Layout) int {
 	if !layout.HasKey {
 		return detailWidth + flagWidth + 4*bits.OnesCount16(s.AnchorNibbles)
 	}
-	const tailWidth = 2
 	keyWidth, tieWidth := keyFormWidth+bitstream.SizeWidth+s.KeyWidth, 1+bitstream.SizeWidth+s.CountWidth
 	return detailWidth + flagWidth + keyWidth + tieWidth + 4*bits.OnesCount16(keyedAnchorNibbles) + tailWidth
 }
@@ -37,7 +37,7 @@ func (s Sizing) GetHintedWidth(layout Layout, maxCursorBytes, maxIDBytes int) in
 	if s.IsRankShort {
 		rankWidth -= ShortRankShift
 	} else if layout.Class == Unordered {
-		width += predecessorWidth
+		width += neighborWidth
 	}
 	switch {
 	case layout.Class == Keyset:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -17,28 +18,40 @@ func (s *Stream) getAddressUnit() int64 {
 	return 1
 }
 
-// addressRow returns a hint to the position after index rows, with the last cursor that precedes the row at rowIndex.
-func (s *Stream) addressRow(origin position.Key, rowIndex, index int64) position.Hint {
-	address := max(rowIndex, 0) / s.getAddressUnit()
-	hint := position.Hint{Origin: origin, Index: address * s.getAddressUnit()}
-	if hint.Skip = index - hint.Index; address > 0 {
-		hint.Cursor = source.NewCursor(strconv.FormatInt(address, 10))
+// getRowIndex returns the number of rows before cursor, or zero unless the stream is addressable.
+func (s *Stream) getRowIndex(cursor source.Cursor) int64 {
+	if !s.IsAddressable() || !cursor.Valid {
+		return 0
 	}
-	return hint
+	address, _ := strconv.ParseInt(cursor.Value, 10, 64) // checkNextAddress has validated it.
+	return address * s.getAddressUnit()
 }
 
-// addressAnchor gives current the cursor from which its anchor is read again. Every insertion or deletion before an offset
-// shifts it, and only that row can show this.
-func (s *Stream) addressAnchor(current *position.Position) {
-	hint := &current.Hint
-	switch index := hint.Index + hint.Skip; {
-	case current.Search.IsActive:
-		*hint = s.addressRow(hint.Origin, hint.Index, index)
-	case !hint.Next.Valid:
-		isPageEnd := s.searchCount == 0 && current.TieCount > 0 && index > 0 && (index-1)%s.getAddressUnit()+1 == int64(s.Capabilities.MaxPageSize)
-		if *hint = s.addressRow(hint.Origin, index-1, index); isPageEnd {
-			hint.Next = s.addressRow(hint.Origin, index, index).Cursor
-		}
+// moveHintTo gives hint the last cursor that precedes the row at rowIndex.
+func (s *Stream) moveHintTo(hint *position.Hint, rowIndex int64) {
+	address := max(rowIndex, 0) / s.getAddressUnit()
+	index := address * s.getAddressUnit()
+	hint.Skip += hint.Index - index
+	hint.Index = index
+	hint.Cursor = source.Cursor{}
+	if address > 0 {
+		hint.Cursor = source.NewCursor(strconv.FormatInt(address, 10))
+	}
+}
+
+// resolveAddress computes the cursor from which the last consumed rows are read again. Every insertion or deletion before an
+// offset shifts it, and only these rows can show this.
+func (r *reader) resolveAddress() {
+	s, current, hint := r.stream, &r.position, &r.position.Hint
+	if current.IsStalled() || hint.Next.Valid {
+		s.moveHintTo(hint, hint.Index)
+		return
+	}
+	s.moveHintTo(hint, hint.Index+hint.Skip-s.rules.CountOverlapRows(&current.Proof))
+	if endsPage := hint.Skip == int64(s.Capabilities.MaxPageSize); endsPage && current.TieCount > 0 && r.retryCount == 0 {
+		following := *hint
+		s.moveHintTo(&following, hint.Index+hint.Skip)
+		hint.Next, hint.NextOffset = following.Cursor, hint.Skip
 	}
 }
 
@@ -61,28 +74,25 @@ func (s *Stream) checkNextAddress(reply *Reply) error {
 	return nil
 }
 
-// canBisect reports whether single rows of the stream can be fetched and compared with current.
-func (s *Stream) canBisect(current *position.Position) bool {
-	return s.IsAddressable() && (s.HasKey || s.isOrderedByID() && current.LastID != "")
+// canBisect reports whether single rows of the stream can be fetched and compared with the position.
+func (r *reader) canBisect() bool {
+	return r.stream.IsAddressable() && verify.CanVerify(&r.stream.rules, &r.position.Proof)
 }
 
-// bisect moves the search of target to shortly before the position, which is about guess rows into its range. It takes a
-// number of requests that is logarithmic in the error of guess.
-func (s *Stream) bisect(ctx context.Context, target *position.Position, guess int64) error {
-	var trends position.Trends
-	if (s.isOrderedByID() || target.TieCount >= minOrderedTies) && target.LastID != "" && target.Guard.Suspect.Verdict == position.VerdictNone {
-		trends = s.listOrderedIDTrends(target, nil)
-	}
+// bisect moves a replay that is at the start of its range to shortly before the position, which is about guess rows into that range.
+// It takes a number of requests that is logarithmic in the error of guess.
+func (r *reader) bisect(ctx context.Context, guess int64) error {
+	s := r.stream
 	// The rows are probed at multiples of stride. low is the last such index known to precede the position, or 0.
 	stride := max(s.getAddressUnit(), int64(s.Capabilities.MaxPageSize/2))
 	low, high, lowHash := int64(0), int64(-1), uint64(0)
 	for probe, distance := max((guess-1)/stride, 1), int64(1); high < 0 || high-low > 1; distance *= 2 {
-		isBefore, hash, err := s.isRowBefore(ctx, target, probe*stride, trends)
+		isBefore, hash, err := r.probeRow(ctx, probe*stride)
 		if err != nil {
 			return err
 		}
-		if isBefore && hash == lowHash {
-			return source.Errorf(api.SourceCursorLoop, "the offsets %d and %d give the same row", low*stride, probe*stride)
+		if isBefore && hash == lowHash { // Rows have arrived meanwhile, or the source ignores the offset. The replay tells which.
+			break
 		}
 		if isBefore {
 			low, lowHash = probe, hash
@@ -97,22 +107,29 @@ func (s *Stream) bisect(ctx context.Context, target *position.Position, guess in
 		default:
 			probe = max(high-distance, middle)
 		}
+		if probe*stride > position.MaxCount {
+			return source.Errorf(api.SourceCursorLoop, "every offset up to %d gives a row that was consumed", low*stride)
+		}
 	}
-	target.Hint, target.Search.IsWhole = s.addressRow(target.Hint.Origin, low*stride, low*stride), trends == 0 || low == 0
+	s.moveHintTo(&r.position.Hint, low*stride)
+	r.position.Hint.Skip = 0
+	r.position.Replay.IsWhole = low == 0
 	return nil
 }
 
-// isRowBefore reports whether the row at index has a smaller key than target, or by trends a smaller id.
-func (s *Stream) isRowBefore(ctx context.Context, target *position.Position, index int64, trends position.Trends) (isBefore bool, hash uint64, err error) {
-	reply, err := s.fetchKeys(ctx, target.Hint.Origin, s.addressRow(target.Hint.Origin, index, index).Cursor, 1)
-	if err == nil {
-		err = s.prepareKeys(ctx, target, reply, false)
-	}
-	if err != nil || len(reply.Hashes) == 0 {
+// probeRow reports whether a replay can start with the row at index, and returns the hash of that row.
+func (r *reader) probeRow(ctx context.Context, index int64) (isBefore bool, hash uint64, err error) {
+	var probe position.Hint
+	r.stream.moveHintTo(&probe, index)
+	reply, err := r.readRows(ctx, probe.Cursor, 1)
+	if err != nil || reply.CountRows() == 0 {
 		return false, 0, err
 	}
-	if s.HasKey && reply.Keys[0] != target.Key {
-		return reply.Keys[0].Compare(target.Key) < 0, reply.Hashes[0], nil
+	if r.stream.HasKey && !verify.IsReadableValue(reply.Keys[0]) {
+		if r.position.Key.HasValue() || reply.Keys[0] == verify.UnreadableKey { // Such a row may lie on either side.
+			return false, 0, nil
+		}
+		reply.Keys[0] = r.position.Key
 	}
-	return listIDTrends(reply.IDs[0], target.LastID)&trends&-trends != 0, reply.Hashes[0], nil
+	return verify.CanReplayFrom(&r.stream.rules, &r.position.Proof, &reply.Rows), reply.Hashes[0], nil
 }

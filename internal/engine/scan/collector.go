@@ -74,10 +74,14 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err 
 	if sent.isReversed {
 		order = map[source.Order]source.Order{source.OrderOldest: source.OrderNewest, source.OrderNewest: source.OrderOldest}[order]
 	}
-	reply.next, err = s.Connector.FetchPage(ctx, source.PageRequest{
+	asked := source.PageRequest{
 		Filter: s.buildFilter(&sent), Residual: s.Residual, Order: order, Cursor: sent.cursor, Limit: sent.limit,
 		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, Memory: collected, IsRecovering: &reply.isRecovering,
-	}, collected.addRow)
+	}
+	if sent.isKeysOnly && s.Class != position.Unordered { // The connector can then spare the downloads for each row.
+		asked.Residual, asked.OmitsContent = query.Filter{Kind: query.KindTrue}, true
+	}
+	reply.next, err = s.Connector.FetchPage(ctx, asked, collected.addRow)
 	if bufferedBytes := collected.bufferedBytes.Load(); bufferedBytes > 0 {
 		s.transport.Release(int(bufferedBytes))
 	}
@@ -202,7 +206,7 @@ func (c *collector) addKeys(row *source.Row, isMatch bool) error {
 		}
 		reply.ContentHashes = append(reply.ContentHashes, uint16(xxh3.Hash(content))|1)
 	}
-	if !stream.hasStableCursors() {
+	if !stream.HasStableCursors() {
 		return nil
 	}
 	reply.Cursors = append(reply.Cursors, string(row.Cursor))

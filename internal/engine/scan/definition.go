@@ -1,8 +1,8 @@
-// Package scan reads one source from a position: it sizes the requests, validates the replies, applies the residual
-// filter, and finds the position again after rows moved or a cursor expired.
+// Package scan is the planner of one source's reads. It sizes the requests, splits a long read into ranges or offsets that are
+// read side by side, validates the replies and applies the residual filter.
 //
-// One rule holds throughout: a row is passed without delivery only if its key, or its place before the anchor, proves that
-// it was consumed. Doubt ends in rows that are marked as possible repeats, or in source_changed.
+// It never decides that a row was consumed. It shows each reply to package verify, or for a stream without a key to package
+// unordered, and looks for a better hint when they do not find the position there.
 //
 // What a Stream returns is a function of its start position, its demands and the source's replies. It never depends on a
 // clock or on the order in which replies arrive.
@@ -17,9 +17,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// maxRereadTies is the longest run of ties that a seekable stream reads again on each request. A longer one is followed
-// by cursor, which takes a second request and space in the token.
-const maxRereadTies = 32
+// maxParallelReads bounds the reads that one stream offers to its Transport at once.
+const maxParallelReads = 128
 
 // Read describes one request to the Transport.
 type Read struct {
@@ -73,6 +72,10 @@ type Definition struct {
 	OmitsContent bool
 	// IsOptional is true if the page can go on without this source.
 	IsOptional bool
+	// HasTightQuota and MaxConcurrency come from the source's declared limits. Under a tight quota the stream reads full replies,
+	// one after another. MaxConcurrency is zero if there is none.
+	HasTightQuota  bool
+	MaxConcurrency int
 }
 
 // IsFiltered reports whether the stream can hold rows that do not match.
@@ -91,18 +94,32 @@ func (d *Definition) getKeyType() query.FieldType {
 	return 0
 }
 
-// isOrderedByID reports whether the ids alone order the stream. A keyword that orders it is prefixed to them.
-func (d *Definition) isOrderedByID() bool { return d.Class == position.Ordered && !d.HasKey }
-
-// hasStableCursors reports whether a cursor stays between the same rows when others are inserted or deleted.
-func (d *Definition) hasStableCursors() bool { return d.CursorType == source.CursorKeyset }
+func (d *Definition) getMaxParallelReads() int {
+	switch {
+	case d.HasTightQuota:
+		return 1
+	case d.MaxConcurrency > 0:
+		return min(d.MaxConcurrency, maxParallelReads)
+	}
+	return maxParallelReads
+}
 
 func (d *Definition) buildRules() position.Rules {
-	return position.Rules{
-		Layout: d.Layout, MaxHistoryLength: d.MaxHistoryLength,
-		MaxRereadTies: int64(min(maxRereadTies, d.Capabilities.MaxPageSize/2)),
-		CanSeekTail:   d.RangePushdown == query.PushdownExact && !d.Capabilities.ConjunctionsOnly,
+	capabilities := &d.Capabilities
+	rules := position.Rules{
+		Layout: d.Layout, MaxPageSize: capabilities.MaxPageSize, MaxHistoryLength: d.MaxHistoryLength,
+		HasFixedTies: d.Class == position.Keyset || capabilities.ReversesTies,
+		CanSeekTail:  d.RangePushdown == query.PushdownExact && !capabilities.ConjunctionsOnly,
 	}
+	switch {
+	case d.Class == position.Unordered || d.Class == position.Keyset || d.Order != source.OrderSource && !capabilities.OrdersTiesByID:
+	case capabilities.ProgressMarkers && d.Class != position.Seekable: // The id of such a marker is a hash.
+	case d.Ordering.IsDescending:
+		rules.IDTrends = position.IDsFall | position.IDBytesFall
+	default:
+		rules.IDTrends = position.IDsRise | position.IDBytesRise
+	}
+	return rules
 }
 
 // EstimateRows returns about how many rows the source sends for missingRows rows after start.

@@ -3,10 +3,10 @@ package scan
 import (
 	"context"
 	"slices"
-	"sort"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -15,10 +15,8 @@ import (
 // maxProbeRows bounds the rows and the replies that are read to learn where a source puts its rows without a time.
 const maxProbeRows = 1000
 
-// unreadableKey stands for a value that cannot be parsed until prepareKeys replaces it.
-var unreadableKey = position.Key{Minor: 1}
-
-func isReadableValue(key position.Key) bool { return key.HasValue() && key != unreadableKey }
+// minTailRows is the number of consecutive rows without a value that are taken for the end of a stream before it has ended.
+const minTailRows = 100
 
 // ReadKey returns the key of row in the field of ordering, a number or a time. That is position.FirstKey if it has no value.
 func ReadKey(row *record.Record, ordering source.Ordering, fieldType query.FieldType) position.Key {
@@ -27,7 +25,7 @@ func ReadKey(row *record.Record, ordering source.Ordering, fieldType query.Field
 			if key, isNumber := position.ParseNumberKey(record.FormatValue(literal), ordering.IsDescending); isNumber {
 				return key
 			}
-			return unreadableKey
+			return verify.UnreadableKey
 		}
 		return position.FirstKey
 	}
@@ -36,7 +34,7 @@ func ReadKey(row *record.Record, ordering source.Ordering, fieldType query.Field
 	}
 	switch rowTime, hasTime, err := row.GetTime(); {
 	case err != nil:
-		return unreadableKey
+		return verify.UnreadableKey
 	case hasTime:
 		return position.NewTimeKey(rowTime, ordering.IsDescending)
 	}
@@ -51,125 +49,143 @@ func (s *Stream) readKey(row *record.Record) position.Key {
 	return ReadKey(row, source.Ordering{Field: source.TimeField}, query.Time)
 }
 
-// prepareKeys gives each row of reply a key, checks their order, and ends reply where its range does.
-func (s *Stream) prepareKeys(ctx context.Context, current *position.Position, reply *Reply, isContinuation bool) error {
-	if reply.Keys == nil {
+// prepareKeys gives each row of reply, which follows the window, a key. It checks their order, and ends reply where the range does.
+func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
+	s := r.stream
+	if len(reply.Keys) == 0 {
 		return nil
 	}
 	if !s.hasDeclaredKeys() {
 		for index, key := range reply.Keys {
-			if key == unreadableKey {
+			if key == verify.UnreadableKey {
 				reply.Keys[index] = position.FirstKey
 			}
 		}
 		return nil
 	}
-	if err := s.assignMissingKeys(ctx, current, reply, isContinuation); err != nil {
+	previous, err := r.findPreviousKey(ctx, reply)
+	if err != nil {
 		return err
 	}
-	for index := 1; index < len(reply.Keys); index++ {
-		if reply.Keys[index].Compare(reply.Keys[index-1]) < 0 {
-			return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
-				index+1, current.RowCount, s.Order, s.Ordering)
-		}
+	if previous == position.FirstKey && reply.Keys[0] == position.FirstKey && r.isAtRangeStart() && reply.request.origin == position.FirstKey {
+		r.position.Tail = position.TailAbsent // The rows without a value lead this stream.
 	}
-	if bound := reply.getBound(); bound != position.FirstKey {
-		if end := sort.Search(len(reply.Keys), func(index int) bool { return reply.Keys[index].Compare(bound) >= 0 }); end < len(reply.Keys) {
-			reply.Rows, reply.next, reply.retainedEnd = reply.Slice(0, end), source.Cursor{}, min(reply.retainedEnd, end)
-		}
+	tailStart, err := r.findTailStart(ctx, reply, previous)
+	if err != nil {
+		return err
 	}
-	if bound := reply.request.bound; bound != position.FirstKey {
-		reply.Cursors = nil
+	reply.endsWithUnreadableKey = tailStart > 0 && !verify.IsReadableValue(reply.Keys[tailStart-1]) ||
+		tailStart < len(reply.Keys) && r.position.Tail != position.TailPresent
+	if index := verify.AssignKeys(reply.Keys, previous, tailStart); index >= 0 {
+		return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
+			index+1, r.position.RowCount, s.Order, s.Ordering)
 	}
+	r.applyRange(reply)
 	return nil
 }
 
-// assignMissingKeys places the rows without a value at the start or the end of the stream, wherever their source does. A
-// row with an unreadable value ties with the row before it, so that it blocks no other.
-func (s *Stream) assignMissingKeys(ctx context.Context, current *position.Position, reply *Reply, isContinuation bool) (err error) {
-	firstValue := slices.IndexFunc(reply.Keys, isReadableValue)
-	isLeading := current.Key == position.FirstKey
-	switch {
-	case len(reply.Keys) == 0 || firstValue == 0:
-	case firstValue > 0:
-		isLeading = true
-	case !isLeading && (isContinuation || current.Key == position.LastKey):
-	case !isLeading:
-		if s.HasKey && s.Order != source.OrderSource && current.Range.Tail == position.TailUnknown {
-			if current.Range.Tail, err = s.probeTail(ctx); err != nil {
-				return err
-			}
-		}
-		isLeading = current.Range.Tail == position.TailAbsent
-	case s.Order == source.OrderNewest && current.TieCount == 0:
-		if isLeading, err = s.isTimeAhead(ctx, reply); err != nil {
-			return err
-		}
+// isAtRangeStart reports whether only empty replies precede the window in its range.
+func (r *reader) isAtRangeStart() bool {
+	current := &r.position
+	return !current.Hint.Cursor.Valid || current.TieCount == 0 && current.Key == position.FirstKey
+}
+
+// findPreviousKey returns the key for the rows without a readable value that start reply: that of the row before it. Where that is
+// unknown, such rows must not show the reply to start earlier than it does.
+func (r *reader) findPreviousKey(ctx context.Context, reply *Reply) (position.Key, error) {
+	current, sent := &r.position, &reply.request
+	leadingCount, firstValue := slices.IndexFunc(reply.Keys, verify.IsReadableValue), position.LastKey
+	if leadingCount < 0 {
+		leadingCount = len(reply.Keys)
+	} else {
+		firstValue = reply.Keys[leadingCount]
 	}
+	startsLater := !firstValue.HasValue() || firstValue.Compare(current.Key) > 0
 	previous := current.Key
-	if firstValue > 0 && reply.Keys[firstValue].Compare(previous) < 0 {
-		previous = reply.Keys[firstValue]
-	}
-	for index, key := range reply.Keys {
-		switch {
-		case key == unreadableKey:
-			key = previous
-		case key.HasValue():
-			isLeading = false
-		case isLeading:
-			current.Range.Tail = position.TailAbsent
-		default:
-			key = position.LastKey
+	switch {
+	case leadingCount == 0:
+		return firstValue, nil
+	case r.window.CountRows() > 0:
+		previous = r.window.Keys[r.window.CountRows()-1]
+	case sent.origin == position.LastKey && !firstValue.HasValue():
+	case !r.isAtRangeStart():
+		previous = r.findKeyBeforeCursor(reply, leadingCount, firstValue)
+	case sent.origin.HasValue():
+		// A source that cannot read a value either returns that row in every range, and first in those that start after it. But
+		// if the ties of the position are gone, it may be an unread row that tied with them.
+		if current.TieCount == 0 || !startsLater || reply.Keys[0] != verify.UnreadableKey || !firstValue.HasValue() && reply.next.Valid {
+			return position.FirstKey, nil
 		}
-		reply.Keys[index], previous = key, key
+		for index := range reply.matches {
+			reply.matches[index].MayRepeat = reply.matches[index].MayRepeat || reply.matches[index].Index < leadingCount
+		}
+	case firstValue.HasValue() || reply.Keys[0] == verify.UnreadableKey:
+		return position.FirstKey, nil
+	default:
+		return r.findKeyOfFirstRows(ctx, reply)
 	}
-	return nil
+	return slices.MinFunc([]position.Key{previous, firstValue}, position.Key.Compare), nil
 }
 
-// isTimeAhead reports whether a row with a time follows reply, which has none, in the order "newest". If the source has
-// such a row, the opposite order starts with one, unless the source puts rows without a time first in both.
-func (s *Stream) isTimeAhead(ctx context.Context, reply *Reply) (bool, error) {
-	if !reply.next.Valid {
-		return false, nil
+// findKeyBeforeCursor is findPreviousKey for the reply to the cursor of a hint. Its first leadingCount rows precede firstValue.
+func (r *reader) findKeyBeforeCursor(reply *Reply, leadingCount int, firstValue position.Key) position.Key {
+	current := &r.position
+	anchorIndex := -1
+	if current.TieCount > 0 {
+		anchorIndex = current.Anchor.FindID(reply.Hashes)
 	}
-	if hasTime, _, err := s.readTimes(ctx, request{isReversed: true}, 1); hasTime || err != nil {
-		return hasTime, err
+	switch {
+	case !r.stream.HasKey || !current.Key.HasValue() || current.HasDirectCursor() || current.Replay.TieCount > 0:
+		return current.Key
+	case anchorIndex >= 0 && anchorIndex < leadingCount:
+		return current.Key
+	case current.Replay.IsWhole || firstValue.Compare(current.Key) < 0:
+		return position.FirstKey
+	case int64(anchorIndex+1-leadingCount) == current.TieCount && int64(anchorIndex+1) == current.Hint.Skip: // All the ties follow them.
+		return position.FirstKey
 	}
-	if hasTime, _, err := s.readTimes(ctx, request{cursor: reply.next}, maxProbeRows-len(reply.Keys)); !hasTime {
-		return false, err
-	}
-	hasArrived, _, err := s.readTimes(ctx, request{}, 1) // Rows that arrived meanwhile can pass an offset.
-	return !hasArrived, err
+	return firstValue
 }
 
-// probeTail learns whether rows without a time end the stream. They then start the opposite order.
-func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
-	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)
-	if !hasTime && hasRows && err == nil && s.Order == source.OrderOldest { // If no row has a time, they all lead this order.
-		var startsWithTime bool
-		startsWithTime, _, err = s.readTimes(ctx, request{}, 1)
-		hasRows = startsWithTime
+// findKeyOfFirstRows returns the key of the rows of reply, which starts the stream and has no value. They lead the stream if a row with a
+// value follows. Otherwise they count as the oldest, or end a stream whose other rows were deleted.
+func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position.Key, error) {
+	s, current := r.stream, &r.position
+	var isLeading bool
+	var err error
+	switch {
+	case current.Key == position.FirstKey && s.Order == source.OrderNewest && current.TieCount == 0:
+		isLeading, err = s.isTimeAhead(ctx, reply)
+	case !current.Key.HasValue():
+		return current.Key, nil
+	case current.Tail == position.TailAbsent || !s.HasKey:
+		isLeading = true
+	default:
+		isLeading, err = s.isValueAhead(ctx, reply, maxProbeRows)
 	}
-	if hasTime || !hasRows {
-		return position.TailAbsent, err
+	if isLeading {
+		return position.FirstKey, err
 	}
-	return position.TailPresent, err
+	return position.LastKey, err
 }
 
-// readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.
-func (s *Stream) readTimes(ctx context.Context, sent request, rowCount int) (hasTime, hasRows bool, err error) {
-	for replyCount := 0; rowCount > 0 && replyCount < maxProbeRows; replyCount++ {
-		sent.limit = s.clampLimit(int64(rowCount))
-		reply, err := s.fetchUnretained(ctx, sent)
-		if err != nil {
-			return false, false, err
+// findTailStart returns the index of the first row of reply that has no value and ends the stream, or the number of its rows. A
+// connector may leave out a value that it cannot read, so such rows end the stream only if no value follows them.
+func (r *reader) findTailStart(ctx context.Context, reply *Reply, previous position.Key) (int, error) {
+	rowCount := len(reply.Keys)
+	tailStart, hasValue := rowCount, false
+	for index := rowCount - 1; index >= 0 && !hasValue; index-- {
+		hasValue = verify.IsReadableValue(reply.Keys[index])
+		if reply.Keys[index] == position.FirstKey {
+			tailStart = index
 		}
-		keys := reply.Keys[:min(len(reply.Keys), rowCount)]
-		hasTime, hasRows = slices.ContainsFunc(keys, func(key position.Key) bool { return key != position.FirstKey }), hasRows || len(keys) > 0
-		if hasTime || !reply.next.Valid {
-			return hasTime, hasRows, nil
-		}
-		sent.cursor, rowCount = reply.next, rowCount-len(keys)
 	}
-	return false, true, nil
+	if tailStart == rowCount || !hasValue && !previous.HasValue() {
+		return rowCount, nil
+	}
+	isValueAhead, err := r.stream.isValueAhead(ctx, reply, minTailRows-(rowCount-tailStart))
+	if isValueAhead {
+		return rowCount, err
+	}
+	return tailStart, err
 }

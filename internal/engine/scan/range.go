@@ -2,6 +2,7 @@ package scan
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
@@ -46,7 +47,8 @@ func (s *Stream) buildFilter(sent *request) query.Filter {
 			operands = append(operands, query.Filter{Kind: query.KindPredicate, Predicate: predicate})
 		}
 	}
-	if addBound(sent.origin, false); s.PushesRangeEnd {
+	addBound(sent.origin, false)
+	if s.PushesRangeEnd {
 		addBound(sent.bound, true)
 	}
 	if sent.origin == position.LastKey {
@@ -79,46 +81,76 @@ func (s *Stream) canSeek(key position.Key) bool {
 	return hasLiteral && s.RangePushdown != query.PushdownNone
 }
 
-// dropUnusableOrigin makes current read from the first row if no range can start at its origin.
-func (s *Stream) dropUnusableOrigin(current *position.Position) {
-	if origin := current.Hint.Origin; origin != position.FirstKey && !s.canSeek(origin) {
-		abandonRanges(current)
+// isRangeOf reports whether the range of the hint of current holds its key.
+func (s *Stream) isRangeOf(current *position.Position) bool {
+	hint := &current.Hint
+	if s.Class != position.Seekable {
+		return hint.Origin == position.FirstKey && hint.Bound == position.FirstKey
+	}
+	return hint.Origin.Compare(current.Key) <= 0 && (hint.Bound == position.FirstKey || hint.Bound.Compare(current.Key) > 0 && s.canSeek(hint.Bound))
+}
+
+// resolveRange makes the reader start at the first row if no range can start at the origin of its hint. A range that is yet to be
+// opened ends where the reader does.
+func (r *reader) resolveRange() {
+	hint := &r.position.Hint
+	if hint.Origin != position.FirstKey && !r.stream.canSeek(hint.Origin) {
+		abandonRanges(&r.position)
+	}
+	if !hint.Cursor.Valid && !hint.Next.Valid {
+		hint.Bound = r.bound
 	}
 }
 
-// abandonRanges makes current read from the first row, and follow the cursors from there.
+// abandonRanges makes current read the stream without a range, and follow its cursors.
 func abandonRanges(current *position.Position) {
-	current.Hint, current.Search, current.Guard.Stall = position.Hint{Skip: current.RowCount}, position.Search{}, position.Stall{}
-	current.Range.IsLoose = true
+	current.Hint = position.Hint{Skip: current.RowCount}
+	current.Replay = position.Replay{}
+	current.Estimates.IsRangeLoose = true
 }
 
-// checkRangeBound notices a source that applies a range coarsely, or not at all. Such a stream follows its cursors.
-func (s *Stream) checkRangeBound(current *position.Position, reply *Reply) {
-	if origin, index := current.Hint.Origin, min(rangeSlackRows, len(reply.Keys)-1); origin.HasValue() && index >= 0 && reply.Keys[index].Compare(origin) < 0 {
-		current.Range.IsLoose = current.Range.IsLoose || index == rangeSlackRows || reply.next.Valid && len(reply.Keys) == reply.request.limit
+// applyRange ends reply, whose rows have keys, at the bound of the reader. It also notices a source that applies the origin
+// coarsely, or not at all. Such a stream follows its cursors.
+func (r *reader) applyRange(reply *Reply) {
+	origin, bound := reply.request.origin, r.bound
+	if origin.HasValue() && r.isRangeLoose(reply) {
+		r.position.Estimates.IsRangeLoose = true
+	}
+	if bound == position.FirstKey && origin.HasValue() {
+		bound = position.LastKey
+	}
+	if bound == position.FirstKey {
+		return
+	}
+	if end := sort.Search(len(reply.Keys), func(index int) bool { return reply.Keys[index].Compare(bound) >= 0 }); end < len(reply.Keys) {
+		reply.endsWithUnreadableKey = reply.endsWithUnreadableKey && reply.Keys[end] == position.LastKey
+		reply.Rows = reply.Slice(0, end)
+		reply.retainedEnd = min(reply.retainedEnd, end)
+		reply.firstRetained = min(reply.firstRetained, end)
+		reply.next = source.Cursor{}
 	}
 }
 
-// applyTailProbe returns start with the result of the probe that was sent beside fetch, if any.
-func (s *Stream) applyTailProbe(start position.Position, fetch *pendingFetch) (_ position.Position, err error) {
-	if fetch.getTail != nil {
-		start.Range.Tail, err = fetch.getTail()
+// isRangeLoose reports whether the rows before the origin of reply exceed the slack, or cost a request of their own.
+func (r *reader) isRangeLoose(reply *Reply) bool {
+	count := sort.Search(len(reply.Keys), func(index int) bool { return reply.Keys[index].Compare(reply.request.origin) >= 0 })
+	if count == 0 || !reply.Keys[count-1].HasValue() {
+		return count > rangeSlackRows
 	}
-	return start, err
+	return count > rangeSlackRows || reply.next.Valid && count == reply.request.limit || r.position.Hint.NextOffset > 0
 }
 
-// passRangeEnd returns the position that follows the last row of the range of sent.
-func (s *Stream) passRangeEnd(end position.Position, sent *request) position.Position {
-	nextKey, tail := sent.bound, end.Range.Tail
-	if nextKey != position.FirstKey && nextKey.Compare(end.Key) <= 0 { // A position never moves back.
-		return end
+// canEndRange reports whether the reader can keep its bound after reply. A loose range reads the rows of the earlier ones again.
+// Rows with unreadable values that end a range may belong to any later one.
+func (r *reader) canEndRange(reply *Reply) bool {
+	return !r.position.Estimates.IsRangeLoose && !reply.endsWithUnreadableKey
+}
+
+// SkipTo returns the position from which the stream is read if no row that start has yet to consume has a key below key.
+func (d *Definition) SkipTo(start position.Position, key position.Key) position.Position {
+	if _, hasTime := key.GetTime(d.Ordering.IsDescending); !hasTime || d.Class != position.Seekable || start.AtEnd ||
+		start.Estimates.IsRangeLoose || start.IsStalled() || key.Compare(start.Key) <= 0 {
+		return start
 	}
-	if nextKey == position.FirstKey {
-		if !sent.origin.HasValue() || tail == position.TailAbsent || tail == position.TailUnknown && !s.rules.CanSeekTail {
-			return position.Position{RowCount: end.RowCount, AtEnd: true}
-		}
-		nextKey = position.LastKey
-	}
-	next := position.Position{RowCount: end.RowCount, Key: nextKey, Range: end.Range, Guard: position.Guard{BrokenTrends: end.Guard.BrokenTrends}}
-	return next.Rewind(s.Layout)
+	return start.SkipTo(key)
 }

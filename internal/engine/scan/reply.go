@@ -23,6 +23,8 @@ type Reply struct {
 	next                       source.Cursor
 	// isRecovering is true if a gateway is searching its source for the position.
 	isRecovering bool
+	// endsWithUnreadableKey is true if the value that orders the last row could not be parsed.
+	endsWithUnreadableKey bool
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.
 	reducedRowCount int
 
@@ -32,14 +34,6 @@ type Reply struct {
 
 // Release returns the memory of a reply that is not used, such as one that lost a hedge.
 func (r *Reply) Release() { r.transport.Release(r.byteCount) }
-
-// getBound returns the first key beyond the range of the reply, or position.FirstKey if it has no range.
-func (r *Reply) getBound() position.Key {
-	if r.request.bound == position.FirstKey && r.request.origin.HasValue() {
-		return position.LastKey
-	}
-	return r.request.bound
-}
 
 // RecoverPanic is deferred to turn a panic into *err, so that a reply that trips a parser fails one page and not
 // the node. The panic's value may hold row content, so only its type is reported.
@@ -54,7 +48,7 @@ func RecoverPanic(err *error) {
 func (s *Stream) fetchReply(ctx context.Context, sent request) (*Reply, error) {
 	for limit, emptyCount := sent.limit, 0; ; {
 		attempted := sent
-		reply, err := s.transport.Execute(ctx, Read{RowCount: sent.limit}, func(ctx context.Context) (*Reply, error) { return s.collectReply(ctx, attempted) })
+		reply, err := s.transport.Execute(ctx, Read{Sequence: sent.sequence, RowCount: sent.estimateRowCount()}, func(ctx context.Context) (*Reply, error) { return s.collectReply(ctx, attempted) })
 		if oversized, ok := errors.AsType[*oversizedError](err); ok {
 			sent.limit = oversized.acceptedRowCount
 			continue
@@ -68,7 +62,7 @@ func (s *Stream) fetchReply(ctx context.Context, sent request) (*Reply, error) {
 			continue
 		}
 		if err := s.checkNextCursor(reply); err != nil {
-			s.transport.Release(reply.byteCount)
+			reply.Release()
 			return nil, err
 		}
 		if sent.limit < limit {
@@ -79,15 +73,11 @@ func (s *Stream) fetchReply(ctx context.Context, sent request) (*Reply, error) {
 }
 
 // fetchKeys returns a reply without matches, for a check whose result is not kept.
-func (s *Stream) fetchKeys(ctx context.Context, origin position.Key, cursor source.Cursor, limit int) (*Reply, error) {
-	return s.fetchUnretained(ctx, request{origin: origin, cursor: cursor, limit: s.clampLimit(int64(limit))})
-}
-
-func (s *Stream) fetchUnretained(ctx context.Context, sent request) (*Reply, error) {
+func (s *Stream) fetchKeys(ctx context.Context, sent request) (*Reply, error) {
 	sent.isKeysOnly = true
 	reply, err := s.fetchReply(ctx, sent)
 	if err == nil {
-		s.transport.Release(reply.byteCount)
+		reply.Release()
 	}
 	return reply, err
 }

@@ -7,10 +7,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// The tie counts of a position whose ties were never read. A stream follows cursors through so many ties, and accepts an
-// anchor that has fewer before it. Where ids order the ties it accepts any, and a small count keeps a resume without a hint short.
-const unknownOrderedTieCount, unknownTieCount = maxRereadTies + 1, 1 << 20
-
 // ReversePosition returns the position, in the opposite time order, that directly follows the first match of batch. The rows
 // after that position are those before the match. isDescending is the direction of batch.
 func ReversePosition(batch *position.Batch, capabilities *source.Capabilities, isDescending bool) position.Position {
@@ -20,40 +16,26 @@ func ReversePosition(batch *position.Batch, capabilities *source.Capabilities, i
 	if startsRun {
 		return position.StartAfter(key.Reverse(), !isDescending)
 	}
-	reversed := position.Position{Key: key.Reverse(), Anchor: position.NewSignature(batch.Hashes[match.Index], 0), LastID: match.ID}
-	if reversed.TieCount = unknownOrderedTieCount; !capabilities.OrdersTiesByID {
-		reversed.TieCount, reversed.Guard.BrokenTrends = unknownTieCount, position.AllTrends
-	}
+	var reversed position.Position
+	reversed.Proof = position.Proof{Key: key.Reverse(), Anchor: position.NewSignature(batch.Hashes[match.Index], 0), LastID: match.ID}
 	tieCount := slices.IndexFunc(batch.Keys[match.Index:], func(other position.Key) bool { return other != key })
-	if tieCount < 0 && (batch.End.AtEnd || batch.End.Key != key) {
+	isRunEnded := tieCount > 0 || batch.End.AtEnd || batch.End.Key != key
+	if tieCount < 0 {
 		tieCount = batch.CountRows() - match.Index
 	}
-	if tieCount > 0 {
-		reversed.TieCount, reversed.TieDigest = int64(tieCount), position.AddToDigest(0, batch.Hashes[match.Index:][:tieCount])
+	reversed.TieCount = int64(tieCount)
+	if isRunEnded {
+		reversed.TieDigest = position.AddToDigest(0, batch.Hashes[match.Index:][:tieCount]...)
+	} else {
+		reversed.TieCount++ // It is a lower bound, and a single tie would imply its digest.
 	}
-	switch reversed = reversed.Rewind(layout); {
-	case capabilities.ReversesCursors && batch.Cursors != nil && reversed.TieCount > maxRereadTies:
+	reversed = reversed.Rewind(layout)
+	switch {
+	case capabilities.ReversesCursors && batch.Cursors != nil:
 		reversed.Hint.Cursor, reversed.Hint.Skip = source.NewCursor(batch.Cursors[match.Index]), 0
-	case tieCount < 0: // A search takes the longest replies.
-		reversed.Hint.Skip, reversed.Search = 0, position.Search{IsActive: true, IsWhole: true, IsFromStart: true}
+	case !isRunEnded: // A replay takes the longest replies.
+		reversed.Hint.Skip = 0
+		reversed.Replay = position.Replay{IsActive: true, IsWhole: true}
 	}
 	return reversed
-}
-
-// OrdersTies reports whether the ties of batch follow their ids in a direction, by value or bytewise.
-func OrdersTies(batch *position.Batch, isDescending bool) bool {
-	declared := position.IDsRise | position.IDBytesRise
-	if isDescending {
-		declared = position.IDsFall | position.IDBytesFall
-	}
-	if start := &batch.Start; len(batch.IDs) > 0 && start.TieCount > 0 && start.LastID != "" && start.Key == batch.Keys[0] &&
-		start.MarkedRows == 0 && listIDTrends(start.LastID, batch.IDs[0])&declared == 0 {
-		return false
-	}
-	for index := 1; index < len(batch.IDs); index++ {
-		if batch.Keys[index] == batch.Keys[index-1] && listIDTrends(batch.IDs[index-1], batch.IDs[index])&declared == 0 {
-			return false
-		}
-	}
-	return true
 }

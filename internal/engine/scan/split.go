@@ -3,186 +3,253 @@ package scan
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A cursor allows one request at a time, but ranges of keys need none. A demand that one reply cannot hold is split into
-// ranges by the spacing of the keys, and they are sent at once. What a range leaves unread is split again.
+// A cursor allows one request at a time, but ranges of keys need none. A demand that one reply cannot hold is split into ranges
+// by the spacing of the keys, and each round reads one batch of every range that the demand reaches.
+//
+// Splitting must earn its requests. A reply costs one request and earns requestsPerFullReply times the share of its limit that it
+// fills. What is not earned is a debt, which the token carries, and which reduces the number of further ranges until full replies
+// have repaid it. So a walk sends at most requestsPerFullReply times the requests of a reader that follows the cursors, and one
+// round more. journal/range-planner.md has the measurements.
 //
 // The estimates reach the token, so they use only the correctly rounded operations of IEEE 754, and every product that is
 // added to something is converted with float64, which forbids a fused multiply-add.
 const (
+	requestsPerFullReply = 1.6
+	// maxCredit is the number of requests that a stream can earn in advance. It absorbs the variance within a round.
+	maxCredit = 8
+	// A walk may start openingRanges ranges at once, and rangesPerReadReply more for each full reply that it has read.
+	openingRanges, rangesPerReadReply = 12, 8
 	// overflowMargin is the number of standard deviations by which a reply exceeds the expected rows of its range.
 	overflowMargin = 4.0
-	// A range that overflows costs a round trip and an empty one only a request, so the estimate is of the dense stretches.
-	// Half a reply that is denser by densityFactor replaces it. Once it rests on minSpacingRows rows, a night or a pause counts
-	// as pauseFactor times the estimate at most.
-	densityFactor, pauseFactor, minSpacingRows = 2.5, 10, 8
-	// shortReplyFactor multiplies the limit for a source that has sent a short reply, which is often a part of the limit.
-	shortReplyFactor = 8
+	// demandMargin is the number of standard deviations by which the ranges are expected to exceed a demand.
+	demandMargin = 2.5
+	// pushedSpareShare is added to that without a residual filter, whose demands have no margin of their own.
+	pushedSpareShare = 0.5
+	// spacingReplies is the least number of full replies that the estimate of the spacing remembers.
+	spacingReplies = 12
+	// firstMaxParts is the number of parts into which the rest of a range is split when it first overflows. Then that doubles.
+	firstMaxParts = 2
 )
 
-// splitMargins holds the parameters that differ between a scan and the matches of a pushed filter.
-type splitMargins struct {
-	// spacingReplies is the number of full replies that the estimate of the spacing remembers.
-	spacingReplies int64
-	// The ranges are expected to exceed a demand by this many standard deviations, and by spareShare of it.
-	deviations, spareShare float64
+// splitter is what a stream knows for splitting beyond the estimates of its position.
+type splitter struct {
+	debt float64
+	// minKeyStep is the least difference between unequal keys, or zero. A narrower range is likely to be empty.
+	minKeyStep uint64
+	// isDisabled is true once a reply has shown that the end of a range cannot be told.
+	isDisabled bool
 }
 
-// getSplitMargins trusts the spacing of a scan, whose demands have a margin already. The matches of a pushed filter are
-// uneven in time, and a page needs all that it asks for.
-func (s *Stream) getSplitMargins() splitMargins {
-	if s.IsFiltered() {
-		return splitMargins{spacingReplies: 12, deviations: 2.5}
+// measureSpacing returns the mean difference between consecutive keys, or zero.
+func measureSpacing(keys []position.Key) float64 {
+	if len(keys) < 2 || !keys[0].HasValue() || !keys[len(keys)-1].HasValue() {
+		return 0
 	}
-	return splitMargins{spacingReplies: 3, deviations: 4, spareShare: 0.25}
+	return float64(keys[len(keys)-1].Major-keys[0].Major) / float64(len(keys)-1)
 }
 
-// updateRangeFacts learns from the rows of reply from cut on, which follow start.
-func (s *Stream) updateRangeFacts(start *position.Position, fetch *pendingFetch, reply *Reply, cut int) {
+// addDebt returns debt after the request of batch.
+func (s *Stream) addDebt(debt float64, batch *position.Batch, endsRange bool) float64 {
+	fill := 1.0 // A reader that follows the cursors gets a short reply too.
+	if endsRange || batch.CountRows() == 0 {
+		fill = float64(batch.CountRows()) / float64(s.Capabilities.MaxPageSize)
+	}
+	return min(max(debt+1-float64(requestsPerFullReply*fill), -maxCredit), position.MaxSplitDebt)
+}
+
+// addBatch learns from batch, which follows the position of s, and stores the estimates in its positions.
+func (p *splitter) addBatch(s *Stream, batch *position.Batch, endsRange bool, missingRows int64) {
 	if s.Class != position.Seekable {
 		return
 	}
-	facts, rowCount := &start.Range, len(reply.Hashes)
-	switch isShort := reply.next.Valid && rowCount < fetch.request.limit; {
-	case rowCount == 0:
-	case isShort && facts.ShortReplies == position.ShortLast:
-		facts.ReplyRows = max(facts.ReplyRows, rowCount)
-	case isShort:
-		facts.ShortReplies = position.ShortLast
-	case facts.ShortReplies == position.ShortLast && rowCount > facts.ReplyRows:
-		facts.ShortReplies, facts.ReplyRows = position.ShortEarlier, 0
+	p.debt = s.addDebt(p.debt, batch, endsRange)
+
+	var span, gapCount float64
+	previous := s.position.Key
+	if s.position.TieCount == 0 {
+		previous = position.FirstKey // It is no row's key.
 	}
-	keys := reply.Keys[cut:]
-	if len(keys) < 2 || !keys[0].HasValue() || !keys[len(keys)-1].HasValue() {
-		if len(keys) != 1 || !start.Key.HasValue() || !keys[0].HasValue() || keys[0].Compare(start.Key) < 0 {
-			return
+	for _, key := range batch.Keys {
+		if step := key.Major - previous.Major; previous.HasValue() && key.HasValue() {
+			span += float64(step)
+			gapCount++
+			if step > 0 && (p.minKeyStep == 0 || step < p.minKeyStep) {
+				p.minKeyStep = step
+			}
 		}
-		keys = []position.Key{start.Key, keys[0]}
+		previous = key
 	}
-	gapCount, capacity := float64(len(keys)-1), s.getReplyCapacity(start)
-	observed, estimate := float64(keys[len(keys)-1].Major-keys[0].Major)/gapCount, facts.Spacing
-	weight := float64(min(start.RowCount, s.getSplitMargins().spacingReplies*capacity))
-	switch {
-	case facts.Spacing == 0, gapCount >= max(minSpacingRows, float64(capacity/2)) && observed*densityFactor < estimate:
-		weight = 0
-	case weight >= minSpacingRows:
-		observed = min(observed, pauseFactor*estimate)
+	spacing := s.position.Estimates.Spacing
+	if gapCount > 0 {
+		weight := float64(min(s.position.RowCount, max(int64(spacingReplies*s.Capabilities.MaxPageSize), s.rowCount+missingRows)))
+		if spacing == 0 {
+			weight = 0
+		}
+		spacing = max((float64(spacing*weight)+span)/(weight+gapCount), 1)
 	}
-	facts.Spacing = max((float64(estimate*weight)+float64(observed*gapCount))/(weight+gapCount), 1)
+	for _, estimates := range []*position.Estimates{&batch.Start.Estimates, &batch.End.Estimates} {
+		estimates.Spacing = spacing
+		estimates.SplitDebt = int64(max(p.debt, 0))
+	}
 }
 
-// getReplyCapacity returns the number of rows that one reply is expected to hold.
-func (s *Stream) getReplyCapacity(current *position.Position) int64 {
-	if current.Range.ReplyRows > 0 {
-		return int64(min(current.Range.ReplyRows, s.Capabilities.MaxPageSize))
-	}
-	return int64(s.Capabilities.MaxPageSize)
+// getRangeRows returns the expected rows of a range that one reply will nearly always hold, and that still earns its request.
+func (s *Stream) getRangeRows() float64 {
+	capacity := float64(s.Capabilities.MaxPageSize)
+	margin := float64(overflowMargin * math.Sqrt(1+capacity/(2*max(float64(s.position.RowCount), capacity))))
+	root := (math.Sqrt(float64(margin*margin)+float64(4*capacity)) - margin) / 2
+	return max(root*root, capacity/requestsPerFullReply)
 }
 
-// getRangeRows returns the expected rows of a range that capacity rows will nearly always hold, if the spacing was estimated
-// from sampleRows rows.
-func getRangeRows(capacity, sampleRows int64) float64 {
-	margin := float64(overflowMargin * math.Sqrt(1+float64(capacity)/float64(2*max(sampleRows, capacity))))
-	root := (math.Sqrt(float64(margin*margin)+float64(4*float64(capacity))) - margin) / 2
-	return max(root*root, 1)
-}
-
-// rangePlan is a list of ranges that continue each other.
-type rangePlan struct {
-	stream  *Stream
-	fetches []*pendingFetch
-	// missingRows is the number of rows that are needed beyond those that fetches hold or are expected to.
+// round plans the batches that are read side by side.
+type round struct {
+	stream *Stream
+	ranges []*keyRange
+	// missingRows is the number of rows that are needed beyond those that ranges hold or are expected to.
 	missingRows float64
 	rangeRows   float64
-	capacity    int64
-	addedCount  int
+	// dueCount counts the ranges that are read.
+	dueCount int
+	debt     float64
 }
 
-func (s *Stream) canSplit(start *position.Position) bool {
-	return s.rules.CanReopen(start) && start.Hint.Origin == start.Key && start.Key.HasValue() && start.Range.Spacing > 0 &&
-		!s.pipeline.isSuspended && s.maxNewRows == 0
+// planRound waits for the batches of the last round, and starts to read the next of every range that demand reaches.
+func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
+	for index := 0; index < len(s.ranges); index++ {
+		if err := s.ranges[index].collectBatch(ctx); err != nil {
+			return err
+		}
+		if s.ranges[index].bound == position.FirstKey {
+			s.discardRangesAfter(index)
+		}
+	}
+	head, missingRows := s.ranges[0], s.CountMissingRows(demand)
+	splitRows := missingRows + min(head.position.TieCount, head.position.Hint.Skip) - int64(s.Capabilities.MaxPageSize)
+	if len(s.ranges) == 1 && (splitRows <= 0 || !s.canSplit(head)) {
+		if head.position.Hint.Origin.HasValue() {
+			s.probeTailAhead(ctx)
+		}
+		head.isDue = true
+		head.needed = need{missingRows: missingRows, consumedRows: demand.ConsumedRows - s.rowCount}
+		head.needed.canReadAhead = s.CursorType == source.CursorOffset || !s.rules.CanReopen(&head.position)
+		return nil
+	}
+	s.probeTailAhead(ctx)
+	planned := round{stream: s, rangeRows: s.getRangeRows(), debt: s.splitter.debt}
+	planned.missingRows = float64(missingRows) + float64(demandMargin*math.Sqrt(float64(max(splitRows, 0))))
+	if !s.IsFiltered() {
+		planned.missingRows += float64(pushedSpareShare * float64(max(splitRows, 0)))
+	}
+	for _, each := range s.ranges {
+		planned.addRange(each)
+	}
+	s.ranges = planned.ranges
+	for _, each := range s.ranges[1:] {
+		if each.isDue {
+			each.getBatch = startFuture(func() (*position.Batch, error) { return each.readBatch(ctx, each.needed) })
+		}
+	}
+	return nil
 }
 
-// planRanges returns the ranges that read missingRows rows from start, or nil if the stream is not to be split there. If
-// ranges are pending, a reply has left a gap before them. Those that have arrived are kept, and every gap is filled.
-func (s *Stream) planRanges(ctx context.Context, start *position.Position, missingRows int64) ([]*pendingFetch, error) {
-	capacity, pending := s.getReplyCapacity(start), s.pipeline.pending
-	if len(pending) > 0 && (pending[0].request.cursor.Valid || pending[0].request.origin.Compare(start.Key) <= 0) {
-		pending = nil
-	}
-	isWindowed := s.CursorType == source.CursorOffset && start.Range.ReplyRows == 0 && !s.pipeline.isDisabled
-	if !s.canSplit(start) || len(pending) == 0 && (start.TieCount+missingRows <= capacity || isWindowed) {
-		return nil, nil
-	}
-	plan := rangePlan{stream: s, missingRows: float64(missingRows), capacity: capacity, rangeRows: getRangeRows(capacity, start.RowCount)}
-	if boundedRows := float64(missingRows + start.TieCount - capacity); boundedRows > 0 {
-		margins := s.getSplitMargins()
-		plan.missingRows += float64(margins.deviations*math.Sqrt(boundedRows)) + float64(margins.spareShare*boundedRows)
-	}
-	from, tieCount, spacing := start.Key, start.TieCount, start.Range.Spacing
-	for _, fetch := range pending {
-		if !plan.fillGap(from, fetch.request.origin, tieCount, spacing) {
-			return plan.fetches, nil
-		}
-		s.send(ctx, fetch, true)
-		reply, err := fetch.getReply()
-		if err != nil {
-			fetch.reset(s.transport)
-			return nil, err
-		}
-		plan.fetches, plan.missingRows = append(plan.fetches, fetch), plan.missingRows-float64(len(reply.Keys))
-		last, lastTieCount := countLastTies(reply.Keys)
-		// A source that applies a bound coarsely goes on beyond the range.
-		isComplete := !reply.next.Valid || fetch.request.bound != position.FirstKey && isReadableValue(last) && last.Compare(fetch.request.bound) >= 0
-		if from, tieCount = fetch.request.bound, 0; !isComplete {
-			if from, tieCount = last, lastTieCount; !isReadableValue(from) || from.Compare(fetch.request.origin) <= 0 || tieCount > s.rules.MaxRereadTies {
-				return plan.fetches, nil
+// discardRangesAfter drops the ranges after that at index, which has given up its bound.
+func (s *Stream) discardRangesAfter(index int) {
+	for _, discarded := range s.ranges[index+1:] {
+		s.splitter.isDisabled = true
+		s.splitter.debt++
+		go func() {
+			if discarded.getBatch != nil {
+				_ = discarded.collectBatch(context.Background()) // It only waits, so it uses no context.
 			}
-			spacing = float64(from.Major-fetch.request.origin.Major) / float64(len(reply.Keys))
-		}
-		if from == position.FirstKey {
-			return plan.fetches, nil
-		}
+			for _, batch := range discarded.batches {
+				s.transport.Release(batch.ByteCount)
+			}
+		}()
 	}
-	plan.fillGap(from, position.FirstKey, tieCount, spacing)
-	return plan.fetches, nil
+	s.ranges = s.ranges[:index+1]
 }
 
-// countLastTies returns the last of keys and the number of its ties.
-func countLastTies(keys []position.Key) (last position.Key, tieCount int64) {
-	for _, key := range slices.Backward(keys) {
-		if tieCount > 0 && key != last {
+// canSplit reports whether the rest of a range can be divided.
+func (s *Stream) canSplit(whole *keyRange) bool {
+	// Offsets divide a stream exactly, and a connector with a MaxLimit reads many source pages in one round trip itself.
+	if s.Class != position.Seekable || s.CursorType == source.CursorOffset || s.Capabilities.MaxLimit > 0 || s.getMaxParallelReads() == 1 {
+		return false
+	}
+	current := &whole.position
+	isInLongRun := current.TieCount > int64(max(s.Capabilities.MaxPageSize/4, position.MinOrderedTies))
+	knowsSpacing := s.position.Estimates.Spacing > 0 && (!isInLongRun || s.splitter.minKeyStep > 0)
+	isBeforeFirstRow := current.TieCount == 0 && current.Hint.Next.Valid
+	return knowsSpacing && !s.splitter.isDisabled && current.Key.HasValue() && !current.Estimates.IsRangeLoose && !current.IsStalled() &&
+		!isBeforeFirstRow && whole.maxNewRows == 0 && len(whole.readAhead) == 0
+}
+
+// addRange adds whole to the round, in parts if the demand needs more than one batch of it.
+func (p *round) addRange(whole *keyRange) {
+	s := p.stream
+	for index, batch := range whole.batches {
+		p.missingRows -= float64(batch.CountRows())
+		p.debt = s.addDebt(p.debt, batch, whole.isFinished && index == len(whole.batches)-1)
+	}
+	p.ranges = append(p.ranges, whole)
+	if whole.isFinished || p.missingRows <= 0 || p.dueCount >= s.getMaxParallelReads() {
+		return
+	}
+	origin, bound, spacing := whole.position.Key, whole.bound, max(s.position.Estimates.Spacing, 1)
+	partCount, width := p.divideRange(whole)
+	p.markDue(whole)
+	for last := whole; partCount > 1; partCount-- {
+		next := position.Key{Major: last.position.Key.Major + width}
+		if next.Compare(last.position.Key) <= 0 || !next.HasValue() || !s.canSeek(next) || bound != position.FirstKey && next.Compare(bound) >= 0 {
 			break
 		}
-		last, tieCount = key, tieCount+1
+		last.bound = next
+		last = s.newRange(next, bound)
+		if bound != position.FirstKey {
+			last.maxParts = 2 * max(whole.maxParts, firstMaxParts)
+		}
+		p.ranges = append(p.ranges, last)
+		p.markDue(last)
 	}
-	return last, tieCount
+	if bound != position.FirstKey {
+		p.missingRows -= max(float64(bound.Major-origin.Major)/spacing-float64(whole.position.TieCount), p.rangeRows)
+	}
 }
 
-// fillGap adds ranges from the key from, of which tieCount rows are consumed, up to end, or without one if that is
-// position.FirstKey. It reports false if the plan has enough rows or requests before end.
-func (p *rangePlan) fillGap(from, end position.Key, tieCount int64, spacing float64) bool {
+func (p *round) markDue(due *keyRange) {
+	capacity := int64(p.stream.Capabilities.MaxPageSize)
+	due.isDue = true
+	due.needed = need{missingRows: capacity, consumedRows: capacity, sequence: p.dueCount}
+	p.dueCount++
+}
+
+// divideRange returns the number of parts for whole, and the width in Key.Major of each but the last.
+func (p *round) divideRange(whole *keyRange) (partCount int, width uint64) {
 	s := p.stream
-	for from != end {
-		if p.missingRows <= 0 && len(p.fetches) > 0 || p.addedCount == maxRequestsAhead {
-			return false
-		}
-		rowCount := max(p.rangeRows-float64(tieCount), 1)
-		bound := position.Key{Major: from.Major + uint64(min(max(float64(rowCount*spacing), 1), 1<<56))}
-		switch isLast := p.missingRows <= float64(p.capacity-tieCount) || p.addedCount == maxRequestsAhead-1; {
-		case end != position.FirstKey && bound.Compare(end) >= 0:
-			bound, rowCount = end, float64(end.Major-from.Major)/max(spacing, 1)
-		case end == position.FirstKey && (isLast || bound.Compare(from) <= 0 || !s.canSeek(bound)):
-			bound = position.FirstKey // The last range is open, so that it finds the next row wherever that is.
-		}
-		sent := request{origin: from, bound: bound, limit: s.Capabilities.MaxPageSize, retainFrom: int(tieCount)}
-		p.fetches, p.addedCount = append(p.fetches, &pendingFetch{request: sent, isPipelined: true}), p.addedCount+1
-		from, tieCount, p.missingRows = bound, 0, p.missingRows-rowCount
+	if !s.canSplit(whole) {
+		return 1, 0
 	}
-	return true
+	capacity, spacing, rowCount := float64(s.Capabilities.MaxPageSize), s.position.Estimates.Spacing, p.missingRows
+	maxParts := min(s.getMaxParallelReads()-p.dueCount, openingRanges+int(rangesPerReadReply*min(s.position.RowCount/int64(capacity), maxParallelReads)))
+	if whole.bound != position.FirstKey { // It has overflowed, so its rows are denser than the estimate.
+		if whole.spacing == 0 {
+			return 1, 0
+		}
+		spacing = whole.spacing
+		rowCount = min(rowCount, float64(whole.bound.Major-whole.position.Key.Major)/spacing)
+		maxParts = min(maxParts, max(whole.maxParts, firstMaxParts))
+	}
+	// The last part takes the rest of the range, so it finds a full reply wherever the next rows are.
+	partRows := max(p.rangeRows, float64(s.splitter.minKeyStep)/spacing)
+	desiredCount := min(math.Ceil((rowCount-capacity+1)/partRows), float64(maxParts-1))
+	addedCount := math.Floor(min(desiredCount, desiredCount-p.debt))
+	if addedCount < 1 {
+		return 1, 0
+	}
+	// Fewer parts cover the same keys, so they fill more of their replies.
+	return 1 + int(addedCount), uint64(min(max(partRows*spacing*desiredCount/addedCount, 1), 1<<56))
 }

@@ -122,7 +122,7 @@ func (f *fitting) estimateCursorValue(index int) int64 {
 	switch {
 	case f.isInProgress(index):
 		return position.MaxCount + 1
-	case f.hasReservedCursor(index) || current.Range.IsLoose:
+	case f.hasReservedCursor(index) || current.Estimates.IsRangeLoose:
 		return current.RowCount
 	}
 	return current.TieCount
@@ -144,7 +144,7 @@ func (f *fitting) write(levelIndex int, widths []int) bool {
 	lengths, fullLength := make([]int, 0, len(f.details)), 0
 	for index := range f.details {
 		if f.state.Sources[index].HasRemainingRows() {
-			lengths = append(lengths, getHistoryLength(header.Plan, f.state, f.details, index))
+			lengths = append(lengths, getHistoryLength(f.state, f.details, index))
 			fullLength = max(fullLength, lengths[len(lengths)-1])
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// Format 1 is only read. Its walks keep their plan, and so their rows and their order, and continue in tokens of format 2.
+// Format 1 is only read. Its walks keep their plan, and so their rows and their order, and continue in tokens of the current format.
 
 // format1Level says how many hashes a token of format 1 holds for each source, and how many bits of each.
 type format1Level struct{ hashWidth, hashCount int }
@@ -118,5 +118,5 @@ func readFormat1History(reader *bitstream.Reader, target *position.Position, len
 			target.Anchor.Known |= 1 << nibble
 		}
 	}
-	target.Guard.History = position.History(history[:max(length-format1AnchorLength+1, 0)])
+	target.Detectors.History = position.History(history[:max(length-format1AnchorLength+1, 0)])
 }

@@ -22,7 +22,7 @@ import (
 const (
 	// formatVersion is the first byte of a token. It fixes the layout, the grammar and the turn rule. Every format has
 	// the same header and cipher, so that a node can tell a later one from a forgery.
-	formatVersion = 2
+	formatVersion = 3
 
 	keyPrefix   = "fsk1."
 	keySize     = 32

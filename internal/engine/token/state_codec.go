@@ -30,6 +30,8 @@ type stateCodec struct {
 	bits  *bitstream.Codec
 	plan  *plan.Plan
 	level level
+	// isFormat2 is true for a reader of that format, which differs in its positions.
+	isFormat2 bool
 	// rowCountWidth is the width of the greatest row count.
 	rowCountWidth int
 	// boundBase is the time from which the bounds are measured.
@@ -115,7 +117,11 @@ func (c *stateCodec) codeSource(planned *plan.Source, state *merge.SourceState, 
 		c.CodeBool(&state.IsRestarted)
 		c.CodeBool(&state.IsRecovering)
 	}
-	c.Code(planned.Method.Layout, &state.Position, detail)
+	if c.isFormat2 {
+		c.ReadFormat2(planned.Method.Layout, &state.Position)
+	} else {
+		c.Code(planned.Method.Layout, &state.Position, detail)
+	}
 	switch {
 	case c.plan.Order == api.OrderInterleave:
 	case c.level.keepsEstimates || !planned.Method.HasKey:
@@ -126,15 +132,13 @@ func (c *stateCodec) codeSource(planned *plan.Source, state *merge.SourceState, 
 	}
 }
 
-// getHistoryLength returns how much of the history of the source at index is worth storing. A seekable source reads a short
-// run of ties again, which tells more.
-func getHistoryLength(walkPlan *plan.Plan, state *merge.State, details []position.Detail, index int) int {
+// getHistoryLength returns how much of the history of the source at index can be stored.
+func getHistoryLength(state *merge.State, details []position.Detail, index int) int {
 	current := &state.Sources[index]
-	isRead := walkPlan.Sources[index].Method.Class == position.Seekable && !current.Position.Hint.Cursor.Valid
-	if !current.HasRemainingRows() || details[index] < position.DetailGuarded || isRead {
+	if !current.HasRemainingRows() || details[index] < position.DetailGuarded {
 		return 0
 	}
-	return len(current.Position.Guard.History)
+	return len(current.Position.Detectors.History)
 }
 
 // codeHistories writes the newest maxLength fingerprints of each source, or reads them. They follow the state and take only
@@ -150,9 +154,9 @@ func (c *stateCodec) codeHistories(state *merge.State, details []position.Detail
 			continue
 		}
 		if c.Reader != nil {
-			c.CodeHistory(&current.Position.Guard.History, maxLength, true)
+			c.CodeHistory(&current.Position.Detectors.History, maxLength, true)
 		} else {
-			c.CodeHistory(new(current.Position.Guard.History.Truncate(getHistoryLength(c.plan, state, details, index))), maxLength, true)
+			c.CodeHistory(new(current.Position.Detectors.History.Truncate(getHistoryLength(state, details, index))), maxLength, true)
 		}
 	}
 }

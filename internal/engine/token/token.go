@@ -123,8 +123,9 @@ func decode(sealed envelope, directory *Directory) (*Token, error) {
 	case sealed.version == 1 && opened.levelIndex < len(format1Levels):
 		readFormat1State(codec, walkPlan, format1Levels[opened.levelIndex], opened.State)
 		opened.levelIndex = 0
-	case sealed.version == formatVersion && opened.levelIndex < len(levels):
+	case sealed.version > 1 && opened.levelIndex < len(levels):
 		decoder := newStateCodec(codec, walkPlan, levels[opened.levelIndex])
+		decoder.isFormat2 = sealed.version == 2
 		decoder.codeState(opened.State, nil)
 		decoder.codeHistories(opened.State, nil, 0)
 	default:

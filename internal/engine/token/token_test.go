@@ -75,9 +75,12 @@ func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 		rowCount, lastID := extreme.rowCount-int64(index), strings.Repeat("\xff", planned.MaxIDBytes)
 		state.Sources[index].Bound = position.NewKey(random.Int64N(1<<58) - 1<<57)
 		state.Sources[index].Position = position.Position{
-			RowCount: rowCount, TieCount: rowCount, TieDigest: 1, LastID: lastID, Anchor: position.NewSignature(xxh3.HashString(lastID), 1),
-			Hint:  position.Hint{Cursor: source.NewCursor(generateText(random, "0123456789", planned.MaxCursorBytes*2408/1000)), Skip: 1 << 30},
-			Guard: position.Guard{History: generateHistory(random), BrokenTrends: position.IDTrends, Stall: position.Stall{Length: position.MaxStallLength}},
+			RowCount: rowCount,
+			Proof:    position.Proof{TieCount: rowCount, TieDigest: 1, LastID: lastID, Anchor: position.NewSignature(xxh3.HashString(lastID), 1), BrokenTrends: position.IDTrends},
+			Hint: position.Hint{
+				Cursor: source.NewCursor(generateText(random, "0123456789", planned.MaxCursorBytes*2408/1000)), Skip: 1 << 30, Stall: position.Stall{Length: position.MaxStallLength},
+			},
+			Detectors: position.Detectors{History: generateHistory(random)},
 		}
 		if planned.Method.HasKey {
 			current := &state.Sources[index]
@@ -124,8 +127,8 @@ func TestAcceptedPlanFitsInItsWorstState(t *testing.T) {
 		for index, expected := range state.Sources {
 			actual := opened.State.Sources[index]
 			require.Equal(t, expected.Position.RowCount, actual.Position.RowCount)
-			history := actual.Position.Guard.History
-			require.Equal(t, expected.Position.Guard.History.Truncate(len(history)), history)
+			history := actual.Position.Detectors.History
+			require.Equal(t, expected.Position.Detectors.History.Truncate(len(history)), history)
 			require.True(t, walkPlan.Order == api.OrderInterleave || actual.Bound.Compare(expected.Bound) <= 0)
 			require.Equal(t, expected.Position.Key, actual.Position.Key)
 			require.Equal(t, expected.Position.TieCount, actual.Position.TieCount)
@@ -152,9 +155,9 @@ func TestHistoriesShareTheSpareRoom(t *testing.T) {
 		state := created.State
 		for index := range state.Sources {
 			state.Sources[index].Position = position.Position{
-				RowCount: 10_000, TieCount: 10_000, Anchor: position.NewSignature(1, 1),
-				Hint:  position.Hint{Cursor: source.NewCursor(generateText(random, "0123456789abcdef", 48)), Skip: 1},
-				Guard: position.Guard{BrokenTrends: position.AllTrends, History: position.History(generateText(random, "\x00\x05\x0f", position.MaxHistoryLength))},
+				RowCount: 10_000, Proof: position.Proof{TieCount: 10_000, Anchor: position.NewSignature(1, 1), BrokenTrends: position.AllTrends},
+				Hint:      position.Hint{Cursor: source.NewCursor(generateText(random, "0123456789abcdef", 48)), Skip: 1},
+				Detectors: position.Detectors{History: position.History(generateText(random, "\x00\x05\x0f", position.MaxHistoryLength))},
 			}
 		}
 		text, err := ring.Seal(created, state)
@@ -164,7 +167,7 @@ func TestHistoriesShareTheSpareRoom(t *testing.T) {
 		opened, err := ring.Open(text, directory)
 		require.NoError(t, err)
 		for _, actual := range opened.State.Sources {
-			require.GreaterOrEqual(t, len(actual.Position.Guard.History), minLength, "%d sources", sourceCount)
+			require.GreaterOrEqual(t, len(actual.Position.Detectors.History), minLength, "%d sources", sourceCount)
 			require.True(t, actual.Position.Hint.Cursor.Valid, "%d sources", sourceCount)
 		}
 	}

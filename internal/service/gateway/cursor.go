@@ -31,9 +31,10 @@ var cursorPrecision = position.Precision{AnchorNibbles: 0xc03f}
 
 // cursorCodec converts between a position of one stream and the cursor that the gateway gives out for it.
 type cursorCodec struct {
-	definition  scan.Definition
-	formatValue uint64
-	maxBytes    int
+	definition scan.Definition
+	// formatValue starts the cursors that the codec writes, and format2Value those of token format 2, which it only reads.
+	formatValue, format2Value uint64
+	maxBytes                  int
 	// markerWindow decides which rows are progress markers. The engine counts those, so it must not change during a walk.
 	markerWindow int
 }
@@ -46,6 +47,8 @@ func newCursorCodec(definition scan.Definition, maxBytes int, hasFormat1Markers 
 		return codec
 	}
 	format := fmt.Appendf(nil, "%q %d %d %s %s", definition.Capabilities.CursorFormat, definition.CursorType, definition.Class, definition.Order, definition.Ordering)
+	codec.format2Value = hashFormat(format, &definition)
+	format = append(format, " format 3"...)
 	if hasFormat1Markers {
 		format = append(format, " format 1 markers"...)
 		codec.markerWindow = computeFormat1Window(definition.Connector)
@@ -87,6 +90,8 @@ func (u *upstream) openCursor(filter query.Filter, asked *request) (*cursorCodec
 		case formatValue == format1Codec.formatValue:
 			codec = format1Codec
 			codec.code(&bitstream.Codec{Reader: reader}, &start, 0, 0)
+		case formatValue == codec.format2Value && definition.Class != position.Keyset:
+			start = codec.readFormat2Position(reader)
 		case isFormat1Method(&codec.definition) && formatValue == hashFormat1(&codec.definition):
 			codec = format1Codec
 			start = readFormat1Position(reader, &codec.definition)
@@ -132,7 +137,18 @@ func (c *cursorCodec) code(bits *bitstream.Codec, current *position.Position, de
 	}
 	codec.CodeSized(&current.RowCount)
 	codec.Code(c.definition.Layout, current, detail)
-	codec.CodeHistory(&current.Guard.History, maxHistoryLength, false)
+	codec.CodeHistory(&current.Detectors.History, maxHistoryLength, false)
+}
+
+func (c *cursorCodec) readFormat2Position(reader *bitstream.Reader) (start position.Position) {
+	if isAtEnd := reader.ReadBool(); isAtEnd {
+		return position.Position{AtEnd: true}
+	}
+	codec := position.Codec{Codec: &bitstream.Codec{Reader: reader}, Precision: cursorPrecision}
+	codec.CodeSized(&start.RowCount)
+	codec.ReadFormat2(c.definition.Layout, &start)
+	codec.CodeHistory(&start.Detectors.History, 0, false)
+	return start
 }
 
 // isKeyed reports whether a new stream of connector has a key in every order.

@@ -44,7 +44,7 @@ var storedCursors = []struct {
 	{source.CursorOpaque, false, "AlxsJ_____gAAAAAOAAAABwgAAAIAAAQAAAf________-A", position.Position{RowCount: 900, Hint: position.Hint{Cursor: longestCursor, Skip: 7}}},
 	{
 		source.CursorOpaque, true, "_ltsJ_____gAAAAAAAAAABwlnn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fg",
-		position.Position{RowCount: 900, LastID: strings.Repeat("~", 30), Hint: position.Hint{Cursor: longestCursor}},
+		position.Position{RowCount: 900, Proof: position.Proof{LastID: strings.Repeat("~", 30)}, Hint: position.Hint{Cursor: longestCursor}},
 	},
 }
 
@@ -59,7 +59,7 @@ func TestStoredCursorsOpenAndContinueWithinTheirBound(t *testing.T) {
 		for range 2 { // The second is in the current layout.
 			codec, opened, err := openTestCursor(target, text)
 			require.NoError(t, err)
-			assert.Equal(t, stored.expected, position.Position{RowCount: opened.RowCount, AtEnd: opened.AtEnd, LastID: opened.LastID, Hint: opened.Hint})
+			assert.Equal(t, stored.expected, position.Position{RowCount: opened.RowCount, AtEnd: opened.AtEnd, Proof: position.Proof{LastID: opened.LastID}, Hint: opened.Hint})
 			if stored.expected.RowCount > 0 && !stored.isOrdered {
 				assert.Equal(t, position.Signature{Bits: 1, Known: 0x3f}, opened.Anchor)
 			}

@@ -9,9 +9,9 @@ import (
 
 func TestExtremeRaisesNoAlarmOnDistinctRows(t *testing.T) {
 	random := rand.NewPCG(1, 2)
-	var guard Guard
+	var detectors Detectors
 	for rowCount := range int64(100_000_000) {
-		if guard.AddRank(rowCount, random.Uint64()) {
+		if detectors.AddRank(rowCount, random.Uint64()) {
 			require.FailNow(t, "false alarm", "after %d rows", rowCount)
 		}
 	}
@@ -25,11 +25,11 @@ func TestExtremeCatchesEveryCycleWithinItsBound(t *testing.T) {
 			hashes[index] = random.Uint64()
 		}
 		cycleStart, distinctCount := random.IntN(len(hashes)), int64(len(hashes))
-		var guard Guard
+		var detectors Detectors
 		rowCount := int64(0)
-		for index := 0; !guard.AddRank(rowCount, hashes[index]); rowCount++ {
+		for index := 0; !detectors.AddRank(rowCount, hashes[index]); rowCount++ {
 			if rowCount%10 == 0 { // A full token does this.
-				guard.Extreme = guard.Extreme >> ShortRankShift << ShortRankShift
+				detectors.Extreme = detectors.Extreme >> ShortRankShift << ShortRankShift
 			}
 			if index++; index == len(hashes) {
 				index = cycleStart

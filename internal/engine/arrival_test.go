@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+func TestRowThatArrivesBeforeThePositionLeavesTheStartReachable(t *testing.T) {
+	listed := newListSource(pushedTimeField)
+	listed.capabilities.OrdersTiesByID = true
+	listed.rows = []string{formatTimedRow(1, 10), formatTimedRow(2, 20), formatTimedRow(3, 30), formatTimedRow(4, 40)}
+	node := newListEngine(t, listed)
+	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)})
+	second := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})
+	listed.update(func() { listed.rows = slices.Insert(listed.rows, 1, formatTimedRow(9, 15)) })
+
+	previous := requirePage(t, node, api.SearchRequest{PageToken: second.PreviousPageToken})
+	require.Equal(t, []string{"a/9", "a/2"}, listRowNames(previous.Rows))
+	require.Zero(t, previous.RowOffset)
+	start := requirePage(t, node, api.SearchRequest{PageToken: previous.PreviousPageToken})
+	require.Equal(t, []string{"a/1"}, listRowNames(start.Rows))
+	require.Equal(t, int64(-1), start.RowOffset)
+	require.Empty(t, start.PreviousPageToken)
+
+	again := requirePage(t, node, api.SearchRequest{PageToken: start.NextPageToken})
+	require.Equal(t, previous.Rows, again.Rows)
+	require.NotEmpty(t, again.PreviousPageToken)
+}
+
+func TestPreviousPageOverTiesInNoOrderGivesAReason(t *testing.T) {
+	listed := newListSource(pushedTimeField)
+	listed.capabilities.OrdersTiesByID = true
+	listed.setTies([]int{5, 2, 8, 1, 9, 3})
+	node := newListEngine(t, listed)
+	last := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2024-03-01T00:00:01Z", PageSize: new(3)})
+	previous := requirePage(t, node, api.SearchRequest{PageToken: last.PreviousPageToken})
+	require.Equal(t, []string{"a/1", "a/9", "a/3"}, listRowNames(previous.Rows))
+	require.Equal(t, api.NoPreviousUnorderedTies, previous.NoPreviousReason)
+}
+
+func TestRowThatArrivesInASourceWithoutDeliveriesIsBehindThePosition(t *testing.T) {
+	for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownNone} {
+		field := pushedTimeField
+		field.Pushdown = pushdown
+		busy, idle := newListSource(field), newListSource(field)
+		busy.rows, idle.rows = []string{formatTimedRow(1, 10), formatTimedRow(2, 20), formatTimedRow(3, 30)}, []string{formatTimedRow(1, 5)}
+		node := newListEngine(t, busy, idle)
+		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(2)})
+		idle.update(func() { idle.rows = append(idle.rows, formatTimedRow(2, 25), formatTimedRow(3, 99)) })
+		require.Equal(t, []string{"a/1", "b/1"}, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken}))
+	}
+}
+
+func TestInsertionAmongTheFixedPagesOfAnUnorderedSourceKeepsThePosition(t *testing.T) {
+	const consumedCount = 100
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber} {
+		for index := 50; index < consumedCount; index++ {
+			runOnFakeClock(t, fmt.Sprintf("cursor type %d, index %d", cursorType, index), func(t *testing.T) {
+				changed := newOrderlessSources(1, 300, cursorType)[0]
+				changed.hidesOffsets, changed.capabilities.MaxPageSize, changed.capabilities.FixedPageSize = true, 50, true
+				node, names := newTestEngine(t, []*testSource{changed}), changed.listRowNames()
+				bookmark := bookmarkAfter(t, node, consumedCount)
+				changed.update(func() { changed.rows = slices.Insert(changed.rows, index, testRow{key: changed.rows[index].key - 1}) })
+				requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
+			})
+		}
+	}
+}

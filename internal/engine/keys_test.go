@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// requireSourceOrder requires that a walk gives the rows of listed once, unmarked and in their order.
+func requireSourceOrder(t *testing.T, listed *listSource, request api.SearchRequest) {
+	t.Helper()
+	expected := []string{}
+	for _, text := range listed.rows {
+		var row record.Record
+		_, err := row.Parse([]byte(text))
+		require.NoError(t, err)
+		expected = append(expected, "a/"+string(row.ID))
+	}
+	if request.Order == api.OrderNewest {
+		slices.Reverse(expected)
+	}
+	rows := requireRows(t, newListEngine(t, listed), request)
+	require.Equal(t, expected, listRowNames(rows))
+	require.Empty(t, selectRows(rows, isMarked))
+}
+
+// TestIrregularKeys walks unchanging sources with extreme keys, rows without a key at either end, and rows whose key is
+// unreadable or left out.
+func TestIrregularKeys(t *testing.T) {
+	endSeed := *firstSeed + *seedCount/2
+	if testing.Short() {
+		endSeed = *firstSeed + *seedCount/20
+	}
+	for seed := *firstSeed; seed < endSeed; seed++ {
+		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkIrregularKeys(t, seed) })
+	}
+}
+
+func checkIrregularKeys(t *testing.T, seed uint64) {
+	random := newRandom(seed)
+	field := pick(random, pushedTimeField, query.Field{Name: "rank", Type: query.Number})
+	field.Pushdown = pick(random, query.PushdownExact, query.PushdownInexact, query.PushdownNone)
+	listed, request := newListSource(field), api.SearchRequest{Query: "*", PageSize: new(pick(random, 1, 3, 5, 50))}
+	capabilities := &listed.capabilities
+	capabilities.ConjunctionsOnly, capabilities.OrdersTiesByID = random.IntN(2) == 0, random.IntN(2) == 0
+	capabilities.CursorType, capabilities.MaxPageSize = pick(random, source.CursorOpaque, source.CursorOffset, source.CursorPageNumber), pick(random, 1, 2, 3, 7, 20, 100)
+	capabilities.FixedPageSize = capabilities.CursorType == source.CursorPageNumber
+	scale := pick(random, 1e-6, 1e-3, 0.1, 1, 1, 1e3, 1e15, 1e17, 1e18, 1e19, 1e305)
+	if field.Type == query.Time {
+		request.Order = pick(random, api.OrderOldest, api.OrderNewest)
+	} else {
+		capabilities.OrderedBy = source.Ordering{Field: field.Name, IsDescending: random.IntN(2) == 0}
+	}
+	values := make([]int, 2+random.IntN(80))
+	for index := range values {
+		values[index] = random.IntN(60) - 30
+	}
+	slices.Sort(values)
+	for index, value := range values {
+		switch {
+		case field.Type == query.Time:
+			listed.rows = append(listed.rows, formatTimedRow(index, value))
+		case capabilities.OrderedBy.IsDescending:
+			listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d","rank":%v}`, 1000-index, float64(-value)*scale))
+		default:
+			listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d","rank":%v}`, index, float64(value)*scale))
+		}
+	}
+	kind := random.IntN(5)
+	for index := range pick(random, 1, 2, 10) {
+		keyless := fmt.Sprintf(`{"id":"keyless-%d"}`, index)
+		switch {
+		case kind == 0:
+			listed.rows = append(listed.rows, keyless)
+		case kind == 1:
+			listed.rows = slices.Insert(listed.rows, index, keyless)
+		case kind == 2 && field.Pushdown == query.PushdownNone: // A range would omit such a row.
+			listed.rows = slices.Insert(listed.rows, 1+random.IntN(len(listed.rows)-1), keyless)
+		case kind == 3 && (field.Type == query.Time || field.Pushdown == query.PushdownNone):
+			listed.rows = slices.Insert(listed.rows, random.IntN(len(listed.rows)+1), fmt.Sprintf(`{"id":"unreadable-%d",%q:"n/a"}`, index, field.Name))
+		}
+	}
+	t.Logf("kind %d, %+v", kind, capabilities)
+	requireSourceOrder(t, listed, request)
+}

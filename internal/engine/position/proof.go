@@ -1,0 +1,118 @@
+package position
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// Proof identifies the consumed rows of a stream.
+//
+// Invariant: an unchanged row with a key below Key was consumed, one with a greater key was not, and of those with Key, the
+// ties, TieCount were consumed whose hashes sum to TieDigest. Only Batch moves a proof forward, over rows that it holds.
+// Package verify may move it back.
+type Proof struct {
+	Key      Key
+	TieCount int64
+	// TieDigest is UnknownDigest if the token had no space for it, or if the walk has turned around among these ties.
+	TieDigest uint32
+	// Anchor identifies the last tie. LastID is its id, or empty if a token had no space for that.
+	Anchor Signature
+	LastID string
+	// BrokenTrends holds the orders that some ties of the stream have not kept.
+	BrokenTrends Trends
+	Tail         Tail
+	Repeats      Repeats
+}
+
+const (
+	// UnknownDigest is the Proof.TieDigest of ties that cannot be compared as a set.
+	UnknownDigest = 0
+	digestMask    = 1<<digestWidth - 1
+)
+
+// AddToDigest returns digest with hashes added.
+func AddToDigest(digest uint32, hashes ...uint64) uint32 {
+	for _, hash := range hashes {
+		digest += uint32(hash)
+	}
+	return digest & digestMask
+}
+
+// Tail says whether rows without a key end a stream. A range does not return them.
+type Tail uint8
+
+// The values of Tail.
+const (
+	TailUnknown Tail = iota
+	TailAbsent
+	TailPresent
+)
+
+// MaxRestartCount bounds Repeats.RestartCount, so that every walk ends.
+const MaxRestartCount = 255
+
+// Repeats says which of the following ties may have been consumed before the proof was moved back. A new key resets it.
+type Repeats struct {
+	// RowCount is the number of these ties that are marked.
+	RowCount int64
+	// AnchorDigest, if not zero, is the digest of an earlier anchor, which is marked wherever it comes.
+	AnchorDigest uint32
+	// EndsAtAnchor is true if no tie after that anchor is marked.
+	EndsAtAnchor bool
+	// RestartCount counts the times that the proof was moved back among these ties.
+	RestartCount int64
+}
+
+// CountMarkedRows returns how many of the ties with hashes, which follow the position, are marked without a gap.
+func (r *Repeats) CountMarkedRows(hashes []uint64) int64 {
+	if !r.EndsAtAnchor {
+		return r.RowCount
+	}
+	if index := slices.IndexFunc(hashes, r.IsEarlierAnchor); index >= 0 {
+		return min(r.RowCount, int64(index+1))
+	}
+	return r.RowCount
+}
+
+// IsEarlierAnchor reports whether the row with hash is the one that AnchorDigest names.
+func (r *Repeats) IsEarlierAnchor(hash uint64) bool {
+	return r.AnchorDigest != 0 && AddToDigest(0, hash) == r.AnchorDigest
+}
+
+// Signature holds some bits of the hashes of a row: 48 of its id's, and above them 16 of its content's.
+type Signature struct {
+	Bits uint64
+	// Known has a bit for each nibble of Bits that is valid.
+	Known uint16
+}
+
+// The nibbles of a Signature.
+const (
+	IDNibbles      = 0x0fff
+	ContentNibbles = 0xf000
+)
+
+// NewSignature returns the signature of a row. contentHash is zero if it is unknown.
+func NewSignature(idHash uint64, contentHash uint16) Signature {
+	if contentHash == 0 {
+		return Signature{Bits: idHash << 16 >> 16, Known: IDNibbles}
+	}
+	return Signature{Bits: idHash<<16>>16 | uint64(contentHash)<<48, Known: IDNibbles | ContentNibbles}
+}
+
+// GetMask returns the valid bits.
+func (s Signature) GetMask() (mask uint64) {
+	for nibble := range 16 {
+		mask |= uint64(s.Known>>nibble&1) * 15 << (4 * nibble)
+	}
+	return mask
+}
+
+// CountBits returns the number of valid bits.
+func (s Signature) CountBits() int { return 4 * bits.OnesCount16(s.Known) }
+
+// FindID returns the index of the first of hashes that the id of s may have, or -1.
+func (s Signature) FindID(hashes []uint64) int {
+	mask := Signature{Known: s.Known & IDNibbles}.GetMask()
+	return slices.IndexFunc(hashes, func(hash uint64) bool { return (hash^s.Bits)&mask == 0 })
+}

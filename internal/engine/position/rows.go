@@ -1,0 +1,61 @@
+package position
+
+import "slices"
+
+// Rows holds what positions need of consecutive rows, matching or not. A slice that a stream does not use is nil.
+type Rows struct {
+	Hashes        []uint64
+	ContentHashes []uint16
+	Keys          []Key
+	IDs           []string
+	// Cursors holds the cursor after each row.
+	Cursors []string
+}
+
+// Slice returns the rows from start to end.
+func (r Rows) Slice(start, end int) Rows {
+	return Rows{
+		Hashes: r.Hashes[start:end], ContentHashes: sliceUnlessNil(r.ContentHashes, start, end), Keys: sliceUnlessNil(r.Keys, start, end),
+		IDs: sliceUnlessNil(r.IDs, start, end), Cursors: sliceUnlessNil(r.Cursors, start, end),
+	}
+}
+
+func sliceUnlessNil[T any](values []T, start, end int) []T {
+	if values == nil {
+		return nil
+	}
+	return values[start:end]
+}
+
+// GetSignature returns the signature of the row at index.
+func (r *Rows) GetSignature(index int) Signature {
+	if r.ContentHashes == nil {
+		return NewSignature(r.Hashes[index], 0)
+	}
+	return NewSignature(r.Hashes[index], r.ContentHashes[index])
+}
+
+// Concat returns the rows of r followed by those of later.
+func (r Rows) Concat(later Rows) Rows {
+	if len(r.Hashes) == 0 {
+		return later
+	}
+	return Rows{
+		Hashes: slices.Concat(r.Hashes, later.Hashes), ContentHashes: slices.Concat(r.ContentHashes, later.ContentHashes),
+		Keys: slices.Concat(r.Keys, later.Keys), IDs: slices.Concat(r.IDs, later.IDs), Cursors: slices.Concat(r.Cursors, later.Cursors),
+	}
+}
+
+// CountRows returns the number of rows, whether or not they match.
+func (r *Rows) CountRows() int { return len(r.Hashes) }
+
+// SetAnchor makes the row at index the anchor of proof.
+func (r *Rows) SetAnchor(proof *Proof, index int) {
+	proof.Anchor = r.GetSignature(index)
+	if r.IDs != nil {
+		proof.LastID = r.IDs[index]
+	}
+	if r.Keys != nil {
+		proof.Key = r.Keys[index]
+	}
+}

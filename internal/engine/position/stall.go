@@ -1,0 +1,26 @@
+package position
+
+const (
+	stallHashWidth = 40
+	// MaxStallLength bounds the replies without progress, since a source that mints a new cursor for each empty
+	// reply cannot otherwise be told from one that never ends.
+	MaxStallLength = 1 << 20
+)
+
+// Stall finds a cycle, with Brent's algorithm, in the replies since the last new row that were empty, led back or were passed.
+type Stall struct {
+	Length int64
+	// Hash identifies the last reply at which Length was a power of two.
+	Hash uint64
+}
+
+// AddReply records a reply, and reports whether it shows a cycle.
+func (s *Stall) AddReply(hash uint64) (isRepeat bool) {
+	hash &= 1<<stallHashWidth - 1
+	isRepeat = s.Length > 0 && hash == s.Hash
+	s.Length++
+	if s.Length&(s.Length-1) == 0 {
+		s.Hash = hash
+	}
+	return isRepeat
+}

@@ -1,0 +1,154 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/unordered"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// This file holds the second reads that verification needs.
+//
+// Fixed pages and short replies share no row. If rows are deleted between two such requests, an offset skips as many, and an
+// opaque cursor may hide an offset. Only the earlier reply shows that, when it is read again after the later one.
+
+// maxRereadReplies bounds the requests of one second read.
+const maxRereadReplies = 1024
+
+// readRows returns at least rowCount rows after cursor, without matches, or as many as the source has.
+func (r *reader) readRows(ctx context.Context, cursor source.Cursor, rowCount int) (*Reply, error) {
+	joined := &Reply{request: r.newKeysRequest(cursor, rowCount), next: cursor}
+	for replyCount := 0; replyCount < maxRereadReplies && joined.CountRows() < rowCount && (joined.next.Valid || replyCount == 0); replyCount++ {
+		reply, err := r.stream.fetchKeys(ctx, r.newKeysRequest(joined.next, rowCount-joined.CountRows()))
+		if err != nil {
+			return nil, err
+		}
+		joined.Rows = joined.Concat(reply.Rows)
+		joined.next = reply.next
+	}
+	return joined, nil
+}
+
+func (r *reader) newKeysRequest(cursor source.Cursor, rowCount int) request {
+	hint := &r.position.Hint
+	return request{origin: hint.Origin, bound: hint.Bound, cursor: cursor, limit: r.stream.clampLimit(int64(rowCount))}
+}
+
+// confirmJoin reports whether the rows of the window from the index firstEvidence on were consecutive when reply, which ends the
+// window, was read.
+func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Reply, firstEvidence int) (bool, error) {
+	if read.leadsBack || r.stream.HasStableCursors() {
+		return !read.leadsBack, nil
+	}
+	end := r.window.CountRows() - reply.CountRows()
+	for _, checkpoint := range slices.Backward(r.window.checkpoints.List) {
+		start := int(checkpoint.Offset)
+		if start >= end || end <= firstEvidence || read.isWindowConfirmed {
+			continue
+		}
+		hashes, err := r.readAgain(ctx, read.getPreviousPage, checkpoint.Cursor, end-start)
+		if err != nil || len(hashes) < end-start {
+			return false, err
+		}
+		// Ties may change their order within a reply, so they are compared as a set, without the row that precedes them.
+		first := min(max(firstEvidence+1, start), end-1)
+		if position.AddToDigest(0, hashes[first-start:]...) != position.AddToDigest(0, r.window.Hashes[first:end]...) {
+			return false, nil
+		}
+		end = start
+	}
+	return r.isReplyCurrent(ctx, read, reply)
+}
+
+// isReplyCurrent reports whether reply starts with the same row now that the page before it has arrived. A page that was sent
+// together with that one may have been read first, before rows moved.
+func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *Reply) (bool, error) {
+	if !read.isPipelined {
+		return true, nil
+	}
+	hashes, err := r.readAgain(ctx, read.getSamePage, reply.request.cursor, 1)
+	return err == nil && slices.Equal(hashes, reply.Hashes[:min(reply.CountRows(), 1)]), err
+}
+
+// checkRowsAfterAnchor shows the verifier a reply that sorts before the window, if it does follow the anchor: no shift explains it.
+func (r *reader) checkRowsAfterAnchor(ctx context.Context, read *pendingRead, reply *Reply) error {
+	current := &r.position
+	if current.TieCount == 0 || !r.window.endsWith(current.Anchor) {
+		return nil
+	}
+	last := r.window.checkpoints.GetHint(int64(r.window.CountRows()), 1)
+	hashes, err := r.readAgain(ctx, nil, last.Cursor, int(last.Skip))
+	if err != nil || current.Anchor.FindID(hashes) != int(last.Skip-1) {
+		return err
+	}
+	if isCurrent, err := r.isReplyCurrent(ctx, read, reply); !isCurrent {
+		return err
+	}
+	return verify.CheckLeadBack(&r.stream.rules, current, &reply.Rows)
+}
+
+// readAgain returns the hashes of up to rowCount rows after cursor. getPlanned, if set, may have read them already.
+func (r *reader) readAgain(ctx context.Context, getPlanned func() (*Reply, error), cursor source.Cursor, rowCount int) ([]uint64, error) {
+	if getPlanned != nil {
+		planned, err := getPlanned()
+		if err == nil && planned.request.cursor == cursor {
+			return planned.Hashes[:min(planned.CountRows(), rowCount)], nil
+		}
+	}
+	reply, err := r.readRows(ctx, cursor, rowCount)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Hashes[:min(reply.CountRows(), rowCount)], nil
+}
+
+// checkTiesAreStable refuses to deliver the ties of the position yet again if a second read of reply has them in another order.
+// Such a walk would never end.
+func (r *reader) checkTiesAreStable(ctx context.Context, reply *Reply) error {
+	again, err := r.stream.fetchKeys(ctx, reply.request)
+	if err != nil {
+		return err
+	}
+	for index := range min(reply.CountRows(), again.CountRows()) {
+		if reply.Keys[index] == r.position.Key && reply.Hashes[index] != again.Hashes[index] {
+			return verify.NewUnstableTiesError(&r.position)
+		}
+	}
+	return nil
+}
+
+// countNewRows returns how many rows of the window of an unordered stream, from cut to end, precede any duplicate candidate.
+func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (int, error) {
+	known := r.window.Hashes[max(int64(cut)-r.position.TieCount, 0):cut]
+	if len(r.recent) > len(known) {
+		known = r.recent
+	}
+	lookaheadRows := r.countLookaheadRows()
+	check := unordered.RepeatCheck{
+		Rows: r.window.Slice(cut, r.window.CountRows()), Known: known,
+		IsTimeOrder: r.stream.hasDeclaredKeys(), IsFiltered: r.stream.IsFiltered(), HasLookahead: lookaheadRows > 0,
+		ReadMore: func(rowCount int) ([]uint64, error) {
+			if !reply.next.Valid {
+				return nil, nil
+			}
+			return r.readAgain(ctx, nil, reply.next, rowCount)
+		},
+	}
+	newCount, err := check.CountNewRows(&r.position, end-cut)
+	if reply.next.Valid && end-cut > lookaheadRows {
+		newCount = min(newCount, check.Rows.CountRows()-lookaheadRows)
+	}
+	r.recent = slices.Concat(known, check.Rows.Hashes[:newCount])
+	r.recent = r.recent[max(len(r.recent)-unordered.MaxKnownRows, 0):]
+	return newCount, err
+}
+
+func (r *reader) countLookaheadRows() int {
+	if r.stream.Capabilities.ProgressMarkers && r.stream.Class == position.Unordered {
+		return unordered.CountLookaheadRows(&r.position)
+	}
+	return 0
+}

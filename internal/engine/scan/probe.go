@@ -1,0 +1,68 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// This file holds the requests that learn where a source puts its rows without a value.
+
+// isValueAhead reports whether one of the rowCount rows after reply has a value.
+func (s *Stream) isValueAhead(ctx context.Context, reply *Reply, rowCount int) (bool, error) {
+	if !reply.next.Valid {
+		return false, nil
+	}
+	hasValue, _, err := s.readTimes(ctx, request{origin: reply.request.origin, bound: reply.request.bound, cursor: reply.next}, rowCount)
+	return hasValue, err
+}
+
+// isTimeAhead reports whether a row with a time follows reply, which has none, in the order "newest". If the source has
+// such a row, the opposite order starts with one, unless the source puts rows without a time first in both.
+func (s *Stream) isTimeAhead(ctx context.Context, reply *Reply) (bool, error) {
+	if !reply.next.Valid {
+		return false, nil
+	}
+	if hasTime, _, err := s.readTimes(ctx, request{isReversed: true}, 1); hasTime || err != nil {
+		return hasTime, err
+	}
+	if hasTime, _, err := s.readTimes(ctx, request{cursor: reply.next}, maxProbeRows-len(reply.Keys)); !hasTime {
+		return false, err
+	}
+	hasArrived, _, err := s.readTimes(ctx, request{}, 1) // Rows that arrived meanwhile can pass an offset.
+	return !hasArrived, err
+}
+
+// probeTail learns whether rows without a time end the stream. They then start the opposite order.
+func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
+	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)
+	if !hasTime && hasRows && err == nil && s.Order == source.OrderOldest { // If no row has a time, they all lead this order.
+		var startsWithTime bool
+		startsWithTime, _, err = s.readTimes(ctx, request{}, 1)
+		hasRows = startsWithTime
+	}
+	if hasTime || !hasRows {
+		return position.TailAbsent, err
+	}
+	return position.TailPresent, err
+}
+
+// readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.
+func (s *Stream) readTimes(ctx context.Context, sent request, rowCount int) (hasTime, hasRows bool, err error) {
+	for replyCount := 0; rowCount > 0 && replyCount < maxProbeRows; replyCount++ {
+		sent.limit = s.clampLimit(int64(rowCount))
+		reply, err := s.fetchKeys(ctx, sent)
+		if err != nil {
+			return false, false, err
+		}
+		keys := reply.Keys[:min(len(reply.Keys), rowCount)]
+		hasTime, hasRows = slices.ContainsFunc(keys, func(key position.Key) bool { return key != position.FirstKey }), hasRows || len(keys) > 0
+		if hasTime || !reply.next.Valid {
+			return hasTime, hasRows, nil
+		}
+		sent.cursor, rowCount = reply.next, rowCount-len(keys)
+	}
+	return false, true, nil
+}

@@ -1,0 +1,260 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/unordered"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// reader reads one range of a stream, one reply after another. It sends the request that the hint of its position suggests, has
+// the reply verified, and replaces a hint that fails.
+type reader struct {
+	stream   *Stream
+	position position.Position
+	// bound is the first key beyond the range, or position.FirstKey. isFinished is true once the range has ended.
+	bound      position.Key
+	isFinished bool
+
+	// window holds the rows between the two cursors of the hint, if the reader has read them.
+	window    window
+	readAhead []*pendingRead
+	// recent holds the hashes of the last rows of an unordered stream.
+	recent []uint64
+	// maxNewRows, if positive, bounds the rows of a request, because a reply was too large.
+	maxNewRows int64
+
+	// retryCount and replayCount count the hints that were read again and those that were given up, since the last new row.
+	retryCount, replayCount int
+	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
+	hasLedBack bool
+	// emptyReplyCount counts the consecutive empty replies after the window.
+	emptyReplyCount int
+	// isHintStored is true until a reply has rows. hasStoredReplay is true if a token held a replay, until a new row follows it.
+	isHintStored, hasStoredReplay bool
+}
+
+// need is the part of a demand that one batch is read for.
+type need struct {
+	// missingRows are to be read, and consumedRows of them will probably be consumed.
+	missingRows, consumedRows int64
+	// canReadAhead permits requests for the later batches too.
+	canReadAhead bool
+	sequence     int
+}
+
+// readBatch returns the next batch of the range. After an error the reader is unchanged.
+func (r *reader) readBatch(ctx context.Context, needed need) (*position.Batch, error) {
+	next := *r
+	batch, err := next.advance(ctx, needed)
+	if err != nil {
+		next.discardReadAhead()
+		next = *r
+		batch, err = next.recoverFrom(ctx, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	*r = next
+	r.isHintStored = r.isHintStored && r.emptyReplyCount > 0
+	return batch, nil
+}
+
+// advance reads replies until one yields rows, or other progress that a token can hold.
+func (r *reader) advance(ctx context.Context, needed need) (*position.Batch, error) {
+	r.resolveHint()
+	if r.position.IsStalled() && !r.holdsWindow() {
+		if err := r.restoreWindow(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for {
+		read := r.takeRead(ctx, needed)
+		reply, err := read.getReply()
+		if err != nil {
+			return nil, err
+		}
+		r.readFollowingPage(ctx, &read, reply, needed)
+		batch, err := r.useReply(ctx, &read, reply)
+		if err == nil && batch != nil && batch.CountRows() > 0 {
+			batch.ByteCount = reply.byteCount
+		} else {
+			reply.Release()
+		}
+		if err != nil {
+			return nil, err
+		}
+		if batch != nil {
+			batch.IsPipelined = read.isPipelined
+			batch.IsSearching = batch.IsSearching || reply.isRecovering
+			return batch, nil
+		}
+	}
+}
+
+// useReply returns the batch of reply, or nil if that needs the next reply too.
+func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) (*position.Batch, error) {
+	r.learnReplySize(reply)
+	if reply.CountRows() == 0 && reply.next.Valid {
+		return r.skipEmptyReply(ctx, reply)
+	}
+	r.emptyReplyCount = 0
+	// A window that ended with the anchor needs no first read: the second alone shows whether it still does.
+	read.isWindowConfirmed = !r.holdsWindow()
+	if read.isWindowConfirmed {
+		if err := r.restoreWindow(ctx); err != nil {
+			return nil, err
+		}
+		if !r.window.endsWith(r.position.Anchor) {
+			return r.retry()
+		}
+	}
+	if err := r.prepareKeys(ctx, reply); err != nil {
+		return nil, err
+	}
+	if r.bound != position.FirstKey && !r.canEndRange(reply) {
+		r.bound = position.FirstKey
+		r.position = r.position.Rewind(r.stream.Layout)
+		return r.retry()
+	}
+	if r.repeatsAnchor(reply) {
+		r.hasLedBack = true
+		return r.retry()
+	}
+	if err := r.appendReply(ctx, read, reply); err != nil {
+		return nil, err
+	}
+	result, err := r.locate(ctx, reply)
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Outcome == verify.Ahead:
+		return r.passReply(ctx, reply, result)
+	case result.Outcome == verify.Missed:
+		return r.replaceHint(ctx, read, reply)
+	}
+	return r.arrive(ctx, read, reply, result)
+}
+
+// locate finds the position in the window, which ends with reply.
+func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error) {
+	rules, current := &r.stream.rules, &r.position
+	segment := r.getSegment(r.window.CountRows())
+	segment.IsLast = !reply.next.Valid
+	if !verify.CanVerify(rules, &current.Proof) {
+		return unordered.Locate(rules, current, &segment), nil
+	}
+	anchor, restartCount := current.Anchor, current.Repeats.RestartCount
+	result, err := verify.Locate(rules, current, &segment)
+	if err == nil && restartCount > 0 && current.Repeats.RestartCount > restartCount {
+		err = r.checkTiesAreStable(ctx, reply)
+	}
+	// Either the remaining rows and the anchor were deleted, or the cursor is wrong. A replay tells which.
+	endsWithoutAnchor := result.Outcome == verify.Found && result.Cut > 0 && result.Cut == segment.CountRows() && !r.window.endsWith(anchor)
+	if endsWithoutAnchor && segment.Start == verify.StartUnknown && r.replayCount == 0 && !r.hasStoredReplay {
+		result.Outcome = verify.Missed
+	}
+	return result, err
+}
+
+// arrive returns the batch of the rows after result.Cut, once the replies that result rests on are known to be consecutive.
+func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, result verify.Result) (*position.Batch, error) {
+	current, replyStart := &r.position, r.window.CountRows()-reply.CountRows()
+	stall := current.Hint.Stall
+	current.Replay = position.Replay{}
+	current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), r.stream.rules.CountOverlapRows(&current.Proof))
+	current.Hint.Stall = stall
+	if result.Cut < replyStart+reply.firstRetained { // The matches after the position were not kept.
+		return r.retry()
+	}
+	if result.FirstEvidence < replyStart {
+		isJoined, err := r.confirmJoin(ctx, read, reply, result.FirstEvidence)
+		if err != nil {
+			return nil, err
+		}
+		if !isJoined {
+			current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), int64(result.Cut-result.FirstEvidence))
+			return r.retry()
+		}
+	}
+	if err := verify.CheckDistinctTies(&r.stream.rules, current, &r.window.Rows, result.Cut); err != nil {
+		if replyStart > 0 && r.retryCount < maxRetries { // The ties may have changed their order between two replies.
+			return r.retry()
+		}
+		return nil, err
+	}
+	end := max(replyStart+reply.retainedEnd, result.Cut)
+	if r.stream.Class == position.Unordered && end > result.Cut {
+		newCount, err := r.countNewRows(ctx, reply, result.Cut, end)
+		if err != nil {
+			return nil, err
+		}
+		if newCount == 0 {
+			return r.checkDuplicateCandidate(ctx, r.window.Hashes[result.Cut])
+		}
+		end = result.Cut + newCount
+	}
+	return r.deliverRows(read, reply, result, end)
+}
+
+// deliverRows returns the batch of the rows of the window from result.Cut to end, and moves the reader past them.
+func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Result, end int) (*position.Batch, error) {
+	if err := r.addPrefixCheckpoint(read, reply); err != nil {
+		return nil, err
+	}
+	replyStart := r.window.CountRows() - reply.CountRows()
+	batch := &position.Batch{
+		Rows: r.window.Slice(result.Cut, end), Matches: cutMatches(reply.matches, result.Cut-replyStart, end-replyStart),
+		Start: r.position, Rules: &r.stream.rules, Checkpoints: r.window.checkpoints, FirstOffset: int64(result.Cut),
+		IsUnverified: result.IsUnverified, BreaksTieOrder: result.BreaksTieOrder,
+	}
+	verify.MarkRepeats(batch)
+	r.position = batch.ConsumeRows(r.position, batch.CountRows())
+	batch.Start.Hint.Stall = position.Stall{}
+	if batch.CountRows() > 0 {
+		r.retryCount, r.replayCount = 0, 0
+		r.hasStoredReplay, r.hasLedBack = false, false
+	}
+	if end == r.window.CountRows() {
+		r.passReplyEnd(reply, batch.CountRows() > 0)
+	}
+	batch.End = r.position
+	r.window.dropBefore(r.window.CountRows() - int(r.position.Hint.NextOffset))
+	return batch, nil
+}
+
+// cutMatches returns the matches of the rows from start to end, indexed from start.
+func cutMatches(matches []position.Match, start, end int) []position.Match {
+	matches = slices.DeleteFunc(matches, func(match position.Match) bool { return match.Index < start || match.Index >= end })
+	for index := range matches {
+		matches[index].Index -= start
+	}
+	return matches
+}
+
+// passReplyEnd chooses how to go on from the position, which follows the last row of reply.
+func (r *reader) passReplyEnd(reply *Reply, hasNewRows bool) {
+	s, hint := r.stream, &r.position.Hint
+	// A longer request from the same cursor brings more rows only if this reply was full and far from the source's limit.
+	canLengthen := !s.Capabilities.FixedPageSize && reply.CountRows() == reply.request.limit && 2*hint.Skip <= int64(s.Capabilities.MaxPageSize)
+	switch {
+	case !reply.next.Valid:
+		r.isFinished = true
+	case hasNewRows && s.HasStableCursors():
+		hint.Cursor = reply.next
+	case hasNewRows && (canLengthen || s.CursorType == source.CursorOffset):
+	default:
+		hint.Next, hint.NextOffset = reply.next, hint.Skip
+	}
+	if hasNewRows && !s.rules.HasFixedTies && len(r.readAhead) == 0 && s.rules.CanReopen(&r.position) && s.canSeek(r.position.Key) {
+		r.position = r.position.Rewind(s.Layout)
+	}
+}
+
+// newEmptyBatch returns the batch of a step that has changed only how the position is reached.
+func (r *reader) newEmptyBatch() *position.Batch {
+	return &position.Batch{Start: r.position, End: r.position, Rules: &r.stream.rules, IsSearching: r.position.Replay.IsActive}
+}

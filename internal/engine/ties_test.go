@@ -1,0 +1,302 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// deliveries records the rows of a walk over one source.
+type deliveries struct {
+	counts                     map[string]int
+	markedIDs, unmarkedRepeats []string
+	isUnverified               bool
+}
+
+func (d *deliveries) addPage(page *Page) {
+	if d.counts == nil {
+		d.counts = map[string]int{}
+	}
+	d.isUnverified = d.isUnverified || len(page.UnverifiedSources) > 0
+	for _, row := range page.Rows {
+		d.counts[row.ID]++
+		if row.MayRepeat {
+			d.markedIDs = append(d.markedIDs, row.ID)
+		} else if d.counts[row.ID] > 1 {
+			d.unmarkedRepeats = append(d.unmarkedRepeats, row.ID)
+		}
+	}
+}
+
+// requireAll requires that each of ids has come, and that every repeat is marked.
+func (d *deliveries) requireAll(t *testing.T, ids []int) {
+	t.Helper()
+	require.Empty(t, d.unmarkedRepeats, "repeats without a mark")
+	require.Empty(t, slices.DeleteFunc(slices.Clone(ids), func(id int) bool { return d.counts[strconv.Itoa(id)] > 0 }), "lost rows")
+}
+
+// readPages reads up to pageCount pages from request, and returns the request that follows.
+func (d *deliveries) readPages(t *testing.T, node *Engine, request api.SearchRequest, pageCount int) api.SearchRequest {
+	t.Helper()
+	for ; pageCount > 0 && request.Query+request.PageToken != ""; pageCount-- {
+		page := requirePage(t, node, request)
+		d.addPage(page)
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+	}
+	return request
+}
+
+func (s *listSource) setTies(ids []int) {
+	s.update(func() {
+		s.rows = nil
+		for _, id := range ids {
+			s.rows = append(s.rows, formatTimedRow(id, 0))
+		}
+		s.rows = append(s.rows, formatTimedRow(9999, 1))
+	})
+}
+
+func walkAcrossChange(t *testing.T, declaresOrder bool, before, after []int, consumedCount int) (delivered deliveries) {
+	t.Helper()
+	tied := newListSource(pushedTimeField)
+	tied.capabilities.OrdersTiesByID = declaresOrder
+	tied.setTies(before)
+	node := newListEngine(t, tied)
+	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: &consumedCount}, 1)
+	tied.setTies(after)
+	request.PageSize = new(50)
+	delivered.readPages(t, node, request, maxTestPages)
+	require.False(t, delivered.isUnverified)
+	delivered.requireAll(t, before)
+	return delivered
+}
+
+func TestTiesThatAreReorderedOnceLoseNoRow(t *testing.T) {
+	for _, shape := range []struct{ tieCount, consumedCount int }{{20, 10}, {60, 40}, {100, 50}, {99, 90}} {
+		for seed := range uint64(40) {
+			random := newRandom(seed)
+			before, after := random.Perm(shape.tieCount), random.Perm(shape.tieCount)
+			if seed%2 == 0 {
+				after = slices.Clone(before)
+				consumed, unread := random.IntN(shape.consumedCount), shape.consumedCount+random.IntN(shape.tieCount-shape.consumedCount)
+				after[consumed], after[unread] = after[unread], after[consumed]
+			}
+			walkAcrossChange(t, seed%4 < 2, before, after, shape.consumedCount)
+		}
+	}
+}
+
+func TestFirstTieThatMovesBehindTheOthersHidesNone(t *testing.T) {
+	require.Equal(t, []string{"4"}, walkAcrossChange(t, true, []int{4, 1, 2, 3}, []int{1, 2, 3, 4}, 1).markedIDs)
+}
+
+func TestChangeAmongFewOrderedTiesMarksOnlyThose(t *testing.T) {
+	ids := make([]int, 1000)
+	for index := range ids {
+		ids[index] = 2 * (index + 1)
+	}
+	require.Empty(t, walkAcrossChange(t, true, ids, slices.Delete(slices.Clone(ids), 3, 4), 5).markedIDs)
+	require.Equal(t, []string{"2", "4", "5", "6"}, walkAcrossChange(t, true, ids, slices.Insert(slices.Clone(ids), 2, 5), 3).markedIDs)
+}
+
+func TestTiesThatChangeManyTimesKeepTheirPosition(t *testing.T) {
+	tied, random := newListSource(pushedTimeField), newRandom(1)
+	node, request := newListEngine(t, tied), api.SearchRequest{Query: "*", PageSize: new(3)}
+	var delivered deliveries
+	for range 20 {
+		tied.setTies(random.Perm(30))
+		request = delivered.readPages(t, node, request, 1)
+	}
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, random.Perm(30))
+}
+
+func TestTiesThatChangeOnEveryRequestAreRefusedUntilTheyStop(t *testing.T) {
+	tied, random := newListSource(pushedTimeField), newRandom(1)
+	tied.capabilities.CursorType = source.CursorOffset
+	tied.setTies(random.Perm(30))
+	tied.beforeRequest = func() {
+		random.Shuffle(30, func(left, right int) { tied.rows[left], tied.rows[right] = tied.rows[right], tied.rows[left] })
+	}
+	node := newListEngine(t, tied)
+	var delivered deliveries
+	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(5)}, 2)
+	_, err := search(t, node, request)
+	requireSourceFailure(t, err, "a", api.SourceChanged)
+	tied.update(func() { tied.beforeRequest = nil })
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, random.Perm(30))
+}
+
+type tiedRow struct{ second, id int }
+
+// tiedSource is a keyed source whose rows are inserted and deleted anywhere, and whose ties are permuted unless ids order them.
+type tiedSource struct {
+	*listSource
+	random                  *rand.Rand
+	model                   []tiedRow
+	unchangedIDs, unusedIDs []int
+	secondCount             int
+	// changedSeconds holds the times whose ties have changed.
+	changedSeconds map[int]bool
+	secondsByID    map[string]int
+}
+
+func newTiedSource(random *rand.Rand) *tiedSource {
+	field := pushedTimeField
+	field.Pushdown = pick(random, query.PushdownExact, query.PushdownInexact, query.PushdownNone)
+	rowCount := 1 + random.IntN(120)
+	created := &tiedSource{
+		listSource: newListSource(field), random: newRandom(random.Uint64()), unusedIDs: random.Perm(2000),
+		secondCount: 1 + rowCount/pick(random, 1, 2, 5, 30), changedSeconds: map[int]bool{}, secondsByID: map[string]int{},
+	}
+	capabilities := &created.capabilities
+	capabilities.OrdersTiesByID, capabilities.MaxPageSize = random.IntN(3) == 0, pick(random, 1, 3, 10, 25, 100)
+	capabilities.CursorType = pick(random, source.CursorOpaque, source.CursorOffset, source.CursorPageNumber)
+	capabilities.FixedPageSize = capabilities.CursorType == source.CursorPageNumber || random.IntN(4) == 0
+	if random.IntN(4) == 0 {
+		created.shorten = func(start, limit int) int { return 1 + (start*7+limit*13)%limit }
+	}
+	created.unchangedIDs = slices.Clone(created.unusedIDs[:rowCount])
+	for range rowCount {
+		created.insertRow()
+	}
+	created.publishRows()
+	clear(created.changedSeconds)
+	return created
+}
+
+func (s *tiedSource) insertRow() {
+	row := tiedRow{second: s.random.IntN(s.secondCount), id: s.unusedIDs[0]}
+	s.unusedIDs = s.unusedIDs[1:]
+	s.model = slices.Insert(s.model, s.random.IntN(len(s.model)+1), row)
+	s.changedSeconds[row.second] = true
+	s.secondsByID[strconv.Itoa(row.id)] = row.second
+}
+
+func (s *tiedSource) publishRows() {
+	slices.SortStableFunc(s.model, func(left, right tiedRow) int {
+		if s.capabilities.OrdersTiesByID {
+			return cmp.Or(left.second-right.second, left.id-right.id)
+		}
+		return left.second - right.second
+	})
+	s.rows = nil
+	for _, row := range s.model {
+		s.rows = append(s.rows, formatTimedRow(row.id, row.second))
+	}
+}
+
+func (s *tiedSource) applyRandomChange() {
+	start := s.random.IntN(len(s.model) + 1)
+	end := min(start+pick(s.random, 1, 2, 3, 20), len(s.model))
+	changed := s.model[start:end]
+	for _, row := range changed {
+		s.changedSeconds[row.second] = true
+	}
+	switch s.random.IntN(4) {
+	case 0:
+		for range end - start {
+			s.insertRow()
+		}
+	case 1:
+		for _, row := range changed {
+			s.unchangedIDs = slices.DeleteFunc(s.unchangedIDs, func(id int) bool { return id == row.id })
+		}
+		s.model = slices.Delete(s.model, start, end)
+	default:
+		s.random.Shuffle(len(changed), func(left, right int) { changed[left], changed[right] = changed[right], changed[left] })
+	}
+	s.publishRows()
+}
+
+// scrambleHints returns pageToken with arbitrary hints and estimates.
+func (s *tiedSource) scrambleHints(t *testing.T, node *Engine, random *rand.Rand, pageToken string) string {
+	t.Helper()
+	opened := requireOpened(t, node, api.SearchRequest{PageToken: pageToken})
+	current := &opened.token.State.Sources[0].Position
+	drawCursor := func() source.Cursor {
+		return pick(random, source.Cursor{}, source.NewCursor(strconv.Itoa(1+random.IntN(40))))
+	}
+	drawKey := func() position.Key {
+		keyTime := baseTime.Add(time.Duration(random.IntN(s.secondCount)) * time.Second)
+		return pick(random, position.FirstKey, position.NewTimeKey(keyTime, opened.token.Plan.Order == api.OrderNewest))
+	}
+	current.Replay = position.Replay{}
+	current.Hint = position.Hint{Origin: drawKey(), Bound: drawKey(), Cursor: drawCursor(), Skip: 1 + random.Int64N(30), Index: random.Int64N(100)}
+	current.Estimates = position.Estimates{IsRangeLoose: random.IntN(8) == 0, Spacing: float64(random.Int64N(1 << random.IntN(30))), SplitDebt: random.Int64N(4)}
+	scrambled, err := opened.seal(opened.token.State)
+	require.NoError(t, err)
+	return scrambled
+}
+
+// TestLiveTies walks a keyed source that changes between any two requests, with hints that are scrambled between pages. Every
+// unchanged row comes unless a page says that the source is unverified, which takes ties in no order.
+func TestLiveTies(t *testing.T) {
+	endSeed := *firstSeed + *seedCount
+	if testing.Short() {
+		endSeed = *firstSeed + *seedCount/20
+	}
+	for seed := *firstSeed; seed < endSeed; seed++ {
+		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
+	}
+}
+
+func checkLiveTies(t *testing.T, seed uint64) {
+	random := newRandom(seed)
+	tied, changesLeft, changeChance := newTiedSource(random), pick(random, 0, 3, 30), pick(random, 0.02, 0.2, 1)
+	tied.beforeRequest = func() {
+		if changesLeft > 0 && tied.random.Float64() < changeChance {
+			changesLeft--
+			tied.applyRandomChange()
+		}
+	}
+	node, scrambleChance := newListEngine(t, tied.listSource), pick(random, 0, 0.3)
+	request := api.SearchRequest{Query: "*", Order: pick(random, api.OrderOldest, api.OrderNewest)}
+	var delivered deliveries
+	for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
+		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
+		request.PageSize = new(pick(random, 1, 2, 7, 50))
+		var changesBefore, changesAfter int
+		tied.update(func() { changesBefore = changesLeft })
+		page, err := search(t, node, request)
+		tied.update(func() { changesAfter = changesLeft })
+		if err != nil {
+			require.Less(t, changesAfter, changesBefore, "refused although the source did not change: %v", err)
+			continue
+		}
+		delivered.addPage(page)
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+		if len(page.Rows) > 0 && request.PageToken != "" && random.Float64() < scrambleChance {
+			request.PageToken = tied.scrambleHints(t, node, random, request.PageToken)
+		}
+	}
+	tied.update(func() {
+		runLengths, longestRun := map[int]int{}, 0
+		for _, second := range tied.secondsByID {
+			runLengths[second]++
+			longestRun = max(longestRun, runLengths[second])
+		}
+		for _, id := range delivered.markedIDs {
+			require.NotEmpty(t, tied.changedSeconds, "row %s is marked", id)
+		}
+		if delivered.isUnverified {
+			require.False(t, tied.capabilities.OrdersTiesByID)
+			require.True(t, longestRun >= tied.capabilities.MaxPageSize || scrambleChance > 0 || len(tied.changedSeconds) > 0, "a run of %d ties is unverified", longestRun)
+		}
+		if !delivered.isUnverified || len(tied.changedSeconds) == 0 {
+			delivered.requireAll(t, tied.unchangedIDs)
+		}
+	})
+}

@@ -1,0 +1,257 @@
+// Package unordered holds the detectors of a stream without a key. It is pure.
+//
+// Such a stream has no proof, and every page lists it as unverified. Its position is the last row consumed, the anchor. The
+// detectors compare the rows around that row with fingerprints of the consumed ones. They can reject an anchor, move the position
+// back with the rows after it marked, or stop a reply. They never move it forward.
+package unordered
+
+import (
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
+)
+
+const (
+	// maxShift and maxShiftReplies bound the search around the index at which an anchor was expected, in each direction.
+	maxShift, maxShiftReplies = 1000, 32
+	// minReplayExcess is the least number of rows beyond that index that a replay from the first row reads.
+	minReplayExcess = 10_000
+	// hashMargin is the number of bits by which a hash must exceed the number of indexes at which it is looked for.
+	hashMargin = 14
+	// neighborCount is the number of fingerprints that identify the rows beside an anchor, and minNeighborCount does so at a
+	// known index.
+	neighborCount, minNeighborCount = 6, 3
+	// minAttachedRows is the number of rows before the anchor that are unlikely to have swapped with another in order of ids.
+	minAttachedRows = 2
+	// runLength is the number of fingerprints that identify consumed rows at any distance.
+	runLength = 12
+	// doubtfulRows is the number of rows at the end of such a run that are delivered again. A new row has the fingerprint of a
+	// deleted one 1 time in 16.
+	doubtfulRows = 5
+)
+
+// GetNearbyRows returns the distance from its expected index within which an anchor is sought before the stream is replayed.
+func GetNearbyRows(rules *position.Rules) int64 {
+	return int64(min(maxShift, maxShiftReplies*rules.MaxPageSize))
+}
+
+// locator compares one segment with the detectors of a position.
+type locator struct {
+	*verify.Segment
+	rules   *position.Rules
+	current *position.Position
+	// read holds the fingerprints of the segment, and predecessors those of the consumed rows before the anchor.
+	read, predecessors string
+}
+
+// Locate finds current in segment. It may move current back.
+func Locate(rules *position.Rules, current *position.Position, segment *verify.Segment) verify.Result {
+	l := locator{Segment: segment, rules: rules, current: current}
+	result := l.locate()
+	if result.Outcome == verify.Found {
+		Pass(current, segment.Hashes[:result.Cut])
+	}
+	return result
+}
+
+// Pass records that the replay of current has passed the rows with hashes.
+func Pass(current *position.Position, hashes []uint64) {
+	candidate := &current.Detectors.Candidate
+	for index := 0; index < len(hashes) && candidate.Result == position.CheckNew && current.Replay.IsActive; index++ {
+		if uint32(hashes[index]) == candidate.Hash {
+			candidate.Result = position.CheckRepeat
+		}
+	}
+}
+
+func (l *locator) locate() verify.Result {
+	current, rowCount := l.current, int64(l.CountRows())
+	switch {
+	case l.Start == verify.StartAfterAnchor || l.Start == verify.StartOfRange && current.TieCount == 0:
+		return verify.NewFound(0)
+	case current.TieCount == 0:
+		return verify.Result{Outcome: verify.Missed}
+	case l.ExpectedCut > 0 && l.ExpectedCut <= rowCount && l.isUnmoved(int(l.ExpectedCut)):
+		return l.accept(int(l.ExpectedCut))
+	case !current.Replay.IsActive && l.ExpectedCut > rowCount && !l.IsLast:
+		return verify.Result{Outcome: verify.Ahead, FirstEvidence: max(int(rowCount)-maxShift, 0)}
+	}
+	history := current.Detectors.History
+	l.read = string(position.NewHistory(l.Hashes))
+	l.predecessors = string(history[:max(len(history)-1, 0)].Truncate(position.TrendHistoryLength))
+	anchorIndex := l.findUnchangedAnchor()
+	if result, isDecided := l.locateByAnchor(anchorIndex); isDecided {
+		return result
+	}
+	if result, isDecided := l.locateByPredecessors(); isDecided {
+		return result
+	}
+	if anchorIndex >= 0 && int64(anchorIndex) >= l.ExpectedCut {
+		return l.locateBeforeMovedAnchor(anchorIndex)
+	}
+	maxExcess := GetNearbyRows(l.rules)
+	if current.Replay.IsWhole {
+		maxExcess = max(current.TieCount, minReplayExcess)
+	}
+	if l.IsLast || !current.Replay.IsActive || rowCount-l.ExpectedCut > maxExcess {
+		return verify.Result{Outcome: verify.Missed}
+	}
+	return verify.NewAhead(l.Segment)
+}
+
+// isUnmoved reports whether the row before cut is the anchor, and follows the rows that it followed. Rows that change their order
+// can leave the anchor where it was.
+func (l *locator) isUnmoved(cut int) bool {
+	if l.current.Anchor.FindID(l.Hashes[cut-1:cut]) < 0 {
+		return false
+	}
+	var balance [1 << position.FingerprintWidth]int
+	expected := l.current.Detectors.History.Truncate(cut)
+	for index, fingerprint := range []byte(position.NewHistory(l.Hashes[cut-len(expected) : cut])) {
+		balance[fingerprint]++
+		balance[expected[index]]--
+	}
+	return balance == [len(balance)]int{}
+}
+
+// accept returns the result for the position after the row before cut, and completes what the detectors know of that row.
+func (l *locator) accept(cut int) verify.Result {
+	current, key := l.current, l.current.Key
+	l.SetAnchor(&current.Proof, cut-1)
+	if !key.HasValue() {
+		current.Key = key // A row without a value does not show whether it leads or ends the stream.
+	}
+	if cut > 1 {
+		current.Detectors.Predecessor = uint16(l.Hashes[cut-2])
+	}
+	history := &current.Detectors.History
+	if read := position.History("").AddRows(l.Hashes[:cut], len(*history)); !haveSameEnd(*history, read) {
+		*history = read // Rows before the anchor were inserted or deleted.
+	}
+	result := verify.NewFound(cut)
+	if int64(cut) != l.ExpectedCut {
+		result.FirstEvidence = max(cut-1-minNeighborCount, 0)
+	}
+	return result
+}
+
+// haveSameEnd reports whether the shorter history ends the longer one.
+func haveSameEnd(left, right position.History) bool {
+	return left.Truncate(len(right)) == right.Truncate(len(left))
+}
+
+// isWithinReach reports whether a match of bitCount bits is no chance when it lies shift rows from where it was expected.
+func isWithinReach(bitCount int, shift int64) bool {
+	return max(shift, -shift) <= 1<<min(max(bitCount-hashMargin, 0), 62)
+}
+
+// newNeedsRows returns the result that asks for more rows, and keeps those that lead up to cut.
+func newNeedsRows(cut int) verify.Result {
+	return verify.Result{Outcome: verify.Ahead, FirstEvidence: max(cut-position.TrendHistoryLength, 0)}
+}
+
+// countAttachedRows returns how many of the rows before index have the fingerprints of the predecessors of the anchor.
+func (l *locator) countAttachedRows(index int) (count int) {
+	if predecessor := l.current.Detectors.Predecessor; predecessor != 0 && index > 0 && uint16(l.Hashes[index-1]) != predecessor {
+		return 0
+	}
+	for count < min(index, len(l.predecessors)) && l.read[index-1-count] == l.predecessors[len(l.predecessors)-1-count] {
+		count++
+	}
+	return count
+}
+
+// precedesSuccessor reports whether the row at cut is the one that followed the anchor.
+func (l *locator) precedesSuccessor(cut int) bool {
+	successor := l.current.Detectors.Successor
+	return successor != 0 && cut < l.CountRows() && uint16(l.Hashes[cut]) == successor
+}
+
+// findUnchangedAnchor returns the index of the row with the id and the content of the anchor, or -1.
+func (l *locator) findUnchangedAnchor() int {
+	anchor := l.current.Anchor
+	mask := anchor.GetMask()
+	for index := range l.Hashes {
+		signature := l.GetSignature(index)
+		if difference := (signature.Bits ^ anchor.Bits) & mask; uint16(difference) == 0 && difference&signature.GetMask() == 0 &&
+			isWithinReach(anchor.CountBits(), int64(index+1)-l.ExpectedCut) {
+			return index
+		}
+	}
+	return -1
+}
+
+// locateByAnchor accepts an unchanged anchor that insertions or deletions before it have shifted. An edit can also move a row,
+// alone or with its neighbors, and to go on from it would then skip or repeat the rows that it passed.
+func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
+	if index < 0 {
+		return verify.Result{}, false
+	}
+	current, cut := l.current, index+1
+	shift, attachedCount := int64(cut)-l.ExpectedCut, l.countAttachedRows(index)
+	isAttached := attachedCount >= min(index, len(l.predecessors), position.TrendHistoryLength-runLength-1)
+	followingCount := l.CountRows() - cut
+	switch {
+	case followingCount < neighborCount && !l.IsLast && (!isAttached || followingCount == 0):
+		return newNeedsRows(cut), true
+	case shift < 0 && !l.precedesConsumedRows(cut):
+		l.markSwappedRows(cut, shift, attachedCount)
+		return l.accept(cut), true
+	case shift <= 0:
+	case shift <= neighborCount && l.precedesSuccessor(cut):
+		return l.accept(cut), true
+	case !isAttached && attachedCount >= minAttachedRows && current.Detectors.Successor == 0 && l.followsIDTrend(index-attachedCount):
+		return l.accept(cut), true
+	case followingCount == 0 && current.Detectors.Candidate.Result != position.CheckRepeat: // Edited rows often move to the end.
+	case isAttached && (current.Replay.IsActive || !l.rules.IsAddressable()): // An addressable source can show more predecessors.
+		return l.accept(cut), true
+	}
+	current.Replay.MovedAnchorShift = max(current.Replay.MovedAnchorShift, shift+1)
+	return verify.Result{}, false
+}
+
+// locateBeforeMovedAnchor is the last resort for an anchor that has moved on to index. It and its attached rows have passed at most
+// as many rows as they have moved, or follow as many new ones.
+func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
+	attachedCount := l.countAttachedRows(index)
+	cut := l.ExpectedCut - 1 - int64(attachedCount)
+	if cut <= 0 || !l.current.Replay.IsActive {
+		return verify.Result{Outcome: verify.Missed}
+	}
+	return l.moveBack(int(cut), attachedCount+1, int64(attachedCount))
+}
+
+// followsIDTrend reports whether the row at index, the first that is attached to the anchor, continues an order of ids that the
+// stream has kept. Rows that have passed others would break it.
+func (l *locator) followsIDTrend(index int) bool {
+	if l.IDs == nil {
+		return false
+	}
+	kept := position.IDTrends &^ l.current.BrokenTrends
+	for ; index < len(l.IDs); index++ {
+		kept &= verify.ListIDTrends(l.IDs[index-1], l.IDs[index])
+	}
+	return kept != 0
+}
+
+// markSwappedRows marks the rows from cut on that may have preceded the anchor until it moved back by shift.
+func (l *locator) markSwappedRows(cut int, shift int64, attachedCount int) {
+	if attachedCount >= min(neighborCount-1, cut-1) && cut > 1 {
+		return
+	}
+	count := int(min(-shift, neighborCount))
+	lastPredecessors := string(position.History(l.predecessors).Truncate(count))
+	for offset, fingerprint := range []byte(l.read[cut:min(cut+count, len(l.read))]) {
+		if strings.IndexByte(lastPredecessors, fingerprint) >= 0 {
+			l.current.Repeats.RowCount = max(l.current.Repeats.RowCount, int64(offset+1))
+		}
+	}
+}
+
+// precedesConsumedRows reports whether rows of the history follow cut.
+func (l *locator) precedesConsumedRows(cut int) bool {
+	following, predecessors := position.History(l.read[cut:]), position.History(l.predecessors).Truncate(neighborCount)
+	return len(following) >= neighborCount && l.current.Detectors.History.Contains(following[:neighborCount]) ||
+		len(predecessors) >= neighborCount && following.Contains(predecessors)
+}

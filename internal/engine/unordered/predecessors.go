@@ -1,0 +1,113 @@
+package unordered
+
+import (
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
+)
+
+// locateByPredecessors finds the point at which the rows stop following the end of the history, if the anchor is missing or has
+// moved. No new row lies before it. The position moves back there, and the consumed rows that may follow it are marked.
+func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
+	current, rowCount := l.current, l.CountRows()
+	isChecking := current.Detectors.Candidate.Result != position.CheckNone && l.ExpectedCut > int64(rowCount) && !l.IsLast
+	if !current.Replay.IsActive || isChecking || len(l.predecessors) < minNeighborCount {
+		return verify.Result{}, false
+	}
+	cut, lostCount, isFound := l.findLastRun()
+	if !isFound {
+		return verify.Result{}, false
+	}
+	// The lost rows may follow new ones, and are marked only as far as the anchor is seen.
+	neededRows := int64(cut + neighborCount)
+	if lostCount > 1 && !l.precedesSuccessor(cut) && current.Replay.MovedAnchorShift == 0 {
+		neededRows = int64(cut+lostCount) + GetNearbyRows(l.rules)
+	}
+	if int64(rowCount) < neededRows && !l.IsLast {
+		return newNeedsRows(cut), true
+	}
+	var markedRows int64
+	// A run that lies earlier than it did has lost rows before it, or has passed them. Then only ids that keep their order show
+	// that none of those follows.
+	if shift := int64(cut+lostCount) - l.ExpectedCut; shift < 0 && cut < rowCount && !l.precedesSuccessor(cut) && !l.continuesIDTrend(cut) {
+		markedRows = maxShift - shift
+	}
+	if lostCount > 1 || uint16(l.Hashes[cut-1]) != current.Detectors.Predecessor {
+		cut -= doubtfulRows
+		lostCount += doubtfulRows
+		markedRows += int64(lostCount)
+	}
+	if cut <= 0 {
+		return verify.Result{}, false
+	}
+	return l.moveBack(cut, lostCount, markedRows), true
+}
+
+func (l *locator) continuesIDTrend(cut int) bool {
+	return l.IDs != nil && verify.ListIDTrends(l.IDs[cut-1], l.IDs[cut])&^l.current.BrokenTrends != 0
+}
+
+// findLastRun returns the end of the run of rows that comes closest to the anchor in the history, and the number of consumed rows
+// that followed that run.
+func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {
+	// The rows that lead up to an anchor that has moved may have moved with it.
+	movedStart, movedEnd := 0, l.current.Anchor.FindID(l.Hashes)+1
+	if movedEnd > 0 {
+		movedStart = movedEnd - 1 - l.countAttachedRows(movedEnd-1)
+	}
+	for end := minNeighborCount; end <= len(l.read); end++ {
+		run := l.read[max(end-min(runLength, len(l.predecessors)), 0):end]
+		index := strings.LastIndex(l.predecessors, run)
+		if index < 0 || end > movedStart && end <= movedEnd {
+			continue
+		}
+		count, bitCount := len(l.predecessors)-index-len(run)+1, position.FingerprintWidth*len(run)
+		if count > 1 {
+			bitCount -= 6 // It was looked for at that many more indexes.
+		}
+		shift := int64(end+count) - l.ExpectedCut
+		isReliable := bitCount > hashMargin && isWithinReach(bitCount, shift) || count == 1 && shift == 0
+		switch {
+		case !isReliable:
+		case shift > int64(count):
+			// A run that lies further on than the anchor did may have been edited, and have passed new rows. That holds for its
+			// earlier rows too.
+			isFound = isFound && cut+lostCount != end+count
+		case !isFound || count < lostCount:
+			cut, lostCount, isFound = end, count, true
+		}
+	}
+	return cut, lostCount, isFound
+}
+
+// moveBack makes the row before cut the anchor of the position, which gives up its last lostCount rows and marks markedRows more.
+func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
+	current := l.current
+	markedRows += current.Repeats.RowCount + current.Replay.MovedAnchorShift
+	// A position names one lost anchor, so the one before it is covered by a count.
+	forgetsAnchor := current.Repeats.AnchorDigest != 0 && !current.Repeats.IsEarlierAnchor(current.Anchor.Bits)
+	if markedRows > 0 || forgetsAnchor {
+		markedRows += minNeighborCount // The last consumed row may be a few rows further on the next time.
+	}
+	current.Repeats = position.Repeats{RowCount: min(markedRows, position.MaxCount), AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)}
+	current.TieCount = max(current.TieCount-int64(lostCount), 1)
+	history := current.Detectors.History
+	current.Detectors = position.Detectors{History: history[:max(len(history)-lostCount, 0)], Candidate: current.Detectors.Candidate}
+	if len(history) <= lostCount {
+		current.Detectors.History = position.History("").AddRows(l.Hashes[:cut], len(history))
+	}
+	return l.accept(cut)
+}
+
+// Restart returns the position before the first row of a stream that has lost every row that current had consumed before its
+// cursor.
+func Restart(current *position.Position) position.Position {
+	restarted := position.Position{RowCount: current.RowCount}
+	restarted.Key = current.Key
+	restarted.Repeats.AnchorDigest = position.AddToDigest(0, current.Anchor.Bits)
+	if current.Repeats.RowCount+current.Replay.MovedAnchorShift > 0 { // Any number of rows may arrive before those that come again.
+		restarted.Repeats.RowCount = position.MaxCount
+	}
+	return restarted
+}

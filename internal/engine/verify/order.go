@@ -1,0 +1,73 @@
+package verify
+
+import (
+	"strings"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// ListIDTrends returns the orders in which next follows previous. An id may follow a keyword and a zero byte.
+func ListIDTrends(previous, next string) position.Trends {
+	bytewise := strings.Compare(previous, next)
+	byValue := bytewise
+	if index := strings.IndexByte(previous, 0) + 1; index == 0 || strings.HasPrefix(next, previous[:index]) {
+		byValue = record.CompareIDs(previous[index:], next[index:])
+	}
+	return [...]position.Trends{position.IDsRise, 0, position.IDsFall}[byValue+1] |
+		[...]position.Trends{position.IDBytesRise, 0, position.IDBytesFall}[bytewise+1]
+}
+
+// listKeptIDTrends returns the declared orders of ids that the stream has kept so far.
+func listKeptIDTrends(rules *position.Rules, proof *position.Proof) position.Trends {
+	if kept := rules.IDTrends &^ proof.BrokenTrends; kept != 0 || rules.HasKey {
+		return kept
+	}
+	return rules.IDTrends // A stream that ids order is refused when it breaks them all, so this token did not store them.
+}
+
+// selectIDTrend returns the order by which ids are compared, or zero. That by value is the one that the protocol declares.
+func selectIDTrend(rules *position.Rules, proof *position.Proof) position.Trends {
+	kept := listKeptIDTrends(rules, proof)
+	return kept & -kept
+}
+
+// CheckTieOrder records in current the declared orders of ids that the ties among rows break, and reports whether they break all.
+func CheckTieOrder(rules *position.Rules, current *position.Position, rows *position.Rows) (breaksAll bool, err error) {
+	if rules.IDTrends == 0 {
+		current.BrokenTrends = position.AllTrends
+		return false, nil
+	}
+	keptByRows := rules.IDTrends
+	for index := 1; index < rows.CountRows() && keptByRows != 0; index++ {
+		if !rules.HasKey || rows.Keys[index] == rows.Keys[index-1] {
+			keptByRows &= ListIDTrends(rows.IDs[index-1], rows.IDs[index])
+		}
+	}
+	keptBefore := listKeptIDTrends(rules, &current.Proof)
+	switch kept := keptBefore & keptByRows; {
+	case kept != 0:
+		current.BrokenTrends = position.AllTrends &^ kept
+	case !rules.HasKey:
+		return true, newIDOrderError(current)
+	case keptBefore != 0:
+		breakTieOrder(current)
+	}
+	return keptByRows == 0, nil
+}
+
+// breakTieOrder records that the ties of the stream have no order. That explains a tie that seemed to lead back, and marks that
+// relied on an order extend to every tie.
+func breakTieOrder(current *position.Position) {
+	current.BrokenTrends = position.AllTrends
+	current.Replay.MustMeetAnchor = false
+	if current.Repeats.EndsAtAnchor {
+		current.Repeats = position.Repeats{RowCount: position.MaxCount, RestartCount: current.Repeats.RestartCount}
+	}
+}
+
+func newIDOrderError(current *position.Position) error {
+	return source.Errorf(api.SourceCursorLoop, "row %d or one near it is out of the order that ordered_by declares", current.RowCount+1)
+}

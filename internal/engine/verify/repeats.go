@@ -1,0 +1,48 @@
+package verify
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// MarkRepeats sets MayRepeat on the matches of batch that may have been consumed before its start was moved back.
+func MarkRepeats(batch *position.Batch) {
+	repeats := &batch.Start.Repeats
+	if *repeats == (position.Repeats{}) {
+		return
+	}
+	_, tieCount := findTies(batch.Rules, batch.Start.Key, &batch.Rows)
+	markedCount := repeats.CountMarkedRows(batch.Hashes[:tieCount])
+	for index := range batch.Matches {
+		match := &batch.Matches[index]
+		if match.Index < tieCount && (int64(match.Index) < markedCount || repeats.IsEarlierAnchor(batch.Hashes[match.Index])) {
+			match.MayRepeat = true
+		}
+	}
+}
+
+// CheckDistinctTies returns a cursor_loop error if the rows from cut on, which follow current, repeat ties that have no order. A
+// cycle among such ties would otherwise never end.
+func CheckDistinctTies(rules *position.Rules, current *position.Position, rows *position.Rows, cut int) error {
+	if !rules.HasKey || rules.OrdersTies(&current.Proof) {
+		return nil
+	}
+	start, end := findTies(rules, current.Key, rows)
+	detectors, isRepeat := current.Detectors, false
+	for index := cut; index < end && !isRepeat; index++ {
+		isRepeat = detectors.AddRank(current.TieCount+int64(index-cut), rows.Hashes[index])
+	}
+	for ; start < rows.CountRows() && !isRepeat; start = end {
+		for end = start + 1; end < rows.CountRows() && rows.Keys[end] == rows.Keys[start]; {
+			end++
+		}
+		isRepeat = end-start > 1 && len(slices.Compact(slices.Sorted(slices.Values(rows.Hashes[start:end])))) < end-start
+	}
+	if isRepeat {
+		return source.Errorf(api.SourceCursorLoop, "rows that tie in the sort come again after row %d", current.RowCount)
+	}
+	return nil
+}

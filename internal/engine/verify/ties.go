@@ -1,0 +1,202 @@
+package verify
+
+import (
+	"sort"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// tieRun is the ties of a position that a replay has passed, and those that a segment holds from start to end.
+type tieRun struct {
+	rules   *position.Rules
+	current *position.Position
+	segment *Segment
+
+	start, end   int
+	passedCount  int64
+	passedDigest uint32
+	// hasStart is true if the segment shows that no tie precedes start, and isWhole if none precedes the passed ones.
+	hasStart, isWhole bool
+	// isEnded is true if no tie follows end.
+	isEnded bool
+}
+
+func findRun(rules *position.Rules, current *position.Position, segment *Segment) tieRun {
+	run := tieRun{rules: rules, current: current, segment: segment}
+	run.start, run.end = findTies(rules, current.Key, &segment.Rows)
+	run.isEnded = run.end < segment.CountRows() || segment.IsLast
+	run.hasStart = run.start > 0 || segment.Start == StartOfRange
+	run.isWhole = run.hasStart || current.Replay.IsWhole
+	if !run.hasStart {
+		run.passedCount = current.Replay.TieCount
+		run.passedDigest = current.Replay.TieDigest
+	}
+	return run
+}
+
+func (r *tieRun) countTiesBefore(cut int) int64 { return r.passedCount + int64(cut-r.start) }
+
+func (r *tieRun) digestTiesBefore(cut int) uint32 {
+	return position.AddToDigest(r.passedDigest, r.segment.Hashes[r.start:cut]...)
+}
+
+// findCut returns the index that follows the first tieCount ties of the run, if the segment holds the last of them.
+func (r *tieRun) findCut(tieCount int64) (cut int, isFound bool) {
+	count := tieCount - r.passedCount
+	return r.start + int(count), r.isWhole && (count > 0 || tieCount == 0 && r.hasStart) && count <= int64(r.end-r.start)
+}
+
+// isAnchorBefore reports whether the anchor is the tie before cut.
+func (r *tieRun) isAnchorBefore(cut int64) bool {
+	return cut > int64(r.start) && cut <= int64(r.end) && r.current.Anchor.FindID(r.segment.Hashes[cut-1:cut]) == 0
+}
+
+// locate applies rule 3. wasOrdered is true if the ties had an order before this segment.
+func (r *tieRun) locate(wasOrdered bool) (Result, error) {
+	current, isOrdered := r.current, r.rules.OrdersTies(&r.current.Proof)
+	if r.start == r.segment.CountRows() && !r.isEnded {
+		return NewAhead(r.segment), nil
+	}
+	hasDigest := current.TieDigest != position.UnknownDigest || current.TieCount == 0
+	cut, hasAllTies := r.findCut(current.TieCount)
+	if hasAllTies && hasDigest && r.digestTiesBefore(cut) == current.TieDigest {
+		return r.accept(cut), nil
+	}
+	if isOrdered && current.TieCount > 0 {
+		if orderedCut, isFound := r.findOrderedCut(); isFound {
+			return r.acceptByOrder(orderedCut)
+		}
+	}
+	if !r.isWhole {
+		return r.locateInsideRun(wasOrdered), nil
+	}
+	if hasAllTies && !hasDigest && r.isAnchorBefore(int64(cut)) {
+		result := r.accept(cut)
+		result.IsUnverified = true
+		return result, nil
+	}
+	// Ordered ties show the position wherever it has moved to. Others can do so only at its count.
+	isDecided := r.isEnded || r.countTiesBefore(r.end) >= current.TieCount
+	cut, hasEarlierTies := r.findCut(current.TieCount - 1)
+	lacksOnlyAnchor := hasEarlierTies && position.AddToDigest(r.digestTiesBefore(cut), current.Anchor.Bits) == current.TieDigest
+	switch {
+	case current.TieCount == 0:
+		return Result{Outcome: Missed}, nil
+	case isDecided && lacksOnlyAnchor && (r.isEnded || !r.canCompareIDs()):
+		return r.restartAt(cut)
+	case r.isEnded || isDecided && !isOrdered:
+		return r.restartRun(position.Repeats{RowCount: position.MaxCount})
+	}
+	return NewAhead(r.segment), nil
+}
+
+// locateInsideRun handles a segment that starts at an unknown tie and does not show the position by an order.
+func (r *tieRun) locateInsideRun(wasOrdered bool) Result {
+	expectedCut := r.segment.ExpectedCut
+	switch {
+	case !wasOrdered && r.current.TieCount > 0 && r.isAnchorBefore(expectedCut):
+		return r.accept(int(expectedCut))
+	case r.isEnded:
+	case r.canCompareIDs() || expectedCut > int64(r.end):
+		return NewAhead(r.segment)
+	}
+	return Result{Outcome: Missed}
+}
+
+func (r *tieRun) canCompareIDs() bool {
+	return r.current.LastID != "" && selectIDTrend(r.rules, &r.current.Proof) != 0
+}
+
+// findOrderedCut returns the index that follows the anchor, or else the last tie with a smaller id.
+func (r *tieRun) findOrderedCut() (cut int, isFound bool) {
+	if !r.canCompareIDs() {
+		index := r.current.Anchor.FindID(r.segment.Hashes[r.start:r.end])
+		return r.start + index + 1, index >= 0
+	}
+	ids, lastID, trend := r.segment.IDs[r.start:r.end], r.current.LastID, selectIDTrend(r.rules, &r.current.Proof)
+	count := sort.Search(len(ids), func(index int) bool { return ListIDTrends(lastID, ids[index])&trend != 0 })
+	return r.start + count, count < len(ids) || r.isEnded || count > 0 && ids[count-1] == lastID
+}
+
+// acceptByOrder accepts cut, before which the order puts every consumed tie, unless the evidence is against that order.
+func (r *tieRun) acceptByOrder(cut int) (Result, error) {
+	current := r.current
+	switch {
+	case cut == 0 && r.segment.Start != StartOfRange:
+		return Result{Outcome: Missed}, nil
+	case current.Replay.MustMeetAnchor && !r.isAnchorBefore(int64(cut)):
+		breakTieOrder(current) // Ties with smaller ids follow the anchor.
+		return Result{Outcome: Missed}, nil
+	case r.rules.HasFixedTies || current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest:
+	case r.countTiesBefore(cut) >= current.TieCount && r.digestTiesBefore(cut) != current.TieDigest:
+		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
+		lastDigest := position.AddToDigest(0, r.segment.Hashes[cut-1])
+		return r.restartRun(position.Repeats{RowCount: position.MaxCount, AnchorDigest: lastDigest, EndsAtAnchor: true})
+	}
+	return r.accept(cut), nil
+}
+
+// accept returns the result for the position after the ties before cut. Ties in no order are verified only if the segment
+// holds all of them.
+func (r *tieRun) accept(cut int) Result {
+	isOrdered := r.rules.OrdersTies(&r.current.Proof)
+	if r.isAnchorBefore(int64(cut)) || !isOrdered && cut > r.start {
+		r.segment.SetAnchor(&r.current.Proof, cut-1)
+	}
+	result := NewFound(cut)
+	result.IsUnverified = !isOrdered && !r.hasStart
+	if r.hasStart && (!isOrdered || r.current.TieCount < position.MinOrderedTies && r.rules.HasKey) {
+		result.FirstEvidence = max(r.start-1, 0)
+	}
+	return result
+}
+
+// restartAt gives up the anchor alone, because the ties before cut are all the others that were consumed.
+func (r *tieRun) restartAt(cut int) (Result, error) {
+	current := r.current
+	if current.TieCount == 1 {
+		return r.restartRun(position.Repeats{})
+	}
+	err := addRepeats(current, position.Repeats{AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)})
+	current.TieCount--
+	current.TieDigest = r.digestTiesBefore(cut)
+	r.segment.SetAnchor(&current.Proof, cut-1)
+	return r.accept(cut), err
+}
+
+// restartRun moves the position before all its ties, of which repeats says which were consumed.
+func (r *tieRun) restartRun(repeats position.Repeats) (Result, error) {
+	current := r.current
+	if current.TieCount == 1 {
+		repeats = position.Repeats{AnchorDigest: current.TieDigest}
+	}
+	err := addRepeats(current, repeats)
+	current.Proof = position.Proof{Key: current.Key, BrokenTrends: current.BrokenTrends, Tail: current.Tail, Repeats: current.Repeats}
+	current.Detectors = position.Detectors{}
+	if !r.hasStart {
+		return Result{Outcome: Missed}, err
+	}
+	return NewFound(r.start), err
+}
+
+// addRepeats makes the Repeats of current cover added too.
+func addRepeats(current *position.Position, added position.Repeats) error {
+	earlier := current.Repeats
+	if earlier.RestartCount == position.MaxRestartCount {
+		return NewUnstableTiesError(current)
+	}
+	if earlier != (position.Repeats{}) {
+		added = position.Repeats{RowCount: position.MaxCount}
+	}
+	added.RestartCount = earlier.RestartCount + 1
+	current.Repeats = added
+	return nil
+}
+
+// NewUnstableTiesError refuses a page because the ties of current keep changing their order.
+func NewUnstableTiesError(current *position.Position) error {
+	return source.Errorf(api.SourceChanged,
+		"the rows that tie in the sort with row %d change their order between requests; sort them by id too", current.RowCount)
+}

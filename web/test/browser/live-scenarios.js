@@ -105,12 +105,18 @@ export function defineLiveTests(label, openPage, createSource) {
     });
   }
 
-  test(`${label}: rows that arrived behind the position are mentioned`, async (context) => {
+  test(`${label}: rows that arrived behind the position are mentioned and can be reached`, async (context) => {
     const { source, user } = await startReview(context, "newest");
     await source.addRows(20);
     await user.page.reload();
     await user.waitForText(/Rows that have arrived since this search began may lie before this page/);
     await readScreens(user, "Rows 151 to 184 of 184");
     await user.waitForText("The count has 20 more rows than these pages");
+    await user.pressKeys("p", "p", "p");
+    await user.waitForText("Rows 1 to 50");
+    await user.waitForText("Rows have arrived before row 1");
+    await user.pressKeys("p");
+    await user.waitForText("Rows -20 to -1");
+    await readScreens(user, "Rows 1 to 50");
   });
 }

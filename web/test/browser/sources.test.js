@@ -36,6 +36,12 @@ test("Previous does not pass over a failing source, also in a search that contin
   await demo.setFault("tickets", "none");
   await user.clickButton("Previous page");
   await user.assertRows("Rows 51 to 100", rows.slice(50));
+
+  // The address of this page also reads backward.
+  await demo.setFault("tickets", "malformed_body");
+  await user.page.reload();
+  await user.waitForText("tickets could not be searched");
+  assert.deepEqual(await user.page.locator("#notices button").allTextContents(), ["Retry"]);
 });
 
 test("a failed source is not counted as searched, and a new search has a dropped source again", async (context) => {

@@ -100,6 +100,7 @@ declare namespace Api {
     row?: Row;
     page_token?: string;
     end?: boolean;
+    unverified_sources?: string[];
     summary?: ExportSummary;
     error?: Problem;
   }

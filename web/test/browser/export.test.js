@@ -77,6 +77,19 @@ test("an export resumes after a cut stream with no row missing or repeated", asy
   );
 });
 
+test("the manifest marks a source that was unverified at one checkpoint only", async (context) => {
+  const user = await openPage(context);
+  await user.page.route("**/v1/export*", async (route) => {
+    const body = await (await route.fetch()).text();
+    await route.fulfill({ body: body.replace(/^{"page_token"/m, '{"unverified_sources":["mail"],"page_token"') });
+  });
+  await user.selectSources("mail");
+  await user.search("*");
+  await user.startExport("JSON Lines");
+  const manifest = JSON.parse((await user.saveFile("Save the manifest")).text);
+  assert.equal(manifest.sources_searched[0].unverified, true);
+});
+
 test("an export stops at a failing source, and says that it is incomplete without it", async (context) => {
   const user = await openPage(context);
   await user.selectSources("mail", "tickets");

@@ -251,6 +251,15 @@ test("a tab that was left open requests its cached pages again", async (context)
   }
 });
 
+test("a source that one page lists as unverified stays so until the next search", async () => {
+  const tab = new FakeTab();
+  tab.server.script = [{ unverified_sources: ["docs"] }];
+  for (const step of /** @type {const} */ (["search", "next"])) await tab.perform(step);
+  assert.deepEqual([...tab.pager.unverifiedNames], ["docs"]);
+  await tab.perform("search");
+  assert.deepEqual([...tab.pager.unverifiedNames], []);
+});
+
 test("a restart on a full page applies from the next one", async () => {
   const tab = new FakeTab();
   tab.server.script = [OUTAGE];

@@ -29,6 +29,8 @@ export class Pager {
   walkId = 0;
   /** True while screen is the one with which the walk was opened. */
   isFirstScreen = false;
+  /** @type {Set<string>} The sources that any page of the walk has listed as unverified since it was opened. */
+  unverifiedNames = new Set();
   /** @type {string | undefined} The key of the row in the detail pane. */
   openRow;
   /** @type {number | undefined} Set if screen has other rows than were read: the first row number to review. */
@@ -171,7 +173,10 @@ export class Pager {
     const isNewWalk = walkId !== this.walkId;
     // Nothing is current while screens stop and start, so that they do not write to the new address.
     this.screen = undefined;
-    if (isNewWalk) this.#cache.clear();
+    if (isNewWalk) {
+      this.#cache.clear();
+      this.unverifiedNames.clear();
+    }
     const screen = position && this.#cache.activateScreen(position, shownScreen);
     if (screen) {
       screen.earlierOutages = position.outages ?? [];
@@ -207,6 +212,7 @@ export class Pager {
   #publish() {
     const { screen } = this;
     this.position = undefined;
+    for (const name of screen?.lastPage?.unverified_sources ?? []) this.unverifiedNames.add(name);
     if (screen?.bookmark) this.#savePosition(screen, screen.bookmark);
     if (this.#takePendingStep()) return;
     if (screen?.nextToken) this.#prefetch({ page_token: screen.nextToken, allow_incomplete: screen.allowIncomplete });

@@ -21,7 +21,7 @@ export function bindControls({ pager, form, resultList, sourcePanel, bookmarkMen
     if (!isHeld || (step > 0 ? pager.screen?.nextToken : pager.previousToken)) pager.move(step);
   };
   const [showNext, showPrevious] = [bindMove(1), bindMove(-1)];
-  const openSourcePanel = () => pager.screen?.isSearch && void sourcePanel.open(pager.screen);
+  const openSourcePanel = () => pager.screen?.isSearch && void sourcePanel.open(pager.screen, pager.unverifiedNames);
   const openHelp = () => getElement("help", HTMLDialogElement).showModal();
   const editQuery = () => {
     // In a low window the open row replaces the header.

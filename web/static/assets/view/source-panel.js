@@ -25,8 +25,14 @@ function createFilter(filter, fallback) {
  * @param {SourceReport} report
  * @param {boolean} isCounting
  * @param {Screen} screen
+ * @param {Set<string>} unverifiedNames
  */
-function createReport({ explanation, statusLabel, severity, detail, hits }, isCounting, { isLast, lastPage, profile }) {
+function createReport(
+  { explanation, statusLabel, severity, detail, hits },
+  isCounting,
+  { isLast, profile },
+  unverifiedNames,
+) {
   const sourceProfile = profile?.sources.find(({ source }) => source === explanation.source);
   const missingHits = createElement("span", { className: "muted" }, isCounting ? "counting…" : "not counted yet");
   return createElement(
@@ -46,7 +52,7 @@ function createReport({ explanation, statusLabel, severity, detail, hits }, isCo
         createDefinition("Pushed to source", createFilter(explanation.pushed_filter, "nothing")),
         createDefinition("Filtered in engine", createFilter(explanation.engine_filter, "nothing")),
         createDefinition("Hits", hits || missingHits),
-        lastPage?.unverified_sources?.includes(explanation.source) && createDefinition("Repeats", UNVERIFIED_NOTE),
+        unverifiedNames.has(explanation.source) && createDefinition("Repeats", UNVERIFIED_NOTE),
         // The last page has no next token, so its scan is not part of the explanation.
         !isLast && createDefinition("Rows scanned", formatNumber(explanation.rows_scanned)),
         sourceProfile && createDefinition("Time", describeSourceTime(sourceProfile)),
@@ -61,6 +67,8 @@ export class SourcePanel {
   #summary = getElement("source-panel-summary", HTMLElement);
   #content = getElement("source-reports", HTMLElement);
   #abortController = new AbortController();
+  /** @type {Set<string>} */
+  #unverifiedNames = new Set();
   #onProblem;
   #getCounts;
 
@@ -81,8 +89,10 @@ export class SourcePanel {
   /**
    * Shows the plan at once, then the hit counts, which cost each source a request.
    * @param {Screen} screen
+   * @param {Set<string>} unverifiedNames
    */
-  async open(screen) {
+  async open(screen, unverifiedNames) {
+    this.#unverifiedNames = unverifiedNames;
     this.#abortController = new AbortController();
     const { signal } = this.#abortController;
     const token = screen.lastPage?.next_page_token ?? screen.lastPage?.page_token;
@@ -113,7 +123,7 @@ export class SourcePanel {
     const createGroup = (title) => {
       const items = reports
         .filter(({ group }) => group === title)
-        .map((entry) => createReport(entry, isCounting, screen));
+        .map((entry) => createReport(entry, isCounting, screen, this.#unverifiedNames));
       return items.length > 0
         ? [createElement("h3", {}, title), createElement("ul", { ariaLabel: title }, ...items)]
         : [];

@@ -53,6 +53,8 @@ export class ExportJob {
   #changes = { drop_sources: [], restart_sources: [] };
   /** @type {string[]} */
   #restartedNames = [];
+  /** @type {Set<string>} The sources that were unverified at any checkpoint or at the end. */
+  #unverifiedNames = new Set();
   /** @type {CsvEncoder | undefined} */
   #csvEncoder;
   #abortController = new AbortController();
@@ -125,8 +127,16 @@ export class ExportJob {
     if (!this.#endLine) throw new ProblemError({ code: "network_error", detail: "The export stream was cut." });
     const { sources: explanations } = await this.#client.fetchExplanation(this.#buildRequest(), signal);
     const { settings, output, statistics } = this;
-    const [startTime, summary, restartedNames] = [this.#startTime, this.#endLine.summary, this.#restartedNames];
-    this.result = buildManifest({ settings, output, statistics, startTime, explanations, summary, restartedNames });
+    this.result = buildManifest({
+      settings,
+      output,
+      statistics,
+      explanations,
+      startTime: this.#startTime,
+      summary: this.#endLine.summary,
+      restartedNames: this.#restartedNames,
+      unverifiedNames: this.#unverifiedNames,
+    });
     return undefined;
   }
 
@@ -135,6 +145,7 @@ export class ExportJob {
     /** @type {Api.ExportLine} */
     const line = JSON.parse(text);
     if (line.error) throw new ProblemError(line.error);
+    for (const name of (line.summary ?? line).unverified_sources ?? []) this.#unverifiedNames.add(name);
     if (line.row) {
       this.#pendingRows.push({ row: line.row, json: text.slice(ROW_PREFIX.length, -1) });
     } else if (line.end) {

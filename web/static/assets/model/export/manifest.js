@@ -11,6 +11,7 @@ import { OutputFile } from "./output-file.js";
  * @property {Api.SourceExplanation[]} explanations Those of the last checkpoint.
  * @property {Api.ExportSummary} [summary]
  * @property {string[]} restartedNames
+ * @property {Set<string>} unverifiedNames
  */
 
 /** @param {Date} time */
@@ -19,7 +20,7 @@ function formatSeconds(time) {
 }
 
 /** @param {ExportRecord} record */
-function describeSources({ settings, statistics, explanations, summary, restartedNames }) {
+function describeSources({ settings, statistics, explanations, restartedNames, unverifiedNames }) {
   const infoByName = new Map(settings.sources.map((info) => [info.name, info]));
   const isSelected = (/** @type {string} */ name) => settings.request.sources?.includes(name) ?? true;
   const searched = explanations
@@ -31,7 +32,7 @@ function describeSources({ settings, statistics, explanations, summary, restarte
       row_count: statistics.rowCounts.get(source) ?? 0,
       pushed_filter,
       engine_filter,
-      unverified: summary?.unverified_sources.includes(source) || undefined,
+      unverified: unverifiedNames.has(source) || undefined,
       restarted: restartedNames.includes(source) || undefined,
     }));
   const leftOut = explanations

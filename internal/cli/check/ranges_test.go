@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -72,6 +71,9 @@ func TestRangesThatOmitRowsWithoutAKeyAreAFault(t *testing.T) {
 		t.Cleanup(server.Close)
 		report := ProbeEngine(t.Context(), writeConfig(t, engineKeys+fmt.Sprintf(timedEntry, server.URL, "inexact")))
 		assert.Contains(t, formatText(t, report), expected)
-		assert.Equal(t, min(len(expected), 1), strings.Count(formatText(t, report), "would lose rows\n  change fields.time.pushdown: none"), "%+v", mock)
+		assert.Equal(t, min(len(expected), 1), report.Findings.CountFaults(), "%+v: %v", mock, report.Findings)
+
+		report = ProbeEngine(t.Context(), writeConfig(t, engineKeys+fmt.Sprintf(timedEntry, server.URL, "none")))
+		assert.Zero(t, report.Findings.CountFaults(), "%+v after the suggested change: %v", mock, report.Findings)
 	}
 }

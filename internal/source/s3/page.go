@@ -107,11 +107,16 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 
 // listEntries fills o.entries, and returns the cursor after the keys that it has passed.
 func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
-	request, maxCursorBytes := listRequest{prefix: o.prefix, maxCount: o.Limit}, o.capabilities.MaxCursorBytes
+	request, maxCursorBytes := listRequest{prefix: o.prefix}, o.capabilities.MaxCursorBytes
 	current, err := o.restorePosition(ctx, o.Cursor, request.prefix, o.extractor.Memory)
 	if err != nil {
 		return source.Cursor{}, err
 	}
+	if o.possible != nil && !o.Cursor.Valid {
+		// The engine does not know yet how common the word is, and a common one fills a page from few objects.
+		o.Limit = min(o.Limit, pipelineDepth)
+	}
+	request.maxCount = o.Limit
 	if o.Filter.Kind != query.KindTrue {
 		request.maxCount = min(sampleInterval*o.Limit, maxListedCount)
 	}

@@ -95,6 +95,8 @@ type PageRequest struct {
 	Memory MemoryAccount
 	// IsRecovering, if set, receives true if the reply is empty because a gateway is seeking an expired cursor again.
 	IsRecovering *bool
+	// IsUnverified, if set, receives true if a gateway went on from Cursor without proof that no unread row precedes it.
+	IsUnverified *bool
 }
 
 // NeedsFormat1Rows reports whether r belongs to an interleave that began with token format 1. Its row order depends on the

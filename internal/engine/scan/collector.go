@@ -77,6 +77,7 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err 
 	asked := source.PageRequest{
 		Filter: s.buildFilter(&sent), Residual: s.Residual, Order: order, Cursor: sent.cursor, Limit: sent.limit,
 		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, Memory: collected, IsRecovering: &reply.isRecovering,
+		IsUnverified: &reply.isUnverified,
 	}
 	if sent.isKeysOnly && s.Class != position.Unordered { // The connector can then spare the downloads for each row.
 		asked.Residual, asked.OmitsContent = query.Filter{Kind: query.KindTrue}, true

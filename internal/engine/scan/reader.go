@@ -90,6 +90,7 @@ func (r *reader) advance(ctx context.Context, needed need) (*position.Batch, err
 		if batch != nil {
 			batch.IsPipelined = read.isPipelined
 			batch.IsSearching = batch.IsSearching || reply.isRecovering
+			batch.IsUnverified = batch.IsUnverified || reply.isUnverified
 			return batch, nil
 		}
 	}

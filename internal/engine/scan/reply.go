@@ -23,6 +23,8 @@ type Reply struct {
 	next                       source.Cursor
 	// isRecovering is true if a gateway is searching its source for the position.
 	isRecovering bool
+	// isUnverified is true if a gateway has accepted the position in its source without proof.
+	isUnverified bool
 	// endsWithUnreadableKey is true if the value that orders the last row could not be parsed.
 	endsWithUnreadableKey bool
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.

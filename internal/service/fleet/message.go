@@ -87,6 +87,7 @@ type result struct {
 	Failure      *source.Error
 	Next         source.Cursor
 	IsRecovering bool
+	IsUnverified bool
 	Hits         api.HitCount
 	Health       api.SourceHealth
 	Profile      profile.Totals

@@ -152,12 +152,14 @@ func (r *rowReply) runAttempt(ctx context.Context) (*attempt, error) {
 
 func (a *attempt) fetchRows(ctx context.Context) (err error) {
 	defer a.memory.releaseAll()
-	var isRecovering bool
+	var isRecovering, isUnverified bool
 	asked := *a.reply.operation
 	asked.Page.Memory = &a.memory
 	asked.Page.IsRecovering = &isRecovering
+	asked.Page.IsUnverified = &isUnverified
 	a.result, err = a.reply.source.fetchRows(ctx, asked, a.addRow)
 	a.result.IsRecovering = a.result.IsRecovering || isRecovering
+	a.result.IsUnverified = a.result.IsUnverified || isUnverified
 	if byteCount := a.memory.reservedBytes.Load(); err == nil || byteCount > a.reply.footprint.bytes.Load() {
 		a.reply.footprint.add(byteCount)
 	}

@@ -92,6 +92,9 @@ func (s *Source) Close() error {
 
 func (s *Source) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	outcome, err := s.fetchRows(ctx, operation{Kind: operationFetchPage, Page: request}, yield)
+	if outcome.IsUnverified && request.IsUnverified != nil {
+		*request.IsUnverified = true
+	}
 	if outcome.IsRecovering && request.IsRecovering != nil {
 		*request.IsRecovering = true
 	}

@@ -34,7 +34,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors",
 		},
 		reflect.TypeFor[source.PageRequest](): {
-			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder HashesMarkerIDs MaxCursorBytes IsRecovering", local: "Memory",
+			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified", local: "Memory",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount"},

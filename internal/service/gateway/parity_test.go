@@ -233,3 +233,16 @@ func TestCountAndExportReadFullReplies(t *testing.T) {
 	assert.LessOrEqual(t, counted.SourceRequestCount, maxRequestCount)
 	assert.LessOrEqual(t, requestCount, maxRequestCount)
 }
+
+func TestLongRunOfTiesIsUnverifiedUnlessIDsOrderIt(t *testing.T) {
+	for _, hasShuffledIDs := range []bool{true, false} {
+		_, entry := serveSimulator(t, federation.Settings{"tie_rows": 2000, "shuffled_ids": hasShuffledIDs})
+		printed := startGateway(t, "", entry).entry
+		for _, route := range []string{entry, printed, removeDescription(printed)} {
+			current := newWalk(newEngine(t, route), "heron", api.OrderOldest, 50)
+			current.readRows(t, 500)
+			page := fetchPage(t, current.node, current.request)
+			assert.Equal(t, hasShuffledIDs, slices.Contains(page.UnverifiedSources, "a"), route)
+		}
+	}
+}

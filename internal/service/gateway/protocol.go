@@ -91,6 +91,8 @@ type reply struct {
 	nextCursor string
 	// isRecovering is true if the reply has no rows because a search for the position is under way.
 	isRecovering bool
+	// isUnverified is true if a batch had position.Batch.IsUnverified.
+	isUnverified bool
 	// scannedRowCount and matchCount count what was read from the source, which may extend beyond rows.
 	scannedRowCount, matchCount int64
 }
@@ -134,6 +136,9 @@ func (r *reply) write(output io.Writer, asked *request) error {
 	writeArray("rows", r.appendRow)
 	if r.isRecovering {
 		_, _ = writer.WriteString(`"recovering":true,`)
+	}
+	if r.isUnverified {
+		_, _ = writer.WriteString(`"unverified":true,`)
 	}
 	nextCursor := "null"
 	if r.nextCursor != "" {

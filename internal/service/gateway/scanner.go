@@ -42,6 +42,7 @@ func (s *scanner) readReply(ctx context.Context, maxRequestCount int) (_ *reply,
 			requestCount++
 		}
 		s.reply.isRecovering = batch.IsSearching && len(s.reply.rows) == 0
+		s.reply.isUnverified = s.reply.isUnverified || batch.IsUnverified
 		if isStored = !batch.IsSearching && !s.position.IsStalled(); !isStored {
 			_, isStored = s.codec.encode(s.position)
 		}

@@ -193,6 +193,9 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 	if err == nil && reply.rowCount > 0 && request.fields == nil {
 		c.meanRowBytes.Store((7*c.meanRowBytes.Load() + int64(reply.rowBytes/reply.rowCount)) / 8)
 	}
+	if reply.isUnverified && request.IsUnverified != nil {
+		*request.IsUnverified = true
+	}
 	if reply.isRecovering && request.IsRecovering != nil {
 		*request.IsRecovering = true
 	}

@@ -48,6 +48,7 @@ type searchReply struct {
 	nextCursor         source.Cursor
 	rowCount, rowBytes int
 	isRecovering       bool
+	isUnverified       bool
 }
 
 // replyParser parses the reply of POST /search while it streams.
@@ -164,6 +165,9 @@ func (p *replyParser) parseMember() error {
 	}
 	if literal, err = p.stream.readOverhead(); string(name) == "recovering" && p.hasMarkers {
 		p.isRecovering = string(literal) == "true"
+	}
+	if string(name) == "unverified" && p.hasMarkers {
+		p.isUnverified = string(literal) == "true"
 	}
 	return err
 }

@@ -30,15 +30,22 @@ A gateway's cursor holds a whole position, 34 bytes for a seekable source, which
 reads such a gateway as a seekable source. Previous pages, start times and bookmarks by key then need no code of their own, so
 locators that the gateway would invent for these sources were not built.
 
-`BenchmarkSeekableSource`: 200 ms links, 15 pages of 50, one run each on a shared machine, with the reader that preceded the
-verifier. Each cell is the median page, the WAN requests and the WAN bytes of a page.
+`BenchmarkSeekableSource`: 200 ms links, 15 pages of 50, one run each on a shared machine. Each cell is the median page, the
+WAN requests and the WAN bytes of a page.
 
-| search | by the gateway's cursors | by ranges |
-| --- | --- | --- |
-| 1 in 500, 1 source, pages of 1,000 | 480 ms, 3.0, 12 kB | 234 ms, 4.3, 16 kB |
-| 1 in 500, 10 sources, pages of 1,000 | 232 ms, 9.9, 15 kB | 223 ms, 10.0, 16 kB |
-| 1 in 500, 10 sources, pages of 100 | 647 ms, 31.5, 42 kB | 229 ms, 66.3, 68 kB |
-| pushed, 10 sources | 208 ms, 8.3, 10 kB | 205 ms, 8.8, 12 kB |
+| search | by the gateway's cursors | by ranges | by ranges, with the reader before the verifier |
+| --- | --- | --- | --- |
+| 1 in 500, 1 source, pages of 1,000 | 517 ms, 3.0, 12 kB | 484 ms, 3.0, 12 kB | 234 ms, 4.3, 16 kB |
+| 1 in 500, 10 sources, pages of 1,000 | 248 ms, 9.9, 15 kB | 252 ms, 10.0, 16 kB | 223 ms, 10.0, 16 kB |
+| 1 in 500, 10 sources, pages of 100 | 674 ms, 31.3, 42 kB | 677 ms, 31.1, 45 kB | 229 ms, 66.3, 68 kB |
+| pushed, 10 sources | 209 ms, 8.3, 10 kB | 209 ms, 8.8, 11 kB | 205 ms, 8.8, 12 kB |
+
+So ranges cost a forward page nothing, and gain it nothing. The earlier reader took the gateway's short replies for its capacity,
+and split a scan into parallel ranges. The last column shows what a planner that did so again would gain.
+
+A bookmark gains most. On Dovecot with 40,000 messages, a word in an attachment of 1 message in 97, `newest` and a 200 ms link, the
+second page reopens in 209 to 213 ms with one request, by locators. The second release took 9.9 to 10.6 s (three alternating runs
+on a shared machine).
 
 Three things had to hold:
 

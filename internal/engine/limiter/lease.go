@@ -21,14 +21,14 @@ func (l *Lease) GetSize() int64 {
 	return l.granted
 }
 
-// GetExportShare returns the bytes that one export should hold. That is an equal part of the read-ahead, but at most
-// half, and no more than three quarters of what the others leave, because an export whose client stops reading keeps what it has.
+// GetExportShare returns the bytes that one export should hold. That is an equal part of the read-ahead, and no
+// more than three quarters of what the others leave, because an export whose client stops reading keeps what it has.
 func (l *Lease) GetExportShare() int64 {
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
 	exports := &l.limiter.classes[Export]
 	readAheadBytes := l.limiter.getExportReadAheadBytes()
-	equalShare := readAheadBytes / int64(max(exports.leaseCount, 2))
+	equalShare := readAheadBytes / int64(max(exports.leaseCount, 1))
 	otherBytes := exports.used - l.granted
 	return max(min(equalShare, readAheadBytes-otherBytes, (exports.capacity-otherBytes)*3/4), 0)
 }

@@ -62,8 +62,7 @@ type Prefetcher struct {
 	mutex        sync.Mutex
 	requestCount int
 	// consumedBytes is the memory of batches that the merge has replaced.
-	consumedBytes    int64
-	exportShareBytes int64
+	consumedBytes int64
 	// hasPausedWorker is true if a worker was refused memory since the last call of resumeWorkers.
 	hasPausedWorker bool
 }

@@ -34,7 +34,6 @@ func navigateRandomSeeds(t *testing.T, seedCount uint64, hasGateway bool) {
 		}
 		walk.pageSize = api.MaxPageSize
 		n := &navigator{t: t, cluster: c, request: *walk.buildRequest(), random: random}
-		n.hasShuffledIDs = slices.ContainsFunc(sources, func(source *changingSource) bool { return source.settings.Dataset.ShuffledIDs })
 		for !walk.isAtEnd {
 			n.expected = append(n.expected, c.search(t, 0, *walk.buildRequest()).decodePage(t).Rows...)
 			walk.fetchPages(1)
@@ -55,8 +54,6 @@ type navigator struct {
 	request  api.SearchRequest
 	expected []api.Row
 	random   *rand.Rand
-	// hasShuffledIDs allows a refusal of the previous page, since such ties break the native protocol.
-	hasShuffledIDs bool
 }
 
 // getRowTime returns the zero time for a row without one.
@@ -114,10 +111,6 @@ func (n *navigator) checkMoves(request api.SearchRequest, origin int) {
 	for range 20 {
 		request.PageSize = new(federation.DrawLogUniform(n.random, 1, 200))
 		reply := n.fetchPage(request)
-		if reply.status != http.StatusOK && isBackwards && n.hasShuffledIDs {
-			reply.decodeProblem(n.t, http.StatusBadGateway, api.CodeSourceFailed)
-			return
-		}
 		page := reply.decodePage(n.t)
 		start := origin + int(page.RowOffset)
 		end := start + len(page.Rows)

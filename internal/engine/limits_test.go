@@ -158,3 +158,24 @@ func TestShortRunOfTiesThatLosesItsLastDeliveredRows(t *testing.T) {
 		})
 	}
 }
+
+// Fixed pages share no row, so they join by a second read of the earlier one. It sees no shift that was undone meanwhile.
+func TestShiftsThatCancelAroundAFixedPageHideRows(t *testing.T) {
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+	listed.capabilities.CursorType, listed.capabilities.FixedPageSize, listed.capabilities.MaxPageSize = source.CursorPageNumber, true, 3
+	for id := 1; id <= 6; id++ {
+		listed.rows = append(listed.rows, formatTimedRow(id, id))
+	}
+	node := newListEngine(t, listed)
+	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
+	changes := []func(){func() { listed.rows = listed.rows[1:] }, func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(9, 0)) }}
+	listed.update(func() {
+		listed.beforeRequest = func(bool) {
+			if len(changes) > 0 {
+				changes[0]()
+				changes = changes[1:]
+			}
+		}
+	})
+	require.Equal(t, []string{"a/5", "a/6"}, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(1)}))
+}

@@ -23,6 +23,8 @@ type liveSource struct {
 	unchanged map[string]bool
 	// canMoveRows is false if ids must keep their order.
 	canMoveRows bool
+	// permutesTies is true if each change also reorders a run of ties. isUnverified is true once a page has said so.
+	permutesTies, isUnverified bool
 }
 
 func newLiveSource(random *rand.Rand, name string, maxRows int) *liveSource {
@@ -45,6 +47,9 @@ func (s *liveSource) change() {
 	random := s.random
 	if s.pushedRows = nil; len(s.rows) == 0 {
 		return
+	}
+	if s.permutesTies {
+		s.permuteTies()
 	}
 	first, last := s.rows[0], s.rows[len(s.rows)-1]
 	count := pick(random, 1, 1, 3, 30, 200)
@@ -87,6 +92,22 @@ func (s *liveSource) change() {
 	}
 }
 
+// permuteTies reorders the rows that tie with a random one.
+func (s *liveSource) permuteTies() {
+	tiedTime := pick(s.random, s.rows...).time
+	ties := s.rows[slices.IndexFunc(s.rows, func(row testRow) bool { return row.time.Equal(tiedTime) }):]
+	if end := slices.IndexFunc(ties, func(row testRow) bool { return !row.time.Equal(tiedTime) }); end >= 0 {
+		ties = ties[:end]
+	}
+	for index := range ties {
+		ties[index].id = cmp.Or(ties[index].id, ties[index].key)
+	}
+	s.random.Shuffle(len(ties), func(left, right int) {
+		ties[left], ties[right] = ties[right], ties[left]
+		ties[left].key, ties[right].key = ties[right].key, ties[left].key
+	})
+}
+
 // TestLiveSources walks random federations whose sources change between pages, and between the requests of one page. A row that
 // is unchanged for the whole walk comes exactly once, unless it is marked. Only a source without a key may lose its position.
 func TestLiveSources(t *testing.T) {
@@ -97,6 +118,7 @@ func TestLiveSources(t *testing.T) {
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveWalk(t, seed) })
 	}
+	runOnFakeClock(t, "a deleted tie among many", func(t *testing.T) { checkLiveWalk(t, 900031) })
 }
 
 func checkLiveWalk(t *testing.T, seed uint64) {
@@ -106,10 +128,14 @@ func checkLiveWalk(t *testing.T, seed uint64) {
 	for index := range sources {
 		live := newLiveSource(random, fmt.Sprintf("s%02d", index), 60+1500/sourceCount)
 		liveSources[live.name], sources[index] = live, live.testSource
+		live.capabilities.OrdersTiesByID = !live.scramblesIDs || seed%3 != 0
 	}
 	node := newTestEngine(t, sources)
 	request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderInterleave, api.OrderInterleave, api.OrderNewest, api.OrderOldest)}
 	opened := requireOpened(t, node, request)
+	for index, each := range sources {
+		liveSources[each.name].permutesTies = !each.capabilities.OrdersTiesByID && opened.getClass(index) != position.Unordered && each.capabilities.CursorType != source.CursorKeyset
+	}
 	unmarkedCounts, counts := map[string]int{}, map[string]int{}
 	for pageCount, changeCount := 0, 0; request.Query != "" || request.PageToken != ""; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
@@ -141,6 +167,9 @@ func checkLiveWalk(t *testing.T, seed uint64) {
 			}
 			continue
 		}
+		for _, name := range page.UnverifiedSources {
+			liveSources[name].isUnverified = true
+		}
 		for index, name := range listRowNames(page.Rows) {
 			if counts[name]++; !page.Rows[index].MayRepeat && counts[name] > 1 {
 				unmarkedCounts[name]++
@@ -150,6 +179,9 @@ func checkLiveWalk(t *testing.T, seed uint64) {
 	}
 	for index, each := range sources {
 		live, isKeyed := liveSources[each.name], opened.getClass(index) != position.Unordered
+		if live.permutesTies && live.isUnverified {
+			continue
+		}
 		// Ties that no id orders are an unordered stream of their own.
 		hasOrderedTies := !live.scramblesIDs && !slices.ContainsFunc(live.rows, func(row testRow) bool { return row.id != 0 })
 		markedCount := 0

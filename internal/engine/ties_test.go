@@ -126,7 +126,7 @@ func TestTiesThatChangeOnEveryRequestAreRefusedUntilTheyStop(t *testing.T) {
 	tied, random := newListSource(pushedTimeField), newRandom(1)
 	tied.capabilities.CursorType = source.CursorOffset
 	tied.setTies(random.Perm(30))
-	tied.beforeRequest = func() {
+	tied.beforeRequest = func(bool) {
 		random.Shuffle(30, func(left, right int) { tied.rows[left], tied.rows[right] = tied.rows[right], tied.rows[left] })
 	}
 	node := newListEngine(t, tied)
@@ -148,6 +148,7 @@ type tiedSource struct {
 	model                   []tiedRow
 	unchangedIDs, unusedIDs []int
 	secondCount             int
+	lastShiftKind           int
 	// changedSeconds holds the times whose ties have changed.
 	changedSeconds map[int]bool
 	secondsByID    map[string]int
@@ -198,19 +199,27 @@ func (s *tiedSource) publishRows() {
 	}
 }
 
-func (s *tiedSource) applyRandomChange() {
+// applyRandomChange changes the source before a request. TestShiftsThatCancelAroundAFixedPageHideRows has the one case that it leaves out.
+func (s *tiedSource) applyRandomChange(isSecondRead bool) {
 	start := s.random.IntN(len(s.model) + 1)
 	end := min(start+pick(s.random, 1, 2, 3, 20), len(s.model))
 	changed := s.model[start:end]
 	for _, row := range changed {
 		s.changedSeconds[row.second] = true
 	}
-	switch s.random.IntN(4) {
-	case 0:
+	const insertion, deletion = 0, 1
+	kind := s.random.IntN(4)
+	if kind <= deletion && isSecondRead {
+		kind = s.lastShiftKind
+	} else if kind <= deletion {
+		s.lastShiftKind = kind
+	}
+	switch kind {
+	case insertion:
 		for range end - start {
 			s.insertRow()
 		}
-	case 1:
+	case deletion:
 		for _, row := range changed {
 			s.unchangedIDs = slices.DeleteFunc(s.unchangedIDs, func(id int) bool { return id == row.id })
 		}
@@ -256,10 +265,10 @@ func TestLiveTies(t *testing.T) {
 func checkLiveTies(t *testing.T, seed uint64) {
 	random := newRandom(seed)
 	tied, changesLeft, changeChance := newTiedSource(random), pick(random, 0, 3, 30), pick(random, 0.02, 0.2, 1)
-	tied.beforeRequest = func() {
+	tied.beforeRequest = func(isSecondRead bool) {
 		if changesLeft > 0 && tied.random.Float64() < changeChance {
 			changesLeft--
-			tied.applyRandomChange()
+			tied.applyRandomChange(isSecondRead)
 		}
 	}
 	node, scrambleChance := newListEngine(t, tied.listSource), pick(random, 0, 0.3)

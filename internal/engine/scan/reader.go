@@ -148,13 +148,16 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	if !verify.CanVerify(rules, &current.Proof) {
 		return unordered.Locate(rules, current, &segment), nil
 	}
-	anchor, restartCount := current.Anchor, current.Repeats.RestartCount
+	before := current.Proof
 	result, err := verify.Locate(rules, current, &segment)
-	if err == nil && restartCount > 0 && current.Repeats.RestartCount > restartCount {
+	if rules.OrdersTies(&before) && !rules.OrdersTies(&current.Proof) {
+		r.hasStoredReplay = false // An order breaks only once, so the replay that this takes cannot recur.
+	}
+	if restartCount := before.Repeats.RestartCount; err == nil && restartCount > 0 && current.Repeats.RestartCount > restartCount {
 		err = r.checkTiesAreStable(ctx, reply)
 	}
 	// Either the remaining rows and the anchor were deleted, or the cursor is wrong. A replay tells which.
-	endsWithoutAnchor := result.Outcome == verify.Found && result.Cut > 0 && result.Cut == segment.CountRows() && !r.window.endsWith(anchor)
+	endsWithoutAnchor := result.Outcome == verify.Found && result.Cut > 0 && result.Cut == segment.CountRows() && !r.window.endsWith(before.Anchor)
 	if endsWithoutAnchor && segment.Start == verify.StartUnknown && r.replayCount == 0 && !r.hasStoredReplay {
 		result.Outcome = verify.Missed
 	}

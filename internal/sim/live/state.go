@@ -150,3 +150,9 @@ func (s *State) AppendVersions(indexes []int, idIndex int) []int {
 	}
 	return indexes
 }
+
+// HasChangedSince reports whether the row at index was added or removed between earlier and s.
+func (s *State) HasChangedSince(earlier *State, index int) bool {
+	holdsIndex := func(segment Segment) bool { return segment.Start <= index && index < segment.End }
+	return s.IsPresent(index) != earlier.IsPresent(index) || slices.ContainsFunc(s.added, holdsIndex) && !slices.ContainsFunc(earlier.added, holdsIndex)
+}

@@ -167,3 +167,12 @@ func TestMarkedRepeatWithAKeyNeedsATieAndAChange(t *testing.T) {
 		assert.Equal(t, hasChanged, violation == nil, violation)
 	}
 }
+
+func TestMarkedRepeatWithAKeyNeedsAChangeAmongItsOwnTies(t *testing.T) {
+	oracle := newOracle(t, federation.Settings{"row_count": 5, "tie_rows": 3, "arrival_rows": 1})
+	require.NoError(t, oracle.ApplyChange(0, live.Change{Kind: live.Arrival, Count: 1}))
+	search := compileAll(t, oracle)
+	_, violation := checkWalk(search, buildRows(search, 0, 1, -1, 2, 3))
+	require.NotNil(t, violation)
+	assert.Contains(t, violation.Detail, "has a key")
+}

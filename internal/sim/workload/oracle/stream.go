@@ -157,10 +157,22 @@ func (s *stream) hasUniqueTime(index int) bool {
 	return s.rows.GetAttributes(index).HasTime && !isTied
 }
 
-// allowsMark reports whether the row at index may be marked may_repeat without a restart. With a key, only a change
-// can cause doubt, and only among rows whose times do not order them.
+// allowsMark reports whether the row at index may be marked may_repeat without a restart. With a key, a row can repeat only if
+// another row with the same time was added or removed.
 func (s *stream) allowsMark(index int, span walkSpan) bool {
-	return s.mayLosePosition() || span.first[s.sourceIndex] != span.last[s.sourceIndex] && !s.hasUniqueTime(index)
+	if s.mayLosePosition() {
+		return true
+	}
+	marked := s.rows.GetAttributes(index)
+	for other := range s.rows.GetRowCount() {
+		if other == index || !span.last[s.sourceIndex].HasChangedSince(span.first[s.sourceIndex], other) {
+			continue
+		}
+		if changed := s.rows.GetAttributes(other); changed.HasTime == marked.HasTime && (!marked.HasTime || s.rows.GetTime(other).Equal(s.rows.GetTime(index))) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasUniqueKey reports whether the time of the row at index alone shows that it lies before a position. If not, an

@@ -170,7 +170,7 @@ func TestShiftsThatCancelAroundAFixedPageHideRows(t *testing.T) {
 	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
 	changes := []func(){func() { listed.rows = listed.rows[1:] }, func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(9, 0)) }}
 	listed.update(func() {
-		listed.beforeRequest = func(bool) {
+		listed.beforeRequest = func() {
 			if len(changes) > 0 {
 				changes[0]()
 				changes = changes[1:]

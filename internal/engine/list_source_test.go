@@ -23,8 +23,8 @@ type listSource struct {
 
 	mutex sync.Mutex
 	rows  []string
-	// beforeRequest, if set, may replace rows. A second read of a reply omits the content.
-	beforeRequest func(isSecondRead bool)
+	// beforeRequest, if set, may replace rows.
+	beforeRequest func()
 }
 
 func newListSource(field query.Field) *listSource {
@@ -63,7 +63,7 @@ func (s *listSource) FetchPage(_ context.Context, request source.PageRequest, yi
 	var rows []string
 	s.update(func() {
 		if s.beforeRequest != nil {
-			s.beforeRequest(request.OmitsContent)
+			s.beforeRequest()
 		}
 		rows = slices.Clone(s.rows)
 	})

@@ -126,7 +126,7 @@ func TestTiesThatChangeOnEveryRequestAreRefusedUntilTheyStop(t *testing.T) {
 	tied, random := newListSource(pushedTimeField), newRandom(1)
 	tied.capabilities.CursorType = source.CursorOffset
 	tied.setTies(random.Perm(30))
-	tied.beforeRequest = func(bool) {
+	tied.beforeRequest = func() {
 		random.Shuffle(30, func(left, right int) { tied.rows[left], tied.rows[right] = tied.rows[right], tied.rows[left] })
 	}
 	node := newListEngine(t, tied)
@@ -148,7 +148,6 @@ type tiedSource struct {
 	model                   []tiedRow
 	unchangedIDs, unusedIDs []int
 	secondCount             int
-	lastShiftKind           int
 	// changedSeconds holds the times whose ties have changed.
 	changedSeconds map[int]bool
 	secondsByID    map[string]int
@@ -199,20 +198,20 @@ func (s *tiedSource) publishRows() {
 	}
 }
 
-// applyRandomChange changes the source before a request. TestShiftsThatCancelAroundAFixedPageHideRows has the one case that it leaves out.
-func (s *tiedSource) applyRandomChange(isSecondRead bool) {
+type changeKind int
+
+const (
+	insertion changeKind = iota
+	deletion
+	permutation
+)
+
+func (s *tiedSource) applyChange(kind changeKind) {
 	start := s.random.IntN(len(s.model) + 1)
 	end := min(start+pick(s.random, 1, 2, 3, 20), len(s.model))
 	changed := s.model[start:end]
 	for _, row := range changed {
 		s.changedSeconds[row.second] = true
-	}
-	const insertion, deletion = 0, 1
-	kind := s.random.IntN(4)
-	if kind <= deletion && isSecondRead {
-		kind = s.lastShiftKind
-	} else if kind <= deletion {
-		s.lastShiftKind = kind
 	}
 	switch kind {
 	case insertion:
@@ -265,10 +264,12 @@ func TestLiveTies(t *testing.T) {
 func checkLiveTies(t *testing.T, seed uint64) {
 	random := newRandom(seed)
 	tied, changesLeft, changeChance := newTiedSource(random), pick(random, 0, 3, 30), pick(random, 0.02, 0.2, 1)
-	tied.beforeRequest = func(isSecondRead bool) {
+	// Rows are not both inserted and deleted while a page is read: TestShiftsThatCancelAroundAFixedPageHideRows has that limit.
+	shiftDuringPage := pick(random, insertion, deletion, deletion)
+	tied.beforeRequest = func() {
 		if changesLeft > 0 && tied.random.Float64() < changeChance {
 			changesLeft--
-			tied.applyRandomChange(isSecondRead)
+			tied.applyChange(pick(tied.random, shiftDuringPage, permutation))
 		}
 	}
 	node, scrambleChance := newListEngine(t, tied.listSource), pick(random, 0, 0.3)
@@ -278,7 +279,13 @@ func checkLiveTies(t *testing.T, seed uint64) {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
 		request.PageSize = new(pick(random, 1, 2, 7, 50))
 		var changesBefore, changesAfter int
-		tied.update(func() { changesBefore = changesLeft })
+		tied.update(func() {
+			if changesLeft > 0 && tied.random.Float64() < changeChance {
+				changesLeft--
+				tied.applyChange(insertion)
+			}
+			changesBefore = changesLeft
+		})
 		page, err := search(t, node, request)
 		tied.update(func() { changesAfter = changesLeft })
 		if err != nil {

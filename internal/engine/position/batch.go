@@ -28,6 +28,8 @@ type Match struct {
 type Checkpoint struct {
 	Cursor        source.Cursor
 	Offset, Index int64
+	// Limit is that of the request that was sent with Cursor, or zero.
+	Limit int
 }
 
 // Checkpoints holds the cursors of one range, in ascending order.

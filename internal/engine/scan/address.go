@@ -121,7 +121,7 @@ func (r *reader) bisect(ctx context.Context, guess int64) error {
 func (r *reader) probeRow(ctx context.Context, index int64) (isBefore bool, hash uint64, err error) {
 	var probe position.Hint
 	r.stream.moveHintTo(&probe, index)
-	reply, err := r.readRows(ctx, probe.Cursor, 1)
+	reply, err := r.readRows(ctx, position.Checkpoint{Cursor: probe.Cursor}, 1)
 	if err != nil || reply.CountRows() == 0 {
 		return false, 0, err
 	}

@@ -18,11 +18,12 @@ import (
 // maxRereadReplies bounds the requests of one second read.
 const maxRereadReplies = 1024
 
-// readRows returns at least rowCount rows after cursor, without matches, or as many as the source has.
-func (r *reader) readRows(ctx context.Context, cursor source.Cursor, rowCount int) (*Reply, error) {
-	joined := &Reply{request: r.newKeysRequest(cursor, rowCount), next: cursor}
+// readRows returns at least rowCount rows after start, without matches, or as many as the source has. It keeps to the limit of
+// the first read, on which the length of a short reply can depend.
+func (r *reader) readRows(ctx context.Context, start position.Checkpoint, rowCount int) (*Reply, error) {
+	joined := &Reply{request: r.newKeysRequest(start.Cursor, rowCount), next: start.Cursor}
 	for replyCount := 0; replyCount < maxRereadReplies && joined.CountRows() < rowCount && (joined.next.Valid || replyCount == 0); replyCount++ {
-		reply, err := r.stream.fetchKeys(ctx, r.newKeysRequest(joined.next, rowCount-joined.CountRows()))
+		reply, err := r.stream.fetchKeys(ctx, r.newKeysRequest(joined.next, max(rowCount-joined.CountRows(), start.Limit)))
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +50,7 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 		if start >= end || end <= firstEvidence || read.isWindowConfirmed {
 			continue
 		}
-		hashes, err := r.readAgain(ctx, read.getPreviousPage, checkpoint.Cursor, end-start)
+		hashes, err := r.readAgain(ctx, read.getPreviousPage, checkpoint, end-start)
 		if err != nil || len(hashes) < end-start {
 			return false, err
 		}
@@ -69,7 +70,7 @@ func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *R
 	if !read.isPipelined {
 		return true, nil
 	}
-	hashes, err := r.readAgain(ctx, read.getSamePage, reply.request.cursor, 1)
+	hashes, err := r.readAgain(ctx, read.getSamePage, position.Checkpoint{Cursor: reply.request.cursor}, 1)
 	return err == nil && slices.Equal(hashes, reply.Hashes[:min(reply.CountRows(), 1)]), err
 }
 
@@ -79,9 +80,10 @@ func (r *reader) checkRowsAfterAnchor(ctx context.Context, read *pendingRead, re
 	if current.TieCount == 0 || !r.window.endsWith(current.Anchor) {
 		return nil
 	}
-	last := r.window.checkpoints.GetHint(int64(r.window.CountRows()), 1)
-	hashes, err := r.readAgain(ctx, nil, last.Cursor, int(last.Skip))
-	if err != nil || current.Anchor.FindID(hashes) != int(last.Skip-1) {
+	last := r.window.checkpoints.List[len(r.window.checkpoints.List)-1]
+	rowCount := r.window.CountRows() - int(last.Offset)
+	hashes, err := r.readAgain(ctx, nil, last, rowCount)
+	if err != nil || current.Anchor.FindID(hashes) != rowCount-1 {
 		return err
 	}
 	if isCurrent, err := r.isReplyCurrent(ctx, read, reply); !isCurrent {
@@ -90,15 +92,15 @@ func (r *reader) checkRowsAfterAnchor(ctx context.Context, read *pendingRead, re
 	return verify.CheckLeadBack(&r.stream.rules, current, &reply.Rows)
 }
 
-// readAgain returns the hashes of up to rowCount rows after cursor. getPlanned, if set, may have read them already.
-func (r *reader) readAgain(ctx context.Context, getPlanned func() (*Reply, error), cursor source.Cursor, rowCount int) ([]uint64, error) {
+// readAgain returns the hashes of up to rowCount rows after start. getPlanned, if set, may have read them already.
+func (r *reader) readAgain(ctx context.Context, getPlanned func() (*Reply, error), start position.Checkpoint, rowCount int) ([]uint64, error) {
 	if getPlanned != nil {
 		planned, err := getPlanned()
-		if err == nil && planned.request.cursor == cursor {
+		if err == nil && planned.request.cursor == start.Cursor {
 			return planned.Hashes[:min(planned.CountRows(), rowCount)], nil
 		}
 	}
-	reply, err := r.readRows(ctx, cursor, rowCount)
+	reply, err := r.readRows(ctx, start, rowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +136,7 @@ func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (
 			if !reply.next.Valid {
 				return nil, nil
 			}
-			return r.readAgain(ctx, nil, reply.next, rowCount)
+			return r.readAgain(ctx, nil, position.Checkpoint{Cursor: reply.next}, rowCount)
 		},
 	}
 	newCount, err := check.CountNewRows(&r.position, end-cut)

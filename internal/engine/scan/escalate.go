@@ -135,7 +135,7 @@ func (r *reader) replayFromHintAtStart(ctx context.Context) (*position.Batch, er
 
 // isFirstRow reports whether the row with hash starts the range.
 func (r *reader) isFirstRow(ctx context.Context, hash uint64) (bool, error) {
-	first, err := r.readRows(ctx, source.Cursor{}, 1)
+	first, err := r.readRows(ctx, position.Checkpoint{}, 1)
 	return err == nil && first.CountRows() > 0 && first.Hashes[0] == hash, err
 }
 

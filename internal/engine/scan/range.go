@@ -137,7 +137,7 @@ func (r *reader) isRangeLoose(reply *Reply) bool {
 	if count == 0 || !reply.Keys[count-1].HasValue() {
 		return count > rangeSlackRows
 	}
-	return count > rangeSlackRows || reply.next.Valid && count == reply.request.limit || r.position.Hint.NextOffset > 0
+	return count > rangeSlackRows || reply.next.Valid && count == reply.request.limit || r.window.CountRows() > 0
 }
 
 // canEndRange reports whether the reader can keep its bound after reply. A loose range reads the rows of the earlier ones again.

@@ -2,8 +2,10 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/unordered"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
@@ -83,12 +85,17 @@ func (r *reader) closeWindow() {
 // restoreWindow reads the rows between the two cursors of the hint. It closes the window if the source no longer has them.
 func (r *reader) restoreWindow(ctx context.Context) error {
 	hint := &r.position.Hint
-	reply, err := r.readRows(ctx, hint.Cursor, int(hint.NextOffset))
+	reply, err := r.readRows(ctx, position.Checkpoint{Cursor: hint.Cursor}, int(hint.NextOffset))
 	if err != nil {
 		return err
 	}
 	r.window = window{}
-	if err := r.prepareKeys(ctx, reply); err != nil {
+	err = r.prepareKeys(ctx, reply)
+	if failure, isFailure := errors.AsType[*source.Error](err); isFailure && failure.Code == api.SourceInvalidResponse {
+		r.closeWindow() // The rows may come from several replies, between which others have moved.
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	r.window = r.openWindow(reply.Slice(0, min(reply.CountRows(), int(hint.NextOffset))))
@@ -100,7 +107,8 @@ func (r *reader) restoreWindow(ctx context.Context) error {
 
 // getSegment returns the first rowCount rows of the window with what the hint says of their start.
 func (r *reader) getSegment(rowCount int) verify.Segment {
-	segment := verify.Segment{Rows: r.window.Slice(0, rowCount), ExpectedCut: r.position.Hint.Skip - r.window.countMissingOffsets()}
+	segment := verify.Segment{Rows: r.window.Slice(0, rowCount), RepeatedCount: r.window.countMissingOffsets()}
+	segment.ExpectedCut = r.position.Hint.Skip - segment.RepeatedCount
 	switch {
 	case !r.position.Hint.Cursor.Valid:
 		segment.Start = verify.StartOfRange
@@ -123,7 +131,7 @@ func (r *reader) repeatsAnchor(reply *Reply) bool {
 // appendReply extends the window by reply. Rows that arrive before an offset bring passed rows back, as does a cursor that leads
 // back. The window then gives up those rows.
 func (r *reader) appendReply(ctx context.Context, read *pendingRead, reply *Reply) error {
-	current, hint := &r.position, &r.position.Hint
+	current := &r.position
 	sharedIndex := -1
 	if r.window.CountRows() == 0 {
 		r.window = r.openWindow(position.Rows{})
@@ -146,10 +154,8 @@ func (r *reader) appendReply(ctx context.Context, read *pendingRead, reply *Repl
 	if read.leadsBack {
 		r.truncateWindow(max(sharedIndex, 0), checkpoint)
 	}
-	if hint.Next.Valid {
-		checkpoint.Offset = int64(r.window.CountRows())
-		r.window.addCheckpoint(checkpoint)
-	}
+	checkpoint.Offset, checkpoint.Limit = int64(r.window.CountRows()), reply.request.limit
+	r.window.addCheckpoint(checkpoint)
 	r.window.Rows = r.window.Concat(reply.Rows)
 	return nil
 }

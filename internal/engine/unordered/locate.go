@@ -203,7 +203,8 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 		return l.accept(cut), true
 	case !isAttached && attachedCount >= minAttachedRows && current.Detectors.Successor == 0 && l.followsIDTrend(index-attachedCount):
 		return l.accept(cut), true
-	case followingCount == 0 && current.Detectors.Candidate.Result != position.CheckRepeat: // Edited rows often move to the end.
+	case followingCount == 0 && shift > l.RepeatedCount && current.Detectors.Candidate.Result != position.CheckRepeat:
+		// Edited rows often move to the end.
 	case isAttached && (current.Replay.IsActive || !l.rules.IsAddressable()): // An addressable source can show more predecessors.
 		return l.accept(cut), true
 	}

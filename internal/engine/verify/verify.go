@@ -38,6 +38,8 @@ type Segment struct {
 	IsLast bool
 	// ExpectedCut is the number of the rows that are consumed if the source has not changed. It is no evidence.
 	ExpectedCut int64
+	// RepeatedCount is the number of rows that two replies held. ExpectedCut counts them twice, as the source's offsets do.
+	RepeatedCount int64
 }
 
 // Outcome says where a position lies in relation to a segment.

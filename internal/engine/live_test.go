@@ -178,21 +178,26 @@ func checkLiveWalk(t *testing.T, seed uint64) {
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
 	for index, each := range sources {
-		live, isKeyed := liveSources[each.name], opened.getClass(index) != position.Unordered
-		if live.permutesTies && live.isUnverified {
-			continue
-		}
-		// Ties that no id orders are an unordered stream of their own.
-		hasOrderedTies := !live.scramblesIDs && !slices.ContainsFunc(live.rows, func(row testRow) bool { return row.id != 0 })
-		markedCount := 0
-		for name, isMatch := range live.unchanged {
-			require.Equal(t, isMatch, counts[name] > 0, "%s of class %s is missing", name, opened.getClass(index))
-			require.Zero(t, unmarkedCounts[name], "%s of class %s repeats without a mark", name, opened.getClass(index))
-			if isKeyed && hasOrderedTies && counts[name] > 1 {
-				markedCount++
-			}
-		}
-		// Ids prove nothing about a run of under 8 ties that has lost its last consumed row and another one.
-		require.Less(t, markedCount, 8, "marked repeats of %s, of class %s", each.name, opened.getClass(index))
+		liveSources[each.name].requireUnchangedRows(t, opened.getClass(index), counts, unmarkedCounts)
 	}
+}
+
+// requireUnchangedRows checks how often each unchanged row has come, and how often again without a mark.
+func (s *liveSource) requireUnchangedRows(t *testing.T, class position.Class, counts, unmarkedCounts map[string]int) {
+	t.Helper()
+	if s.permutesTies && s.isUnverified {
+		return
+	}
+	// Ties that no id orders are an unordered stream of their own.
+	hasOrderedTies := !s.scramblesIDs && !slices.ContainsFunc(s.rows, func(row testRow) bool { return row.id != 0 })
+	markedCount := 0
+	for name, isMatch := range s.unchanged {
+		require.Equal(t, isMatch, counts[name] > 0, "%s of class %s is missing", name, class)
+		require.Zero(t, unmarkedCounts[name], "%s of class %s repeats without a mark", name, class)
+		if class != position.Unordered && hasOrderedTies && counts[name] > 1 {
+			markedCount++
+		}
+	}
+	// Ids prove nothing about a row that arrives among fewer than 8 consumed ties.
+	require.Less(t, markedCount, 8, "marked repeats of %s, of class %s", s.name, class)
 }

@@ -1,0 +1,57 @@
+# One verifier decides which rows are new
+
+## Problem
+
+At 4153d1c, `scan` found a position among its ties by about fifteen rules, each added for one fault, and any of eleven files could
+change a position. It still lost rows with `complete: true`. One reordering of 100 ties lost rows in 78 of 200 walks, because an anchor
+with fewer ties before it than were consumed counted as "ties were deleted". A range that ended counted as the end of the stream, so rows
+without a key came at page size 50 and not at page size 5.
+
+## Decision
+
+Three packages replace it.
+
+- `verify` takes a proof and a segment of consecutive rows, and answers found, ahead or missed. It can move a proof back and never forward.
+  So its result can be kept even if the join that it rests on is not confirmed afterwards, which removed all undo logic from the planner.
+- `unordered` has the same signature for streams without a key.
+- `scan` sends requests. A `reader` reads one range in sequence, and a `Stream` is a list of readers over adjacent ranges.
+
+A reader keeps a *window*: the rows of the replies since its hint's cursor. Fixed pages, short replies and replays all append to it and
+ask the verifier again. The verifier says from which row on its answer needs the rows to be consecutive, and only then is the earlier
+reply read again. Before, a continuation, a search and a nearby search were three code paths with their own boundary cases. One of those
+cases was the `source_changed` after an insertion among fixed pages.
+
+The count and the digest of a proof describe what was *consumed*, and are never replaced by what a later reply shows. If a source breaks its
+declared order of ids later, the digest still fails and the run comes again.
+
+## Options that lost
+
+| Option | Why not |
+| --- | --- |
+| Trust a declared order of ids from the first tie | `[4 1 2 3]` turning into `[1 2 3 4]` after one row looks exactly like three insertions. Below 8 consumed ties, an unread tie before the anchor now restarts the run, and marks end at the old anchor. |
+| Stand at the next row's key, with no ties | It needs one row of lookahead, which costs what reading the anchor again does. It also hides rows that arrive between the two keys. It is used only for a source that has consumed nothing in a time order. |
+| Verify a long run of unordered ties by a second pass at its end | A source whose million rows have no time would be read twice. The page lists the source as unverified instead. |
+| Drop the count of restarts | Ties whose order depends on the limit, as in a top-N sort, restart for ever. The count stays with a bound of 255. From the second restart on, the reply is read again and must be stable, and such requests use the full limit. |
+| Hide every row that arrives behind the watermark | A source is asked only when its bound is reached, so this also hid rows that arrived *ahead* of the reader. It applies only to sources that have consumed nothing. Others still deliver such rows as `late`. |
+| Read one more row of every unordered source, to know the anchor's successor | 1.2025 rows for each row needed against a bound of 1.2. Only offsets without an order of ids pay it. |
+
+## What went wrong
+
+- A retry first ended the step with an empty batch. A page could then end between two retries and forget their count, so a looping source
+  gave `scan_limit` pages for ever. A retry now stays inside the step.
+- Brent's algorithm fired after a source was repaired, because the token held a hash from the loop. The old code had three rules for that. Now a
+  suspected cycle is checked by following the cursors until a reply recurs, so the answer depends only on how the source behaves now.
+- An empty reply counted as a full one toward the right to split ranges. A source that starts every range with 40 empty replies then
+  split for ever.
+- When a page's first row was the first row of the window, the window became empty and still counted as the start of its range. Three rows
+  were lost in 1 of 2,000 seeds of `TestLiveTies`.
+- A replay of an unordered stream rejected a moved anchor, went on, and accepted the same anchor once its predecessors had left the window.
+- The reader did not become smaller. `verify` has about 600 lines, as hoped, but `scan` and `unordered` together have more than `scan` had. Rows
+  without a readable key, empty replies and the detectors of unordered sources take most of it, and none could be dropped without failing a test.
+
+## What remains
+
+A deletion and an equal insertion between the two reads that join fixed pages cancel, and the rows that the deletion shifted past the
+page boundary are lost. `TestLiveTies` met that in 2 of 10,000 walks when it changed the source before up to every request. Reading the later page again too
+would need four changes instead of two, for half as many requests more, and would still be no proof.
+`TestShiftsThatCancelAroundAFixedPageHideRows` keeps the case, and the fuzzer does not mix the two kinds within one page.

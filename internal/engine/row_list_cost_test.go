@@ -83,7 +83,9 @@ func (f *simulatedFederation) measureReopening(t *testing.T, request api.SearchR
 	sample.duration = time.Since(f.trace.start)
 	synctest.Wait()
 	requireSameReply(t, page, reopened)
-	require.NotEqual(t, RowListMismatched, reopened.RowListResult)
+	if reopened.RowListResult == RowListMismatched {
+		require.Fail(t, "the row list did not yield its rows", "%s at row %d: %s", page.Order, page.RowOffset, f.trace.format(f.trace.requests[0].source))
+	}
 	sample.requestCount = len(f.trace.requests)
 	for _, each := range f.trace.requests {
 		sample.rowCount += each.rowCount

@@ -4,10 +4,16 @@ import "github.com/fedsearch/fedsearch/internal/engine/position"
 
 // This file holds all that the package reads of a position.
 
+// unknownTieCount stands for the ties of a position that has never read them, as where a walk turned around. No read skips so many.
+const unknownTieCount = 1 << 30
+
 // countEarlierTies returns the number of rows before batch that share the key of its first row.
 func countEarlierTies(batch *position.Batch) int {
 	if len(batch.Keys) == 0 || batch.Start.Key != batch.Keys[0] {
 		return 0
+	}
+	if batch.Start.TieCount > 1 && batch.Start.TieDigest == position.UnknownDigest {
+		return unknownTieCount
 	}
 	return int(batch.Start.TieCount)
 }

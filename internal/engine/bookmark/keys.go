@@ -38,8 +38,10 @@ type keyRead struct {
 // planKeyReads returns reads of one reply each, as far as ties allow, that hold matches. It returns nil if the source cannot
 // select them, or only with more than maxReadCount reads or maxRoundTripCount consecutive replies.
 func planKeyReads(definition *scan.Definition, matches []streamMatch, maxReadCount, maxRoundTripCount int) (reads []keyRead) {
-	lacksKey := func(match streamMatch) bool { return match.run == nil || !match.run.key.HasValue() }
-	if definition.Class != position.Seekable || !definition.PushesRangeEnd || slices.ContainsFunc(matches, lacksKey) {
+	isUnreachable := func(match streamMatch) bool {
+		return match.run == nil || !match.run.key.HasValue() || match.index-match.run.start >= unknownTieCount
+	}
+	if definition.Class != position.Seekable || !definition.PushesRangeEnd || slices.ContainsFunc(matches, isUnreachable) {
 		return nil
 	}
 	for index, match := range matches {

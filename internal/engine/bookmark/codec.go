@@ -157,11 +157,13 @@ func (c *codec) codeRows(list *List) {
 
 func (c *codec) codeSource(reads *sourceReads) {
 	c.CodeBool(&reads.hasEnded)
-	if reads.matchCount > 0 {
-		c.codeInt(&reads.streamMatchCount, 0, reads.matchCount)
+	hasSelections := reads.matchCount > 0 && c.CodeFlag(reads.selections != nil)
+	hasLocators := reads.matchCount > 0 && !hasSelections && c.CodeFlag(reads.locators != nil)
+	if hasSelections {
+		c.codeSelections(reads)
 	}
-	if reads.isSelected() {
-		c.codeSelection(reads)
+	if hasLocators {
+		c.codeLocators(reads)
 	}
 	if reads.usesStream() {
 		c.codeInt(&reads.streamRowCount, 0, maxCount)
@@ -169,39 +171,49 @@ func (c *codec) codeSource(reads *sourceReads) {
 	}
 }
 
-func (c *codec) codeSelection(reads *sourceReads) {
-	hasKeys := c.CodeFlag(reads.keyReads != nil)
-	if hasKeys {
-		c.codeKeyReads(reads)
-	} else {
-		c.codeLocators(reads)
-	}
-}
-
-func (c *codec) codeKeyReads(reads *sourceReads) {
-	remainingCount := reads.countSelectedMatches()
-	codeLength(c, &reads.keyReads, 1, remainingCount)
-	for index := range reads.keyReads {
-		read := &reads.keyReads[index]
-		if laterReadCount := len(reads.keyReads) - 1 - index; laterReadCount > 0 {
+func (c *codec) codeSelections(reads *sourceReads) {
+	remainingCount := reads.matchCount
+	codeLength(c, &reads.selections, 1, remainingCount)
+	for index := range reads.selections {
+		read := &reads.selections[index]
+		if laterReadCount := len(reads.selections) - 1 - index; laterReadCount > 0 {
 			c.codeInt(&read.matchCount, 1, remainingCount-laterReadCount)
 		} else {
 			read.matchCount = remainingCount
 		}
 		remainingCount -= read.matchCount
-		c.codeInt(&read.rowCount, read.matchCount, maxCount)
 		c.codeInt(&read.skipCount, 0, maxCount)
-		c.CodeBool(&read.endsInLongRun)
-		codeLength(c, &read.ranges, 1, maxRangeCount)
-		for rangeIndex := range read.ranges {
-			selected := &read.ranges[rangeIndex]
-			isOneKey := c.CodeFlag(selected.first == selected.last)
-			c.keys.CodeKey(&selected.first)
-			if isOneKey {
-				selected.last = selected.first
-			} else {
-				c.keys.CodeKey(&selected.last)
-			}
+		hasRanges := c.CodeFlag(read.ranges != nil)
+		if hasRanges {
+			c.codeRanges(read)
+		} else {
+			c.codeRequest(read)
+		}
+	}
+}
+
+func (c *codec) codeRequest(read *selection) {
+	if c.Reader != nil {
+		read.request = &position.Request{}
+	}
+	c.keys.CodeKey(&read.request.Origin)
+	c.keys.CodeKey(&read.request.Bound)
+	c.keys.CodeCursor(&read.request.Cursor)
+	c.codeInt(&read.request.Limit, 1, maxCount)
+}
+
+func (c *codec) codeRanges(read *selection) {
+	c.codeInt(&read.rowCount, read.matchCount, maxCount)
+	c.CodeBool(&read.endsInLongRun)
+	codeLength(c, &read.ranges, 1, maxRangeCount)
+	for index := range read.ranges {
+		selected := &read.ranges[index]
+		isOneKey := c.CodeFlag(selected.first == selected.last)
+		c.keys.CodeKey(&selected.first)
+		if isOneKey {
+			selected.last = selected.first
+		} else {
+			c.keys.CodeKey(&selected.last)
 		}
 	}
 }
@@ -209,7 +221,7 @@ func (c *codec) codeKeyReads(reads *sourceReads) {
 // codeLocators writes or reads each locator as the text that replaces a part of the previous one.
 func (c *codec) codeLocators(reads *sourceReads) {
 	if c.Reader != nil {
-		reads.locators = make([]string, reads.countSelectedMatches())
+		reads.locators = make([]string, reads.matchCount)
 	}
 	previous := ""
 	for index, locator := range reads.locators {

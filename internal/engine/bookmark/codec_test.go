@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 var testStart = token.Payload("the payload of the start of a page")
@@ -23,7 +24,8 @@ func buildTestList() *List {
 		rows: []merge.Row{{SourceIndex: 1}, {SourceIndex: 1, IsLate: true}, {}, {}, {MayRepeat: true}, {}, {SourceIndex: 1}, {SourceIndex: 1}},
 		sources: []sourceReads{
 			{matchCount: 4, locators: []string{"a/1.pdf", "a/10.pdf", "a/10.pdf", "\x00\xff"}},
-			{matchCount: 4, streamMatchCount: 1, streamRowCount: 9, streamBatchCount: 2, keyReads: []keyRead{
+			{matchCount: 4, selections: []selection{
+				{request: &position.Request{Origin: position.NewKey(1), Cursor: source.NewCursor("next"), Limit: 20}, skipCount: 2, matchCount: 1},
 				{ranges: ranges[:1], skipCount: 3, rowCount: 1, matchCount: 1, endsInLongRun: true}, {ranges: ranges, rowCount: 7, matchCount: 2},
 			}},
 			{hasEnded: true, streamRowCount: arrivalRowCount, streamBatchCount: 1},
@@ -56,8 +58,8 @@ func FuzzDecode(f *testing.F) {
 		// Fetch takes one match for each row, so the reads must account for all of them.
 		matchCount := 0
 		for _, reads := range list.sources {
-			matchCount += reads.streamMatchCount + len(reads.locators)
-			for _, read := range reads.keyReads {
+			matchCount += reads.countStreamMatches() + len(reads.locators)
+			for _, read := range reads.selections {
 				matchCount += read.matchCount
 			}
 		}

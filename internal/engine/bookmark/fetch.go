@@ -42,7 +42,7 @@ func (l *List) EstimateBytes() int64 {
 	byteCount := 0
 	for index := range l.sources {
 		if reads := &l.sources[index]; reads.isSelected() {
-			byteCount += max(len(reads.keyReads), 1)*readOverheadBytes + reads.countSelectedMatches()*(l.meanRowBytes+scan.MatchOverheadBytes)
+			byteCount += max(len(reads.selections), 1)*readOverheadBytes + reads.matchCount*(l.meanRowBytes+scan.MatchOverheadBytes)
 		}
 	}
 	return int64(byteCount)
@@ -106,8 +106,8 @@ func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc
 		default: // The source was reconfigured.
 			cancel(ErrMismatch)
 		}
-		for _, read := range reads.keyReads {
-			start(len(read.ranges) == 1, func() ([]*position.Match, error) { return fetcher.fetchKeys(sourceContext, &read) })
+		for _, read := range reads.selections {
+			start(len(read.ranges) <= 1, func() ([]*position.Match, error) { return fetcher.fetchSelection(sourceContext, &read) })
 		}
 	}
 	return pending
@@ -154,7 +154,7 @@ func (f *Fetcher) readStreams(ctx context.Context, list *List) ([][]*position.Ma
 // spread such a search over several pages.
 func readStream(streams merge.Reader, index int, reads *sourceReads) ([]*position.Match, error) {
 	var matches []*position.Match
-	matchCount := reads.streamMatchCount
+	matchCount := reads.countStreamMatches()
 	for range reads.streamBatchCount + spareReplyCount {
 		batch, err := streams.Next(index)
 		if err != nil {

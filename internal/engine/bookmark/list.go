@@ -37,23 +37,28 @@ type List struct {
 	meanRowBytes int
 }
 
-// sourceReads says how the matchCount rows of one source are fetched. The first streamMatchCount come from its stream, and the
-// others are selected by locators or by keys.
+// sourceReads says how the matchCount rows of one source are fetched: by locators, by selections, or else from its stream.
 type sourceReads struct {
-	matchCount, streamMatchCount int
-	locators                     []string
-	keyReads                     []keyRead
+	matchCount int
+	locators   []string
+	selections []selection
 	// hasEnded is true if the source ended on the page. Its stream is then read to the end, so that rows that arrived are noticed.
 	hasEnded bool
 	// streamRowCount is the demand on the stream, and streamBatchCount the number of batches that the page needed of it.
 	streamRowCount, streamBatchCount int
 }
 
-func (s *sourceReads) countSelectedMatches() int { return s.matchCount - s.streamMatchCount }
+func (s *sourceReads) isSelected() bool { return s.locators != nil || s.selections != nil }
 
-func (s *sourceReads) isSelected() bool { return s.countSelectedMatches() > 0 }
+// countStreamMatches returns the number of the page's rows that come from the stream.
+func (s *sourceReads) countStreamMatches() int {
+	if s.isSelected() {
+		return 0
+	}
+	return s.matchCount
+}
 
-func (s *sourceReads) usesStream() bool { return s.hasEnded || s.streamMatchCount > 0 }
+func (s *sourceReads) usesStream() bool { return s.hasEnded || s.countStreamMatches() > 0 }
 
 func hashRows(rows []merge.Row) (digest uint64) {
 	for _, row := range rows {

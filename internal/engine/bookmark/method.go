@@ -12,9 +12,6 @@ import (
 // matches, the page is merged again.
 const arrivalRowCount = 16
 
-// maxReadsPerBatch bounds the reads of keys for each reply that the merge took. Runs of ties can leave a read half empty.
-const maxReadsPerBatch = 2
-
 // selectMethod chooses how to fetch the first matchCount matches of batches. It reports whether the stream has to start after the
 // last row of batches.
 func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*position.Batch, scope Scope) (skipsToEnd bool) {
@@ -27,10 +24,9 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 		neededRowCount = last.index + 1
 		s.streamRowCount = neededRowCount
 	}
-	s.streamMatchCount = s.matchCount
 	s.streamBatchCount = len(batches)
 
-	hasLocators := s.matchCount > 0 && !slices.ContainsFunc(matches, func(match streamMatch) bool { return !canStoreLocator(match.locator) })
+	hasLocators := s.matchCount > 0 && !slices.ContainsFunc(matches, func(match streamMatch) bool { return !canStoreLocator(match.Locator) })
 	isSparse := neededRowCount > maxDenseRowsPerMatch*s.matchCount
 	if !hasLocators || scope == ScopeSparse {
 		isSparse = isSparse || define().Capabilities.ProgressMarkers // A gateway does not send the rows that it scans.
@@ -42,16 +38,12 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 		return false
 	case hasLocators:
 		for _, match := range matches {
-			s.locators = append(s.locators, match.locator)
+			s.locators = append(s.locators, match.Locator)
 		}
-		s.streamMatchCount = 0
 	default:
-		definition := define()
-		if definition.RangePushdown == query.PushdownExact || isSparse && !hasLooseRange(batches[len(batches)-1]) {
-			s.selectKeys(definition, batches, matches)
-		}
+		s.selections = planSelections(define(), batches, matches, isSparse, scope)
 	}
-	if s.streamMatchCount > 0 {
+	if s.countStreamMatches() > 0 {
 		return false
 	}
 	s.streamRowCount = arrivalRowCount
@@ -59,30 +51,21 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 	return s.hasEnded
 }
 
-// selectKeys replaces the stream by reads of keys, unless those take more requests or round trips.
-func (s *sourceReads) selectKeys(definition *scan.Definition, batches []*position.Batch, matches []streamMatch) {
-	roundTripCount := 1
-	for _, batch := range batches[1:] {
-		if !batch.IsPipelined {
-			roundTripCount++
-		}
+// planSelections returns the selections of matches, or nil if the stream is as good or scope forbids them.
+func planSelections(definition *scan.Definition, batches []*position.Batch, matches []streamMatch, isSparse bool, scope Scope) []selection {
+	hasTightRange := definition.RangePushdown == query.PushdownExact || isSparse && !hasLooseRange(batches[len(batches)-1])
+	selections := groupMatches(definition, matches, definition.Class == position.Seekable && definition.PushesRangeEnd && hasTightRange)
+	// Runs of ties can leave a selection by keys half empty. Beyond that, the merge's own requests are fewer.
+	if len(selections) > 2*len(batches)+1 {
+		selections = groupMatches(definition, matches, false)
 	}
-	// Deep in a run of ties, only the cursor of the position reaches the rest of that run at once.
-	tieCount := 0
-	for tieCount < len(matches) && matches[tieCount].run != nil && matches[tieCount].run.start < 0 {
-		tieCount++
+	// The stream takes no space and follows rows that have shifted, but it may read a fixed page twice.
+	isStreamAsGood := len(batches) == 1 && len(selections) == 1 && !definition.Capabilities.FixedPageSize
+	hasCursors := slices.ContainsFunc(selections, func(selected selection) bool { return selected.request != nil })
+	if hasCursors && (isStreamAsGood || scope != ScopeAll) {
+		return nil
 	}
-	if s.hasEnded || planKeyReads(definition, matches[:tieCount], len(batches)+1, 1) != nil {
-		tieCount = 0
-	}
-	s.keyReads = planKeyReads(definition, matches[tieCount:], maxReadsPerBatch*len(batches)+1, roundTripCount)
-	if s.keyReads == nil {
-		return
-	}
-	s.streamMatchCount = tieCount
-	if tieCount > 0 {
-		s.streamRowCount = matches[tieCount-1].index + 1
-	}
+	return selections
 }
 
 func countRows(batches []*position.Batch) (rowCount int) {
@@ -94,8 +77,8 @@ func countRows(batches []*position.Batch) (rowCount int) {
 
 // streamMatch is a match with its position in a stream. Indexes count rows from the first that the page read.
 type streamMatch struct {
+	*position.Match
 	index, batchIndex int
-	locator           string
 	// run is nil in a stream without keys.
 	run *tieRun
 }
@@ -115,12 +98,13 @@ func listMatches(batches []*position.Batch, matchCount int) []streamMatch {
 		if run != nil && run.end == batchStart {
 			run.extend(batch.Keys, batchStart)
 		}
-		for _, match := range batch.Matches[:min(len(batch.Matches), matchCount-len(matches))] {
+		for matchIndex := range min(len(batch.Matches), matchCount-len(matches)) {
+			match := &batch.Matches[matchIndex]
 			index := batchStart + match.Index
 			if batch.Keys != nil && (run == nil || index >= run.end) {
 				run = findRun(batch, match.Index, batchStart)
 			}
-			matches = append(matches, streamMatch{index: index, batchIndex: batchIndex, locator: match.Locator, run: run})
+			matches = append(matches, streamMatch{Match: match, index: index, batchIndex: batchIndex, run: run})
 		}
 		batchStart += batch.CountRows()
 	}

@@ -17,7 +17,9 @@ type Scope int
 // The scopes, in descending order of size.
 const (
 	ScopeAll Scope = iota
-	// ScopeSparse covers the sources in which most rows that the page read do not match.
+	// ScopeWithoutCursors covers the sources that need no cursor for it.
+	ScopeWithoutCursors
+	// ScopeSparse covers those of them in which most rows that the page read do not match.
 	ScopeSparse
 	ScopeNone
 )

@@ -22,6 +22,16 @@ type Match struct {
 	MayRepeat bool
 	// Locator is source.Row.Locator.
 	Locator string
+	// Request has returned the row, at ReplyIndex in its reply. The matches of one reply share the pointer.
+	Request    *Request
+	ReplyIndex int
+}
+
+// Request identifies one request of a stream. Origin and Bound are as in Hint.
+type Request struct {
+	Origin, Bound Key
+	Cursor        source.Cursor
+	Limit         int
 }
 
 // Checkpoint is a cursor that lies Offset rows after the first of some rows. Offset may be negative.

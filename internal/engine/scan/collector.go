@@ -43,7 +43,9 @@ func (*oversizedError) Error() string { return "reply exceeds the byte limit" }
 type collector struct {
 	stream *Stream
 	reply  Reply
-	chunk  []byte
+	// matchRequest is nil until the first match.
+	matchRequest *position.Request
+	chunk        []byte
 	// ids holds the ids of the rows, each of which ends at an element of idEnds.
 	ids    []byte
 	idEnds []int32
@@ -75,7 +77,7 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err 
 		order = map[source.Order]source.Order{source.OrderOldest: source.OrderNewest, source.OrderNewest: source.OrderOldest}[order]
 	}
 	asked := source.PageRequest{
-		Filter: s.buildFilter(&sent), Residual: s.Residual, Order: order, Cursor: sent.cursor, Limit: sent.limit,
+		Filter: s.BuildFilter(sent.origin, sent.bound), Residual: s.Residual, Order: order, Cursor: sent.cursor, Limit: sent.limit,
 		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, Memory: collected, IsRecovering: &reply.isRecovering,
 		IsUnverified: &reply.isUnverified,
 	}
@@ -149,7 +151,13 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	if c.stream.matcher != nil {
 		c.stream.matcher.MarkUnreadable(&row.Record)
 	}
-	reply.matches = append(reply.matches, position.Match{Index: index, ID: string(row.ID), Fields: c.copyFields(row), MayRepeat: row.MayRepeat, Locator: string(row.Locator)})
+	if sent := &reply.request; c.matchRequest == nil {
+		c.matchRequest = &position.Request{Origin: sent.origin, Bound: sent.bound, Cursor: sent.cursor, Limit: sent.limit}
+	}
+	reply.matches = append(reply.matches, position.Match{
+		Index: index, ID: string(row.ID), Fields: c.copyFields(row), MayRepeat: row.MayRepeat,
+		Locator: string(row.Locator), Request: c.matchRequest, ReplyIndex: index,
+	})
 	return nil
 }
 

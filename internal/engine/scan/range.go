@@ -36,24 +36,25 @@ func BuildBound(ordering source.Ordering, fieldType query.FieldType, key positio
 	return predicate, hasLiteral
 }
 
-// buildFilter returns the pushed filter with the range of sent.
-func (s *Stream) buildFilter(sent *request) query.Filter {
-	if sent.origin == position.FirstKey {
-		return s.Pushed
+// BuildFilter returns the pushed filter with the range from origin up to bound.
+func (d *Definition) BuildFilter(origin, bound position.Key) query.Filter {
+	if origin == position.FirstKey {
+		return d.Pushed
 	}
-	operands := append(make([]query.Filter, 0, 4), s.Pushed)
+	keyType := d.getKeyType()
+	operands := append(make([]query.Filter, 0, 4), d.Pushed)
 	addBound := func(key position.Key, isEnd bool) {
-		if predicate, hasLiteral := BuildBound(s.Ordering, s.keyType, key, isEnd); hasLiteral {
+		if predicate, hasLiteral := BuildBound(d.Ordering, keyType, key, isEnd); hasLiteral {
 			operands = append(operands, query.Filter{Kind: query.KindPredicate, Predicate: predicate})
 		}
 	}
-	addBound(sent.origin, false)
-	if s.PushesRangeEnd {
-		addBound(sent.bound, true)
+	addBound(origin, false)
+	if d.PushesRangeEnd {
+		addBound(bound, true)
 	}
-	if sent.origin == position.LastKey {
-		hasValue := &query.Predicate{Field: s.Ordering.Field, Type: s.keyType, Operator: query.OpGreaterOrEqual, Value: "-1e300", IsLenient: true}
-		if s.keyType == query.Time {
+	if origin == position.LastKey {
+		hasValue := &query.Predicate{Field: d.Ordering.Field, Type: keyType, Operator: query.OpGreaterOrEqual, Value: "-1e300", IsLenient: true}
+		if keyType == query.Time {
 			hasValue.Time, hasValue.Value = earliestTime, earliestTime.Format(time.RFC3339)
 		}
 		operands = append(operands, query.Filter{Kind: query.KindNot, Children: []query.Filter{{Kind: query.KindPredicate, Predicate: hasValue}}})

@@ -26,40 +26,50 @@ const (
 // keyRange holds the keys from first to last, inclusive.
 type keyRange struct{ first, last position.Key }
 
-// keyRead selects the rows of a seekable stream that lie in ranges. Of those, the page needs the matchCount matches among the
-// rowCount rows that follow the first skipCount, which are ties of the first match.
-type keyRead struct {
-	ranges                          []keyRange
-	skipCount, rowCount, matchCount int
+// selection is one request: for the rows of a seekable stream that lie in ranges, or else a repetition of request. The page needs
+// the first matchCount matches that follow the first skipCount rows.
+type selection struct {
+	ranges                []keyRange
+	request               *position.Request
+	skipCount, matchCount int
+	// rowCount counts the rows of ranges from the first of those matches to the last.
+	rowCount int
 	// endsInLongRun is true if many ties may follow the last match.
 	endsInLongRun bool
 }
 
-// planKeyReads returns reads of one reply each, as far as ties allow, that hold matches. It returns nil if the source cannot
-// select them, or only with more than maxReadCount reads or maxRoundTripCount consecutive replies.
-func planKeyReads(definition *scan.Definition, matches []streamMatch, maxReadCount, maxRoundTripCount int) (reads []keyRead) {
-	isUnreachable := func(match streamMatch) bool {
-		return match.run == nil || !match.run.key.HasValue() || match.index-match.run.start >= unknownTieCount
-	}
-	if definition.Class != position.Seekable || !definition.PushesRangeEnd || slices.ContainsFunc(matches, isUnreachable) {
-		return nil
-	}
+// groupMatches returns the selections that hold matches. It prefers keys, if usesKeys, since a cursor can expire or shift.
+func groupMatches(definition *scan.Definition, matches []streamMatch, usesKeys bool) (selections []selection) {
 	for index, match := range matches {
-		isAdded := index > 0 && reads[len(reads)-1].tryAdd(definition, matches[index-1], matches[index:])
-		if !isAdded {
-			reads = append(reads, keyRead{ranges: []keyRange{{match.run.key, match.run.key}}, skipCount: match.index - match.run.start, rowCount: 1, matchCount: 1})
+		last := &selection{}
+		if index > 0 {
+			last = &selections[len(selections)-1]
 		}
-		read := &reads[len(reads)-1]
-		read.endsInLongRun = match.run.end-match.run.start > maxShortRunLength
-		if len(reads) > maxReadCount || read.countTransferredRows(definition) > maxRoundTripCount*definition.Capabilities.MaxPageSize {
-			return nil
+		switch {
+		case usesKeys && canReachByKey(definition, match):
+			isAdded := last.ranges != nil && last.tryAdd(definition, matches[index-1], matches[index:])
+			if !isAdded {
+				ranges := []keyRange{{match.run.key, match.run.key}}
+				selections = append(selections, selection{ranges: ranges, skipCount: match.index - match.run.start, rowCount: 1, matchCount: 1})
+			}
+			selections[len(selections)-1].endsInLongRun = match.run.end-match.run.start > maxShortRunLength
+		case last.request == match.Request:
+			last.matchCount++
+		default:
+			selections = append(selections, selection{request: match.Request, skipCount: match.ReplyIndex, matchCount: 1})
 		}
 	}
-	return reads
+	return selections
+}
+
+// canReachByKey reports whether the first reply for the key of match can hold it.
+func canReachByKey(definition *scan.Definition, match streamMatch) bool {
+	tieIndex := match.index - match.run.start
+	return match.run.key.HasValue() && (tieIndex < definition.Capabilities.MaxPageSize || canAddress(definition) && tieIndex < unknownTieCount)
 }
 
 // tryAdd extends the read, which ends with previous, by the first of following, and reports whether it could.
-func (r *keyRead) tryAdd(definition *scan.Definition, previous streamMatch, following []streamMatch) bool {
+func (r *selection) tryAdd(definition *scan.Definition, previous streamMatch, following []streamMatch) bool {
 	match := following[0]
 	gapRowCount := 0
 	if match.run != previous.run {
@@ -93,7 +103,7 @@ func canAddress(definition *scan.Definition) bool {
 }
 
 // findStart returns the cursor of the first request, and the number of rows before it.
-func (r *keyRead) findStart(definition *scan.Definition) (cursor source.Cursor, rowCount int) {
+func (r *selection) findStart(definition *scan.Definition) (cursor source.Cursor, rowCount int) {
 	unit := 1
 	if definition.CursorType == source.CursorPageNumber {
 		unit = definition.Capabilities.MaxPageSize
@@ -105,13 +115,13 @@ func (r *keyRead) findStart(definition *scan.Definition) (cursor source.Cursor, 
 }
 
 // countTransferredRows returns the number of rows that the source sends up to the last match.
-func (r *keyRead) countTransferredRows(definition *scan.Definition) int {
+func (r *selection) countTransferredRows(definition *scan.Definition) int {
 	_, startIndex := r.findStart(definition)
 	return r.skipCount - startIndex + r.rowCount
 }
 
 // buildFilter returns the pushed filter with as much of the ranges as the source applies.
-func (r *keyRead) buildFilter(definition *scan.Definition, keyType query.FieldType) query.Filter {
+func (r *selection) buildFilter(definition *scan.Definition, keyType query.FieldType) query.Filter {
 	buildRange := func(first, last position.Key) query.Filter {
 		lower, hasLower := scan.BuildBound(definition.Ordering, keyType, first, false)
 		upper, hasUpper := scan.BuildBound(definition.Ordering, keyType, last, false)
@@ -125,44 +135,53 @@ func (r *keyRead) buildFilter(definition *scan.Definition, keyType query.FieldTy
 		return query.And(query.Filter{Kind: query.KindPredicate, Predicate: lower}, query.Filter{Kind: query.KindPredicate, Predicate: upper})
 	}
 	// The outer range keeps a source that plans a disjunction badly from reading more than the scan did.
-	selection := buildRange(r.ranges[0].first, r.ranges[len(r.ranges)-1].last)
+	filter := buildRange(r.ranges[0].first, r.ranges[len(r.ranges)-1].last)
 	if len(r.ranges) > 1 {
 		anyRange := query.Filter{Kind: query.KindOr}
 		for _, selected := range r.ranges {
 			anyRange.Children = append(anyRange.Children, buildRange(selected.first, selected.last))
 		}
-		selection = query.And(selection, anyRange)
+		filter = query.And(filter, anyRange)
 	}
-	pushed, _ := plan.SplitFilter(selection, definition.Capabilities.Schema, definition.Connector)
+	pushed, _ := plan.SplitFilter(filter, definition.Capabilities.Schema, definition.Connector)
 	return query.And(definition.Pushed, pushed)
 }
 
-func (r *keyRead) containsKey(key position.Key) bool {
+func (r *selection) containsKey(key position.Key) bool {
 	index, _ := slices.BinarySearchFunc(r.ranges, key, func(selected keyRange, key position.Key) int { return selected.last.Compare(key) })
 	return index < len(r.ranges) && r.ranges[index].first.Compare(key) <= 0
 }
 
-// fetchKeys returns the matches of read. It follows the cursor after a short reply.
-func (s *sourceFetcher) fetchKeys(ctx context.Context, read *keyRead) ([]*position.Match, error) {
-	definition, maxLimit := s.Definition, s.Definition.Capabilities.MaxPageSize
-	keyField, _ := definition.Capabilities.Schema.Find(definition.Ordering.Field)
-	isInRange := func(row *source.Row) bool {
-		return definition.RangePushdown == query.PushdownExact || read.containsKey(scan.ReadKey(&row.Record, definition.Ordering, keyField.Type))
+// buildRequest returns the first request, the number of rows before its cursor, and the number that it is expected to return.
+func (r *selection) buildRequest(definition *scan.Definition, keyType query.FieldType) (request source.PageRequest, startIndex, rowCount int) {
+	if sent := r.request; sent != nil {
+		return source.PageRequest{Filter: definition.BuildFilter(sent.Origin, sent.Bound), Cursor: sent.Cursor, Limit: min(sent.Limit, definition.Capabilities.GetMaxLimit())}, 0, sent.Limit
 	}
-	rowCount := read.countTransferredRows(definition)
-	cursor, index := read.findStart(definition)
+	rowCount = r.countTransferredRows(definition)
 	// Where the ranges bound the reply, the limit need not. A source that cuts its replies to a part of the limit then still
 	// sends all the rows.
-	request := source.PageRequest{Filter: read.buildFilter(definition, keyField.Type), Cursor: cursor, Limit: maxLimit}
+	request = source.PageRequest{Filter: r.buildFilter(definition, keyType), Limit: definition.Capabilities.MaxPageSize}
+	request.Cursor, startIndex = r.findStart(definition)
 	switch {
 	case definition.Capabilities.FixedPageSize:
 	case definition.RangePushdown != query.PushdownExact:
-		request.Limit = min(inexactRowFactor*(rowCount+2), maxLimit)
-	case read.endsInLongRun:
-		request.Limit = min(maxDenseRowsPerMatch*rowCount, maxLimit)
+		request.Limit = min(inexactRowFactor*(rowCount+2), request.Limit)
+	case r.endsInLongRun:
+		request.Limit = min(maxDenseRowsPerMatch*rowCount, request.Limit)
 	}
+	return request, startIndex, rowCount
+}
+
+// fetchSelection returns the matches of read. It follows the cursor after a short reply.
+func (s *sourceFetcher) fetchSelection(ctx context.Context, read *selection) ([]*position.Match, error) {
+	definition := s.Definition
+	keyField, _ := definition.Capabilities.Schema.Find(definition.Ordering.Field)
+	isInRange := func(row *source.Row) bool {
+		return read.request != nil || definition.RangePushdown == query.PushdownExact || read.containsKey(scan.ReadKey(&row.Record, definition.Ordering, keyField.Type))
+	}
+	request, index, rowCount := read.buildRequest(definition, keyField.Type)
 	matches := make([]*position.Match, 0, read.matchCount)
-	for range 1 + rowCount/request.Limit + spareReplyCount {
+	for range 1 + spareReplyCount {
 		received, err := s.fetchReply(ctx, request, rowCount, isInRange)
 		if err != nil {
 			return nil, err

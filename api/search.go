@@ -106,9 +106,11 @@ type Page struct {
 type ExportLine struct {
 	Row *Row `json:"row,omitempty"`
 	// PageToken is a checkpoint that resumes after the preceding row.
-	PageToken string   `json:"page_token,omitempty"`
-	End       bool     `json:"end,omitempty"`
-	Error     *Problem `json:"error,omitempty"`
+	PageToken string `json:"page_token,omitempty"`
+	// UnverifiedSources accompanies PageToken. It is that of PageInfo, for the rows since the previous checkpoint.
+	UnverifiedSources []string `json:"unverified_sources,omitempty"`
+	End               bool     `json:"end,omitempty"`
+	Error             *Problem `json:"error,omitempty"`
 	// Summary accompanies End if the walk skipped a source, or if the request's URL has summary=true.
 	Summary *ExportSummary `json:"summary,omitempty"`
 }

@@ -15,6 +15,8 @@ type Batch struct {
 	Rows []api.Row
 	// NextPageToken resumes the export after Rows. It is empty in the last batch.
 	NextPageToken string
+	// UnverifiedSources is that of api.PageInfo, for Rows. In the last batch, Summary holds it instead.
+	UnverifiedSources []string
 	// Summary is set in the last batch. It names the sources that the query could not search.
 	Summary *api.ExportSummary
 }
@@ -44,7 +46,7 @@ func (c *Client) Export(ctx context.Context, request api.SearchRequest) iter.Seq
 			if event.problem = line.Error; line.End || line.PageToken != "" {
 				// A checkpoint without rows can precede every failure of one source, so it is not progress.
 				event.checkpoint, event.isProgress = line.PageToken, len(rows) > 0
-				event.isLast = !yield(&Batch{Rows: rows, NextPageToken: line.PageToken, Summary: line.Summary}, nil) || line.End
+				event.isLast = !yield(&Batch{Rows: rows, NextPageToken: line.PageToken, UnverifiedSources: line.UnverifiedSources, Summary: line.Summary}, nil) || line.End
 				rows = nil
 			}
 			return event, nil

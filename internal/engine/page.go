@@ -81,10 +81,14 @@ func (p *Page) AppendExportLines(buffer []byte) []byte {
 	for _, row := range p.Rows {
 		buffer = append(appendRow(append(buffer, `{"row":`...), row), "}\n"...)
 	}
-	if p.NextPageToken != "" {
-		buffer = append(appendToken(append(buffer, `{"page_token":`...), p.NextPageToken), "}\n"...)
+	if p.NextPageToken == "" {
+		return buffer
 	}
-	return buffer
+	buffer = appendToken(append(buffer, `{"page_token":`...), p.NextPageToken)
+	if len(p.UnverifiedSources) > 0 {
+		buffer = appendArray(append(buffer, `,"unverified_sources":`...), p.UnverifiedSources, record.AppendString)
+	}
+	return append(buffer, "}\n"...)
 }
 
 func appendArray[T any](buffer []byte, elements []T, appendElement func([]byte, T) []byte) []byte {

@@ -192,6 +192,9 @@ func (e *exporter) writeBatch(ctx context.Context, batch *client.Batch) (err err
 		e.state.IsDropped[name] = true
 	}
 	e.state.PageToken, e.state.IsAtEnd = cmp.Or(batch.NextPageToken, e.state.PageToken), batch.NextPageToken == ""
+	e.state.UnverifiedSources = append(e.state.UnverifiedSources, batch.UnverifiedSources...)
+	slices.Sort(e.state.UnverifiedSources)
+	e.state.UnverifiedSources = slices.Compact(e.state.UnverifiedSources)
 	e.state.Summary = batch.Summary
 	return nil
 }

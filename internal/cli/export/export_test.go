@@ -229,3 +229,14 @@ func TestCSVWithoutRowsHasHeader(t *testing.T) {
 	assert.Zero(t, f.runExport().RowCount)
 	assert.Equal(t, "source,id,may_repeat,\"amount\",other_fields\r\n", string(f.readFiles()[f.OutputPath]))
 }
+
+func TestManifestKeepsASourceThatWasUnverifiedBeforeAnInterruption(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 3*apitest.BatchSize)
+	lines := f.handler.ListExportLines(0)[:apitest.BatchSize+1]
+	checkpoint := lines[apitest.BatchSize].(api.ExportLine)
+	checkpoint.UnverifiedSources = []string{"mail"}
+	lines[apitest.BatchSize] = checkpoint
+	f.handler.Intercept(apitest.Reply(append(lines, api.ExportLine{Error: overloaded})...))
+	f.requireFailure("overloaded")
+	assert.True(t, f.runExport().SourcesSearched[1].IsUnverified)
+}

@@ -172,6 +172,7 @@ func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 	for _, name := range request.DropSources {
 		manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: api.StatusDropped, Scope: infoByName[name].Scope})
 	}
+	unverifiedNames := slices.Concat(summary.UnverifiedSources, e.state.UnverifiedSources)
 	selection := namepattern.Parse(e.state.SelectedSources)
 	for _, source := range explanation.Sources {
 		switch name, info := source.Source, infoByName[source.Source]; {
@@ -181,7 +182,7 @@ func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 			manifest.SourcesSearched = append(manifest.SourcesSearched, SearchedSource{
 				Source: name, Type: info.Type, Scope: info.Scope, RowCount: e.state.RowCounts[name],
 				PushedFilter: source.PushedFilter, EngineFilter: source.EngineFilter,
-				IsUnverified: slices.Contains(summary.UnverifiedSources, name), IsRestarted: slices.Contains(e.state.RestartedSources, name),
+				IsUnverified: slices.Contains(unverifiedNames, name), IsRestarted: slices.Contains(e.state.RestartedSources, name),
 			})
 		case !selection.Selects(name):
 			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: api.StatusNotSelected, Scope: info.Scope})

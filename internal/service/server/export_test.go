@@ -119,3 +119,15 @@ func TestCountContinuesAfterAReloadAndAuditsItsStartAndResult(t *testing.T) {
 	f.AdvancePhase(PhaseDraining)
 	assert.Equal(t, "checkpoint overloaded", summarizeExport(t, f.sendQuery("/v1/count")))
 }
+
+func TestCheckpointNamesTheUnverifiedSourcesOfItsRows(t *testing.T) {
+	f := newFixture()
+	f.engine.changePage = func(page *engine.Page) {
+		if page.RowOffset == 1 {
+			page.UnverifiedSources = []string{"mail"}
+		}
+	}
+	body := f.sendQuery("/v1/export").Body.String()
+	assert.Contains(t, body, `{"page_token":"`+tokenPrefix+`1"}`)
+	assert.Contains(t, body, `{"page_token":"`+tokenPrefix+`2","unverified_sources":["mail"]}`)
+}

@@ -48,3 +48,13 @@ func (c *Call) IsBulk() bool { return c.Class != ClassPage }
 func (c *Call) expectsLargeReply() bool {
 	return c.ExpectedBytes >= LargeReplyBytes || c.ExpectedBytes == 0 && c.IsBulk()
 }
+
+// computeRank orders the waiting reads of one caller. Pages are served in the order of their arrival, and the spacing only sorts the
+// reads of one stream, whose goroutines start in any order. Background streams offer many seconds of work at once, so they alternate.
+func (c *Call) computeRank(offerTime time.Time) int64 {
+	spacing := time.Millisecond
+	if c.Class == ClassBackground {
+		spacing = time.Second
+	}
+	return offerTime.Add(time.Duration(c.Sequence) * spacing).UnixNano()
+}

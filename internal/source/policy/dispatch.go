@@ -55,7 +55,7 @@ func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
 	q.quota.charge(q.getEffectiveClass(call.Class), q.window.hasReaders(now), now)
 	q.skipCounts[call.Class] = 0
 	for lower := call.Class + 1; lower < classCount && q.waiterCount > 0; lower++ {
-		if q.hasWaiters(lower) {
+		if q.hasWaiters(lower) && q.window.getDelay(lower, now) <= 0 {
 			q.skipCounts[lower]++
 		}
 	}

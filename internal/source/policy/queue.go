@@ -132,9 +132,7 @@ func (q *queue) wait(ctx context.Context, call *Call, level urgency, offerTime t
 		defer q.mutex.Unlock()
 		return grant{}, q.quota.refusal
 	}
-	// The reads of a stream arrive from goroutines, within about a millisecond but in any order.
-	rankTime := offerTime.Add(time.Duration(call.Sequence) * time.Millisecond)
-	pending := &waiter{call: call, rank: rankTime.UnixNano(), done: make(chan struct{})}
+	pending := &waiter{call: call, rank: call.computeRank(offerTime), done: make(chan struct{})}
 	q.insert(pending, level)
 	q.waiterCount++
 	q.dispatch(now)

@@ -29,7 +29,7 @@ const (
 
 // delayTarget is the time to a reply's first byte that a source has without our load.
 type delayTarget struct {
-	// baseline is zero before the first sample. Only a request that had no load ahead of it can raise it.
+	// baseline is zero until it is known. Only a request that had no load ahead of it can raise it.
 	baseline, unloadedDelay, previousDelay time.Duration
 	// jitter holds the differences of consecutive delays, which a standing queue does not inflate.
 	jitter latency.Estimator
@@ -37,7 +37,7 @@ type delayTarget struct {
 
 // updateBaseline takes the lesser of the last two unloaded delays, so that one slow reply does not raise it.
 func (t *delayTarget) updateBaseline(unloadedDelay time.Duration) {
-	t.baseline = min(cmp.Or(t.unloadedDelay, unloadedDelay), unloadedDelay)
+	t.baseline = min(t.unloadedDelay, unloadedDelay)
 	t.unloadedDelay = unloadedDelay
 }
 
@@ -120,6 +120,10 @@ func (w *window) add(call *Call, admitted *grant) {
 	// A small reply can be much work for the source, as a count is.
 	admitted.byteCount = max(call.ExpectedBytes, LargeReplyBytes)
 	w.inFlightBytes[call.Class] += admitted.byteCount
+	if call.Class == ClassBackground && w.bulkTarget.baseline == 0 && w.hasReaders(admitted.time) {
+		// The initial window is a guess, which only a scan is urgent enough to try beside readers.
+		w.sizeBytes = float64(admitted.byteCount)
+	}
 
 	if admitted.precedingBytes == 0 {
 		w.lastDrainTime = admitted.time
@@ -148,12 +152,15 @@ func (w *window) recordSuccess(admitted grant, delay time.Duration, now time.Tim
 	if admitted.class == ClassBackground && w.hasReaders(now) {
 		replyBytes := float64(admitted.byteCount)
 		w.backgroundBytes = max(w.backgroundBytes, minBackgroundDuty*replyBytes)
-		w.backgroundResumeTime = now.Add(scale(now.Sub(admitted.time), replyBytes/w.backgroundBytes-1))
+		unqueuedDuration := now.Sub(admitted.time) - max(delay-w.bulkTarget.baseline, 0)
+		w.backgroundResumeTime = now.Add(scale(unqueuedDuration, replyBytes/w.backgroundBytes-1))
 	}
 }
 
 func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) {
 	target := &w.bulkTarget
+	// The first reply sets the baseline by itself. If it was slow, a drain corrects that.
+	target.unloadedDelay = cmp.Or(target.unloadedDelay, delay)
 	if admitted.precedingBytes == 0 || target.baseline == 0 {
 		target.updateBaseline(delay)
 	}
@@ -192,9 +199,9 @@ func (w *window) adjustBackgroundBytes(admitted grant, delay time.Duration, now 
 		w.pageTarget.updateBaseline(delay)
 		w.pageTarget.updateJitter(delay)
 	} else {
-		// Without a baseline every page is late, until one is sent alone.
+		// Without a baseline every page is late, until two have been sent alone.
 		// The lower bound keeps one slow query from counting as more than a few late pages.
-		headroom = min(max(w.pageTarget.getHeadroom(delay), 0.5), headroom)
+		headroom = min(max(w.pageTarget.getHeadroom(delay), 0.5), 1+toleratedDelayFraction/2)
 	}
 	if headroom < 1 {
 		w.backgroundBytes = min(w.backgroundBytes, float64(admitted.precedingBytes))

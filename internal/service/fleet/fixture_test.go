@@ -243,9 +243,9 @@ func (n *testNode) setHook(hook func(ctx context.Context, index int) error) {
 	n.connector.beforeRow.Store(&hook)
 }
 
-// fetchRows returns the JSON of the rows of a read that expects a large reply.
+// fetchRows returns the JSON of the rows of a scan.
 func (n *testNode) fetchRows(ctx context.Context, request source.PageRequest) ([]string, error) {
-	return readRows(ctx, n.source, policy.Call{ExpectedBytes: policy.LargeReplyBytes}, request)
+	return readRows(ctx, n.source, policy.Call{Class: policy.ClassScan, ExpectedBytes: policy.LargeReplyBytes}, request)
 }
 
 func (n *testNode) fetchSmallPage() error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
@@ -21,13 +23,24 @@ const (
 
 // ShouldForward implements policy.Router. This is the whole routing rule: a source with limits or scarce connections is read
 // through its owner. Of the other reads, those whose reply fits TCP's initial window go directly, and larger ones through
-// the owner, whose windows are open.
+// the owner, whose windows are open. So does a read that takes a request for each row, and so needs a whole pool.
 func (s *Source) ShouldForward(call policy.Call) bool {
-	if !s.isExclusive() && call.ExpectedBytes < policy.LargeReplyBytes {
+	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < policy.LargeReplyBytes {
 		return false
 	}
+	owners := s.listActiveOwners(call)
+	return len(owners) > 0 && !slices.ContainsFunc(owners, (*link.Peer).IsSelf)
+}
+
+// listActiveOwners returns the candidates at which call may start. Limits and bulk work need one queue, and so the first owner. No
+// queue holds back a page of a source without limits, so the standbys share those: all their rows cross the hop.
+func (s *Source) listActiveOwners(call policy.Call) []*link.Peer {
+	ownerCount := 1
+	if !s.isExclusive() && !call.IsBulk() {
+		ownerCount += standbyCount
+	}
 	candidates := s.getCandidates()
-	return len(candidates) > 0 && !candidates[0].IsSelf()
+	return candidates[:min(ownerCount, len(candidates))]
 }
 
 // runAttempt runs one attempt of asked. It either passes another node's reply to readHop, which closes it, or calls
@@ -37,7 +50,8 @@ func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(
 	if !isForwarded {
 		return s.sendToSource(ctx, asked, readHop, callConnector)
 	}
-	opened, err := s.openHop(ctx, s.iterateOwners(), call, *asked)
+	startIndex := rand.N(max(len(s.listActiveOwners(call)), 1))
+	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), call, *asked)
 	if err == nil {
 		err = readHop(opened)
 	}
@@ -62,10 +76,11 @@ func (s *Source) isAvailable(candidate *link.Peer) bool {
 	return !candidate.IsSelf() && !candidate.IsSilent(s.getSilenceTimeout()) && !candidate.HasJustRefused() && !s.declines.contains(candidate)
 }
 
-// iterateOwners yields the available candidates that precede this node. The caller continues after each that fails.
-func (s *Source) iterateOwners() iter.Seq[*link.Peer] {
+// iterateOwners yields the available candidates from startIndex up to this node. The caller continues after each that fails.
+func (s *Source) iterateOwners(startIndex int) iter.Seq[*link.Peer] {
 	return func(yield func(*link.Peer) bool) {
 		candidates := s.getCandidates()
+		candidates = candidates[min(startIndex, len(candidates)):]
 		for index, candidate := range candidates {
 			// The call may be the dial that reveals this node's own address.
 			if s.isAvailable(candidate) && !yield(candidate) || candidate.IsSelf() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,6 +25,23 @@ func TestSmallReplyGoesDirectlyUnlessTheSourceHasLimits(t *testing.T) {
 			require.NoError(t, n.fetchSmallPage())
 		}
 		assert.Equal(t, expected, listRequestCounts(nodes))
+	}
+}
+
+func TestOwnerAndStandbysShareThePagesWithLargeOrCostlyRows(t *testing.T) {
+	for _, hasCostlyRows := range []bool{false, true} {
+		nodes := startFleet(t, 5, "")
+		client := nodes[4].source
+		client.hasCostlyRows = hasCostlyRows
+		var call policy.Call
+		if !hasCostlyRows {
+			call.ExpectedBytes = policy.LargeReplyBytes
+		}
+		waitUntil(t, func() bool {
+			_, err := readRows(t.Context(), client, call, source.PageRequest{Limit: 1})
+			require.NoError(t, err)
+			return slices.Min(listRequestCounts(nodes[:1+standbyCount])) >= 100
+		})
 	}
 }
 

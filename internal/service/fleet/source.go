@@ -25,8 +25,8 @@ type Source struct {
 	// digest is equal on the nodes that read the source identically, and nameDigest on all that have a source of this name.
 	digest, nameDigest settingsDigest
 	// placementKey is equal for sources that share a limit on connections, and so an owner.
-	placementKey                    string
-	hasLimits, hasScarceConnections bool
+	placementKey                                   string
+	hasLimits, hasScarceConnections, hasCostlyRows bool
 
 	inner          source.Connector
 	policy         *policy.Policy
@@ -49,9 +49,10 @@ func (f *Fleet) NewSource(settings *config.Source, connector source.Connector, s
 	entryDigest := settings.ComputeDigest()
 	s := &Source{
 		fleet: f, name: settings.Name, placementKey: settings.Name, hasLimits: settings.Limits != config.Limits{},
-		digest:     computeDigest(layout + " " + f.options.Version + " " + string(entryDigest[:])),
-		nameDigest: computeDigest(layout + " " + settings.Name),
-		inner:      connector, policy: sourcePolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
+		hasCostlyRows: connector.Capabilities().RowCost > 1,
+		digest:        computeDigest(layout + " " + f.options.Version + " " + string(entryDigest[:])),
+		nameDigest:    computeDigest(layout + " " + settings.Name),
+		inner:         connector, policy: sourcePolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
 	}
 	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount {
 		s.placementKey = holder.GetAccountKey()
@@ -150,7 +151,7 @@ func (s *Source) callConnector(ctx context.Context, asked *operation, yield func
 
 // FetchHealth returns the result of ServeHealth on the source's owner.
 func (s *Source) FetchHealth(ctx context.Context) (api.SourceHealth, error) {
-	opened, err := s.openHop(ctx, s.iterateOwners(), policy.Call{}, operation{Kind: operationFetchHealth})
+	opened, err := s.openHop(ctx, s.iterateOwners(0), policy.Call{}, operation{Kind: operationFetchHealth})
 	if errors.Is(err, errNoPeer) {
 		return s.ServeHealth(ctx), nil
 	}

@@ -92,10 +92,9 @@ func (r *Request) hasContentLength() bool { return len(r.Body) > 0 || r.Method !
 
 // Client is a connection pool for one origin. It is safe for concurrent use.
 type Client struct {
-	standard *http.Transport
-	http1    *http1Pool
-	http2    *http2Pool
-	isHTTP2  atomic.Bool
+	http1   *http1Pool
+	http2   *http2Pool
+	isHTTP2 atomic.Bool
 	// warmerCount counts the running calls of KeepWarm, and fullWarmerCount those without network.MarkMinimal.
 	warmerCount, fullWarmerCount atomic.Int64
 	isMaintaining                atomic.Bool
@@ -104,7 +103,7 @@ type Client struct {
 // New returns a client without opening a connection.
 func New(options Options) *Client {
 	options.requiresHTTP1 = new(atomic.Bool)
-	c := &Client{standard: newStandardTransport(options), http2: newHTTP2Pool(options)}
+	c := &Client{http2: newHTTP2Pool(options)}
 	c.http1 = newHTTP1Pool(options, func() { c.isHTTP2.Store(true) })
 	c.isHTTP2.Store(options.UnencryptedHTTP2 && options.URL.Scheme == "http")
 	return c
@@ -115,9 +114,6 @@ func New(options Options) *Client {
 func (c *Client) Send(ctx context.Context, request *Request) (*http.Response, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
-	}
-	if usesStandardTransport {
-		return c.sendStandard(ctx, request)
 	}
 	c.startMaintenance()
 	if !c.isHTTP2.Load() {
@@ -151,7 +147,7 @@ func (c *Client) KeepWarm(ctx context.Context) {
 
 // startMaintenance runs maintain periodically, for as long as the client is kept warm or has a connection.
 func (c *Client) startMaintenance() {
-	if usesStandardTransport || c.isMaintaining.Load() || c.isMaintaining.Swap(true) {
+	if c.isMaintaining.Load() || c.isMaintaining.Swap(true) {
 		return
 	}
 	go func() {

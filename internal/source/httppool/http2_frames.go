@@ -93,6 +93,7 @@ func (c *http2Connection) handleFrame(frame http2.Frame) error {
 		if !frame.IsAck() {
 			return c.writer.WritePing(true, frame.Data)
 		}
+		c.handlePingAcknowledgement(frame.Data)
 	case *http2.GoAwayFrame:
 		c.handleGoAway(frame)
 	case *http2.PushPromiseFrame:
@@ -155,7 +156,6 @@ func (c *http2Connection) handleHeaders(s *http2Stream, frame *http2.MetaHeaders
 		s.headerTime = c.receiveTime
 		s.startBytes = c.receivedBytes
 		s.expectedBytes = s.response.ContentLength
-		c.pool.roundTrip.add(s.headerTime.Sub(s.sendTime))
 		s.signalUpdate()
 		if frame.StreamEnded() {
 			c.finishStream(s)
@@ -196,9 +196,8 @@ func (c *http2Connection) handleData(s *http2Stream, frame *http2.DataFrame) {
 
 // finishStream handles END_STREAM.
 func (c *http2Connection) finishStream(s *http2Stream) {
-	// The bytes of other streams count too, since they shared the congestion window.
-	if s.isBulk && c.addSample(c.receivedBytes-s.startBytes, c.receiveTime.Sub(s.headerTime), c.pool.roundTrip.get()) {
-		c.pool.keepWindowsOpen()
+	if s.isBulk {
+		c.measureReply(s)
 	}
 	err := io.EOF
 	if s.expectedBytes >= 0 && s.expectedBytes != s.bodyBytes {

@@ -2,6 +2,7 @@ package httppool
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -69,11 +70,21 @@ func (c *http2Connection) pingWindow() {
 
 // sendPing is called with the mutex held.
 func (c *http2Connection) sendPing() {
-	_ = c.writer.WritePing(false, [8]byte{})
+	var payload [8]byte
+	binary.BigEndian.PutUint64(payload[:], uint64(time.Since(c.prefaceTime)))
+	_ = c.writer.WritePing(false, payload)
 	if c.pingTime.IsZero() {
 		c.pingTime = time.Now()
 	}
 	c.awaitFrame(c.pingTime)
+}
+
+// handlePingAcknowledgement takes a sample of the round trip. payload holds the age of the connection when the PING was sent.
+func (c *http2Connection) handlePingAcknowledgement(payload [8]byte) {
+	age := c.receiveTime.Sub(c.prefaceTime)
+	if sendAge := time.Duration(binary.BigEndian.Uint64(payload[:])); sendAge > 0 && sendAge < age {
+		c.pool.roundTrip.add(age - sendAge)
+	}
 }
 
 // getSilenceDelay returns the time within which a live connection answers, even if TCP has to repeat a packet.

@@ -14,7 +14,8 @@ import (
 
 const (
 	// maxSpreadConnections bounds the growth of a pool whose connections are slow rather than full.
-	maxSpreadConnections = 40
+	maxSpreadConnections = 128
+	maxColdDialCount     = 20
 	// spareConnectionCount connections are kept free of large replies, for small ones and for the next large one.
 	spareConnectionCount = 6
 	// targetStreamCount is the load of a connection above which the pool grows. It is below the 100 concurrent
@@ -30,6 +31,7 @@ const (
 type http2Pool struct {
 	options   Options
 	roundTrip roundTripMeter
+	sharing   sharingMeter
 	// refusesPings is true once the server has answered ENHANCE_YOUR_CALM.
 	refusesPings atomic.Bool
 	isPinging    atomic.Bool
@@ -91,7 +93,7 @@ func (p *http2Pool) acquire(ctx context.Context, isBulk bool) (*http2Connection,
 		if p.failedDialCount == failedDialCount {
 			p.grow()
 			// A burst at a cold pool, as when its node succeeds an owner, gets a connection for each batch.
-			p.startDials(min(1+p.waiterCount/maxBatchCount, maxSpreadConnections/2))
+			p.startDials(min(1+p.waiterCount/maxBatchCount, maxColdDialCount))
 		}
 		// The connections are examined once more after subscribing, so that no change is missed.
 		if changed != nil {

@@ -55,6 +55,7 @@ type http2Stream struct {
 	err error
 
 	sendTime, headerTime time.Time
+	expectsOpenWindow    bool
 	// startBytes is the connection's receivedBytes at headerTime.
 	startBytes int64
 }
@@ -97,6 +98,7 @@ func (s *http2Stream) send(request *Request) (*http.Response, error) {
 	s.id = c.nextID
 	s.sendWindow = c.streamSendWindow
 	s.sendTime = time.Now()
+	s.expectsOpenWindow = s.isBulk && c.getSlowness(s.sendTime, c.pool.roundTrip.get()) < maxOpenSlowness
 	c.streamByID[s.id] = s
 	c.nextID += 2
 	if c.nextID > math.MaxInt32 {

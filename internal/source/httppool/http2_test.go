@@ -76,6 +76,7 @@ func startScriptedServer(t *testing.T, pingCount *atomic.Int64, answer func(*scr
 				}
 			case *http2.PingFrame:
 				pingCount.Add(1)
+				time.Sleep(scriptedRoundTrip)
 				_ = s.WritePing(true, frame.Data)
 			}
 		}

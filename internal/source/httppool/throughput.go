@@ -1,7 +1,9 @@
 package httppool
 
 import (
+	"cmp"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/latency"
@@ -27,15 +29,35 @@ const (
 	maxOpenSlowness = 0.5
 	// maxUsefulSlowness is the slowness from which a new connection, with its slow start, replaces one that has lost packets.
 	maxUsefulSlowness = 1.25
+	// sharingMeter averages over about this many bytes.
+	sharingMeterBytes = 4 << 20
 )
 
-// roundTripMeter estimates the round trip to the origin from the times to a response header.
+// roundTripMeter estimates the round trip to the origin from the times to a response header, or on HTTP/2 to an acknowledgement.
 type roundTripMeter struct{ samples latency.Estimator }
 
-// get returns the shortest of the recent samples, because each includes the server's work.
+// get returns the shortest of the recent samples, because each may include a queue or the server's work.
 func (m *roundTripMeter) get() time.Duration { return m.samples.GetEstimate().Minimum }
 
 func (m *roundTripMeter) add(sample time.Duration) { m.samples.AddSample(sample) }
+
+// sharingMeter estimates the slowness with which a pool's open windows really deliver. On a clean link it is near zero. Where packets
+// are lost, a window that was open for one reply shrinks during the next few, so replies that share it take many round trips.
+type sharingMeter struct{ bits atomic.Uint64 }
+
+func (m *sharingMeter) get() float64 {
+	return cmp.Or(math.Float64frombits(m.bits.Load()), maxOpenSlowness/2)
+}
+
+// add may lose an update to a concurrent one, which an average tolerates.
+func (m *sharingMeter) add(slowness float64, byteCount int64) {
+	weight := min(float64(byteCount)/sharingMeterBytes, 1)
+	m.bits.Store(math.Float64bits(m.get()*(1-weight) + slowness*weight))
+}
+
+func computeSlowness(byteCount int64, duration, roundTrip time.Duration) float64 {
+	return max(duration.Seconds()/roundTrip.Seconds()*coldBytesPerRoundTrip/float64(byteCount), minSlowness)
+}
 
 // throughput is what one connection has shown. The pool's mutex guards it.
 type throughput struct {
@@ -51,7 +73,7 @@ func (t *throughput) addSample(byteCount int64, duration, roundTrip time.Duratio
 	if byteCount < minMeasuredBytes || roundTrip < minMeasuredRoundTrip {
 		return false
 	}
-	sample := max(duration.Seconds()/roundTrip.Seconds()*coldBytesPerRoundTrip/float64(byteCount), minSlowness)
+	sample := computeSlowness(byteCount, duration, roundTrip)
 	if t.slowness == 0 {
 		// Slow start has left the window at about the size of the reply.
 		t.slowness = sample / 4
@@ -84,7 +106,8 @@ func (c *http2Connection) estimateCost(isBulk bool, now time.Time) float64 {
 	switch {
 	case isBulk && slowness < maxOpenSlowness:
 		// An open window grows with its load, so sharing it costs less than in proportion.
-		return slowness * math.Sqrt(float64(c.bulkCount.Load()+1))
+		replyCount := float64(c.bulkCount.Load())
+		return slowness*math.Sqrt(replyCount+1) + replyCount*(c.pool.sharing.get()-minSlowness)
 	case isBulk:
 		return slowness * float64(c.bulkCount.Load()+1)
 	case slowness < maxOpenSlowness:
@@ -98,4 +121,20 @@ func (c *http2Connection) isSlowerThanNew() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.slowness > maxUsefulSlowness
+}
+
+// measureReply is called with the mutex held when a large reply has ended.
+func (c *http2Connection) measureReply(s *http2Stream) {
+	// The bytes of other streams count too, since they shared the congestion window.
+	byteCount := c.receivedBytes - s.startBytes
+	duration := c.receiveTime.Sub(s.headerTime)
+	roundTrip := c.pool.roundTrip.get()
+	isMeasured := c.addSample(byteCount, duration, roundTrip)
+	if !isMeasured {
+		return
+	}
+	if s.expectsOpenWindow {
+		c.pool.sharing.add(computeSlowness(byteCount, duration, roundTrip), s.bodyBytes)
+	}
+	c.pool.keepWindowsOpen()
 }

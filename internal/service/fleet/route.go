@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
+	"github.com/fedsearch/fedsearch/internal/source/network"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
@@ -25,7 +26,7 @@ const (
 // through its owner. Of the other reads, those whose reply fits TCP's initial window go directly, and larger ones through
 // the owner, whose windows are open. So does a read that takes a request for each row, and so needs a whole pool.
 func (s *Source) ShouldForward(call policy.Call) bool {
-	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < policy.LargeReplyBytes {
+	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.InitialWindowBytes {
 		return false
 	}
 	owners := s.listActiveOwners(call)

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxSpreadConnections bounds the growth of a pool whose connections are slow rather than full.
-	maxSpreadConnections = 128
+	maxSpreadConnections = 64
 	maxColdDialCount     = 20
 	// spareConnectionCount connections are kept free of large replies, for small ones and for the next large one.
 	spareConnectionCount = 6

@@ -2,6 +2,10 @@ package network
 
 import "context"
 
+// InitialWindowBytes is what a server may send on a quiet connection in the first round trip: ten packets (RFC 6928). A reply's
+// expected size is compared with it before compression, which leaves a compressed reply room for rows above the mean.
+const InitialWindowBytes = 14 << 10
+
 type bulkKey struct{}
 
 // MarkBulk returns a context whose requests expect a large reply. A pool gives them its fastest connections.

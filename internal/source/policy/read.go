@@ -54,7 +54,7 @@ func (r result) release() {
 func (r *read) run(ctx context.Context) result {
 	r.offerTime = time.Now()
 	r.policy.retryBudget.deposit()
-	if r.call.expectsLargeReply() {
+	if r.call.expectsLargeReply() || r.call.ExpectedBytes >= network.InitialWindowBytes {
 		ctx = network.MarkBulk(ctx)
 	}
 	for {

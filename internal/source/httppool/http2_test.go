@@ -298,3 +298,22 @@ func TestServerThatRequiresHTTP1GetsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeRepliesShareAnOpenWindowOnlyWhereSuchWindowsDeliver(t *testing.T) {
+	for deliveredSlowness, expectedSharedCount := range map[float64]int64{minSlowness: 8, 1: 1} {
+		pool := newHTTP2Pool(Options{})
+		pool.roundTrip.add(time.Minute)
+		pool.sharing.add(deliveredSlowness, sharingMeterBytes)
+		for range 8 {
+			c := &http2Connection{pool: pool}
+			c.maxStreamCount.Store(initialMaxStreamCount)
+			pool.connections = append(pool.connections, c)
+		}
+		open := pool.connections[0]
+		open.addSample(coldBytesPerRoundTrip, time.Minute, time.Minute)
+		for range 8 {
+			pool.selectConnection(true).bulkCount.Add(1)
+		}
+		assert.Equal(t, expectedSharedCount, open.bulkCount.Load())
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/connpool"
 	"github.com/fedsearch/fedsearch/internal/source/email"
+	"github.com/fedsearch/fedsearch/internal/source/spelling"
 )
 
 const (
@@ -63,6 +64,7 @@ type connector struct {
 
 // Open returns the connector of a source of type imap.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	spelling.BuildTables()
 	c := new(connector)
 	var err error
 	c.options, err = decodeOptions(settings)

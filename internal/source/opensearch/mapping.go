@@ -16,6 +16,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+	"github.com/fedsearch/fedsearch/internal/source/network"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 const (
@@ -123,7 +125,10 @@ func (c *connector) getMapping(ctx context.Context) (*mapping, error) {
 	return c.reloadMapping(ctx)
 }
 
+// reloadMapping is this connector's login: a profile counts it as time to connect, and a new node is not ready before it ends.
 func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
+	defer profile.FromContext(ctx).StartConnect().End()
+	defer network.TrackDial()()
 	results := c.mappingLoads.DoChan("", func() (any, error) {
 		// The load is shared, so it must not end with its first caller.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.environment.Timeout)

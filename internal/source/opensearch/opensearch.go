@@ -27,6 +27,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
+	"github.com/fedsearch/fedsearch/internal/source/spelling"
 	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
@@ -80,6 +81,7 @@ type connector struct {
 
 // Open returns the connector of a source of type opensearch.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	spelling.BuildTables()
 	c := &connector{options: options{RegexpQueries: true}, environment: environment}
 	if err := settings.DecodeOptions(&c.options); err != nil {
 		return nil, err

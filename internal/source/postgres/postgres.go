@@ -17,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/connpool"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
 	"github.com/fedsearch/fedsearch/internal/source/network"
+	"github.com/fedsearch/fedsearch/internal/source/spelling"
 	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
@@ -65,6 +66,7 @@ type connector struct {
 
 // Open returns the connector of a source of type postgres.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	spelling.BuildTables()
 	c := &connector{timeout: statementTimeoutFactor * environment.Timeout}
 	if err := cmp.Or(settings.DecodeOptions(&c.options), c.options.validate(settings)); err != nil {
 		return nil, err

@@ -56,6 +56,10 @@ var listVariants = sync.OnceValue(func() []variant {
 	return variants
 })
 
+// BuildTables does the work that the first expansion in a process would do. That takes as long as a round trip, so a connector
+// calls it when it opens.
+func BuildTables() { listVariants() }
+
 func canonicalize(text string) string { return norm.NFD.String(match.FoldText(text)) }
 
 // ExpandKeyword returns a pattern that contains every value that equals keyword. isExact is true if it contains

@@ -53,11 +53,15 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 
 // planSelections returns the selections of matches, or nil if the stream is as good or scope forbids them.
 func planSelections(definition *scan.Definition, batches []*position.Batch, matches []streamMatch, isSparse bool, scope Scope) []selection {
+	repetitions := groupMatches(definition, matches, false)
+	if areTightRanges(repetitions, len(matches)) {
+		return repetitions
+	}
 	hasTightRange := definition.RangePushdown == query.PushdownExact || isSparse && !hasLooseRange(batches[len(batches)-1])
 	selections := groupMatches(definition, matches, definition.Class == position.Seekable && definition.PushesRangeEnd && hasTightRange)
 	// Runs of ties can leave a selection by keys half empty. Beyond that, the merge's own requests are fewer.
 	if len(selections) > 2*len(batches)+1 {
-		selections = groupMatches(definition, matches, false)
+		selections = repetitions
 	}
 	// The stream takes no space and follows rows that have shifted, but it may read a fixed page twice.
 	isStreamAsGood := len(batches) == 1 && len(selections) == 1 && !definition.Capabilities.FixedPageSize
@@ -66,6 +70,19 @@ func planSelections(definition *scan.Definition, batches []*position.Batch, matc
 		return nil
 	}
 	return selections
+}
+
+// areTightRanges reports whether repetitions are ranges with few spare rows, and with no cursor that could expire. They are then
+// better than new ranges, for which the source might send a short reply.
+func areTightRanges(repetitions []selection, matchCount int) bool {
+	rowCount := 0
+	for _, repetition := range repetitions {
+		if repetition.request.Cursor.Valid || !repetition.request.Origin.HasValue() {
+			return false
+		}
+		rowCount += repetition.request.Limit
+	}
+	return rowCount <= maxDenseRowsPerMatch*matchCount
 }
 
 func countRows(batches []*position.Batch) (rowCount int) {

@@ -48,10 +48,11 @@ func (r *walkRun) addRowList(page *Page) error {
 	return nil
 }
 
-// hidesWork reports whether one reply of the source at index may stand for a scan at a gateway, or for several round trips.
+// hidesWork reports whether one batch of the source at index may stand for a scan at a gateway, several round trips, or
+// whole fixed pages.
 func (w *openedWalk) hidesWork(index int) bool {
 	capabilities := &w.sources[index].capabilities
-	return capabilities.ProgressMarkers || capabilities.HasLocators
+	return capabilities.ProgressMarkers || capabilities.HasLocators || capabilities.FixedPageSize
 }
 
 func (r *walkRun) sealBookmark(page *Page, scope bookmark.Scope) (string, error) {
@@ -70,17 +71,25 @@ func (r *walkRun) sealBookmark(page *Page, scope bookmark.Scope) (string, error)
 		return "", err
 	}
 	if *reverseText != "" {
-		predicted, err := r.predictReverse(r.state)
+		list.Reverse, err = r.buildReversePatch(*reverseText)
 		if err != nil {
 			return "", err
 		}
-		list.Reverse = bookmark.NewPatch(predicted, r.engine.keys.OpenPayload(*reverseText))
 	}
 	start, err := r.getPayload(r.text, r.token.State)
 	if err != nil {
 		return "", err
 	}
 	return r.engine.keys.SealBookmark(start, list.Encode(start))
+}
+
+func (r *walkRun) buildReversePatch(reverseText string) (bookmark.Patch, error) {
+	actual := r.engine.keys.OpenPayload(reverseText)
+	if !r.startsInsideRun() {
+		return bookmark.NewPatch(actual, actual), nil
+	}
+	predicted, err := r.predictReverse(r.state)
+	return bookmark.NewPatch(predicted, actual), err
 }
 
 // selectTokens returns the token of page that continues in the direction of the walk, and the one that turns around at its start.

@@ -117,12 +117,18 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 	return obstacle
 }
 
+// startsInsideRun reports whether the source of the watermark has further matches with its key.
+func (r *walkRun) startsInsideRun() bool {
+	batch := r.turn.firstBatch
+	return batch != nil && batch.Keys[batch.Matches[0].Index] == r.token.State.Watermark.Key
+}
+
 // buildReverseToken returns the token of the opposite order at the start of the run's only page, or the reason for none.
 func (r *walkRun) buildReverseToken() (*token.Token, api.NoPreviousReason) {
 	start, next, order, index := r.token.State, r.state, r.token.Plan.Order, r.turn.watermarkIndex
 	var inRun *position.Position
 	switch batch, state := r.turn.firstBatch, &next.Sources[index]; {
-	case batch != nil && batch.Keys[batch.Matches[0].Index] == start.Watermark.Key:
+	case r.startsInsideRun():
 		inRun = new(scan.ReversePosition(batch, &r.sources[index].capabilities, order == api.OrderNewest))
 	case batch == nil && state.HasRemainingRows() && state.Bound.Compare(start.Watermark.Key) <= 0 && !next.IsIncomplete:
 		return nil, api.NoPreviousScanning

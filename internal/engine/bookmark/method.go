@@ -32,8 +32,8 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 		isSparse = isSparse || define().Capabilities.ProgressMarkers // A gateway does not send the rows that it scans.
 	}
 	switch {
-	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse: // The reply that shows the end holds the rows too.
-		return false
+	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse && !define().Capabilities.FixedPageSize:
+		return false // The reply that shows the end holds the rows too.
 	case scope == ScopeNone || scope == ScopeSparse && !isSparse:
 		return false
 	case hasLocators:

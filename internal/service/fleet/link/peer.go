@@ -17,6 +17,11 @@ const (
 	// maxSilence ends a connection. After a partition a new one works sooner than TCP's next retransmission.
 	maxSilence      = 3 * time.Second
 	retirementDelay = time.Minute
+	// A node that has answered late is busy, not dead, and a failover would repeat its work. For graceDuration it gets graceFactor
+	// times that delay beyond each silence timeout, up to maxGrace.
+	graceFactor   = 3
+	maxGrace      = time.Second
+	graceDuration = 5 * time.Second
 )
 
 var errSelf = errors.New("link: the address is that of this node")
@@ -34,6 +39,8 @@ type Peer struct {
 	// pingTime is the start of the ping or the dial that the node has yet to answer, or zero.
 	pingTime                             time.Time
 	receiveTime, connectTime, redialTime time.Time
+	grace                                time.Duration
+	graceEndTime                         time.Time
 	// hasFailed limits the log to one line for each outage.
 	hasFailed bool
 }
@@ -93,14 +100,23 @@ func (p *Peer) HasJustRefused() bool {
 	return p.session == nil && time.Now().Before(p.redialTime)
 }
 
-// getSilence returns the age of the unanswered ping or dial, or zero.
+// getSilence returns the age of the unanswered ping or dial beyond the grace, or zero.
 func (p *Peer) getSilence() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pingTime.IsZero() {
 		return 0
 	}
-	return time.Since(p.pingTime)
+	now := time.Now()
+	return max(now.Sub(p.pingTime)-p.getGrace(now), 0)
+}
+
+// getGrace is called with the mutex held.
+func (p *Peer) getGrace(now time.Time) time.Duration {
+	if now.After(p.graceEndTime) {
+		return 0
+	}
+	return p.grace
 }
 
 // Retire ends the connection to a node that has left the fleet, once its requests have had time to end.
@@ -164,8 +180,15 @@ func (p *Peer) recordReceipt() {
 		p.endpoint.logger.Info("a peer is reachable", "peer", p.address)
 	}
 	p.hasFailed = false
-	p.pingTime = time.Time{}
 	p.receiveTime = time.Now()
+	if p.pingTime.IsZero() {
+		return
+	}
+	if grace := min(graceFactor*p.receiveTime.Sub(p.pingTime), maxGrace); grace >= p.getGrace(p.receiveTime)/2 {
+		p.grace = max(grace, p.getGrace(p.receiveTime))
+		p.graceEndTime = p.receiveTime.Add(graceDuration)
+	}
+	p.pingTime = time.Time{}
 }
 
 // recordFailure leaves a silent node silent until it answers. Trying one that refuses costs a request no time.

@@ -176,11 +176,16 @@ func (r *Record) GetTime() (t time.Time, ok bool, err error) {
 }
 
 func parseTimeJSON(value []byte) (t time.Time, ok bool, err error) {
-	var storage [64]byte
-	if value[0] == '"' {
-		value = AppendUnescaped(storage[:0], value[1:len(value)-1])
+	if value[0] != '"' {
+		return ParseTimeValue(value)
 	}
-	return ParseTimeValue(value)
+	content := value[1 : len(value)-1]
+	// A scan reads the time of every row, and nearly all are in this form, which has no escapes.
+	if parsed, isRFC3339 := ParseRFC3339(content); isRFC3339 {
+		return parsed, true, nil
+	}
+	var storage [64]byte
+	return ParseTimeValue(AppendUnescaped(storage[:0], content))
 }
 
 // AppendFields appends the row without its id as a JSON object: on one line, in valid UTF-8, values unchanged.

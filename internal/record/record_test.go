@@ -219,3 +219,12 @@ func FuzzParseRFC3339(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkGetTime(b *testing.B) {
+	var row Record
+	_, err := row.Parse([]byte(`{"id":"1","time":"2024-03-01T08:15:42.123456Z"}`))
+	for b.Loop() {
+		_, _, err = row.GetTime()
+	}
+	require.NoError(b, err)
+}

@@ -2,87 +2,91 @@ package record
 
 import "time"
 
+const (
+	clockStart = len(time.DateOnly) + 1
+	clockEnd   = clockStart + len(time.TimeOnly)
+	// notDigits is above every valid field of a timestamp, also as the last two digits of a year.
+	notDigits = 10_000
+)
+
+// fractionUnits holds the value of each digit of a fraction of a second.
+var fractionUnits = [...]time.Duration{1e8, 1e7, 1e6, 1e5, 1e4, 1e3, 100, 10, 1}
+
 // ParseRFC3339 parses an RFC 3339 timestamp, or a date alone as midnight UTC, and returns it in UTC. It drops
 // fractional digits after the ninth. Unlike time.Parse it allocates no Location for an offset, and it accepts the
 // lower-case letters and the space separator that RFC 3339 permits.
 func ParseRFC3339(text []byte) (t time.Time, ok bool) {
-	const clockPattern = "00:00:00"
-	const clockStart = len(time.DateOnly) + 1
-	if !hasPattern(text, "0000-00-00") {
+	date, ok := parseDate(text)
+	if !ok || len(text) == len(time.DateOnly) {
+		return date, ok
+	}
+	if len(text) <= clockEnd || text[clockStart-1]|0x20 != 't' && text[clockStart-1] != ' ' || text[clockEnd-3] != ':' {
 		return time.Time{}, false
 	}
-	year, month, day := decodeDigits(text[:4]), time.Month(decodeDigits(text[5:7])), decodeDigits(text[8:10])
-	t = time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
-	if month < time.January || month > time.December || day < 1 || (day > 28 && t.Day() != day) {
-		return time.Time{}, false
-	}
-	if len(text) == len(time.DateOnly) {
-		return t, true
-	}
-	if separator := text[clockStart-1]; (separator|0x20 != 't' && separator != ' ') || !hasPattern(text[clockStart:], clockPattern) {
-		return time.Time{}, false
-	}
-	clock, clockOK := decodeHoursAndMinutes(text[clockStart:])
-	seconds := decodeDigits(text[clockStart+6 : clockStart+8])
-	fraction, zone := cutFraction(text[clockStart+len(clockPattern):])
-	offset, offsetOK := parseOffset(zone)
+	minutes, clockOK := parseMinutes(text[clockStart:])
+	seconds := decodeTwoDigits(text[clockEnd-2:])
+	fraction, zone := cutFraction(text[clockEnd:])
+	offsetMinutes, offsetOK := parseOffsetMinutes(zone)
 	if !clockOK || seconds > 59 || !offsetOK {
 		return time.Time{}, false
 	}
-	return t.Add(clock + time.Duration(seconds)*time.Second + fraction - offset), true
+	return time.Unix(date.Unix()+int64((minutes-offsetMinutes)*60+seconds), int64(fraction)).UTC(), true
 }
 
-// hasPattern reports whether text starts with pattern, in which '0' stands for any digit.
-func hasPattern(text []byte, pattern string) bool {
-	if len(text) < len(pattern) {
-		return false
+// parseDate parses the YYYY-MM-DD that text starts with.
+func parseDate(text []byte) (date time.Time, ok bool) {
+	if len(text) < len(time.DateOnly) || text[4] != '-' || text[7] != '-' {
+		return time.Time{}, false
 	}
-	for index := range len(pattern) {
-		if pattern[index] == '0' && text[index]-'0' <= 9 {
-			continue
-		}
-		if text[index] != pattern[index] {
-			return false
-		}
+	year := 100*decodeTwoDigits(text) + decodeTwoDigits(text[2:])
+	month := time.Month(decodeTwoDigits(text[5:]))
+	day := decodeTwoDigits(text[8:])
+	date = time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+	if year >= notDigits || month < time.January || month > time.December || day < 1 || day > 28 && date.Day() != day {
+		return time.Time{}, false
 	}
-	return true
+	return date, true
 }
 
-func decodeDigits(digits []byte) (value int) {
-	for _, digit := range digits {
-		value = value*10 + int(digit-'0')
+// decodeTwoDigits returns notDigits unless text starts with two.
+func decodeTwoDigits(text []byte) int {
+	tens, ones := text[0]-'0', text[1]-'0'
+	if tens > 9 || ones > 9 {
+		return notDigits
 	}
-	return value
+	return int(tens)*10 + int(ones)
 }
 
-func decodeHoursAndMinutes(text []byte) (duration time.Duration, ok bool) {
-	hours, minutes := decodeDigits(text[:2]), decodeDigits(text[3:5])
-	return time.Duration(hours*60+minutes) * time.Minute, hours < 24 && minutes < 60
+// parseMinutes parses the HH:MM that text starts with.
+func parseMinutes(text []byte) (minuteCount int, ok bool) {
+	hours, minutes := decodeTwoDigits(text), decodeTwoDigits(text[3:])
+	return hours*60 + minutes, text[2] == ':' && hours < 24 && minutes < 60
 }
 
 func cutFraction(text []byte) (fraction time.Duration, rest []byte) {
-	if !hasPattern(text, ".0") {
+	if len(text) < 2 || text[0] != '.' || text[1]-'0' > 9 {
 		return 0, text
 	}
-	end := scanDigits(text, 1)
-	unit := time.Second
-	for _, digit := range text[1:end] {
-		unit /= 10
-		fraction += unit * time.Duration(digit-'0')
+	digits := text[1:]
+	length := 0
+	for ; length < len(digits) && digits[length]-'0' <= 9; length++ {
+		if length < len(fractionUnits) {
+			fraction += fractionUnits[length] * time.Duration(digits[length]-'0')
+		}
 	}
-	return fraction, text[end:]
+	return fraction, digits[length:]
 }
 
-func parseOffset(zone []byte) (offset time.Duration, ok bool) {
+func parseOffsetMinutes(zone []byte) (minuteCount int, ok bool) {
 	if len(zone) == 1 {
 		return 0, zone[0]|0x20 == 'z'
 	}
-	if len(zone) != len("+00:00") || !hasPattern(zone[1:], "00:00") {
+	if len(zone) != len("+00:00") {
 		return 0, false
 	}
-	offset, ok = decodeHoursAndMinutes(zone[1:])
+	minuteCount, ok = parseMinutes(zone[1:])
 	if zone[0] == '-' {
-		return -offset, ok
+		return -minuteCount, ok
 	}
-	return offset, ok && zone[0] == '+'
+	return minuteCount, ok && zone[0] == '+'
 }

@@ -44,3 +44,5 @@ Real processes and emulated links (`fedsearch workload run --duration 12s`), 5,0
 Early hedging misses its target by 10 ms. The likely bound is the loss of both copies: replies here are five packets,
 so that happens to a far source on nearly 1% of pages. `compression: always` would shorten them, and was not tried.
 The first runs gave 431 and 448 ms, because losers closed their connections (see source-transport.md).
+
+The second hedge was later removed; see [scheduler.md](scheduler.md).

@@ -1,0 +1,82 @@
+# One scheduler for each source
+
+## Problem
+At `4153d1c` a read passed a bulk gate, a backoff, an admission queue, a watchdog and a deadline that covered the queues too. Each
+had been tuned on sources with rows of 500 bytes, no quota and no bandwidth limit. On other sources they stopped the search. A scan at
+10 requests/s or at 20 Mbit/s was always refused, because its 128 ranges timed out behind each other. A rise of the latency by 30 ms
+closed the gate, and pages with large rows, which counted as bulk, then took 5 s.
+
+## Design
+`internal/source/policy` has one queue. The class of a read comes from its work. Each class sees only its own load and that of the
+classes above it, so a page is sent as if there were no bulk work, and bulk work repays the rate afterwards. A window of bytes bounds
+bulk work, and follows the delay of first bytes. The timeout adds up the intervals in which the source sent nothing.
+
+A window of twice the measured bandwidth times the least latency was rejected without a trial: under jitter, or when the service
+time depends on the query, the least latency is far below the typical one, and the window would collapse.
+
+## What each rule gains alone
+`go test ./internal/source/policy -seed-count 200`, on a fake clock, with one rule removed at a time. A seed fails if a read fails, if
+bulk work alone gets under 80% of the source's capacity (50% under an undeclared quota), or if a page beside ten counts queues or has
+a median over 1.5 times its time alone.
+
+| Without | Failing seeds of 200 | Also fails |
+| --- | --- | --- |
+| nothing | 0 | |
+| the pages' own view of the rate | 50 | |
+| slots kept for pages | 36 | |
+| the bound on background work beside readers | 33 | |
+| the rate learned from 429 replies | 28 | |
+| the window and that bound | 20 | pages beside 60 scans on two processors |
+| counting earlier replies as progress | 7 | |
+| the tolerance for jitter | 3 | |
+| the periodic drain | 2 | |
+| fourfold growth while no queue shows | 1 | a first scan of 64 MB in three round trips |
+| pacing after a drain | 0 | pages beside 60 scans, in about three runs of four |
+| lowering the baseline to the recent median | 0 | pages beside 60 scans |
+| the lesser of two samples as the baseline | 0 | |
+| a fast page as a sample of the baseline | 0 | |
+
+The last two matter on rarer seeds. When they were added, the first repaired a seed whose pages took four times as long, and the
+second took the failures from 9 to 4 in 1,000. CI runs 60 seeds. Of 2,000, three fail: 467 and 872 get 79% and 69% of the capacity
+with `max_concurrency: 2` on a slow link, and 1642 has a median of 1.51 times.
+
+## Results
+Real processes, one source at 100 ms, `workloads/sets/constrained.txt`. One run each, on a shared machine of 32 cores with a load average of 30 to 150.
+
+| | Export | Scan |
+| --- | --- | --- |
+| 10 requests/s, declared; 1,000 rows/s are possible | 970 rows/s | 960 rows/s |
+| the same, undeclared | 670 rows/s | 600 rows/s |
+| 20 Mbit/s | link 89% busy | 0.85 of the plain reader's time |
+| 100 Mbit/s with rows of 4 KB | link **72%** busy | 0.95 of the plain reader's time |
+
+The last export misses its target of 80%. Its replies reach the limit of 4 MiB, after which the planner offers one read at a time.
+
+After a step of 30 ms, the p99 of large pages was 141, 167 and 154 ms at load averages of 28, 152 and 108. The target is 150.
+
+Three readers beside ten counts that were started through `/v1/count`, p50 / p99 in ms:
+
+| | Alone | `4153d1c` | Now |
+| --- | --- | --- | --- |
+| declared quota | 103 / 203 | 172 / 401 | 103 / 199 |
+| undeclared quota | 103 / 108 | 2,410 / refused | 104 / 1,207 |
+| 20 Mbit/s | 114 / 124 | refused | 114 / 1,413 |
+| 100 Mbit/s, rows of 4 KB | 120 / 131 | 122 / refused | 123 / 1,264 |
+
+The tails remain. A page waits out a `Retry-After` that a count caused, and the window overshoots once while it first grows.
+
+On clean links, in runs side by side, `scan-1-source`, `scan-1000`, `cheap-beside-scans` and `loss` had a p99 no more than 2% above that of
+`4153d1c`; `scan-3-sources` had 743 against 624 ms. `scan-100-opaque` was level on one node, and up to five times slower on four
+nodes while the machine was overloaded, with the window switched off too. The cause was not isolated. Each attempt now has its own goroutine, which lets one loop
+handle the timeout, the hedge and the probe. `BenchmarkExecute` went from 4.8 to 10.2 µs.
+
+## What failed
+- A baseline for pages that loaded pages could set. A node whose first page met a full link took that delay for normal.
+- Bounding scans, and not only background work, by late pages was built and dropped unmeasured. A scan always has a read in flight, so no page is ever sent alone to
+  correct the baseline. Pages beside scans are therefore protected only by the window.
+- No drain. A step just below the tolerance left the window at 54% of the link: too little to cut it, too much to let it grow.
+- The second hedge gained nothing: the modelled p99 at 1% loss is 603 ms either way.
+- Taking a source for hung after one second of silence, as `4153d1c` did (kept in `0f8aa08`, removed in `240423f`). It refused slow queries
+  on a healthy gateway. Pages now wait a whole timeout at the start of a real hang.
+- The package did not become smaller: 1,850 lines and 38 named constants, against 1,520 and 33. The gate, the backoff and the watchdog are
+  gone, but the window, the learned rate and the reports of progress are new.

@@ -46,11 +46,15 @@ var forwardedCodes = []api.SourceCode{
 // has no such body, and keeps failure, the meaning of its status.
 func readGatewayFailure(response *http.Response, failure *source.Error) error {
 	body, err := httpsource.BufferBody(response, maxProblemBytes, nil)
-	if reported := decodeGatewayProblem(body); err == nil && reported != nil {
+	problem := decodeGatewayProblem(body)
+	if reported := problem.getSourceError(); err == nil && reported != nil {
 		if forwarded, isFailure := errors.AsType[*source.Error](reported); isFailure {
 			forwarded.RetryAfter = failure.RetryAfter // An older gateway states it only in the header.
 		}
 		return reported
+	}
+	if problem.Code == api.CodeInvalidRequest || problem.Code == api.CodeRequestTooLarge {
+		failure.Detail += ": gateway: " + problem.Detail
 	}
 	if response.StatusCode == http.StatusNotFound {
 		failure.Detail += "; check url, and that the gateway is not older than its entry"
@@ -59,10 +63,14 @@ func readGatewayFailure(response *http.Response, failure *source.Error) error {
 	return failure
 }
 
-// decodeGatewayProblem returns the error of the source that data reports, or nil if it reports none.
-func decodeGatewayProblem(data []byte) error {
-	var problem GatewayProblem
-	_ = json.Unmarshal(data, &problem) // Any other body reports nothing.
+func decodeGatewayProblem(data []byte) *GatewayProblem {
+	problem := &GatewayProblem{}
+	_ = json.Unmarshal(data, problem) // Any other body reports nothing.
+	return problem
+}
+
+// getSourceError returns the error of the source that problem reports, or nil if it reports none.
+func (problem *GatewayProblem) getSourceError() error {
 	switch {
 	case len(problem.Sources) == 1 && slices.Contains(forwardedCodes, problem.Sources[0].Code):
 		return &source.Error{
@@ -83,7 +91,7 @@ func (p *replyParser) parseLateProblem() error {
 	if err != nil {
 		return err
 	}
-	if reported := decodeGatewayProblem(literal); reported != nil {
+	if reported := decodeGatewayProblem(literal).getSourceError(); reported != nil {
 		return reported
 	}
 	return newInvalidError("the gateway abandoned its reply")

@@ -25,6 +25,7 @@ func TestGatewayReplyIsValidated(t *testing.T) {
 		{http.StatusOK, `{"cursors":["a"],"markers":[-1],` + rows, api.SourceInvalidResponse, `"markers"`},
 		{http.StatusConflict, `{"sources":[{"code":"source_changed","detail":"row 3"}]}`, api.SourceChanged, "gateway: row 3"},
 		{http.StatusBadGateway, `{"sources":[{"code":"forbidden"}]}`, api.SourceUnreachable, "HTTP status 502"},
+		{http.StatusBadRequest, `{"code":"invalid_request","detail":"limit is 0"}`, api.SourceInvalidResponse, "gateway: limit is 0"},
 		{http.StatusBadGateway, `<html>`, api.SourceUnreachable, "HTTP status 502"},
 	} {
 		settings := native.ServeSource(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -37,6 +37,13 @@ const mailFields = "fields: {custodian: {type: keyword}, text: {type: text}, tim
 
 var tokenKey = token.GenerateKey()
 
+// skipIfShort skips a long walk, which scripts/test runs without the race detector.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test reads many rows")
+	}
+}
+
 func writeFile(t testing.TB, name, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)

@@ -51,6 +51,7 @@ func forEachSourceKind(t *testing.T, names []string, shared federation.Settings,
 }
 
 func TestConformance(t *testing.T) {
+	skipIfShort(t)
 	var lines strings.Builder
 	for _, document := range conformance.ListDocuments() {
 		lines.WriteString(document.FormatJSON() + "\n")

@@ -84,6 +84,7 @@ func readBothWays(t *testing.T, node *engine.Engine, request api.SearchRequest) 
 }
 
 func TestSeekableSourceGivesTheSameRowsInBothDirections(t *testing.T) {
+	skipIfShort(t)
 	for name, settings := range seekableKinds {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -163,6 +164,7 @@ func reopenSecondPage(t *testing.T, entry, equalEntry, text string, order api.Or
 }
 
 func TestSparseBookmarkReopensByKeys(t *testing.T) {
+	skipIfShort(t)
 	for _, pushdown := range []string{"exact", "inexact"} {
 		for _, order := range allOrders {
 			settings := federation.Settings{"row_count": 100_000, "field_pushdown": map[string]string{"time": pushdown, "text": "none"}}
@@ -190,6 +192,7 @@ func TestSparseBookmarkReopensByLocators(t *testing.T) {
 }
 
 func TestSixtyGatewaysOfEveryClassServeEveryOrder(t *testing.T) {
+	skipIfShort(t)
 	var addresses []string
 	for index := range 100 {
 		addresses = append(addresses, fmt.Sprintf("%x@example.com", uint64(index+1)*0x9e3779b97f4a7c15>>24))
@@ -215,6 +218,7 @@ func TestSixtyGatewaysOfEveryClassServeEveryOrder(t *testing.T) {
 }
 
 func TestCountAndExportReadFullReplies(t *testing.T) {
+	skipIfShort(t)
 	_, entry := serveSimulator(t, federation.Settings{"row_count": 20_000, "max_page_size": 1000, "pushdown": "none", "ordered_by_id": true})
 	node, request := newEngine(t, startGateway(t, "", entry).entry), &api.SearchRequest{Query: "heron"}
 	var counted engine.CountReport

@@ -44,7 +44,7 @@ func (c recordGatewayConnector) FetchRecord(ctx context.Context, id string, yiel
 
 func (c recordGatewayConnector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	response, err := c.postToEndpoint(ctx, "content", identityHeader, encodeRecordRequest(id))
-	if errors.Is(err, errUnknownEndpoint) {                                                    // The row must not pass for an original that may exist.
+	if errors.Is(err, errUnknownEndpoint) { // The row must not pass for an original that may exist.
 		return nil, source.Errorf(api.SourceReconfigured, "its gateway is too old to serve originals; upgrade the gateway")
 	}
 	if err != nil {

@@ -18,11 +18,13 @@ import (
 // RowListResult says what became of the row list of a page.
 type RowListResult string
 
-// The results. The first three belong to a request without a list.
+// The results. The first four belong to a request without a list.
 const (
 	// RowListUnneeded means that merging again is as good, or that the page cannot be reproduced.
 	RowListUnneeded RowListResult = "unneeded"
 	RowListAdded    RowListResult = "added"
+	// RowListReduced means that only a list fitted that reads some sources from their positions.
+	RowListReduced  RowListResult = "reduced"
 	RowListTooLarge RowListResult = "too_large"
 	RowListReopened RowListResult = "reopened"
 	// RowListMismatched means that the list of the request did not yield its rows, so that the page was merged.
@@ -36,16 +38,12 @@ func (r *walkRun) addRowList(page *Page) error {
 		page.RowListResult = RowListUnneeded
 		return nil
 	}
-	for scope := bookmark.ScopeAll; scope <= bookmark.ScopeNone; scope++ {
-		text, err := r.sealBookmark(page, scope)
-		if !errors.Is(err, token.ErrTooLarge) {
-			page.PageToken = text
-			page.RowListResult = RowListAdded
-			return err
-		}
+	err := r.sealBookmark(page)
+	if errors.Is(err, token.ErrTooLarge) {
+		page.RowListResult = RowListTooLarge
+		return nil
 	}
-	page.RowListResult = RowListTooLarge
-	return nil
+	return err
 }
 
 // hidesWork reports whether one batch of the source at index may stand for a scan at a gateway, several round trips, or
@@ -55,32 +53,44 @@ func (w *openedWalk) hidesWork(index int) bool {
 	return capabilities.ProgressMarkers || capabilities.HasLocators || capabilities.FixedPageSize
 }
 
-func (r *walkRun) sealBookmark(page *Page, scope bookmark.Scope) (string, error) {
-	list, err := r.recorder.BuildList(r.token, &r.lastMerged, scope, r.defineSource)
+// sealBookmark gives page the largest list that fits, or returns token.ErrTooLarge.
+func (r *walkRun) sealBookmark(page *Page) error {
+	list, err := r.describePage(page)
 	if err != nil {
-		return "", err
+		return err
 	}
-	list.StopReason, list.NoPreviousReason = page.StopReason, page.NoPreviousReason
+	start, err := r.getPayload(r.text, r.token.State)
+	if err != nil {
+		return err
+	}
+	page.RowListResult = RowListAdded
+	for scope := bookmark.ScopeAll; scope <= bookmark.ScopeNone; scope++ {
+		if err := r.recorder.SetRows(list, r.token, &r.lastMerged, scope, r.defineSource); err != nil {
+			return err
+		}
+		text, err := r.engine.keys.SealBookmark(start, list.Encode(start))
+		if !errors.Is(err, token.ErrTooLarge) {
+			page.PageToken = text
+			return err
+		}
+		page.RowListResult = RowListReduced
+	}
+	return token.ErrTooLarge
+}
+
+// describePage returns the list of page without its rows.
+func (r *walkRun) describePage(page *Page) (_ *bookmark.List, err error) {
+	list := &bookmark.List{StopReason: page.StopReason, NoPreviousReason: page.NoPreviousReason}
 	for _, name := range page.UnverifiedSources {
 		list.UnverifiedIndexes = append(list.UnverifiedIndexes, slices.Index(page.SourceNames, name))
 	}
 	endText, reverseText := r.selectTokens(page)
 	list.HasEndToken = *endText != ""
 	list.End, err = r.getPayload(*endText, r.state)
-	if err != nil {
-		return "", err
-	}
-	if *reverseText != "" {
+	if *reverseText != "" && err == nil {
 		list.Reverse, err = r.buildReversePatch(*reverseText)
-		if err != nil {
-			return "", err
-		}
 	}
-	start, err := r.getPayload(r.text, r.token.State)
-	if err != nil {
-		return "", err
-	}
-	return r.engine.keys.SealBookmark(start, list.Encode(start))
+	return list, err
 }
 
 func (r *walkRun) buildReversePatch(reverseText string) (bookmark.Patch, error) {

@@ -74,7 +74,7 @@ func (f *simulatedFederation) measureReopening(t *testing.T, request api.SearchR
 	page := requirePage(t, f.node, request)
 	sample := reopenSample{
 		mergeDuration: time.Since(start), roundTrip: roundTrip,
-		hasList: page.RowListResult == RowListAdded, isOversized: page.RowListResult == RowListTooLarge,
+		hasList: page.RowListResult == RowListAdded, isOversized: page.RowListResult == RowListTooLarge || page.RowListResult == RowListReduced,
 	}
 	synctest.Wait()
 	f.trace.start = time.Now()
@@ -196,6 +196,7 @@ func BenchmarkRowList(b *testing.B) {
 			defer run.prefetcher.Close()
 			page, err := run.readOnlyPage()
 			require.NoError(b, err)
+			require.Equal(b, RowListAdded, page.RowListResult)
 			for b.Loop() {
 				require.NoError(b, run.addRowList(page))
 			}

@@ -50,6 +50,8 @@ type codec struct {
 	*bitstream.Codec
 	keys        position.Codec
 	sourceCount int
+	// previousLocator may be that of another source, since sources of one type have similar locators.
+	previousLocator string
 }
 
 func newCodec(stream *bitstream.Codec, sourceCount int) *codec {
@@ -223,8 +225,8 @@ func (c *codec) codeLocators(reads *sourceReads) {
 	if c.Reader != nil {
 		reads.locators = make([]string, reads.matchCount)
 	}
-	previous := ""
 	for index, locator := range reads.locators {
+		previous := c.previousLocator
 		prefixLength, suffixLength := measureSharedEnds(previous, locator)
 		replacement := locator[prefixLength : len(locator)-suffixLength]
 		replacedLength := len(previous) - prefixLength - suffixLength
@@ -232,8 +234,8 @@ func (c *codec) codeLocators(reads *sourceReads) {
 		c.codeInt(&replacedLength, 0, len(previous)-suffixLength)
 		cursorpack.Code(c.Codec, &replacement)
 		suffixStart := len(previous) - suffixLength
-		previous = previous[:suffixStart-replacedLength] + replacement + previous[suffixStart:]
-		reads.locators[index] = previous
+		c.previousLocator = previous[:suffixStart-replacedLength] + replacement + previous[suffixStart:]
+		reads.locators[index] = c.previousLocator
 	}
 }
 

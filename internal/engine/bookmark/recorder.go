@@ -81,9 +81,12 @@ func (r *Recorder) WasMergeCheap(rowCount int, hidesWork func(index int) bool) b
 	return !r.hasLateDemand && readRowCount <= maxDenseRowsPerMatch*max(rowCount, api.DefaultPageSize)
 }
 
-// BuildList returns the rows of page, which was merged from start, and the reads that fetch them. The caller adds the rest.
-func (r *Recorder) BuildList(start *token.Token, page *merge.Page, scope Scope, define func(index int) *scan.Definition) (*List, error) {
-	list := &List{rows: page.Rows, digest: hashRows(page.Rows), sources: make([]sourceReads, len(r.sources))}
+// SetRows gives list the rows of page, which was merged from start, and the reads that fetch them.
+func (r *Recorder) SetRows(list *List, start *token.Token, page *merge.Page, scope Scope, define func(index int) *scan.Definition) error {
+	list.rows = page.Rows
+	list.digest = hashRows(page.Rows)
+	list.sources = make([]sourceReads, len(r.sources))
+	list.StreamStart = nil
 	byteCount := 0
 	for _, row := range page.Rows {
 		list.sources[row.SourceIndex].matchCount++
@@ -108,9 +111,9 @@ func (r *Recorder) BuildList(start *token.Token, page *merge.Page, scope Scope, 
 		streamStart.Sources[index].Position = getOpenEnd(batches[len(batches)-1])
 	}
 	if streamStart == start.State {
-		return list, nil
+		return nil
 	}
 	var err error
 	list.StreamStart, err = start.Encode(streamStart)
-	return list, err
+	return err
 }

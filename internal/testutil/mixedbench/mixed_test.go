@@ -26,11 +26,16 @@ var (
 	requestsProfiles bool
 )
 
-func BenchmarkMixedFederation(b *testing.B) {
+func prepareBinary(b *testing.B) {
 	if *binaryPath == "" {
 		*binaryPath = testserver.BuildBinary(b)
 		requestsProfiles = true
+		b.Cleanup(func() { *binaryPath = "" })
 	}
+}
+
+func BenchmarkMixedFederation(b *testing.B) {
+	prepareBinary(b)
 	var (
 		sourceGetters []func() []linkedSource
 		pushedQueries []string

@@ -69,10 +69,14 @@ func generateRows(sourceIndex, rowCount int) []testserver.CorpusRow {
 }
 
 func startPostgres(b *testing.B) []linkedSource {
-	server := testserver.StartPostgres(b)
-	server.LoadCorpus(b, "tickets", generateRows(0, 300_000))
-	entry := fmt.Sprintf("name: postgres\ntype: postgres\ndsn: %s\ntable: tickets\nid_column: id\n%s", server.FormatDSN("postgres"), testserver.CorpusFieldsYAML)
-	return []linkedSource{linkSource(b, "postgres", server.Instance, 120, entry)}
+	return []linkedSource{loadTable(b, testserver.StartPostgres(b), 0, 300_000, 120)}
+}
+
+func loadTable(b *testing.B, server *testserver.Postgres, sourceIndex, rowCount, milliseconds int) linkedSource {
+	name := fmt.Sprint("postgres_", sourceIndex)
+	server.LoadCorpus(b, name, generateRows(sourceIndex, rowCount))
+	entry := fmt.Sprintf("name: %s\ntype: postgres\ndsn: %s\ntable: %[1]s\nid_column: id\n%[3]s", name, server.FormatDSN("postgres"), testserver.CorpusFieldsYAML)
+	return linkSource(b, name, server.Instance, milliseconds, entry)
 }
 
 func startOpenSearch(b *testing.B) []linkedSource {
@@ -91,7 +95,7 @@ func startMail(b *testing.B, namePrefix, mailbox string, messageCount int, linkM
 	for accountIndex, milliseconds := range linkMilliseconds {
 		account := server.SelectUser(fmt.Sprint(namePrefix, "-", accountIndex))
 		messagesByFolder := map[string][]string{}
-		for index, row := range generateRows(milliseconds, messageCount) {
+		for index, row := range generateRows(milliseconds+accountIndex, messageCount) {
 			folder := folders[index%len(folders)]
 			messagesByFolder[folder] = append(messagesByFolder[folder], fmt.Sprintf(
 				"From: %s@example.com\r\nTo: archive@example.org\r\nDate: %s\r\nMessage-ID: <%d@example.com>\r\nSubject: %.40s\r\n\r\n%s",

@@ -26,6 +26,8 @@ type costCase struct {
 	query                                      string
 	order                                      api.Order
 	matchRate                                  float64
+	// otherPageSize, if positive, is the size of every second page.
+	otherPageSize int
 	// hasNoKey leaves the sources without pushdown on the time.
 	hasNoKey  bool
 	configure func(index int, created *testSource)
@@ -57,6 +59,16 @@ func scatterTimes(cursorType source.CursorType, getMeanGap func(index int) time.
 		}
 		setPageSize(1000, cursorType)(index, created)
 	}
+}
+
+// jitterIntervals gives a source one row at a random time of each interval.
+func jitterIntervals(index int, created *testSource) {
+	const intervalSeconds = 150
+	random := newRandom(uint64(index))
+	for row := range created.rows {
+		created.rows[row].time = baseTime.Add(time.Duration(row*intervalSeconds+random.IntN(intervalSeconds))*time.Second + time.Duration(index)*time.Millisecond)
+	}
+	setPageSize(1000, source.CursorKeyset)(index, created)
 }
 
 func listCostCases() []costCase {
@@ -115,18 +127,12 @@ func listCostCases() []costCase {
 		{name: "newest, keysets", rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorKeyset, evenGap), maxRoundTripsP99: 1, maxRowsPerNeeded: 6},
 		{name: "newest, offsets", rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorOffset, evenGap), maxRoundTripsP99: 1, maxRowsPerNeeded: 6},
 		{name: "newest, strict turns", rowCount: 500, order: api.OrderNewest, maxRoundTripsP99: 1, maxRowsPerNeeded: 6},
-		{name: "oldest, jittered intervals", rowCount: 1000, pageCount: 1000, order: api.OrderOldest, maxRoundTripsP99: 1, maxRequests: 51, maxRowsPerNeeded: 6, configure: func(index int, created *testSource) {
-			const interval = 150
-			random := newRandom(uint64(index))
-			for row := range created.rows {
-				created.rows[row].time = baseTime.Add(time.Duration(row*interval+random.IntN(interval))*time.Second + time.Duration(index)*time.Millisecond)
-			}
-			setPageSize(1000, source.CursorKeyset)(index, created)
-		}},
-		{name: "newest, Zipf shares", rowCount: 5000, order: api.OrderNewest, maxRoundTripsP99: 1, configure: scatterTimes(source.CursorOpaque, func(index int) time.Duration {
+		{name: "oldest, jittered intervals", rowCount: 1000, pageCount: 1000, order: api.OrderOldest, configure: jitterIntervals, maxRoundTripsP99: 1, maxRequests: 51, maxRowsPerNeeded: 6},
+		{name: "oldest, changing page size", rowCount: 2500, otherPageSize: 1000, pageCount: 250, order: api.OrderOldest, configure: jitterIntervals, maxRoundTripsP99: 1},
+		{name: "newest, Zipf shares", rowCount: 5000, order: api.OrderNewest, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, configure: scatterTimes(source.CursorOpaque, func(index int) time.Duration {
 			return time.Minute * time.Duration(index+1)
 		})},
-		{name: "newest, bursts", rowCount: 1000, order: api.OrderNewest, maxRoundTripsP99: 2, configure: func(index int, created *testSource) {
+		{name: "newest, bursts", rowCount: 1000, order: api.OrderNewest, maxFirstRoundTrips: 1, maxRoundTripsP99: 2, configure: func(index int, created *testSource) {
 			random, current := newRandom(uint64(index)+1000), baseTime
 			for row := range created.rows {
 				if (row+index*7)%400 >= 120 {
@@ -174,9 +180,10 @@ func (c *costCase) measure(t *testing.T) (cost walkCost) {
 	t.Helper()
 	const openingPages = 10
 	sources := c.buildSources()
-	node, request := newTestEngine(t, sources), api.SearchRequest{Query: c.query, Order: c.order, PageSize: &c.pageSize}
+	node, request := newTestEngine(t, sources), api.SearchRequest{Query: c.query, Order: c.order}
 	var firstScanned, lastScanned int64
 	for pageIndex := range c.pageCount {
+		request.PageSize = new(cmp.Or(pageIndex%2*c.otherPageSize, c.pageSize))
 		start := time.Now()
 		page := requirePage(t, node, request)
 		roundTrips := int(time.Since(start) / roundTrip)

@@ -273,6 +273,9 @@ func (w *openedWalk) authorize() error {
 		}
 		limits := w.sources[index].Policy.GetDeclaredLimits()
 		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
+		if planned[index].IsFiltered {
+			planned[index].MaxLimit = w.sources[index].Connector.Capabilities().MaxLimit
+		}
 		if w.token.State.Sources[index].Status != merge.Dropped && !w.caller.canRead(name) {
 			forbidden = append(forbidden, newForbiddenFailure(name))
 		}

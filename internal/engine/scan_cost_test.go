@@ -26,10 +26,10 @@ func TestScanCost(t *testing.T) {
 		maxRoundTripsP99, maxRowsPerNeeded float64
 	}{
 		{"60 sources", "zebra", api.OrderInterleave, 60, 40, 1.15, 1.6},
-		{"3 sources", "zebra", api.OrderInterleave, 3, 8, 2, 2.2},
-		{"1 source", "zebra", api.OrderInterleave, 1, 8, 5, 1.3},
+		{"3 sources", "zebra", api.OrderInterleave, 3, 8, 2, 1.3},
+		{"1 source", "zebra", api.OrderInterleave, 1, 8, 5, 1.15},
 		{"newest", "zebra", api.OrderNewest, 60, 25, 2, 1.75},
-		{"newest, clustered", "walrus", api.OrderNewest, 60, 40, 2, 55},
+		{"newest, clustered", "walrus", api.OrderNewest, 60, 40, 2, 40},
 	} {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
@@ -48,6 +48,7 @@ func TestScanCost(t *testing.T) {
 				_, p99 := costs.getRoundTrips()
 				require.LessOrEqual(t, p99, current.maxRoundTripsP99)
 				require.LessOrEqual(t, costs.getRowsPerNeeded(), current.maxRowsPerNeeded)
+				require.LessOrEqual(t, costs.getBoundRatio(), 1.0)
 			})
 		})
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/memsource"
@@ -210,13 +211,14 @@ func openSimulatedFederation(t *testing.T, sources *federation.Federation) *simu
 	return opened
 }
 
-// measureWalk checks and measures up to pageCount pages of searched.
+// measureWalk checks and measures up to pageCount pages of searched. A time order goes on to a row, which shows how far it has read.
 func (f *simulatedFederation) measureWalk(t *testing.T, searched simscenario.Search, pageCount int) (costs pageCosts) {
 	t.Helper()
 	compiled, err := f.oracle.Compile(searched.Definition)
 	require.NoError(t, err)
 	state, pageToken := compiled.NewState(), ""
-	for pageIndex := 0; pageIndex == 0 || pageIndex < pageCount && pageToken != ""; pageIndex++ {
+	isScanning := false
+	for pageIndex := 0; pageIndex == 0 || isScanning || pageIndex < pageCount && pageToken != ""; pageIndex++ {
 		request := searched.BuildRequest(pageToken)
 		request.PageSize = &searched.PageSize
 		f.trace.start, f.trace.requests = time.Now(), nil
@@ -235,9 +237,28 @@ func (f *simulatedFederation) measureWalk(t *testing.T, searched simscenario.Sea
 		cost.deliveringCount = int64(len(sourceNames))
 		f.addTrace(t, searched, &cost)
 		costs = append(costs, cost)
+		isScanning = page.StopReason == api.StopScanLimit && searched.Order != api.OrderInterleave && len(page.Rows) == 0
 		state, pageToken = next, page.NextPageToken
 	}
+	if pageToken != "" {
+		costs[len(costs)-1].floor.RequestCount += f.countTrailingRequests(t, compiled, state, pageToken)
+	}
 	return costs
+}
+
+// countTrailingRequests returns the plain reader's requests for the rows that the order has passed since each source's last match.
+func (f *simulatedFederation) countTrailingRequests(t *testing.T, compiled *oracle.Search, state oracle.State, pageToken string) int64 {
+	t.Helper()
+	if compiled.Order != api.OrderInterleave {
+		return 0
+	}
+	opened, err := f.node.keys.Open(pageToken, f.node.directory)
+	require.NoError(t, err)
+	passed := state
+	for index, each := range opened.State.Sources {
+		passed = compiled.SkipRows(passed, opened.Plan.Sources[index].Name, each.Position.RowCount)
+	}
+	return compiled.ComputePageFloor(state, passed).RequestCount
 }
 
 // addTrace adds the requests of the last page to its cost.

@@ -23,8 +23,9 @@ const (
 	unevenWalkCount = 25
 	// earlyPageCount is the number of pages during which a time order knows little about its sources.
 	earlyPageCount = 5
-	// maxLateShare bounds the late resumes.
-	maxLateShare = 0.07
+	// maxLateShare bounds the late next pages of the default size, in all orders together, and maxOrderLateShare those of any size in
+	// one order. maxEarlyLateShare bounds the late first pages, and the late early pages after them.
+	maxLateShare, maxOrderLateShare, maxEarlyLateShare = 0.02, 0.03, 0.05
 )
 
 var unevenOrders = []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest}
@@ -76,8 +77,11 @@ func TestUnevenFederations(t *testing.T) {
 		t.Logf("total %s, pages 2 to 5: %v", order, early)
 		t.Logf("total %s, next pages: %v", order, next)
 		t.Logf("total %s, next pages of any size: %v", order, resumes)
-		assert.Less(t, resumes.getLateShare(), maxLateShare, order)
+		assert.Less(t, first.getLateShare(), maxEarlyLateShare, order)
+		assert.Less(t, early.getLateShare(), maxEarlyLateShare, order)
+		assert.Less(t, resumes.getLateShare(), maxOrderLateShare, order)
 		pooled = append(pooled, next...)
 	}
 	t.Logf("total next pages: %v", pooled)
+	assert.Less(t, pooled.getLateShare(), maxLateShare)
 }

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"math"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
@@ -11,15 +12,13 @@ import (
 const (
 	// minScanRowsPerMatch is the number of rows for each match from which a walk is a scan.
 	minScanRowsPerMatch = 8
-	// horizonMargin is the number of standard deviations by which the matches before the horizon exceed the page.
-	horizonMargin = 2.5
 	// spacingError is the assumed relative error of the spacing of a source's keys, and rowMargin the number of standard
 	// deviations by which its demand exceeds its expected rows before the horizon.
 	spacingError, rowMargin = 0.05, 2.5
 	// clusterFactor is the least ratio between the walk's rows for each match and a source's, if matches come in clusters.
 	clusterFactor = 4
-	// clusterSearchShare is the part of the scan limit that is requested to find the next cluster.
-	clusterSearchShare = 0.6
+	// paceMargin bounds the horizon, as a multiple of what the last page's pace implies.
+	paceMargin = 1.5
 )
 
 // getSpacing returns the estimated difference between the keys of consecutive rows of the source at index, or zero.
@@ -37,19 +36,6 @@ func (m *timeMerge) getSpacing(index int) float64 {
 func (m *timeMerge) isScannedByKey(index int) bool {
 	return m.plan.Sources[index].IsFiltered && m.getSpacing(index) > 0
 }
-
-// getWalkRowsPerMatch returns the rows that the whole walk has scanned for each match that it has found.
-func (m *timeMerge) getWalkRowsPerMatch() float64 {
-	matchCount := m.state.RowOffset + 1
-	for index := range m.state.Sources {
-		if m.state.Sources[index].HasHead {
-			matchCount++
-		}
-	}
-	return float64(m.state.CountRowsScanned()) / float64(matchCount)
-}
-
-func (m *timeMerge) isScan() bool { return m.getWalkRowsPerMatch() >= minScanRowsPerMatch }
 
 // accrual is a count that grows linearly with the key from each source's head on.
 type accrual struct {
@@ -72,51 +58,84 @@ func findOffset(accruals []accrual, total float64) float64 {
 	return offset + total/rate
 }
 
-// forecastHorizon asks the sources that are scanned by key for their rows before the time of the next rowCount matches.
-// indexes is in the order of the heads.
-func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
-	var matches, rows []accrual
-	var scannedIndexes []int
-	var firstKey position.Key
-	var weight float64
+// scanModel describes how the matches, rows and replies of the sources accrue with the key.
+type scanModel struct {
+	// indexes lists the sources that are scanned by key. rows and replies are parallel to it.
+	indexes                []int
+	matches, rows, replies []accrual
+	// weight is the number of matches that the rates rest on.
+	weight float64
+}
+
+// buildScanModel describes the sources at indexes, which is in the order of the heads.
+func (m *timeMerge) buildScanModel(indexes []int) (model scanModel) {
+	firstRank := slices.IndexFunc(indexes, func(index int) bool { return m.heads[index].Key.HasValue() })
 	for _, index := range indexes {
 		spacing, state, planned := m.getSpacing(index), &m.state.Sources[index], m.plan.Sources[index]
 		if spacing == 0 || !planned.IsFiltered && state.IsBursty {
 			continue
 		}
-		if len(matches) == 0 {
-			firstKey = m.heads[index].Key
-		}
-		found := accrual{offset: float64(m.heads[index].Key.Major - firstKey.Major), rate: 1 / spacing / state.EstimateRowsPerMatch(planned)}
+		found := accrual{offset: measureSpan(m.heads[indexes[firstRank]].Key, m.heads[index].Key), rate: 1 / spacing / state.EstimateRowsPerMatch(planned)}
 		if state.HasHead {
 			found.atHead = 1
 		}
-		if matches = append(matches, found); planned.IsFiltered {
-			rows = append(rows, accrual{offset: found.offset, rate: float64(1+planned.ExtraRowCost) / spacing})
-			scannedIndexes = append(scannedIndexes, index)
-			weight += float64(float64(state.RowsPerMatch.getWeight(state.Position.RowCount)) / estimateScale)
+		model.matches = append(model.matches, found)
+		if planned.IsFiltered {
+			model.indexes = append(model.indexes, index)
+			model.rows = append(model.rows, accrual{offset: found.offset, rate: float64(1+planned.ExtraRowCost) / spacing})
+			model.replies = append(model.replies, accrual{offset: found.offset, rate: 1 / spacing / float64(planned.getReplyRows())})
+			model.weight += float64(float64(state.RowsPerMatch.getWeight(state.Position.RowCount)) / estimateScale)
 		}
 	}
-	if len(rows) == 0 {
+	return model
+}
+
+// findAffordableOffset returns the distance up to which budget lets the sources be read for rowCount matches.
+func (s *scanModel) findAffordableOffset(budget replyBudget, rowCount float64) float64 {
+	expectedOffset := findOffset(s.matches, rowCount)
+	var expectedCount, sourceCount float64
+	for _, each := range s.replies {
+		replyCount := float64(each.rate * max(expectedOffset-each.offset, 0))
+		expectedCount += replyCount
+		sourceCount += min(replyCount, 1)
+	}
+	return findOffset(s.replies, budget.getMaxReplies(expectedCount, sourceCount))
+}
+
+// forecastHorizon asks the sources that are scanned by key for their rows before the time of the next rowCount matches.
+// indexes is in the order of the heads.
+func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
+	model := m.buildScanModel(indexes)
+	if len(model.indexes) == 0 {
 		return
 	}
-	needed, maxRows := float64(rowCount), float64(max(MaxScannedRows-m.scannedRows, 1))
-	needed += float64(horizonMargin * math.Sqrt(needed+needed*needed/(weight+4)))
-	horizon := findOffset(matches, needed)
-	if walkRowsPerMatch := m.getWalkRowsPerMatch(); m.missCount > 0 {
-		// The sources' estimates have failed, and the walk's average is tried. If a cluster has ended, that says little.
-		searchedRows := needed * walkRowsPerMatch * float64(m.missCount)
-		if m.missCount > 1 || m.hasClusters(scannedIndexes, walkRowsPerMatch) {
-			searchedRows = max(searchedRows, clusterSearchShare*maxRows)
-		}
-		horizon = max(horizon, findOffset(rows, searchedRows))
+	needed := float64(rowCount)
+	horizon := model.findAffordableOffset(m.newReplyBudget(), needed)
+	needed += float64(matchMargin * math.Sqrt(needed+needed*needed/(model.weight+4)))
+	horizon = min(horizon, findOffset(model.matches, needed))
+	if len(indexes) > 1 { // A source that the model lacks can fill the page, and a slow one can end it.
+		horizon = min(horizon, paceMargin*needed*m.state.Pace.getDifference())
 	}
-	horizon = min(horizon, findOffset(rows, maxRows))
-	for rank, index := range scannedIndexes {
-		if rows[rank].offset <= horizon || rank == 0 {
-			m.requestSpan(index, max(horizon-rows[rank].offset, 0))
+	if m.missCount > 0 && model.indexes[0] == indexes[0] {
+		horizon = max(horizon, m.findSearchOffset(&model, needed))
+	}
+	horizon = min(horizon, findOffset(model.rows, float64(max(MaxScannedRows-m.scannedRows, 1))))
+	for rank, index := range model.indexes {
+		if span := horizon - model.rows[rank].offset; span >= 0 && !m.isLastBatch(index) {
+			m.requestSpan(index, span)
 		}
 	}
+}
+
+// findSearchOffset returns the horizon for matchCount matches once the sources' estimates have failed. The walk's average is
+// tried instead, unless a cluster has ended, after which it says little.
+func (m *timeMerge) findSearchOffset(model *scanModel, matchCount float64) float64 {
+	replyCount, _ := m.countConsumedReplies()
+	offset := findOffset(model.replies, searchGrowth*(replyCount+float64(len(model.indexes))))
+	if walkRowsPerMatch := m.getWalkRowsPerMatch(); !m.hasClusters(model.indexes, walkRowsPerMatch) {
+		return min(offset, findOffset(model.rows, matchCount*walkRowsPerMatch*float64(m.missCount)))
+	}
+	return offset
 }
 
 // hasClusters reports whether most of the sources at indexes have lately had far more or far fewer matches than walkRowsPerMatch implies.
@@ -133,9 +152,6 @@ func (m *timeMerge) hasClusters(indexes []int, walkRowsPerMatch float64) bool {
 // requestSpan asks the source at index for its rows within span of its head. It asks for a whole reply unless a match is
 // expected within it, since the rows before a match are consumed by this page.
 func (m *timeMerge) requestSpan(index int, span float64) {
-	if m.isLastBatch(index) {
-		return
-	}
 	planned, expected := m.plan.Sources[index], span/m.getSpacing(index)
 	rowCount := float64((1+spacingError)*expected) + float64(rowMargin*math.Sqrt(expected)) + 2
 	rowCount = max(rowCount, min(float64(planned.Window), m.state.Sources[index].EstimateRowsPerMatch(planned)/2))

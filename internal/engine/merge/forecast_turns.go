@@ -6,23 +6,18 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
-// Forecasts reach the token through the limits of requests, so they must be equal on every architecture. They use
-// only the correctly rounded operations of IEEE 754, and every product that is added to something is converted
-// with float64, which forbids a fused multiply-add.
 const (
-	// turnMargin is the number of standard deviations by which the expected matches exceed the page. It leaves
-	// about 1 page in 300 short, which then takes a second round trip.
-	turnMargin = 2.5
-	// openingChance is the assumed chance that a source's first turn yields a row.
-	openingChance = 0.5
+	// openingChance is the assumed chance that a source's first turn yields a row. It is less cautious for a sparse source,
+	// whose spare turns are whole replies.
+	openingChance, sparseOpeningChance = 0.5, 0.8
 	// maxTurnExcess ends a forecast whose estimates are too uncertain to ever reach that margin.
 	maxTurnExcess = 2.5
-	// sparseRowsPerMatch, denseRowsPerMatch and prefilteredRowsPerMatch are the assumed rows for each match before anything is known.
-	sparseRowsPerMatch, denseRowsPerMatch, prefilteredRowsPerMatch = 500, 3, 1.125
 	// openingRows is the first request to a filtered source that is assumed dense.
 	openingRows = 24
-	// maxForecastWindows bounds the windows that are asked of one source.
-	maxForecastWindows = 32
+	// minRepliesPerSource may be asked for whatever the budget, since the first turn of a source consumes one of them.
+	minRepliesPerSource = 1.5
+	// maxSequentialReplies bounds the replies that are asked of a source that reads them one after another.
+	maxSequentialReplies = 32
 )
 
 // getMaxForecastRows bounds the rows that are asked of one filtered source.
@@ -31,7 +26,7 @@ func getMaxForecastRows(planned *Source) int64 {
 	if planned.IsSplittable {
 		return int64(maxRows)
 	}
-	return int64(min(maxRows, maxForecastWindows*planned.Window))
+	return min(int64(maxRows), maxSequentialReplies*planned.getReplyRows())
 }
 
 // turnForecast accumulates the turns that are expected to fill a page.
@@ -41,9 +36,11 @@ type turnForecast struct {
 	rowCount, spareCount int
 	expected, variance   float64
 	scannedRows          int
-	// pooledRowsPerMatch is the rows for each match over all sources that have seen too few matches of their own, or zero.
-	pooledRowsPerMatch float64
-	sources            []sourceForecast
+	// sourceCount counts the sources that have a turn, and replyCount the full replies of the filtered ones. The first
+	// expectedReplyCount of them are expected to fill the page.
+	sourceCount, replyCount, expectedReplyCount float64
+	budget                                      replyBudget
+	sources                                     []sourceForecast
 }
 
 type sourceForecast struct {
@@ -54,19 +51,16 @@ type sourceForecast struct {
 // forecastTurns plays the coming turns on estimates, and requests the rows that they consume. If that takes a request, it
 // adds the turns that fill the page should some of these sources end.
 func (w *Walk) forecastTurns() {
-	forecast := turnForecast{
-		walk: w, rowCount: w.pageSize - len(w.page.Rows) + w.options.ReadAhead,
-		pooledRowsPerMatch: w.poolSingleMatchEstimates(),
-	}
+	forecast := turnForecast{walk: w, rowCount: w.pageSize - len(w.page.Rows) + w.options.ReadAhead, budget: w.newReplyBudget()}
 	likely := forecast.play(0)
 	withSpares := likely
 	if endCount := likely.countLikelyEnds(); endCount > 0 {
-		withSpares = forecast.play(likely.sumLargestShares(endCount))
+		withSpares = forecast.play(endCount * int(math.Ceil(likely.expected/likely.sourceCount)))
 	}
 	for offset := range w.inputs {
 		if index := (w.state.Turn + offset) % len(w.inputs); withSpares.sources[index].rowCount > 0 && !w.isLastBatch(index) {
 			demand := withSpares.buildDemand(index)
-			demand.ConsumedRows = likely.buildDemand(index).ConsumedRows
+			demand.ConsumedRows = max(likely.buildDemand(index).ConsumedRows, 1)
 			w.request(index, demand)
 		}
 	}
@@ -86,31 +80,11 @@ func (f turnForecast) play(spareCount int) *turnForecast {
 	return &f
 }
 
-// poolSingleMatchEstimates estimates one RowsPerMatch for the sources with fewer than two matches. An estimate from a single match is
-// on average several times too dense.
-func (w *Walk) poolSingleMatchEstimates() float64 {
-	var rowCount, weight, sourceCount int64
-	for index := range w.state.Sources {
-		if state := &w.state.Sources[index]; w.plan.Sources[index].IsFiltered && state.Status == Active && state.Position.RowCount > 0 {
-			if sourceWeight := state.RowsPerMatch.getWeight(state.Position.RowCount); hasSingleMatch(sourceWeight) {
-				rowCount, weight, sourceCount = rowCount+state.Position.RowCount, weight+sourceWeight, sourceCount+1
-			}
-		}
-	}
-	if sourceCount < 4 || weight == 0 {
-		return 0
-	}
-	return max(float64(rowCount*estimateScale)/float64(weight), 1)
-}
-
-func hasSingleMatch(weight int64) bool {
-	return weight > estimateScale*3/4 && weight < estimateScale*5/4
-}
-
 func (f *turnForecast) isSufficient() bool {
-	return f.expected-float64(turnMargin*math.Sqrt(f.variance)) > float64(f.rowCount+f.spareCount)-1 ||
+	return f.expected-float64(matchMargin*math.Sqrt(f.variance)) > float64(f.rowCount+f.spareCount)-1 ||
 		f.expected > float64(maxTurnExcess*float64(f.rowCount))+float64(turnMatches+f.spareCount) ||
-		f.scannedRows >= MaxScannedRows+f.walk.options.ReadAhead
+		f.scannedRows >= MaxScannedRows+f.walk.options.ReadAhead ||
+		f.replyCount > max(f.budget.getMaxReplies(f.expectedReplyCount, f.sourceCount), minRepliesPerSource*f.sourceCount)
 }
 
 // addTurn adds the next turn of the source at index, which has consumed turnRows rows and turnMatches matches of
@@ -138,7 +112,16 @@ func (f *turnForecast) addTurn(index, turnRows, turnMatches int) bool {
 		f.addUnfilteredTurn(index, min(int64(max(length, 1)), maxRows-forecast.rowCount))
 	}
 	forecast.turnCount++
+	if forecast.turnCount == 1 {
+		f.sourceCount++
+	}
 	f.scannedRows += int(forecast.rowCount-previous.rowCount) * (1 + planned.ExtraRowCost)
+	if planned.IsFiltered {
+		f.replyCount += float64(forecast.rowCount-previous.rowCount) / float64(planned.Window)
+	}
+	if f.expected < float64(f.rowCount) {
+		f.expectedReplyCount = f.replyCount
+	}
 	if !state.HasTimedOut { // Such a source is asked, but the page does not count on it.
 		f.expected += forecast.expected - previous.expected
 		f.variance += forecast.variance - previous.variance
@@ -174,8 +157,12 @@ func (f *turnForecast) addFilteredTurn(index int, startRowCount int64, turnRows,
 	length := max(walk.getTurnLength(index, startRowCount, windowRowsPerMatch)-turnRows, 1)
 	if startRowCount == 0 {
 		forecast.rowCount += int64(min(length, int(rowsPerMatch)))
-		forecast.expected += min(openingChance, float64(length)/rowsPerMatch)
-		forecast.variance += openingChance * (1 - openingChance)
+		chance := openingChance
+		if walk.plan.Sources[index].IsSparse {
+			chance = min(sparseOpeningChance, float64(length)/rowsPerMatch)
+		}
+		forecast.expected += chance
+		forecast.variance += float64(chance * (1 - chance))
 		return
 	}
 	rowsPerMatch *= float64(1 + walk.missCount)
@@ -189,33 +176,11 @@ func (f *turnForecast) addFilteredTurn(index int, startRowCount int64, turnRows,
 
 // estimateRowsPerMatch returns the rows for each match of the source at index, and the number of matches behind that.
 func (f *turnForecast) estimateRowsPerMatch(index int) (rowsPerMatch, weight float64) {
-	state, isOpening := &f.walk.state.Sources[index], f.walk.isOpening(index)
-	scaledWeight := state.RowsPerMatch.getWeight(state.Position.RowCount)
-	switch {
-	case f.pooledRowsPerMatch > 0 && (isOpening || hasSingleMatch(scaledWeight)):
-		return f.pooledRowsPerMatch, 4
-	case !isOpening:
-		return state.RowsPerMatch.GetRows(), float64(scaledWeight) / estimateScale
+	if f.walk.isOpening(index) {
+		return guessRowsPerMatch(f.walk.plan.Sources[index]), 4
 	}
-	return guessRowsPerMatch(f.walk.plan.Sources[index]), 4
-}
-
-// EstimateRowsPerMatch returns the expected number of rows for each match of the source.
-func (s *SourceState) EstimateRowsPerMatch(planned *Source) float64 {
-	if planned.IsFiltered && s.Position.RowCount == 0 {
-		return guessRowsPerMatch(planned)
-	}
-	return s.RowsPerMatch.GetRows()
-}
-
-func guessRowsPerMatch(planned *Source) float64 {
-	switch {
-	case planned.IsSparse:
-		return sparseRowsPerMatch
-	case planned.IsPrefiltered:
-		return prefilteredRowsPerMatch
-	}
-	return denseRowsPerMatch
+	state := &f.walk.state.Sources[index]
+	return state.RowsPerMatch.GetRows(), float64(state.RowsPerMatch.getWeight(state.Position.RowCount)) / estimateScale
 }
 
 // isOpening reports whether the source at index has yet to finish its first turn.
@@ -240,7 +205,10 @@ func (f *turnForecast) buildDemand(index int) position.Demand {
 		demand.MinRows = max(demand.MinRows, min(int64(rowsPerMatch*openingRows/denseRowsPerMatch), demand.MaxRows))
 	}
 	if forecast.turnCount > 1 && (rowCount+demand.MinRows)%window != 0 {
-		demand.MinRows += demand.MinRows / 8 // The windows after the first depend on what that one holds.
+		demand.MinRows += min(demand.MinRows, window) / 8 // The windows after the first depend on what that one holds.
 	}
-	return demand
+	if planned.IsSparse && rowCount == 0 { // A first turn without a match takes its whole window.
+		demand.MinRows = forecast.turnCount * window
+	}
+	return f.walk.startWithSample(index, demand)
 }

@@ -88,32 +88,3 @@ func (s *State) Reverse(reversedPlan *Plan, inRun *position.Position, estimates 
 	}
 	return reversed
 }
-
-const (
-	// maxWholePageRows bounds the rows that requestWholePage asks of all sources together.
-	maxWholePageRows = 3600
-	// Up to fewSourceCount sources, or from highBurstiness on, one source often fills most of a page.
-	fewSourceCount, highBurstiness = 12, burstinessScale * 5 / 4
-)
-
-// requestWholePage asks each unfiltered source for as many rows as it can give to a page that goes to a time or goes back, where
-// the forecast of equal shares is likely to cost a second round trip. A walk that goes on forward is left to the forecast.
-func (m *timeMerge) requestWholePage() {
-	state, activeCount, hasHead := m.state, 0, false
-	if !state.IsRepositioned || m.options.ReadAhead > 0 {
-		return
-	}
-	for index := range state.Sources {
-		if state.Sources[index].HasRemainingRows() {
-			activeCount, hasHead = activeCount+1, hasHead || state.Sources[index].HasHead
-		}
-	}
-	if hasHead && !state.IsBackward || state.RowOffset > 0 && activeCount > fewSourceCount && state.Burstiness < highBurstiness {
-		return
-	}
-	for index, planned := range m.plan.Sources {
-		if state.Sources[index].HasRemainingRows() && !planned.IsFiltered {
-			m.request(index, position.Demand{MinRows: int64(min(m.pageSize+1, maxWholePageRows/activeCount))})
-		}
-	}
-}

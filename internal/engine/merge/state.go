@@ -2,7 +2,7 @@
 //
 // It is sequential and deterministic, and has no clock, goroutine or socket. Two kinds of decision are kept apart.
 // The order (interleave.go, timeorder.go) depends only on the sources' rows, and a token format fixes it. The
-// forecasts (forecast_*.go) decide how many rows to ask for; they affect cursors and latency, never a row.
+// forecasts (forecast*.go) decide how many rows to ask for; they affect cursors and latency, never a row.
 package merge
 
 import (
@@ -41,6 +41,8 @@ type Source struct {
 	CanExpire bool
 	// HasTightQuota is true if the source declares so few requests a second that they matter more than round trips.
 	HasTightQuota bool
+	// MaxLimit is source.Capabilities.MaxLimit.
+	MaxLimit int
 	// MaxReplies, if positive, is the number of the source's replies at which a page ends with scan_limit.
 	MaxReplies int
 	// SlotWidth is the share of Plan.SlotBudget that the source's cursor takes, or zero if it needs none.
@@ -74,6 +76,8 @@ type State struct {
 	// Burstiness is how often a time order takes several rows of a page from one source, relative to sources
 	// that are mixed at random, in units of 1/burstinessScale.
 	Burstiness uint8
+	// Pace is that of the last page of a time order.
+	Pace Pace
 	// Sources is parallel to the plan's sources.
 	Sources []SourceState
 }

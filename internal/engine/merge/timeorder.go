@@ -25,26 +25,35 @@ type timeMerge struct {
 	// heads holds, for each source, the key of its next match if that is buffered, and otherwise a lower bound.
 	// A source is read only when its head is the least, so a source that cannot reach the page is never asked.
 	heads []Head
-	// startRowCounts and startMatchCounts hold the inputs' counts at the start of the page.
-	startRowCounts, startMatchCounts []int64
+	// startKey is the first of the page's least heads that has a value, and middleKey that at half of its rows.
+	startKey, middleKey position.Key
+	// learned holds the inputs' counts that the estimates include.
+	learned []consumption
 }
+
+type consumption struct{ rowCount, matchCount int64 }
 
 // mergeByTime fills the page with the matches of least key.
 func (w *Walk) mergeByTime() error {
 	sourceCount := len(w.inputs)
-	merge := timeMerge{Walk: w, heads: make([]Head, sourceCount), startRowCounts: make([]int64, sourceCount), startMatchCounts: make([]int64, sourceCount)}
+	merge := timeMerge{Walk: w, heads: make([]Head, sourceCount), learned: make([]consumption, sourceCount)}
 	for index := range w.inputs {
 		merge.heads[index] = Head{Key: w.state.Sources[index].Bound, SourceRank: getSourceRank(w.plan.Order, index, sourceCount)}
-		merge.startRowCounts[index], merge.startMatchCounts[index] = w.inputs[index].rowCount, w.inputs[index].matchCount
+		merge.learned[index] = consumption{w.inputs[index].rowCount, w.inputs[index].matchCount}
 		merge.seekMatch(index)
 	}
-	merge.requestWholePage()
 	merge.forecastHeads()
 	for !w.isPageFinished() {
 		index := merge.findLeastHead()
 		if index < 0 {
 			w.page.StopReason = api.StopUnavailable
 			break
+		}
+		if !merge.startKey.HasValue() {
+			merge.startKey = merge.heads[index].Key
+		}
+		if len(w.page.Rows) == w.pageSize/2 {
+			merge.middleKey = merge.heads[index].Key
 		}
 		if err := merge.advance(index); err != nil {
 			return err

@@ -80,8 +80,6 @@ type Walk struct {
 	inputs       []input
 	// isSlotless is the result of ListSlotless for state.
 	isSlotless []bool
-	// firstKey is that of the first row that the Walk delivered, in a time order.
-	firstKey position.Key
 
 	// The remaining fields describe the page in progress.
 	page                             Page
@@ -218,9 +216,6 @@ func (w *Walk) skipRows(index, rowCount int) {
 func (w *Walk) deliverRow(index int, isLate bool) {
 	current := &w.inputs[index]
 	match := &current.batch.Matches[current.matchIndex]
-	if w.plan.Order != api.OrderInterleave && w.state.RowOffset == w.start.RowOffset {
-		w.firstKey = current.batch.Keys[current.offset]
-	}
 	row := Row{SourceIndex: index, Match: match, IsLate: isLate, MayRepeat: match.MayRepeat || w.state.Sources[index].IsRestarted}
 	current.matchIndex++
 	current.matchCount++
@@ -231,7 +226,7 @@ func (w *Walk) deliverRow(index int, isLate bool) {
 }
 
 // loadBatch replaces the consumed batch of the source at index. Instead it may end the page or pass the source
-// over. If the source's demands are all served, it calls forecast, which must add one.
+// over. If the source's demands are all served, it calls forecast.
 func (w *Walk) loadBatch(index int, forecast func()) error {
 	current := &w.inputs[index]
 	if w.needsRecoveringPage(index) {
@@ -249,6 +244,7 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 	if batch == nil && err == nil {
 		w.missCount++
 		forecast()
+		w.request(index, position.Demand{MinRows: 1})
 		batch, err = w.reader.Next(index)
 	}
 	if err != nil {

@@ -9,7 +9,8 @@ import (
 
 const (
 	// shortReplyFactor multiplies the limit for a source that has sent a short reply, which is often a part of the limit.
-	shortReplyFactor = 8
+	// Beyond maxWidenedRows, large rows would exceed what a reply may keep.
+	shortReplyFactor, maxWidenedRows = 8, 128
 	// maxLazySkip is the number of rows that an opaque cursor may lag behind its position before a second request moves it.
 	// journal/positions.md has the measurements.
 	maxLazySkip = 4
@@ -79,7 +80,7 @@ func (r *reader) planRequest(hint *position.Hint, missingRows int64) request {
 func (r *reader) widenRequest(missingRows int64) int64 {
 	s, current := r.stream, &r.position
 	if current.Estimates.ShortReplyCountdown > 0 {
-		missingRows *= shortReplyFactor
+		missingRows = max(missingRows, min(missingRows*shortReplyFactor, maxWidenedRows))
 	}
 	if s.HasTightQuota && s.IsFiltered() {
 		missingRows = max(missingRows, int64(s.Window))
@@ -112,7 +113,7 @@ func (r *reader) planPrefix(sent *request, needed need) int {
 		return 0
 	}
 	newRows := int64(sent.limit - sent.retainFrom)
-	if needed.missingRows <= newRows {
+	if needed.missingRows <= newRows || needed.consumedRows > 0 {
 		newRows = min(newRows, needed.consumedRows)
 	}
 	lazySkip := int64(s.Capabilities.MaxPageSize / 4)
@@ -129,7 +130,7 @@ func (r *reader) planPrefix(sent *request, needed need) int {
 // learnReplySize adapts the next requests to the number and the size of the rows of reply.
 func (r *reader) learnReplySize(reply *Reply) {
 	s, countdown := r.stream, &r.position.Estimates.ShortReplyCountdown
-	if isShort := reply.next.Valid && reply.CountRows() > 0 && reply.CountRows() < reply.request.limit; isShort && s.Class == position.Seekable && !s.HasStableCursors() {
+	if isShort := reply.next.Valid && reply.CountRows() > 0 && reply.CountRows() < reply.request.limit; isShort && !s.HasStableCursors() {
 		*countdown = position.MaxShortReplyCountdown
 	} else if *countdown > 0 {
 		*countdown--

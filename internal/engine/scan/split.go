@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -12,9 +13,9 @@ import (
 // by the spacing of the keys, and each round reads one batch of every range that the demand reaches.
 //
 // Splitting must earn its requests. A reply costs one request and earns requestsPerFullReply times the share of its limit that it
-// fills. What is not earned is a debt, which the token carries, and which reduces the number of further ranges until full replies
-// have repaid it. So a walk sends at most requestsPerFullReply times the requests of a reader that follows the cursors, and one
-// round more. journal/range-planner.md has the measurements.
+// fills. What is not earned is a debt, which the token carries, and which makes further ranges fewer and wider until full replies
+// have repaid it. So the rows that a stream reads cost about requestsPerFullReply times the requests of a reader that follows the
+// cursors. Package merge bounds how far they exceed the rows needed. journal/range-planner.md has the measurements.
 //
 // The estimates reach the token, so they use only the correctly rounded operations of IEEE 754, and every product that is
 // added to something is converted with float64, which forbids a fused multiply-add.
@@ -22,14 +23,16 @@ const (
 	requestsPerFullReply = 1.6
 	// maxCredit is the number of requests that a stream can earn in advance. It absorbs the variance within a round.
 	maxCredit = 8
+	// maxWidening bounds the factor by which a debt widens the ranges. Such a range fills several replies, so it repays the debt.
+	maxWidening = 4
+	// The first urgentReads of a round divide an overflow whatever the debt, since the round would wait for it with little to do.
+	urgentReads = 24
 	// A walk may start openingRanges ranges at once, and rangesPerReadReply more for each full reply that it has read.
 	openingRanges, rangesPerReadReply = 12, 8
 	// overflowMargin is the number of standard deviations by which a reply exceeds the expected rows of its range.
 	overflowMargin = 4.0
 	// demandMargin is the number of standard deviations by which the ranges are expected to exceed a demand.
-	demandMargin = 2.5
-	// pushedSpareShare is added to that without a residual filter, whose demands have no margin of their own.
-	pushedSpareShare = 0.5
+	demandMargin = 2.0
 	// spacingReplies is the least number of full replies that the estimate of the spacing remembers.
 	spacingReplies = 12
 	// firstMaxParts is the number of parts into which the rest of a range is split when it first overflows. Then that doubles.
@@ -110,9 +113,9 @@ func (s *Stream) getRangeRows() float64 {
 type round struct {
 	stream *Stream
 	ranges []*keyRange
-	// missingRows is the number of rows that are needed beyond those that ranges hold or are expected to.
-	missingRows float64
-	rangeRows   float64
+	// missingRows is the part of demandedRows that ranges neither hold nor are expected to.
+	demandedRows, missingRows float64
+	rangeRows                 float64
 	// dueCount counts the ranges that are read.
 	dueCount int
 	debt     float64
@@ -131,7 +134,8 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 	head, missingRows := s.ranges[0], s.CountMissingRows(demand)
 	splitRows := missingRows + min(head.position.TieCount, head.position.Hint.Skip) - int64(s.Capabilities.MaxPageSize)
 	if len(s.ranges) == 1 && (splitRows <= 0 || !s.canSplit(head)) {
-		if head.position.Hint.Origin.HasValue() {
+		// Only a consumed batch stores the result of the probe, so a speculative read would repeat it on every page.
+		if head.position.Hint.Origin.HasValue() && demand.ConsumedRows > 0 && !s.HasTightQuota {
 			s.probeTailAhead(ctx)
 		}
 		head.isDue = true
@@ -142,9 +146,7 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 	s.probeTailAhead(ctx)
 	planned := round{stream: s, rangeRows: s.getRangeRows(), debt: s.splitter.debt}
 	planned.missingRows = float64(missingRows) + float64(demandMargin*math.Sqrt(float64(max(splitRows, 0))))
-	if !s.IsFiltered() {
-		planned.missingRows += float64(pushedSpareShare * float64(max(splitRows, 0)))
-	}
+	planned.demandedRows = planned.missingRows
 	for _, each := range s.ranges {
 		planned.addRange(each)
 	}
@@ -181,8 +183,7 @@ func (s *Stream) canSplit(whole *keyRange) bool {
 		return false
 	}
 	current := &whole.position
-	isInLongRun := current.TieCount > int64(max(s.Capabilities.MaxPageSize/4, position.MinOrderedTies))
-	knowsSpacing := s.position.Estimates.Spacing > 0 && (!isInLongRun || s.splitter.minKeyStep > 0)
+	knowsSpacing := s.position.Estimates.Spacing > 1 // Rows that all tie give the least value.
 	isBeforeFirstRow := current.TieCount == 0 && current.Hint.Next.Valid
 	return knowsSpacing && !s.splitter.isDisabled && current.Key.HasValue() && !current.Estimates.IsRangeLoose && !current.IsStalled() &&
 		!isBeforeFirstRow && whole.maxNewRows == 0 && len(whole.readAhead) == 0
@@ -200,6 +201,12 @@ func (p *round) addRange(whole *keyRange) {
 		return
 	}
 	origin, bound, spacing := whole.position.Key, whole.bound, max(s.position.Estimates.Spacing, 1)
+	if bound == position.FirstKey && p.dueCount > 0 { // The ranges that have overflowed hold the rows that the empty ones lack.
+		p.missingRows = min(p.missingRows, p.demandedRows-float64(origin.Major-s.position.Key.Major)/spacing)
+		if p.missingRows <= 0 {
+			return
+		}
+	}
 	partCount, width := p.divideRange(whole)
 	p.markDue(whole)
 	for last := whole; partCount > 1; partCount-- {
@@ -236,17 +243,22 @@ func (p *round) divideRange(whole *keyRange) (partCount int, width uint64) {
 	capacity, spacing, rowCount := float64(s.Capabilities.MaxPageSize), s.position.Estimates.Spacing, p.missingRows
 	maxParts := min(s.getMaxParallelReads()-p.dueCount, openingRanges+int(rangesPerReadReply*min(s.position.RowCount/int64(capacity), maxParallelReads)))
 	if whole.bound != position.FirstKey { // It has overflowed, so its rows are denser than the estimate.
-		if whole.spacing == 0 {
-			return 1, 0
-		}
-		spacing = whole.spacing
+		spacing = cmp.Or(whole.spacing, spacing)
 		rowCount = min(rowCount, float64(whole.bound.Major-whole.position.Key.Major)/spacing)
 		maxParts = min(maxParts, max(whole.maxParts, firstMaxParts))
 	}
 	// The last part takes the rest of the range, so it finds a full reply wherever the next rows are.
-	partRows := max(p.rangeRows, float64(s.splitter.minKeyStep)/spacing)
+	// No range divides a run of ties, and on average a position is at the middle of its run.
+	runRows := 2 * max(s.position.TieCount, whole.position.TieCount)
+	partRows := max(p.rangeRows, float64(s.splitter.minKeyStep)/spacing, float64(runRows))
 	desiredCount := min(math.Ceil((rowCount-capacity+1)/partRows), float64(maxParts-1))
-	addedCount := math.Floor(min(desiredCount, desiredCount-p.debt))
+	addedCount := desiredCount
+	switch earnedCount := desiredCount - max(p.debt, 0); {
+	case whole.position.TieCount == 0: // It may have no row at all, and then only the debt ends its division.
+		addedCount = math.Floor(earnedCount)
+	case whole.bound == position.FirstKey || p.dueCount >= urgentReads:
+		addedCount = math.Floor(max(earnedCount, desiredCount/maxWidening))
+	}
 	if addedCount < 1 {
 		return 1, 0
 	}

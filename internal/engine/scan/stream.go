@@ -149,7 +149,7 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	}
 	batch := head.batches[0]
 	endsRange := len(head.batches) == 1 && !head.isDue && head.isFinished
-	if err := s.learnTail(ctx, batch); err != nil {
+	if err := s.learnTail(ctx, batch, endsRange); err != nil {
 		return nil, err
 	}
 	head.batches = head.batches[1:]
@@ -194,9 +194,9 @@ func (s *Stream) probeTailAhead(ctx context.Context) {
 	}
 }
 
-// learnTail waits for that probe before batch is returned.
-func (s *Stream) learnTail(ctx context.Context, batch *position.Batch) error {
-	if batch.Checkpoints.Origin.HasValue() {
+// learnTail waits for that probe before batch is returned. The end of a range needs it, even if it has yet to be sent.
+func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange bool) error {
+	if batch.Checkpoints.Origin.HasValue() && endsRange {
 		s.probeTailAhead(ctx)
 	}
 	getTail := s.getTail

@@ -17,8 +17,8 @@ type level struct {
 	position.Precision
 	// keepsNames keeps the source names even if their hashes are shorter, so that a retired source can be named.
 	keepsNames bool
-	// keepsEstimates keeps the forecast of a time order for the sources that have a key.
-	keepsEstimates bool
+	// keepsEstimates keeps the forecast of a time order for the sources that have a key, and keepsPace merge.State.Pace.
+	keepsEstimates, keepsPace bool
 	// minHistoryLength is the number of fingerprints that must fit, with which a moved anchor is judged.
 	minHistoryLength int
 }
@@ -26,12 +26,12 @@ type level struct {
 // levels is in descending order of size. An anchor keeps 32, 24, 20 or 16 bits of its id's hash, and 12, 8, 4 or none of its
 // content's.
 var levels = []level{
-	{position.Precision{AnchorNibbles: 0xe0ff}, true, true, 7},
-	{position.Precision{AnchorNibbles: 0xc03f}, true, true, 4},
-	{position.Precision{AnchorNibbles: 0xc03f}, false, true, 4},
-	{position.Precision{AnchorNibbles: 0x801f, IsRankShort: true}, false, true, 0},
-	{position.Precision{AnchorNibbles: 0x000f, IsRankShort: true}, false, true, 0},
-	{position.Precision{AnchorNibbles: 0x000f, IsRankShort: true}, false, false, 0},
+	{position.Precision{AnchorNibbles: 0xe0ff}, true, true, true, 7},
+	{position.Precision{AnchorNibbles: 0xc03f}, true, true, true, 4},
+	{position.Precision{AnchorNibbles: 0xc03f}, false, true, true, 4},
+	{position.Precision{AnchorNibbles: 0x801f, IsRankShort: true}, false, true, true, 0},
+	{position.Precision{AnchorNibbles: 0x000f, IsRankShort: true}, false, true, false, 0},
+	{position.Precision{AnchorNibbles: 0x000f, IsRankShort: true}, false, false, false, 0},
 }
 
 const (

@@ -65,6 +65,9 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 		c.codeIndex(&state.TurnRows, maxSetting)
 	} else {
 		c.codeWatermark(state)
+		if !c.isFormat2 && c.level.keepsPace {
+			bitstream.CodeBits(c.bits, &state.Pace, merge.PaceWidth)
+		}
 	}
 }
 

@@ -53,6 +53,8 @@ type State struct {
 	Restarted bool `json:"restarted,omitempty"`
 	// StartVersion counts the changes that the sources had applied before the first request.
 	StartVersion int `json:"start_version,omitempty"`
+	// IsAtEnd is true after the last page.
+	IsAtEnd bool `json:"is_at_end,omitempty"`
 	// NeededRowCount counts the rows that the sources must have sent, after the best pushdown.
 	NeededRowCount int64 `json:"needed_row_count"`
 }
@@ -88,7 +90,8 @@ func (s *Search) CheckReply(state State, request *api.SearchRequest, reply *apic
 			return state, violation
 		}
 	}
-	if violation := c.checkRemainingRows(page.NextPageToken == ""); violation != nil {
+	c.state.IsAtEnd = page.NextPageToken == ""
+	if violation := c.checkRemainingRows(c.state.IsAtEnd); violation != nil {
 		return state, violation
 	}
 	return c.state, nil

@@ -23,13 +23,24 @@ func (s *Search) ComputePageFloor(before, after State) PageFloor {
 	floor := PageFloor{Duration: roundTrip, RoundTrip: roundTrip}
 	for streamIndex := range s.streams {
 		rows, start, end := s.findNeededRows(streamIndex, before, after)
-		if start < end {
-			cost := rows.computePlainCost(start, end)
-			floor.Duration = max(floor.Duration, cost.computeDuration(rows.settings))
-			floor.RequestCount += cost.requestCount
-		}
+		cost := rows.computePlainCost(start, end)
+		floor.Duration = max(floor.Duration, cost.computeDuration(rows.settings))
+		floor.RequestCount += cost.requestCount
 	}
 	return floor
+}
+
+// SkipRows returns state with the named source after the first rowCount rows that it sends, unless it is further already. The turns
+// of the interleave pass rows that no page shows.
+func (s *Search) SkipRows(state State, sourceName string, rowCount int64) State {
+	streamIndex, position := s.streamIndexes[sourceName], 0
+	for range rowCount {
+		position, _ = s.streams[streamIndex].findSent(position)
+		position++
+	}
+	state.Positions = slices.Clone(state.Positions)
+	state.Positions[streamIndex] = max(state.Positions[streamIndex], int32(position))
+	return state
 }
 
 // findNeededRows returns the positions that a page needs of the stream at streamIndex. In the interleave they lead from the last
@@ -37,6 +48,9 @@ func (s *Search) ComputePageFloor(before, after State) PageFloor {
 func (s *Search) findNeededRows(streamIndex int, before, after State) (rows *stream, start, end int) {
 	_, start = s.streams[streamIndex].resolvePosition(before.Positions[streamIndex])
 	rows, end = s.streams[streamIndex].resolvePosition(after.Positions[streamIndex])
+	if after.IsAtEnd {
+		end = rows.rows.GetRowCount()
+	}
 	if !s.isTimeOrder || streamIndex != s.streamIndexes[rows.settings.Name] {
 		return rows, start, end
 	}

@@ -37,6 +37,9 @@ func convertSeconds(seconds float64) time.Duration {
 
 // computePlainCost returns the cost of the rows that the source sends from the position start up to end.
 func (s *stream) computePlainCost(start, end int) (cost plainCost) {
+	if start >= end {
+		return cost
+	}
 	first, isFound := s.findSent(start)
 	if !isFound || first >= end {
 		return cost

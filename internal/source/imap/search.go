@@ -179,7 +179,7 @@ func (o *operation) listSearchSteps(segments []*segment) (steps []step) {
 		hasWords := wholeKey != wordlessKey && wholeKey != ""
 		current.needsHeaders = (!o.trustsDates() && isNarrowedBy(current.filter, isTimePredicate)) ||
 			(!hasWords && isNarrowedBy(current.filter, isHeaderPredicate))
-		steps = append(steps, o.newSegmentStep(current, wordlessKey, current.isSaved && !hasWords, &current.matches))
+		steps = append(steps, o.newSegmentStep(current, wordlessKey, current.isSaved, &current.matches))
 		if hasWords {
 			steps = append(steps, o.listExclusionSteps(current, wholeKey)...)
 		}
@@ -210,6 +210,11 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 	if countBodyKeys(wholeKey) > 0 {
 		probeKey = buildAnd(substringKey, indexedKey)
 	}
+	probing := o.newSegmentStep(current, probeKey, false, &searchable)
+	if current.isSaved {
+		// This spares the server a pass over the folder's dates. If it takes "$" for another set, fewer messages are excluded.
+		probing = o.newResultStep(current.folder, []*wire.Command{o.newSearchCommand("ALL", "$ UID "+current.uids.String(), probeKey)}, current.uids, &searchable)
+	}
 	combine := func() error {
 		if len(searchable) == 0 || searching.isRefused() {
 			current.needsHeaders = current.needsHeaders || isNarrowedBy(current.filter, isHeaderPredicate)
@@ -223,7 +228,7 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 		})
 		return nil
 	}
-	return []step{o.newSegmentStep(current, probeKey, false, &searchable), searching, {folder: current.folder, finish: combine}}
+	return []step{probing, searching, {folder: current.folder, finish: combine}}
 }
 
 // findExistingUIDs returns those of uidsByFolder that SEARCH still finds. It opens the folders anew, because an open

@@ -73,11 +73,29 @@ func BenchmarkScan(b *testing.B) {
 		server.WriteMaildir(server.Username, folder, generateArchive(size[0], size[1]))
 		for _, text := range []string{"*", "zebra"} {
 			b.Run(folder+"/"+text, func(b *testing.B) {
-				conformance.BenchmarkSearch(b, conformance.NewSubject(b, Open, server.FormatEntry(folder)).OpenConnector(b), text, size[0])
+				benchmarkScan(b, conformance.NewSubject(b, Open, server.FormatEntry(folder)).OpenConnector(b), text, size[0])
 			})
 		}
 	}
 	b.Run("500 mailboxes", func(b *testing.B) {
-		conformance.BenchmarkSearch(b, conformance.NewSubject(b, Open, loadCompany(server, 500, 10)).OpenConnector(b), "zebra", 10_000)
+		benchmarkScan(b, conformance.NewSubject(b, Open, loadCompany(server, 500, 10)).OpenConnector(b), "zebra", 10_000)
 	})
+}
+
+// benchmarkScan counts the rows that fail the query too, and uses the largest limit as the engine does for a scan.
+func benchmarkScan(b *testing.B, connector source.Connector, text string, expectedRowCount int) {
+	for b.Loop() {
+		request := conformance.NewRequest(b, connector, text)
+		request.Limit = defaultMaxLimit
+		rowCount := 0
+		for isFirst := true; isFirst || request.Cursor.Valid; isFirst = false {
+			next, err := connector.FetchPage(b.Context(), request, func(*source.Row) error {
+				rowCount++
+				return nil
+			})
+			require.NoError(b, err)
+			request.Cursor = next
+		}
+		require.Equal(b, expectedRowCount, rowCount)
+	}
 }

@@ -69,7 +69,13 @@ func (a *liveAccount) makeChange(t *testing.T) {
 // testLiveWalks changes the account after every page, and asks two nodes in turn.
 func (f fixture) testLiveWalks(t *testing.T) {
 	completeCount := 0
-	for _, seed := range liveSeeds {
+	seeds := liveSeeds
+	if f.isCyrus() {
+		// Cyrus orders its folders by random ids, so about 6% of its walks by UID end in source_changed. Twice the walks, in
+		// the same orders, keep that chance from failing the share below.
+		seeds = append([]uint64{2, 4, 5, 6, 7, 8}, seeds...)
+	}
+	for _, seed := range seeds {
 		account := &liveAccount{
 			fixture: fixture{f.SelectUser(fmt.Sprint(f.Username, seed))}, random: rand.New(rand.NewPCG(seed, 0)),
 			folders: []string{"a", "b", "c", "d"}, isMoved: map[string]bool{}, isDeleted: map[string]bool{},
@@ -108,5 +114,5 @@ func (f fixture) testLiveWalks(t *testing.T) {
 			}
 		}
 	}
-	assert.Greater(t, completeCount, len(liveSeeds)*2/3, "walks that ended without source_changed")
+	assert.Greater(t, completeCount, len(seeds)*2/3, "walks that ended without source_changed")
 }

@@ -22,7 +22,7 @@ const (
 // exchange is one attempt of a read and its hedge, from sending to a result or the timeout. One goroutine at a time uses it.
 type exchange struct {
 	*read
-	// ctx is the context of the requests. If the exchange may become a probe, it does not end with the caller's.
+	// ctx is the context of the requests. It does not end with the caller's, so that a probe can outlive the caller.
 	ctx     context.Context //nolint:containedctx // An exchange lives for one request.
 	cancel  context.CancelFunc
 	results chan result
@@ -33,9 +33,6 @@ type exchange struct {
 	failure result
 	plan    hedgePlan
 
-	// interval is the time from the last check to dueTime.
-	interval time.Duration
-	dueTime  time.Time
 	// age is the sum of the intervals that have passed.
 	age, overdueDelay time.Duration
 	// sourceSilence is the time for which the source has sent nothing to any request. seen is its state at the last check.
@@ -52,11 +49,6 @@ func (r *read) runExchange(ctx context.Context, admitted grant) result {
 	p := r.policy
 	x := &exchange{read: r, results: make(chan result), plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
 	x.silentSourceBytes = x.seen.byteCount
-	x.scheduleCheck()
-	mayBecomeProbe := r.call.HasTimedOut || p.breaker.hasTimedOut()
-	if !mayBecomeProbe && !x.plan.isEarly {
-		return x.runInline(ctx, admitted)
-	}
 	x.ctx, x.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	x.original = x.startRequest(admitted, false)
 	if x.plan.isEarly {
@@ -74,46 +66,18 @@ func (r *read) runExchange(ctx context.Context, admitted grant) result {
 	return outcome
 }
 
-// runInline sends the request on the caller's goroutine, and starts another only when the first check is due.
-func (x *exchange) runInline(ctx context.Context, admitted grant) result {
-	x.ctx, x.cancel = context.WithCancel(ctx)
-	defer x.cancel()
-	x.original = x.newRequest(admitted, false)
-	finished := make(chan result, 1)
-	timer := time.AfterFunc(x.interval, func() {
-		outcome, _ := x.wait(ctx)
-		x.cancel()
-		finished <- outcome
-	})
-	outcome := x.original.run(x.ctx)
-	isBeforeFirstCheck := timer.Stop()
-	if !isBeforeFirstCheck {
-		x.deliverResult(outcome)
-		return <-finished
-	}
-	if outcome.err != nil {
-		x.measureSilence(min(time.Since(admitted.time), x.interval))
-	}
-	return outcome
-}
-
-func (x *exchange) newRequest(admitted grant, isHedge bool) *request {
-	x.runningCount++
-	return &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time}
-}
-
 func (x *exchange) startRequest(admitted grant, isHedge bool) *request {
-	started := x.newRequest(admitted, isHedge)
-	go func() { x.deliverResult(started.run(x.ctx)) }()
+	started := &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time}
+	x.runningCount++
+	go func() {
+		outcome := started.run(x.ctx)
+		select {
+		case x.results <- outcome:
+		case <-x.ctx.Done():
+			outcome.release()
+		}
+	}()
 	return started
-}
-
-func (x *exchange) deliverResult(outcome result) {
-	select {
-	case x.results <- outcome:
-	case <-x.ctx.Done():
-		outcome.release()
-	}
 }
 
 // runProbe gives a request the whole timeout after its caller has left, to learn whether the source is merely slow.
@@ -126,7 +90,9 @@ func (x *exchange) runProbe() {
 
 // wait returns the first success, or else the failure of the original request.
 func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
-	timer := time.NewTimer(time.Until(x.dueTime))
+	interval := x.getInterval()
+	dueTime := time.Now().Add(interval)
+	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for {
 		select {
@@ -142,26 +108,27 @@ func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
 				x.failure = outcome
 			}
 			if x.runningCount == 0 || x.failure.err != nil && !IsTransient(x.failure.err) {
-				x.measureSilence(x.interval - max(time.Until(x.dueTime), 0))
+				x.measureSilence(interval - max(time.Until(dueTime), 0))
 				return x.failure, false
 			}
 		case <-timer.C:
 			// Yielding puts this goroutine behind any reply that has arrived, and makes the lag include the run queue.
 			runtime.Gosched()
-			x.measureSilence(x.interval)
+			x.measureSilence(interval)
 			if x.hasExpired() {
 				return result{err: source.Errorf(api.SourceTimeout, "the source was silent, or sent less than %d bytes/s, for %v",
 					minBytesPerSecond, x.silence.Round(time.Millisecond))}, true
 			}
-			x.hedgeIfDue(time.Since(x.dueTime))
-			x.scheduleCheck()
-			timer.Reset(x.interval)
+			x.hedgeIfDue(time.Since(dueTime))
+			interval = x.getInterval()
+			dueTime = time.Now().Add(interval)
+			timer.Reset(interval)
 		}
 	}
 }
 
-// scheduleCheck sets the time of the next check. A request that is answered as usual needs none.
-func (x *exchange) scheduleCheck() {
+// getInterval returns the time until the next check. A request that is answered as usual needs none.
+func (x *exchange) getInterval() time.Duration {
 	interval := checkInterval
 	if x.age < x.overdueDelay {
 		interval = min(x.overdueDelay-x.age, x.policy.timeout/minCheckCount)
@@ -169,8 +136,7 @@ func (x *exchange) scheduleCheck() {
 	if x.age < x.plan.delay {
 		interval = min(interval, x.plan.delay-x.age)
 	}
-	x.interval = max(min(interval, x.policy.timeout-x.silence), time.Millisecond)
-	x.dueTime = time.Now().Add(x.interval)
+	return max(min(interval, x.policy.timeout-x.silence), time.Millisecond)
 }
 
 // measureSilence accounts for an interval that has passed.

@@ -61,7 +61,7 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 // Execute calls attempt until one call succeeds or the policy gives up.
 //
 // The context of attempt has a source.Monitor and no deadline, and attempt must return promptly once it is done. Attempts
-// may run concurrently and may outlive Execute, so each must write only to state of its own. If T has a method
+// run on goroutines of their own and may outlive Execute, so each must write only to state of its own. If T has a method
 // Release, Execute calls it on each successful result that it does not return.
 //
 // The error is ctx.Err() if ctx ended the call. Otherwise it is a *source.Error, or an error of another type

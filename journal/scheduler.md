@@ -66,9 +66,15 @@ Three readers beside ten counts that were started through `/v1/count`, p50 / p99
 The tails remain. A page waits out a `Retry-After` that a count caused, and the window overshoots once while it first grows.
 
 On clean links, in runs side by side, `scan-1-source`, `scan-1000`, `cheap-beside-scans` and `loss` had a p99 no more than 2% above that of
-`4153d1c`; `scan-3-sources` had 743 against 624 ms. `scan-100-opaque` was level on one node, and up to five times slower on four
-nodes while the machine was overloaded, with the window switched off too. The cause was not isolated. Each attempt now has its own goroutine, which lets one loop
-handle the timeout, the hedge and the probe. `BenchmarkExecute` went from 4.8 to 10.2 µs.
+`4153d1c`, and `scan-3-sources` had 743, 864, 718 and 687 ms against 624, 797, 907 and 686.
+
+**`scan-100-opaque` is slower while the machine is short of CPU.** With four nodes and `peers`, at a load average of 110, its median was 693 to
+1,341 ms against 503 to 835, in five runs side by side; the worst pair of other runs was 3,414 against 1,206. On one node it was level. Switching
+the window off changes little. The scheduler's first commit alone cost 3 to 21% more CPU a page, and the new routing about as much
+again. The cause was not isolated further. Each attempt has its own goroutine, and `BenchmarkExecute` went from 4.8 to 10.2 µs, but sending on the
+caller's goroutine (`0a0ea8c`) changed the CPU a page by 2% or less.
+
+With three nodes and `source_timeout: 1s`, the slowest refusal of a silent source took 1,129 ms.
 
 ## What failed
 - A baseline for pages that loaded pages could set. A node whose first page met a full link took that delay for normal.

@@ -70,13 +70,15 @@ linters:
             - github.com/fedsearch/fedsearch/internal/query
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal
-        # The merge and its positions have no I/O, concurrency or randomness. Of package source they use only types.
+        # The merge, the verifier and their positions have no I/O, concurrency or randomness. Of package source they use only types.
         merge:
           list-mode: lax
-          files: ["**/internal/engine/merge/**", "**/internal/engine/position/**", "!$test"]
+          files: ["**/internal/engine/{merge,position,verify,unordered}/**", "!$test"]
           allow:
             - github.com/fedsearch/fedsearch/internal/base/
             - github.com/fedsearch/fedsearch/internal/engine/position$
+            - github.com/fedsearch/fedsearch/internal/engine/verify$
+            - github.com/fedsearch/fedsearch/internal/record$
             - github.com/fedsearch/fedsearch/internal/source$
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal
@@ -89,7 +91,7 @@ linters:
         # The row order must not depend on a clock.
         merge-clock:
           list-mode: lax
-          files: ["**/internal/engine/merge/**", "!$test"]
+          files: ["**/internal/engine/{merge,verify,unordered}/**", "!$test"]
           deny:
             - pkg: time
         # Connectors know nothing of their callers. The conformance suite is test support, and runs the engine.

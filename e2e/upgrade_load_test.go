@@ -53,8 +53,11 @@ func pageUntilStopped(ctx context.Context, client *apiclient.Client, search *ora
 		request.PageSize = new(api.DefaultPageSize)
 		reply := client.Search(ctx, request)
 		next, violation := search.CheckReply(state, request, reply)
-		if reply.Page == nil || violation != nil {
-			return nil, 0, fmt.Errorf("row offset %d: failure %q, problem %+v, violation %+v", state.RowOffset, reply.Failure, reply.Problem, violation)
+		if violation != nil {
+			return nil, 0, fmt.Errorf("row offset %d: violation %+v", state.RowOffset, violation)
+		}
+		if reply.Page == nil {
+			return nil, 0, fmt.Errorf("row offset %d: failure %q, problem %w", state.RowOffset, reply.Failure, reply.Problem)
 		}
 		if pageCount%10 == 0 {
 			saved = append(saved, savedPage{token: reply.Page.PageToken, rows: reply.Page.Rows})

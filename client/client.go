@@ -134,7 +134,8 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, request
 	var content []byte
 	if request != nil {
 		var err error
-		if content, err = json.Marshal(request); err != nil {
+		content, err = json.Marshal(request)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -148,7 +149,8 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, request
 	httpRequest.Header.Set("Content-Type", "application/json")
 	bearerToken := c.options.BearerToken
 	if c.options.GetBearerToken != nil {
-		if bearerToken, err = c.options.GetBearerToken(ctx); err != nil {
+		bearerToken, err = c.options.GetBearerToken(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -37,7 +37,8 @@ func (c *CopyIndex) AddRow(row api.Row) {
 
 // AddReference is AddRow for a caller that has already read the field MessageIDField.
 func (c *CopyIndex) AddReference(reference api.RecordReference, messageID string) {
-	if messageID = strings.Trim(messageID, "<> \t\r\n"); messageID == "" {
+	messageID = strings.Trim(messageID, "<> \t\r\n")
+	if messageID == "" {
 		return
 	}
 	index, isKnown := c.indexByMessageID[messageID]
@@ -46,7 +47,8 @@ func (c *CopyIndex) AddReference(reference api.RecordReference, messageID string
 			c.indexByMessageID = map[string]int{}
 		}
 		index = len(c.groups)
-		c.indexByMessageID[messageID], c.groups = index, append(c.groups, CopyGroup{MessageID: messageID})
+		c.indexByMessageID[messageID] = index
+		c.groups = append(c.groups, CopyGroup{MessageID: messageID})
 	}
 	c.groups[index].Rows = append(c.groups[index].Rows, reference)
 }

@@ -43,9 +43,11 @@ func (c *Client) Export(ctx context.Context, request api.SearchRequest) iter.Seq
 			if line.Row != nil {
 				rows = append(rows, *line.Row)
 			}
-			if event.problem = line.Error; line.End || line.PageToken != "" {
+			event.problem = line.Error
+			if line.End || line.PageToken != "" {
 				// A checkpoint without rows can precede every failure of one source, so it is not progress.
-				event.checkpoint, event.isProgress = line.PageToken, len(rows) > 0
+				event.checkpoint = line.PageToken
+				event.isProgress = len(rows) > 0
 				event.isLast = !yield(&Batch{Rows: rows, NextPageToken: line.PageToken, UnverifiedSources: line.UnverifiedSources, Summary: line.Summary}, nil) || line.End
 				rows = nil
 			}

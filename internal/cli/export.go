@@ -125,7 +125,8 @@ func (f *exportFlags) countHits(ctx context.Context, request api.SearchRequest) 
 	if err != nil {
 		return 0
 	}
-	request.DropSources, request.RestartSources = nil, nil
+	request.DropSources = nil
+	request.RestartSources = nil
 	explanation, err := server.Explain(ctx, api.ExplainRequest{SearchRequest: request, Count: true})
 	if err != nil {
 		return 0

@@ -158,7 +158,8 @@ func (e element) decodeScalar(target reflect.Value) error {
 		target.SetString(e.Value)
 		return nil
 	case target.Type() == reflect.TypeFor[time.Duration]():
-		expected, scalar.Tag = "a duration with a unit, such as 500ms, 5s or 1h", "!!str"
+		expected = "a duration with a unit, such as 500ms, 5s or 1h"
+		scalar.Tag = "!!str"
 	case target.Kind() == reflect.Bool:
 		expected = "true or false"
 	case target.CanFloat():

@@ -148,7 +148,8 @@ func parseDocument(file string, data []byte) (element, error) {
 type expander struct{ nodeCount int }
 
 func (x *expander) expandNode(e element, depth int) (*yaml.Node, error) {
-	if x.nodeCount++; x.nodeCount > maxNodeCount || depth > maxDepth {
+	x.nodeCount++
+	if x.nodeCount > maxNodeCount || depth > maxDepth {
 		return nil, e.errorf("the document exceeds %d values or %d levels of nesting", maxNodeCount, maxDepth)
 	}
 	node := &yaml.Node{Kind: e.Kind, Style: e.Style, Tag: e.Tag, Line: e.Line, Column: e.Column}

@@ -65,7 +65,8 @@ func LoadGateway(path string) (*Gateway, error) {
 	if err := cmp.Or(shared.validateProcess(root), g.validate(root), shared.decodeSources(root.find("sources"))); err != nil {
 		return nil, err
 	}
-	g.LogLevel, g.Sources = shared.LogLevel, shared.Sources
+	g.LogLevel = shared.LogLevel
+	g.Sources = shared.Sources
 	for _, field := range []*string{&g.TLS.CertFile, &g.TLS.KeyFile, &g.Auth.TokenFile, &g.Auth.ClientCAFile} {
 		*field = resolvePath(path, *field)
 	}

@@ -32,7 +32,8 @@ func (p *Peers) decode(e element) error {
 		return nil
 	case e.Kind == yaml.ScalarNode && strings.HasPrefix(strings.ToLower(e.Value), dnsPrefix):
 		var isValid bool
-		if p.DNSName, p.DNSPort, isValid = splitPeerAddress(e.Value[len(dnsPrefix):]); !isValid {
+		p.DNSName, p.DNSPort, isValid = splitPeerAddress(e.Value[len(dnsPrefix):])
+		if !isValid {
 			return e.errorf("invalid value %q; expected dns:NAME:PORT", e.Value)
 		}
 		return nil

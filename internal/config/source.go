@@ -119,7 +119,8 @@ func decodeSource(e element) (*Source, error) {
 		return nil, name.errorf("invalid source name %q; expected 1 to 64 letters, digits, dots, hyphens and "+
 			"underscores, starting with a letter or digit", name.Value)
 	}
-	e.sourceName, e.keyPath = name.Value, ""
+	e.sourceName = name.Value
+	e.keyPath = ""
 	entry := sourceEntry{
 		Source:          Source{Hedging: HedgingLate, LoopGuard: LoopGuardDefault, entry: e, resolvedPaths: new(sync.Map)},
 		MaxRowByteCount: defaultMaxRowBytes,

@@ -76,7 +76,8 @@ func (b *binder) bindKeywordPattern(field Field, pattern Pattern) Filter {
 
 func (b *binder) addPattern(field Field, pattern Pattern, superset Filter) Filter {
 	filter := b.addPredicate(field, OpPattern, "")
-	filter.Predicate.Pattern, filter.Predicate.Superset = &pattern, &superset
+	filter.Predicate.Pattern = &pattern
+	filter.Predicate.Superset = &superset
 	return filter
 }
 
@@ -96,7 +97,9 @@ func (t *term) bindSpellings(spellings []spelling, bind func(spelling) Filter) F
 // placement of accents, so nothing is pushed, and the predicate can be lenient on any field.
 func (t *term) applyAccents(leaf Filter) Filter {
 	if t.ignoresAccents {
-		leaf.Predicate.IgnoresAccents, leaf.Predicate.IsLenient, leaf.Predicate.Superset = true, true, &Filter{}
+		leaf.Predicate.IgnoresAccents = true
+		leaf.Predicate.IsLenient = true
+		leaf.Predicate.Superset = &Filter{}
 	}
 	return leaf
 }

@@ -49,7 +49,8 @@ func (q *Query) checkTerm(term *term, schemas []Schema) error {
 
 // resolveField returns the declared or built-in field that the term names, and why the term does not suit it.
 func (t *term) resolveField(schema Schema) (field Field, mismatch string, isKnown bool) {
-	if field, isKnown = t.findBuiltin(schema); isKnown {
+	field, isKnown = t.findBuiltin(schema)
+	if isKnown {
 		return field, t.findBuiltinMismatch(field), true
 	}
 	if index := schema.resolveName(t.field); index >= 0 {
@@ -145,7 +146,8 @@ func suggestField(name string, schemas []Schema) string {
 				distance = min(distance, 1)
 			}
 			if nearest == "" || distance < nearestDistance || (distance == nearestDistance && field.Name < nearest) {
-				nearest, nearestDistance = field.Name, distance
+				nearest = field.Name
+				nearestDistance = distance
 			}
 		}
 	}

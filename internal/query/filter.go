@@ -175,7 +175,8 @@ func combine(kind Kind, operands ...Filter) Filter {
 		case absorbing:
 			return operand
 		case identity, kind:
-			childCount, isFlat = childCount+len(operand.Children), false
+			childCount += len(operand.Children)
+			isFlat = false
 		default:
 			childCount++
 		}

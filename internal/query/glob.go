@@ -58,7 +58,9 @@ func SplitGlob(glob string) (fragments []string, wildcards []byte) {
 	for index := 0; index < len(glob); index++ {
 		switch current := glob[index]; {
 		case current == '*' || current == '?':
-			fragments, wildcards, fragment = append(fragments, string(fragment)), append(wildcards, current), fragment[:0]
+			fragments = append(fragments, string(fragment))
+			wildcards = append(wildcards, current)
+			fragment = fragment[:0]
 		case current == '\\' && index+1 < len(glob):
 			index++
 			fragment = append(fragment, glob[index])

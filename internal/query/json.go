@@ -116,12 +116,14 @@ func (d filterDecoder) convertFilter(j *jsonFilter, depth int) (Filter, error) {
 	}
 	kind, children := KindAnd, j.And
 	if j.Or != nil {
-		kind, children = KindOr, j.Or
+		kind = KindOr
+		children = j.Or
 	}
 	operands := make([]Filter, len(children))
 	for index, child := range children {
 		var err error
-		if operands[index], err = d.convertFilter(child, depth+1); err != nil {
+		operands[index], err = d.convertFilter(child, depth+1)
+		if err != nil {
 			return Filter{}, err
 		}
 	}
@@ -163,8 +165,10 @@ func (d filterDecoder) convertPredicate(j *jsonFilter) (Filter, error) {
 		ok = predicate.Value != ""
 	case Time:
 		parsed := parseInstant(predicate.Value)
-		if ok = parsed != nil; ok {
-			predicate.Value, predicate.Time = parsed.text, parsed.time
+		ok = parsed != nil
+		if ok {
+			predicate.Value = parsed.text
+			predicate.Time = parsed.time
 		}
 	}
 	if !ok {

@@ -150,7 +150,8 @@ func (l *lexer) readQuoted() (string, error) {
 		}
 		if character == '\\' {
 			if next, nextLength := utf8.DecodeRuneInString(l.text[index+1:]); next == '\\' || isQuote(next) {
-				unescaped, start = append(unescaped, l.text[start:index]...), index+1
+				unescaped = append(unescaped, l.text[start:index]...)
+				start = index + 1
 				length += nextLength
 			}
 		}

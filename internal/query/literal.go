@@ -53,7 +53,8 @@ func parseLiteral(text string, isPrefix bool) literal {
 		parsed.plainText = typographyReplacer.Replace(parsed.text)
 	}
 	parsed.wildcardIndex = findWildcard(parsed.plainText)
-	if parsed.start = parseInstant(text); parsed.start == nil {
+	parsed.start = parseInstant(text)
+	if parsed.start == nil {
 		parsed.number = formatNumber(text)
 	} else if len(text) == len(time.DateOnly) {
 		parsed.end = newInstant(parsed.start.time.AddDate(0, 0, 1))

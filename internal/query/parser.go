@@ -72,7 +72,8 @@ func (g Grammar) Parse(text string) (*Query, error) {
 		return nil, err
 	}
 	p := parser{lexer: lexer{text: text}, grammar: g}
-	if p.skipSpace(); p.isAtEnd() {
+	p.skipSpace()
+	if p.isAtEnd() {
 		return nil, p.fail(0, "query is empty; * matches every row")
 	}
 	root, err := p.parseOr(scope{selector: selector{operator: OpEqual}})
@@ -128,7 +129,8 @@ func (p *parser) parseAnd(current scope) (node, error) {
 		if err != nil {
 			return node{}, err
 		}
-		if p.skipSpace(); p.hasKeyword("AND") {
+		p.skipSpace()
+		if p.hasKeyword("AND") {
 			if err := p.consumeOperator("AND"); err != nil {
 				return node{}, err
 			}
@@ -148,7 +150,8 @@ func (p *parser) hasOperand() bool {
 func (p *parser) consumeOperator(operator string) error {
 	start := p.offset
 	p.offset += len(operator)
-	if p.skipSpace(); !p.hasOperand() {
+	p.skipSpace()
+	if !p.hasOperand() {
 		return p.fail(start, "missing term after %s", operator)
 	}
 	return nil
@@ -192,7 +195,8 @@ func (p *parser) parseNot(current scope, operator string) (node, error) {
 }
 
 func (p *parser) enterScope(current *scope) error {
-	if current.depth++; current.depth > MaxDepth {
+	current.depth++
+	if current.depth > MaxDepth {
 		return p.fail(p.offset, "nesting of parentheses and NOT exceeds the limit of %d levels", MaxDepth)
 	}
 	return nil
@@ -236,7 +240,8 @@ func (p *parser) acceptTilde(current *scope) {
 		return
 	}
 	if next := after.peekCharacter(); unicode.IsLetter(next) || isQuote(next) || strings.ContainsRune("(*?@", next) {
-		p.lexer, current.ignoresAccents = after, true
+		p.lexer = after
+		current.ignoresAccents = true
 	}
 }
 
@@ -244,7 +249,8 @@ func (p *parser) acceptTilde(current *scope) {
 func (p *parser) readSelector() (parsed selector, ok bool, err error) {
 	parsed.fieldOffset = p.offset
 	if isQuote(p.peekCharacter()) {
-		if parsed.field, err = p.readQuoted(); err != nil {
+		parsed.field, err = p.readQuoted()
+		if err != nil {
 			return parsed, false, err
 		}
 	} else {
@@ -255,7 +261,8 @@ func (p *parser) readSelector() (parsed selector, ok bool, err error) {
 			return parsed, false, p.fail(p.offset, "!= is not an operator; write NOT %s:value", parsed.field)
 		}
 		hasColon := p.accept(":")
-		if parsed.operator, ok = p.acceptComparison(); ok || hasColon {
+		parsed.operator, ok = p.acceptComparison()
+		if ok || hasColon {
 			return parsed, true, nil
 		}
 	}
@@ -288,7 +295,8 @@ func (p *parser) parseGroup(current scope) (node, error) {
 		return node{}, err
 	}
 	p.offset++
-	if p.skipSpace(); p.accept(")") {
+	p.skipSpace()
+	if p.accept(")") {
 		return node{}, p.fail(start, "empty parentheses")
 	}
 	if !p.isAtEnd() {

@@ -62,7 +62,8 @@ func (p *parser) parseProximity(current scope) (node, error) {
 			return node{}, p.fail(p.offset, "NOT cannot be an operand of a proximity operator; write a NOT (a NEAR/5 b)")
 		}
 		var right node
-		if right, err = p.parsePrimary(current); err == nil {
+		right, err = p.parsePrimary(current)
+		if err == nil {
 			left, err = p.joinOperands(operator, start, firstTermIndex, left, right)
 		}
 	}
@@ -138,7 +139,8 @@ func (p *parser) convertOperand(operand node, joined *term) (Pattern, error) {
 		}
 		joined.selector = leaf.selector
 	}
-	joined.isNegated, joined.ignoresAccents = leaf.isNegated, joined.ignoresAccents || leaf.ignoresAccents
+	joined.isNegated = leaf.isNegated
+	joined.ignoresAccents = joined.ignoresAccents || leaf.ignoresAccents
 	joined.operands = append(joined.operands, leaf)
 	return leaf.buildTextPattern(), nil
 }

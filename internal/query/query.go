@@ -99,7 +99,9 @@ func (t *term) appendTerms(terms []api.Term, listed api.Term) []api.Term {
 		return appendDistinct(terms, listed)
 	}
 	for _, text := range t.texts {
-		listed.Text, listed.Prefix, listed.Wildcard = text.text, text.isPrefix, text.isGlob
+		listed.Text = text.text
+		listed.Prefix = text.isPrefix
+		listed.Wildcard = text.isGlob
 		terms = appendDistinct(terms, listed)
 	}
 	return terms

@@ -66,7 +66,8 @@ func (t *term) listKeywords(read value) []spelling {
 	add := func(text string) {
 		added := spelling{text: text, isPrefix: t.isPrefix}
 		if !isQuoted && hasWildcard(text) {
-			added.text, added.isGlob = strings.ReplaceAll(text, `\`, `\\`), true
+			added.text = strings.ReplaceAll(text, `\`, `\\`)
+			added.isGlob = true
 		}
 		if isDomain(text) {
 			added = spelling{text: "*" + added.toGlob(), isGlob: true}

@@ -46,7 +46,8 @@ func (s *splitter) splitConjuncts(filter Filter, isNegated bool) {
 		}
 	case filter.Kind == KindPredicate && filter.Predicate.Superset != nil && !isNegated:
 		pushed, _ := Split(*filter.Predicate.Superset, s.classify, s.conjunctionsOnly)
-		s.pushed, s.residual = append(s.pushed, pushed), append(s.residual, filter)
+		s.pushed = append(s.pushed, pushed)
+		s.residual = append(s.residual, filter)
 	case s.conjunctionsOnly && (isNegated || filter.Kind != KindPredicate):
 		s.residual = append(s.residual, negateIf(filter, isNegated))
 	default:
@@ -92,7 +93,8 @@ func (s *splitter) relaxFilter(filter Filter, isNegated bool) (superset Filter, 
 		if operands == nil {
 			operands = make([]Filter, 0, len(filter.Children))
 		}
-		operands, isExact = append(operands, operand), isExact && isOperandExact
+		operands = append(operands, operand)
+		isExact = isExact && isOperandExact
 	}
 	return combine(kind, operands...), isExact
 }

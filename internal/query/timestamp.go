@@ -59,7 +59,8 @@ func parseTimestamp(text string) (start, end *instant) {
 		if hour < 1 || hour > 12 {
 			return nil, nil
 		}
-		if hour %= 12; half == "p" {
+		hour %= 12
+		if half == "p" {
 			hour += 12
 		}
 	}

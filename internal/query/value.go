@@ -61,7 +61,8 @@ func (p *parser) joinValues(current scope, start int, operands []node, last node
 // acceptListSeparator consumes a comma with the space around it, and reports whether a value follows it.
 func (p *parser) acceptListSeparator() bool {
 	start := p.offset
-	if p.skipSpace(); !strings.ContainsRune(listSeparators, p.peekCharacter()) {
+	p.skipSpace()
+	if !strings.ContainsRune(listSeparators, p.peekCharacter()) {
 		p.offset = start
 		return false
 	}
@@ -78,7 +79,8 @@ func (p *parser) parseValue(current scope, allowsList bool) (node, error) {
 	switch first := p.peekCharacter(); {
 	case isQuote(first):
 		var err error
-		if read.text, err = p.readQuoted(); err != nil {
+		read.text, err = p.readQuoted()
+		if err != nil {
 			return node{}, err
 		}
 		read.isQuoted, read.isPrefix = true, p.accept("*")
@@ -86,7 +88,8 @@ func (p *parser) parseValue(current scope, allowsList bool) (node, error) {
 		return node{}, p.fail(read.offset, singleQuotesMessage)
 	default:
 		read.followsTilde = current.ignoresAccents && strings.HasSuffix(p.text[:read.offset], ":~")
-		if read.text, read.isPrefix = strings.CutSuffix(p.readWord(current.selector.field != "", allowsList), "*"); p.offset == read.offset {
+		read.text, read.isPrefix = strings.CutSuffix(p.readWord(current.selector.field != "", allowsList), "*")
+		if p.offset == read.offset {
 			return node{}, p.fail(read.offset, "missing value before %c", first)
 		}
 	}
@@ -147,7 +150,8 @@ func isDigit(character byte) bool { return character-'0' <= 9 }
 
 // addTerm appends the term of Grammar2 that has read as its value.
 func (p *parser) addTerm(current scope, read value) (*term, error) {
-	if p.termCount++; p.termCount > MaxTerms {
+	p.termCount++
+	if p.termCount > MaxTerms {
 		return nil, p.fail(read.offset, tooManyTermsMessage, MaxTerms)
 	}
 	parsed := &term{selector: current.selector, literal: parseLiteral(read.text, read.isPrefix), valueOffset: read.offset, isNegated: current.isNegated}

@@ -87,7 +87,8 @@ func (w *Writer) Run(socket net.Conn, stallTimeout time.Duration) {
 				return
 			}
 		}
-		if *batch = (*batch)[:0]; cap(*batch) <= maxPendingBytes {
+		*batch = (*batch)[:0]
+		if cap(*batch) <= maxPendingBytes {
 			bufferPool.Put(batch)
 		}
 	}

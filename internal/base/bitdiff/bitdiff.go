@@ -114,7 +114,8 @@ func (m *matcher) findMatch(expectedOffset, targetOffset int) (baseOffset, width
 	for count := 0; link != 0 && count < maxCandidateCount; count++ {
 		candidate := 8 * int(link-1)
 		if candidateWidth := m.measureMatch(candidate, targetOffset); candidateWidth-measureShift(candidate-expectedOffset) > max(width, minCopyWidth/2) {
-			baseOffset, width = candidate, candidateWidth
+			baseOffset = candidate
+			width = candidateWidth
 		}
 		link = m.links[link]
 	}

@@ -108,7 +108,8 @@ func (r *Reader) ReadBool() bool { return r.ReadBits(1) == 1 }
 func (r *Reader) ReadCount(maximum int64) int64 {
 	width := 0
 	for !r.ReadBool() {
-		if width++; width > 62 {
+		width++
+		if width > 62 {
 			r.Fail()
 			return 0
 		}

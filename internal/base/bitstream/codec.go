@@ -67,7 +67,8 @@ func (c *Codec) CodeMasked(value *uint64, mask uint64) {
 		width := bits.TrailingZeros64(^(mask >> shift))
 		field := *value >> shift & (1<<width - 1)
 		CodeBits(c, &field, width)
-		result, mask = result|field<<shift, mask&^((1<<width-1)<<shift)
+		result |= field << shift
+		mask &^= ((1<<width - 1) << shift)
 	}
 	*value = result
 }

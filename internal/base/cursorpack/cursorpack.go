@@ -164,9 +164,11 @@ func Read(reader *bitstream.Reader) string {
 		group := uint32(reader.ReadBits(selected.groupWidths[count]))
 		for offset := start + count - 1; offset >= start; offset-- {
 			if radix&(radix-1) != 0 { // Dividing in every case would cost more than the rest of opening a token.
-				body[offset], group = selected.characters[group%radix], group/radix
+				body[offset] = selected.characters[group%radix]
+				group /= radix
 			} else {
-				body[offset], group = selected.characters[group&(radix-1)], group>>shift
+				body[offset] = selected.characters[group&(radix-1)]
+				group >>= shift
 			}
 		}
 	}

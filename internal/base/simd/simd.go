@@ -58,7 +58,8 @@ func findSpecial(data []byte, index int) int {
 // or len(data).
 func SkipText(data []byte, index int) int {
 	if hasAVX2 {
-		if index = skipTextAVX2(data, index); index+vectorSize < len(data) {
+		index = skipTextAVX2(data, index)
+		if index+vectorSize < len(data) {
 			return index
 		}
 	}
@@ -100,7 +101,8 @@ func markCandidatesPortable(masks []uint64, padded []byte, heads *Heads) (isAnyS
 				mask |= 1 << (index - Margin)
 			}
 		}
-		masks[blockIndex], isAnySet = mask, isAnySet || mask != 0
+		masks[blockIndex] = mask
+		isAnySet = isAnySet || mask != 0
 	}
 	return isAnySet
 }

@@ -109,7 +109,8 @@ func appendValue(buffer []byte, value reflect.Value) []byte {
 // The value shares no memory with data.
 func Decode[T any](data []byte, target *T) (remainder []byte, err error) {
 	d := decoder{data: data}
-	if d.readValue(reflect.ValueOf(target).Elem(), 0); d.isMalformed {
+	d.readValue(reflect.ValueOf(target).Elem(), 0)
+	if d.isMalformed {
 		return nil, ErrMalformed
 	}
 	return d.data, nil

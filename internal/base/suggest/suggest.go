@@ -35,7 +35,9 @@ func findNearest(name string, candidates []string) (nearest string, ok bool) {
 	for _, candidate := range candidates {
 		distance := levenshtein.ComputeDistance(strings.ToLower(name), strings.ToLower(candidate))
 		if distance < distanceLimit {
-			nearest, ok, distanceLimit = candidate, true, distance
+			nearest = candidate
+			ok = true
+			distanceLimit = distance
 		}
 	}
 	return nearest, ok

@@ -110,7 +110,8 @@ func measureToken(walkPlan *plan.Plan) TokenReport {
 	created, err := token.New(walkPlan, api.DefaultPageSize)
 	var usage token.Usage
 	if refusal, isRefused := errors.AsType[*token.BudgetError](err); isRefused {
-		usage, measured.IsRefused = refusal.Usage, true
+		usage = refusal.Usage
+		measured.IsRefused = true
 	} else {
 		state := created.State
 		usage = created.GetUsage()
@@ -119,7 +120,8 @@ func measureToken(walkPlan *plan.Plan) TokenReport {
 		}
 		measured.DeferredSourceCount = len(merge.ListDeferred(walkPlan.GetMergePlan(), state))
 	}
-	measured.NeededBytes, measured.CapacityBytes = usage.FixedBytes+usage.PositionBytes, usage.CapacityBytes
+	measured.NeededBytes = usage.FixedBytes + usage.PositionBytes
+	measured.CapacityBytes = usage.CapacityBytes
 	return measured
 }
 

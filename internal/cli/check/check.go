@@ -69,7 +69,8 @@ func probeSources(ctx context.Context, sources []config.Source, environment sour
 	var connectors []source.Connector
 	for index := range sources {
 		probers[index] = newProber(&sources[index])
-		if probers[index].open(environment); probers[index].connector != nil {
+		probers[index].open(environment)
+		if probers[index].connector != nil {
 			connectors = append(connectors, probers[index].connector)
 		}
 	}

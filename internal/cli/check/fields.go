@@ -29,7 +29,8 @@ func (p *prober) checkFields(records []record.Record) {
 			case hasValueOfType(value, field.Type):
 				presentCount++
 			default:
-				presentCount, invalidCount = presentCount+1, invalidCount+1
+				presentCount++
+				invalidCount++
 			}
 		}
 		const invalidFormat = "field %q is not of type %s in %d of the %d sampled rows that have it; such rows pass every comparison with it, and are marked in unsearchable_parts"

@@ -35,7 +35,8 @@ func (p *prober) checkSample(pages []*page) (records []record.Record) {
 	p.checkIDs(ids)
 	maxRowBytes := 0
 	for _, received := range pages {
-		records, maxRowBytes = append(records, received.records...), max(maxRowBytes, received.maxRowBytes)
+		records = append(records, received.records...)
+		maxRowBytes = max(maxRowBytes, received.maxRowBytes)
 	}
 	if maxRowBytes > p.capabilities.MaxRowBytes {
 		p.addFault(fmt.Sprintf("max_row_bytes: %d or more", maxRowBytes), "a row exceeds max_row_bytes %d", p.capabilities.MaxRowBytes)
@@ -99,7 +100,8 @@ func (p *prober) checkCursors(pages []*page) {
 	if (position.Layout{CursorType: p.capabilities.CursorType}).IsAddressable() {
 		return
 	}
-	if p.report.MaxCursorBytes = p.capabilities.MaxCursorBytes; p.report.CursorBytes > p.report.MaxCursorBytes {
+	p.report.MaxCursorBytes = p.capabilities.MaxCursorBytes
+	if p.report.CursorBytes > p.report.MaxCursorBytes {
 		p.addFault(fmt.Sprintf("max_cursor_bytes: %d, or more if cursors grow with depth", p.report.CursorBytes),
 			"a cursor takes %d bytes, more than max_cursor_bytes %d", p.report.CursorBytes, p.report.MaxCursorBytes)
 	}

@@ -165,8 +165,10 @@ func (p *prober) readSample(ctx context.Context) (pages []*page, err error) {
 		if err != nil {
 			return pages, err
 		}
-		pages, filledCount = append(pages, received), filledCount+min(len(received.ids), 1)
-		if cursor = received.next; !cursor.Valid || cursor == received.cursor {
+		pages = append(pages, received)
+		filledCount += min(len(received.ids), 1)
+		cursor = received.next
+		if !cursor.Valid || cursor == received.cursor {
 			break
 		}
 	}
@@ -185,8 +187,10 @@ func (p *prober) fetchPage(ctx context.Context, cursor source.Cursor, limit int)
 		defer scan.RecoverPanic(&err)
 		received, start := &page{cursor: cursor, limit: limit}, time.Now()
 		received.next, err = p.connector.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Cursor: cursor, Limit: limit}, received.addRow)
-		if received.duration = time.Since(start); errors.Is(err, errReplyAbandoned) {
-			received.isAbandoned, err = true, nil
+		received.duration = time.Since(start)
+		if errors.Is(err, errReplyAbandoned) {
+			received.isAbandoned = true
+			err = nil
 		}
 		return received, err
 	})
@@ -217,7 +221,8 @@ func (p *page) addRow(row *source.Row) error {
 		}
 		p.records = append(p.records, retained)
 	}
-	p.ids, p.byteCount = append(p.ids, string(row.ID)), p.byteCount+len(row.JSON)
+	p.ids = append(p.ids, string(row.ID))
+	p.byteCount += len(row.JSON)
 	p.maxRowBytes, p.maxRowCursorBytes = max(p.maxRowBytes, len(row.JSON)), max(p.maxRowCursorBytes, measurePackedBytes(string(row.Cursor)))
 	return nil
 }

@@ -104,7 +104,8 @@ func (r *Report) addSource(p *prober) {
 	if p.report.Status == statusOK && p.findings.CountFaults() > 0 {
 		p.report.Status = string(SeverityFault)
 	}
-	r.Sources, r.Findings = append(r.Sources, p.report), append(r.Findings, p.findings...)
+	r.Sources = append(r.Sources, p.report)
+	r.Findings = append(r.Findings, p.findings...)
 }
 
 // WriteText writes the report as tables, followed by the findings.

@@ -55,7 +55,8 @@ func (p *prober) readStream(ctx context.Context, filter query.Filter, order sour
 		for _, match := range batch.Matches {
 			start.matchingIDs[match.ID] = true
 		}
-		if start.isComplete = batch.End.AtEnd; start.isComplete {
+		start.isComplete = batch.End.AtEnd
+		if start.isComplete {
 			break
 		}
 	}

@@ -148,7 +148,8 @@ func (e *exporter) resumeFrom(saved *checkpoint, search Search) error {
 	if !bytes.HasPrefix(expected, actual) {
 		return e.refuseOutput("is not the file that its checkpoint describes")
 	}
-	e.state, e.isStarted = *saved, true
+	e.state = *saved
+	e.isStarted = true
 	e.state.Version = checkpointVersion
 	return e.output.Truncate(saved.ByteCount)
 }

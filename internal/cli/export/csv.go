@@ -32,7 +32,8 @@ const (
 // no column go into the last one, other_fields, as a JSON object.
 func (e *exporter) appendCSVBatch(ctx context.Context, buffer []byte, batch *client.Batch) (_ []byte, err error) {
 	if e.state.ByteCount == 0 && (len(batch.Rows) > 0 || batch.NextPageToken == "") {
-		if e.state.CSVFields, err = e.chooseFields(ctx, batch.Rows); err != nil {
+		e.state.CSVFields, err = e.chooseFields(ctx, batch.Rows)
+		if err != nil {
 			return nil, err
 		}
 		e.state.HasMayRepeatColumn = true
@@ -40,7 +41,8 @@ func (e *exporter) appendCSVBatch(ctx context.Context, buffer []byte, batch *cli
 	}
 	encoder := newCSVEncoder(&e.state)
 	for _, row := range batch.Rows {
-		if buffer, err = encoder.appendRow(buffer, row); err != nil {
+		buffer, err = encoder.appendRow(buffer, row)
+		if err != nil {
 			return nil, fmt.Errorf("fields of a row of source %q: %w", row.Source, err)
 		}
 	}
@@ -137,7 +139,8 @@ func (c *csvEncoder) appendRow(buffer []byte, row api.Row) ([]byte, error) {
 	for _, value := range c.values {
 		buffer = c.appendValueCell(append(buffer, ','), value)
 	}
-	if buffer = append(buffer, ','); len(c.others.Members) > 0 {
+	buffer = append(buffer, ',')
+	if len(c.others.Members) > 0 {
 		c.text = c.others.AppendFields(c.text[:0])
 		buffer = appendTextCell(buffer, c.text)
 	}
@@ -172,7 +175,8 @@ func appendTextCell(buffer, text []byte) []byte {
 		if index < 0 {
 			return append(append(buffer, text...), '"')
 		}
-		buffer, text = append(append(buffer, text[:index+1]...), '"'), text[index+1:]
+		buffer = append(append(buffer, text[:index+1]...), '"')
+		text = text[index+1:]
 	}
 }
 

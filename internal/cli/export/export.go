@@ -100,10 +100,12 @@ func Run(ctx context.Context, server *client.Client, options Options) (manifest 
 }
 
 func (e *exporter) runToEnd(ctx context.Context) (_ *Manifest, err error) {
-	if e.state.Operators, err = e.appendOperator(ctx, e.state.Operators, e.state.countRows()); err != nil {
+	e.state.Operators, err = e.appendOperator(ctx, e.state.Operators, e.state.countRows())
+	if err != nil {
 		return nil, err
 	}
-	if e.reportProgress(); !e.state.IsAtEnd {
+	e.reportProgress()
+	if !e.state.IsAtEnd {
 		err := e.copyRows(ctx)
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
 			e.state.LostSources = uniteNames(e.state.LostSources, api.ListLostSources(problem.Sources))
@@ -132,7 +134,8 @@ func uniteNames(left, right []string) []string {
 // buildRequest returns the request for the rows after the current state.
 func (e *exporter) buildRequest() api.SearchRequest {
 	request := e.Request
-	if request.RestartSources = nil; e.state.PageToken == "" {
+	request.RestartSources = nil
+	if e.state.PageToken == "" {
 		return request
 	}
 	// A rerun of the same command line must not restart a source again, unless its position was lost again.

@@ -28,7 +28,8 @@ const fileBufferBytes = 256 << 10
 // openOutput opens or creates the output with an exclusive lock, which ends with the process.
 func openOutput(path string) (output *os.File, isCreated bool, err error) {
 	output, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
-	if isCreated = err == nil; errors.Is(err, fs.ErrExist) {
+	isCreated = err == nil
+	if errors.Is(err, fs.ErrExist) {
 		output, err = os.OpenFile(path, os.O_RDWR, 0)
 	}
 	if err != nil {

@@ -64,7 +64,8 @@ func (e *exporter) amendFinishedExport(ctx context.Context, manifest *Manifest) 
 	if lacksCopies := manifest.Copies == nil && e.needsCopies(); !lacksOriginals && !lacksCopies {
 		return nil
 	}
-	if manifest.Operators, err = e.appendOperator(ctx, manifest.Operators, manifest.RowCount); err != nil {
+	manifest.Operators, err = e.appendOperator(ctx, manifest.Operators, manifest.RowCount)
+	if err != nil {
 		return err
 	}
 	return e.writeDerivedFiles(ctx, manifest)
@@ -77,18 +78,21 @@ func (e *exporter) writeDerivedFiles(ctx context.Context, manifest *Manifest) (e
 		lister.copies = new(client.CopyIndex)
 	}
 	if e.needsOriginals() {
-		if lister.downloader, err = e.newDownloader(ctx, manifest); err != nil {
+		lister.downloader, err = e.newDownloader(ctx, manifest)
+		if err != nil {
 			return err
 		}
 	}
 	manifest.Items = &File{Name: filepath.Base(e.OutputPath) + itemsSuffix}
-	if manifest.Items.Content, err = replaceFile(e.OutputPath+itemsSuffix, func(writer io.Writer) error {
+	manifest.Items.Content, err = replaceFile(e.OutputPath+itemsSuffix, func(writer io.Writer) error {
 		return lister.writeItems(ctx, io.NewSectionReader(e.output, 0, manifest.ByteCount), newJSONEncoder(writer))
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	if lister.copies != nil {
-		if manifest.Copies, err = writeCopies(e.OutputPath+copiesSuffix, lister.copies); err != nil {
+		manifest.Copies, err = writeCopies(e.OutputPath+copiesSuffix, lister.copies)
+		if err != nil {
 			return err
 		}
 	}
@@ -134,14 +138,17 @@ func (l *itemLister) writeItems(ctx context.Context, output io.Reader, encoder *
 
 // readItems calls emit with the items of each rowsPerDirectory rows, and last with the rest.
 func (l *itemLister) readItems(output io.Reader, emit func([]Item) error) error {
-	l.manifest.MayRepeatRowCount, l.manifest.UnsearchableRowCount, l.manifest.UnsearchablePartCount = 0, 0, 0
+	l.manifest.MayRepeatRowCount = 0
+	l.manifest.UnsearchableRowCount = 0
+	l.manifest.UnsearchablePartCount = 0
 	items, rowNumber := make([]Item, 0, rowsPerDirectory), int64(0)
 	for row, err := range iterateStoredRows(output, l.manifest.Format) {
 		if err != nil {
 			return err
 		}
 		rowNumber++
-		if items = append(items, l.addRow(rowNumber, row)); len(items) == rowsPerDirectory {
+		items = append(items, l.addRow(rowNumber, row))
+		if len(items) == rowsPerDirectory {
 			if err := emit(items); err != nil {
 				return err
 			}

@@ -42,7 +42,8 @@ func (d *jsonLineDecoder) decode(line []byte) (*storedRow, error) {
 		if err != nil {
 			return nil, err
 		}
-		values[index], line = line[:length], line[length:]
+		values[index] = line[:length]
+		line = line[length:]
 	}
 	if _, err := d.fields.ParseFields(values[2]); err != nil {
 		return nil, err

@@ -127,7 +127,8 @@ func (e *exporter) appendOperator(ctx context.Context, operators []Operator, row
 	}
 	if len(operators) > 0 {
 		last := operators[len(operators)-1]
-		if last.AfterRow = 0; last == current {
+		last.AfterRow = 0
+		if last == current {
 			return operators, nil
 		}
 	}
@@ -151,7 +152,8 @@ func (e *exporter) fetchSourceInfo(ctx context.Context) (map[string]api.SourceIn
 func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 	// The token says which sources the walk had. The query would describe the sources of today.
 	request := e.buildRequest()
-	request.DropSources, request.RestartSources = slices.Sorted(maps.Keys(e.state.IsDropped)), nil
+	request.DropSources = slices.Sorted(maps.Keys(e.state.IsDropped))
+	request.RestartSources = nil
 	explanation, err := e.server.Explain(ctx, api.ExplainRequest{SearchRequest: request})
 	if err != nil {
 		return nil, fmt.Errorf("list the searched sources for the manifest: %w", err)

@@ -112,7 +112,8 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory, sa
 	}
 	err = d.server.DownloadContent(ctx, item.RecordReference, func(content *client.Content) (err error) {
 		original.Name = path.Join(directory, formatRowNumber(item.RowNumber)+"-"+content.FileName)
-		if err = os.MkdirAll(d.resolvePath(directory), directoryMode); err == nil {
+		err = os.MkdirAll(d.resolvePath(directory), directoryMode)
+		if err == nil {
 			original.Content, err = SaveFile(d.resolvePath(original.Name), content.Body)
 		}
 		return err

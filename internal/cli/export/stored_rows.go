@@ -54,11 +54,13 @@ func iterateStoredRows(output io.Reader, format string) iter.Seq2[*storedRow, er
 		var err error
 		for ; scanner.Scan(); byteOffset += int64(len(scanner.Bytes())) {
 			var row *storedRow
-			if row, err = decoder.decode(scanner.Bytes()); err != nil {
+			row, err = decoder.decode(scanner.Bytes())
+			if err != nil {
 				break
 			}
 			if row != nil {
-				if row.text, row.byteOffset = scanner.Bytes(), byteOffset; !yield(row, nil) {
+				row.text, row.byteOffset = scanner.Bytes(), byteOffset
+				if !yield(row, nil) {
 					return
 				}
 			}
@@ -84,7 +86,8 @@ func findUnquoted(data []byte, separator byte) int {
 		if length < 0 {
 			return -1
 		}
-		if quoteCount += bytes.Count(data[start:start+length], []byte{'"'}); quoteCount%2 == 0 {
+		quoteCount += bytes.Count(data[start:start+length], []byte{'"'})
+		if quoteCount%2 == 0 {
 			return start + length
 		}
 		start += length + 1
@@ -96,9 +99,11 @@ func (*csvDecoder) findEnd(data []byte) int { return findUnquoted(data, '\n') + 
 func (d *csvDecoder) decode(text []byte) (*storedRow, error) {
 	d.cells, text = d.cells[:0], bytes.TrimSuffix(text, []byte("\r\n"))
 	for end := findUnquoted(text, ','); end >= 0; end = findUnquoted(text, ',') {
-		d.cells, text = append(d.cells, text[:end]), text[end+1:]
+		d.cells = append(d.cells, text[:end])
+		text = text[end+1:]
 	}
-	if d.cells = append(d.cells, text); d.indexByColumn == nil {
+	d.cells = append(d.cells, text)
+	if d.indexByColumn == nil {
 		d.indexByColumn = map[string]int{}
 		for index, cell := range d.cells {
 			d.indexByColumn[decodeCell(cell)] = index

@@ -30,7 +30,8 @@ func (e *exporter) verifyDerivedFiles(manifest *Manifest) error {
 	defer items.Close()
 	for decoder := json.NewDecoder(items); decoder.More() && err == nil; {
 		var item Item
-		if err = decoder.Decode(&item); err == nil && item.Original != nil {
+		err = decoder.Decode(&item)
+		if err == nil && item.Original != nil {
 			err = e.verifyFile(item.Original)
 		}
 	}

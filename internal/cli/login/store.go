@@ -111,7 +111,8 @@ func (s *Store) loadAndRenew(ctx context.Context) error {
 	case stored.RefreshToken == "":
 		return api.NewProblem(api.CodeUnauthenticated, "the session has expired, and the identity provider issued no refresh token")
 	}
-	if s.token, err = newOAuthConfig(s.serverURL).TokenSource(newOAuthContext(ctx), stored).Token(); err != nil {
+	s.token, err = newOAuthConfig(s.serverURL).TokenSource(newOAuthContext(ctx), stored).Token()
+	if err != nil {
 		return convertTokenError(err)
 	}
 	return s.save(s.token)

@@ -33,7 +33,8 @@ func (p *Progress) SetTotal(rowCount int64) { p.total.Store(rowCount) }
 func (p *Progress) SetDescription(description string) {
 	if description != p.description {
 		p.Clear()
-		p.description, p.bar = description, nil
+		p.description = description
+		p.bar = nil
 	}
 }
 

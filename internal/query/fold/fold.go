@@ -64,11 +64,14 @@ func Repair(buffer, text []byte) (repaired []byte, isChanged bool) {
 			removedLength = length
 		}
 		if removedLength == 0 {
-			previous, index = character, index+length
+			previous = character
+			index += length
 			continue
 		}
-		if repaired = append(repaired, text[copied:index]...); IsTurkishI(character) {
-			repaired, previous = append(repaired, 'i'), 'i'
+		repaired = append(repaired, text[copied:index]...)
+		if IsTurkishI(character) {
+			repaired = append(repaired, 'i')
+			previous = 'i'
 		}
 		index += removedLength
 		copied = index

@@ -45,7 +45,8 @@ func (o *OIDC) resolveUser(ctx context.Context, verified *verifiedToken, accessT
 	search := &groupSearch{OIDC: o}
 	search.userID, _ = verified.claims["uid"].(string)
 	var err error
-	switch search.addClaims(verified.claims); {
+	search.addClaims(verified.claims)
+	switch {
 	case search.isFound:
 	case hasGroupOverage(verified.claims, o.settings.GroupsClaim):
 		err = search.fetchGraphGroups(ctx, accessToken, isSignIn)
@@ -136,7 +137,8 @@ func (s *groupSearch) fetchGraphGroups(ctx context.Context, accessToken string, 
 	if _, err := fetchJSON(request, &reply); err != nil {
 		return fmt.Errorf("%s, and Microsoft Graph, which needs User.Read in auth.scopes, failed: %w", cause, err)
 	}
-	s.groups, s.isFound = reply.Value, true
+	s.groups = reply.Value
+	s.isFound = true
 	return nil
 }
 
@@ -173,7 +175,8 @@ func findGroups(claims map[string]any, name string) (groups []string, isFound bo
 	for _, parentName := range slices.Sorted(maps.Keys(claims)) {
 		childName, isOnPath := strings.CutPrefix(name, parentName+".")
 		if parent, isObject := claims[parentName].(map[string]any); isOnPath && isObject {
-			if groups, isFound = findGroups(parent, childName); isFound {
+			groups, isFound = findGroups(parent, childName)
+			if isFound {
 				break
 			}
 		}

@@ -71,7 +71,8 @@ func (p *Provider) waitForKeys(ctx context.Context) (*keySet, *api.Problem) {
 	var err error
 	select {
 	case result := <-p.keyFetches.DoChan("", p.refreshKeys):
-		if err = result.Err; err == nil {
+		err = result.Err
+		if err == nil {
 			return p.keys.Load(), nil
 		}
 	case <-ctx.Done():
@@ -150,7 +151,8 @@ func (p *Provider) verify(ctx context.Context, rawToken string, settings oidc.Co
 	token, err := oidc.NewVerifier(p.issuer, &keys.StaticKeySet, &settings).Verify(ctx, rawToken)
 	// The provider may have added a key. go-oidc has no error type for this case.
 	if err != nil && strings.HasPrefix(err.Error(), "failed to verify signature") {
-		if keys, problem = p.waitForKeys(ctx); problem != nil {
+		keys, problem = p.waitForKeys(ctx)
+		if problem != nil {
 			return nil, problem
 		}
 		token, err = oidc.NewVerifier(p.issuer, &keys.StaticKeySet, &settings).Verify(ctx, rawToken)

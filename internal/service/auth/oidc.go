@@ -50,7 +50,8 @@ type OIDC struct {
 func NewOIDC(settings config.OIDC, provider *Provider, keys *token.KeyRing, sourceNames []string) (*OIDC, error) {
 	o := &OIDC{settings: settings, provider: provider, grants: buildGrantTable(settings.Grants, sourceNames), getTime: time.Now}
 	var err error
-	if o.cookies, err = newCookieCodec(keys, settings); err != nil {
+	o.cookies, err = newCookieCodec(keys, settings)
+	if err != nil {
 		return nil, err
 	}
 	if settings.PublicURL != "" {
@@ -75,7 +76,8 @@ func (o *OIDC) Authenticate(request *http.Request) (Identity, *api.Problem) {
 		return o.authenticateSession(sessionCookieName, o.cookies.getValue(request, sessionCookieName), "the request has no bearer token and no current session")
 	}
 	scheme, bearerToken, _ := strings.Cut(authorization, " ")
-	if bearerToken = strings.TrimSpace(bearerToken); !strings.EqualFold(scheme, "Bearer") {
+	bearerToken = strings.TrimSpace(bearerToken)
+	if !strings.EqualFold(scheme, "Bearer") {
 		return Identity{}, api.NewProblem(api.CodeUnauthenticated, `the Authorization header must have the form "Bearer TOKEN"`)
 	}
 	if session, isSession := strings.CutPrefix(bearerToken, accessTokenPrefix); isSession {

@@ -76,7 +76,8 @@ func parseProgramRequest(parameters url.Values) (*programRequest, *api.Problem) 
 // redirectToProgram gives the program a code, or tells it why there is none.
 func (o *OIDC) redirectToProgram(writer http.ResponseWriter, request *http.Request, program *programRequest, grant programGrant, problem *api.Problem) {
 	parameters := url.Values{"state": {program.State}}
-	if grant.CodeChallenge = program.CodeChallenge; problem == nil {
+	grant.CodeChallenge = program.CodeChallenge
+	if problem == nil {
 		parameters.Set("code", o.cookies.seal(codePurpose, grant, o.getTime()))
 	} else {
 		parameters.Set("error", "access_denied")
@@ -101,7 +102,8 @@ func (o *OIDC) IssueToken(writer http.ResponseWriter, request *http.Request) *ap
 			problem = api.NewProblem(api.CodeUnauthenticated, "code_verifier does not belong to this code")
 		}
 	case "refresh_token":
-		if grant, signedInAt, problem = o.openGrant(refreshPurpose, form.Get("refresh_token"), refreshLifetime); problem == nil {
+		grant, signedInAt, problem = o.openGrant(refreshPurpose, form.Get("refresh_token"), refreshLifetime)
+		if problem == nil {
 			grant, problem = o.renewGrant(request.Context(), grant)
 		}
 	default:

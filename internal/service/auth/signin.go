@@ -65,7 +65,8 @@ func (o *OIDC) StartSignIn(writer http.ResponseWriter, request *http.Request) *a
 		return problem
 	}
 	state, login := rand.Text(), loginState{Nonce: rand.Text(), CodeVerifier: oauth2.GenerateVerifier()}
-	if login.Program, problem = parseProgramRequest(request.URL.Query()); problem != nil {
+	login.Program, problem = parseProgramRequest(request.URL.Query())
+	if problem != nil {
 		return problem
 	}
 	if err := o.cookies.write(writer, loginCookiePrefix+state, login, o.getTime(), loginLifetime); err != nil {

@@ -71,7 +71,8 @@ func (a *access) loadTokens(settings *config.GatewayAuth) error {
 	}
 	a.tokenDigests = map[[sha256.Size]byte]bool{}
 	for index, token := range tokens {
-		if token = strings.TrimSpace(token); len(token) < minTokenLength {
+		token = strings.TrimSpace(token)
+		if len(token) < minTokenLength {
 			return fmt.Errorf("auth: token %d has %d characters, expected at least %d; `fedsearch keygen` prints one",
 				index+1, len(token), minTokenLength)
 		}

@@ -128,7 +128,8 @@ func (c *cursorCodec) encode(current position.Position) (_ string, hasHint bool)
 
 func (c *cursorCodec) code(bits *bitstream.Codec, current *position.Position, detail position.Detail, maxHistoryLength int) {
 	codec := position.Codec{Codec: bits, Precision: cursorPrecision}
-	if codec.CodeBool(&current.AtEnd); current.AtEnd {
+	codec.CodeBool(&current.AtEnd)
+	if current.AtEnd {
 		return
 	}
 	if c.definition.Class == position.Keyset { // The connector's cursor is the whole position.

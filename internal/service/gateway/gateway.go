@@ -51,7 +51,8 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	var err error
-	if g.access, err = loadAccess(settings); err != nil {
+	g.access, err = loadAccess(settings)
+	if err != nil {
 		return nil, err
 	}
 	g.limiter, g.metrics, g.routes = limiter.New(int64(settings.MemoryLimit), g.registry), newMetrics(g.registry), g.buildRoutes()

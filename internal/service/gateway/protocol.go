@@ -113,7 +113,8 @@ func (r *reply) write(output io.Writer, asked *request) error {
 		var buffer []byte
 		separator := ""
 		for index := range r.rows {
-			if buffer = appendElement(append(buffer[:0], separator...), index); len(buffer) > len(separator) {
+			buffer = appendElement(append(buffer[:0], separator...), index)
+			if len(buffer) > len(separator) {
 				_, _ = writer.Write(buffer)
 				separator = ","
 			}

@@ -38,12 +38,14 @@ func (s *scanner) readReply(ctx context.Context, maxRequestCount int) (_ *reply,
 			return nil, err
 		}
 		// Requests that were sent together count once. Only the last of a set of ranges is open, and can find the end.
-		if s.addBatch(batch); !batch.IsPipelined {
+		s.addBatch(batch)
+		if !batch.IsPipelined {
 			requestCount++
 		}
 		s.reply.isRecovering = batch.IsSearching && len(s.reply.rows) == 0
 		s.reply.isUnverified = s.reply.isUnverified || batch.IsUnverified
-		if isStored = !batch.IsSearching && !s.position.IsStalled(); !isStored {
+		isStored = !batch.IsSearching && !s.position.IsStalled()
+		if !isStored {
 			_, isStored = s.codec.encode(s.position)
 		}
 	}
@@ -80,10 +82,14 @@ func (s *scanner) addBatch(batch *position.Batch) {
 	matches, consumed := batch.Matches, batch.Start
 	for index := range batch.CountRows() {
 		var row replyRow
-		var isSent bool
-		if isSent = len(matches) > 0 && matches[0].Index == index; isSent {
-			row, matches = replyRow{id: matches[0].ID, fields: matches[0].Fields, locator: matches[0].Locator, mayRepeat: matches[0].MayRepeat}, matches[1:]
-		} else if row, isSent = s.buildMarker(batch, index); !isSent {
+		isSent := len(matches) > 0 && matches[0].Index == index
+		if isSent {
+			row = replyRow{id: matches[0].ID, fields: matches[0].Fields, locator: matches[0].Locator, mayRepeat: matches[0].MayRepeat}
+			matches = matches[1:]
+		} else {
+			row, isSent = s.buildMarker(batch, index)
+		}
+		if !isSent {
 			continue
 		}
 		if s.firstKey != position.FirstKey && batch.Keys[index].Compare(s.firstKey) < 0 {

@@ -146,7 +146,8 @@ func (s *suite) testResume(t *testing.T, order source.Order) {
 	for rowCount := 0; ; {
 		rows, next, err := FetchRows(t.Context(), connector, request)
 		require.NoError(t, err)
-		if rowCount += len(rows); !next.Valid {
+		rowCount += len(rows)
+		if !next.Valid {
 			break
 		}
 		checkRemainder(rowCount, next)
@@ -199,7 +200,8 @@ func (s *suite) testPushdown(t *testing.T) {
 		expected := ListIDs(selectRows(s.rows, filter))
 		assert.ElementsMatch(t, expected, ListIDs(selectRows(returned, residual)), "query %+q, order %s", text, request.Order)
 		if index%5 == 2 {
-			request.Residual, request.OmitsContent = residual, true
+			request.Residual = residual
+			request.OmitsContent = true
 			assert.Equal(t, listTimes(selectRows(returned, residual)), listTimes(selectRows(ReadRows(t, connector, request), residual)), "query %+q without content", text)
 		}
 		if counter, ok := connector.(source.Counter); ok && index%10 == 1 {

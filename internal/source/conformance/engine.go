@@ -107,7 +107,8 @@ func walkPages(t *testing.T, nodes []*engine.Engine, request api.SearchRequest) 
 			repeated.Release()
 		}
 		request = api.SearchRequest{PageToken: page.NextPageToken}
-		if page.Release(); request.PageToken == "" {
+		page.Release()
+		if request.PageToken == "" {
 			return ids
 		}
 	}

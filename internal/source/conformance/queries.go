@@ -55,7 +55,8 @@ func generateLists(random *rand.Rand, predicates []string) (lists []string) {
 		candidates := slices.DeleteFunc(slices.Clone(predicates), func(text string) bool { return !strings.HasPrefix(text, field) })
 		terms := pickValues(random, candidates, 3)
 		for index := len(terms); index < termCount; index++ {
-			if terms = append(terms, terms[index%3]); strings.HasPrefix(terms[index], field+`:"`) {
+			terms = append(terms, terms[index%3])
+			if strings.HasPrefix(terms[index], field+`:"`) {
 				terms[index] = fmt.Sprintf(`%s:"absent%d"`, field, index)
 			}
 		}

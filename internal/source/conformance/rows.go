@@ -70,7 +70,8 @@ func ReadRows(t testing.TB, connector source.Connector, request source.PageReque
 			require.Equal(t, capabilities.CursorType == source.CursorKeyset, row.Cursor != "", "a row has a cursor")
 			require.True(t, cursorpack.Fits(row.Cursor, maxCursorBytes), "a cursor fits in %d bytes", maxCursorBytes)
 		}
-		if rows = append(rows, page...); !next.Valid {
+		rows = append(rows, page...)
+		if !next.Valid {
 			return rows
 		}
 		request.Cursor = next

@@ -236,7 +236,8 @@ func (m *member) recordDialFailure(w *waiter, err error) {
 		a.refusalEndTime = time.Time{}
 	}
 	if isAtLimit && w != nil && !w.wasRefused {
-		w.hasDial, w.wasRefused = false, true
+		w.hasDial = false
+		w.wasRefused = true
 	} else if a.removeWaiter(w) {
 		w.granted <- grant{err: err}
 	}

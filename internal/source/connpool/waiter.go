@@ -101,7 +101,8 @@ func (a *account) findIdle(w *waiter) int {
 			return index
 		}
 		if cost := w.getCost(r.Connection); cost < bestCost {
-			bestIndex, bestCost = index, cost
+			bestIndex = index
+			bestCost = cost
 		}
 	}
 	return bestIndex

@@ -56,7 +56,8 @@ func DecodeCharset(label string, content []byte) (text string, isKnown bool) {
 	// Senders also write these labels on text that is in another charset.
 	isDefault := label == "" || label == "utf-8" || label == "utf8" || label == "us-ascii"
 	if marked := labelByByteOrderMark[string(content[:min(2, len(content))])]; marked != "" {
-		label, content = marked, content[2:]
+		label = marked
+		content = content[2:]
 	} else if isDefault && bytes.Contains(content, []byte("\x1b$B")) {
 		label = "iso-2022-jp"
 	} else if isDefault {

@@ -93,7 +93,8 @@ type textCollector struct {
 }
 
 func (c *textCollector) addText(text string) {
-	if text = strings.TrimSpace(text); text != "" {
+	text = strings.TrimSpace(text)
+	if text != "" {
 		c.texts = append(c.texts, text)
 	}
 }
@@ -116,7 +117,8 @@ func (e *extractor) addUnsearchable(name, reason string) {
 func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	fileName := part.GetFileName()
 	name := collector.path + cmp.Or(fileName, part.MediaType)
-	if e.partCount++; e.partCount == maxPartCount+1 {
+	e.partCount++
+	if e.partCount == maxPartCount+1 {
 		e.addUnsearchable(name, "too many parts")
 	}
 	if e.partCount > maxPartCount || e.err != nil {

@@ -64,7 +64,8 @@ func joinFlowedLines(text string) string {
 		}
 		openQuoteDepth = noOpenLine
 		if strings.HasSuffix(content, " ") && content != "-- " {
-			content, openQuoteDepth = content[:len(content)-1], quoteDepth
+			content = content[:len(content)-1]
+			openQuoteDepth = quoteDepth
 		}
 		joined.WriteString(content)
 	}

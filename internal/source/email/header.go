@@ -90,7 +90,8 @@ func decodeWords(value string) string {
 		if !isAdjacent {
 			decoded.WriteString(repairUTF8(gap))
 		}
-		label, end = wordLabel, word[1]
+		label = wordLabel
+		end = word[1]
 		if strings.EqualFold(value[word[4]:word[5]], "q") {
 			pending = append(pending, decodeEscapes(hexEscapePattern, strings.ReplaceAll(payload, "_", " "))...)
 		} else {
@@ -143,7 +144,8 @@ func parseParameters(value string) (firstWord string, parameters map[string]stri
 			next = found[6] + strings.IndexAny(rest[found[6]:found[7]]+" ", " \t")
 			text = rest[found[6]:next]
 		}
-		parameters[name], rest = text, rest[next:]
+		parameters[name] = text
+		rest = rest[next:]
 	}
 }
 
@@ -163,11 +165,15 @@ func decodeParameter(parameters map[string]string, name string) string {
 		}
 		if isEncoded {
 			if pieces := strings.SplitN(value, "'", 3); index <= 0 && len(pieces) == 3 {
-				label, value = pieces[0], pieces[2]
+				label = pieces[0]
+				value = pieces[2]
 			}
 			value = decodeEscapes(percentPattern, value)
-		} else if value = parameters[key]; value == "" && index >= 0 {
-			break
+		} else {
+			value = parameters[key]
+			if value == "" && index >= 0 {
+				break
+			}
 		}
 		joined += value
 	}

@@ -135,7 +135,8 @@ func (x *extraction) release(byteCount int) {
 
 // spend counts byteCount against maxDecodedBytes.
 func (x *extraction) spend(byteCount int) error {
-	if x.remainingDecodedBytes -= byteCount; x.remainingDecodedBytes < 0 {
+	x.remainingDecodedBytes -= byteCount
+	if x.remainingDecodedBytes < 0 {
 		return partError{ReasonTooLarge}
 	}
 	return x.ctx.Err()

@@ -176,7 +176,8 @@ func (b *workbook) formatNumber(text string, styleIndex int) string {
 		}
 		return strings.TrimSuffix(instant.Format(time.DateTime), " 00:00:00")
 	case format.isPercent:
-		value, suffix = 100*value, "%"
+		value = 100 * value
+		suffix = "%"
 	case !strings.ContainsAny(text, ".eE"):
 		return strings.Repeat("0", max(0, format.minDigitCount-len(text))) + text
 	}

@@ -53,13 +53,15 @@ func ConvertWithLinks(document string) (text string, links []string) {
 		case html.StartTagToken, html.EndTagToken, html.SelfClosingTagToken:
 			name, _ := tokenizer.TagName()
 			element := atom.Lookup(name)
-			if isInCode = tokenType == html.StartTagToken && (element == atom.Script || element == atom.Style); !isInCode {
+			isInCode = tokenType == html.StartTagToken && (element == atom.Script || element == atom.Style)
+			if !isInCode {
 				// The content of an element such as <noscript> or an unclosed <title> is still markup.
 				tokenizer.NextIsNotRawText()
 			}
 			blocks.WriteString(separatorByElement[element])
 			if link := readLink(tokenizer, element); !isListed[link] {
-				isListed[link], links = true, append(links, link)
+				isListed[link] = true
+				links = append(links, link)
 			}
 		}
 	}
@@ -93,7 +95,8 @@ func readLink(tokenizer *html.Tokenizer, element atom.Atom) string {
 	attribute, hasMore := linkAttributeByElement[element]
 	for hasMore {
 		var key, value []byte
-		if key, value, hasMore = tokenizer.TagAttr(); string(key) != attribute {
+		key, value, hasMore = tokenizer.TagAttr()
+		if string(key) != attribute {
 			continue
 		}
 		link := strings.TrimSpace(string(value))

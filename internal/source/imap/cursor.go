@@ -164,7 +164,9 @@ func (l cursorLayout) encodeUIDCursor(position uidPosition) []byte {
 		if len(extended) > l.maxBytes {
 			break
 		}
-		cursor, previous, upcoming = extended, upcoming[length-1], upcoming[length:]
+		cursor = extended
+		previous = upcoming[length-1]
+		upcoming = upcoming[length:]
 	}
 	return cursor
 }

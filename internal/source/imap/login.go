@@ -75,7 +75,8 @@ func (s *session) logIn(ctx context.Context) error {
 			return err
 		}
 		discardToken = discard
-		text, hint = s.formatAuthenticate("XOAUTH2", "user="+loginName+"\x01auth=Bearer "+token+"\x01\x01"), "oauth2, and that its token grants this mailbox"
+		text = s.formatAuthenticate("XOAUTH2", "user="+loginName+"\x01auth=Bearer "+token+"\x01\x01")
+		hint = "oauth2, and that its token grants this mailbox"
 	case s.mailboxName != "":
 		text = s.formatAuthenticate("PLAIN", s.mailboxName+"\x00"+options.Username+"\x00"+options.Password)
 		hint = "username and password, that username is a master user, and that the mailbox exists"

@@ -124,7 +124,9 @@ func (s *session) verifyFolder(target *folder, opening *wire.Command) error {
 		if checkStatus(opening) != nil {
 			return s.owner.newFolderRefusal(target.name)
 		}
-		s.selected, s.hasOpenedFolder, s.hasReadBodies = *target, true, false
+		s.selected = *target
+		s.hasOpenedFolder = true
+		s.hasReadBodies = false
 		s.selected.folderState = parseExamineResponses(opening)
 	default:
 		stateByName := map[string]folderState{}

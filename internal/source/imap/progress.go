@@ -72,7 +72,8 @@ func (f *folder) getRemovalHash() uint16 {
 
 func (s powerSums) addTerm(point, value uint64) powerSums {
 	for index := range s {
-		s[index], value = (s[index]+value)%modulus, value%modulus*point%modulus
+		s[index] = (s[index] + value) % modulus
+		value = value % modulus * point % modulus
 	}
 	return s
 }
@@ -106,7 +107,8 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 	p.removals &= removalMask
 	next := uidPosition{location: location{mailboxKey: position.mailboxKey}}
 	if index := slices.IndexFunc(folders, func(f folder) bool { return f.key > position.folderKey }); index >= 0 && !p.isCatchingUp {
-		next.folderKey, next.progress = folders[index].key, p
+		next.folderKey = folders[index].key
+		next.progress = p
 		return next, &folders[index], nil
 	}
 	grown, lastReadUID, isSolved := p.sums.findGrownFolder(folders)
@@ -114,8 +116,11 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 		return next, nil, errMessagesMoved
 	}
 	if grown != nil {
-		p.sums, p.isCatchingUp = p.sums.addTerm(grown.getPoint(), modulus-uint64(lastReadUID)%modulus), true
-		next.folderKey, next.uid, next.progress = grown.key, lastReadUID, p
+		p.sums = p.sums.addTerm(grown.getPoint(), modulus-uint64(lastReadUID)%modulus)
+		p.isCatchingUp = true
+		next.folderKey = grown.key
+		next.uid = lastReadUID
+		next.progress = p
 	}
 	return next, grown, nil
 }
@@ -155,7 +160,8 @@ func (g *growthSearch) extendSet(remainder powerSums, firstIndex, grownCount int
 			!slices.ContainsFunc(g.chosen, func(f *folder) bool { return g.computeGrowth(f)-1 >= uint64(f.lastUID) })
 	}
 	for index := firstIndex; index < len(g.folders) && g.trialCount < maxTrialCount; index++ {
-		g.chosen, g.trialCount = append(g.chosen, &g.folders[index]), g.trialCount+1
+		g.chosen = append(g.chosen, &g.folders[index])
+		g.trialCount++
 		if g.extendSet(remainder.eliminatePoint(g.folders[index].getPoint()), index+1, grownCount) {
 			return true
 		}

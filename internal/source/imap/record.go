@@ -31,7 +31,8 @@ func (r *request) findMailbox(ctx context.Context, target location) (mailbox, er
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
 	r := c.newRequest(source.PageRequest{})
-	r.readsText, r.readsAttachments = true, true
+	r.readsText = true
+	r.readsAttachments = true
 	target := c.layout.parseID(id)
 	owner, err := r.findMailbox(ctx, target)
 	if err != nil {

@@ -107,7 +107,9 @@ func (s *session) startAttempt(ctx context.Context) error {
 	if s.hasExpunges || (s.hasArrivals && !s.isDovecot) {
 		s.selected = folder{}
 	}
-	s.isSynchronized, s.hasArrivals, s.hasExpunges = false, false, false
+	s.isSynchronized = false
+	s.hasArrivals = false
+	s.hasExpunges = false
 	return nil
 }
 
@@ -182,7 +184,9 @@ func (s *session) attachClient(stream net.Conn) {
 		}
 		return nil
 	})
-	s.client.Observe, s.extensions, s.messageLimit = s.observeResponse, nil, math.MaxUint32
+	s.client.Observe = s.observeResponse
+	s.extensions = nil
+	s.messageLimit = math.MaxUint32
 }
 
 // observeResponse records what a server may report during any command.

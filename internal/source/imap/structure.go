@@ -87,14 +87,17 @@ func parseStructure(structure wire.Value) (part *email.Part, children []wire.Val
 	var extensionIndex int
 	if childCount := slices.IndexFunc(structure.List, func(element wire.Value) bool { return !element.IsList }); childCount > 0 {
 		part = &email.Part{MediaType: "multipart/" + getText(childCount), Parameters: parseParameters(structure.GetElement(childCount + 1))}
-		children, extensionIndex = structure.List[:childCount], childCount+2
+		children = structure.List[:childCount]
+		extensionIndex = childCount + 2
 		// A server reports one empty part in a multipart whose boundary never occurs.
 		if first := children[0]; childCount == 1 && !first.GetElement(0).IsList && first.GetElement(6).ParseNumber() == 0 {
-			children, byteCount = nil, unknownPartBytes
+			children = nil
+			byteCount = unknownPartBytes
 		}
 	} else {
 		part = &email.Part{MediaType: getText(0) + "/" + getText(1), Parameters: parseParameters(structure.GetElement(2)), TransferEncoding: getText(5)}
-		byteCount, extensionIndex = int(structure.GetElement(6).ParseNumber()), 8
+		byteCount = int(structure.GetElement(6).ParseNumber())
+		extensionIndex = 8
 		if structure.GetElement(7).IsList && structure.GetElement(8).IsList {
 			// These encodings hide the structure of the enclosed message from the server.
 			extensionIndex = 10

@@ -60,7 +60,8 @@ func (r *request) newTimeWalk() (*timeWalk, error) {
 		}
 	}
 	w.untimedFilter = keepPredicates(r.Filter, func(predicate *query.Predicate) bool { return !isBound[predicate] })
-	w.start, w.end = times.earliest, times.latest
+	w.start = times.earliest
+	w.end = times.latest
 	if r.Order == source.OrderNewest {
 		w.direction = -1
 		w.start, w.end = w.end, w.start
@@ -194,7 +195,8 @@ func (w *timeWalk) roundHorizon(horizon int64) int64 {
 func (w *timeWalk) getLastKey(unixTime int64, uidValidity uint32) timeKey {
 	key := timeKey{unixTime: unixTime}
 	if w.direction > 0 {
-		key.identity, key.location = math.MaxUint32, location{math.MaxUint64, math.MaxUint32, math.MaxUint32}
+		key.identity = math.MaxUint32
+		key.location = location{math.MaxUint64, math.MaxUint32, math.MaxUint32}
 	}
 	key.folderKey = cmp.Or(uidValidity, key.folderKey)
 	return key

@@ -117,7 +117,8 @@ func DecodeCursor(request source.PageRequest) (*Key, error) {
 		return nil, errMalformedCursor
 	}
 	var ok bool
-	if key.ID, ok = unpackID(data[0], data[1:]); !ok {
+	key.ID, ok = unpackID(data[0], data[1:])
+	if !ok {
 		return nil, errMalformedCursor
 	}
 	return &key, nil

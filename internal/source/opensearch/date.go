@@ -94,7 +94,9 @@ func (d *dateField) buildClause(predicate *query.Predicate) object {
 	domain := store.TimeDomain{Min: minTime, Max: maxTime, Resolution: time.Millisecond}
 	lowest, highest := minTime, maxTime
 	if d.hasNanoseconds {
-		domain.Resolution, lowest, highest = time.Nanosecond, minNanosTime, maxNanosTime
+		domain.Resolution = time.Nanosecond
+		lowest = minNanosTime
+		highest = maxNanosTime
 	}
 	times := domain.ComputeRange(predicate)
 	if times.IsEmpty {
@@ -102,12 +104,14 @@ func (d *dateField) buildClause(predicate *query.Predicate) object {
 	}
 	bounds := object{}
 	if low := times.Low; low != nil && !low.Before(lowest) {
-		if bounds["gte"] = low.Format(boundLayout); low.After(highest) {
+		bounds["gte"] = low.Format(boundLayout)
+		if low.After(highest) {
 			bounds["gte"] = highest.Format(boundLayout)
 		}
 	}
 	if high := times.High; high != nil && !high.After(highest) {
-		if bounds["lte"] = high.Format(boundLayout); high.Before(lowest) {
+		bounds["lte"] = high.Format(boundLayout)
+		if high.Before(lowest) {
 			bounds["lte"] = lowest.Format(boundLayout)
 		}
 	}

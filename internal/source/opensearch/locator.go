@@ -25,11 +25,13 @@ func (c *connector) fetchLocatedRows(ctx context.Context, request source.PageReq
 	// An expired mapping can lose only matches of the filter, and the caller knows which rows to expect.
 	m := c.mapping.Load()
 	if m == nil {
-		if m, err = c.reloadMapping(ctx); err != nil {
+		m, err = c.reloadMapping(ctx)
+		if err != nil {
 			return err
 		}
 	}
-	request.Cursor, request.Limit = source.Cursor{}, len(predicates)
+	request.Cursor = source.Cursor{}
+	request.Limit = len(predicates)
 	matcher := match.Compile(request.Filter)
 	_, err = c.searchRows(ctx, m, request, m.buildIDClause(predicates), func(row *source.Row) error {
 		if !matcher.Match(&row.Record) {

@@ -191,7 +191,8 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 	}
 	switch id := describeCommonField(indexes, c.options.IDField); {
 	case id.isInteger():
-		m.integerIDBits, m.compareIDs = integerBitsByType[id.typeName], record.CompareIDs
+		m.integerIDBits = integerBitsByType[id.typeName]
+		m.compareIDs = record.CompareIDs
 	case c.capabilities.OrdersTiesByID:
 		return nil, source.Errorf(api.SourceInvalidResponse, "ordered_by needs an id_field of the same integer type in every index")
 	case id.keywordPath != "":
@@ -285,7 +286,8 @@ func (d indexDescription) addRepresentation(field *indexedField, path string, p 
 	case isFalse(p.Index):
 	case p.Type == "keyword" && p.Normalizer == "" && field.keywordPath == "":
 		if length, isBounded := d.getIgnoreAbove(p); length > 0 || !isBounded {
-			field.keywordPath, field.ignoreAbove = path, length
+			field.keywordPath = path
+			field.ignoreAbove = length
 		}
 	case p.Type == "text" && hasStandardAnalyzer && field.textPath == "":
 		field.textPath = path

@@ -102,12 +102,14 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	cursorFormat := fmt.Sprintf("opensearch %q %q %q", c.options.Index, c.options.IDField, c.findPath(keyset.TimeField))
 	// What the cluster can match depends on the mapping, which the planner does not know. Every clause is
 	// therefore a superset, down to match_all.
-	if c.capabilities, err = c.options.Store.BuildCapabilities(settings, query.PushdownInexact, cursorFormat); err != nil {
+	c.capabilities, err = c.options.Store.BuildCapabilities(settings, query.PushdownInexact, cursorFormat)
+	if err != nil {
 		return nil, err
 	}
 	c.capabilities.HasLocators = true
 	c.options.Pool.WarmCount = warmConnectionCount
-	if c.client, err = c.options.BuildClient(settings, environment); err != nil {
+	c.client, err = c.options.BuildClient(settings, environment)
+	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
 	return c, nil

@@ -44,7 +44,8 @@ func (c *connector) buildQuery(m *mapping, filter query.Filter, isFormat1 bool) 
 }
 
 func buildAnd(clauses []object) object {
-	if clauses = slices.DeleteFunc(clauses, isMatchAll); len(clauses) == 0 {
+	clauses = slices.DeleteFunc(clauses, isMatchAll)
+	if len(clauses) == 0 {
 		return nil
 	}
 	if len(clauses) == 1 {
@@ -171,7 +172,8 @@ func buildNumberClause(path string, field indexedField, predicate *query.Predica
 	case field.isInteger():
 		limit = math.Ldexp(1, integerBitsByType[field.typeName]-1) - 1
 	case field.typeName == "float":
-		tolerance, limit = floatTolerance, math.MaxFloat32
+		tolerance = floatTolerance
+		limit = math.MaxFloat32
 	}
 	// The absolute term covers the sign of zero and the values that round to zero.
 	margin := math.Abs(value)*tolerance + math.SmallestNonzeroFloat32

@@ -103,7 +103,8 @@ type hitReader struct {
 }
 
 func (r *hitReader) readReply(body io.Reader) error {
-	r.body.reader, r.body.maxByteCount = body, r.connector.capabilities.MaxRowBytes+maxUnusedHitBytes
+	r.body.reader = body
+	r.body.maxByteCount = r.connector.capabilities.MaxRowBytes + maxUnusedHitBytes
 	r.decoder = json.NewDecoder(&r.body)
 	var (
 		hasTimedOut bool
@@ -194,7 +195,8 @@ func (r *hitReader) readHit() error {
 	if err != nil {
 		return err
 	}
-	if r.row.Cursor, err = r.page.Advance(key); r.row.Cursor == nil {
+	r.row.Cursor, err = r.page.Advance(key)
+	if r.row.Cursor == nil {
 		return err
 	}
 	for _, member := range r.members {
@@ -214,7 +216,8 @@ func (r *hitReader) readHit() error {
 func (r *hitReader) parseKey(values []json.RawMessage) (key keyset.Key, err error) {
 	if r.order != source.OrderSource && len(values) > 0 {
 		last := len(values) - 1
-		if key.Time, err = r.mapping.dateByPath[r.connector.findPath(keyset.TimeField)].parseSortValues(values[:last]); err != nil {
+		key.Time, err = r.mapping.dateByPath[r.connector.findPath(keyset.TimeField)].parseSortValues(values[:last])
+		if err != nil {
 			return key, err
 		}
 		values = values[last:]

@@ -37,7 +37,8 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 		sort = append(date.buildSort(direction), sort...)
 		if after != nil {
 			var err error
-			if searchAfter, err = date.formatSortValues(after.Time); err != nil {
+			searchAfter, err = date.formatSortValues(after.Time)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -100,7 +101,8 @@ func (c *connector) addProjection(body object, m *mapping, request source.PageRe
 	if fields != nil {
 		body["fields"] = fields
 	}
-	if body["_source"] = paths != nil; paths != nil && (c.options.SourceFiltering || request.OmitsContent && !readsSource) {
+	body["_source"] = paths != nil
+	if paths != nil && (c.options.SourceFiltering || request.OmitsContent && !readsSource) {
 		body["_source"] = paths
 	}
 }

@@ -36,7 +36,8 @@ const (
 func buildKeywordClause(field indexedField, predicates []*query.Predicate) object {
 	expressions := make([]string, len(predicates))
 	for index, predicate := range predicates {
-		if expressions[index] = formatKeywordRegexp(predicate, field.ignoreAbove); expressions[index] == "" {
+		expressions[index] = formatKeywordRegexp(predicate, field.ignoreAbove)
+		if expressions[index] == "" {
 			return nil
 		}
 	}
@@ -154,12 +155,14 @@ func mergeRegexps(expressions []string) (merged []string) {
 		template := " "
 		for _, before := range []string{wordStartRegexp, anyRegexp} {
 			if rest, isFound := strings.CutPrefix(pattern, before); isFound {
-				template, pattern = before+template, rest
+				template = before + template
+				pattern = rest
 			}
 		}
 		for _, after := range []string{wordEndRegexp, anyRegexp} {
 			if rest, isFound := strings.CutSuffix(pattern, after); isFound {
-				template, pattern = template+after, rest
+				template += after
+				pattern = rest
 			}
 		}
 		patterns := patternsByTemplate[template]

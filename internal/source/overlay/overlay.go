@@ -36,7 +36,8 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 		targetByAlias: settings.Aliases, aliases: slices.Sorted(maps.Keys(settings.Aliases)),
 	}
 	var err error
-	if c.capabilities.Schema, err = extendSchema(settings, c.capabilities.Schema); err != nil {
+	c.capabilities.Schema, err = extendSchema(settings, c.capabilities.Schema)
+	if err != nil {
 		return nil, err
 	}
 	var builder record.Builder
@@ -87,7 +88,8 @@ func (c *connector) translateFilter(filter query.Filter) query.Filter {
 			return leaf
 		}
 		renamed := *leaf.Predicate
-		if renamed.Field = target; renamed.Superset != nil {
+		renamed.Field = target
+		if renamed.Superset != nil {
 			renamed.Superset = new(c.translateFilter(*renamed.Superset))
 		}
 		return query.NewFilter(renamed)
@@ -111,7 +113,8 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 }
 
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
-	if filter = c.translateFilter(filter); filter.Kind == query.KindFalse {
+	filter = c.translateFilter(filter)
+	if filter.Kind == query.KindFalse {
 		return api.HitCount{Exact: true}, nil
 	}
 	if counter, canCount := source.As[source.Counter](c.Connector); canCount {

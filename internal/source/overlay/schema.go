@@ -36,7 +36,8 @@ func extendSchema(settings *config.Source, inner query.Schema) (query.Schema, er
 			return nil, err
 		}
 		alias := inner[index]
-		alias.Name, alias.Traits = name, alias.Traits|query.TraitAlias
+		alias.Name = name
+		alias.Traits |= query.TraitAlias
 		if err := b.addField("aliases", alias); err != nil {
 			return nil, err
 		}
@@ -73,7 +74,8 @@ func (b *schemaBuilder) findField(keyPath, name string, schema query.Schema) (in
 	for index, field := range schema {
 		names[index] = field.Name
 	}
-	if index = slices.Index(names, name); index < 0 {
+	index = slices.Index(names, name)
+	if index < 0 {
 		return 0, b.settings.Errorf(keyPath, "the source has no field %q%s", name, suggest.FormatHint(name, names))
 	}
 	return index, nil

@@ -44,7 +44,8 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 // 400, 404 or 416, and a bookmark points there once rows have been deleted.
 func (c *connector) isBeyondTotal(ctx context.Context, sent call) bool {
 	offset := sent.offset
-	if sent.offset = 0; offset == 0 || !c.hasExactTotal() {
+	sent.offset = 0
+	if offset == 0 || !c.hasExactTotal() {
 		return false
 	}
 	first, err := c.readPage(ctx, sent)
@@ -58,7 +59,8 @@ func (c *connector) checkContinuity(ctx context.Context, read *page) error {
 	case read.isLast && read.isFull && !read.hasEndFlag:
 		// An API may stop counting, or stop linking, before its rows end.
 		hasMore, err := c.probeFollowingPage(ctx, read)
-		if read.isLast = !hasMore; httpsource.HasCode(err, api.SourceInvalidResponse) {
+		read.isLast = !hasMore
+		if httpsource.HasCode(err, api.SourceInvalidResponse) {
 			return nil
 		}
 		return err
@@ -73,7 +75,8 @@ func (c *connector) checkContinuity(ctx context.Context, read *page) error {
 		return nil
 	case c.Paging.End == endEmptyPage:
 		hasMore, err := c.probeFollowingPage(ctx, read)
-		if read.isLast = !hasMore; err != nil || read.isLast {
+		read.isLast = !hasMore
+		if err != nil || read.isLast {
 			return err
 		}
 	}

@@ -69,7 +69,8 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 			for _, text := range results[index].Texts {
 				byteCount += 3 * len(text.Text) // The text, its JSON and the row.
 			}
-			if err = r.extractor.Memory.Reserve(byteCount); err == nil {
+			err = r.extractor.Memory.Reserve(byteCount)
+			if err == nil {
 				byteCounts[index] = byteCount
 			}
 			return err
@@ -139,7 +140,8 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	defer download.Release()
 	file.MediaType = cmp.Or(file.MediaType, response.Header.Get("Content-Type"))
 	file.Content, err = httpsource.BufferBody(response, maxFileBytes, download)
-	if _ = response.Body.Close(); httpsource.HasCode(err, api.SourceOverlongPage) {
+	_ = response.Body.Close()
+	if httpsource.HasCode(err, api.SourceOverlongPage) {
 		return refuse(extract.ReasonTooLarge)
 	}
 	if err != nil {

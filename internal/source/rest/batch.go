@@ -48,7 +48,8 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 	drafts := make([]*rowDraft, len(listed.entries))
 	for index, listedRow := range listed.entries {
 		var err error
-		if drafts[index], err = listedRow.buildDraft(cmp.Or(listedRow.owner, c)); err != nil {
+		drafts[index], err = listedRow.buildDraft(cmp.Or(listedRow.owner, c))
+		if err != nil {
 			return source.Cursor{}, err
 		}
 	}

@@ -59,14 +59,16 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment), lastCredentialsCheck: new(atomic.Pointer[time.Time]),
 	}
 	c.environment = environment
-	if c.baseURL, err = c.ParseURL(c.URL); err != nil {
+	c.baseURL, err = c.ParseURL(c.URL)
+	if err != nil {
 		return nil, settings.Errorf("url", "%v", err)
 	}
 	if err := (validator{connector: c, settings: settings}).checkOptions(); err != nil {
 		return nil, err
 	}
 	c.capabilities = c.buildCapabilities(settings)
-	if c.capabilities.OrderedBy, err = source.ParseOrdering(c.OrderedBy, c.schema); err != nil {
+	c.capabilities.OrderedBy, err = source.ParseOrdering(c.OrderedBy, c.schema)
+	if err != nil {
 		return nil, settings.Errorf("ordered_by", "%v", err)
 	}
 	c.capabilities.Schema = c.extendSchema(settings)
@@ -74,7 +76,8 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if len(c.details) > 0 {
 		c.Pool.WarmCount += c.admission.PipelineDepth
 	}
-	if c.client, err = c.BuildClient(settings, environment); err != nil {
+	c.client, err = c.BuildClient(settings, environment)
+	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
 	switch {
@@ -94,7 +97,8 @@ func (c *connector) extendSchema(settings *config.Source) query.Schema {
 		_, isDeclared := schema.Find(field.Name)
 		_, isMapped := c.Response.Fields[field.Name]
 		if !isDeclared && !isMapped && settings.Constants[field.Name] == "" && settings.Aliases[field.Name] == "" {
-			schema, c.addedFields = append(schema, field), append(c.addedFields, field.Name)
+			schema = append(schema, field)
+			c.addedFields = append(c.addedFields, field.Name)
 		}
 	}
 	addField(query.Field{Name: query.UnsearchablePartsField, Type: query.Keyword})
@@ -145,9 +149,11 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 	case pagingOffset:
 		capabilities.CursorType, capabilities.FixedPageSize = source.CursorOffset, !c.usesPlaceholder(placeholderLimit)
 	case pagingPage:
-		capabilities.CursorType, capabilities.FixedPageSize = source.CursorPageNumber, true
+		capabilities.CursorType = source.CursorPageNumber
+		capabilities.FixedPageSize = true
 	case pagingKeyset, pagingTime:
-		capabilities.CursorType, capabilities.FixedPageSize = source.CursorKeyset, false
+		capabilities.CursorType = source.CursorKeyset
+		capabilities.FixedPageSize = false
 		capabilities.MaxCursorBytes, capabilities.MaxTimeCursorBytes = c.getMaxKeyCursorBytes(), maxTimeCursorBytes
 		if c.Paging.Type == pagingTime {
 			capabilities.MaxCursorBytes = maxTimeCursorBytes

@@ -35,7 +35,8 @@ func (c *connector) readFollowingPage(ctx context.Context, previous *page) (*pag
 		if err != nil {
 			return nil, err
 		}
-		if previous, err = c.readPage(ctx, sent); err != nil {
+		previous, err = c.readPage(ctx, sent)
+		if err != nil {
 			return nil, err
 		}
 		if len(previous.items) > 0 || previous.isLast {
@@ -47,7 +48,8 @@ func (c *connector) readFollowingPage(ctx context.Context, previous *page) (*pag
 
 func (c *connector) buildFollowingCall(previous *page) (call, error) {
 	sent := previous.sent
-	sent.offset, sent.limit = previous.endOffset, max(sent.limit, c.maxPageSize)
+	sent.offset = previous.endOffset
+	sent.limit = max(sent.limit, c.maxPageSize)
 	isEmpty := len(previous.items) == 0
 	// The link's offset also counts the items that the API examined and did not return.
 	isLinkOffset := isEmpty || slices.Contains(c.Request.Query[c.Paging.LinkParameter], "{"+placeholderOffset+"}")

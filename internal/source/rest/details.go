@@ -149,7 +149,8 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 		}
 		draft.addDetailReply(detail, received)
 		pageRowCount := int64(len(rows.Array()))
-		if rowCount += pageRowCount; rowCount >= received.readTotal(detail.Total) {
+		rowCount += pageRowCount
+		if rowCount >= received.readTotal(detail.Total) {
 			return nil
 		}
 		if pageRowCount == 0 || !detail.isPaged() {

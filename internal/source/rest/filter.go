@@ -142,7 +142,8 @@ func (c *connector) bindFilter(values bindings, predicates []*query.Predicate) {
 			case !ok:
 			case predicate.Type == query.Time:
 				if !hasBound || predicate.Time.After(tightest) == isLowerBound(name) {
-					tightestBounds[name], valuesByName[name] = predicate.Time, []value{bound}
+					tightestBounds[name] = predicate.Time
+					valuesByName[name] = []value{bound}
 				}
 			case index < maxPushedPredicates || c.isExact(predicate):
 				valuesByName[name] = append(valuesByName[name], bound)

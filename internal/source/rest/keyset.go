@@ -59,7 +59,8 @@ func (c *connector) readByKey(ctx context.Context, request source.PageRequest) (
 	}
 	entries := make([]entry, len(read.items))
 	for index, item := range read.items {
-		if key, err = c.readKey(item, key); err != nil {
+		key, err = c.readKey(item, key)
+		if err != nil {
 			return nil, err
 		}
 		entries[index] = entry{item: item, cursor: encodeKeyCursor(key)}

@@ -30,7 +30,8 @@ type valuePath struct {
 }
 
 func (p *valuePath) UnmarshalYAML(node *yaml.Node) error {
-	if p.isList = node.Kind != yaml.ScalarNode; !p.isList {
+	p.isList = node.Kind != yaml.ScalarNode
+	if !p.isList {
 		p.paths = []string{node.Value}
 	} else if node.Decode(&p.paths) != nil || len(p.paths) == 0 {
 		return errors.New("expected a path or a list of paths")

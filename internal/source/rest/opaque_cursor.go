@@ -113,7 +113,8 @@ func (c *connector) readAtCursor(ctx context.Context, request source.PageRequest
 // countRows returns the batch of read, which was requested at position.
 func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error) {
 	result, next := read.buildBatch(""), position
-	next.text, next.rowCount = read.next, min(position.rowCount+read.endOffset, maxRowCount)
+	next.text = read.next
+	next.rowCount = min(position.rowCount+read.endOffset, maxRowCount)
 	if position.isRecount {
 		result.entries = nil
 	}
@@ -161,7 +162,8 @@ func (c *connector) correctClampedOffset(ctx context.Context, request source.Pag
 		var overlapping *page
 		overlapping, err = c.readAtCursor(ctx, request, strconv.FormatInt(offset+rowCount-1, 10))
 		if err == nil && len(overlapping.items) > 0 && c.readID(overlapping.items[0]) == lastID {
-			read.next, read.isLast = strconv.FormatInt(offset+rowCount, 10), false
+			read.next = strconv.FormatInt(offset+rowCount, 10)
+			read.isLast = false
 		}
 	}
 	if httpsource.HasCode(err, api.SourceInvalidResponse) || httpsource.HasCode(err, api.SourceCursorExpired) {

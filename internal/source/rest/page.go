@@ -40,11 +40,13 @@ func (c *connector) readPage(ctx context.Context, sent call) (*page, error) {
 		read.isLast = true
 		return read, c.checkResultCap(read)
 	}
-	if read.next, err = received.readNext(c.Paging.Next, c.Paging.LinkParameter); err != nil {
+	read.next, err = received.readNext(c.Paging.Next, c.Paging.LinkParameter)
+	if err != nil {
 		return nil, err
 	}
 	if rows := received.body.Get(c.Response.Rows); !c.isEmptyList(received, rows, c.describesList(received, read)) {
-		if read.items, err = listItems(rows, read.sent.limit); err != nil {
+		read.items, err = listItems(rows, read.sent.limit)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -141,10 +143,12 @@ func listItems(rows gjson.Result, limit int) ([]gjson.Result, error) {
 // detectEnd applies paging.has_more or paging.is_last if the reply holds one, and otherwise paging.end.
 func (c *connector) detectEnd(received *reply, read *page) error {
 	if hasMore, ok := received.readFlag(c.Paging.HasMore); ok {
-		read.isLast, read.hasEndFlag = !hasMore, true
+		read.isLast = !hasMore
+		read.hasEndFlag = true
 		return nil
 	}
-	if read.isLast, read.hasEndFlag = received.readFlag(c.Paging.IsLast); read.hasEndFlag {
+	read.isLast, read.hasEndFlag = received.readFlag(c.Paging.IsLast)
+	if read.hasEndFlag {
 		return nil
 	}
 	isEmpty := len(read.items) == 0

@@ -35,7 +35,8 @@ type partitionedConnector struct {
 func newPartitionedConnector(base *connector) *partitionedConnector {
 	p := &partitionedConnector{partitionDirectory: partitionDirectory{base: base}, capabilities: base.capabilities}
 	// A search for several people is an OR.
-	p.capabilities.ConjunctionsOnly, p.capabilities.OrdersTiesByID = false, false
+	p.capabilities.ConjunctionsOnly = false
+	p.capabilities.OrdersTiesByID = false
 	p.capabilities.MaxCursorBytes += partitionHashBytes
 	p.capabilities.MaxTimeCursorBytes += partitionHashBytes
 	// Editing the list of partitions keeps every position.
@@ -81,7 +82,8 @@ type partitionStream struct {
 // fill lists up to limit more rows, and at least one unless the partition ends.
 func (s *partitionStream) fill(ctx context.Context, request source.PageRequest, limit int) error {
 	for len(s.entries) == 0 && !s.isLast {
-		request.Cursor, request.Limit = s.cursor, limit
+		request.Cursor = s.cursor
+		request.Limit = limit
 		listed, err := s.owner.readBatch(ctx, request)
 		if unserved, isUnserved := errors.AsType[*unservedError](err); isUnserved {
 			listed, err = s.owner.replaceUnservedRows(request, unserved)
@@ -89,7 +91,9 @@ func (s *partitionStream) fill(ctx context.Context, request source.PageRequest, 
 		if err != nil {
 			return err
 		}
-		s.entries, s.cursor, s.isLast = listed.entries, listed.next, !listed.next.Valid
+		s.entries = listed.entries
+		s.cursor = listed.next
+		s.isLast = !listed.next.Valid
 		byteCount := 0
 		for index := range s.entries {
 			byteCount += len(s.entries[index].item.Raw)
@@ -150,7 +154,8 @@ func (p *partitionedConnector) openStreams(partitions []*partition, request sour
 		}
 		hash, inner = binary.BigEndian.Uint64([]byte(request.Cursor.Value)), request.Cursor.Value[partitionHashBytes:]
 		var err error
-		if position, err = decodeTimeCursor(inner); err != nil && request.Order != source.OrderSource {
+		position, err = decodeTimeCursor(inner)
+		if err != nil && request.Order != source.OrderSource {
 			return nil, err
 		}
 	}
@@ -186,7 +191,8 @@ func concatenateStreams(ctx context.Context, streams []*partitionStream, request
 			return nil, err
 		}
 		for _, stream := range group {
-			if entries = append(entries, stream.entries...); len(entries) >= request.Limit || !stream.isLast {
+			entries = append(entries, stream.entries...)
+			if len(entries) >= request.Limit || !stream.isLast {
 				return newKeysetBatch(entries, false, request.Limit), nil
 			}
 		}

@@ -95,7 +95,8 @@ func sortPartitions(partitions []*partition) []*partition {
 func (o *options) listConfiguredPartitions() []*partition {
 	var partitions []*partition
 	for name := range strings.SplitSeq(strings.ToLower(o.Variables[o.Partitions.Variable]), ",") {
-		if name = strings.TrimSpace(name); name != "" {
+		name = strings.TrimSpace(name)
+		if name != "" {
 			partitions = append(partitions, o.newPartition(name, []string{name}))
 		}
 	}
@@ -141,7 +142,10 @@ func (d *partitionDirectory) refresh(ctx context.Context) (partitions []*partiti
 	defer cancel()
 	if !d.base.isDiscovered() {
 		partitions = d.base.listConfiguredPartitions()
-	} else if partitions, err = d.base.discoverPartitions(ctx); err != nil {
+	} else {
+		partitions, err = d.base.discoverPartitions(ctx)
+	}
+	if err != nil {
 		return nil, prefixDetail("partitions.list", err)
 	}
 	d.listing.Store(&partitionListing{partitions: partitions, endTime: time.Now()})

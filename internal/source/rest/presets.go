@@ -66,14 +66,19 @@ func (o *options) dropOverriddenClaims(own *options, settings *config.Source) {
 		changesScope = changesScope || !slices.Contains(projectionParameters, name)
 	}
 	if changesRows || changesOrder || own.Request.Path != "" {
-		o.OrderedBy, o.OrdersTiesByID = "", false
+		o.OrderedBy = ""
+		o.OrdersTiesByID = false
 	}
 	if changesRows || changesScope {
-		o.Record, o.Description = nil, nil
+		o.Record = nil
+		o.Description = nil
 	}
 	o.adoptProjection(own)
 	if changesRows {
-		o.Details, o.Content, o.Response.Attachments, o.Response.RequiredFields = nil, nil, "", nil
+		o.Details = nil
+		o.Content = nil
+		o.Response.Attachments = ""
+		o.Response.RequiredFields = nil
 	}
 	// A constant or an alias of the entry replaces the preset's field.
 	o.schema = slices.DeleteFunc(o.schema, func(field query.Field) bool {

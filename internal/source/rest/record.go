@@ -46,7 +46,8 @@ func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(
 	}
 	var row source.Row
 	reader := c.newRowReader(source.PageRequest{})
-	reader.listsAttachments, reader.readsAttachments = true, true
+	reader.listsAttachments = true
+	reader.readsAttachments = true
 	if err := reader.completeRow(ctx, draft); err != nil {
 		return err
 	}

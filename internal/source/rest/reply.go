@@ -64,7 +64,8 @@ func (c *connector) readReply(response *http.Response, hasCursor bool, memory so
 		if !rule.matchesReply(received) || (rule.Code == api.SourceCursorExpired && !hasCursor) {
 			continue
 		}
-		if received.isEnd = rule.IsEnd; rule.IsEnd {
+		received.isEnd = rule.IsEnd
+		if rule.IsEnd {
 			return received, nil
 		}
 		detail := cmp.Or(c.expandMessage(rule.Detail), fmt.Sprintf("the reply matches rule %d of response.errors", index+1))

@@ -89,7 +89,8 @@ func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 		}
 		waitForCheck := c.startCredentialsCheck(ctx)
 		received, err := c.exchangeJSON(request, hasCursor, sent.memory)
-		if err = cmp.Or(waitForCheck(), err); !httpsource.HasCode(err, api.SourceOverlongPage) {
+		err = cmp.Or(waitForCheck(), err)
+		if !httpsource.HasCode(err, api.SourceOverlongPage) {
 			return received, err
 		}
 		if !canLowerLimit || sent.limit == 1 {

@@ -51,7 +51,8 @@ type draftArray struct {
 func (d *rowDraft) appendElement(name, json string) {
 	index := slices.IndexFunc(d.arrays, func(array draftArray) bool { return array.name == name })
 	if index < 0 {
-		index, d.arrays = len(d.arrays), append(d.arrays, draftArray{name: name})
+		index = len(d.arrays)
+		d.arrays = append(d.arrays, draftArray{name: name})
 	}
 	if array := &d.arrays[index]; len(array.elements) == 0 || array.elements[len(array.elements)-1] != json {
 		array.elements = append(array.elements, json)

@@ -30,7 +30,8 @@ var (
 )
 
 func (s *syntax) UnmarshalText(text []byte) error {
-	switch *s = syntax(strings.ToLower(string(text))); *s {
+	*s = syntax(strings.ToLower(string(text)))
+	switch *s {
 	case syntaxPlain, syntaxJQL, syntaxOData, syntaxServiceNow:
 		return nil
 	}

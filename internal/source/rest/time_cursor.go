@@ -71,7 +71,8 @@ func (t timeCursor) encode() []byte {
 	if t.isAnchorOnly() {
 		return writer.Finish()
 	}
-	if writer.WriteBool(t.hasTieSet); t.hasTieSet {
+	writer.WriteBool(t.hasTieSet)
+	if t.hasTieSet {
 		writer.WriteBits(uint64(t.consumed), tieSetWidth)
 		return writer.Finish()
 	}
@@ -95,7 +96,8 @@ func decodeTimeCursor(text string) (timeCursor, error) {
 	if len(text) == minTimeCursorBytes {
 		return decoded, nil
 	}
-	if decoded.hasTieSet = reader.ReadBool(); decoded.hasTieSet {
+	decoded.hasTieSet = reader.ReadBool()
+	if decoded.hasTieSet {
 		decoded.consumed = tieSet(reader.ReadBits(tieSetWidth))
 		return decoded, nil
 	}

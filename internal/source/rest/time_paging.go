@@ -23,7 +23,8 @@ func (c *connector) newTimeWindow(order source.Order) *timeWindow {
 	window := &timeWindow{direction: 1, maxShortRun: max(min(c.maxPageSize, maxTieSetSize), 2)}
 	year := 0
 	if order == source.OrderNewest {
-		window.direction, year = -1, 9999
+		window.direction = -1
+		year = 9999
 	}
 	window.position = newCursorBefore(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC).AddDate(-window.direction, 0, 0))
 	return window
@@ -34,7 +35,8 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 	window := c.newTimeWindow(request.Order)
 	if request.Cursor.Valid {
 		var err error
-		if window.position, err = decodeTimeCursor(request.Cursor.Value); err != nil {
+		window.position, err = decodeTimeCursor(request.Cursor.Value)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -42,10 +44,12 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 	read, err := c.readNonEmptyPage(ctx, sent)
 	for repeatedPageCount := 0; err == nil; {
 		rowCount := len(window.rows)
-		if err = c.appendRows(window, read, request.Order); err != nil {
+		err = c.appendRows(window, read, request.Order)
+		if err != nil {
 			break
 		}
-		if repeatedPageCount++; len(window.rows) > rowCount {
+		repeatedPageCount++
+		if len(window.rows) > rowCount {
 			repeatedPageCount = 0
 		} else if repeatedPageCount > maxRepeatedPageCount {
 			return nil, source.Errorf(api.SourceCursorLoop, "greater offsets return the same rows: the API ignores {offset}")
@@ -53,7 +57,8 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 		// Only an empty page can show the end of such an API, and a short page is probably followed by one.
 		mayBeLast := c.Paging.End == endEmptyPage && !read.isFull && !read.isLast && len(window.rows) == len(read.items)
 		var selected selection
-		switch selected, err = window.selectEntries(); {
+		selected, err = window.selectEntries()
+		switch {
 		case err != nil:
 		case len(selected.entries) > 0 || selected.isLast:
 			return newKeysetBatch(selected.entries, selected.isLast, request.Limit), nil
@@ -61,7 +66,8 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 			return &batch{next: source.NewCursor(string(selected.retry.encode()))}, nil
 		case read.isFull && sent.limit < c.maxPageSize && !read.hasLoweredLimit:
 			// Ties in no order can be enumerated only within one reply.
-			window.rows, sent.limit = nil, c.maxPageSize
+			window.rows = nil
+			sent.limit = c.maxPageSize
 			read, err = c.readNonEmptyPage(ctx, sent)
 		default:
 			read, err = c.readFollowingPage(ctx, read)
@@ -80,7 +86,8 @@ func (c *connector) newSeekCall(request source.PageRequest, position timeCursor)
 		}
 	}
 	sent.predicates = append(sent.predicates, bound)
-	sent.offset, sent.limit = position.offset, min(sent.limit+seekOverhead, c.maxPageSize)
+	sent.offset = position.offset
+	sent.limit = min(sent.limit+seekOverhead, c.maxPageSize)
 	if position.offset > 0 || position.consumed != 0 {
 		sent.limit = c.maxPageSize
 	}
@@ -110,17 +117,20 @@ func (c *connector) appendRows(window *timeWindow, read *page, order source.Orde
 		if isKnown != (expectedIndex < len(window.rows)) || (isKnown && knownIndex != expectedIndex) {
 			return newUnstableOrderError()
 		}
-		if expectedIndex++; isKnown {
+		expectedIndex++
+		if isKnown {
 			continue
 		}
 		var hasTime bool
-		if row.time, hasTime = c.readTime(item); !hasTime {
+		row.time, hasTime = c.readTime(item)
+		if !hasTime {
 			row.time = c.inferTime(window, read, index)
 		}
 		if len(window.rows) > 0 && window.compareTimes(row.time, window.rows[len(window.rows)-1].time) < 0 {
 			return newInvalidReplyError("the rows are not sorted by time; check orders.%s", order)
 		}
-		indexByHash[row.idHash], window.rows = len(window.rows), append(window.rows, row)
+		indexByHash[row.idHash] = len(window.rows)
+		window.rows = append(window.rows, row)
 	}
 	window.isLast = read.isLast
 	return nil

@@ -88,7 +88,8 @@ func (w *timeWindow) selectEntries() (selection, error) {
 			w.position.hasTieSet = false
 			return w.skipRows(len(w.rows) - tieOverlap), nil
 		case !hasRunStart && !position.isSecondPass:
-			position.offset, position.isSecondPass = 0, true
+			position.offset = 0
+			position.isSecondPass = true
 			return selection{retry: &position}, nil
 		default:
 			return selection{}, source.Errorf(api.SourceChanged, "the position is not found among more than %d rows of equal "+
@@ -182,7 +183,8 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 }
 
 func (r timedRow) buildEntry(cursor timeCursor) entry {
-	cursor.time, cursor.anchorHash = r.time, uint32(r.idHash)
+	cursor.time = r.time
+	cursor.anchorHash = uint32(r.idHash)
 	return entry{item: r.item, time: r.time, cursor: cursor.encode()}
 }
 

@@ -214,15 +214,18 @@ func (m Member) findPassages(filter query.Filter) (passages []string) {
 	}
 	for _, value := range m.listCandidates(predicates) {
 		var satisfied []*match.Matcher
-		if satisfied, pending = partitionMatchers(pending, m.Name, value); len(satisfied) > 0 && !m.IsText {
-			passages, satisfied = append(passages, value), nil
+		satisfied, pending = partitionMatchers(pending, m.Name, value)
+		if len(satisfied) > 0 && !m.IsText {
+			passages = append(passages, value)
+			satisfied = nil
 		}
 		// Consecutive passages overlap by half, so one of them holds any match of up to half their length.
 		for passageBytes := firstPassageBytes; len(satisfied) > 0; passageBytes *= 8 {
 			for rest := value; len(satisfied) > 0; rest = rest[findWordBoundary(rest, passageBytes/2):] {
 				passage := rest[:findWordBoundary(rest, passageBytes)]
 				var found []*match.Matcher
-				if found, satisfied = partitionMatchers(satisfied, m.Name, passage); len(found) > 0 {
+				found, satisfied = partitionMatchers(satisfied, m.Name, passage)
+				if len(found) > 0 {
 					passages = append(passages, passage)
 				}
 				if len(passage) == len(rest) {

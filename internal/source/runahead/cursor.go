@@ -32,7 +32,8 @@ func getMaxPairBytes(maxCursorBytes int) int {
 func (p cursorPair) encode(maxCursorBytes int) (source.Cursor, error) {
 	var writer bitstream.Writer
 	writer.WriteBool(p.isAheadDone)
-	if writer.WriteBool(p.aheadRowCount > 0); p.aheadRowCount > 0 {
+	writer.WriteBool(p.aheadRowCount > 0)
+	if p.aheadRowCount > 0 {
 		writer.WriteBits(uint64(p.aheadRowCount), countWidth)
 		writer.WriteBits(uint64(p.mainRowCount), countWidth)
 	}
@@ -41,7 +42,8 @@ func (p cursorPair) encode(maxCursorBytes int) (source.Cursor, error) {
 			return source.Cursor{}, source.Errorf(api.SourceOverlongPage,
 				"a cursor of %d characters exceeds max_cursor_bytes %d", len(cursor.Value), maxCursorBytes)
 		}
-		if writer.WriteBool(cursor.Valid); cursor.Valid {
+		writer.WriteBool(cursor.Valid)
+		if cursor.Valid {
 			cursorpack.Write(&writer, cursor.Value)
 		}
 	}

@@ -93,7 +93,8 @@ type aheadReader struct {
 func (r *aheadReader) readReply(ctx context.Context, rowCount int) error {
 	r.request.Limit = min(rowCount, r.connector.inner.MaxPageSize)
 	hashes, next, err := r.connector.fetchHashes(ctx, r.request, func(*source.Row) error { return nil })
-	r.hashes, r.request.Cursor = append(r.hashes, hashes...), next
+	r.hashes = append(r.hashes, hashes...)
+	r.request.Cursor = next
 	r.replyCount++
 	return err
 }

@@ -75,7 +75,8 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	if request.Cursor = pair.main; pair.isAheadDone || c.isOff {
+	request.Cursor = pair.main
+	if pair.isAheadDone || c.isOff {
 		pair, err = c.advanceMain(ctx, request, yield)
 	} else {
 		pair, err = c.advancePair(ctx, request, pair, yield)
@@ -134,10 +135,12 @@ func (c *connector) advancePair(
 	pair.ahead, pair.isAheadDone = ahead.request.Cursor, !ahead.request.Cursor.Valid
 	if !isFarEnough {
 		// The page is empty, and the main reply is read again with the next one.
-		pair.aheadRowCount, pair.mainRowCount = pair.aheadRowCount+len(ahead.hashes), len(reply.hashes)
+		pair.aheadRowCount += len(ahead.hashes)
+		pair.mainRowCount = len(reply.hashes)
 		return pair, nil
 	}
-	pair.main, pair.aheadRowCount = reply.next, 0
+	pair.main = reply.next
+	pair.aheadRowCount = 0
 	return pair, reply.yieldRows(yield)
 }
 

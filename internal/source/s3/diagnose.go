@@ -57,7 +57,8 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) (finding
 	}
 	// The credentials need not allow this request, so its failure is no finding.
 	var versioning struct{ Status string }
-	if _, _ = c.fetchXML(ctx, url.Values{"versioning": {""}}, maxErrorBytes, &versioning); versioning.Status != "" {
+	_, _ = c.fetchXML(ctx, url.Values{"versioning": {""}}, maxErrorBytes, &versioning)
+	if versioning.Status != "" {
 		warn("the bucket keeps versions, but earlier versions and deleted objects are not searched")
 	}
 	return findings

@@ -126,7 +126,8 @@ func (c *connector) continueListing(ctx context.Context, request listRequest, me
 			if first := parts[index].first; first != nil {
 				reply.Contents = append(reply.Contents, *first)
 			}
-			reply.Contents, reply.IsTruncated = append(reply.Contents, parts[index].following.Contents...), parts[index].following.IsTruncated
+			reply.Contents = append(reply.Contents, parts[index].following.Contents...)
+			reply.IsTruncated = parts[index].following.IsTruncated
 		}
 	}
 	return reply, err

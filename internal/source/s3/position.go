@@ -85,7 +85,8 @@ func (p position) advance(key string, maxCursorBytes int) position {
 		next.doubtBytes = p.doubtBytes
 	}
 	for _, inherited := range p.spans {
-		if inherited.end = min(inherited.end, sharedBytes); inherited.end-inherited.start >= minSpanBytes {
+		inherited.end = min(inherited.end, sharedBytes)
+		if inherited.end-inherited.start >= minSpanBytes {
 			next.spans = append(next.spans, inherited)
 		}
 	}
@@ -127,7 +128,8 @@ func (p position) encode(maxCursorBytes int) []byte {
 			if current.isForced {
 				flags |= flagForced
 			}
-			if text = append(text, p.key[offset:current.start]...); isOmitted[index] {
+			text = append(text, p.key[offset:current.start]...)
+			if isOmitted[index] {
 				flags, text = flags|flagOmitted, append(text, hashKey(p.key[:current.end])...)
 			} else {
 				text = append(text, p.key[current.start:current.end]...)
@@ -138,7 +140,8 @@ func (p position) encode(maxCursorBytes int) []byte {
 			cursor = binary.AppendUvarint(binary.AppendUvarint(cursor, uint64(current.start-offset)), uint64((current.end-current.start)<<flagWidth|flags))
 			offset = current.end
 		}
-		if cursor = slices.Concat(cursor, text, []byte(p.key[offset:])); len(cursor) <= maxCursorBytes || longest < 0 {
+		cursor = slices.Concat(cursor, text, []byte(p.key[offset:]))
+		if len(cursor) <= maxCursorBytes || longest < 0 {
 			return cursor
 		}
 		isOmitted[longest] = true
@@ -188,7 +191,8 @@ func (c *connector) restorePosition(ctx context.Context, cursor source.Cursor, p
 		}
 		p.spans = append(p.spans, current)
 	}
-	if p.key += input.String(); isMalformed {
+	p.key += input.String()
+	if isMalformed {
 		return p, errMalformedCursor
 	}
 	return p, nil

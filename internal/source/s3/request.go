@@ -24,7 +24,8 @@ const maxErrorBytes = 16 << 10
 
 var (
 	signer = sigv4.New(func(options *v4.SignerOptions) {
-		options.DisableDoublePathEscape, options.AddPayloadHashHeader = true, true
+		options.DisableDoublePathEscape = true
+		options.AddPayloadHashHeader = true
 	})
 	emptyPayloadHash = sha256.Sum256(nil)
 	regionPattern    = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)

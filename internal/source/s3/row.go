@@ -83,10 +83,12 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 	var names, texts, matchedNames []string
 	textBytes := 0
 	for _, found := range result.Texts {
-		if textBytes += len(found.Text); found.Name == fileName {
+		textBytes += len(found.Text)
+		if found.Name == fileName {
 			text = found.Text
 		} else {
-			names, texts = append(names, found.Name), append(texts, found.Text)
+			names = append(names, found.Name)
+			texts = append(texts, found.Text)
 		}
 	}
 	if err := o.extractor.Memory.Reserve(rowfit.EstimateMemory(textBytes)); err != nil {

@@ -87,7 +87,8 @@ func (k accessKey) load(settings *config.Source) (loaded credentials.Credentials
 	if k == (accessKey{AllowPlaintext: k.AllowPlaintext}) {
 		return loaded, nil
 	}
-	if loaded.AccessKeyID = k.ID; k.ID == "" {
+	loaded.AccessKeyID = k.ID
+	if k.ID == "" {
 		return loaded, errors.New("access_key_id is required")
 	}
 	loaded.SecretAccessKey, err = network.ReadSecret(settings, "secret_access_key", k.Secret, k.SecretFile)
@@ -120,14 +121,16 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		Notices: []source.Notice{{Field: source.TimeField, Code: api.SourceUploadTime, Detail: timeNotice}},
 	}
 	var err error
-	if c.identity, err = c.Credentials.load(settings); err != nil {
+	c.identity, err = c.Credentials.load(settings)
+	if err != nil {
 		return nil, settings.Errorf("credentials", "%v", err)
 	}
 	if err := c.validate(settings); err != nil {
 		return nil, err
 	}
 	clientOptions := httpsource.Options{TLS: c.TLS, Proxy: c.Proxy, Pool: httpsource.PoolSize{WarmCount: warmConnectionCount, BurstCount: pipelineDepth}}
-	if c.client, err = clientOptions.BuildClient(settings, environment); err != nil {
+	c.client, err = clientOptions.BuildClient(settings, environment)
+	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
 	c.admission = httpsource.NewAdmission(settings.Limits, pipelineDepth, environment)
@@ -156,7 +159,8 @@ func (c *connector) validate(settings *config.Source) (err error) {
 	case len(settings.Fields) > 0:
 		return settings.Errorf("fields", "the fields of a source of type s3 are fixed")
 	}
-	c.bucketURL.Path, c.bucketURL.RawPath = strings.TrimRight(c.bucketURL.Path, "/"), ""
+	c.bucketURL.Path = strings.TrimRight(c.bucketURL.Path, "/")
+	c.bucketURL.RawPath = ""
 	return nil
 }
 

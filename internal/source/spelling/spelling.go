@@ -136,7 +136,8 @@ func expandText(canonical string, isOpenEnded bool) Pattern {
 		spellings := spellingsByEnd[offset]
 		delete(spellingsByEnd, offset)
 		if offset > 0 && len(spellingsByEnd) == 0 {
-			pattern, spellings = append(pattern, spellings), []string{""}
+			pattern = append(pattern, spellings)
+			spellings = []string{""}
 		}
 		for _, next := range listLeadingCharacters(canonical[offset:], isOpenEnded) {
 			end := min(offset+len(next.canonical), len(canonical))

@@ -39,7 +39,8 @@ func (m *rangeMap[T]) sortRanges() {
 
 // find returns the value of the range that holds code, and the offset of code in it.
 func (m *rangeMap[T]) find(code uint32) (value T, offset uint32, isFound bool) {
-	if value, isFound = m.singles[code]; isFound {
+	value, isFound = m.singles[code]
+	if isFound {
 		return value, 0, true
 	}
 	if index := sort.Search(len(m.ranges), func(index int) bool { return m.ranges[index].low > code }) - 1; index >= 0 && code <= m.ranges[index].high {
@@ -75,13 +76,15 @@ func (r *reader) parseCharacterMap(content []byte) *characterMap {
 	var operands []token
 	for next := input.readToken(); next.kind != tokenEnd; next = input.readToken() {
 		if next.kind == tokenOperator {
-			section, operands = string(next.text), operands[:0]
+			section = string(next.text)
+			operands = operands[:0]
 			continue
 		}
 		if operandCountBySection[section] == 0 {
 			continue
 		}
-		if operands = append(operands, next); len(operands) < operandCountBySection[section] {
+		operands = append(operands, next)
+		if len(operands) < operandCountBySection[section] {
 			continue
 		}
 		first := operands[0].text

@@ -115,14 +115,16 @@ func (p *interpreter) executeOperator(operator string) {
 		}
 	case "Q":
 		if last := len(p.savedStates) - 1; last >= 0 {
-			p.graphicsState, p.savedStates = p.savedStates[last], p.savedStates[:last]
+			p.graphicsState = p.savedStates[last]
+			p.savedStates = p.savedStates[:last]
 		}
 	case "cm":
 		p.transformation = p.getMatrixOperand().multiply(p.transformation)
 	case "c", "v", "y":
 		p.curveCount++
 	case "BT":
-		p.textMatrix, p.lineMatrix = identityMatrix, identityMatrix
+		p.textMatrix = identityMatrix
+		p.lineMatrix = identityMatrix
 	case "gs":
 		if selection := p.getArray(p.getDictionary(p.findResource("ExtGState", p.getOperand(1)))["Font"]); len(selection) == 2 {
 			p.font = p.loadFont(p.getDictionary(selection[0]))
@@ -227,7 +229,8 @@ func (p *interpreter) showString(operand token) {
 	// A unit of the distances below is this vector on the page.
 	unitX, unitY, size := m[0]*p.horizontalScale, m[1]*p.horizontalScale, math.Sqrt(dot(m[2], m[3], m[2], m[3]))
 	if p.font.isVertical {
-		unitX, unitY = m[2], m[3]
+		unitX = m[2]
+		unitY = m[3]
 	}
 	unitLength, direction := math.Sqrt(dot(unitX, unitY, unitX, unitY)), math.Copysign(1, p.fontSize*p.font.widthScale)
 	if p.font.isVertical {
@@ -249,7 +252,8 @@ func (p *interpreter) showString(operand token) {
 			step += p.wordSpacing
 		}
 		placed.text, placed.width = shown.text, math.Abs(width)*unitLength
-		placed.x, placed.y = m[4]+float64(distance*unitX), m[5]+float64(distance*unitY)
+		placed.x = m[4] + float64(distance*unitX)
+		placed.y = m[5] + float64(distance*unitY)
 		// Ghostscript writes the kerning inside a word as a space that the word spacing cancels.
 		if !isWordSpace || p.wordSpacing >= 0 || step > minWordGap/2*math.Abs(p.fontSize) {
 			p.layout.addGlyph(placed)
@@ -257,7 +261,8 @@ func (p *interpreter) showString(operand token) {
 		if shown.text != " " {
 			p.glyphCount++
 		}
-		distance, rest = distance+step, rest[length:]
+		distance += step
+		rest = rest[length:]
 	}
 	p.advance(distance)
 }

@@ -100,7 +100,8 @@ func (r *reader) readSimpleEncoding(dictionary types.Dict, baseFont string) *[25
 	name := r.getName(dictionary["Encoding"]) + r.getName(description["BaseEncoding"])
 	hasBase := name != ""
 	if !hasBase {
-		if name = baseFont; r.getName(dictionary["Subtype"]) == "TrueType" {
+		name = baseFont
+		if r.getName(dictionary["Subtype"]) == "TrueType" {
 			name = "WinAnsiEncoding"
 		}
 	}

@@ -97,7 +97,8 @@ func (r *reader) loadCompositeFont(f *font, descendant types.Dict) {
 		f.charset = &predefinedCharsets[index]
 	}
 	var hasDefault bool
-	if f.defaultWidth, hasDefault = r.getNumber(descendant["DW"]); !hasDefault {
+	f.defaultWidth, hasDefault = r.getNumber(descendant["DW"])
+	if !hasDefault {
 		f.defaultWidth = 1000
 	}
 	for entries := r.getArray(descendant["W"]); len(entries) >= 2 && r.charge(mappingBytes); {

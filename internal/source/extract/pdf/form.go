@@ -25,11 +25,14 @@ func (p *interpreter) runForm(form types.StreamDict) {
 	if numbers := p.getNumbers(form.Dict["Matrix"]); len(numbers) == len(identityMatrix) {
 		p.transformation = matrix(numbers).multiply(p.transformation)
 	}
-	p.savedStates, p.operands = nil, p.operands[:0]
+	p.savedStates = nil
+	p.operands = p.operands[:0]
 	p.formDepth++
 	p.run(content)
 	p.formDepth--
-	p.graphicsState, p.savedStates, p.resources = state, savedStates, resources
+	p.graphicsState = state
+	p.savedStates = savedStates
+	p.resources = resources
 }
 
 // runPattern executes the cell of a tiling pattern once (8.7.3). Some writers place a scan or a text in this way.
@@ -47,7 +50,8 @@ func (p *interpreter) runPattern(name token) {
 	p.transformation = identityMatrix
 	p.runForm(pattern)
 	p.transformation = transformation
-	p.textMatrix, p.lineMatrix = textMatrix, lineMatrix
+	p.textMatrix = textMatrix
+	p.lineMatrix = lineMatrix
 }
 
 // runAppearance draws an annotation (12.5.5). A stamp, a signature or a formatted value has its text only there.

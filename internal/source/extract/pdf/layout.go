@@ -66,7 +66,10 @@ var markByAccent = map[string]string{
 	"¨": "\u0308", "˚": "\u030a", "˝": "\u030b", "ˇ": "\u030c", "¸": "\u0327", "˛": "\u0328",
 }
 
-func (l *layout) beginReplacement(text string) { l.replacement, l.isReplacementUsed = text, false }
+func (l *layout) beginReplacement(text string) {
+	l.replacement = text
+	l.isReplacementUsed = false
+}
 
 func (l *layout) endReplacement() {
 	if !l.isReplacementUsed {
@@ -77,7 +80,8 @@ func (l *layout) endReplacement() {
 
 func (l *layout) addGlyph(next glyph) {
 	if l.replacement != "" {
-		if next.text = l.replacement; l.isReplacementUsed {
+		next.text = l.replacement
+		if l.isReplacementUsed {
 			l.previous = next
 			return
 		}
@@ -87,7 +91,9 @@ func (l *layout) addGlyph(next glyph) {
 		l.hasSpace = true
 	} else if added, isSeparate := l.placeGlyph(next); isSeparate {
 		l.checkMapping(next, len(l.line) > 0 && !added.isWordStart && added.gap < minWordGap)
-		l.line, l.previous, l.hasSpace = append(l.line, added), next, false
+		l.line = append(l.line, added)
+		l.previous = next
+		l.hasSpace = false
 	}
 }
 
@@ -115,7 +121,8 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		l.line[len(l.line)-1].text += next.text
 		return added, false
 	case offset < 0 && isRightToLeft(next.text) && -offset-next.width/size < minColumnGap:
-		added.gap, added.isLeftward = -offset-next.width/size, true
+		added.gap = -offset - next.width/size
+		added.isLeftward = true
 	case added.gap < -maxOverlap && offset < 0, len(l.line) >= maxLineGlyphCount && (l.hasSpace || len(l.line) >= 8*maxLineGlyphCount):
 		l.endLine()
 	case isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap):
@@ -269,7 +276,8 @@ func (l *layout) endLine() {
 		if drawn.text == "" || (drawn.isWordStart && index > 0) {
 			texts = append(texts, " ")
 		}
-		texts, isLeftward = append(texts, drawn.text), isLeftward || drawn.isLeftward
+		texts = append(texts, drawn.text)
+		isLeftward = isLeftward || drawn.isLeftward
 	}
 	if !isLeftward {
 		reverseRightToLeft(texts)
@@ -310,5 +318,6 @@ func (l *layout) writeText(text string) {
 func (l *layout) endPage() {
 	l.endLine()
 	l.writeLine("")
-	l.replacement, l.unmappedCount = "", 0
+	l.replacement = ""
+	l.unmappedCount = 0
 }

@@ -74,7 +74,8 @@ func (l *lexer) readToken() token {
 }
 
 func (l *lexer) take(length int) (taken []byte) {
-	taken, l.rest = l.rest[:length], l.rest[length:]
+	taken = l.rest[:length]
+	l.rest = l.rest[length:]
 	return taken
 }
 
@@ -92,7 +93,8 @@ func parseNumber(word []byte) (float64, bool) {
 	for index, character := range word {
 		switch {
 		case character >= '0' && character <= '9':
-			if value = 10*value + float64(character-'0'); hasPoint {
+			value = 10*value + float64(character-'0')
+			if hasPoint {
 				divisor *= 10
 			}
 		case character == '.':
@@ -132,7 +134,8 @@ func (l *lexer) readLiteral() []byte {
 		case '(':
 			depth++
 		case ')':
-			if depth--; depth > 0 {
+			depth--
+			if depth > 0 {
 				continue
 			}
 			literal := l.take(index + 1)[1:index]

@@ -46,7 +46,8 @@ func (r *reader) resolve(object types.Object) types.Object {
 			const bytesPerSourceByte = 8
 			data, _ := lazy.GetData()
 			growth := max(0, cap(data)-r.objectStreamBytes[*entry.ObjectStream])
-			if r.objectStreamBytes[*entry.ObjectStream] += growth; !r.charge(growth+len(data)) || !r.reserve(bytesPerSourceByte*len(data)) {
+			r.objectStreamBytes[*entry.ObjectStream] += growth
+			if !r.charge(growth+len(data)) || !r.reserve(bytesPerSourceByte*len(data)) {
 				return nil
 			}
 		}
@@ -152,7 +153,8 @@ func (r *reader) decodeStream(object types.Object) []byte {
 	}
 	// The decoded size is unknown until the end, so the reservation grows by attempts. The buffer doubles.
 	for limit := max(64<<10, 8*len(stream.Raw)); ; limit *= 4 {
-		if limit = min(limit, maxStreamBytes); !r.reserve(2 * limit) {
+		limit = min(limit, maxStreamBytes)
+		if !r.reserve(2 * limit) {
 			return nil
 		}
 		content, err := stream.DecodeLengthWithLimit(-1, int64(limit))

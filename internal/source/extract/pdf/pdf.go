@@ -103,8 +103,12 @@ func (r *reader) open(content []byte) bool {
 	}
 	configuration := model.NewStatelessConfiguration()
 	limits := &configuration.Limits
-	limits.MaxObjectBytes, limits.MaxStreamBytes, limits.MaxDecodeBytes = 4<<20, int64(len(content)), 8<<20
-	limits.MaxXRefEntries, limits.MaxObjectStreamCount, limits.MaxObjectStreamFirst = maxObjectCount, 1<<16, 1<<20
+	limits.MaxObjectBytes = 4 << 20
+	limits.MaxStreamBytes = int64(len(content))
+	limits.MaxDecodeBytes = 8 << 20
+	limits.MaxXRefEntries = maxObjectCount
+	limits.MaxObjectStreamCount = 1 << 16
+	limits.MaxObjectStreamFirst = 1 << 20
 	document, err := pdfcpu.Read(r.ctx, bytes.NewReader(content), configuration)
 	switch {
 	case r.ctx.Err() != nil:
@@ -159,7 +163,8 @@ func (r *reader) readPages(node, inherited types.Dict, depth int) (pageCount int
 	}
 	attributes := types.Dict{}
 	for _, key := range []string{"Resources", "MediaBox", "CropBox"} {
-		if attributes[key] = node[key]; node[key] == nil {
+		attributes[key] = node[key]
+		if node[key] == nil {
 			attributes[key] = inherited[key]
 		}
 	}

@@ -191,13 +191,16 @@ func (r *reader) readValues(hasSections bool) (Value, error) {
 		)
 		switch last := len(openLists) - 1; r.line[0] {
 		case '(':
-			openLists, r.line = append(openLists, nil), r.line[1:]
+			openLists = append(openLists, nil)
+			r.line = r.line[1:]
 			continue
 		case ')':
 			if last == 0 {
 				return Value{}, ErrSyntax
 			}
-			value, openLists, r.line = Value{List: openLists[last], IsList: true}, openLists[:last], r.line[1:]
+			value = Value{List: openLists[last], IsList: true}
+			openLists = openLists[:last]
+			r.line = r.line[1:]
 		case '"':
 			value.Bytes, err = r.readQuoted()
 		case '{':

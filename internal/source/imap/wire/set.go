@@ -60,11 +60,14 @@ func (s Set) Split(maxUIDCount uint32) (pieces []Set) {
 	for _, uids := range s {
 		for isDone := false; !isDone; {
 			if remainingCount == 0 || len(pieces[len(pieces)-1]) == maxRangeCount {
-				pieces, remainingCount = append(pieces, nil), maxUIDCount
+				pieces = append(pieces, nil)
+				remainingCount = maxUIDCount
 			}
 			last := uids.First + min(uids.Last-uids.First, remainingCount-1)
 			pieces[len(pieces)-1] = append(pieces[len(pieces)-1], Range{uids.First, last})
-			remainingCount, isDone, uids.First = remainingCount-(last-uids.First+1), last == uids.Last, last+1
+			remainingCount -= (last - uids.First + 1)
+			isDone = last == uids.Last
+			uids.First = last + 1
 		}
 	}
 	return pieces

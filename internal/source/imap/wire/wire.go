@@ -80,14 +80,18 @@ func (c *Conn) Execute(commands ...*Command) error {
 			rest = rest[len(line)+2:]
 			if isLiteral && c.HasNonSynchronizingLiterals {
 				burst = append(burst, line[:len(line)-1]+"+}\r\n"...)
-			} else if burst = append(burst, line+"\r\n"...); rest != "" {
+				continue
+			}
+			burst = append(burst, line+"\r\n"...)
+			if rest != "" {
 				if err := c.exchange(burst, commands[:index+1], true); err != nil {
 					return err
 				}
 				burst = nil
 			}
 			if command.Status == nil {
-				burst, rest = append(burst, rest[:literalLength]...), rest[literalLength:]
+				burst = append(burst, rest[:literalLength]...)
+				rest = rest[literalLength:]
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (f turnForecast) play(spareCount int) *turnForecast {
 func (f *turnForecast) isSufficient() bool {
 	return f.expected-float64(matchMargin*math.Sqrt(f.variance)) > float64(f.rowCount+f.spareCount)-1 ||
 		f.expected > float64(maxTurnExcess*float64(f.rowCount))+float64(turnMatches+f.spareCount) ||
-		f.scannedRows >= MaxScannedRows+f.walk.options.ReadAhead ||
+		f.walk.scannedRows+f.scannedRows >= MaxScannedRows+f.walk.options.ReadAhead ||
 		f.replyCount > max(f.budget.getMaxReplies(f.expectedReplyCount, f.sourceCount), minRepliesPerSource*f.sourceCount)
 }
 
@@ -136,9 +136,9 @@ func (f *turnForecast) addUnfilteredTurn(index int, length int64) {
 	isBuffered := forecast.rowCount+length <= int64(walk.inputs[index].countBufferedRows())
 	if !isBuffered && walk.state.Sources[index].Position.RowCount == 0 {
 		chance = openingChance
-	} else if f.variance == 0 {
+	} else if f.variance == 0 && f.spareCount == 0 {
 		// The page ends at a known row, and a request that ends there too moves the cursor with it.
-		length = min(length, int64(f.rowCount+f.spareCount)-int64(f.expected))
+		length = min(length, int64(f.rowCount)-int64(f.expected))
 	}
 	forecast.rowCount += length
 	forecast.expected += float64(chance * float64(length))
@@ -209,6 +209,9 @@ func (f *turnForecast) buildDemand(index int) position.Demand {
 	}
 	if planned.IsSparse && rowCount == 0 { // A first turn without a match takes its whole window.
 		demand.MinRows = forecast.turnCount * window
+	}
+	if f.walk.options.ReadAhead == 0 { // The page ends at the scan limit, even within a turn.
+		demand.MinRows = min(demand.MinRows, int64((MaxScannedRows-f.walk.scannedRows)/(1+planned.ExtraRowCost)+1))
 	}
 	return f.walk.startWithSample(index, demand)
 }

@@ -37,6 +37,8 @@ const (
 	spacingReplies = 12
 	// firstMaxParts is the number of parts into which the rest of a range is split when it first overflows. Then that doubles.
 	firstMaxParts = 2
+	// maxLargeReads bounds the reads of a round whose replies are limited by their bytes.
+	maxLargeReads = 4
 )
 
 // splitter is what a stream knows for splitting beyond the estimates of its position.
@@ -56,11 +58,13 @@ func measureSpacing(keys []position.Key) float64 {
 	return float64(keys[len(keys)-1].Major-keys[0].Major) / float64(len(keys)-1)
 }
 
-// addDebt returns debt after the request of batch.
-func (s *Stream) addDebt(debt float64, batch *position.Batch, endsRange bool) float64 {
+// addDebt returns debt after the request of batch, which r has read.
+func (r *reader) addDebt(debt float64, batch *position.Batch, endsRange bool) float64 {
 	fill := 1.0 // A reader that follows the cursors gets a short reply too.
-	if endsRange || batch.CountRows() == 0 {
-		fill = float64(batch.CountRows()) / float64(s.Capabilities.MaxPageSize)
+	if batch.CountRows() == 0 {
+		fill = 0
+	} else if endsRange {
+		fill = float64(batch.CountRows()) / float64(r.getCapacity())
 	}
 	return min(max(debt+1-float64(requestsPerFullReply*fill), -maxCredit), position.MaxSplitDebt)
 }
@@ -70,7 +74,7 @@ func (p *splitter) addBatch(s *Stream, batch *position.Batch, endsRange bool, mi
 	if s.Class != position.Seekable {
 		return
 	}
-	p.debt = s.addDebt(p.debt, batch, endsRange)
+	p.debt = s.ranges[0].addDebt(p.debt, batch, endsRange)
 
 	var span, gapCount float64
 	previous := s.position.Key
@@ -101,9 +105,13 @@ func (p *splitter) addBatch(s *Stream, batch *position.Batch, endsRange bool, mi
 	}
 }
 
-// getRangeRows returns the expected rows of a range that one reply will nearly always hold, and that still earns its request.
-func (s *Stream) getRangeRows() float64 {
-	capacity := float64(s.Capabilities.MaxPageSize)
+// getCapacity returns the number of rows that a reply of r can hold.
+func (r *reader) getCapacity() int64 {
+	return cmp.Or(r.maxNewRows, int64(r.stream.Capabilities.MaxPageSize))
+}
+
+// getRangeRows returns the expected rows of a range that a reply of capacity rows will nearly always hold, and that still earns its request.
+func (s *Stream) getRangeRows(capacity float64) float64 {
 	margin := float64(overflowMargin * math.Sqrt(1+capacity/(2*max(float64(s.position.RowCount), capacity))))
 	root := (math.Sqrt(float64(margin*margin)+float64(4*capacity)) - margin) / 2
 	return max(root*root, capacity/requestsPerFullReply)
@@ -115,7 +123,6 @@ type round struct {
 	ranges []*keyRange
 	// missingRows is the part of demandedRows that ranges neither hold nor are expected to.
 	demandedRows, missingRows float64
-	rangeRows                 float64
 	// dueCount counts the ranges that are read.
 	dueCount int
 	debt     float64
@@ -144,7 +151,7 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 		return nil
 	}
 	s.probeTailAhead(ctx)
-	planned := round{stream: s, rangeRows: s.getRangeRows(), debt: s.splitter.debt}
+	planned := round{stream: s, debt: s.splitter.debt}
 	planned.missingRows = float64(missingRows) + float64(demandMargin*math.Sqrt(float64(max(splitRows, 0))))
 	planned.demandedRows = planned.missingRows
 	for _, each := range s.ranges {
@@ -185,8 +192,9 @@ func (s *Stream) canSplit(whole *keyRange) bool {
 	current := &whole.position
 	knowsSpacing := s.position.Estimates.Spacing > 1 // Rows that all tie give the least value.
 	isBeforeFirstRow := current.TieCount == 0 && current.Hint.Next.Valid
+	isShortOfMemory := whole.maxNewRows > 0 && s.transport.LimitRetainedBytes(s.getMaxRetainedBytes()) < maxRetainedBytes
 	return knowsSpacing && !s.splitter.isDisabled && current.Key.HasValue() && !current.Estimates.IsRangeLoose && !current.IsStalled() &&
-		!isBeforeFirstRow && whole.maxNewRows == 0 && len(whole.readAhead) == 0
+		!isBeforeFirstRow && !isShortOfMemory && len(whole.readAhead) == 0
 }
 
 // addRange adds whole to the round, in parts if the demand needs more than one batch of it.
@@ -194,7 +202,7 @@ func (p *round) addRange(whole *keyRange) {
 	s := p.stream
 	for index, batch := range whole.batches {
 		p.missingRows -= float64(batch.CountRows())
-		p.debt = s.addDebt(p.debt, batch, whole.isFinished && index == len(whole.batches)-1)
+		p.debt = whole.addDebt(p.debt, batch, whole.isFinished && index == len(whole.batches)-1)
 	}
 	p.ranges = append(p.ranges, whole)
 	if whole.isFinished || p.missingRows <= 0 || p.dueCount >= s.getMaxParallelReads() {
@@ -216,6 +224,7 @@ func (p *round) addRange(whole *keyRange) {
 		}
 		last.bound = next
 		last = s.newRange(next, bound)
+		last.maxNewRows = whole.maxNewRows
 		if bound != position.FirstKey {
 			last.maxParts = 2 * max(whole.maxParts, firstMaxParts)
 		}
@@ -223,7 +232,7 @@ func (p *round) addRange(whole *keyRange) {
 		p.markDue(last)
 	}
 	if bound != position.FirstKey {
-		p.missingRows -= max(float64(bound.Major-origin.Major)/spacing-float64(whole.position.TieCount), p.rangeRows)
+		p.missingRows -= max(float64(bound.Major-origin.Major)/spacing-float64(whole.position.TieCount), s.getRangeRows(float64(whole.getCapacity())))
 	}
 }
 
@@ -240,8 +249,11 @@ func (p *round) divideRange(whole *keyRange) (partCount int, width uint64) {
 	if !s.canSplit(whole) {
 		return 1, 0
 	}
-	capacity, spacing, rowCount := float64(s.Capabilities.MaxPageSize), s.position.Estimates.Spacing, p.missingRows
+	capacity, spacing, rowCount := float64(whole.getCapacity()), s.position.Estimates.Spacing, p.missingRows
 	maxParts := min(s.getMaxParallelReads()-p.dueCount, openingRanges+int(rangesPerReadReply*min(s.position.RowCount/int64(capacity), maxParallelReads)))
+	if whole.maxNewRows > 0 {
+		maxParts = min(maxParts, maxLargeReads-p.dueCount)
+	}
 	if whole.bound != position.FirstKey { // It has overflowed, so its rows are denser than the estimate.
 		spacing = cmp.Or(whole.spacing, spacing)
 		rowCount = min(rowCount, float64(whole.bound.Major-whole.position.Key.Major)/spacing)
@@ -250,7 +262,7 @@ func (p *round) divideRange(whole *keyRange) (partCount int, width uint64) {
 	// The last part takes the rest of the range, so it finds a full reply wherever the next rows are.
 	// No range divides a run of ties, and on average a position is at the middle of its run.
 	runRows := 2 * max(s.position.TieCount, whole.position.TieCount)
-	partRows := max(p.rangeRows, float64(s.splitter.minKeyStep)/spacing, float64(runRows))
+	partRows := max(s.getRangeRows(capacity), float64(s.splitter.minKeyStep)/spacing, float64(runRows))
 	desiredCount := min(math.Ceil((rowCount-capacity+1)/partRows), float64(maxParts-1))
 	addedCount := desiredCount
 	switch earnedCount := desiredCount - max(p.debt, 0); {

@@ -126,3 +126,68 @@ comparison's 32 connections to the farthest source allow.
 Not built: an upper time bound on OpenSearch requests. It cuts the cost of a request on a large shard from 8 to 2 ms, but an empty reply then no
 longer shows the source's next row, and on the 10,000 rows of `scripts/compare` a request costs 1 ms either way. There a page has rows of 44
 sources, so it cannot come down to 30 requests.
+
+# Second design: a bound first, and a model where it saves traffic
+
+## Problem
+
+The floor above counted one request whatever a page needed, so it blamed the engine for every short reply. It is now the time of the plain reader
+([range-planner.md](range-planner.md)). By that floor the next pages were already close to their target, and the faults were elsewhere: the first page of a
+time order, requests to sources whose rows are months away, and the first page of a common word.
+
+## Seeds 201 to 230, not tuned on
+
+`go test ./internal/engine -run 'TestUneven|UnderQuota|CommonWord' -v -uneven.seed 201 -uneven.seeds 30`, pages of 50. "Before" is 3476874, by the same floor.
+
+| | before | now |
+| --- | --- | --- |
+| late next pages, of 19,469 | 1.39% | 1.17% |
+| next pages above one round trip, whatever their floor | 3.39% | 3.57% |
+| late first pages: interleave; newest; oldest | 1.6%; 32.8%; 30.1% | 1.6%; 2.1%; 3.3% |
+| rows for each needed on a first page of `newest` | 6.8 | 13.4 |
+| late pages 2 to 5: interleave; newest; oldest | 2.6%; 1.6%; 2.8% | 2.3%; 0.9%; 1.5% |
+| requests of a next page of `newest` (plain reader 3.2) | 12.8 | 8.8 |
+| under a quota of 10 a second: requests for each that delivers a row; late pages | 6.91; 24.7% | 1.44; 16.2% |
+| first page of a word in half of the rows, 20 sources of 10 KB mails | 314 MB, 13.6 round trips | 20 MB, 1 |
+
+Seeds differ much. The 12 seeds of CI have 1.89% late next pages (3.70% before), and the seeds 25 to 48 have 1.72%. Half of the late pages follow a short
+reply: the plain reader asks for 1,000 rows and gets enough, where the engine asks for 11.
+
+## What changed
+
+- **A source without a known head is asked for its bound.** That one rule serves first pages, start times and the turn to a previous page. It costs 3,060 rows in place
+  of 420 on a first page over 60 sources.
+- **The token holds the pace of the last page,** in 10 bits. A head that is more than four pages away gets one request at most, and under a tight quota a head beyond the
+  page gets none. By ranks alone the quota's ratio was 3.0 to 4.8 on three random federations.
+- **A word is sampled first,** with 100 rows of each source. A source with fewer than 3 matches goes on by itself. The first page of a rare word pays one round trip for that.
+- **Regularity is measured on the first 50 rows of a page.** In a page of 1,000 even regular sources repeat, so the page of 50 after it opened too few heads, and was late 42
+  times of 60. `TestPageCost/oldest,_changing_page_size` has no late page in 240.
+- **A page learns its rate of matches before each forecast.** It did so only at its end, and a first page crawled in requests of a few rows.
+
+## Each rule alone
+
+Seeds 1 to 24, about 14,700 next pages of 50. Each line turns one rule off, from 1.99% late at 13.1 requests a page. A figure for one order says so.
+
+| rule | late without it | verdict |
+| --- | --- | --- |
+| spare turns for sources that may end | 4.59% | kept. Two spare turns once any source has ended gave 2.34%, and 6.7% on pages 2 to 5 of the interleave |
+| rows after the head that are too close in time mark a source as bursty | 3.99% | kept |
+| a budget of spare rows in a time order | 2.85% | kept |
+| a bursty source stays so for some 8 pages | 0.4 to 1.0 points more in a time order | kept. 32 pages gained 0.1, for a fifth more rows on equal sources |
+| an opaque cursor is sought at the rows that will be consumed, also when more are asked for | 2.27% | added |
+| larger limits after a short reply, on sources without ranges too | 2.17% | added |
+| 50 rows of the bound even if they take several requests | 0.2 points more, and 9% of first pages | kept |
+| a count above the model marks a source as bursty | 2.08% | kept; it is one term |
+| the probe for rows without a time only beside a likely read | 1.90%, at 16.7 requests | added |
+| the exact probability of a small burst | 2.00% | removed |
+| larger forecasts after a miss in a time order | 1.99% | removed |
+| the largest shares, not the mean, size the spare turns | 0.07 points more in the interleave | removed |
+| 400 rows before repeats are counted on | no more late pages, and 1 request fewer (with the rule for rounded ties off too) | removed |
+| a prior of 8 rows of each source for the shares | 0.1 points fewer with 0.5 to 2, and 1 to 2 requests fewer | now 1 row |
+| one pooled estimate for sources with a single match | no change on scans | removed |
+| `requestWholePage` | the rule for unknown heads covers it | removed |
+
+Two new rules lost. Not topping up a source whose likely rows were already requested changed nothing. Closing heads that are 8 pages away at the walk's pace saved
+only 0.7 requests a page.
+
+The forecasts did not become smaller. Seven rules went, but the pace, the sample and the budget of replies came, and the files grew from 770 lines to about 900.

@@ -78,12 +78,12 @@ func (c *Conn) Execute(commands ...*Command) error {
 			line, _, _ := strings.Cut(rest, "\r\n")
 			literalLength, isLiteral := parseLiteralLength(line)
 			rest = rest[len(line)+2:]
-			if isLiteral && c.HasNonSynchronizingLiterals {
-				burst = append(burst, line[:len(line)-1]+"+}\r\n"...)
-				continue
+			isNonSynchronizing := isLiteral && c.HasNonSynchronizingLiterals
+			if isNonSynchronizing {
+				line = line[:len(line)-1] + "+}"
 			}
 			burst = append(burst, line+"\r\n"...)
-			if rest != "" {
+			if !isNonSynchronizing && rest != "" {
 				if err := c.exchange(burst, commands[:index+1], true); err != nil {
 					return err
 				}

@@ -44,6 +44,14 @@ func TestStringCannotEndItsCommand(t *testing.T) {
 	assert.True(t, refused.Status.HasCode("TOOBIG"))
 }
 
+func TestNonSynchronizingLiteralIsSentUnchanged(t *testing.T) {
+	connection := startScript(t, "C: f1 LOGIN a {17+}", "C: é", "C: f2 DELETE {1}", "f1 OK")
+	connection.HasNonSynchronizingLiterals = true
+	login := NewCommand("LOGIN a " + Quote("é\r\nf2 DELETE {1}"))
+	require.NoError(t, connection.Execute(login))
+	assert.Equal(t, "OK", login.Status.Name)
+}
+
 func TestFailureChallengeIsAnswered(t *testing.T) {
 	command := NewCommand("AUTHENTICATE XOAUTH2\r\nAAAA")
 	require.NoError(t, startScript(t, "C: f1 AUTHENTICATE XOAUTH2", "+", "C: AAAA", "+ e30=", "C: ", "f1 NO").Execute(command))

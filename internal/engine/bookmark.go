@@ -7,7 +7,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
-	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
@@ -199,24 +198,19 @@ func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, p
 		if err != nil {
 			return err
 		}
-		streamWalk.token = decoded
+		streamWalk.token = new(*w.token)
+		streamWalk.token.State = decoded.State
 	}
-	lease, err := w.engine.limiter.Admit(ctx, limiter.FormatAccountID(w.caller.ID, page.SourceNames), limiter.Cheap, limiter.PageOverheadBytes+list.EstimateBytes())
-	if err != nil {
-		return err
-	}
-	page.releases = append(page.releases, lease.Release)
 	fetcher := bookmark.Fetcher{
 		SourceNames: page.SourceNames,
-		Lease:       lease,
 		OpenSource: func(index int) bookmark.Source {
 			call := policy.Call{Caller: w.caller.ID, AllowIncomplete: allowsIncomplete}
 			return bookmark.Source{Definition: w.defineSource(index), Policy: w.sources[index].Policy, Call: call}
 		},
-		OpenStreams: func(ctx context.Context) merge.Reader {
+		OpenStreams: func(ctx context.Context) bookmark.Streams {
 			prefetcher, reader := streamWalk.openStreams(ctx, merge.Options{AllowIncomplete: allowsIncomplete})
 			page.releases = append(page.releases, prefetcher.Close)
-			return reader
+			return bookmark.Streams{Reader: reader, Admit: prefetcher.Admit}
 		},
 	}
 	rows, err := fetcher.Fetch(ctx, list)

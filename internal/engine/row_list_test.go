@@ -182,7 +182,9 @@ func (s locatorSource) FetchPage(ctx context.Context, request source.PageRequest
 	if len(request.Locators) == 0 {
 		return s.testSource.FetchPage(ctx, request, yieldWithLocator)
 	}
-	time.Sleep(s.latency())
+	var latency time.Duration
+	s.update(func() { latency = s.latency() })
+	time.Sleep(latency)
 	for _, stored := range slices.Backward(s.rows) {
 		if id := s.formatID(stored); stored.isMatch && slices.Contains(request.Locators, "archive/"+id+".pdf") {
 			s.update(func() { s.rowCount++ })

@@ -18,9 +18,19 @@ func countEarlierTies(batch *position.Batch) int {
 	return int(batch.Start.TieCount)
 }
 
-// getOpenEnd returns the position after the last row of batch, as if more rows could follow.
-func getOpenEnd(batch *position.Batch) position.Position {
-	return batch.Simplify(batch.ConsumeRows(batch.Start, batch.CountRows()))
+// getOpenEnd returns the position after the last row of batches, which end a stream, as if more rows could follow.
+func getOpenEnd(batches []*position.Batch) position.Position {
+	// A stream that has looked for rows without a key stands after every key, so also after the rows that will arrive.
+	last := len(batches) - 1
+	for last > 0 && batches[last].CountRows() == 0 && batches[last].Start.Key == position.LastKey {
+		last--
+	}
+	batch := batches[last]
+	end := batch.Simplify(batch.ConsumeRows(batch.Start, batch.CountRows()))
+	if batch.Rules.HasKey && end.Key.HasValue() {
+		end.Tail = position.TailAbsent
+	}
+	return end
 }
 
 func isLastBatch(batch *position.Batch) bool { return batch.End.AtEnd }

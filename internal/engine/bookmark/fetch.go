@@ -25,9 +25,15 @@ type Fetcher struct {
 	SourceNames []string
 	// OpenSource and OpenStreams are called from the goroutine of Fetch. The streams start at List.StreamStart.
 	OpenSource  func(index int) Source
-	OpenStreams func(ctx context.Context) merge.Reader
-	// Lease holds the rows that are selected by locators or keys. The caller admits List.EstimateBytes, and releases it.
-	Lease *limiter.Lease
+	OpenStreams func(ctx context.Context) Streams
+}
+
+// Streams reads the sources from their positions.
+type Streams struct {
+	merge.Reader
+	// Admit leases the memory of the demands so far and extraBytes at once. A page that held one lease while it was queued for
+	// another could block the queue.
+	Admit func(extraBytes int64) (*limiter.Usage, error)
 }
 
 // pendingRead is a read of selected rows. matches is valid once done is closed.
@@ -37,8 +43,8 @@ type pendingRead struct {
 	matches     []*position.Match
 }
 
-// EstimateBytes returns the memory that fetching the selected rows takes.
-func (l *List) EstimateBytes() int64 {
+// estimateBytes returns the memory that fetching the selected rows takes.
+func (l *List) estimateBytes() int64 {
 	byteCount := 0
 	for index := range l.sources {
 		if reads := &l.sources[index]; reads.isSelected() {
@@ -53,8 +59,19 @@ func (l *List) EstimateBytes() int64 {
 func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	pending := f.startReads(ctx, cancel, list)
-	matchesBySource, err := f.readStreams(ctx, list)
+	streams := f.OpenStreams(ctx)
+	for index := range list.sources {
+		if reads := &list.sources[index]; reads.usesStream() {
+			rowCount := int64(reads.streamRowCount)
+			streams.Request(index, position.Demand{MinRows: rowCount, MaxRows: rowCount, ConsumedRows: rowCount})
+		}
+	}
+	memory, err := streams.Admit(list.estimateBytes())
+	if err != nil {
+		return nil, err
+	}
+	pending := f.startReads(ctx, cancel, list, memory)
+	matchesBySource, err := readStreams(streams, list)
 	if err != nil {
 		cancel(err)
 	}
@@ -78,14 +95,14 @@ func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 }
 
 // startReads starts the reads of the selected rows, in the order of each source's rows. A read that fails calls cancel.
-func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc, list *List) (pending []*pendingRead) {
-	memory := limiter.NewUsage(f.Lease, limiter.PageOverheadBytes)
+func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc, list *List, memory *limiter.Usage) (pending []*pendingRead) {
+	maxReplyBytes := 2 * len(list.rows) * (list.meanRowBytes + 1)
 	for index := range list.sources {
 		reads := &list.sources[index]
 		if !reads.isSelected() {
 			continue
 		}
-		fetcher := &sourceFetcher{Source: f.OpenSource(index), memory: memory, meanRowBytes: list.meanRowBytes}
+		fetcher := &sourceFetcher{Source: f.OpenSource(index), memory: memory, meanRowBytes: list.meanRowBytes, maxReplyBytes: maxReplyBytes}
 		sourceContext := profile.WithSource(ctx, f.SourceNames[index])
 		start := func(isPlainRange bool, fetch func() ([]*position.Match, error)) {
 			read := &pendingRead{sourceIndex: index, done: make(chan struct{})}
@@ -124,23 +141,12 @@ func attributeFailure(index int, err error, isPlainRange bool) error {
 }
 
 // readStreams returns, for each source, the rows of list that come from its stream. The result is never nil.
-func (f *Fetcher) readStreams(ctx context.Context, list *List) ([][]*position.Match, error) {
+func readStreams(streams merge.Reader, list *List) ([][]*position.Match, error) {
 	matchesBySource := make([][]*position.Match, len(list.sources))
-	var indexes []int
 	for index := range list.sources {
-		if list.sources[index].usesStream() {
-			indexes = append(indexes, index)
+		if !list.sources[index].usesStream() {
+			continue
 		}
-	}
-	if indexes == nil {
-		return matchesBySource, nil
-	}
-	streams := f.OpenStreams(ctx)
-	for _, index := range indexes {
-		rowCount := int64(list.sources[index].streamRowCount)
-		streams.Request(index, position.Demand{MinRows: rowCount, MaxRows: rowCount, ConsumedRows: rowCount})
-	}
-	for _, index := range indexes {
 		var err error
 		matchesBySource[index], err = readStream(streams, index, &list.sources[index])
 		if err != nil {

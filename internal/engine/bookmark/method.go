@@ -12,10 +12,9 @@ import (
 // matches, the page is merged again.
 const arrivalRowCount = 16
 
-// selectMethod chooses how to fetch the first matchCount matches of batches. It reports whether the stream has to start after the
-// last row of batches.
-func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*position.Batch, scope Scope) (skipsToEnd bool) {
-	matches := listMatches(batches, s.matchCount)
+// selectMethod chooses how to fetch matches, which lie in batches. It reports whether the stream has to start after the last row
+// of batches.
+func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*position.Batch, matches []streamMatch, scope Scope) (skipsToEnd bool) {
 	neededRowCount := countRows(batches)
 	s.streamRowCount = neededRowCount + arrivalRowCount
 	if !s.hasEnded {
@@ -106,17 +105,20 @@ type tieRun struct {
 	start, end int
 }
 
-// listMatches returns the first matchCount matches of batches.
-func listMatches(batches []*position.Batch, matchCount int) []streamMatch {
-	matches := make([]streamMatch, 0, matchCount)
+// listMatches finds delivered among the matches of batches. The merge passes over a match that has arrived behind its position.
+func listMatches(batches []*position.Batch, delivered []*position.Match) []streamMatch {
+	matches := make([]streamMatch, 0, len(delivered))
 	var run *tieRun
 	batchStart := 0
 	for batchIndex, batch := range batches {
 		if run != nil && run.end == batchStart {
 			run.extend(batch.Keys, batchStart)
 		}
-		for matchIndex := range min(len(batch.Matches), matchCount-len(matches)) {
+		for matchIndex := range batch.Matches {
 			match := &batch.Matches[matchIndex]
+			if len(matches) == len(delivered) || match != delivered[len(matches)] {
+				continue
+			}
 			index := batchStart + match.Index
 			if batch.Keys != nil && (run == nil || index >= run.end) {
 				run = findRun(batch, match.Index, batchStart)

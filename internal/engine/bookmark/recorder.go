@@ -88,8 +88,10 @@ func (r *Recorder) SetRows(list *List, start *token.Token, page *merge.Page, sco
 	list.sources = make([]sourceReads, len(r.sources))
 	list.StreamStart = nil
 	byteCount := 0
+	deliveredBySource := make([][]*position.Match, len(r.sources))
 	for _, row := range page.Rows {
 		list.sources[row.SourceIndex].matchCount++
+		deliveredBySource[row.SourceIndex] = append(deliveredBySource[row.SourceIndex], row.Match)
 		byteCount += len(row.ID) + len(row.Fields)
 	}
 	list.meanRowBytes = byteCount / max(len(page.Rows), 1)
@@ -101,14 +103,14 @@ func (r *Recorder) SetRows(list *List, start *token.Token, page *merge.Page, sco
 		if !reads.hasEnded && reads.matchCount == 0 {
 			continue
 		}
-		skipsToEnd := reads.selectMethod(func() *scan.Definition { return define(index) }, r.sources[index].batches, scope)
+		skipsToEnd := reads.selectMethod(func() *scan.Definition { return define(index) }, batches, listMatches(batches, deliveredBySource[index]), scope)
 		if !skipsToEnd {
 			continue
 		}
 		if streamStart == start.State {
 			streamStart = start.State.Clone()
 		}
-		streamStart.Sources[index].Position = getOpenEnd(batches[len(batches)-1])
+		streamStart.Sources[index].Position = getOpenEnd(batches)
 	}
 	if streamStart == start.State {
 		return nil

@@ -176,24 +176,24 @@ func (r *selection) buildRequest(definition *scan.Definition, keyType query.Fiel
 func (s *sourceFetcher) fetchSelection(ctx context.Context, read *selection) ([]*position.Match, error) {
 	definition := s.Definition
 	keyField, _ := definition.Capabilities.Schema.Find(definition.Ordering.Field)
-	isInRange := func(row *source.Row) bool {
-		return read.request != nil || definition.RangePushdown == query.PushdownExact || read.containsKey(scan.ReadKey(&row.Record, definition.Ordering, keyField.Type))
+	request, startIndex, rowCount := read.buildRequest(definition, keyField.Type)
+	selector := rowSelector{skipCount: read.skipCount - startIndex, matchCount: read.matchCount}
+	if read.request == nil && definition.RangePushdown != query.PushdownExact {
+		selector.isInRange = func(row *source.Row) bool {
+			return read.containsKey(scan.ReadKey(&row.Record, definition.Ordering, keyField.Type))
+		}
 	}
-	request, index, rowCount := read.buildRequest(definition, keyField.Type)
 	matches := make([]*position.Match, 0, read.matchCount)
 	for range 1 + spareReplyCount {
-		received, err := s.fetchReply(ctx, request, rowCount, isInRange)
+		received, err := s.fetchReply(ctx, request, rowCount, selector)
 		if err != nil {
 			return nil, err
 		}
-		for _, match := range received.rows {
-			if match != nil && index >= read.skipCount {
-				matches = append(matches, match)
-			}
-			index++
-		}
-		if len(matches) >= read.matchCount {
-			return matches[:read.matchCount], nil
+		matches = append(matches, received.matches...)
+		selector.skipCount -= received.rowCount
+		selector.matchCount -= len(received.matches)
+		if selector.matchCount == 0 {
+			return matches, nil
 		}
 		if !received.next.Valid {
 			break

@@ -25,26 +25,34 @@ type sourceFetcher struct {
 	Source
 	memory       *limiter.Usage
 	meanRowBytes int
+	// maxReplyBytes is twice the size of all rows of the list. It ends a reply whose rows have grown beyond the lease.
+	maxReplyBytes int
 }
 
-// reply holds the selected rows of one request, with nil for a row that does not match.
+// rowSelector selects the first matchCount matches that follow the first skipCount rows of a reply. Rows for which isInRange is
+// set and false do not count.
+type rowSelector struct {
+	skipCount, matchCount int
+	isInRange             func(*source.Row) bool
+}
+
+// reply holds the selected matches of one request. rowCount counts its rows in range.
 type reply struct {
-	rows []*position.Match
-	next source.Cursor
+	matches  []*position.Match
+	rowCount int
+	next     source.Cursor
 }
 
 // fetchLocators returns the row of each locator.
 func (s *sourceFetcher) fetchLocators(ctx context.Context, locators []string) ([]*position.Match, error) {
 	request := source.PageRequest{Filter: s.Definition.Pushed, Locators: slices.Clip(locators), Limit: len(locators)}
-	received, err := s.fetchReply(ctx, request, len(locators), func(*source.Row) bool { return true })
+	received, err := s.fetchReply(ctx, request, len(locators), rowSelector{matchCount: len(locators)})
 	if err != nil {
 		return nil, err
 	}
 	matchesByLocator := make(map[string]*position.Match, len(locators))
-	for _, match := range received.rows {
-		if match != nil {
-			matchesByLocator[match.Locator] = match
-		}
+	for _, match := range received.matches {
+		matchesByLocator[match.Locator] = match
 	}
 	matches := make([]*position.Match, len(locators))
 	for index, locator := range locators {
@@ -57,33 +65,45 @@ func (s *sourceFetcher) fetchLocators(ctx context.Context, locators []string) ([
 }
 
 // fetchReply sends request, which is expected to return rowCount rows, under the source's policy.
-func (s *sourceFetcher) fetchReply(ctx context.Context, request source.PageRequest, rowCount int, isSelected func(*source.Row) bool) (*reply, error) {
+func (s *sourceFetcher) fetchReply(ctx context.Context, request source.PageRequest, rowCount int, selector rowSelector) (*reply, error) {
 	request.Order = s.Definition.Order
 	request.Residual = s.Definition.Residual
 	request.KeepsSourceOrder = s.Definition.KeepsSourceOrder
 	call := s.Call
 	call.ExpectedBytes = rowCount * s.meanRowBytes
-	return policy.Execute(ctx, s.Policy, call, func(ctx context.Context) (*reply, error) { return s.collectReply(ctx, request, isSelected) })
+	return policy.Execute(ctx, s.Policy, call, func(ctx context.Context) (*reply, error) { return s.collectReply(ctx, request, selector) })
 }
 
 // collectReply runs one attempt. It need not validate the rows, since the digest of the list covers them.
-func (s *sourceFetcher) collectReply(ctx context.Context, request source.PageRequest, isSelected func(*source.Row) bool) (_ *reply, err error) {
+func (s *sourceFetcher) collectReply(ctx context.Context, request source.PageRequest, selector rowSelector) (_ *reply, err error) {
 	defer scan.RecoverPanic(&err)
 	buffers := &bufferAccount{memory: s.memory}
 	defer buffers.release()
 	request.Memory = buffers
-	collected, rowCount := &reply{}, 0
+	collected := &reply{}
+	var rowCount, byteCount int
 	collected.next, err = s.Definition.Connector.FetchPage(ctx, request, func(row *source.Row) error {
 		rowCount++
 		if rowCount > request.Limit {
 			return ErrMismatch
 		}
-		if !isSelected(row) {
+		if selector.isInRange != nil && !selector.isInRange(row) {
+			return nil
+		}
+		collected.rowCount++
+		if collected.rowCount <= selector.skipCount || len(collected.matches) == selector.matchCount {
 			return nil
 		}
 		match, err := s.buildMatch(row)
-		collected.rows = append(collected.rows, match)
-		return err
+		if match == nil {
+			return err
+		}
+		collected.matches = append(collected.matches, match)
+		byteCount += len(match.ID) + len(match.Fields)
+		if byteCount > s.maxReplyBytes {
+			return ErrMismatch
+		}
+		return nil
 	})
 	profile.FromContext(ctx).AddRows(rowCount)
 	return collected, err

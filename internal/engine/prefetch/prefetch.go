@@ -54,7 +54,7 @@ type Prefetcher struct {
 	// slowestLatency is the greatest typical latency of the sources that the first forecast asked.
 	slowestLatency time.Duration
 
-	// lease and usage are nil until the first call of Next.
+	// lease and usage are nil until Admit.
 	lease *limiter.Lease
 	usage *limiter.Usage
 
@@ -99,7 +99,7 @@ func (p *Prefetcher) Request(index int, demand position.Demand) {
 // Next implements merge.Reader. It returns limiter.ErrOverloaded if the node has no memory for the page.
 func (p *Prefetcher) Next(index int) (*position.Batch, error) {
 	if p.lease == nil {
-		if err := p.admit(); err != nil {
+		if _, err := p.Admit(0); err != nil {
 			return nil, err
 		}
 	}
@@ -123,8 +123,9 @@ func (p *Prefetcher) resumeWorkers() {
 	}
 }
 
-// admit leases the memory that the demands so far are expected to take, and starts to serve them.
-func (p *Prefetcher) admit() error {
+// Admit leases the memory that the demands so far are expected to take, and starts to serve them. The lease has extraBytes more,
+// which the caller reserves in the result. The first call of Next calls Admit unless that was done.
+func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	total, unmeasured := p.estimateFirstDemands()
 	if len(unmeasured) > 0 {
 		waitUntilMeasured(p.ctx, unmeasured)
@@ -139,16 +140,16 @@ func (p *Prefetcher) admit() error {
 	} else if total.isScan() {
 		pageClass = limiter.Bulk
 	}
-	lease, err := p.options.Limiter.Admit(p.ctx, limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames), pageClass, limiter.PageOverheadBytes+heldBytes)
+	lease, err := p.options.Limiter.Admit(p.ctx, limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames), pageClass, limiter.PageOverheadBytes+heldBytes+extraBytes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	p.lease = lease
 	p.usage = limiter.NewUsage(lease, limiter.PageOverheadBytes)
 	for _, first := range p.firstDemands {
 		p.Request(first.index, first.demand)
 	}
-	return nil
+	return p.usage, nil
 }
 
 // estimateFirstDemands also returns the row sizes that are still a guess, and sets slowestLatency.

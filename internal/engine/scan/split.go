@@ -130,12 +130,13 @@ type round struct {
 
 // planRound waits for the batches of the last round, and starts to read the next of every range that demand reaches.
 func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
-	for index := 0; index < len(s.ranges); index++ {
+	for index := range s.ranges {
 		if err := s.ranges[index].collectBatch(ctx); err != nil {
 			return err
 		}
 		if s.ranges[index].bound == position.FirstKey {
 			s.discardRangesAfter(index)
+			break
 		}
 	}
 	head, missingRows := s.ranges[0], s.CountMissingRows(demand)

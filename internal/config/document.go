@@ -97,7 +97,7 @@ func findValue(mapping *yaml.Node, key string) *yaml.Node {
 
 var syntaxErrorPattern = regexp.MustCompile(`^(?:yaml: )?(?:line (\d+): )?`)
 
-// syntaxHints describes the pasted or invisible characters that the parser's messages do not name.
+// syntaxHints describes the typing errors and invisible characters that the parser's messages do not name.
 var syntaxHints = []struct {
 	pattern     *regexp.Regexp
 	description string
@@ -105,6 +105,10 @@ var syntaxHints = []struct {
 	{regexp.MustCompile(`(?m)^ *\t`), "is indented with a tab instead of spaces"},
 	{regexp.MustCompile(`(?m)(^ *|:)\x{A0}`), "has a no-break space (U+00A0) instead of a space"},
 	{regexp.MustCompile("(?m)^```"), "is a Markdown code fence"},
+	{regexp.MustCompile(`(?m)^ *[a-z_]+:[^\s/\x{A0}]`), "has no space after its colon"},
+	// Package regexp reads each byte that is not UTF-8 as U+FFFD.
+	{regexp.MustCompile(`[\x00\x{FFFD}]`), "is not UTF-8, so save the file in that encoding"},
+	{regexp.MustCompile(`[\x01-\x08\x0B\x0C\x0E-\x1F\x7F]`), "has a control character"},
 }
 
 func convertSyntaxError(file string, text []byte, err error) error {

@@ -4,6 +4,7 @@ package suggest
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/agnivade/levenshtein"
 )
@@ -31,7 +32,7 @@ func findNearest(name string, candidates []string) (nearest string, ok bool) {
 	if len(name) > maxNameBytes {
 		return "", false
 	}
-	distanceLimit := max(2, len(name)/3) + 1
+	distanceLimit := max(2, utf8.RuneCountInString(name)/3) + 1
 	for _, candidate := range candidates {
 		distance := levenshtein.ComputeDistance(strings.ToLower(name), strings.ToLower(candidate))
 		if distance < distanceLimit {

@@ -37,7 +37,8 @@ const (
 
 var encoding = base64.RawURLEncoding.Strict()
 
-var lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+// keyFileNormalizer also removes byte order marks, which remain inside a file that was concatenated for a key rotation.
+var keyFileNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "")
 
 var scratchPool = sync.Pool{New: func() any { return new([api.MaxTokenLength + 1]byte) }}
 
@@ -85,7 +86,7 @@ func ParseKeyRing(text []byte) (*KeyRing, error) {
 		return nil, fmt.Errorf("decode text: %w", err)
 	}
 	ring := &KeyRing{}
-	for index, line := range strings.Split(lineEndings.Replace(string(text)), "\n") {
+	for index, line := range strings.Split(keyFileNormalizer.Replace(string(text)), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue

@@ -210,7 +210,8 @@ func TestKeyFileAsEditorsSaveIt(t *testing.T) {
 	edited := "# current\r\n  " + first + " # since March\r\n\r\n" + second
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(edited)
 	require.NoError(t, err)
-	for _, text := range []string{edited, "\ufeff" + edited, utf16, strings.ReplaceAll(edited, "\n", "")} {
+	concatenated := "\ufeff" + first + "\r\n\ufeff" + second + "\r\n"
+	for _, text := range []string{edited, "\ufeff" + edited, utf16, concatenated, strings.ReplaceAll(edited, "\n", "")} {
 		ring, err := ParseKeyRing([]byte(text))
 		require.NoError(t, err)
 		require.Equal(t, clean.DeriveKeys("test", 16), ring.DeriveKeys("test", 16))

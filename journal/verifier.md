@@ -49,9 +49,33 @@ declared order of ids later, the digest still fails and the run comes again.
 - The reader did not become smaller. `verify` has about 600 lines, as hoped, but `scan` and `unordered` together have more than `scan` had. Rows
   without a readable key, empty replies and the detectors of unordered sources take most of it, and none could be dropped without failing a test.
 
+## What a second reading found
+
+A second fuzzer (`model_source_test.go`) changes its sources mostly where the walk stands, and combines every kind of cursor and range
+with rows that have no time. It was compiled against 4153d1c too. Each fault below was found by it or by `workloads/live.yaml`.
+
+| Fault | How often | Fix |
+| --- | --- | --- |
+| A row with an unreadable time that starts a parallel range was taken to precede it, and was lost. The first fuzzer only had sources that return such a row in every range. | 115 of 1,968 walks over unchanging seekable sources with 2% or 20% such rows; 9 at 4153d1c | Such a range is not joined. The stream reads on from its last row. |
+| A replay resumed at a hidden offset that deletions had moved onto the rows without a time. It took them for the start of the stream. | 1 of 3,500 walks | The replay stores whether it has passed a value. |
+| Retention deleted every row with a time. The remaining rows then seemed to lead the stream. | 1 of 13,000 | They lead it only for a walk that has consumed none of the source. |
+| Arrivals of exactly some pages made a healthy source fail with `cursor_loop`. | 6 to 10 pages in each run of `live.yaml` | A reply must recur three times. |
+| A source that ignores its offset, and still ends after its total, could end the walk. | hidden by the rule above | A replay that has led back cannot end without its anchor. |
+| A tie that the verifier gave up came again, and was taken for a cycle. | 2 of 8,000 | Giving it up resets the detector. |
+| Marks ended at the last tie of two replies that were not consecutive. | 1 of 7,000 | They end at the anchor, or after it. |
+| Previous skipped rows on a page whose run of ties had started again. | under 1% of 3,000 | It gives the whole run, marked. |
+| Replies that were read ahead stayed reserved after the end of their range. | 113 of 4,000 streams | They are released. |
+
+On 14,947 walks over unordered sources with insertions and deletions, 93 lost their position against 677 at 4153d1c, and 34,000 rows were
+marked against 47,000. Neither lost a row. When up to 20 rows around the position are also shuffled without a change of their content,
+34 of 6,694 walks lose rows against 21, and 179 lose their position against 1,028. The old code refused what the new one takes for an
+insertion. Moving 12 rows further back from an anchor whose predecessors are not recognized took that from 47 to 34. Refusing there instead
+gave the same 34, and 286 lost positions.
+
 ## What remains
 
 A deletion and an equal insertion between the two reads that join fixed pages cancel, and the rows that the deletion shifted past the
 page boundary are lost. `TestLiveTies` met that in 2 of 10,000 walks when it changed the source before up to every request. Reading the later page again too
 would need four changes instead of two, for half as many requests more, and would still be no proof.
+Where ties have an order, the second read now compares the whole page, which finds such changes inside it for no request more.
 `TestShiftsThatCancelAroundAFixedPageHideRows` keeps the case, and the fuzzer does not mix the two kinds within one page.

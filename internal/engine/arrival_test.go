@@ -73,3 +73,31 @@ func TestInsertionAmongTheFixedPagesOfAnUnorderedSourceKeepsThePosition(t *testi
 		}
 	}
 }
+
+// TestArrivalsOfWholePagesDuringAReplayAreNoCycle shifts a hidden offset back by two pages before every sixth request.
+func TestArrivalsOfWholePagesDuringAReplayAreNoCycle(t *testing.T) {
+	const rowCount, pageSize = 400, 5
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+	listed.capabilities.MaxPageSize, listed.capabilities.FixedPageSize, listed.capabilities.OrdersTiesByID = pageSize, true, true
+	addRows := func(count int) {
+		for range count {
+			listed.rows = append(listed.rows, formatTimedRow(len(listed.rows), len(listed.rows)))
+		}
+	}
+	addRows(rowCount)
+	node := newListEngine(t, listed)
+	var delivered deliveries
+	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(52)}, 1)
+	listed.update(func() {
+		addRows(100)
+		requestCount := 0
+		listed.beforeRequest = func() {
+			requestCount++
+			if requestCount%6 == 0 && requestCount < 100 {
+				addRows(2 * pageSize)
+			}
+		}
+	})
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, newRandom(0).Perm(rowCount))
+}

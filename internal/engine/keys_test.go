@@ -2,7 +2,9 @@ package engine
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,4 +91,50 @@ func checkIrregularKeys(t *testing.T, seed uint64) {
 	}
 	t.Logf("kind %d, %+v", kind, capabilities)
 	requireSourceOrder(t, listed, request)
+}
+
+func TestRowsWithoutATimeOutliveAllOthers(t *testing.T) {
+	listed := newListSource(pushedTimeField)
+	listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3), `{"id":"4"}`, `{"id":"5"}`}
+	node := newListEngine(t, listed)
+	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
+	listed.update(func() { listed.rows = listed.rows[3:] })
+	require.Equal(t, []string{"a/4", "a/5"}, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken}))
+}
+
+// TestReplayThatShiftsOntoRowsWithoutATimeLosesNone deletes rows before the hidden offset that a recovering page has stored.
+func TestReplayThatShiftsOntoRowsWithoutATimeLosesNone(t *testing.T) {
+	const timedCount, rowCount = 60, 75
+	listed := newListSource(pushedTimeField)
+	listed.capabilities.MaxPageSize, listed.capabilities.ConjunctionsOnly = 3, true
+	for id := range rowCount {
+		listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, id))
+		if id < timedCount {
+			listed.rows[id] = formatTimedRow(id, id)
+		}
+	}
+	node, request := newListEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(timedCount)}
+	var delivered deliveries
+	request = delivered.readPages(t, node, request, 2)
+	stored := requireOpened(t, node, request).token.State.Sources[0].Position
+	require.True(t, stored.Replay.IsActive)
+	offset, err := strconv.Atoi(stored.Hint.Cursor.Value)
+	require.NoError(t, err)
+	listed.update(func() { listed.rows = listed.rows[timedCount-offset:] })
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, newRandom(0).Perm(rowCount))
+}
+
+// TestUnreadableTimesThatTheSourceSelectsBy walks a source whose ranges return such a row only where it belongs.
+func TestUnreadableTimesThatTheSourceSelectsBy(t *testing.T) {
+	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
+		model := newModelSource(random, 200, true)
+		for index := range model.rows {
+			model.rows[index].hidesTime = random.IntN(10) == 0
+		}
+		request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest), PageSize: new(pick(random, 7, 50))}
+		var delivered deliveries
+		delivered.readPages(t, newModelFederation(t, []*modelSource{model}).node, request, maxTestPages/100)
+		delivered.requireAll(t, model.listUnchangedMatchIDs())
+	})
 }

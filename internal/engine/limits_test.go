@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // These tests assert the limits that docs/guarantees.md states, each by what a client observes.
@@ -159,23 +161,34 @@ func TestShortRunOfTiesThatLosesItsLastDeliveredRows(t *testing.T) {
 	}
 }
 
-// Fixed pages share no row, so they join by a second read of the earlier one. It sees no shift that was undone meanwhile.
+// Fixed pages share no row, so they join by a second read of the earlier one. A shift that was undone meanwhile shows only if it
+// has changed the rows of that page.
 func TestShiftsThatCancelAroundAFixedPageHideRows(t *testing.T) {
+	require.Contains(t, walkAcrossCancellingShifts(t, 3), "a/7")
+	require.NotContains(t, walkAcrossCancellingShifts(t, 0), "a/7")
+}
+
+// walkAcrossCancellingShifts reads three pages of 3 rows. The row at index is deleted before the third page is read, and
+// replaced before the second is read again.
+func walkAcrossCancellingShifts(t *testing.T, index int) []string {
+	t.Helper()
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
 	listed.capabilities.CursorType, listed.capabilities.FixedPageSize, listed.capabilities.MaxPageSize = source.CursorPageNumber, true, 3
-	for id := 1; id <= 6; id++ {
+	listed.capabilities.OrdersTiesByID = true
+	for id := 1; id <= 9; id++ {
 		listed.rows = append(listed.rows, formatTimedRow(id, id))
 	}
-	node := newListEngine(t, listed)
-	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
-	changes := []func(){func() { listed.rows = listed.rows[1:] }, func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(9, 0)) }}
-	listed.update(func() {
-		listed.beforeRequest = func() {
-			if len(changes) > 0 {
-				changes[0]()
-				changes = changes[1:]
-			}
+	requestCount := 0
+	listed.beforeRequest = func() { // The requests are for the pages 1, 2, 1, 3 and 2.
+		requestCount++
+		switch requestCount {
+		case 4:
+			listed.rows = slices.Delete(listed.rows, index, index+1)
+		case 5:
+			listed.rows = slices.Insert(listed.rows, index, formatTimedRow(99, index+1))
 		}
-	})
-	require.Equal(t, []string{"a/5", "a/6"}, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(1)}))
+	}
+	settings := &config.Source{Name: "a", Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 1}}
+	bound := &Source{Name: "a", Connector: listed, Policy: policy.New(settings, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)}
+	return requireWalk(t, newEngineOf(t, []*Source{bound}, 512<<20), api.SearchRequest{Query: "*", Order: api.OrderOldest})
 }

@@ -25,17 +25,21 @@ type deliveries struct {
 }
 
 func (d *deliveries) addPage(page *Page) {
+	d.isUnverified = d.isUnverified || len(page.UnverifiedSources) > 0
+	for _, row := range page.Rows {
+		d.addRow(row)
+	}
+}
+
+func (d *deliveries) addRow(row api.Row) {
 	if d.counts == nil {
 		d.counts = map[string]int{}
 	}
-	d.isUnverified = d.isUnverified || len(page.UnverifiedSources) > 0
-	for _, row := range page.Rows {
-		d.counts[row.ID]++
-		if row.MayRepeat {
-			d.markedIDs = append(d.markedIDs, row.ID)
-		} else if d.counts[row.ID] > 1 {
-			d.unmarkedRepeats = append(d.unmarkedRepeats, row.ID)
-		}
+	d.counts[row.ID]++
+	if row.MayRepeat {
+		d.markedIDs = append(d.markedIDs, row.ID)
+	} else if d.counts[row.ID] > 1 {
+		d.unmarkedRepeats = append(d.unmarkedRepeats, row.ID)
 	}
 }
 

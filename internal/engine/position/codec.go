@@ -312,6 +312,7 @@ func (c *Codec) codeProgress(position *Position) {
 		return
 	}
 	c.CodeBool(&replay.IsWhole)
+	c.CodeBool(&replay.HasPassedValue)
 	c.CodeBool(&replay.MustMeetAnchor)
 	c.CodeBool(&replay.IsHintAtStart)
 	c.CodeSized(&replay.TieCount)

@@ -99,6 +99,8 @@ type Replay struct {
 	IsActive bool
 	// IsWhole is true if no tie of the position lies before the rows that the replay has passed.
 	IsWhole bool
+	// HasPassedValue is true once it has passed a row whose key has a value. Later rows without one do not lead the stream.
+	HasPassedValue bool
 	// TieCount and TieDigest describe the ties that it has passed.
 	TieCount  int64
 	TieDigest uint32

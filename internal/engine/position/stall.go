@@ -1,5 +1,7 @@
 package position
 
+import "math/bits"
+
 const (
 	stallHashWidth = 40
 	// MaxStallLength bounds the replies without progress, since a source that mints a new cursor for each empty
@@ -24,3 +26,6 @@ func (s *Stall) AddReply(hash uint64) (isRepeat bool) {
 	}
 	return isRepeat
 }
+
+// GetCycleLength returns the number of replies in the cycle that the last call of AddReply has reported.
+func (s *Stall) GetCycleLength() int64 { return s.Length - 1<<(bits.Len64(uint64(s.Length-1))-1) }

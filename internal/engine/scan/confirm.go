@@ -56,6 +56,9 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 		}
 		// Ties may change their order within a reply, so they are compared as a set, without the row that precedes them.
 		first := min(max(firstEvidence+1, start), end-1)
+		if r.stream.rules.OrdersTies(&r.position.Proof) { // The other rows show a deletion that an insertion has made up for.
+			first = start
+		}
 		if position.AddToDigest(0, hashes[first-start:]...) != position.AddToDigest(0, r.window.Hashes[first:end]...) {
 			return false, nil
 		}

@@ -10,8 +10,13 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// minCycleReplies is the least number of replies that are read to see whether a suspected cycle exists.
-const minCycleReplies = 32
+const (
+	// minCycleReplies is the least number of replies that are read to see whether a suspected cycle exists.
+	minCycleReplies = 32
+	// cycleRepeatCount is the number of times that a reply recurs in a cycle. Rows that arrive before a hidden offset bring a reply
+	// back too, but the stream then gets past it.
+	cycleRepeatCount = 3
+)
 
 // addStalledReply records that reply brought no new row. hash identifies the point that the reader has come to. If it has been
 // there before, the source is asked whether it loops now, since a token may date from before its repair.
@@ -24,18 +29,18 @@ func (r *reader) addStalledReply(ctx context.Context, reply *Reply, hash uint64)
 	if !isRepeat {
 		return nil
 	}
-	return r.checkNoCycle(ctx, reply, minCycleReplies+2*stall.Length)
+	return r.checkNoCycle(ctx, reply, minCycleReplies+2*stall.GetCycleLength())
 }
 
-// checkNoCycle returns a cursor_loop error if one of the maxReplies replies after reply recurs.
+// checkNoCycle returns a cursor_loop error if one of the maxReplies replies after reply keeps recurring.
 func (r *reader) checkNoCycle(ctx context.Context, reply *Reply, maxReplies int64) (err error) {
-	isSeen := map[uint64]bool{}
-	for replyCount := int64(0); replyCount <= maxReplies && reply.next.Valid; replyCount++ {
+	readCounts := map[uint64]int{}
+	for replyCount := 0; int64(len(readCounts)) <= maxReplies && reply.next.Valid; replyCount++ {
 		hash := hashReply(reply)
-		if isSeen[hash] || replyCount == maxRereadReplies {
+		if readCounts[hash] == cycleRepeatCount || replyCount == maxRereadReplies {
 			return source.Errorf(api.SourceCursorLoop, "its cursors lead round in a cycle; no row was delivered again")
 		}
-		isSeen[hash] = true
+		readCounts[hash]++
 		reply, err = r.stream.fetchKeys(ctx, r.newKeysRequest(reply.next, r.stream.Capabilities.MaxPageSize))
 		if err != nil {
 			return err

@@ -28,6 +28,7 @@ func (r *reader) retry() (*position.Batch, error) {
 		return nil, r.newMovingRowsError()
 	}
 	r.retryCount++
+	r.retriedRows = r.window.Rows
 	r.position.Hint.Stall = position.Stall{}
 	r.forgetReplies()
 	r.resolveHint()

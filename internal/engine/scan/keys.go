@@ -76,12 +76,24 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	}
 	reply.endsWithUnreadableKey = tailStart > 0 && !verify.IsReadableValue(reply.Keys[tailStart-1]) ||
 		tailStart < len(reply.Keys) && r.position.Tail != position.TailPresent
+	r.hasPassedLeadingRows = r.hasPassedLeadingRows || r.position.TieCount == 0 && lacksValueBeforeOrigin(reply)
 	if index := verify.AssignKeys(reply.Keys, previous, tailStart); index >= 0 {
 		return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
 			index+1, r.position.RowCount, s.Order, s.Ordering)
 	}
 	r.applyRange(reply)
 	return nil
+}
+
+// lacksValueBeforeOrigin reports whether the last row of reply that seems to precede its range has no readable value.
+func lacksValueBeforeOrigin(reply *Reply) (lacksValue bool) {
+	for _, key := range reply.Keys {
+		if verify.IsReadableValue(key) && key.Compare(reply.request.origin) >= 0 {
+			break
+		}
+		lacksValue = !verify.IsReadableValue(key)
+	}
+	return lacksValue
 }
 
 // isAtRangeStart reports whether only empty replies precede the window in its range.
@@ -134,12 +146,19 @@ func (r *reader) findKeyBeforeCursor(reply *Reply, leadingCount int, firstValue 
 	if current.TieCount > 0 {
 		anchorIndex = current.Anchor.FindID(reply.Hashes)
 	}
+	knownIndex := slices.Index(r.retriedRows.Hashes, reply.Hashes[0])
 	switch {
 	case !r.stream.HasKey || !current.Key.HasValue() || current.HasDirectCursor() || current.Replay.TieCount > 0:
 		return current.Key
+	case knownIndex >= 0:
+		return r.retriedRows.Keys[knownIndex]
 	case anchorIndex >= 0 && anchorIndex < leadingCount:
 		return current.Key
-	case current.Replay.IsWhole || firstValue.Compare(current.Key) < 0:
+	case current.Replay.IsWhole && !current.Replay.HasPassedValue:
+		return position.FirstKey
+	case current.Replay.IsWhole && (!firstValue.HasValue() || firstValue.Compare(current.Key) <= 0):
+		return position.Key{Major: current.Key.Major - 1} // Unlike FirstKey, it lets rows without a value end the stream.
+	case firstValue.Compare(current.Key) < 0:
 		return position.FirstKey
 	case int64(anchorIndex+1-leadingCount) == current.TieCount && int64(anchorIndex+1) == current.Hint.Skip: // All the ties follow them.
 		return position.FirstKey

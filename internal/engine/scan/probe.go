@@ -38,15 +38,25 @@ func (s *Stream) isTimeAhead(ctx context.Context, reply *Reply) (bool, error) {
 // probeTail learns whether rows without a time end the stream. They then start the opposite order.
 func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)
-	if !hasTime && hasRows && err == nil && s.Order == source.OrderOldest { // If no row has a time, they all lead this order.
-		var startsWithTime bool
-		startsWithTime, _, err = s.readTimes(ctx, request{}, 1)
-		hasRows = startsWithTime
+	isAbsent := hasTime || !hasRows
+	if !isAbsent && s.Order == source.OrderOldest {
+		isAbsent, err = s.hasLeadingRows(ctx)
 	}
-	if hasTime || !hasRows {
+	if isAbsent {
 		return position.TailAbsent, err
 	}
 	return position.TailPresent, err
+}
+
+// hasLeadingRows reports whether rows without a time lead the order "oldest". If no row has a time they all do, unless the walk has
+// consumed rows that were deleted since, which they may have followed.
+func (s *Stream) hasLeadingRows(ctx context.Context) (bool, error) {
+	startsWithTime, _, err := s.readTimes(ctx, request{}, 1)
+	if startsWithTime || s.startsAtKey || err != nil {
+		return !startsWithTime, err
+	}
+	hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows)
+	return hasTime, err
 }
 
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/unordered"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
@@ -18,10 +19,14 @@ type reader struct {
 	// bound is the first key beyond the range, or position.FirstKey. isFinished is true once the range has ended.
 	bound      position.Key
 	isFinished bool
+	// hasPassedLeadingRows is true if a row without a readable value directly precedes the first row of the range.
+	hasPassedLeadingRows bool
 
 	// window holds the rows between the two cursors of the hint, if the reader has read them.
 	window    window
 	readAhead []*pendingRead
+	// retriedRows is the window that the last retry gave up. It has the keys of rows without a readable value.
+	retriedRows position.Rows
 	// recent holds the hashes of the last rows of an unordered stream.
 	recent []uint64
 	// maxNewRows, if positive, bounds the rows of a request, because a reply was too large.
@@ -158,8 +163,12 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	}
 	// Either the remaining rows and the anchor were deleted, or the cursor is wrong. A replay tells which.
 	endsWithoutAnchor := result.Outcome == verify.Found && result.Cut > 0 && result.Cut == segment.CountRows() && !r.window.endsWith(before.Anchor)
-	if endsWithoutAnchor && segment.Start == verify.StartUnknown && r.replayCount == 0 && !r.hasStoredReplay {
+	switch {
+	case err != nil || !endsWithoutAnchor || segment.Start != verify.StartUnknown:
+	case r.replayCount == 0 && !r.hasStoredReplay:
 		result.Outcome = verify.Missed
+	case r.hasLedBack:
+		err = source.Errorf(api.SourceCursorLoop, "its cursors lead back, and its rows then end before row %d; none was delivered again", current.RowCount)
 	}
 	return result, err
 }
@@ -247,6 +256,7 @@ func (r *reader) passReplyEnd(reply *Reply, hasNewRows bool) {
 	switch {
 	case !reply.next.Valid:
 		r.isFinished = true
+		r.discardReadAhead()
 	case hasNewRows && s.HasStableCursors():
 		hint.Cursor = reply.next
 	case hasNewRows && (canLengthen || s.CursorType == source.CursorOffset):

@@ -13,6 +13,12 @@ func ReversePosition(batch *position.Batch, capabilities *source.Capabilities, i
 	match := &batch.Matches[0]
 	key, layout := batch.Keys[match.Index], position.Layout{Class: position.Seekable, HasKey: true}
 	startsRun := batch.Rules.HasKey && (batch.Start.TieCount == 0 || batch.Start.Key != key)
+	if startsRun && batch.Start.Key == key && batch.Start.Repeats.RestartCount > 0 {
+		// The walk stood inside this run, and no longer knows where. Any of its rows may lie on either side.
+		reversed := position.StartAt(key.Reverse(), !isDescending)
+		reversed.Repeats.RowCount = position.MaxCount
+		return reversed
+	}
 	if startsRun {
 		return position.StartAfter(key.Reverse(), !isDescending)
 	}

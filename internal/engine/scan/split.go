@@ -176,6 +176,7 @@ func (s *Stream) discardRangesAfter(index int) {
 			if discarded.getBatch != nil {
 				_ = discarded.collectBatch(context.Background()) // It only waits, so it uses no context.
 			}
+			discarded.discardReadAhead()
 			for _, batch := range discarded.batches {
 				s.transport.Release(batch.ByteCount)
 			}

@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
@@ -20,6 +21,8 @@ type Stream struct {
 	keyType   query.FieldType
 	// readsKeys is true if replies hold keys: the declared ones, or the times of a stream that may turn out to follow them.
 	readsKeys bool
+	// startsAtKey is true if the walk has started at a key, and has consumed no row of this source before this stream.
+	startsAtKey bool
 
 	// Readers run concurrently, and use none of the fields below.
 
@@ -40,6 +43,8 @@ type keyRange struct {
 	// isJoined is true once the positions of the reader are those of the stream. Until then the stream stands at its last row,
 	// and not at the start of this range, so that a row that arrives between the two is still ahead of it.
 	isJoined bool
+	// hasAmbiguousStart is true if the first rows have no readable value. Either every range returns them, or only this one does.
+	hasAmbiguousStart bool
 
 	// isDue is true while a batch is to be read for needed. getBatch, if set, waits for it.
 	isDue    bool
@@ -60,6 +65,7 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	}
 	hasTimeTrend := start.BrokenTrends&position.TimeTrends != position.TimeTrends
 	s.readsKeys = s.hasDeclaredKeys() || s.Class == position.Unordered && hasTimeTrend
+	s.startsAtKey = start.RowCount == 0 && start.Key.HasValue()
 	if !s.HasKey {
 		s.position.Key = earliest
 	}
@@ -83,6 +89,11 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 // newRange returns the range of the keys from origin up to bound.
 func (s *Stream) newRange(origin, bound position.Key) *keyRange {
 	return &keyRange{reader: reader{stream: s, position: s.position.SkipTo(origin), bound: bound}}
+}
+
+// newOpenRange returns the range of all rows after start.
+func (s *Stream) newOpenRange(start position.Position) *keyRange {
+	return &keyRange{reader: reader{stream: s, position: start}, isJoined: true}
 }
 
 func (s *Stream) hasDeclaredKeys() bool { return s.keyType == query.Time || s.keyType == query.Number }
@@ -129,6 +140,7 @@ func (k *keyRange) collectBatch(ctx context.Context) error {
 	batch.IsPipelined = batch.IsPipelined || k.needed.sequence > 0
 	k.batches = append(k.batches, batch)
 	k.spacing = measureSpacing(batch.Keys)
+	k.hasAmbiguousStart = k.hasPassedLeadingRows
 	k.isDue = false
 	return nil
 }
@@ -146,6 +158,11 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 		if err := head.collectBatch(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if !head.isJoined && head.hasAmbiguousStart { // A range that holds the last row too shows which of them follow it.
+		s.ranges = slices.Insert(s.ranges, 0, s.newOpenRange(s.position.Rewind(s.Layout)))
+		s.discardRangesAfter(0)
+		return s.Next(ctx, demand)
 	}
 	batch := head.batches[0]
 	endsRange := len(head.batches) == 1 && !head.isDue && head.isFinished
@@ -217,7 +234,7 @@ func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange
 func (s *Stream) passRangeEnd(batch *position.Batch) {
 	if bound := s.ranges[0].bound; bound != position.FirstKey {
 		s.ranges = s.ranges[1:]
-		if batch.End.IsStalled() { // A resume would have to pass the same empty replies again.
+		if batch.End.Hint.Stall.Length >= maxEmptyRepliesInWindow { // A resume would have to pass the same empty replies again.
 			batch.End = batch.End.SkipTo(bound)
 		}
 		return
@@ -231,5 +248,5 @@ func (s *Stream) passRangeEnd(batch *position.Batch) {
 	default:
 		abandonRanges(&batch.End)
 	}
-	s.ranges = []*keyRange{{reader: reader{stream: s, position: batch.End}, isJoined: true}}
+	s.ranges = []*keyRange{s.newOpenRange(batch.End)}
 }

@@ -213,14 +213,17 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 }
 
 // locateBeforeMovedAnchor is the last resort for an anchor that has moved on to index. It and its attached rows have passed at most
-// as many rows as they have moved, or follow as many new ones.
+// as many rows as they have moved, or follow as many new ones. The rows before them were not recognized, so they may have moved too.
 func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
-	attachedCount := l.countAttachedRows(index)
-	cut := l.ExpectedCut - 1 - int64(attachedCount)
+	cut := l.ExpectedCut - 1 - int64(l.countAttachedRows(index)+runLength)
+	if l.Start == verify.StartOfRange && cut > -runLength {
+		cut = max(cut, 1)
+	}
 	if cut <= 0 || !l.current.Replay.IsActive {
 		return verify.Result{Outcome: verify.Missed}
 	}
-	return l.moveBack(int(cut), attachedCount+1, int64(attachedCount))
+	lostCount := l.ExpectedCut - cut
+	return l.moveBack(int(cut), int(lostCount), lostCount-1)
 }
 
 // followsIDTrend reports whether the row at index, the first that is attached to the anchor, continues an order of ids that the
@@ -241,6 +244,7 @@ func (l *locator) markSwappedRows(cut int, shift int64, attachedCount int) {
 	if attachedCount >= min(neighborCount-1, cut-1) && cut > 1 {
 		return
 	}
+	l.current.Detectors.Extreme = 0 // Such a row is no cycle.
 	count := int(min(-shift, neighborCount))
 	lastPredecessors := string(position.History(l.predecessors).Truncate(count))
 	for offset, fingerprint := range []byte(l.read[cut:min(cut+count, len(l.read))]) {

@@ -88,7 +88,7 @@ func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
 	// A position names one lost anchor, so the one before it is covered by a count.
 	forgetsAnchor := current.Repeats.AnchorDigest != 0 && !current.Repeats.IsEarlierAnchor(current.Anchor.Bits)
 	if markedRows > 0 || forgetsAnchor {
-		markedRows += minNeighborCount // The last consumed row may be a few rows further on the next time.
+		markedRows += int64(max(minNeighborCount, lostCount/2)) // New rows may lie among those that come again, now or later.
 	}
 	current.Repeats = position.Repeats{RowCount: min(markedRows, position.MaxCount), AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)}
 	current.TieCount = max(current.TieCount-int64(lostCount), 1)

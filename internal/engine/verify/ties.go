@@ -132,10 +132,21 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 	case r.rules.HasFixedTies || current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest:
 	case r.countTiesBefore(cut) >= current.TieCount && r.digestTiesBefore(cut) != current.TieDigest:
 		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
-		lastDigest := position.AddToDigest(0, r.segment.Hashes[cut-1])
-		return r.restartRun(position.Repeats{RowCount: position.MaxCount, AnchorDigest: lastDigest, EndsAtAnchor: true})
+		return r.restartRun(r.boundRepeats(cut))
 	}
 	return r.accept(cut), nil
+}
+
+// boundRepeats returns the Repeats that cover the ordered ties before cut. The segment may lack rows between two replies, so they
+// end with the anchor, or else with the first tie that sorts after it.
+func (r *tieRun) boundRepeats(cut int) position.Repeats {
+	if !r.isAnchorBefore(int64(cut)) {
+		cut++
+	}
+	if cut > r.end {
+		return position.Repeats{RowCount: position.MaxCount}
+	}
+	return position.Repeats{RowCount: position.MaxCount, AnchorDigest: position.AddToDigest(0, r.segment.Hashes[cut-1]), EndsAtAnchor: true}
 }
 
 // accept returns the result for the position after the ties before cut. Ties in no order are verified only if the segment
@@ -160,6 +171,7 @@ func (r *tieRun) restartAt(cut int) (Result, error) {
 		return r.restartRun(position.Repeats{})
 	}
 	err := addRepeats(current, position.Repeats{AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)})
+	current.Detectors = position.Detectors{} // They would take that anchor for a cycle when it comes again.
 	current.TieCount--
 	current.TieDigest = r.digestTiesBefore(cut)
 	r.segment.SetAnchor(&current.Proof, cut-1)

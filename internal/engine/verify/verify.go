@@ -108,6 +108,7 @@ func Pass(rules *position.Rules, current *position.Position, segment *Segment) {
 	run := findRun(rules, current, segment)
 	current.Replay.IsWhole = run.isWhole
 	if rules.HasKey {
+		current.Replay.HasPassedValue = segment.Keys[segment.CountRows()-1] != position.FirstKey
 		current.Replay.TieCount = run.countTiesBefore(run.end)
 		current.Replay.TieDigest = run.digestTiesBefore(run.end)
 	}

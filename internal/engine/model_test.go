@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+)
+
+// runRandomCases runs check on a fake clock for the seeds of the flags, whose count is divided by divisor.
+func runRandomCases(t *testing.T, divisor uint64, check func(t *testing.T, random *rand.Rand)) {
+	t.Helper()
+	if testing.Short() {
+		divisor *= 10
+	}
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/divisor, 1); seed++ {
+		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { check(t, newRandom(seed)) })
+	}
+}
+
+// modelFederation is a node over sources whose names are their indexes.
+type modelFederation struct {
+	node    *Engine
+	sources []*modelSource
+}
+
+func newModelFederation(t *testing.T, sources []*modelSource) *modelFederation {
+	t.Helper()
+	var bound []*Source
+	for index, each := range sources {
+		bound = append(bound, newEngineSource(fmt.Sprintf("%03d", index), each, false))
+	}
+	return &modelFederation{node: newEngineOf(t, bound, 512<<20), sources: sources}
+}
+
+func parseSourceIndex(name string) int {
+	index, _ := strconv.Atoi(name)
+	return index
+}
+
+func (f *modelFederation) countChangesLeft() (count int) {
+	synctest.Wait()
+	for _, each := range f.sources {
+		count += each.changesLeft
+	}
+	return count
+}
+
+// readPage returns the first page from request that is not recovering. A page may be refused only while a source changes,
+// or for an unordered source that has changed, which is then restarted.
+func (f *modelFederation) readPage(t *testing.T, request api.SearchRequest) *Page {
+	t.Helper()
+	for range maxTestPages / 100 {
+		changesBefore := f.countChangesLeft()
+		page, err := search(t, f.node, request)
+		changesAfter := f.countChangesLeft()
+		switch {
+		case err != nil && changesAfter < changesBefore:
+		case err != nil:
+			var problem *api.Problem
+			require.ErrorAs(t, err, &problem)
+			name := problem.Sources[0].Source
+			require.Equal(t, position.Unordered, requireOpened(t, f.node, request).getClass(parseSourceIndex(name)), problem.Detail)
+			require.NotEmpty(t, f.sources[parseSourceIndex(name)].hasChangedTies, problem.Detail)
+			request.RestartSources = append(request.RestartSources, name)
+		case page.StopReason == api.StopRecovering:
+			request = api.SearchRequest{PageToken: page.NextPageToken}
+		default:
+			return page
+		}
+	}
+	require.FailNow(t, "the recovery did not end")
+	return nil
+}
+
+// applyRandomChanges changes some sources, mostly around their last rows in page.
+func (f *modelFederation) applyRandomChanges(random *rand.Rand, page *Page) {
+	for _, row := range page.Rows {
+		changed := f.sources[parseSourceIndex(row.Source)]
+		changed.focus = new(changed.rowsByID[row.ID])
+	}
+	for _, each := range f.sources {
+		if random.IntN(3) == 0 {
+			each.applyRandomChange()
+		}
+	}
+}
+
+// TestChangesAroundThePosition walks sources of every class that change between pages, mostly where the walk stands, and whose
+// cursors expire. Every unchanged row comes, and repeats only with a mark, unless a page lists its source as unverified.
+func TestChangesAroundThePosition(t *testing.T) {
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
+		order, sourceCount := pick(random, api.OrderInterleave, api.OrderNewest, api.OrderOldest), pick(random, 1, 1, 3)
+		if random.IntN(100) == 0 {
+			sourceCount = 60
+		}
+		sources := make([]*modelSource, sourceCount)
+		for index := range sources {
+			sources[index] = newModelSource(random, 20+180/sourceCount, order != api.OrderInterleave || random.IntN(2) == 0)
+			sources[index].changesLeft = pick(random, 0, 3, 30)
+		}
+		newModelFederation(t, sources).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
+	})
+}
+
+func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api.SearchRequest) {
+	delivered := make([]deliveries, len(f.sources))
+	for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
+		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
+		request.PageSize = new(pick(random, 1, 2, 7, 10) * len(f.sources))
+		page := f.readPage(t, request)
+		for _, row := range page.Rows {
+			delivered[parseSourceIndex(row.Source)].addRow(row)
+		}
+		for _, name := range page.UnverifiedSources {
+			delivered[parseSourceIndex(name)].isUnverified = true
+		}
+		f.applyRandomChanges(random, page)
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+	}
+	for index, each := range f.sources {
+		if delivered[index].isUnverified && len(each.hasChangedTies) > 0 {
+			continue
+		}
+		delivered[index].requireAll(t, each.listUnchangedMatchIDs())
+		for _, id := range delivered[index].markedIDs {
+			require.True(t, each.hasChangedTies[each.rowsByID[id].second], "row %s is marked although its ties did not change", id)
+		}
+	}
+}

@@ -95,6 +95,7 @@ and often later, since they use 556 of the 620 requests that the bound allows.
 | growth by 0.35, not 0.5 | 24 of 288, but a p99 of 4 round trips for clusters, against 3 at that step |
 | narrower ranges while the spacing rests on less than a reply | no gain |
 | half more rows for a split demand without a residual filter | no gain in late pages; removed |
+| learning a gateway's capacity from its first reply of a page | `BenchmarkSeekableSource`: 576 to 495 ms in one case of four, for a quarter more requests (one run, shared machine). The token would have to hold it |
 
 ## Limits
 

@@ -25,8 +25,9 @@ type breaker struct {
 
 // replyLog counts what the source has sent to any request.
 type replyLog struct {
-	eventCount, byteCount int64
-	// lastSendTime is when the request was sent that received the last bytes.
+	// A delivery is a successful reply, or a part of a reply that is too large for a trickle. An event is a delivery or an error.
+	eventCount, deliveryCount int64
+	// lastSendTime is when the request of the last delivery was sent.
 	lastSendTime time.Time
 }
 
@@ -38,10 +39,14 @@ type outage struct {
 	hangEndTime time.Time
 }
 
-func (b *breaker) recordReply(sendTime time.Time, byteCount int) {
+func (b *breaker) recordEvent(sendTime time.Time, isDelivery bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.replies = replyLog{eventCount: b.replies.eventCount + 1, byteCount: b.replies.byteCount + int64(byteCount), lastSendTime: sendTime}
+	b.replies.eventCount++
+	if isDelivery {
+		b.replies.deliveryCount++
+		b.replies.lastSendTime = sendTime
+	}
 	b.outage = outage{}
 }
 

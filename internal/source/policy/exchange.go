@@ -38,9 +38,8 @@ type exchange struct {
 	// sourceSilence is the time for which the source has sent nothing to any request. seen is its state at the last check.
 	sourceSilence time.Duration
 	seen          replyLog
-	// silentProgress and silentSourceBytes are the counts at the start of read.silence.
+	// silentProgress is the progress at the start of read.silence.
 	silentProgress     progress
-	silentSourceBytes  int64
 	isCounted, isProbe bool
 }
 
@@ -48,7 +47,6 @@ type exchange struct {
 func (r *read) runExchange(ctx context.Context, admitted grant) result {
 	p := r.policy
 	x := &exchange{read: r, results: make(chan result), plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
-	x.silentSourceBytes = x.seen.byteCount
 	x.ctx, x.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	x.original = x.startRequest(admitted, false)
 	if x.plan.isEarly {
@@ -151,6 +149,9 @@ func (x *exchange) measureSilence(interval time.Duration) {
 		x.sourceSilence = 0
 		x.isCounted = false
 	}
+	// The reply may be behind earlier ones that are still arriving, in a queue that this node has built. Requests that are sent
+	// at about the same time reach that queue in any order.
+	hasQueueAdvanced := replies.deliveryCount > x.seen.deliveryCount && replies.lastSendTime.Sub(x.original.grant.time) < minOverdueDelay
 	x.seen = replies
 	switch {
 	case current.queuedCount > 0:
@@ -162,15 +163,9 @@ func (x *exchange) measureSilence(interval time.Duration) {
 	}
 
 	byteCount := current.byteCount - x.silentProgress.byteCount
-	if replies.lastSendTime.Sub(x.original.grant.time) < minOverdueDelay {
-		// The reply is behind earlier ones that are still arriving, in a queue that this node has built. Requests that are sent
-		// at about the same time reach that queue in any order.
-		byteCount = replies.byteCount - x.silentSourceBytes
-	}
-	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || current.stepCount > x.silentProgress.stepCount {
+	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || current.stepCount > x.silentProgress.stepCount || hasQueueAdvanced {
 		x.silence = 0
 		x.silentProgress = current
-		x.silentSourceBytes = replies.byteCount
 	}
 }
 

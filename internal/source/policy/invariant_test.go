@@ -186,6 +186,7 @@ func TestInvariantOnTypicalSources(t *testing.T) {
 		"declared quota":          {maxPageSize: 100, rowBytes: 500, requestsPerSecond: 10, isQuotaDeclared: true},
 		"undeclared quota":        {maxPageSize: 100, rowBytes: 500, requestsPerSecond: 10, retryAfter: time.Second},
 		"429 without Retry-After": {maxPageSize: 100, rowBytes: 500, requestsPerSecond: 10},
+		"long Retry-After":        {maxPageSize: 100, rowBytes: 500, requestsPerSecond: 2, retryAfter: 3 * time.Second, jitter: 100 * ms},
 		"slow link":               {maxPageSize: 1000, rowBytes: 500, megabitsPerSecond: 20},
 		"large rows":              {maxPageSize: 1000, rowBytes: 4000, megabitsPerSecond: 100},
 		"small latency step":      {maxPageSize: 1000, rowBytes: 500, latencyStep: 30 * ms},
@@ -199,5 +200,11 @@ func TestInvariantOnTypicalSources(t *testing.T) {
 			checkProgress(t, drawn, ClassScan)
 			checkPagesDoNotWait(t, drawn)
 		})
+	}
+}
+
+func TestBulkWorkFindsAQuotaOfOneRequestASecond(t *testing.T) {
+	for _, retryAfter := range []time.Duration{0, time.Second, 2 * time.Second} {
+		checkProgress(t, conditions{roundTrip: roundTrip, maxPageSize: 100, rowBytes: 500, requestsPerSecond: 1, retryAfter: retryAfter}, ClassScan)
 	}
 }

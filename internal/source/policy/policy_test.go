@@ -174,6 +174,24 @@ func TestPersistentRetryAfterEndsAsRateLimited(t *testing.T) {
 	})
 }
 
+func TestBulkReadOutlastsTheRefusalsOfASourceThatServesOthers(t *testing.T) {
+	refusal := reply{roundTrip, &source.Error{Code: api.SourceRateLimited, RetryAfter: 3 * time.Second}}
+	for expectedCode, s := range map[api.SourceCode]*fakeSource{
+		"":                    newFakeSource(refusal, refusal, refusal, reply{}),
+		api.SourceRateLimited: newFakeSource(refusal),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPolicy(config.Source{Hedging: config.HedgingOff}, 1)
+			var others sync.WaitGroup
+			defer others.Wait()
+			others.Go(func() { executeSteadily(t, p, Call{}, newFakeSource(reply{}), 100*time.Millisecond, 600) })
+			time.Sleep(time.Second)
+			assert.Equal(t, expectedCode, execute(t, p, Call{Class: ClassScan}, s).code)
+			assert.LessOrEqual(t, s.requestCount.Load(), int64(2+maxRetryCount))
+		})
+	}
+}
+
 func TestLongRetryAfterFailsAtOnceAndIsProbed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		refusal := reply{roundTrip, &source.Error{Code: api.SourceRateLimited, RetryAfter: time.Hour}}

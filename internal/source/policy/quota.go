@@ -20,6 +20,8 @@ const (
 	learnedRateFraction = 0.8
 	rateDoublingTime    = 4 * time.Second
 	learnedRateLifetime = time.Minute
+	// minLearnedRate is needed because quota.acceptedRate decays too fast to measure a rate near one request a second.
+	minLearnedRate = 0.5
 	// Each 429 pauses the pages too, so beside readers the rate grows this much more slowly for the sake of bulk work.
 	readerGrowthDivisor = 8
 
@@ -134,10 +136,12 @@ func (q *quota) recordRefusal(failure *source.Error, sendTime, now time.Time) {
 		return
 	}
 	q.acceptedRate -= computeDecay(q.acceptedTime.Sub(sendTime))
-	// A source that still refuses after a pause is unavailable, which says nothing about its rate.
+	// A source that still refuses after a pause, or has accepted nothing for a timeout, is unavailable, which says nothing about its rate.
 	if !sendTime.After(q.firstRefusalTime) && !q.isBlocked(now) {
-		// If it accepted nothing, that rounds to no learned rate.
-		q.learnedRate = math.Round(learnedRateFraction * max(q.acceptedRate, 0))
+		q.learnedRate = 0
+		if q.acceptedRate > computeDecay(q.timeout) {
+			q.learnedRate = max(learnedRateFraction*q.acceptedRate, minLearnedRate)
+		}
 		q.pacedDuration = 0
 	}
 }

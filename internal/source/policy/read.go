@@ -30,6 +30,9 @@ type read struct {
 
 	retryCount int
 	hasHedged  bool
+	// excusedCount counts the refusals that were not charged to this read. deliveryCount is that of the source at the last of them.
+	excusedCount  int
+	deliveryCount int64
 	// pausedDuration is the sum of the pauses that the replies to this read asked for.
 	pausedDuration time.Duration
 	// silence is the part of the timeout that is spent. A retry does not renew it; only bytes of a reply do.
@@ -53,6 +56,7 @@ func (r result) release() {
 // run sends the read until it succeeds or fails for good.
 func (r *read) run(ctx context.Context) result {
 	r.offerTime = time.Now()
+	r.deliveryCount = r.policy.breaker.getReplyLog().deliveryCount
 	r.policy.retryBudget.deposit()
 	if r.call.expectsLargeReply() || r.call.ExpectedBytes >= network.InitialWindowBytes {
 		ctx = network.MarkBulk(ctx)
@@ -85,6 +89,14 @@ func (r *read) planRetry(err error) (time.Duration, bool) {
 	failure, isTransient := getTransientFailure(err)
 	if !isTransient || r.call.IsLastAttempt {
 		return 0, false
+	}
+	// Bulk work finds a quota by exceeding it, and one failed read would waste all the others of its page.
+	deliveryCount := r.policy.breaker.getReplyLog().deliveryCount
+	isOverQuota := asksForPause(failure) && failure.RetryAfter < r.policy.timeout && deliveryCount > r.deliveryCount
+	if isOverQuota && r.call.IsBulk() && r.excusedCount < maxRetryCount {
+		r.excusedCount++
+		r.deliveryCount = deliveryCount
+		return 0, true
 	}
 	if failure.RetryAfter > 0 {
 		r.pausedDuration += max(failure.RetryAfter, firstPause)

@@ -20,6 +20,8 @@ type request struct {
 	mutex                                 sync.Mutex
 	sendTime, lastSendTime, firstByteTime time.Time
 	progress
+	// deliveredBytes is the part of byteCount that the breaker has been told of.
+	deliveredBytes int64
 	// admittedCount counts the calls of AdmitRequest.
 	admittedCount int
 	hasEnded      bool
@@ -62,7 +64,7 @@ func (r *request) run(ctx context.Context) result {
 	}
 	// An attempt that rejects the rows, or that outlives the memory of its page, has still received a reply.
 	if err == nil || ctx.Err() == nil && !hasCode(err, api.SourceTimeout) {
-		p.breaker.recordReply(r.grant.time, 0)
+		p.breaker.recordEvent(r.grant.time, err == nil)
 	}
 	p.queue.release(r.grant, observed)
 	return result{value: value, err: err, isHedge: r.isHedge}
@@ -116,7 +118,12 @@ func (r *request) RecordBytes(byteCount int) {
 		r.firstByteTime = time.Now()
 	}
 	r.byteCount += int64(byteCount)
-	r.read.policy.breaker.recordReply(r.grant.time, byteCount)
+	// A trickle times out before it has this many bytes, so many trickles do not add up to progress.
+	p := r.read.policy
+	if float64(r.byteCount-r.deliveredBytes) >= minBytesPerSecond*p.timeout.Seconds() {
+		r.deliveredBytes = r.byteCount
+		p.breaker.recordEvent(r.grant.time, true)
+	}
 }
 
 // RecordProgress implements source.Monitor.

@@ -79,6 +79,40 @@ func TestReplyBehindAnEarlierOneDoesNotTimeOut(t *testing.T) {
 	}
 }
 
+func TestTricklingRepliesDoNotRenewEachOthersTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newTrainedPolicy(config.HedgingOff, roundTrip)
+		var calls sync.WaitGroup
+		for startTime := time.Now(); time.Since(startTime) < 3*testTimeout; time.Sleep(70 * time.Millisecond) {
+			maxDuration := testTimeout
+			if time.Since(startTime) > testTimeout {
+				maxDuration = 2 * roundTrip
+			}
+			calls.Go(func() {
+				offerTime := time.Now()
+				_, err := Execute(t.Context(), p, Call{AllowIncomplete: true}, repeatStep(60, deliverBytes(minBytesPerSecond/8)))
+				assert.True(t, hasCode(err, api.SourceTimeout), err)
+				assert.LessOrEqual(t, time.Since(offerTime), maxDuration)
+			})
+		}
+		calls.Wait()
+		time.Sleep(testTimeout)
+	})
+}
+
+func TestSmallRepliesThatQueueAtTheSourceDoNotTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var replies []reply
+		for index := range 10 {
+			replies = append(replies, reply{latency: time.Duration(index+1) * time.Second})
+		}
+		p := newPolicy(config.Source{Hedging: config.HedgingOff}, 1)
+		for _, result := range executeConcurrently(t, p, Call{Class: ClassBackground}, newFakeSource(replies...), len(replies)) {
+			assert.Empty(t, result.code)
+		}
+	})
+}
+
 func TestHedgeDoesNotProlongTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newTrainedPolicy(config.HedgingLate, roundTrip)

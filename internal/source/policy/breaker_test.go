@@ -35,10 +35,13 @@ func TestHangingSourceIsRefusedQuicklyAfterTheFirstTimeout(t *testing.T) {
 			p := newTrainedPolicy(config.HedgingLate, roundTrip)
 			// A slow probe of an earlier outage does not delay the detection.
 			p.breaker.probeLatency = testTimeout
-			outcomes := executeSteadily(t, p, call, newFakeSource(reply{latency: never}), 100*time.Millisecond, 200)
-			for _, result := range outcomes[testTimeout/(100*time.Millisecond):] {
+			const interval = 100 * time.Millisecond
+			for index, result := range executeSteadily(t, p, call, newFakeSource(reply{latency: never}), interval, 200) {
+				// The calls that are waiting at the first timeout end with it, and none ends before it.
+				timeToFirstTimeout := testTimeout - time.Duration(index)*interval
 				require.Equal(t, api.SourceTimeout, result.code)
-				require.Less(t, result.elapsed, 2*roundTrip)
+				require.GreaterOrEqual(t, result.elapsed, max(timeToFirstTimeout, roundTrip))
+				require.Less(t, result.elapsed, max(timeToFirstTimeout+2*checkInterval, 2*roundTrip))
 			}
 			assert.Equal(t, outcome{elapsed: roundTrip}, execute(t, p, call, newFakeSource(reply{latency: roundTrip})))
 		})

@@ -20,6 +20,9 @@ import (
 
 var seedCount = flag.Uint64("seed-count", 60, "the number of seeds of TestInvariantOnRandomSources")
 
+// hardSeeds have each found a fault, and always run.
+var hardSeeds = []uint64{467, 872, 1642}
+
 const (
 	warmUpDuration, measuredDuration = 20 * time.Second, 40 * time.Second
 	pageRowCount                     = 10
@@ -168,7 +171,11 @@ func checkPagesDoNotWait(t *testing.T, drawn conditions) {
 }
 
 func TestInvariantOnRandomSources(t *testing.T) {
+	seeds := slices.Clone(hardSeeds)
 	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -199,6 +206,21 @@ func TestInvariantOnTypicalSources(t *testing.T) {
 			drawn.roundTrip = 100 * ms
 			checkProgress(t, drawn, ClassScan)
 			checkPagesDoNotWait(t, drawn)
+		})
+	}
+}
+
+func TestBulkWorkProgressesUnderRandomTightQuotas(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			drawn := drawConditions(random)
+			drawn.requestsPerSecond = drawOne(random, 1.0, 2, 3)
+			drawn.retryAfter = time.Duration(random.IntN(4)) * time.Second
+			drawn.maxConcurrency = drawOne(random, 0, 0, 1, 3, 8)
+			t.Logf("%+v", drawn)
+			checkProgress(t, drawn, drawOne(random, ClassScan, ClassBackground))
 		})
 	}
 }

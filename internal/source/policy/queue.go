@@ -90,7 +90,7 @@ func newQueue(limits config.Limits, environment source.Environment, queuedGauge 
 	fleetSize := max(environment.FleetSize, 1)
 	q := &queue{
 		slotCount: math.MaxInt, timeout: environment.Timeout, queuedGauge: queuedGauge,
-		quota: newQuota(limits.RequestsPerSecond, fleetSize, environment.Timeout), window: window{sizeBytes: initialWindowBytes},
+		quota: newQuota(limits.RequestsPerSecond, fleetSize, environment.Timeout), window: newWindow(),
 	}
 	if limits.MaxConcurrency > 0 {
 		q.slotCount = max(limits.MaxConcurrency/fleetSize, 1)

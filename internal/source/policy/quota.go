@@ -48,6 +48,8 @@ type quota struct {
 	// learnedRate is zero if there is none. pacedDuration is the t of its growth.
 	learnedRate   float64
 	pacedDuration time.Duration
+	// doublingTime is rateDoublingTime for each second of the last Retry-After, since a longer pause makes a refusal cost more.
+	doublingTime time.Duration
 
 	// refusal is the failure that began the current pause. The success of a later request clears it.
 	refusal                      *source.Error
@@ -69,7 +71,7 @@ func (q *quota) getRate(now time.Time) float64 {
 	if q.learnedRate == 0 || now.Sub(q.pauseStartTime) > learnedRateLifetime {
 		return q.declaredRate
 	}
-	age := float64(q.pacedDuration) / float64(rateDoublingTime)
+	age := float64(q.pacedDuration) / float64(q.doublingTime)
 	return min(q.learnedRate*math.Exp2(age*age), q.declaredRate)
 }
 
@@ -143,6 +145,7 @@ func (q *quota) recordRefusal(failure *source.Error, sendTime, now time.Time) {
 			q.learnedRate = max(learnedRateFraction*q.acceptedRate, minLearnedRate)
 		}
 		q.pacedDuration = 0
+		q.doublingTime = scale(rateDoublingTime, max(failure.RetryAfter.Seconds(), 1))
 	}
 }
 

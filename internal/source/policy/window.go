@@ -65,6 +65,7 @@ type window struct {
 	inFlightBytes [classCount]int
 	bulkTarget    delayTarget
 	bulkDelays    latency.Estimator
+	link          linkMeter
 	// Before joinTime no read joins those in flight. lastDrainTime is when the window was last empty or began to drain.
 	joinTime, lastDrainTime, refillEndTime time.Time
 	isDraining                             bool
@@ -76,6 +77,10 @@ type window struct {
 	lastPageTime    time.Time
 	// backgroundResumeTime realizes a bound that is smaller than one reply, as a pause after each background read.
 	backgroundResumeTime time.Time
+}
+
+func newWindow() window {
+	return window{sizeBytes: initialWindowBytes, link: linkMeter{boundBytes: math.Inf(1)}}
 }
 
 func (w *window) getBulkBytes() int {
@@ -120,8 +125,8 @@ func (w *window) add(call *Call, admitted *grant) {
 	// A small reply can be much work for the source, as a count is.
 	admitted.byteCount = max(call.ExpectedBytes, LargeReplyBytes)
 	w.inFlightBytes[call.Class] += admitted.byteCount
-	if call.Class == ClassBackground && w.bulkTarget.baseline == 0 && w.hasReaders(admitted.time) {
-		// The initial window is a guess, which only a scan is urgent enough to try beside readers.
+	if call.Class == ClassBackground && w.bulkTarget.baseline == 0 {
+		// The initial window is a guess, which only a scan is urgent enough to try.
 		w.sizeBytes = float64(admitted.byteCount)
 	}
 
@@ -161,10 +166,15 @@ func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) 
 	target := &w.bulkTarget
 	// The first reply sets the baseline by itself. If it was slow, a drain corrects that.
 	target.unloadedDelay = cmp.Or(target.unloadedDelay, delay)
-	if admitted.precedingBytes == 0 || target.baseline == 0 {
+	// The reads of a burst overtake each other, and each waits longer than the last. Neither is a trait of the source.
+	replyBytes := float64(admitted.byteCount)
+	isBackToBack := w.link.recordReply(replyBytes, admitted.time.Add(delay), now, target.baseline+target.getTolerance())
+	if admitted.precedingBytes == 0 && !isBackToBack || target.baseline == 0 {
 		target.updateBaseline(delay)
 	}
-	target.updateJitter(delay)
+	if !isBackToBack {
+		target.updateJitter(delay)
+	}
 	w.bulkDelays.AddSample(delay)
 	recentDelay := max(delay, w.bulkDelays.GetEstimate().Median)
 	target.baseline = min(target.baseline, recentDelay)
@@ -175,10 +185,13 @@ func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) 
 	if hasQueue {
 		headroom = min(target.getHeadroom(delay), headroom)
 	}
-	replyBytes := float64(admitted.byteCount)
 	usedBytes := float64(admitted.precedingBytes) + replyBytes
 	maxBytes := max(w.sizeBytes, windowGrowthFactor*max(usedBytes, float64(w.getBulkBytes())))
-	w.sizeBytes = min(max(w.sizeBytes+replyBytes*(headroom-1), replyBytes), maxBytes)
+	minBytes := replyBytes
+	if w.link.isSaturated() {
+		minBytes = w.link.boundBytes // Less would leave the link idle.
+	}
+	w.sizeBytes = min(max(w.sizeBytes+replyBytes*(headroom-1), minBytes), maxBytes, w.link.boundBytes)
 
 	// A drain would delay scans that otherwise do not wait.
 	mayDrain := hasQueue && usedBytes >= w.sizeBytes || admitted.class == ClassBackground && w.inFlightBytes[ClassScan] == 0

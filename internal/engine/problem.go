@@ -36,7 +36,7 @@ func newSourceProblem(failures []api.SourceFailure) *api.Problem {
 }
 
 func newOverloadedProblem() *api.Problem {
-	problem := api.NewProblem(api.CodeOverloaded, "this node has no memory for another page; retry with the same request")
+	problem := api.NewProblem(api.CodeOverloaded, "this node has no memory for another page, or has lost its connections to other nodes; retry with the same request")
 	problem.RetryAfterSeconds = 1
 	return problem
 }

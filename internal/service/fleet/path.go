@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/network"
@@ -143,27 +141,4 @@ func (s *Source) iterateRelays(index *int) iter.Seq[*link.Peer] {
 			*index++
 		}
 	}
-}
-
-// AttributeFailure implements policy.Router. A node that reaches neither the source nor a peer refuses the page, so that the
-// client repeats it on another node.
-func (s *Source) AttributeFailure(ctx context.Context, failure *source.Error) error {
-	if (failure.IsConnectionFailure || failure.Code == api.SourceTimeout) && s.isIsolated(ctx) {
-		return limiter.ErrOverloaded
-	}
-	return failure
-}
-
-// isIsolated reports whether the source has other candidates, and none of them answers.
-func (s *Source) isIsolated(ctx context.Context) bool {
-	others := slices.DeleteFunc(slices.Clone(s.getCandidates()), (*link.Peer).IsSelf)
-	for _, candidate := range others {
-		if candidate.IsReachable(ctx, exclusiveSilenceTimeout) {
-			return false
-		}
-		for _, other := range others {
-			other.Ping(silenceTimeout)
-		}
-	}
-	return slices.ContainsFunc(others, func(other *link.Peer) bool { return !other.IsSelf() })
 }

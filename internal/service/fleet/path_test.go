@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // maxAttemptCount is the first attempt of a read and its three retries.
@@ -119,4 +122,40 @@ func TestNodeThatReachesNeitherPeerNorSourceBlamesNoSource(t *testing.T) {
 	alone := startFleet(t, 1, "")[0]
 	alone.setHook(refuseConnection)
 	assert.Equal(t, errRefused, alone.fetchSmallPage())
+}
+
+func TestLastNodeNamesASourceThatIsDownWhileAnotherAnswers(t *testing.T) {
+	nodes := startFleet(t, 2, "")
+	nodes[0].kill()
+	last := nodes[1]
+	settings, err := config.ParseSource("{name: tickets, type: fake}")
+	require.NoError(t, err)
+	healthy, err := last.NewSource(settings, new(fakeConnector), policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
+	require.NoError(t, err)
+	last.settings.Sources = append(last.settings.Sources, healthy)
+	last.Configure(last.settings)
+	last.setHook(refuseConnection)
+	require.ErrorIs(t, last.fetchSmallPage(), limiter.ErrOverloaded)
+
+	_, err = readRows(t.Context(), healthy, policy.Call{}, source.PageRequest{Limit: 1})
+	require.NoError(t, err)
+	assert.Equal(t, errRefused, last.fetchSmallPage())
+}
+
+func TestOwnerWhosePacketsToTheSourceAreLostBlamesNoSource(t *testing.T) {
+	t.Parallel()
+	const readCount = 8
+	nodes := startFleet(t, 3, "hedging: late")
+	for range readCount {
+		nodes[0].assertPage(1)
+	}
+	nodes[0].setHook(dropPackets)
+	var reads sync.WaitGroup
+	for range readCount {
+		reads.Go(func() {
+			_, err := nodes[2].fetchRows(t.Context(), source.PageRequest{Limit: 1})
+			assert.NoError(t, err)
+		})
+	}
+	reads.Wait()
 }

@@ -41,6 +41,8 @@ type Peer struct {
 	receiveTime, connectTime, redialTime time.Time
 	grace                                time.Duration
 	graceEndTime                         time.Time
+	// outageStartTime is the first pingTime since the node last answered, or zero.
+	outageStartTime time.Time
 	// hasFailed limits the log to one line for each outage.
 	hasFailed bool
 }
@@ -82,12 +84,27 @@ func (p *Peer) Ping(maxAge time.Duration) {
 		}
 	case p.pingTime.IsZero():
 		if now.Sub(p.receiveTime) >= maxAge {
-			p.pingTime = now
+			p.awaitAnswer(now)
 			p.session.send(framePing, 0, nil)
 		}
 	case min(now.Sub(p.pingTime), now.Sub(p.connectTime)) > maxSilence:
 		p.disconnect()
 	}
+}
+
+// awaitAnswer is called with the mutex held.
+func (p *Peer) awaitAnswer(now time.Time) {
+	p.pingTime = now
+	if p.outageStartTime.IsZero() {
+		p.outageStartTime = now
+	}
+}
+
+// GetOutageStartTime returns when the node was first pinged or dialed after its last answer, or the zero time.
+func (p *Peer) GetOutageStartTime() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.outageStartTime
 }
 
 // IsSilent reports whether the node has left a ping or a dial unanswered for timeout.
@@ -142,7 +159,7 @@ func (p *Peer) connect() *clientSession {
 	p.disconnect = cancel
 	p.connectTime = time.Now()
 	if p.pingTime.IsZero() {
-		p.pingTime = p.connectTime
+		p.awaitAnswer(p.connectTime)
 	}
 	go func() {
 		defer cancel()
@@ -180,6 +197,7 @@ func (p *Peer) recordReceipt() {
 		p.endpoint.logger.Info("a peer is reachable", "peer", p.address)
 	}
 	p.hasFailed = false
+	p.outageStartTime = time.Time{}
 	p.receiveTime = time.Now()
 	if p.pingTime.IsZero() {
 		return

@@ -40,6 +40,14 @@ func (r *RowSize) GetBytes() int64 {
 	return initialRowBytes
 }
 
+// raiseGuess takes the size of rows that do not match until there is a match, which a scan may see only after many replies. It never lowers
+// the guess, because a connector may omit the content of such rows.
+func (r *RowSize) raiseGuess(rowBytes int) {
+	if r.weight.Load() == 0 {
+		r.average.Store(max(r.GetBytes(), int64(rowBytes)))
+	}
+}
+
 // addBatch may lose an update to a concurrent one, which an average tolerates.
 func (r *RowSize) addBatch(batch *position.Batch) {
 	if !r.isMeasured() {

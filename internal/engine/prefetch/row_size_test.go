@@ -1,6 +1,8 @@
 package prefetch
 
 import (
+	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 func TestBurstWaitsForTheFirstReplyOfEachSource(t *testing.T) {
@@ -37,5 +40,29 @@ func TestBurstWaitsForTheFirstReplyOfEachSource(t *testing.T) {
 		time.Sleep(maxProbeDuration)
 		synctest.Wait()
 		assert.EqualValues(t, 2*maxProbeCount+6, startedCount.Load())
+	})
+}
+
+func TestScanWithoutAMatchLearnsThatRowsAreLarge(t *testing.T) {
+	for paddingBytes, expectedBytes := range map[int]int{0: initialRowBytes, 16_000: 16_000} {
+		synctest.Test(t, func(t *testing.T) {
+			prefetcher := newFixture(t.Context(), t, testMemoryLimit, &testConnector{padding: strings.Repeat("x", paddingBytes)})
+			opened, _ := prefetcher.options.OpenSource(0)
+			opened.Definition.Connector = excludingConnector{opened.Definition.Connector}
+			prefetcher.options.OpenSource = func(int) (Source, *source.Error) { return opened, nil }
+			prefetcher.Request(0, position.Demand{MinRows: 10})
+			prefetcher.requireRows(t, 0, 1, 0)
+			assert.InEpsilon(t, expectedBytes, opened.RowSize.GetBytes(), 0.01)
+		})
+	}
+}
+
+// excludingConnector marks every row as one that does not match.
+type excludingConnector struct{ source.Connector }
+
+func (c excludingConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	return c.Connector.FetchPage(ctx, request, func(row *source.Row) error {
+		row.Excluded = true
+		return yield(row)
 	})
 }

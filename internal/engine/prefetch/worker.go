@@ -231,6 +231,7 @@ func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(conte
 	if err != nil {
 		return nil, executeError{err}
 	}
+	w.footprint.RowSize.raiseGuess(reply.MeanRowBytes)
 	return reply, nil
 }
 

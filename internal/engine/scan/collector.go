@@ -96,6 +96,7 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err 
 		return nil, err
 	}
 	collected.splitIDs()
+	reply.MeanRowBytes = collected.scannedBytes / max(len(reply.Hashes), 1)
 	return reply, nil
 }
 

@@ -16,7 +16,9 @@ const maxEmptyOffsetReplies = 3
 // Reply is one reply of a source, reduced to its matches and what positions need of every row.
 type Reply struct {
 	position.Rows
-	request request
+	// MeanRowBytes includes the rows that do not match.
+	MeanRowBytes int
+	request      request
 	// matches holds all those of the rows from firstRetained to retainedEnd.
 	matches                    []position.Match
 	firstRetained, retainedEnd int

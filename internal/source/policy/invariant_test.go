@@ -21,7 +21,7 @@ import (
 var seedCount = flag.Uint64("seed-count", 60, "the number of seeds of TestInvariantOnRandomSources")
 
 // hardSeeds have each found a fault, and always run.
-var hardSeeds = []uint64{467, 872, 1642}
+var hardSeeds = []uint64{467, 872, 1549, 1642}
 
 const (
 	warmUpDuration, measuredDuration = 20 * time.Second, 40 * time.Second

@@ -21,7 +21,7 @@ const (
 	rateDoublingTime    = 4 * time.Second
 	learnedRateLifetime = time.Minute
 	// minLearnedRate is needed because quota.acceptedRate decays too fast to measure a rate near one request a second.
-	minLearnedRate = 0.5
+	minLearnedRate = 0.6
 	// Each 429 pauses the pages too, so beside readers the rate grows this much more slowly for the sake of bulk work.
 	readerGrowthDivisor = 8
 

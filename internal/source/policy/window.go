@@ -61,11 +61,12 @@ func (t *delayTarget) getHeadroom(delay time.Duration) float64 {
 // If the source becomes slower for another reason, the window shrinks until a read is sent alone, or is drained. That read moves the
 // baseline, and the window grows again.
 type window struct {
-	sizeBytes     float64
-	inFlightBytes [classCount]int
-	bulkTarget    delayTarget
-	bulkDelays    latency.Estimator
-	link          linkMeter
+	sizeBytes         float64
+	inFlightBytes     [classCount]int
+	bulkTarget        delayTarget
+	bulkDelays        latency.Estimator
+	previousBulkDelay time.Duration
+	link              linkMeter
 	// Before joinTime no read joins those in flight. lastDrainTime is when the window was last empty or began to drain.
 	joinTime, lastDrainTime, refillEndTime time.Time
 	isDraining                             bool
@@ -183,13 +184,15 @@ func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) 
 	headroom := float64(windowGrowthFactor)
 	hasQueue := recentDelay > target.baseline+target.getTolerance()/2
 	if hasQueue {
-		headroom = min(target.getHeadroom(delay), headroom)
+		// A queue delays consecutive replies. One that is slow by itself is in the tail of the service time.
+		headroom = min(target.getHeadroom(min(delay, cmp.Or(w.previousBulkDelay, delay))), headroom)
 	}
+	w.previousBulkDelay = delay
 	usedBytes := float64(admitted.precedingBytes) + replyBytes
 	maxBytes := max(w.sizeBytes, windowGrowthFactor*max(usedBytes, float64(w.getBulkBytes())))
 	minBytes := replyBytes
-	if w.link.isSaturated() {
-		minBytes = w.link.boundBytes // Less would leave the link idle.
+	if w.link.isSaturated() && !w.hasReaders(now) {
+		minBytes = w.link.boundBytes // Less would leave the link idle at times, which helps only pages.
 	}
 	w.sizeBytes = min(max(w.sizeBytes+replyBytes*(headroom-1), minBytes), maxBytes, w.link.boundBytes)
 

@@ -221,9 +221,10 @@ func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(conte
 	prefetcher.mutex.Lock()
 	prefetcher.requestCount++
 	class := w.class
+	isFollowUp := w.finished.rowCount > 0
 	prefetcher.mutex.Unlock()
 	reply, err := policy.Execute(ctx, w.policy, policy.Call{
-		Caller: prefetcher.options.CallerID, Class: class, Needed: w.needed,
+		Caller: prefetcher.options.CallerID, Class: class, IsFollowUp: isFollowUp, Needed: w.needed,
 		Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(w.footprint.RowSize.GetBytes()),
 		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.hasTimedOut,
 		Slack: max(prefetcher.slowestLatency-w.policy.GetLatency(), 0),

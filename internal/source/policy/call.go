@@ -28,6 +28,8 @@ type Call struct {
 	ExpectedBytes int
 	// Sequence orders the reads that one stream offers together. It is 0 for the read that the stream waits for.
 	Sequence int
+	// IsFollowUp says that the page has already read rows of this source.
+	IsFollowUp bool
 	// Needed is closed once the merge waits for this read; until then it is speculation. nil means needed.
 	Needed <-chan struct{}
 	// AllowIncomplete says that the page can go on without this source.

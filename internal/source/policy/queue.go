@@ -177,7 +177,7 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 // read of a page. What follows a read that was admitted is served, and nobody waits for background work.
 func getQueueTimeoutFactor(call *Call, level urgency) int {
 	switch {
-	case level == urgencyContinuation || call.Sequence > 0 || call.Class == ClassBackground:
+	case level == urgencyContinuation || call.Sequence > 0 || call.Class == ClassBackground || call.Class == ClassScan && call.IsFollowUp:
 		return 0
 	case call.Class == ClassScan:
 		return queueTimeoutFactor

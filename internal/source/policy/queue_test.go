@@ -102,3 +102,15 @@ func TestWindowOpensToAWholeScanWithinThreeRoundTrips(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheFirstReadOfAScanIsRefusedForQueueing(t *testing.T) {
+	for isFollowUp, expected := range map[bool]outcome{false: {api.SourceRateLimited, queueTimeoutFactor * testTimeout}, true: {elapsed: time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPolicy(config.Source{Limits: config.Limits{MaxConcurrency: 1}}, 1)
+			release, err := p.Acquire(t.Context(), Call{Class: ClassScan})
+			require.NoError(t, err)
+			time.AfterFunc(time.Minute, release)
+			assert.Equal(t, expected, execute(t, p, Call{Class: ClassScan, IsFollowUp: isFollowUp}, newFakeSource(reply{})))
+		})
+	}
+}

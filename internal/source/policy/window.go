@@ -126,8 +126,8 @@ func (w *window) add(call *Call, admitted *grant) {
 	// A small reply can be much work for the source, as a count is.
 	admitted.byteCount = max(call.ExpectedBytes, LargeReplyBytes)
 	w.inFlightBytes[call.Class] += admitted.byteCount
-	if call.Class == ClassBackground && w.bulkTarget.baseline == 0 {
-		// The initial window is a guess, which only a scan is urgent enough to try.
+	if call.Class == ClassBackground && w.bulkTarget.baseline == 0 && w.hasReaders(admitted.time) {
+		// The initial window is a guess, which only a scan is urgent enough to try beside readers.
 		w.sizeBytes = float64(admitted.byteCount)
 	}
 

@@ -198,3 +198,35 @@ func TestRowListOmitsRowsThatArrivedBehindThePosition(t *testing.T) {
 	require.Equal(t, RowListReopened, reopened.RowListResult)
 	requireSameReply(t, page, reopened)
 }
+
+func TestRowListFollowsPermissionsAndFailures(t *testing.T) {
+	sources, page := openSparseBookmark(t, 60, func(*testSource) {})
+	node, request := newTestEngine(t, sources), api.SearchRequest{PageToken: page.PageToken}
+	hasRows := func(rows []api.Row, each *testSource) bool {
+		return slices.ContainsFunc(rows, func(row api.Row) bool { return row.Source == each.name })
+	}
+	listed := sources[slices.IndexFunc(sources, func(each *testSource) bool { return hasRows(page.Rows, each) })]
+	unlisted := sources[slices.IndexFunc(sources, func(each *testSource) bool { return !hasRows(page.Rows, each) })]
+	failRequests := func(each *testSource) {
+		each.update(func() {
+			each.intercept = func(*testReply) error { return source.Errorf(api.SourceInvalidResponse, "injected") }
+		})
+	}
+
+	_, err := node.Search(t.Context(), Caller{CanRead: func(name string) bool { return name != listed.name }}, &request)
+	require.ErrorContains(t, err, string(api.CodeForbidden))
+	require.False(t, hasRows(requirePage(t, node, api.SearchRequest{PageToken: page.PageToken, DropSources: []string{listed.name}}).Rows, listed))
+
+	failRequests(unlisted)
+	requireSameReply(t, page, requirePage(t, node, request))
+
+	failRequests(listed)
+	_, err = search(t, node, request)
+	requireSourceFailure(t, err, listed.name, api.SourceInvalidResponse)
+	request.AllowIncomplete = true
+	incomplete := requirePage(t, node, request)
+	require.False(t, incomplete.Complete)
+	repaired := newTestEngine(t, newSparseSources(60, func(*testSource) {}))
+	remaining := requireWalk(t, repaired, api.SearchRequest{PageToken: incomplete.NextPageToken})
+	require.ElementsMatch(t, requireWalk(t, repaired, request), append(listRowNames(incomplete.Rows), remaining...))
+}

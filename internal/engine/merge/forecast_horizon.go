@@ -45,6 +45,9 @@ type accrual struct {
 
 // findOffset returns the distance at which accruals, which are in order, reach total.
 func findOffset(accruals []accrual, total float64) float64 {
+	if total <= 0 { // The division below would be 0/0.
+		return 0
+	}
 	var offset, rate float64
 	for _, each := range accruals {
 		gained := float64(rate * (each.offset - offset))

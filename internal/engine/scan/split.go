@@ -148,6 +148,10 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 		}
 		head.isDue = true
 		head.needed = need{missingRows: missingRows, consumedRows: demand.ConsumedRows - s.rowCount}
+		if s.IsAddressable() { // An address after the end of the stream costs a request too.
+			capacity := int64(s.Capabilities.MaxPageSize)
+			head.needed.missingRows = min(missingRows, capacity*int64(s.getMaxOpeningReads(capacity)))
+		}
 		head.needed.canReadAhead = s.CursorType == source.CursorOffset || !s.rules.CanReopen(&head.position)
 		return nil
 	}
@@ -165,6 +169,15 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 		}
 	}
 	return nil
+}
+
+// getMaxOpeningReads returns the number of reads of capacity rows that may start at once where no row is known to exist.
+func (s *Stream) getMaxOpeningReads(capacity int64) int {
+	rowCount := s.position.RowCount
+	if s.position.Key == position.LastKey { // Most streams have no rows without a key.
+		rowCount = s.position.TieCount
+	}
+	return openingRanges + int(rangesPerReadReply*min(rowCount/capacity, maxParallelReads))
 }
 
 // discardRangesAfter drops the ranges after that at index, which has given up its bound.
@@ -252,7 +265,7 @@ func (p *round) divideRange(whole *keyRange) (partCount int, width uint64) {
 		return 1, 0
 	}
 	capacity, spacing, rowCount := float64(whole.getCapacity()), s.position.Estimates.Spacing, p.missingRows
-	maxParts := min(s.getMaxParallelReads()-p.dueCount, openingRanges+int(rangesPerReadReply*min(s.position.RowCount/int64(capacity), maxParallelReads)))
+	maxParts := min(s.getMaxParallelReads()-p.dueCount, s.getMaxOpeningReads(int64(capacity)))
 	if whole.maxNewRows > 0 {
 		maxParts = min(maxParts, maxLargeReads-p.dueCount)
 	}

@@ -47,8 +47,6 @@ type http2Connection struct {
 	// streamCount and bulkCount include the streams that are reserved. maxStreamCount is 0 once the connection takes
 	// no new stream.
 	streamCount, bulkCount, maxStreamCount atomic.Int64
-	// isReplaced is guarded by the pool's mutex.
-	isReplaced bool
 
 	// mutex guards the remaining fields and the state of the streams, and orders the frames.
 	mutex      sync.Mutex

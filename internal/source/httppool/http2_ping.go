@@ -104,8 +104,7 @@ func (c *http2Connection) awaitFrame(now time.Time) {
 }
 
 // checkLiveness finds a connection that has died without a reset, as when a firewall has dropped its state. After one silence
-// delay it sends a PING. After another, the pool replaces its silent connections. The streams fail, and so are sent again, only once
-// a newer connection has answered, because until then the server may merely be slow.
+// delay it sends a PING, and after another it reports the silence to the pool.
 func (c *http2Connection) checkLiveness() {
 	delay := c.pool.getSilenceDelay()
 	c.mutex.Lock()
@@ -122,31 +121,37 @@ func (c *http2Connection) checkLiveness() {
 	pingTime := c.pingTime
 	c.mutex.Unlock()
 
-	if pingTime.IsZero() || time.Since(pingTime) < delay {
-		return
-	}
-	if c.pool.answeredDialTime.Load() > pingTime.UnixNano() {
-		c.fail(errConnectionDead)
-	} else {
-		c.pool.replaceSilentConnections(c, awaitTime)
+	if !pingTime.IsZero() && time.Since(pingTime) >= delay {
+		c.pool.handleSilence(c, awaitTime, pingTime)
 	}
 }
 
-// replaceSilentConnections retires silent and the connections that have received nothing since silenceStartTime, which are likely
-// to have died with it, and dials a new one.
-func (p *http2Pool) replaceSilentConnections(silent *http2Connection, silenceStartTime time.Time) {
+// handleSilence dials a new connection. Until that has answered, the server may merely be slow, and the open windows are worth keeping.
+// Then it fails the connections that have received nothing since awaitTime, whose requests are sent again.
+func (p *http2Pool) handleSilence(silent *http2Connection, awaitTime, pingTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if silent.isReplaced {
+	if p.answeredDialTime.Load() > pingTime.UnixNano() {
+		for _, c := range append(slices.Clone(p.connections), silent) {
+			if c.isSilentSince(awaitTime) {
+				c.fail(errConnectionDead)
+			}
+		}
 		return
 	}
-	silent.isReplaced = true
-	for _, c := range p.connections {
-		c.mutex.Lock()
-		if c == silent || c.hasAnswered && c.receiveTime.Before(silenceStartTime) {
-			c.retire()
-		}
-		c.mutex.Unlock()
+	hasNewer := slices.ContainsFunc(p.connections, func(c *http2Connection) bool { return c.dialTime.After(pingTime) })
+	if hasNewer || p.dialCount > 0 || time.Now().Before(p.redialTime) {
+		return
 	}
+	if p.countUsable() >= p.options.MaxConnections {
+		silent.close()
+	}
+	p.busyTime = time.Now()
 	p.startDials(p.countUsable() + 1)
+}
+
+func (c *http2Connection) isSilentSince(startTime time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.dialTime.Before(startTime) && c.receiveTime.Before(startTime)
 }

@@ -159,3 +159,20 @@ func TestOwnerWhosePacketsToTheSourceAreLostBlamesNoSource(t *testing.T) {
 	}
 	reads.Wait()
 }
+
+func TestOnlyAnOwnerThatIsCutOffForgetsTheSilenceOfItsSource(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, "")
+	owner := nodes[0]
+	owner.sourceTimeout = 200 * time.Millisecond
+	owner.setSource("")
+	owner.setHook(dropPackets)
+	require.Error(t, owner.fetchSmallPage())
+	owner.source.forgetOutageIfCutOff()
+	require.True(t, owner.source.policy.HasTimedOut())
+
+	nodes[1].listener.gate.Lock()
+	defer nodes[1].listener.gate.Unlock()
+	go owner.source.KeepWarm(t.Context())
+	waitUntil(t, func() bool { return !owner.source.policy.HasTimedOut() })
+}

@@ -44,6 +44,7 @@ func (s *Source) KeepWarm(ctx context.Context) {
 	// The first intervals are short, so that the owners have their connections when the node becomes ready.
 	for interval := maintenanceInterval / 32; ctx.Err() == nil; interval = min(2*interval, maintenanceInterval) {
 		rank := s.findOwnRank(time.Since(startTime) < startupDuration)
+		s.forgetOutageIfCutOff()
 		hasServed := s.hasServed.Swap(false)
 		if hasServed || rank == 0 {
 			lingerEndTime = time.Now().Add(linger)
@@ -79,6 +80,28 @@ func (s *Source) findOwnRank(countsUnavailable bool) int {
 		}
 	}
 	return rank
+}
+
+// forgetOutageIfCutOff keeps a node on the smaller side of a partition from concluding that the source hangs. It would otherwise
+// cut short the first reads after the partition, before it has replaced its dead connections, and name a healthy source.
+func (s *Source) forgetOutageIfCutOff() {
+	if !s.policy.HasTimedOut() {
+		return
+	}
+	for _, candidate := range s.getCandidates() {
+		candidate.Ping(maintenanceInterval)
+	}
+	var silentCount, answeringCount int
+	for _, peer := range s.fleet.view.Load().peerByAddress {
+		if peer.IsSilent(exclusiveSilenceTimeout) {
+			silentCount++
+		} else if peer.HasAnsweredWithin(2 * maintenanceInterval) {
+			answeringCount++
+		}
+	}
+	if silentCount > answeringCount {
+		s.policy.ForgetOutage()
+	}
 }
 
 // poolWarmer runs a connector's KeepWarm while it is active.

@@ -60,3 +60,13 @@ func forward[T any](ctx context.Context, p *Policy, call Call, attempt func(cont
 		}
 	}
 }
+
+// HasTimedOut reports whether the source has been silent for a whole timeout, and has sent nothing since.
+func (p *Policy) HasTimedOut() bool { return p.breaker.hasTimedOut() }
+
+// ForgetOutage gives later reads the whole timeout again, because the silence so far was this node's fault.
+func (p *Policy) ForgetOutage() {
+	p.breaker.mutex.Lock()
+	defer p.breaker.mutex.Unlock()
+	p.breaker.outage = outage{}
+}

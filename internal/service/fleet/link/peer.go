@@ -110,6 +110,13 @@ func (p *Peer) GetOutageStartTime() time.Time {
 // IsSilent reports whether the node has left a ping or a dial unanswered for timeout.
 func (p *Peer) IsSilent(timeout time.Duration) bool { return p.getSilence() >= timeout }
 
+// HasAnsweredWithin reports whether a frame or a handshake of the node is at most maxAge old.
+func (p *Peer) HasAnsweredWithin(maxAge time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.receiveTime) <= maxAge
+}
+
 // HasJustRefused reports whether a dial has failed within redialDelay, other than by a timeout.
 func (p *Peer) HasJustRefused() bool {
 	p.mutex.Lock()

@@ -27,18 +27,21 @@ func formatQuotaSettings(mock *mockSource) string {
 }
 
 // measureRequestRate returns the requests per second that mock receives while disturb runs, and while users ask nodes for far more
-// than the quota. Every refusal must be rate_limited.
+// than the quota. Every refusal must be rate_limited, and the quota must be spent on pages that are served.
 func measureRequestRate(t *testing.T, mock *mockSource, nodes []*process, userCount int, disturb func()) float64 {
 	t.Helper()
 	var users sync.WaitGroup
 	var isStopped atomic.Bool
+	var pageCount atomic.Int64
 	defer users.Wait()
 	defer isStopped.Store(true)
 	for range userCount {
 		users.Go(func() {
 			for !isStopped.Load() {
 				_, err := nodes[rand.N(len(nodes))].fetchPage(api.SearchRequest{Query: "*"})
-				if err != nil && !assert.ErrorContains(t, err, `"code":"rate_limited"`) {
+				if err == nil {
+					pageCount.Add(1)
+				} else if !assert.ErrorContains(t, err, `"code":"rate_limited"`) {
 					return
 				}
 			}
@@ -49,7 +52,9 @@ func measureRequestRate(t *testing.T, mock *mockSource, nodes []*process, userCo
 	startTime := time.Now()
 	startCount := mock.requestCount.Load()
 	disturb()
-	rate := float64(mock.requestCount.Load()-startCount) / time.Since(startTime).Seconds()
+	requestCount := float64(mock.requestCount.Load() - startCount)
+	rate := requestCount / time.Since(startTime).Seconds()
+	assert.GreaterOrEqual(t, float64(pageCount.Load()), 0.9*requestCount, "pages served")
 	t.Logf("%.1f requests/s over %d connections", rate, mock.openedCount.Load())
 	return rate
 }
@@ -89,4 +94,20 @@ func TestQuotaHoldsWhileTheOwnerChanges(t *testing.T) {
 			assert.InEpsilon(t, quotaRequestsPerSecond, rate, 0.1)
 		})
 	}
+}
+
+func TestPausedOwnerAtMostDoublesTheQuota(t *testing.T) {
+	t.Parallel()
+	mock := startMockSource(t, 1_000_000)
+	nodes := startPeers(t, 4, formatQuotaSettings(mock))
+	ownerIndex := findOwner(t, nodes)
+	owner := nodes[ownerIndex]
+	rate := measureRequestRate(t, mock, slices.Delete(nodes, ownerIndex, ownerIndex+1), 60, func() {
+		owner.signal(syscall.SIGSTOP)
+		pausedCount := mock.requestCount.Load()
+		waitUntil(t, "a successor reads the source", func() bool { return mock.requestCount.Load() > pausedCount+2*quotaRequestsPerSecond })
+		owner.signal(syscall.SIGCONT)
+		time.Sleep(2 * time.Second)
+	})
+	assert.LessOrEqual(t, rate, 2.0*quotaRequestsPerSecond)
 }

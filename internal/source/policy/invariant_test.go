@@ -18,10 +18,16 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 )
 
-var seedCount = flag.Uint64("seed-count", 60, "the number of seeds of TestInvariantOnRandomSources")
+var seedCount = flag.Uint64("seed-count", 60, "the number of seeds of each random test")
 
-// hardSeeds have each found a fault, and always run.
-var hardSeeds = []uint64{467, 872, 1549, 1642}
+// listSeeds returns the first seedCount seeds, and faultSeeds, which have each found a fault.
+func listSeeds(faultSeeds ...uint64) []uint64 {
+	seeds := faultSeeds
+	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
 
 const (
 	warmUpDuration, measuredDuration = 20 * time.Second, 40 * time.Second
@@ -171,11 +177,7 @@ func checkPagesDoNotWait(t *testing.T, drawn conditions) {
 }
 
 func TestInvariantOnRandomSources(t *testing.T) {
-	seeds := slices.Clone(hardSeeds)
-	for seed := range *seedCount {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
+	for _, seed := range listSeeds(467, 872, 1549, 1642) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -211,7 +213,7 @@ func TestInvariantOnTypicalSources(t *testing.T) {
 }
 
 func TestBulkWorkProgressesUnderRandomTightQuotas(t *testing.T) {
-	for seed := range *seedCount {
+	for _, seed := range listSeeds(384, 1633) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))

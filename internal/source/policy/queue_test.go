@@ -114,3 +114,18 @@ func TestOnlyTheFirstReadOfAScanIsRefusedForQueueing(t *testing.T) {
 		})
 	}
 }
+
+func TestSingleRefusalDoesNotThrottleAScanForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{Hedging: config.HedgingOff}, 1)
+		normal := reply{latency: roundTrip}
+		s := newFakeSource(normal, normal, normal, newFailure(api.SourceRateLimited, 2*time.Second), normal)
+		for range 4 {
+			require.Empty(t, execute(t, p, Call{}, s).code)
+		}
+		for _, result := range executeConcurrently(t, p, Call{Class: ClassScan}, s, 128) {
+			require.Empty(t, result.code)
+			require.Less(t, result.elapsed, 4*time.Second)
+		}
+	})
+}

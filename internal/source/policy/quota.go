@@ -20,6 +20,8 @@ const (
 	learnedRateFraction = 0.8
 	rateDoublingTime    = 4 * time.Second
 	learnedRateLifetime = time.Minute
+	// A first refusal may be a passing fault and no quota, so the rate grows quickly until a second one confirms it.
+	unconfirmedDoublingTime = time.Second
 	// minLearnedRate is needed because quota.acceptedRate decays too fast to measure a rate near one request a second.
 	minLearnedRate = 0.6
 	// Each 429 pauses the pages too, so beside readers the rate grows this much more slowly for the sake of bulk work.
@@ -50,11 +52,12 @@ type quota struct {
 	pacedDuration time.Duration
 	// doublingTime is rateDoublingTime for each second of the last Retry-After, since a longer pause makes a refusal cost more.
 	doublingTime time.Duration
+	isConfirmed  bool
 
 	// refusal is the failure that began the current pause. The success of a later request clears it.
 	refusal                      *source.Error
 	pauseStartTime, pauseEndTime time.Time
-	// firstRefusalTime is when the refusals since the last success began.
+	// firstRefusalTime is when the refusals since the last success began, or zero.
 	firstRefusalTime time.Time
 }
 
@@ -100,7 +103,7 @@ func (q *quota) charge(class Class, hasReaders bool, now time.Time) {
 	interval := scale(time.Second, 1/q.getRate(now))
 	growth := interval
 	isPageHeldBack := class == ClassPage && now.Sub(q.pageSpentTime) < maxTimerLag
-	if hasReaders && !isPageHeldBack {
+	if q.isConfirmed && hasReaders && !isPageHeldBack {
 		growth /= readerGrowthDivisor
 	}
 	q.pacedDuration += growth
@@ -117,6 +120,10 @@ func (q *quota) charge(class Class, hasReaders bool, now time.Time) {
 
 // recordSuccess ends the pause if the request was sent after it began.
 func (q *quota) recordSuccess(sendTime time.Time) {
+	// A large reply can end after further pauses have begun. It still shows that the source has a quota, and no outage.
+	if sendTime.After(q.firstRefusalTime) {
+		q.firstRefusalTime = time.Time{}
+	}
 	if q.refusal != nil && sendTime.After(q.pauseStartTime) {
 		q.refusal = nil
 		q.pauseEndTime = time.Time{}
@@ -125,8 +132,9 @@ func (q *quota) recordSuccess(sendTime time.Time) {
 
 // recordRefusal pauses the source after a failure for which asksForPause is true.
 func (q *quota) recordRefusal(failure *source.Error, sendTime, now time.Time) {
-	if q.refusal == nil {
+	if q.firstRefusalTime.IsZero() {
 		q.firstRefusalTime = now
+		q.isConfirmed = now.Sub(q.pauseStartTime) <= learnedRateLifetime
 	}
 	// Requests that were in flight together are refused together. They prolong a pause only by their own Retry-After.
 	if q.refusal == nil || sendTime.After(q.pauseStartTime) || failure.RetryAfter > 0 {
@@ -145,7 +153,10 @@ func (q *quota) recordRefusal(failure *source.Error, sendTime, now time.Time) {
 			q.learnedRate = max(learnedRateFraction*q.acceptedRate, minLearnedRate)
 		}
 		q.pacedDuration = 0
-		q.doublingTime = scale(rateDoublingTime, max(failure.RetryAfter.Seconds(), 1))
+		q.doublingTime = unconfirmedDoublingTime
+		if q.isConfirmed {
+			q.doublingTime = scale(rateDoublingTime, max(failure.RetryAfter.Seconds(), 1))
+		}
 	}
 }
 

@@ -86,3 +86,27 @@ With three nodes and `source_timeout: 1s`, the slowest refusal of a silent sourc
   on a healthy gateway. Pages now wait a whole timeout at the start of a real hang.
 - The package did not become smaller: 1,850 lines and 38 named constants, against 1,520 and 33. The gate, the backoff and the watchdog are
   gone, but the window, the learned rate and the reports of progress are new.
+
+## Faults that other workloads found
+Real processes, one source at 150 ms, one run each on the shared machine.
+
+| Workload | Before | Cause | After |
+| --- | --- | --- | --- |
+| Readers beside one scan at 20 Mbit/s, three nodes | p50 1,234 ms; 211 in `474762e` | The window grew to 9 MB. | 276 ms |
+| The same at 5 Mbit/s (`workloads/slow-link-scan-readers.yaml`) | 8 of 18 pages timed out | The same. | none; p50 1,152 ms, and 605 in `474762e` |
+| 400 walks with `allow_incomplete` beside a trickling source | 1,000 rows/s; 8,945 in `4153d1c` | The trickles added up to 1 KiB/s and renewed each other's timeouts. | 7,473 rows/s |
+| 429 for 1.5 s, and then a scan | 28 s; 1.9 s in `4153d1c` | The light traffic before the refusal was taken for the quota. | 4.0 s |
+| An undeclared quota of 1 request/s, in the model | reads failed; 96% of the requests were refused | The learned rate rounded to zero. | no read fails; over half of the quota is used |
+| 5% of slow replies and a small latency step, in the model | 55% of the capacity | Each slow reply cut the window. | over 80% |
+
+The model had missed the first fault because its streams keep a constant number of reads offered, in order. A page offers them in a
+burst, in which each reply waits one transfer longer than the last. The window took that for jitter, and a first read that others had
+overtaken for the baseline. `link_meter.go` now recognizes replies that arrive back to back, and bounds the window by their rate.
+
+- With that bound alone, 16 of 1,000 seeds failed, most at 70 to 79% of the link: the false jitter had kept the window open. Using the bound
+  as a lower limit too repaired them, but took the readers at 20 Mbit/s from 266 to 572 ms, and 70% of it to 555 ms. So the lower limit
+  applies only while the source has no readers.
+- Starting all background work with one reply stalled concurrent exports for a round trip, and was removed.
+
+Seeds 467, 872 and 1642 now pass and run in CI. Of 2,000 seeds two fail: 1410 gets 78% of the capacity, and 852 has a median of 1.54 times.
+Of 6,000 seeds with quotas of 1 to 3 requests/s, 2531 and 5655 exceed the bound on refused requests, by one and by three.

@@ -28,7 +28,7 @@ func readBurst(t *testing.T, p *Policy, s *modelSource, random *rand.Rand, readC
 				err := s.fetchRows(ctx, s.maxPageSize)
 				return time.Since(sendTime), err
 			})
-			assert.NoError(t, err)
+			assert.NoError(t, err) //nolint:testifylint // It runs on other goroutines than the test's.
 			mutex.Lock()
 			defer mutex.Unlock()
 			maxDuration = max(maxDuration, duration)

@@ -41,10 +41,13 @@ func (r *reader) newKeysRequest(cursor source.Cursor, rowCount int) request {
 // confirmJoin reports whether the rows of the window from the index firstEvidence on were consecutive when reply, which ends the
 // window, was read.
 func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Reply, firstEvidence int) (bool, error) {
+	end := r.window.CountRows() - reply.CountRows()
+	if firstEvidence >= end {
+		return true, nil
+	}
 	if read.leadsBack || r.stream.HasStableCursors() {
 		return !read.leadsBack, nil
 	}
-	end := r.window.CountRows() - reply.CountRows()
 	for _, checkpoint := range slices.Backward(r.window.checkpoints.List) {
 		start := int(checkpoint.Offset)
 		if start >= end || end <= firstEvidence || read.isWindowConfirmed {

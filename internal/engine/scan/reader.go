@@ -133,6 +133,7 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 	if err := r.appendReply(ctx, read, reply); err != nil {
 		return nil, err
 	}
+	before := r.position
 	result, err := r.locate(ctx, reply)
 	switch {
 	case err != nil:
@@ -141,6 +142,16 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 		return r.passReply(ctx, reply, result)
 	case result.Outcome == verify.Missed:
 		return r.replaceHint(ctx, read, reply)
+	case r.position.Repeats.RestartCount > before.Repeats.RestartCount && r.retryCount < maxRetries/2:
+		// The ties may seem changed only because a shift has hidden some between two replies.
+		read.isWindowConfirmed, err = r.confirmJoin(ctx, read, reply, result.FirstEvidence)
+		if err != nil {
+			return nil, err
+		}
+		if !read.isWindowConfirmed {
+			r.position = before
+			return r.retry()
+		}
 	}
 	return r.arrive(ctx, read, reply, result)
 }
@@ -183,15 +194,13 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 	if result.Cut < replyStart+reply.firstRetained { // The matches after the position were not kept.
 		return r.retry()
 	}
-	if result.FirstEvidence < replyStart {
-		isJoined, err := r.confirmJoin(ctx, read, reply, result.FirstEvidence)
-		if err != nil {
-			return nil, err
-		}
-		if !isJoined {
-			current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), int64(result.Cut-result.FirstEvidence))
-			return r.retry()
-		}
+	isJoined, err := r.confirmJoin(ctx, read, reply, result.FirstEvidence)
+	if err != nil {
+		return nil, err
+	}
+	if !isJoined {
+		current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), int64(result.Cut-result.FirstEvidence))
+		return r.retry()
 	}
 	if err := verify.CheckDistinctTies(&r.stream.rules, current, &r.window.Rows, result.Cut); err != nil {
 		if replyStart > 0 && r.retryCount < maxRetries { // The ties may have changed their order between two replies.

@@ -28,7 +28,8 @@ func findRun(rules *position.Rules, current *position.Position, segment *Segment
 	run.start, run.end = findTies(rules, current.Key, &segment.Rows)
 	run.isEnded = run.end < segment.CountRows() || segment.IsLast
 	run.hasStart = run.start > 0 || segment.Start == StartOfRange
-	run.isWhole = run.hasStart || current.Replay.IsWhole
+	// A replay keeps a row before its next reply. If its segment starts beyond the ties, deletions have moved its cursor.
+	run.isWhole = run.hasStart || current.Replay.IsWhole && run.end > 0
 	if !run.hasStart {
 		run.passedCount = current.Replay.TieCount
 		run.passedDigest = current.Replay.TieDigest

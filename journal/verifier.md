@@ -12,7 +12,7 @@ without a key came at page size 50 and not at page size 5.
 Three packages replace it.
 
 - `verify` takes a proof and a segment of consecutive rows, and answers found, ahead or missed. It can move a proof back and never forward.
-  So its result can be kept even if the join that it rests on is not confirmed afterwards, which removed all undo logic from the planner.
+  So its result can be kept even if the join that it rests on is not confirmed afterwards, at the cost of some marks.
 - `unordered` has the same signature for streams without a key.
 - `scan` sends requests. A `reader` reads one range in sequence, and a `Stream` is a list of readers over adjacent ranges.
 
@@ -33,7 +33,7 @@ declared order of ids later, the digest still fails and the run comes again.
 | Verify a long run of unordered ties by a second pass at its end | A source whose million rows have no time would be read twice. The page lists the source as unverified instead. |
 | Drop the count of restarts | Ties whose order depends on the limit, as in a top-N sort, restart for ever. The count stays with a bound of 255. From the second restart on, the reply is read again and must be stable, and such requests use the full limit. |
 | Hide every row that arrives behind the watermark | A source is asked only when its bound is reached, so this also hid rows that arrived *ahead* of the reader. It applies only to sources that have consumed nothing. Others still deliver such rows as `late`. |
-| Read one more row of every unordered source, to know the anchor's successor | 1.2025 rows for each row needed against a bound of 1.2. Only offsets without an order of ids pay it. |
+| Read one more row of every unordered source, to know the anchor's successor | 1.2025 rows for each row needed against a bound of 1.2. Only offsets pay it. |
 
 ## What went wrong
 
@@ -64,11 +64,14 @@ with rows that have no time. It was compiled against 4153d1c too. Each fault bel
 | A tie that the verifier gave up came again, and was taken for a cycle. | 2 of 8,000 | Giving it up resets the detector. |
 | Marks ended at the last tie of two replies that were not consecutive. | 1 of 7,000 | They end at the anchor, or after it. |
 | Previous skipped rows on a page whose run of ties had started again. | under 1% of 3,000 | It gives the whole run, marked. |
+| Deletions between two replies of a replay hid the ties of the position, which then came again although none had changed. | 13 of 22,000 walks with changes between requests; now 2 | A proof moves back only if a second read confirms the join. After four failed attempts it does so anyway. |
+| An unordered source whose times have a trend, and whose ids have none, was replayed from its first row on a resume. | once in every such walk | The position takes the time of its anchor. |
+| One row inserted three before the position of an unordered source with offsets still gave marked repeats. | whenever the row broke a trend of the ids | Offsets always read the anchor's successor. Without it, a shift of one row with two attached rows counts as an insertion. That replaced the rule on trends. |
 | Replies that were read ahead stayed reserved after the end of their range. | 113 of 4,000 streams | They are released. |
 
-On 14,947 walks over unordered sources with insertions and deletions, 93 lost their position against 677 at 4153d1c, and 34,000 rows were
+On 14,947 walks over unordered sources with insertions and deletions, 82 lost their position against 677 at 4153d1c, and 35,000 rows were
 marked against 47,000. Neither lost a row. When up to 20 rows around the position are also shuffled without a change of their content,
-34 of 6,694 walks lose rows against 21, and 179 lose their position against 1,028. The old code refused what the new one takes for an
+35 of 6,694 walks lose rows against 21, and 156 lose their position against 1,028. The old code refused what the new one takes for an
 insertion. Moving 12 rows further back from an anchor whose predecessors are not recognized took that from 47 to 34. Refusing there instead
 gave the same 34, and 286 lost positions.
 

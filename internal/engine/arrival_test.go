@@ -101,3 +101,36 @@ func TestArrivalsOfWholePagesDuringAReplayAreNoCycle(t *testing.T) {
 	delivered.readPages(t, node, request, maxTestPages)
 	delivered.requireAll(t, newRandom(0).Perm(rowCount))
 }
+
+func TestInsertionThreeRowsBeforeAnUnorderedPositionRepeatsNone(t *testing.T) {
+	const rowCount = 120
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber} {
+		for _, ids := range [][]int{newRandom(0).Perm(rowCount), slices.Sorted(slices.Values(newRandom(0).Perm(rowCount)))} {
+			for consumedCount := 3; consumedCount < rowCount; consumedCount += 2 {
+				listed := newListSource(query.Field{Name: "tag", Type: query.Keyword})
+				listed.capabilities.CursorType, listed.capabilities.MaxPageSize = cursorType, 50
+				listed.capabilities.FixedPageSize = cursorType == source.CursorPageNumber
+				listed.setTies(ids)
+				node := newListEngine(t, listed)
+				var delivered deliveries
+				request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: &consumedCount}, 1)
+				listed.setTies(slices.Insert(slices.Clone(ids), consumedCount-3, 500))
+				request.PageSize = new(rowCount)
+				delivered.readPages(t, node, request, maxTestPages)
+				delivered.requireAll(t, ids)
+				require.Empty(t, delivered.markedIDs, "cursor type %d, after %d rows", cursorType, consumedCount)
+			}
+		}
+	}
+}
+
+func TestUnorderedSourceWhoseTimesRiseResumesWithOneRequest(t *testing.T) {
+	listed := newListSource(query.Field{Name: "tag", Type: query.Keyword})
+	listed.capabilities.CursorType = source.CursorOffset
+	for second, id := range newRandom(0).Perm(300) {
+		listed.rows = append(listed.rows, formatTimedRow(id, second))
+	}
+	node := newListEngine(t, listed)
+	first := requirePage(t, node, api.SearchRequest{Query: "*", PageSize: new(200)})
+	require.Equal(t, 1, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(10)}).SourceRequestCount)
+}

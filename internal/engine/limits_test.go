@@ -95,7 +95,7 @@ func TestInsertionBeforeThePositionOfAnUnorderedSourceRepeatsMarkedRows(t *testi
 			changed.hidesOffsets = true
 			bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
 			changed.update(func() {
-				changed.rows = slices.Insert(changed.rows, consumedCount-2, testRow{key: changed.rows[consumedCount-3].key + 1})
+				changed.rows = slices.Insert(changed.rows, consumedCount-2, testRow{key: changed.rows[consumedCount-3].key + 2}) // Its fingerprint is not its neighbor's.
 			})
 			rows, _, err := readUntilError(t, node, bookmark, changed.name)
 			require.NoError(t, err)

@@ -22,7 +22,7 @@ const (
 	// neighborCount is the number of fingerprints that identify the rows beside an anchor, and minNeighborCount does so at a
 	// known index.
 	neighborCount, minNeighborCount = 6, 3
-	// minAttachedRows is the number of rows before the anchor that are unlikely to have swapped with another in order of ids.
+	// minAttachedRows is the number of rows before the anchor that are less likely to pass one row with it than to follow a new one.
 	minAttachedRows = 2
 	// runLength is the number of fingerprints that identify consumed rows at any distance.
 	runLength = 12
@@ -87,7 +87,7 @@ func (l *locator) locate() verify.Result {
 	if result, isDecided := l.locateByPredecessors(); isDecided {
 		return result
 	}
-	if anchorIndex >= 0 && int64(anchorIndex) >= l.ExpectedCut {
+	if anchorIndex >= 0 && int64(anchorIndex+1) >= l.ExpectedCut {
 		return l.locateBeforeMovedAnchor(anchorIndex)
 	}
 	maxExcess := GetNearbyRows(l.rules)
@@ -119,7 +119,7 @@ func (l *locator) isUnmoved(cut int) bool {
 func (l *locator) accept(cut int) verify.Result {
 	current, key := l.current, l.current.Key
 	l.SetAnchor(&current.Proof, cut-1)
-	if !key.HasValue() {
+	if !current.Key.HasValue() {
 		current.Key = key // A row without a value does not show whether it leads or ends the stream.
 	}
 	if cut > 1 {
@@ -201,7 +201,7 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	case shift <= 0:
 	case shift <= neighborCount && l.precedesSuccessor(cut):
 		return l.accept(cut), true
-	case !isAttached && attachedCount >= minAttachedRows && current.Detectors.Successor == 0 && l.followsIDTrend(index-attachedCount):
+	case shift == 1 && attachedCount >= minAttachedRows && current.Detectors.Successor == 0 && followingCount > 0:
 		return l.accept(cut), true
 	case followingCount == 0 && shift > l.RepeatedCount && current.Detectors.Candidate.Result != position.CheckRepeat:
 		// Edited rows often move to the end.
@@ -212,8 +212,9 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	return verify.Result{}, false
 }
 
-// locateBeforeMovedAnchor is the last resort for an anchor that has moved on to index. It and its attached rows have passed at most
-// as many rows as they have moved, or follow as many new ones. The rows before them were not recognized, so they may have moved too.
+// locateBeforeMovedAnchor is the last resort for an anchor at index, which is not before its expected one. It and its attached
+// rows have passed at most as many rows as they have moved, or follow as many new ones. The rows before them were not recognized,
+// so they may have moved too.
 func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
 	cut := l.ExpectedCut - 1 - int64(l.countAttachedRows(index)+runLength)
 	if l.Start == verify.StartOfRange && cut > -runLength {
@@ -224,19 +225,6 @@ func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
 	}
 	lostCount := l.ExpectedCut - cut
 	return l.moveBack(int(cut), int(lostCount), lostCount-1)
-}
-
-// followsIDTrend reports whether the row at index, the first that is attached to the anchor, continues an order of ids that the
-// stream has kept. Rows that have passed others would break it.
-func (l *locator) followsIDTrend(index int) bool {
-	if l.IDs == nil {
-		return false
-	}
-	kept := position.IDTrends &^ l.current.BrokenTrends
-	for ; index < len(l.IDs); index++ {
-		kept &= verify.ListIDTrends(l.IDs[index-1], l.IDs[index])
-	}
-	return kept != 0
 }
 
 // markSwappedRows marks the rows from cut on that may have preceded the anchor until it moved back by shift.

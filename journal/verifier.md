@@ -67,6 +67,7 @@ with rows that have no time. It was compiled against 4153d1c too. Each fault bel
 | Deletions between two replies of a replay hid the ties of the position, which then came again although none had changed. | 13 of 22,000 walks with changes between requests; now 2 | A proof moves back only if a second read confirms the join. After four failed attempts it does so anyway. |
 | An unordered source whose times have a trend, and whose ids have none, was replayed from its first row on a resume. | once in every such walk | The position takes the time of its anchor. |
 | One row inserted three before the position of an unordered source with offsets still gave marked repeats. | whenever the row broke a trend of the ids | Offsets always read the anchor's successor. Without it, a shift of one row with two attached rows counts as an insertion. That replaced the rule on trends. |
+| Arrivals brought earlier rows into the probe that asks whether rows without a time end the stream. Those rows became ties, and repeated later. | 1 of 10,000 seeds of `TestLiveSources` | The probe ignores rows that were read or sort earlier. |
 | Replies that were read ahead stayed reserved after the end of their range. | 113 of 4,000 streams | They are released. |
 
 On 14,947 walks over unordered sources with insertions and deletions, 82 lost their position against 677 at 4153d1c, and 35,000 rows were

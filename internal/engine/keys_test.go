@@ -43,6 +43,7 @@ func TestIrregularKeys(t *testing.T) {
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkIrregularKeys(t, seed) })
 	}
+	runOnFakeClock(t, "a bisection among ties in no order", func(t *testing.T) { checkIrregularKeys(t, 41001678) })
 }
 
 func checkIrregularKeys(t *testing.T, seed uint64) {
@@ -136,5 +137,5 @@ func TestUnreadableTimesThatTheSourceSelectsBy(t *testing.T) {
 		var delivered deliveries
 		delivered.readPages(t, newModelFederation(t, []*modelSource{model}).node, request, maxTestPages/100)
 		delivered.requireAll(t, model.listUnchangedMatchIDs())
-	})
+	}, 41003099)
 }

@@ -13,13 +13,17 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
-// runRandomCases runs check on a fake clock for the seeds of the flags, whose count is divided by divisor.
-func runRandomCases(t *testing.T, divisor uint64, check func(t *testing.T, random *rand.Rand)) {
+// runRandomCases runs check on a fake clock for the seeds of the flags, whose count is divided by divisor, and for
+// knownSeeds, each of which has found a fault.
+func runRandomCases(t *testing.T, divisor uint64, check func(t *testing.T, random *rand.Rand), knownSeeds ...uint64) {
 	t.Helper()
 	if testing.Short() {
 		divisor *= 10
 	}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/divisor, 1); seed++ {
+		knownSeeds = append(knownSeeds, seed)
+	}
+	for _, seed := range knownSeeds {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { check(t, newRandom(seed)) })
 	}
 }

@@ -131,5 +131,8 @@ func (r *reader) probeRow(ctx context.Context, index int64) (isBefore bool, hash
 		}
 		reply.Keys[0] = r.position.Key
 	}
+	if r.stream.HasKey && reply.Keys[0] == r.position.Key && r.position.TieCount < position.MinOrderedTies {
+		return false, 0, nil // So few ties are compared as a set, from the first one on.
+	}
 	return verify.CanReplayFrom(&r.stream.rules, &r.position.Proof, &reply.Rows), reply.Hashes[0], nil
 }

@@ -148,7 +148,7 @@ func (r *reader) findKeyBeforeCursor(reply *Reply, leadingCount int, firstValue 
 	}
 	knownIndex := slices.Index(r.retriedRows.Hashes, reply.Hashes[0])
 	switch {
-	case !r.stream.HasKey || !current.Key.HasValue() || current.HasDirectCursor() || current.Replay.TieCount > 0:
+	case !r.stream.HasKey || !current.Key.HasValue() || current.HasDirectCursor() || current.Replay.TieCount > 0 || current.Replay.MustMeetAnchor:
 		return current.Key
 	case knownIndex >= 0:
 		return r.retriedRows.Keys[knownIndex]
@@ -180,7 +180,7 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 	case current.Tail == position.TailAbsent || !s.HasKey:
 		isLeading = true
 	default:
-		isLeading, err = s.isValueAhead(ctx, reply, maxProbeRows)
+		isLeading, err = r.isValueAhead(ctx, reply, position.FirstKey, maxProbeRows)
 	}
 	if isLeading {
 		return position.FirstKey, err
@@ -192,17 +192,20 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 // connector may leave out a value that it cannot read, so such rows end the stream only if no value follows them.
 func (r *reader) findTailStart(ctx context.Context, reply *Reply, previous position.Key) (int, error) {
 	rowCount := len(reply.Keys)
-	tailStart, hasValue := rowCount, false
-	for index := rowCount - 1; index >= 0 && !hasValue; index-- {
-		hasValue = verify.IsReadableValue(reply.Keys[index])
-		if reply.Keys[index] == position.FirstKey {
+	tailStart, lastValue := rowCount, previous
+	for index, key := range slices.Backward(reply.Keys) {
+		if verify.IsReadableValue(key) {
+			lastValue = key
+			break
+		}
+		if key == position.FirstKey {
 			tailStart = index
 		}
 	}
-	if tailStart == rowCount || !hasValue && !previous.HasValue() {
+	if tailStart == rowCount || !lastValue.HasValue() {
 		return rowCount, nil
 	}
-	isValueAhead, err := r.stream.isValueAhead(ctx, reply, minTailRows-(rowCount-tailStart))
+	isValueAhead, err := r.isValueAhead(ctx, reply, lastValue, minTailRows-(rowCount-tailStart))
 	if isValueAhead {
 		return rowCount, err
 	}

@@ -5,17 +5,23 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // This file holds the requests that learn where a source puts its rows without a value.
 
-// isValueAhead reports whether one of the rowCount rows after reply has a value.
-func (s *Stream) isValueAhead(ctx context.Context, reply *Reply, rowCount int) (bool, error) {
+// isValueAhead reports whether one of the rowCount rows after reply has a value. Insertions before an offset bring earlier rows
+// back, so it ignores those that were read or that sort before lastValue.
+func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue position.Key, rowCount int) (bool, error) {
 	if !reply.next.Valid {
 		return false, nil
 	}
-	hasValue, _, err := s.readTimes(ctx, request{origin: reply.request.origin, bound: reply.request.bound, cursor: reply.next}, rowCount)
+	sent := request{origin: reply.request.origin, bound: reply.request.bound, cursor: reply.next}
+	hasValue, _, err := r.stream.findRow(ctx, sent, rowCount, func(key position.Key, hash uint64) bool {
+		isEarlier := verify.IsReadableValue(key) && key.Compare(lastValue) < 0
+		return key != position.FirstKey && !isEarlier && !slices.Contains(reply.Hashes, hash) && !slices.Contains(r.window.Hashes, hash)
+	})
 	return hasValue, err
 }
 
@@ -61,18 +67,28 @@ func (s *Stream) hasLeadingRows(ctx context.Context) (bool, error) {
 
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.
 func (s *Stream) readTimes(ctx context.Context, sent request, rowCount int) (hasTime, hasRows bool, err error) {
+	return s.findRow(ctx, sent, rowCount, func(key position.Key, _ uint64) bool { return key != position.FirstKey })
+}
+
+// findRow is readTimes for a row that isSought accepts.
+func (s *Stream) findRow(ctx context.Context, sent request, rowCount int, isSought func(position.Key, uint64) bool) (isFound, hasRows bool, err error) {
 	for replyCount := 0; rowCount > 0 && replyCount < maxProbeRows; replyCount++ {
 		sent.limit = s.clampLimit(int64(rowCount))
 		reply, err := s.fetchKeys(ctx, sent)
 		if err != nil {
 			return false, false, err
 		}
-		keys := reply.Keys[:min(len(reply.Keys), rowCount)]
-		hasTime, hasRows = slices.ContainsFunc(keys, func(key position.Key) bool { return key != position.FirstKey }), hasRows || len(keys) > 0
-		if hasTime || !reply.next.Valid {
-			return hasTime, hasRows, nil
+		for index, key := range reply.Keys[:min(reply.CountRows(), rowCount)] {
+			if isSought(key, reply.Hashes[index]) {
+				return true, true, nil
+			}
 		}
-		sent.cursor, rowCount = reply.next, rowCount-len(keys)
+		hasRows = hasRows || reply.CountRows() > 0
+		if !reply.next.Valid {
+			return false, hasRows, nil
+		}
+		sent.cursor = reply.next
+		rowCount -= reply.CountRows()
 	}
 	return false, true, nil
 }

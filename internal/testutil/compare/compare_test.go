@@ -9,7 +9,9 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -27,12 +29,15 @@ const (
 	minRoundTrip, maxRoundTrip = 80 * time.Millisecond, 300 * time.Millisecond
 	// The clients start at startCount positions that are startInterval rows apart, so that no two share a page.
 	startCount, startInterval = 400, 500
+	initialWarmUpCount        = 3
 )
 
 var (
-	rowsPerSource = flag.Int("rows", 10_000, "rows of each source, at least 5000")
-	loadDuration  = flag.Duration("duration", 8*time.Second, "duration of a measurement with many clients")
-	binaryPath    = flag.String("binary", "", "absolute path of a fedsearch binary to measure, in place of a build of this tree")
+	rowsPerSource  = flag.Int("rows", 10_000, "rows of each source, at least 5000")
+	loadDuration   = flag.Duration("duration", 8*time.Second, "duration of a measurement with many clients")
+	roundCount     = flag.Int("rounds", 1, "number of times that the products are measured in turn")
+	productPattern = flag.String("products", "", "regular expression that selects the products by name")
+	binaryPath     = flag.String("binary", "", "absolute path of a fedsearch binary to measure, in place of a build of this tree")
 )
 
 // environment holds the sources. Each has the same rows as a table in one server and as an index in the other.
@@ -117,43 +122,66 @@ type product struct {
 	startTokens []string
 }
 
-func BenchmarkCompare(b *testing.B) {
-	e := startEnvironment(b)
-	var results []result
-	// A page of postgres_fdw waits for the network for over half a minute, so it runs beside the others.
-	foreignTables, foreignResult := e.startForeignTables(b), make(chan result, 1)
-	// The first page opens the connections.
-	e.measure(b.Context(), "", foreignTables, load{clientCount: 1, pageCount: 1})
-	foreignTables.links.enableDelay()
-	go func() {
-		foreignResult <- e.measure(b.Context(), "postgres_fdw", foreignTables, load{clientCount: 1, pageCount: 2})
-	}()
+// candidate is a product and the loads that it is measured with.
+type candidate struct {
+	name  string
+	start func(*testing.B) product
+	// warmUp precedes the loads of every round, to open connections.
+	warmUp load
+	loads  []load
+}
 
-	warmUp := load{clientCount: 100, duration: *loadDuration / 2}
-	loads := []load{{clientCount: 1, pageCount: 100}, {clientCount: 100, duration: *loadDuration}, {clientCount: 300, duration: *loadDuration}}
-	for _, candidate := range []struct {
-		name   string
-		start  func(*testing.B) product
-		warmUp load
-		loads  []load
-	}{
-		{"cross_cluster_search", e.startCrossClusterSearch, warmUp, loads},
-		{"fedsearch_opensearch", e.startFedsearchOnOpenSearch, warmUp, loads},
-		{"fedsearch_postgres", e.startFedsearchOnPostgres, warmUp, loads},
-		{"trino", e.startTrino, load{clientCount: 1, pageCount: 1}, []load{{clientCount: 1, pageCount: 5}, {clientCount: 10, pageCount: 1}}},
-	} {
-		b.Run(candidate.name, func(b *testing.B) {
-			running := candidate.start(b)
-			running.links.enableDelay()
-			e.measure(b.Context(), candidate.name, running, candidate.warmUp)
-			for _, current := range candidate.loads {
-				results = append(results, e.measure(b.Context(), candidate.name, running, current))
-			}
-		})
+func BenchmarkCompare(b *testing.B) {
+	pattern, err := regexp.Compile(*productPattern)
+	require.NoError(b, err, "-products")
+	e := startEnvironment(b)
+	onePage := load{clientCount: 1, pageCount: 1}
+	warmUp := load{clientCount: 300, duration: *loadDuration / 2}
+	loads := []load{{clientCount: 10, pageCount: 10}, {clientCount: 100, duration: *loadDuration}, {clientCount: 300, duration: *loadDuration}}
+	candidatesByServer := map[string][]candidate{
+		"opensearch": {
+			{"cross_cluster_search", e.startCrossClusterSearch, warmUp, loads},
+			{"fedsearch_opensearch", e.startFedsearchOnOpenSearch, warmUp, loads},
+		},
+		"postgres": {
+			{"fedsearch_postgres", e.startFedsearchOnPostgres, warmUp, loads},
+			{"trino", e.startTrino, onePage, []load{{clientCount: 1, pageCount: 5}, {clientCount: 10, pageCount: 1}}},
+			{"postgres_fdw", e.startForeignTables, load{}, []load{onePage}},
+		},
 	}
-	results = append(results, <-foreignResult)
+	var results []result
+	// The links to both servers at once would need over 20,000 file descriptors.
+	for _, server := range slices.Sorted(maps.Keys(candidatesByServer)) {
+		candidates := slices.DeleteFunc(candidatesByServer[server], func(each candidate) bool { return !pattern.MatchString(each.name) })
+		b.Run(server, func(b *testing.B) { results = append(results, e.measureRounds(b, candidates)...) })
+	}
+	require.NotEmpty(b, results, "-products matches no product")
 	require.NoError(b, writeReport(os.Stdout, results))
 	for _, measured := range results {
 		require.NoError(b, cmp.Or(measured.failures...), "%s with %d clients", measured.name, measured.clientCount)
 	}
+}
+
+// measureRounds starts candidates and measures them alternately.
+func (e *environment) measureRounds(b *testing.B, candidates []candidate) []result {
+	// All products are warmed up before any is measured, so that the first does not pay for the JIT compilation of the sources.
+	products := make([]product, len(candidates))
+	for index, each := range candidates {
+		products[index] = each.start(b)
+		e.measure(b.Context(), each.name, products[index], load{clientCount: 1, pageCount: 1})
+		products[index].links.enableDelay()
+		for range initialWarmUpCount {
+			e.measure(b.Context(), each.name, products[index], each.warmUp)
+		}
+	}
+	var results []result
+	for range *roundCount {
+		for index, each := range candidates {
+			e.measure(b.Context(), each.name, products[index], each.warmUp)
+			for _, current := range each.loads {
+				results = append(results, e.measure(b.Context(), each.name, products[index], current))
+			}
+		}
+	}
+	return results
 }

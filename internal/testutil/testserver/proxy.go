@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/sim/link"
@@ -33,6 +34,8 @@ func StartProxy(t testing.TB, target string, settings link.Settings) *Proxy {
 		for {
 			client, err := proxy.Accept()
 			if err != nil {
+				// Connections would wait in the backlog from here on, as if the server hung.
+				assert.ErrorIs(t, err, net.ErrClosed)
 				return
 			}
 			go proxy.forwardConnection(t, client, target)

@@ -68,6 +68,9 @@ with rows that have no time. It was compiled against 4153d1c too. Each fault bel
 | An unordered source whose times have a trend, and whose ids have none, was replayed from its first row on a resume. | once in every such walk | The position takes the time of its anchor. |
 | One row inserted three before the position of an unordered source with offsets still gave marked repeats. | whenever the row broke a trend of the ids | Offsets always read the anchor's successor. Without it, a shift of one row with two attached rows counts as an insertion. That replaced the rule on trends. |
 | Arrivals brought earlier rows into the probe that asks whether rows without a time end the stream. Those rows became ties, and repeated later. | 1 of 10,000 seeds of `TestLiveSources` | The probe ignores rows that were read or sort earlier. |
+| A tie that had passed others came again in a later reply. That was taken for a shift, and the window lost the others. | 2 of 20,000 seeds of `TestLiveTies` | Such a window is read again. |
+| A reply from inside a short run hid that the source does not keep its declared order of ids. | 1 of 20,000 seeds of `TestLiveSources` | Below 8 ties, and without the anchor, the run is read from its start. |
+| A cursor that led back to before the window went unnoticed, and gave marked repeats. | 2 of 15,000 seeds of `TestRandomCycleRepeatsNoRow` | A reply that holds the window's first rows leads back. |
 | Replies that were read ahead stayed reserved after the end of their range. | 113 of 4,000 streams | They are released. |
 
 On 14,947 walks over unordered sources with insertions and deletions, 82 lost their position against 677 at 4153d1c, and 35,000 rows were

@@ -119,6 +119,7 @@ func TestLiveSources(t *testing.T) {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveWalk(t, seed) })
 	}
 	runOnFakeClock(t, "a deleted tie among many", func(t *testing.T) { checkLiveWalk(t, 900031) })
+	runOnFakeClock(t, "a deleted tie in a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 42005861) })
 	runOnFakeClock(t, "arrivals while the rows without a time begin", func(t *testing.T) { checkLiveWalk(t, 41006972) })
 }
 

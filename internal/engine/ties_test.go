@@ -263,6 +263,9 @@ func TestLiveTies(t *testing.T) {
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}
+	for _, seed := range []uint64{42002634, 42003503} { // Ties pass each other between replies of one row.
+		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
+	}
 }
 
 func checkLiveTies(t *testing.T, seed uint64) {

@@ -27,10 +27,19 @@ func (r *reader) readRows(ctx context.Context, start position.Checkpoint, rowCou
 		if err != nil {
 			return nil, err
 		}
+		if r.leadsBackAmongTies(&joined.Rows, &reply.Rows) { // Together they would seem to break the order of the ids.
+			break
+		}
 		joined.Rows = joined.Concat(reply.Rows)
 		joined.next = reply.next
 	}
 	return joined, nil
+}
+
+// leadsBackAmongTies reports whether the first of later ties with the last of earlier, and sorts before it.
+func (r *reader) leadsBackAmongTies(earlier, later *position.Rows) bool {
+	return r.stream.HasKey && earlier.CountRows() > 0 && later.CountRows() > 0 && earlier.Keys[earlier.CountRows()-1] == later.Keys[0] &&
+		verify.LeadsBack(&r.stream.rules, &r.position.Proof, earlier, later)
 }
 
 func (r *reader) newKeysRequest(cursor source.Cursor, rowCount int) request {
@@ -45,8 +54,10 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 	if firstEvidence >= end {
 		return true, nil
 	}
-	if read.leadsBack || r.stream.HasStableCursors() {
-		return !read.leadsBack, nil
+	// A tie in no order can come again because it has passed others, which the window then lacks.
+	hasGap := read.leadsBack || r.window.isTruncated && r.stream.HasKey && !r.stream.rules.OrdersTies(&r.position.Proof)
+	if hasGap || r.stream.HasStableCursors() {
+		return !hasGap, nil
 	}
 	for _, checkpoint := range slices.Backward(r.window.checkpoints.List) {
 		start := int(checkpoint.Offset)

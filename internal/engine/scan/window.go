@@ -23,6 +23,8 @@ const (
 type window struct {
 	position.Rows
 	checkpoints position.Checkpoints
+	// isTruncated is true if a reply has led back into the window, and has replaced its last rows.
+	isTruncated bool
 }
 
 // dropBefore removes the first rowCount rows. A checkpoint follows them, unless they are all.
@@ -59,6 +61,12 @@ func (r *reader) newCheckpoint(cursor source.Cursor, offset int) position.Checkp
 
 func (w *window) endsWith(anchor position.Signature) bool {
 	return w.CountRows() > 0 && anchor.FindID(w.Hashes[w.CountRows()-1:]) == 0
+}
+
+// startsInside reports whether reply holds the first two rows of w, which one moved row does not explain.
+func (w *window) startsInside(reply *Reply) bool {
+	index := slices.Index(reply.Hashes, w.Hashes[0])
+	return index >= 0 && index+1 < reply.CountRows() && w.CountRows() > 1 && reply.Hashes[index+1] == w.Hashes[1]
 }
 
 func (w *window) addCheckpoint(checkpoint position.Checkpoint) {
@@ -137,7 +145,8 @@ func (r *reader) appendReply(ctx context.Context, read *pendingRead, reply *Repl
 		r.window = r.openWindow(position.Rows{})
 	} else if reply.CountRows() > 0 {
 		sharedIndex = slices.Index(r.window.Hashes, reply.Hashes[0])
-		read.leadsBack = sharedIndex >= 0 || verify.LeadsBack(&r.stream.rules, &current.Proof, &r.window.Rows, &reply.Rows)
+		read.leadsBack = sharedIndex >= 0 || verify.LeadsBack(&r.stream.rules, &current.Proof, &r.window.Rows, &reply.Rows) ||
+			r.window.startsInside(reply) && current.Anchor.FindID(r.window.Hashes) < 0
 	}
 	checkpoint := r.newCheckpoint(reply.request.cursor, r.window.CountRows())
 	if read.leadsBack {
@@ -166,6 +175,7 @@ func (r *reader) truncateWindow(rowCount int, next position.Checkpoint) {
 	if rowCount > 0 {
 		isDropped := func(checkpoint position.Checkpoint) bool { return checkpoint.Offset > int64(rowCount) }
 		r.window.Rows = r.window.Slice(0, rowCount)
+		r.window.isTruncated = true
 		r.window.checkpoints.List = slices.DeleteFunc(slices.Clone(r.window.checkpoints.List), isDropped)
 		return
 	}

@@ -131,6 +131,8 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 		breakTieOrder(current) // Ties with smaller ids follow the anchor.
 		return Result{Outcome: Missed}, nil
 	case r.rules.HasFixedTies || current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest:
+	case !r.isWhole && !r.isAnchorBefore(int64(cut)): // The earlier ties may show that the order is not kept.
+		return Result{Outcome: Missed}, nil
 	case r.countTiesBefore(cut) >= current.TieCount && r.digestTiesBefore(cut) != current.TieDigest:
 		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
 		return r.restartRun(r.boundRepeats(cut))

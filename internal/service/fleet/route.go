@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source/network"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
@@ -51,7 +52,11 @@ func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(
 	if !isForwarded {
 		return s.sendToSource(ctx, asked, readHop, callConnector)
 	}
-	startIndex := rand.N(max(len(s.listActiveOwners(call)), 1))
+	// Few rows of a filtered read cross the hop, so it stays with the first owner, whose windows the scans keep open.
+	startIndex := 0
+	if asked.Page.Residual.Kind == query.KindTrue {
+		startIndex = rand.N(max(len(s.listActiveOwners(call)), 1))
+	}
 	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), call, *asked)
 	if err == nil {
 		err = readHop(opened)

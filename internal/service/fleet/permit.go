@@ -38,8 +38,13 @@ func (s *Source) acquirePermit(ctx context.Context, call policy.Call) (release f
 			break
 		}
 	}
+	return s.acquireFromReplacement(ctx, call)
+}
+
+// acquireFromReplacement takes a slot of the source by which a reload has replaced s, if there is one.
+func (s *Source) acquireFromReplacement(ctx context.Context, call policy.Call) (release func(), err error) {
 	if current := s.fleet.view.Load().sourceByDigest[s.nameDigest]; current != nil && current != s {
-		return current.policy.Acquire(ctx, call) // A reload has replaced s.
+		return current.policy.Acquire(ctx, call)
 	}
 	return func() {}, nil
 }
@@ -56,6 +61,11 @@ func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call 
 		return err
 	}
 	defer release()
+	releaseReplacement, err := s.acquireFromReplacement(ctx, call)
+	if err != nil {
+		return err
+	}
+	defer releaseReplacement()
 	exchange.Send(nil, false)
 	return sleep.For(ctx, maxPermitDuration)
 }

@@ -57,6 +57,40 @@ func TestSeveralActingOwnersShareOneLimit(t *testing.T) {
 	}
 }
 
+func TestPermitThatWasQueuedBeforeAReloadWaitsForTheNewQueue(t *testing.T) {
+	nodes := startFleet(t, 2, oneSlot)
+	replaced := nodes[0].source
+	releaseOldSlot, err := replaced.policy.Acquire(t.Context(), policy.Call{})
+	require.NoError(t, err)
+	var isNewSlotHeld atomic.Bool
+	nodes[1].setHook(func(context.Context, int) error {
+		assert.False(t, isNewSlotHeld.Load(), "two requests are in flight")
+		return nil
+	})
+	var read sync.WaitGroup
+	read.Go(func() {
+		_, err := readRows(t.Context(), nodes[1].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+		assert.NoError(t, err)
+	})
+	waitUntil(t, func() bool { // The owner holds this lock while it serves the request for a permit.
+		isIdle := replaced.usage.TryLock()
+		if isIdle {
+			replaced.usage.Unlock()
+		}
+		return !isIdle
+	})
+
+	nodes[0].setSource(oneSlot + ", max_page_size: 7")
+	releaseNewSlot, err := nodes[0].source.policy.Acquire(t.Context(), policy.Call{})
+	require.NoError(t, err)
+	isNewSlotHeld.Store(true)
+	releaseOldSlot()
+	time.Sleep(50 * time.Millisecond)
+	isNewSlotHeld.Store(false)
+	releaseNewSlot()
+	read.Wait()
+}
+
 func TestNodeGrantsNoPermitToOneThatRanksItEarlier(t *testing.T) {
 	nodes := startFleet(t, 2, oneSlot)
 	waitUntil(t, func() bool {

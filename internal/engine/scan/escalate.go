@@ -160,6 +160,8 @@ func (r *reader) recoverFrom(ctx context.Context, cause error) (*position.Batch,
 	case failure.Code != api.SourceCursorLoop:
 	case s.Capabilities.HasGuardedCursors && r.replayCount == 0 && !s.IsOptional:
 		return r.rebuildGuard(ctx, cause)
+	case s.Capabilities.ProgressMarkers && s.Class != position.Keyset && !r.hasStoredReplay && r.replayCount < maxReplays/2:
+		return r.startReplay(ctx) // A gateway also sends rows again when it finds that its source has changed.
 	case !r.isHintStored || s.Class == position.Keyset || current.Replay.IsActive:
 	case current.Hint.SkipsEmptyReplies && current.Hint.Stall.Length >= maxEmptyRepliesInWindow:
 	case current.Hint.Next.Valid:

@@ -1,0 +1,82 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+)
+
+const ticketCount, ticketsPerTime = 120, 15
+
+type ticket struct {
+	ID   string `json:"id"`
+	Time string `json:"time"`
+}
+
+// buildTickets returns tickets in the order of time. tieSeed selects the order of their ties.
+func buildTickets(tieSeed uint64) (tickets []ticket) {
+	random := rand.New(rand.NewPCG(tieSeed, 0))
+	for run := range ticketCount / ticketsPerTime {
+		for _, index := range random.Perm(ticketsPerTime) {
+			tickets = append(tickets, ticket{strconv.Itoa(run*ticketsPerTime + index), fmt.Sprintf("%d-01-01T00:00:00Z", 2000+run)})
+		}
+	}
+	return tickets
+}
+
+// serveTickets returns the entry of a REST source that holds before for requestCount requests, and then after.
+func serveTickets(t *testing.T, before, after []ticket, requestCount int64) string {
+	var servedCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/rows" {
+			return
+		}
+		rows := before
+		if servedCount.Add(1) > requestCount {
+			rows = after
+		}
+		rows = slices.DeleteFunc(slices.Clone(rows), func(row ticket) bool { return row.Time < request.FormValue("from") })
+		offset, _ := strconv.Atoi(request.FormValue("offset"))
+		limit, _ := strconv.Atoi(request.FormValue("limit"))
+		_ = json.NewEncoder(writer).Encode(rows[min(offset, len(rows)):min(offset+limit, len(rows))])
+	}))
+	t.Cleanup(server.Close)
+	return fmt.Sprintf(`name: tickets
+type: rest
+url: %s
+max_page_size: 20
+paging: {type: offset}
+request: {path: /rows, query: {order: "{order}", offset: "{offset}", limit: "{limit}", from: "{time.from}"}}
+orders: {source: oldest, oldest: oldest, newest: newest}
+fields: {time: {type: time, pushdown: inexact}}`, server.URL)
+}
+
+// A gateway sends ties again when it finds them reordered, also inside one reply. That is no loop of its cursors.
+func TestTiesThatReorderDuringAPageAreNoCursorLoop(t *testing.T) {
+	for requestCount := range int64(8) {
+		node := newEngine(t, startGateway(t, "", serveTickets(t, buildTickets(0), buildTickets(1), requestCount)).entry)
+		delivered := map[string]bool{}
+		for request := (api.SearchRequest{Query: "*"}); request.Query != "" || request.PageToken != ""; {
+			page, err := node.Search(t.Context(), engine.Caller{}, &request)
+			require.NoError(t, err, "reordered after %d requests", requestCount)
+			for _, row := range page.Rows {
+				require.True(t, row.MayRepeat || !delivered[row.ID], "row %s is repeated without may_repeat", row.ID)
+				delivered[row.ID] = true
+			}
+			request = api.SearchRequest{PageToken: page.NextPageToken}
+			page.Release()
+		}
+		require.Len(t, delivered, ticketCount, "reordered after %d requests", requestCount)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -138,4 +139,96 @@ func TestUnreadableTimesThatTheSourceSelectsBy(t *testing.T) {
 		delivered.readPages(t, newModelFederation(t, []*modelSource{model}).node, request, maxTestPages/100)
 		delivered.requireAll(t, model.listUnchangedMatchIDs())
 	}, 41003099)
+}
+
+// TestRowsWithoutATimeComeOnceWhileOffsetsShift inserts or deletes rows between any two requests. A shifted offset can put rows with a
+// time after those that end the stream without one.
+func TestRowsWithoutATimeComeOnceWhileOffsetsShift(t *testing.T) {
+	runRandomCases(t, 1, walkShiftingRowsWithoutATime)
+}
+
+func walkShiftingRowsWithoutATime(t *testing.T, random *rand.Rand) {
+	field := pushedTimeField
+	field.Pushdown = pick(random, query.PushdownExact, query.PushdownInexact, query.PushdownNone)
+	listed := newListSource(field)
+	capabilities := &listed.capabilities
+	capabilities.OrdersTiesByID = true
+	capabilities.CursorType = pick(random, source.CursorOpaque, source.CursorOffset, source.CursorPageNumber)
+	capabilities.FixedPageSize = capabilities.CursorType == source.CursorPageNumber || random.IntN(3) == 0
+	capabilities.MaxPageSize = pick(random, 3, 7, 20)
+
+	// A row's rank is 1000 times its second plus its id. Second 0 stands for no time.
+	ids := random.Perm(1000)
+	var ranks []int
+	changeRows := func(insertedCount, deletedCount int) {
+		for _, id := range ids[:insertedCount] {
+			ranks = append(ranks, 1000*max(random.IntN(20)-6, 0)+id)
+		}
+		ids = ids[insertedCount:]
+		slices.Sort(ranks)
+		start := random.IntN(len(ranks) - deletedCount + 1)
+		ranks = slices.Delete(ranks, start, start+deletedCount)
+		listed.rows = nil
+		for _, rank := range ranks {
+			row := fmt.Sprintf(`{"id":"%d"}`, rank)
+			if rank >= 1000 {
+				row = formatTimedRow(rank%1000, rank/1000)
+			}
+			listed.rows = append(listed.rows, row)
+		}
+	}
+	changeRows(40, 0)
+	initialRanks := slices.Clone(ranks)
+	isInserting := random.IntN(3) > 0
+	const changeCount = 4
+	remainingChangeCount := changeCount
+	request := api.SearchRequest{Query: "*", Order: pick(random, api.OrderNewest, api.OrderOldest), PageSize: new(pick(random, 1, 5, 50))}
+	isNewest := request.Order == api.OrderNewest
+	listed.beforeRequest = func() {
+		if remainingChangeCount == 0 || random.IntN(6) > 0 {
+			return
+		}
+		remainingChangeCount--
+		if isInserting {
+			changeRows(1+random.IntN(12), 0)
+		} else {
+			changeRows(0, 1+random.IntN(8))
+		}
+	}
+	t.Logf("%s, page size %d, inserting %t, %+v", request.Order, *request.PageSize, isInserting, capabilities)
+	var delivered deliveries
+	other := newListSource(pushedTimeField)
+	other.rows = []string{`{"id":"2000"}`, formatTimedRow(2001, 1), formatTimedRow(2002, 3)}
+	node := newListEngine(t, listed, other)
+	var sortKeys []string
+	for refusalCount := 0; request.Query+request.PageToken != ""; {
+		page, err := node.Search(t.Context(), Caller{}, &request)
+		if err != nil {
+			require.ErrorContains(t, err, string(api.SourceChanged))
+			refusalCount++
+			require.LessOrEqual(t, refusalCount, changeCount)
+			continue
+		}
+		delivered.addPage(page)
+		for _, row := range page.Rows {
+			if !row.Late && !row.MayRepeat {
+				sortKeys = append(sortKeys, gjson.GetBytes(row.Fields, "time").Str+" "+row.Source)
+			}
+		}
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+		page.Release()
+	}
+	if isNewest {
+		slices.Reverse(sortKeys)
+	}
+	require.IsNonDecreasing(t, sortKeys)
+	var unchangedIDs []int
+	listed.update(func() {
+		for _, rank := range initialRanks {
+			if slices.Contains(ranks, rank) {
+				unchangedIDs = append(unchangedIDs, rank%1000)
+			}
+		}
+	})
+	delivered.requireAll(t, unchangedIDs)
 }

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
@@ -11,8 +12,12 @@ import (
 
 // This file holds the requests that learn where a source puts its rows without a value.
 
+// errReplyMoved means that a reply must be read again, because its rows moved before the rows after it were read.
+var errReplyMoved = errors.New("the rows of the reply have moved")
+
 // isValueAhead reports whether one of the rowCount rows after reply has a value. Insertions before an offset bring earlier rows
-// back, so it ignores those that were read or that sort before lastValue.
+// back, so it ignores those that were read or that sort before lastValue. Any other may be an inserted row itself, and counts only
+// if reply still ends with the same row afterwards.
 func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue position.Key, rowCount int) (bool, error) {
 	if !reply.next.Valid {
 		return false, nil
@@ -22,7 +27,18 @@ func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue posit
 		isEarlier := verify.IsReadableValue(key) && key.Compare(lastValue) < 0
 		return key != position.FirstKey && !isEarlier && !slices.Contains(reply.Hashes, hash) && !slices.Contains(r.window.Hashes, hash)
 	})
-	return hasValue, err
+	if !hasValue || r.stream.HasStableCursors() {
+		return hasValue, err
+	}
+	hashes, err := r.readAgain(ctx, nil, position.Checkpoint{Cursor: reply.request.cursor, Limit: reply.request.limit}, reply.CountRows())
+	if err != nil {
+		return false, err
+	}
+	lastIndex := reply.CountRows() - 1
+	if len(hashes) <= lastIndex || hashes[lastIndex] != reply.Hashes[lastIndex] {
+		return false, errReplyMoved
+	}
+	return true, nil
 }
 
 // isTimeAhead reports whether a row with a time follows reply, which has none, in the order "newest". If the source has

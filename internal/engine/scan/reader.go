@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -118,7 +119,11 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 			return r.retry()
 		}
 	}
-	if err := r.prepareKeys(ctx, reply); err != nil {
+	err := r.prepareKeys(ctx, reply)
+	if errors.Is(err, errReplyMoved) {
+		return r.retry()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if r.bound != position.FirstKey && !r.canEndRange(reply) {

@@ -99,7 +99,8 @@ func (r *reader) restoreWindow(ctx context.Context) error {
 	}
 	r.window = window{}
 	err = r.prepareKeys(ctx, reply)
-	if failure, isFailure := errors.AsType[*source.Error](err); isFailure && failure.Code == api.SourceInvalidResponse {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	if errors.Is(err, errReplyMoved) || isFailure && failure.Code == api.SourceInvalidResponse {
 		r.closeWindow() // The rows may come from several replies, between which others have moved.
 		return nil
 	}

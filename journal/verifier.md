@@ -58,7 +58,7 @@ with rows that have no time. It was compiled against 4153d1c too. Each fault bel
 | --- | --- | --- |
 | A row with an unreadable time that starts a parallel range was taken to precede it, and was lost. The first fuzzer only had sources that return such a row in every range. | 115 of 1,968 walks over unchanging seekable sources with 2% or 20% such rows; 9 at 4153d1c | Such a range is not joined. The stream reads on from its last row. |
 | A replay resumed at a hidden offset that deletions had moved onto the rows without a time. It took them for the start of the stream. | 1 of 3,500 walks | The replay stores whether it has passed a value. |
-| Retention deleted every row with a time. The remaining rows then seemed to lead the stream. | 1 of 13,000 | They lead it only for a walk that has consumed none of the source. |
+| Retention deleted every row with a time. The remaining rows then seemed to lead the stream. | 1 of 13,000 | They lead it only for a walk that has started at a time, and has consumed none of the source. |
 | Arrivals of exactly some pages made a healthy source fail with `cursor_loop`. | 6 to 10 pages in each run of `live.yaml` | A reply must recur three times. |
 | A source that ignores its offset, and still ends after its total, could end the walk. | hidden by the rule above | A replay that has led back cannot end without its anchor. |
 | A tie that the verifier gave up came again, and was taken for a cycle. | 2 of 8,000 | Giving it up resets the detector. |

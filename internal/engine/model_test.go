@@ -110,7 +110,7 @@ func TestChangesAroundThePosition(t *testing.T) {
 			sources[index].changesLeft = pick(random, 0, 3, 30)
 		}
 		newModelFederation(t, sources).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
-	})
+	}, 43000422)
 }
 
 func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api.SearchRequest) {

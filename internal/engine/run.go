@@ -107,6 +107,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	definition := w.token.Plan.Define(index, bound.Connector)
+	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
 	return prefetch.Source{
 		Definition: definition, Position: definition.SkipTo(state.Position, w.token.State.GetResumeKey(index)), Earliest: state.Bound,
 		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,

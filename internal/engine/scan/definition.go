@@ -70,6 +70,8 @@ type Definition struct {
 	KeepsSourceOrder bool
 	// OmitsContent gives a match no ID, and as its Fields only the JSON value of its time.
 	OmitsContent bool
+	// StartsAtFirstRow is true if the walk has not started at a time or turned around.
+	StartsAtFirstRow bool
 	// IsOptional is true if the page can go on without this source.
 	IsOptional bool
 	// HasTightQuota and MaxConcurrency come from the source's declared limits. Under a tight quota the stream reads full replies,

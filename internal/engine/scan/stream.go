@@ -65,7 +65,7 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	}
 	hasTimeTrend := start.BrokenTrends&position.TimeTrends != position.TimeTrends
 	s.readsKeys = s.hasDeclaredKeys() || s.Class == position.Unordered && hasTimeTrend
-	s.startsAtKey = start.RowCount == 0 && start.Key.HasValue()
+	s.startsAtKey = start.RowCount == 0 && start.Key.HasValue() && !s.StartsAtFirstRow
 	if !s.HasKey {
 		s.position.Key = earliest
 	}

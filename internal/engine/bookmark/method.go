@@ -14,7 +14,7 @@ const arrivalRowCount = 16
 
 // selectMethod chooses how to fetch matches, which lie in batches. It reports whether the stream has to start after the last row
 // of batches.
-func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*position.Batch, matches []streamMatch, scope Scope) (skipsToEnd bool) {
+func (s *sourceReads) selectMethod(definition *scan.Definition, batches []*position.Batch, matches []streamMatch, scope Scope) (skipsToEnd bool) {
 	neededRowCount := countRows(batches)
 	s.streamRowCount = neededRowCount + arrivalRowCount
 	if !s.hasEnded {
@@ -28,10 +28,10 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 	hasLocators := s.matchCount > 0 && !slices.ContainsFunc(matches, func(match streamMatch) bool { return !canStoreLocator(match.Locator) })
 	isSparse := neededRowCount > maxDenseRowsPerMatch*s.matchCount
 	if !hasLocators || scope == ScopeSparse {
-		isSparse = isSparse || define().Capabilities.ProgressMarkers // A gateway does not send the rows that it scans.
+		isSparse = isSparse || definition.Capabilities.ProgressMarkers // A gateway does not send the rows that it scans.
 	}
 	switch {
-	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse && !define().Capabilities.FixedPageSize:
+	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse && !definition.Capabilities.FixedPageSize:
 		return false // The reply that shows the end holds the rows too.
 	case scope == ScopeNone || scope == ScopeSparse && !isSparse:
 		return false
@@ -40,7 +40,7 @@ func (s *sourceReads) selectMethod(define func() *scan.Definition, batches []*po
 			s.locators = append(s.locators, match.Locator)
 		}
 	default:
-		s.selections = planSelections(define(), batches, matches, isSparse, scope)
+		s.selections = planSelections(definition, batches, matches, isSparse, scope)
 	}
 	if s.countStreamMatches() > 0 {
 		return false

@@ -103,7 +103,7 @@ func (r *Recorder) SetRows(list *List, start *token.Token, page *merge.Page, sco
 		if !reads.hasEnded && reads.matchCount == 0 {
 			continue
 		}
-		skipsToEnd := reads.selectMethod(func() *scan.Definition { return define(index) }, batches, listMatches(batches, deliveredBySource[index]), scope)
+		skipsToEnd := reads.selectMethod(define(index), batches, listMatches(batches, deliveredBySource[index]), scope)
 		if !skipsToEnd {
 			continue
 		}

@@ -1,15 +1,13 @@
 package prefetch
 
-import (
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-)
+import "github.com/fedsearch/fedsearch/internal/engine/scan"
 
 const (
 	// requestOverheadBytes is the goroutines' stacks and the state of a stream and its request.
 	requestOverheadBytes = 12 << 10
-	// largeReplyOverheadBytes is the buffers and the decompressor of a reply that takes many reads.
+	// largeReplyOverheadBytes is the buffers and the decompressor of a reply that takes many reads, as one of largeReplyBytes does.
 	largeReplyOverheadBytes = 64 << 10
+	largeReplyBytes         = 32 << 10
 
 	// A page is a scan if it reads minScanRowsPerMatch rows for each match, and at least minScanRowCount rows. The size of the rows
 	// plays no part: a page of large mails is a page.
@@ -39,7 +37,7 @@ func (f Footprint) estimateCost(rowCount int64) cost {
 	rowBytes := f.RowSize.GetBytes()
 	matchCount := min(int64(float64(rowCount)/f.RowsPerMatch)+1, rowCount)
 	heldBytes := requestOverheadBytes + rowCount*scan.RowOverheadBytes + matchCount*(rowBytes+scan.MatchOverheadBytes)
-	if rowCount*rowBytes >= policy.LargeReplyBytes {
+	if rowCount*rowBytes >= largeReplyBytes {
 		heldBytes += largeReplyOverheadBytes
 	}
 	if rowBytes > largeReplyOverheadBytes {

@@ -73,7 +73,7 @@ var (
 )
 
 var errorByStatus = map[status]error{
-	statusOverloaded: limiter.ErrOverloaded, statusUnsupported: errors.ErrUnsupported,
+	statusOK: nil, statusOverloaded: limiter.ErrOverloaded, statusUnsupported: errors.ErrUnsupported,
 	statusNotFound: source.ErrRecordNotFound, statusInternal: errInternal,
 }
 

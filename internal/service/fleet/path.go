@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// probeInterval separates the attempts that test this node's own path while the others are relayed.
+	// probeInterval separates the requests that test this node's own path while its attempts are relayed.
 	probeInterval = 2 * time.Second
 	// A cancelled attempt shows a silent path if it has lasted twice the source's latency, and at least this long. A relay
 	// would open connections of its own, so the bound is higher where those are scarce.
@@ -32,19 +32,19 @@ type networkPath struct {
 
 	mutex       sync.Mutex
 	successTime time.Time
-	// probeTime is when the next attempt tests the path. It is zero unless the path has failed.
+	// probeTime is when the path is next tested. It is zero unless the path has failed.
 	probeTime time.Time
 }
 
-// shouldRelay returns false for one attempt in each probeInterval while the path has failed.
-func (p *networkPath) shouldRelay(now time.Time) bool {
+// checkFailure reports whether the path has failed, and to one caller in each probeInterval that it is due for a test.
+func (p *networkPath) checkFailure(now time.Time) (hasFailed, shouldProbe bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.probeTime.IsZero() || now.Before(p.probeTime) {
-		return !p.probeTime.IsZero()
+		return !p.probeTime.IsZero(), false
 	}
 	p.probeTime = now.Add(probeInterval)
-	return false
+	return true, true
 }
 
 func (p *networkPath) isSilentSince(startTime time.Time) bool {
@@ -75,7 +75,11 @@ func isConnectionFailure(err error) bool {
 func (s *Source) sendToSource(ctx context.Context, asked *operation, readHop func(*hop) error, callConnector func() error) error {
 	startTime := time.Now()
 	hedgesSilentPath := !s.hasScarceConnections && policy.IsHedge(ctx) && s.path.isSilentSince(startTime.Add(-s.policy.GetLatency()))
-	if !asked.IsRelayed && (hedgesSilentPath || s.path.shouldRelay(startTime)) {
+	hasFailed, shouldProbe := s.path.checkFailure(startTime)
+	if shouldProbe {
+		go s.probePath()
+	}
+	if !asked.IsRelayed && (hedgesSilentPath || hasFailed) {
 		err := s.relay(ctx, *asked, readHop)
 		if !errors.Is(err, errNoPeer) {
 			return err
@@ -88,6 +92,27 @@ func (s *Source) sendToSource(ctx context.Context, asked *operation, readHop fun
 		s.path.setProbeTime(time.Now().Add(probeInterval))
 	}
 	return err
+}
+
+// probePath asks for one row over this node's own path, so that no user's read waits for a path that is still silent.
+func (s *Source) probePath() {
+	isOpen := s.usage.TryRLock()
+	if !isOpen {
+		return
+	}
+	defer s.usage.RUnlock()
+	call := policy.Call{Class: policy.ClassScan, ExpectedBytes: 1}
+	release, err := s.policy.Acquire(context.Background(), call)
+	if err != nil {
+		return
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(context.Background(), max(2*s.policy.GetLatency(), minScarcePathSilence))
+	defer cancel()
+	_, err = s.inner.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true}, func(*source.Row) error { return nil })
+	if ctx.Err() == nil && !isConnectionFailure(err) {
+		s.path.recordSuccess()
+	}
 }
 
 // hasPathFailed reports whether an attempt ended with err because its connection failed or was silent.

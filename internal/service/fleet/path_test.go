@@ -176,3 +176,15 @@ func TestOnlyAnOwnerThatIsCutOffForgetsTheSilenceOfItsSource(t *testing.T) {
 	go owner.source.KeepWarm(t.Context())
 	waitUntil(t, func() bool { return !owner.source.policy.HasTimedOut() })
 }
+
+func TestNoReadWaitsForTheProbeOfASilentPath(t *testing.T) {
+	t.Parallel()
+	owner := startFleet(t, 2, oneSlot)[0]
+	owner.setHook(refuseConnection)
+	require.NoError(t, owner.fetchSmallPage())
+	owner.setHook(dropPackets)
+	waitUntil(t, func() bool {
+		require.NoError(t, owner.fetchSmallPage())
+		return owner.connector.requestCount.Load() > 1
+	})
+}

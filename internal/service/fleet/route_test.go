@@ -45,6 +45,19 @@ func TestOwnerAndStandbysShareThePagesWithLargeOrCostlyRows(t *testing.T) {
 	}
 }
 
+func TestFilteredPageStaysWithTheFirstOwner(t *testing.T) {
+	const readCount = 20
+	nodes := startFleet(t, 5, "")
+	waitUntil(t, func() bool {
+		initialCount := nodes[0].connector.requestCount.Load()
+		for range readCount {
+			_, err := readRows(t.Context(), nodes[4].source, policy.Call{ExpectedBytes: policy.LargeReplyBytes}, source.PageRequest{Limit: 1, Residual: zebraFilter})
+			require.NoError(t, err)
+		}
+		return nodes[0].connector.requestCount.Load() == initialCount+readCount
+	})
+}
+
 func TestProfileCountsTheRequestsOfTheOwner(t *testing.T) {
 	nodes := startFleet(t, 2, oneSlot)
 	nodes[0].setHook(func(ctx context.Context, _ int) error {

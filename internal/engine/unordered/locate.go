@@ -26,6 +26,8 @@ const (
 	minAttachedRows = 2
 	// runLength is the number of fingerprints that identify consumed rows at any distance.
 	runLength = 12
+	// maxAttachedRows is the number of rows before the anchor that are not expected to move with it.
+	maxAttachedRows = position.TrendHistoryLength - runLength - 1
 	// doubtfulRows is the number of rows at the end of such a run that are delivered again. A new row has the fingerprint of a
 	// deleted one 1 time in 16.
 	doubtfulRows = 5
@@ -190,7 +192,7 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	}
 	current, cut := l.current, index+1
 	shift, attachedCount := int64(cut)-l.ExpectedCut, l.countAttachedRows(index)
-	isAttached := attachedCount >= min(index, len(l.predecessors), position.TrendHistoryLength-runLength-1)
+	isAttached := attachedCount >= min(index, len(l.predecessors), maxAttachedRows)
 	followingCount := l.CountRows() - cut
 	switch {
 	case followingCount < neighborCount && !l.IsLast && (!isAttached || followingCount == 0):
@@ -199,7 +201,7 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 		l.markSwappedRows(cut, shift, attachedCount)
 		return l.accept(cut), true
 	case shift <= 0:
-	case shift <= neighborCount && l.precedesSuccessor(cut):
+	case shift <= neighborCount && (l.precedesSuccessor(cut) || attachedCount >= maxAttachedRows):
 		return l.accept(cut), true
 	case shift == 1 && attachedCount >= minAttachedRows && current.Detectors.Successor == 0 && followingCount > 0:
 		return l.accept(cut), true

@@ -16,7 +16,7 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		return verify.Result{}, false
 	}
 	cut, lostCount, isFound := l.findLastRun()
-	if !isFound {
+	if !isFound || l.mayLoopAt(cut) {
 		return verify.Result{}, false
 	}
 	// The lost rows may follow new ones, and are marked only as far as the anchor is seen.
@@ -42,6 +42,13 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		return verify.Result{}, false
 	}
 	return l.moveBack(cut, lostCount, markedRows), true
+}
+
+// mayLoopAt reports whether a replay that checks a duplicate candidate meets ids that turn back at cut. The anchor then only seems
+// to be missing.
+func (l *locator) mayLoopAt(cut int) bool {
+	isChecking := l.current.Detectors.Candidate.Result != position.CheckNone
+	return isChecking && l.current.HasIDTrend() && cut < l.CountRows() && !l.continuesIDTrend(cut)
 }
 
 func (l *locator) continuesIDTrend(cut int) bool {

@@ -101,6 +101,7 @@ func (s *Source) probePath() {
 		return
 	}
 	defer s.usage.RUnlock()
+	defer func() { _ = recover() }() // A reply that trips a parser fails only the probe.
 	call := policy.Call{Class: policy.ClassScan, ExpectedBytes: 1}
 	release, err := s.policy.Acquire(context.Background(), call)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -102,7 +103,12 @@ func startTraffic(t *testing.T, nodes ...*process) *traffic {
 func (l *traffic) runWalk(nodes []*process) {
 	request, rowCount := api.SearchRequest{Query: "*", PageSize: new(5)}, 0
 	for !l.isStopped.Load() {
-		page, err := nodes[rand.N(len(nodes))].fetchPage(request)
+		node := nodes[rand.N(len(nodes))]
+		page, err := node.fetchPage(request)
+		// An earlier release asks the client to send a token of a later format to another node.
+		if err != nil && node.executable != "" && strings.Contains(err.Error(), `"code":"token_too_new"`) {
+			continue
+		}
 		if err != nil {
 			l.t.Errorf("the page after row %d failed: %v", rowCount, err)
 			return

@@ -64,6 +64,7 @@ func measureSources(b *testing.B, sources []linkedSource, pushedQuery string) {
 			reportDurations(b, "bookmark", peers.reopenPages(b, pages, *pageCount, func() {}), roundTrip)
 			reportDurations(b, "next", pages[1:], roundTrip)
 			b.ReportMetric(float64(pages[0].duration.Milliseconds()), "first-ms")
+			logSlowestSource(b, "first", pages[0])
 			b.ReportMetric(float64(len(pages)), "pages")
 		})
 	}
@@ -139,12 +140,16 @@ func reportDurations(b *testing.B, name string, pages []timedPage, roundTrip tim
 		b.ReportMetric(float64(page.duration)/float64(roundTrip), name+statistic+"-rtt")
 	}
 	b.ReportMetric(0, "ns/op")
-	if slowest.profile == nil {
+	logSlowestSource(b, "slowest "+name, slowest)
+}
+
+func logSlowestSource(b *testing.B, label string, page timedPage) {
+	if page.profile == nil {
 		return
 	}
-	for _, source := range slowest.profile.Sources {
-		if source.Source == slowest.profile.SlowestSource {
-			b.Logf("slowest %s: %d rows, %s, cause %s: %+v", name, len(slowest.Rows), slowest.StopReason, slowest.profile.Cause, source)
+	for _, source := range page.profile.Sources {
+		if source.Source == page.profile.SlowestSource {
+			b.Logf("%s: %d rows, %s, cause %s: %+v", label, len(page.Rows), page.StopReason, page.profile.Cause, source)
 		}
 	}
 }

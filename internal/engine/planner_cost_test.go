@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -33,18 +35,20 @@ func newDefaultSearch(query string, order api.Order) simscenario.Search {
 	return simscenario.Search{Definition: oracle.Definition{Query: query, Order: order}, PageSize: api.DefaultPageSize}
 }
 
-// getBoundRatio returns the requests of the pages over the planner's bound, which is twice the requests of the plain reader, and
-// one more for each source and page.
-func (c pageCosts) getBoundRatio() float64 {
+// getBound returns the planner's bound, which is twice the requests of the plain reader, and one more for each source and page.
+func (c pageCosts) getBound() float64 {
 	total := c.sumCounts()
-	return float64(total.requestCount) / float64(2*total.floor.RequestCount+total.sourceCount)
+	return float64(2*total.floor.RequestCount + total.sourceCount)
 }
+
+func (c pageCosts) getBoundRatio() float64 { return float64(c.sumCounts().requestCount) / c.getBound() }
 
 // TestRequestBound holds the planner's bound on random federations, with and without a text search at the sources. The walks of a
 // federation keep it together. A single short walk can exceed it by the ranges that are in flight when it meets a cluster of
-// matches or the end of a source.
+// matches or the end of a source, and by an empty reply of a source without rows, which the plain reader does not ask.
 func TestRequestBound(t *testing.T) {
-	const walkCount, pageCount, maxWalkRatio = 4, 8, 3.0
+	const walkCount, pageCount, maxWalkRatio, maxExceedingShare = 4, 8, 1.5, 0.1
+	var measuredCount, exceedingCount atomic.Int64
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		t.Helper()
 		var costs pageCosts
@@ -59,13 +63,18 @@ func TestRequestBound(t *testing.T) {
 				walk := opened.measureWalk(t, searched, pageCount)
 				t.Logf("%.2f of the bound: seed %d, %q %s, pages of %d, %d sources, settings %v: %v",
 					walk.getBoundRatio(), seed, searched.Query, searched.Order, searched.PageSize, walk[0].sourceCount, defaults, walk)
-				assert.LessOrEqual(t, walk.getBoundRatio(), maxWalkRatio, "%+v", searched)
+				assert.LessOrEqual(t, float64(walk.sumCounts().requestCount), maxWalkRatio*walk.getBound()+1, "%+v", searched)
+				measuredCount.Add(1)
+				if walk.getBoundRatio() > 1 {
+					exceedingCount.Add(1)
+				}
 				costs = append(costs, walk...)
 			}
 		}
 		t.Logf("total of seed %d: %.2f of the bound", seed, costs.getBoundRatio())
 		assert.LessOrEqual(t, costs.getBoundRatio(), 1.0)
-	})
+	}, 207, 213)
+	assert.LessOrEqual(t, float64(exceedingCount.Load()), maxExceedingShare*float64(measuredCount.Load()))
 }
 
 // TestScanCostWithUnevenTimes holds the cost of a word in 1 row of 500, on one source with pages of 100 rows.
@@ -101,6 +110,36 @@ func TestScanCostWithUnevenTimes(t *testing.T) {
 				assert.LessOrEqual(t, mean, current.maxRoundTrips)
 			})
 		})
+	}
+}
+
+// TestScanBesideLimitedSource holds the bound where the replies of one source end each page early.
+func TestScanBesideLimitedSource(t *testing.T) {
+	if testing.Short() {
+		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
+	}
+	for name, settings := range map[string]federation.Settings{
+		"quota":     {"requests_per_second": 5, "max_page_size": 20},
+		"no ranges": {"field_pushdown": map[string]string{"text": "none", "time": "none"}, "max_page_size": 20},
+	} {
+		for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest} {
+			for _, sourceCount := range []int{4, 60} {
+				t.Run(fmt.Sprint(name, ", ", order, ", ", sourceCount), func(t *testing.T) {
+					t.Parallel()
+					synctest.Test(t, func(t *testing.T) {
+						opened := openSpec(t, &federation.Spec{
+							SourceCount: sourceCount, Defaults: disableTextSearch(federation.Settings{"max_page_size": 100}),
+							Overrides: []federation.Override{{Indexes: []int{1}, Set: settings}},
+						})
+						searched := newDefaultSearch("text:zebra", order)
+						searched.PageSize = 200
+						costs := opened.measureWalk(t, searched, 8)
+						t.Logf("total %s: %.2f of the bound; %v", t.Name(), costs.getBoundRatio(), costs)
+						assert.LessOrEqual(t, costs.getBoundRatio(), 1.0)
+					})
+				})
+			}
+		}
 	}
 }
 

@@ -57,7 +57,11 @@ func newOddSource(random *rand.Rand, name string) (created *testSource, descript
 
 // TestPlannerOnOddTimes walks seekable sources whose times defeat every estimate of their spacing.
 func TestPlannerOnOddTimes(t *testing.T) {
+	seeds := []uint64{501544, 502927} // One source ends each page early.
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/20; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkOddTimes(t, seed) })
 	}
 }
@@ -132,5 +136,23 @@ func TestSplitScanEndsItsPagesWhenEveryReplyIsEmpty(t *testing.T) {
 			require.LessOrEqual(t, page.SourceRequestCount, 4000)
 		}
 		require.LessOrEqual(t, page.SourceRequestCount, 100, "the debt has not ended the splitting")
+	}
+}
+
+// A source with a MaxLimit, such as an IMAP folder, reads many source pages in one request.
+func TestScanAsksForLongRepliesUpToMaxLimit(t *testing.T) {
+	const rowCount, maxLimit = 20_000, 4096
+	for _, order := range allOrders {
+		for _, matchOffset := range []int{0, 250, 499} {
+			created := newTestSource("folder", rowCount, func(index int) bool { return index%500 == matchOffset })
+			created.setPushdown(query.PushdownNone)
+			created.setTimePushdown(query.PushdownExact)
+			created.capabilities.CursorType = source.CursorKeyset
+			created.capabilities.MaxPageSize = 200
+			created.capabilities.MaxLimit = maxLimit
+			page := requirePage(t, newTestEngine(t, []*testSource{created}), api.SearchRequest{Query: matchQuery, Order: order})
+			require.Len(t, page.Rows, 40)
+			require.LessOrEqual(t, page.SourceRequestCount, rowCount/maxLimit+3, order)
+		}
 	}
 }

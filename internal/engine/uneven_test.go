@@ -3,6 +3,7 @@ package engine
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -30,14 +31,18 @@ const (
 
 var unevenOrders = []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest}
 
-// runSeeds calls run for each seed of the flags, concurrently and on a fake clock.
-func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
+// runSeeds calls run for extraSeeds and each seed of the flags, concurrently and on a fake clock.
+func runSeeds(t *testing.T, run func(t *testing.T, seed uint64), extraSeeds ...uint64) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
 	}
+	seeds := slices.Clone(extraSeeds)
+	for offset := range *unevenSeedCount {
+		seeds = append(seeds, *unevenSeed+offset)
+	}
 	t.Run("seed", func(t *testing.T) {
-		for seed := *unevenSeed; seed < *unevenSeed+*unevenSeedCount; seed++ {
+		for _, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) { run(t, seed) })

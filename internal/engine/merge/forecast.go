@@ -27,6 +27,8 @@ const (
 	freeReplies, freeRepliesPerSource = 2, 0.8
 	// searchGrowth is the share of its replies so far that a scan adds when it has no idea where the next match is.
 	searchGrowth = 0.5
+	// After a page that one source's replies have ended, the next is expected to scan as many rows, and this share of them more.
+	limitedScanMargin = 0.125
 )
 
 // getReplyRows returns the number of new rows in a full reply.
@@ -83,6 +85,18 @@ func (w *Walk) countConsumedReplies() (total, recent float64) {
 		recent += float64(w.inputs[index].rowCount) / float64(planned.getReplyRows())
 	}
 	return total, recent
+}
+
+// countReachableRows returns the further rows that the page is expected to scan before a limit ends it. A source whose replies
+// ended the last page is likely to end this one too, which discards what the others have read beyond that row. Once the page has
+// scanned more than the last one, each forecast doubles the excess.
+func (w *Walk) countReachableRows() int {
+	rowCount := MaxScannedRows - w.scannedRows
+	if lastCount := w.state.LimitedScanRows; lastCount > 0 && w.options.ReadAhead == 0 {
+		distance := max(lastCount-w.scannedRows, w.scannedRows-lastCount)
+		rowCount = min(rowCount, distance+int(limitedScanMargin*float64(lastCount)))
+	}
+	return max(rowCount, 1)
 }
 
 // replyBudget bounds the replies that one forecast asks of the filtered sources. With the cost of splitting in package scan, it

@@ -172,7 +172,9 @@ func (m *timeMerge) requestMatches(forecast headForecast) {
 		demand.MinRows = min(demand.MinRows, window)
 	case planned.IsFiltered: // Its margin would cost requests, and so would an estimate that rests on few rows.
 		expectedRows := int64((1 + spareReplyShare) * forecast.repeats * rowsPerMatch)
-		demand.MinRows = min(demand.MinRows, max(planned.getReplyRows(), min(expectedRows, state.Position.RowCount)), getMaxForecastRows(planned))
+		growth := min(float64(m.countReachableRows())/float64(m.state.CountRowsScanned()+1), 1)
+		replyCount := max(min(expectedRows, int64(growth*float64(state.Position.RowCount)))/planned.getReplyRows(), 1)
+		demand.MinRows = min(demand.MinRows, replyCount*planned.getReplyRows(), getMaxForecastRows(planned))
 	}
 	if planned.IsFiltered && state.Position.RowCount == 0 {
 		demand.MinMatches, demand.MaxRows = sampleMatches, window

@@ -43,6 +43,11 @@ type accrual struct {
 	offset, atHead, rate float64
 }
 
+// countBefore returns what has accrued after the head at the distance offset.
+func (a accrual) countBefore(offset float64) float64 {
+	return float64(a.rate * max(offset-a.offset, 0))
+}
+
 // findOffset returns the distance at which accruals, which are in order, reach total.
 func findOffset(accruals []accrual, total float64) float64 {
 	if total <= 0 { // The division below would be 0/0.
@@ -98,7 +103,7 @@ func (s *scanModel) findAffordableOffset(budget replyBudget, rowCount float64) f
 	expectedOffset := findOffset(s.matches, rowCount)
 	var expectedCount, sourceCount float64
 	for _, each := range s.replies {
-		replyCount := float64(each.rate * max(expectedOffset-each.offset, 0))
+		replyCount := each.countBefore(expectedOffset)
 		expectedCount += replyCount
 		sourceCount += min(replyCount, 1)
 	}
@@ -120,14 +125,33 @@ func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
 		horizon = min(horizon, paceMargin*needed*m.state.Pace.getDifference())
 	}
 	if m.missCount > 0 && model.indexes[0] == indexes[0] {
-		horizon = max(horizon, m.findSearchOffset(&model, needed))
-	}
-	horizon = min(horizon, findOffset(model.rows, float64(max(MaxScannedRows-m.scannedRows, 1))))
-	for rank, index := range model.indexes {
-		if span := horizon - model.rows[rank].offset; span >= 0 && !m.isLastBatch(index) {
-			m.requestSpan(index, span)
+		if m.inputs[indexes[0]].hasRecentMatches() { // Its spacing has failed, not its rate of matches.
+			m.request(indexes[0], position.Demand{MinRows: int64(m.plan.Sources[indexes[0]].Window)})
+		} else {
+			horizon = max(horizon, m.findSearchOffset(&model, needed))
 		}
 	}
+	horizon = min(horizon, findOffset(model.rows, float64(m.countReachableRows())))
+	totalRows := 1.0
+	for _, each := range model.rows {
+		totalRows += each.countBefore(horizon)
+	}
+	for rank, index := range model.indexes {
+		rows := model.rows[rank]
+		if horizon < rows.offset || m.isLastBatch(index) {
+			continue
+		}
+		state, expected := &m.state.Sources[index], (horizon-rows.offset)/m.getSpacing(index)
+		if state.HasHead { // Its own matches end the page, however far the others are searched.
+			expected = min(expected, float64(needed*state.EstimateRowsPerMatch(m.plan.Sources[index])))
+		}
+		m.requestRows(index, expected, rows.countBefore(horizon)/totalRows)
+	}
+}
+
+// hasRecentMatches reports whether the last batch has several matches, of which one is in its second half.
+func (i *input) hasRecentMatches() bool {
+	return i.batch != nil && len(i.batch.Matches) > 1 && 2*i.batch.Matches[len(i.batch.Matches)-1].Index >= i.batch.CountRows()
 }
 
 // findSearchOffset returns the horizon for matchCount matches once the sources' estimates have failed. The walk's average is
@@ -152,11 +176,13 @@ func (m *timeMerge) hasClusters(indexes []int, walkRowsPerMatch float64) bool {
 	return m.start.RowOffset > 0 && 2*outlierCount > len(indexes)
 }
 
-// requestSpan asks the source at index for its rows within span of its head. It asks for a whole reply unless a match is
-// expected within it, since the rows before a match are consumed by this page.
-func (m *timeMerge) requestSpan(index int, span float64) {
-	planned, expected := m.plan.Sources[index], span/m.getSpacing(index)
-	rowCount := float64((1+spacingError)*expected) + float64(rowMargin*math.Sqrt(expected)) + 2
+// requestRows asks the source at index for its expected rows, which are share of all before the horizon. A source that has them
+// all needs no margin, since the horizon follows from its own rows. It asks for a whole reply unless a match is expected within
+// it, since the rows before a match are consumed by this page.
+func (m *timeMerge) requestRows(index int, expected, share float64) {
+	planned := m.plan.Sources[index]
+	margin := float64(spacingError*expected) + float64(rowMargin*math.Sqrt(expected))
+	rowCount := expected + float64(margin*math.Sqrt(1-share)) + 2
 	rowCount = max(rowCount, min(float64(planned.Window), m.state.Sources[index].EstimateRowsPerMatch(planned)/2))
 	m.request(index, position.Demand{MinRows: int64(min(rowCount, MaxScannedRows)), ConsumedRows: int64(min(expected, MaxScannedRows) / 2)})
 }

@@ -48,14 +48,14 @@ type sourceForecast struct {
 	expected, variance  float64
 }
 
-// forecastTurns plays the coming turns on estimates, and requests the rows that they consume. If that takes a request, it
+// forecastTurns simulates the coming turns on estimates, and requests the rows that they consume. If that takes a request, it
 // adds the turns that fill the page should some of these sources end.
 func (w *Walk) forecastTurns() {
 	forecast := turnForecast{walk: w, rowCount: w.pageSize - len(w.page.Rows) + w.options.ReadAhead, budget: w.newReplyBudget()}
-	likely := forecast.play(0)
+	likely := forecast.simulateTurns(0)
 	withSpares := likely
 	if endCount := likely.countLikelyEnds(); endCount > 0 {
-		withSpares = forecast.play(endCount * int(math.Ceil(likely.expected/likely.sourceCount)))
+		withSpares = forecast.simulateTurns(endCount * int(math.Ceil(likely.expected/likely.sourceCount)))
 	}
 	for offset := range w.inputs {
 		if index := (w.state.Turn + offset) % len(w.inputs); withSpares.sources[index].rowCount > 0 && !w.isLastBatch(index) {
@@ -66,8 +66,8 @@ func (w *Walk) forecastTurns() {
 	}
 }
 
-// play returns a copy of f with the turns that yield its matches and spareCount more.
-func (f turnForecast) play(spareCount int) *turnForecast {
+// simulateTurns returns a copy of f with the turns that yield its matches and spareCount more.
+func (f turnForecast) simulateTurns(spareCount int) *turnForecast {
 	state := f.walk.state
 	f.spareCount, f.sources = spareCount, make([]sourceForecast, len(state.Sources))
 	index, turnRows, turnMatches := state.Turn, state.TurnRows, state.TurnMatches
@@ -83,7 +83,7 @@ func (f turnForecast) play(spareCount int) *turnForecast {
 func (f *turnForecast) isSufficient() bool {
 	return f.expected-float64(matchMargin*math.Sqrt(f.variance)) > float64(f.rowCount+f.spareCount)-1 ||
 		f.expected > float64(maxTurnExcess*float64(f.rowCount))+float64(turnMatches+f.spareCount) ||
-		f.walk.scannedRows+f.scannedRows >= MaxScannedRows+f.walk.options.ReadAhead ||
+		f.scannedRows >= f.walk.countReachableRows()+f.walk.options.ReadAhead ||
 		f.replyCount > max(f.budget.getMaxReplies(f.expectedReplyCount, f.sourceCount), minRepliesPerSource*f.sourceCount)
 }
 
@@ -117,7 +117,7 @@ func (f *turnForecast) addTurn(index, turnRows, turnMatches int) bool {
 	}
 	f.scannedRows += int(forecast.rowCount-previous.rowCount) * (1 + planned.ExtraRowCost)
 	if planned.IsFiltered {
-		f.replyCount += float64(forecast.rowCount-previous.rowCount) / float64(planned.Window)
+		f.replyCount += float64(forecast.rowCount-previous.rowCount) / float64(planned.getReplyRows())
 	}
 	if f.expected < float64(f.rowCount) {
 		f.expectedReplyCount = f.replyCount
@@ -179,7 +179,11 @@ func (f *turnForecast) estimateRowsPerMatch(index int) (rowsPerMatch, weight flo
 	if f.walk.isOpening(index) {
 		return guessRowsPerMatch(f.walk.plan.Sources[index]), 4
 	}
-	state := &f.walk.state.Sources[index]
+	turn, state := f.walk.state, &f.walk.state.Sources[index]
+	// The order depends on RowsPerMatch, so a cluster of matches changes it only when the turn ends.
+	if index == turn.Turn && isImprobable(int64(turn.TurnMatches), float64(turn.TurnRows)/state.RowsPerMatch.GetRows()) {
+		return max(float64(turn.TurnRows)/float64(turn.TurnMatches), 1), float64(turn.TurnMatches)
+	}
 	return state.RowsPerMatch.GetRows(), float64(state.RowsPerMatch.getWeight(state.Position.RowCount)) / estimateScale
 }
 

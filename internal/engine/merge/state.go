@@ -78,6 +78,8 @@ type State struct {
 	Burstiness uint8
 	// Pace is that of the last page of a time order.
 	Pace Pace
+	// LimitedScanRows is the number of rows that the last page scanned if the replies of one of several sources ended it, or zero.
+	LimitedScanRows int
 	// Sources is parallel to the plan's sources.
 	Sources []SourceState
 }

@@ -130,6 +130,10 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 		return Page{StopReason: api.StopRecovering, Next: w.page.Next}, nil
 	}
 	w.storePositions()
+	w.state.LimitedScanRows = 0
+	if w.page.StopReason == api.StopScanLimit && w.scannedRows < MaxScannedRows && len(w.inputs) > 1 {
+		w.state.LimitedScanRows = max(w.scannedRows, 1)
+	}
 	if w.state.IsAtEnd() {
 		w.page.StopReason = api.StopEnd
 	}

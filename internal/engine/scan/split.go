@@ -27,8 +27,9 @@ const (
 	maxWidening = 4
 	// The first urgentReads of a round divide an overflow whatever the debt, since the round would wait for it with little to do.
 	urgentReads = 24
-	// A walk may start openingRanges ranges at once, and rangesPerReadReply more for each full reply that it has read.
-	openingRanges, rangesPerReadReply = 12, 8
+	// A walk may start openingRanges ranges at once, and rangesPerReadReply more for each full reply that it has read. No
+	// source announces its end, so all of them may be empty.
+	openingRanges, rangesPerReadReply = 4, 2
 	// overflowMargin is the number of standard deviations by which a reply exceeds the expected rows of its range.
 	overflowMargin = 4.0
 	// demandMargin is the number of standard deviations by which the ranges are expected to exceed a demand.
@@ -130,11 +131,11 @@ type round struct {
 
 // planRound waits for the batches of the last round, and starts to read the next of every range that demand reaches.
 func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
-	for index := range s.ranges {
-		if err := s.ranges[index].collectBatch(ctx); err != nil {
+	for index, each := range s.ranges {
+		if err := each.collectBatch(ctx); err != nil {
 			return err
 		}
-		if s.ranges[index].bound == position.FirstKey {
+		if each.bound == position.FirstKey {
 			s.discardRangesAfter(index)
 			break
 		}
@@ -177,7 +178,7 @@ func (s *Stream) getMaxOpeningReads(capacity int64) int {
 	if s.position.Key == position.LastKey { // Most streams have no rows without a key.
 		rowCount = s.position.TieCount
 	}
-	return openingRanges + int(rangesPerReadReply*min(rowCount/capacity, maxParallelReads))
+	return openingRanges + int(min(rangesPerReadReply*rowCount/capacity, maxParallelReads))
 }
 
 // discardRangesAfter drops the ranges after that at index, which has given up its bound.

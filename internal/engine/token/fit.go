@@ -17,7 +17,8 @@ type level struct {
 	position.Precision
 	// keepsNames keeps the source names even if their hashes are shorter, so that a retired source can be named.
 	keepsNames bool
-	// keepsEstimates keeps the forecast of a time order for the sources that have a key, and keepsPace merge.State.Pace.
+	// keepsEstimates keeps the forecast of a time order for the sources that have a key, and keepsPace merge.State.Pace
+	// and LimitedScanRows.
 	keepsEstimates, keepsPace bool
 	// minHistoryLength is the number of fingerprints that must fit, with which a moved anchor is judged.
 	minHistoryLength int

@@ -65,9 +65,19 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 		c.codeIndex(&state.TurnRows, maxSetting)
 	} else {
 		c.codeWatermark(state)
-		if !c.isFormat2 && c.level.keepsPace {
-			bitstream.CodeBits(c.bits, &state.Pace, merge.PaceWidth)
-		}
+	}
+	if !c.isFormat2 && c.level.keepsPace {
+		c.codeLastPage(state)
+	}
+}
+
+// codeLastPage writes or reads how far the last page has advanced.
+func (c *stateCodec) codeLastPage(state *merge.State) {
+	if c.plan.Order != api.OrderInterleave {
+		bitstream.CodeBits(c.bits, &state.Pace, merge.PaceWidth)
+	}
+	if c.CodeFlag(state.LimitedScanRows > 0) {
+		c.codeIndex(&state.LimitedScanRows, merge.MaxScannedRows)
 	}
 }
 

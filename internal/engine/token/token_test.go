@@ -67,6 +67,7 @@ func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 	state := merge.NewState(walkPlan.GetMergePlan())
 	state.RowOffset, state.Turn = maxRowOffset, random.IntN(len(state.Sources))
 	state.TurnMatches, state.TurnRows, state.Watermark.SourceRank = merge.MaxTurnMatches, 10_000, len(state.Sources)-1
+	state.LimitedScanRows = merge.MaxScannedRows - 1
 	extreme := []struct {
 		rowCount, tieCount, maxKey int64
 		minor                      uint16

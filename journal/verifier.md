@@ -71,6 +71,7 @@ with rows that have no time. It was compiled against 4153d1c too. Each fault bel
 | A tie that had passed others came again in a later reply. That was taken for a shift, and the window lost the others. | 2 of 20,000 seeds of `TestLiveTies` | Such a window is read again. |
 | A reply from inside a short run hid that the source does not keep its declared order of ids. | 1 of 20,000 seeds of `TestLiveSources` | Below 8 ties, and without the anchor, the run is read from its start. |
 | A cursor that led back to before the window went unnoticed, and gave marked repeats. | 2 of 15,000 seeds of `TestRandomCycleRepeatsNoRow` | A reply that holds the window's first rows leads back. |
+| The second read of a page left out its first row, also where that was a tie at the start of a range. | 1 of 50,000 seeds of `TestLiveTies` | It is compared. |
 | Replies that were read ahead stayed reserved after the end of their range. | 113 of 4,000 streams | They are released. |
 
 On 14,947 walks over unordered sources with insertions and deletions, 82 lost their position against 677 at 4153d1c, and 35,000 rows were
@@ -86,3 +87,6 @@ page boundary are lost. `TestLiveTies` met that in 2 of 10,000 walks when it cha
 would need four changes instead of two, for half as many requests more, and would still be no proof.
 Where ties have an order, the second read now compares the whole page, which finds such changes inside it for no request more.
 `TestShiftsThatCancelAroundAFixedPageHideRows` keeps the case, and the fuzzer does not mix the two kinds within one page.
+
+An unordered source whose cursor leads back can make its last row look like one that an edit has moved to the end. The rows before it then
+come again with a mark, and the walk is not refused. Seed 45006996 of `TestRandomCycleRepeatsNoRow` fails in that way.

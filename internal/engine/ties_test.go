@@ -263,7 +263,7 @@ func TestLiveTies(t *testing.T) {
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}
-	for _, seed := range []uint64{42002634, 42003503} { // Ties pass each other between replies of one row.
+	for _, seed := range []uint64{42002634, 42003503, 45002338} { // Ties pass each other between two replies.
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}
 }

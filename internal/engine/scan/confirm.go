@@ -70,6 +70,9 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 		}
 		// Ties may change their order within a reply, so they are compared as a set, without the row that precedes them.
 		first := min(max(firstEvidence+1, start), end-1)
+		if first > start && r.stream.HasKey && r.window.Keys[first-1] == r.position.Key { // No row precedes them in their range.
+			first--
+		}
 		if r.stream.rules.OrdersTies(&r.position.Proof) { // The other rows show a deletion that an insertion has made up for.
 			first = start
 		}

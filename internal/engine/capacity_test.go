@@ -101,6 +101,9 @@ func newNamedSources(sourceCount, rowCount int, configure func(*testSource)) []*
 }
 
 func TestSixtySeekableSourcesFitWithAHundredAddresses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("evaluates 100 terms on each row; scripts/test runs it without the race detector")
+	}
 	text := buildAddressQuery()
 	for name, configure := range map[string]func(*testSource){
 		"150-byte cursors":   makeSeekable(150),

@@ -38,9 +38,6 @@ func requireSourceOrder(t *testing.T, listed *listSource, request api.SearchRequ
 // unreadable or left out.
 func TestIrregularKeys(t *testing.T) {
 	endSeed := *firstSeed + *seedCount/2
-	if testing.Short() {
-		endSeed = *firstSeed + *seedCount/20
-	}
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkIrregularKeys(t, seed) })
 	}

@@ -112,9 +112,6 @@ func (s *liveSource) permuteTies() {
 // is unchanged for the whole walk comes exactly once, unless it is marked. Only a source without a key may lose its position.
 func TestLiveSources(t *testing.T) {
 	endSeed := *firstSeed + *seedCount
-	if testing.Short() {
-		endSeed = *firstSeed + *seedCount/10
-	}
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveWalk(t, seed) })
 	}

@@ -37,9 +37,6 @@ func leadBackAt(end, distance int) func(*testReply) error {
 // twice, and is whole once the source is repaired.
 func TestRandomCycleRepeatsNoRow(t *testing.T) {
 	endSeed := *firstSeed + *seedCount/2
-	if testing.Short() {
-		endSeed = *firstSeed + *seedCount/40
-	}
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}

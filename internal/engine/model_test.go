@@ -17,9 +17,6 @@ import (
 // knownSeeds, each of which has found a fault.
 func runRandomCases(t *testing.T, divisor uint64, check func(t *testing.T, random *rand.Rand), knownSeeds ...uint64) {
 	t.Helper()
-	if testing.Short() {
-		divisor *= 10
-	}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/divisor, 1); seed++ {
 		knownSeeds = append(knownSeeds, seed)
 	}

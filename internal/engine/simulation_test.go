@@ -26,6 +26,15 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "seed of the first random federation")
 )
 
+// TestMain gives a short run a tenth of the seeds. scripts/test runs those with the race detector, and then all without it.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if testing.Short() {
+		*seedCount /= 10
+	}
+	m.Run()
+}
+
 // scenario is a random federation and a query on it.
 type scenario struct {
 	random   *rand.Rand
@@ -105,9 +114,6 @@ func TestSimulation(t *testing.T) {
 		(*scenario).checkIncompletePagesLoseNothing, (*scenario).checkExportCheckpoints,
 	}
 	endSeed := *firstSeed + *seedCount
-	if testing.Short() {
-		endSeed = *firstSeed + *seedCount/10
-	}
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()

@@ -257,9 +257,6 @@ func (s *tiedSource) scrambleHints(t *testing.T, node *Engine, random *rand.Rand
 // unchanged row comes unless a page says that the source is unverified, which takes ties in no order.
 func TestLiveTies(t *testing.T) {
 	endSeed := *firstSeed + *seedCount
-	if testing.Short() {
-		endSeed = *firstSeed + *seedCount/20
-	}
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}

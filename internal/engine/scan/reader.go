@@ -183,6 +183,9 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	case err != nil || !endsWithoutAnchor || segment.Start != verify.StartUnknown:
 	case r.replayCount == 0 && !r.hasStoredReplay:
 		result.Outcome = verify.Missed
+	case r.hasLedBack && !r.hasStoredReplay && r.replayCount < maxReplays/2: // A change between two requests can look like that too.
+		r.hasLedBack = false
+		result.Outcome = verify.Missed
 	case r.hasLedBack:
 		err = source.Errorf(api.SourceCursorLoop, "its cursors lead back, and its rows then end before row %d; none was delivered again", current.RowCount)
 	}

@@ -24,6 +24,10 @@ func (s walkSpan) isUnchanged(sourceIndex, index int) bool {
 	return s.first[sourceIndex].IsPresent(index) && s.last[sourceIndex].IsPresent(index)
 }
 
+func (s walkSpan) isAbsent(sourceIndex, index int) bool {
+	return !s.first[sourceIndex].IsPresent(index) && !s.last[sourceIndex].HasChangedSince(s.first[sourceIndex], index)
+}
+
 // ApplyChange adds a version. The caller must do so before it sends the change to the source.
 func (c *changeLog) ApplyChange(sourceIndex int, change live.Change) (err error) {
 	c.mutex.Lock()

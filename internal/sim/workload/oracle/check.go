@@ -74,6 +74,8 @@ func (s *Search) CheckReply(state State, request *api.SearchRequest, reply *apic
 		return state, s.checkProblem(request, reply)
 	case reply.Page == nil:
 		return state, nil
+	case max(len(reply.Page.PageToken), len(reply.Page.NextPageToken)) > api.MaxTokenLength:
+		return state, NewViolation(PromiseKeptPosition, "a token is longer than %d characters", api.MaxTokenLength)
 	}
 	page := reply.Page
 	if !page.Exported {
@@ -85,6 +87,7 @@ func (s *Search) CheckReply(state State, request *api.SearchRequest, reply *apic
 	c.state.Positions = slices.Clone(state.Positions)
 	c.state.Reordered = c.state.Reordered || !page.Complete
 	c.span = s.oracle.getSpan(c.state.StartVersion, reply.LastVersion)
+	c.requestSpan = s.oracle.getSpan(reply.FirstVersion, reply.LastVersion)
 	for index := range page.Rows {
 		if violation := c.consumeRow(&page.Rows[index]); violation != nil {
 			return state, violation
@@ -148,8 +151,6 @@ func (s *Search) checkPageInfo(state State, request *api.SearchRequest, reply *a
 		return NewViolation(PromiseExactlyOnce, "row_offset is %d, expected %d", page.RowOffset, state.RowOffset)
 	case rowCount > pageSize || page.StopReason == api.StopPageFull && rowCount != pageSize:
 		return NewViolation(PromiseExactlyOnce, "%d rows with stop_reason %s and page_size %d", rowCount, page.StopReason, pageSize)
-	case max(len(page.PageToken), len(page.NextPageToken)) > api.MaxTokenLength:
-		return NewViolation(PromiseKeptPosition, "a token is longer than %d characters", api.MaxTokenLength)
 	case page.StopReason == api.StopEnd && page.NextPageToken != "":
 		return NewViolation(PromiseExactlyOnce, "stop_reason end with a next_page_token")
 	case page.Complete && len(page.UnavailableSources) > 0:

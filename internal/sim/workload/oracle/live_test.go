@@ -82,6 +82,16 @@ func TestOnlyUnchangedRowsAreRequired(t *testing.T) {
 	}
 }
 
+func TestRowThatWasDeletedBeforeTheRequestIsRejected(t *testing.T) {
+	oracle := newOracle(t, federation.Settings{"row_count": 2})
+	require.NoError(t, oracle.ApplyChange(0, live.Change{Kind: live.Retention, Count: 1}))
+	search := compileAll(t, oracle)
+	page := &apiclient.Page{Rows: buildRows(search, 0, 1), Exported: true, PageInfo: api.PageInfo{Complete: true}}
+	_, violation := search.CheckReply(search.NewState(), &api.SearchRequest{}, &apiclient.Reply{Page: page, FirstVersion: 1, LastVersion: 1})
+	require.NotNil(t, violation)
+	assert.Contains(t, violation.Detail, "before the request")
+}
+
 func TestEditedRowMayComeInBothVersions(t *testing.T) {
 	oracle := newOracle(t, federation.Settings{"row_count": 5, "arrival_rows": 2})
 	require.NoError(t, oracle.ApplyChange(0, live.Change{Kind: live.Edit, Count: 1}))

@@ -10,9 +10,10 @@ import (
 // rowChecker advances state over the rows of one page.
 type rowChecker struct {
 	*Search
-	state  State
-	span   walkSpan
-	buffer []byte
+	state State
+	// span begins with the walk, and requestSpan with the request of this page.
+	span, requestSpan walkSpan
+	buffer            []byte
 }
 
 // consumeRow checks that row is a match of its source, and that it neither repeats nor skips one.
@@ -42,6 +43,8 @@ func (c *rowChecker) findRowFault(row *apiclient.Row) string {
 	switch {
 	case !rows.matches(index):
 		return fmt.Sprintf("the row at index %d does not match the query", index)
+	case c.requestSpan.isAbsent(rows.sourceIndex, index):
+		return fmt.Sprintf("the row at index %d was deleted or edited before the request", index)
 	case row.MayRepeat && !c.state.Restarted && !rows.allowsMark(index, c.span):
 		return "the row is marked may_repeat, but its source has a key and was not restarted"
 	case row.Late && !c.state.Reordered && !row.MayRepeat && c.span.isUnchanged(rows.sourceIndex, index):

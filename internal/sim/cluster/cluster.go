@@ -110,6 +110,17 @@ func (c *Cluster) ListAdminClients() admin.Clients {
 	return clients
 }
 
+// StartGateway adds a gateway with the configuration at configPath. It has the binary and the environment of the engine nodes.
+func (c *Cluster) StartGateway(ctx context.Context, name, configPath string) (*Process, error) {
+	address := c.ports.reserveAddress(ctx, anyPort)
+	if c.ports.err != nil {
+		return nil, c.ports.err
+	}
+	gateway := c.addProcess(name, address, c.options.EngineBinary, "gateway", "--config", configPath)
+	gateway.environment = c.options.EngineEnvironment
+	return gateway, gateway.start(ctx)
+}
+
 func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.resolvePaths(); err != nil {
 		return err

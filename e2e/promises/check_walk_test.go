@@ -1,0 +1,256 @@
+package promises
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// walkState is what a client has received on its way to a token. A request with an earlier token starts a branch of the walk,
+// and each branch must keep the promises by itself.
+type walkState struct {
+	firstTick int64
+	rowOffset int64
+	rows      []deliveredRow
+	// restarted and unverified hold source names.
+	restarted, unverified []string
+	hasIncompletePage     bool
+	// ambiguousRuns holds the runs of ties that were marked may_repeat when the walk turned around. Their rows can lie on either side.
+	ambiguousRuns []tieRun
+}
+
+type tieRun struct {
+	source *source
+	time   int64
+}
+
+func (w *walkState) isAmbiguous(r *row) bool {
+	return slices.Contains(w.ambiguousRuns, tieRun{r.source, r.time})
+}
+
+// requires reports whether r, if it matches, must come exactly once in a walk that lasts until lastTick.
+func (w *walkState) requires(r *row, lastTick int64) bool {
+	return r.existsThroughout(w.firstTick, lastTick) && !w.isAmbiguous(r)
+}
+
+// hasUnverifiedTies reports whether r can be lost or repeated as documented: it lies in a run of unordered ties that has exceeded
+// a reply, and a page has listed its source as unverified.
+func (w *walkState) hasUnverifiedTies(r *row) bool {
+	return r.source.hasUnorderedTies && slices.Contains(w.unverified, r.source.name) && len(r.listTies()) >= r.source.maxPageSize
+}
+
+type pageState struct {
+	before, after walkState
+	// isBackward is true for a previous page, for its bookmark, and for the recovering pages that lead to it.
+	isBackward bool
+	// delivered holds after.rows as a set. The first next page takes it, with the spare capacity of after.rows.
+	delivered map[*row]bool
+}
+
+// sequenceKey identifies walks that must deliver the same rows in the same order.
+type sequenceKey struct {
+	search     *search
+	changeTick int64
+}
+
+func (c *checker) getWalkStartTick(e *exchange) int64 {
+	if e.origin == nil {
+		return e.firstTick
+	}
+	return c.states[e.origin].before.firstTick
+}
+
+// startPage returns the state for which the request's token stands.
+func (c *checker) startPage(e *exchange) *pageState {
+	origin := c.states[e.origin]
+	switch e.move {
+	case moveFirst:
+		return &pageState{before: walkState{firstTick: e.firstTick}}
+	case movePrevious:
+		return &pageState{before: origin.before, isBackward: true}
+	case moveBookmark:
+		if origin.isBackward {
+			return &pageState{before: origin.after, isBackward: true}
+		}
+		return &pageState{before: origin.before}
+	default:
+		state := &pageState{before: origin.after, isBackward: origin.isBackward && e.origin.info.StopReason == api.StopRecovering}
+		if !state.isBackward {
+			state.delivered = origin.delivered
+			origin.delivered = nil
+		}
+		return state
+	}
+}
+
+func (c *checker) checkPage(e *exchange) {
+	state := c.startPage(e)
+	c.states[e] = state
+	state.before.restarted = addNames(state.before.restarted, e.request.RestartSources)
+	if state.isBackward && e.info.StopReason != api.StopRecovering {
+		c.rewindWalk(e, &state.before)
+	}
+	if state.delivered == nil {
+		state.before.rows = slices.Clip(state.before.rows)
+		state.delivered = make(map[*row]bool, len(state.before.rows))
+		for _, earlier := range state.before.rows {
+			state.delivered[earlier.row] = true
+		}
+	}
+	if !e.isExport {
+		c.checkPageInfo(e, state)
+	}
+	state.after = state.before
+	state.after.rowOffset += int64(len(e.rows))
+	state.after.unverified = addNames(state.before.unverified, e.info.UnverifiedSources)
+	state.after.hasIncompletePage = state.before.hasIncompletePage || !e.info.Complete
+	for _, received := range e.rows {
+		c.checkRow(e, state, received)
+		c.checkTimeOrder(e, &state.after, received)
+		if state.isBackward && received.isLate {
+			continue // It was inserted into a later page, where it comes again.
+		}
+		state.after.rows = append(state.after.rows, received)
+		state.delivered[received.row] = true
+	}
+	c.addEvidence(promiseExactlyOnce, "rows", len(e.rows))
+	if e.move == moveBookmark && e.search.findLastChange(e.firstTick) > e.origin.lastTick {
+		c.addEvidence(promiseExactlyOnce, "bookmarks reopened after a change", 1)
+	}
+	c.checkSequence(e, &state.after)
+	if e.info.NextPageToken == "" {
+		c.checkEnd(e, state)
+	}
+}
+
+func addNames(names, added []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, added))))
+}
+
+func (c *checker) checkPageInfo(e *exchange, state *pageState) {
+	if e.info.RowOffset != state.before.rowOffset {
+		c.rejectReply(e, promiseExactlyOnce, "row_offset is %d, expected %d", e.info.RowOffset, state.before.rowOffset)
+		state.before.rowOffset = e.info.RowOffset
+	}
+	isShort := len(e.rows) < *e.request.PageSize && e.info.StopReason == api.StopPageFull
+	if len(e.rows) > *e.request.PageSize || isShort && (!state.isBackward || !isFirstPage(e.info)) {
+		c.rejectReply(e, promiseExactlyOnce, "page_size is %d", *e.request.PageSize)
+	}
+}
+
+func isFirstPage(info api.PageInfo) bool {
+	return info.PreviousPageToken == "" && info.NoPreviousReason == ""
+}
+
+// rewindWalk removes the rows of a previous page from the end of walk. Its unchanged rows must be the last that the walk delivered.
+func (c *checker) rewindWalk(e *exchange, walk *walkState) {
+	for _, marked := range slices.Concat(walk.rows, e.origin.rows, e.rows) {
+		if marked.mayRepeat && !walk.isAmbiguous(marked.row) {
+			walk.ambiguousRuns = append(slices.Clip(walk.ambiguousRuns), tieRun{marked.source, marked.time})
+		}
+	}
+	isChanged := func(r deliveredRow) bool { return !walk.requires(r.row, e.lastTick) }
+	earlier := slices.DeleteFunc(slices.Clone(walk.rows), isChanged)
+	received := slices.DeleteFunc(slices.Clone(e.rows), isChanged)
+	keptCount := max(len(earlier)-len(received), 0)
+	c.addEvidence(promisePreviousPage, "pages", 1)
+	switch {
+	case !slices.Equal(earlier[keptCount:], received):
+		c.rejectReply(e, promisePreviousPage, "the unchanged rows are %.600s, expected %.600s", formatRows(received), formatRows(earlier[keptCount:]))
+	case isFirstPage(e.info) && keptCount > 0:
+		c.rejectReply(e, promisePreviousPage, "previous_page_token is absent, but %d rows precede the page", keptCount)
+	}
+	walk.rows = earlier[:keptCount]
+	walk.rowOffset -= int64(len(e.rows))
+}
+
+func formatRows(rows []deliveredRow) (text string) {
+	for _, listed := range rows {
+		text += listed.source.name + "/" + listed.id + " "
+	}
+	return text
+}
+
+func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow) {
+	isUnmarkedRepeat := state.delivered[received.row] && !received.mayRepeat && !state.after.isAmbiguous(received.row)
+	switch {
+	case !e.search.matches(received.row):
+		c.rejectReply(e, promiseExactlyOnce, "%v does not match the query", received.row)
+	case !received.existsWithin(e.firstTick, e.lastTick):
+		c.rejectReply(e, promiseNoStoredRow, "%v was not in its source during the request", received.row)
+	case isUnmarkedRepeat && state.after.hasUnverifiedTies(received.row):
+		c.addEvidence(promiseExactlyOnce, "rows repeated in unverified ties", 1)
+	case isUnmarkedRepeat:
+		c.rejectReply(e, promiseExactlyOnce, "%v is repeated without may_repeat", received.row)
+	case !received.mayRepeat:
+	case slices.Contains(state.after.restarted, received.source.name):
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat after a restart", 1)
+	case received.source.findLastChange(e.lastTick) <= state.after.firstTick:
+		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has not changed", received.row)
+	case e.search.lacksKey(received.source):
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in an unordered source", 1)
+	case received.source.hasUnorderedTies:
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in unordered ties", 1)
+	case received.hasChangedTie(state.after.firstTick, e.lastTick):
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in changed ties that ids order", 1)
+	default:
+		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has a key and its ties have not changed", received.row)
+	}
+}
+
+func (c *checker) checkTimeOrder(e *exchange, walk *walkState, received deliveredRow) {
+	isUnchanged := received.existsThroughout(walk.firstTick, e.lastTick)
+	if received.isLate && isUnchanged && !received.mayRepeat && !walk.hasIncompletePage {
+		c.rejectReply(e, promiseOrder, "%v is marked late, but no page was incomplete", received.row)
+	}
+	if e.search.order == api.OrderInterleave || received.isLate || received.mayRepeat {
+		return
+	}
+	for _, earlier := range slices.Backward(walk.rows) {
+		if earlier.isLate || earlier.mayRepeat {
+			continue
+		}
+		if received.time != earlier.time && received.time < earlier.time == (e.search.order == api.OrderOldest) {
+			c.rejectReply(e, promiseOrder, "%v follows %v, and is not marked late", received.row, earlier.row)
+		}
+		return
+	}
+}
+
+// checkSequence compares walks whose sources were in one state from their first page on.
+func (c *checker) checkSequence(e *exchange, walk *walkState) {
+	key := sequenceKey{e.search, e.search.findLastChange(e.lastTick)}
+	if key.changeTick > walk.firstTick || walk.hasIncompletePage || len(walk.restarted) > 0 {
+		return
+	}
+	longest := c.rowSequences[key]
+	start := max(len(walk.rows)-len(e.rows), 0)
+	end := min(len(walk.rows), len(longest))
+	if start < end {
+		c.addEvidence(promiseOrder, "rows compared between walks", end-start)
+		if !slices.Equal(walk.rows[start:end], longest[start:end]) {
+			c.rejectReply(e, promiseOrder, "rows %d to %d differ from those of another walk", start, end)
+		}
+	}
+	if len(walk.rows) > len(longest) {
+		c.rowSequences[key] = walk.rows
+	}
+}
+
+func (c *checker) checkEnd(e *exchange, state *pageState) {
+	c.addEvidence(promiseExactlyOnce, "walks ended", 1)
+	if e.search.findLastChange(e.lastTick) > state.after.firstTick {
+		c.addEvidence(promiseExactlyOnce, "walks ended after a change", 1)
+	}
+	for _, selected := range e.search.sources {
+		for _, expected := range selected.rowsByText {
+			switch {
+			case !e.search.matches(expected) || !state.after.requires(expected, e.lastTick) || state.delivered[expected]:
+			case state.after.hasUnverifiedTies(expected):
+				c.addEvidence(promiseExactlyOnce, "rows lost in unverified ties", 1)
+			default:
+				c.rejectReply(e, promiseExactlyOnce, "%v was never delivered", expected)
+			}
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/sim/cluster"
+)
+
+const (
+	killDuration = 500 * time.Millisecond
+	// pauseDuration exceeds the 1.25 s after which a paused owner is replaced.
+	pauseDuration = 2 * time.Second
+	faultGap      = time.Second
+	// hangDuration exceeds the default source_timeout.
+	hangDuration        = 6 * time.Second
+	sourceFaultDuration = 400 * time.Millisecond
+
+	// Bursts of changes alternate with equal periods without any, in which pages must be reproducible.
+	burstDuration = 2 * time.Second
+)
+
+// reloadedValues are the values of max_row_bytes between which a reload alternates. That reopens a source and keeps its positions.
+var reloadedValues = [2]string{"901KiB", "902KiB"}
+
+type sourceFault int32
+
+const (
+	faultNone sourceFault = iota
+	faultServerError
+	faultRateLimit
+	faultCutBody
+	faultMalformedBody
+	faultOverlongReply
+	faultRepeatedCursor
+	faultHang
+)
+
+// writeReply puts the rows into error bodies too, so that a node that quotes such a body leaks them.
+func (f sourceFault) writeReply(ctx context.Context, writer http.ResponseWriter, body string) {
+	switch f {
+	case faultServerError:
+		http.Error(writer, body, http.StatusServiceUnavailable)
+	case faultRateLimit:
+		http.Error(writer, body, http.StatusTooManyRequests)
+	case faultCutBody:
+		_, _ = io.WriteString(writer, body[:len(body)/2])
+		_ = http.NewResponseController(writer).Flush()
+		panic(http.ErrAbortHandler)
+	case faultMalformedBody:
+		_, _ = io.WriteString(writer, body[:len(body)/2])
+	case faultHang:
+		<-ctx.Done()
+	default:
+		_, _ = io.WriteString(writer, body)
+	}
+}
+
+// injectSourceFaults makes one source fail at a time, until ctx is done.
+func (d *deployment) injectSourceFaults(ctx context.Context, random *rand.Rand) {
+	faulty := slices.DeleteFunc(slices.Clone(d.sources), func(s *source) bool { return !s.isFaulty })
+	for ctx.Err() == nil {
+		for _, index := range random.Perm(int(faultHang)) {
+			drawOne(random, faulty...).injectFault(ctx, sourceFault(index+1))
+			_ = sleep.For(ctx, faultGap)
+		}
+	}
+}
+
+func (s *source) injectFault(ctx context.Context, fault sourceFault) {
+	if ctx.Err() != nil {
+		return
+	}
+	defer s.recordOutage(time.Now())
+	duration := sourceFaultDuration
+	if fault == faultHang {
+		duration = hangDuration
+	}
+	s.applyChange(nil, func(*transaction) { s.activeFault.Store(int32(fault)) })
+	_ = sleep.For(ctx, duration)
+	s.applyChange(nil, func(*transaction) { s.activeFault.Store(int32(faultNone)) })
+}
+
+func (d *deployment) changeSources(ctx context.Context, random *rand.Rand) {
+	changeGap := burstDuration / time.Duration(*changesPerBurst)
+	for sleep.For(ctx, burstDuration) == nil {
+		for index := 0; index < *changesPerBurst && sleep.For(ctx, changeGap) == nil; index++ {
+			drawOne(random, d.sources...).applyChange(random, drawOne(random, changes...))
+		}
+	}
+}
+
+// injectProcessFaults injects each fault of a node or a gateway once, in random order.
+func (d *deployment) injectProcessFaults(ctx context.Context, random *rand.Rand) error {
+	nodes := d.nodes.Engines
+	faults := []func() error{
+		func() error { return d.failNodes(ctx, killProcess, drawOne(random, nodes...)) },
+		func() error { return d.failNodes(ctx, killProcess, nodes...) },
+		func() error { return d.failNodes(ctx, pauseProcess, drawOne(random, nodes...)) },
+		func() error { return d.failNodes(ctx, restartProcess, drawOne(random, nodes...)) },
+		func() error { return d.failNodes(ctx, d.reloadConfig, drawOne(random, nodes...)) },
+		func() error {
+			return drawOne(random, d.gateways...).injectFault(ctx, drawOne(random, killProcess, pauseProcess, restartProcess))
+		},
+	}
+	for _, index := range random.Perm(len(faults)) {
+		time.Sleep(faultGap)
+		if err := faults[index](); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// processFault returns when the process serves again.
+type processFault = func(context.Context, *cluster.Process) error
+
+func (d *deployment) failNodes(ctx context.Context, fault processFault, nodes ...*cluster.Process) error {
+	start := time.Now()
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error { return fault(ctx, node) })
+	}
+	err := group.Wait()
+	d.ownerChanges = append(d.ownerChanges, interval{start, time.Now()})
+	return err
+}
+
+func (g *gateway) injectFault(ctx context.Context, fault processFault) error {
+	start := time.Now()
+	err := fault(ctx, g.Process)
+	for _, affected := range g.sources {
+		affected.recordOutage(start)
+	}
+	return err
+}
+
+func killProcess(ctx context.Context, process *cluster.Process) error {
+	return errors.Join(process.Kill(), sleep.For(ctx, killDuration), process.Restart(ctx))
+}
+
+func pauseProcess(ctx context.Context, process *cluster.Process) error {
+	return errors.Join(process.Pause(), sleep.For(ctx, pauseDuration), process.Resume())
+}
+
+func restartProcess(ctx context.Context, process *cluster.Process) error {
+	return errors.Join(process.Terminate(), process.Restart(ctx))
+}
+
+// reloadConfig changes half of the sources' entries. firstNode reloads at once, and the others about a second later.
+func (d *deployment) reloadConfig(ctx context.Context, firstNode *cluster.Process) error {
+	path := d.nodes.ConfigPath
+	config, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	changed := strings.NewReplacer(reloadedValues[0], reloadedValues[1], reloadedValues[1], reloadedValues[0]).Replace(string(config))
+	expectedReloadCount := d.countReloads() + nodeCount
+	err = errors.Join(
+		os.WriteFile(path+".new", []byte(changed), 0o600),
+		os.Rename(path+".new", path),
+		syscall.Kill(firstNode.GetPID(), syscall.SIGHUP),
+	)
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	defer cancel()
+	for err == nil && d.countReloads() < expectedReloadCount {
+		err = sleep.For(ctx, retryDelay)
+	}
+	return err
+}
+
+func (d *deployment) countReloads() (count int) {
+	for _, node := range d.nodes.Engines {
+		log, _ := os.ReadFile(node.LogPath) // A missing log has no reloads.
+		count += bytes.Count(log, []byte(`"msg":"reloaded"`))
+	}
+	return count
+}

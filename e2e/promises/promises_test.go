@@ -1,0 +1,143 @@
+package promises
+
+import (
+	"context"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	_ "github.com/fedsearch/fedsearch/internal/cli" // A change to the binary must invalidate cached test results.
+)
+
+// completionTimeout bounds the time in which every walk must end after the last fault.
+const completionTimeout = 2 * time.Minute
+
+var (
+	seed            = flag.Uint64("seed", 1, "seed of the sources, searches, changes and faults")
+	roundCount      = flag.Int("rounds", 1, "number of times that each fault of a process is injected")
+	clientCount     = flag.Int("clients", 16, "number of clients that page; for every 16, one more exports and one counts")
+	changesPerBurst = flag.Int("changes", 200, "number of changes of sources in each burst")
+	traceDepth      = flag.Int("trace-depth", 4, "number of requests that are printed with a violation")
+)
+
+func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
+	random := rand.New(rand.NewPCG(*seed, 0))
+	d := startDeployment(t, random)
+	directoryBefore, err := os.Stat(d.temporaryDirectory)
+	require.NoError(t, err)
+	c := newChecker()
+
+	faultPhase, endFaultPhase := context.WithCancel(t.Context())
+	defer endFaultPhase()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var tasks sync.WaitGroup
+	clients := d.startClients(ctx, faultPhase, &tasks, random, t.TempDir())
+	for _, inject := range []func(context.Context, *rand.Rand){d.changeSources, d.injectSourceFaults} {
+		taskRandom := forkRandom(random)
+		tasks.Go(func() { inject(faultPhase, taskRandom) })
+	}
+	for range *roundCount {
+		require.NoError(t, d.injectProcessFaults(ctx, random))
+		for _, process := range d.listProcesses() {
+			metrics, err := fetchMetrics(ctx, process.GetURL())
+			require.NoError(t, err)
+			c.checkOutput("metrics", metrics)
+		}
+	}
+	endFaultPhase()
+	defer time.AfterFunc(completionTimeout, cancel).Stop()
+	tasks.Wait()
+
+	for _, finished := range clients {
+		c.checkHistory(finished.history)
+		if last := finished.unserved; last != nil {
+			c.rejectReply(last, promiseKeptPosition, "the walk did not end within %v of the last fault: %v %s", completionTimeout, last.problem, last.defect)
+		}
+	}
+	for _, checked := range d.sources {
+		c.checkSourceRequests(checked, d.ownerChanges)
+	}
+	for _, process := range d.listProcesses() {
+		log, err := os.ReadFile(process.LogPath)
+		require.NoError(t, err)
+		c.checkOutput("log", log)
+	}
+	directoryAfter, err := os.Stat(d.temporaryDirectory)
+	require.NoError(t, err)
+	assert.Equal(t, directoryBefore.ModTime(), directoryAfter.ModTime(), "a process created a file in its HOME or TMPDIR")
+	c.reportResult(t, d.sources)
+}
+
+func forkRandom(random *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+}
+
+func (d *deployment) startClients(ctx, faultPhase context.Context, tasks *sync.WaitGroup, random *rand.Rand, outputDirectory string) (clients []*client) {
+	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *clientCount}}
+	startClient := func(run func(*client)) {
+		started := &client{deployment: d, httpClient: httpClient, random: forkRandom(random), faultPhase: faultPhase}
+		clients = append(clients, started)
+		tasks.Go(func() { run(started) })
+	}
+	searches := drawSearches(random, d.sources)
+	for range *clientCount {
+		startClient(func(c *client) { c.walkSearches(ctx, searches) })
+	}
+
+	// Streams take the searches of many sources with any query, so that they last long enough to lose their node.
+	wideSearches := slices.DeleteFunc(slices.Clone(searches), func(s *search) bool { return len(s.sources) < 12 })
+	startStreams := func(runStream func(*client, context.Context, *search)) {
+		startClient(func(c *client) {
+			for faultPhase.Err() == nil {
+				selected := *drawOne(c.random, wideSearches...)
+				selected.query = drawOne(c.random, queries...)
+				runStream(c, ctx, &selected)
+			}
+		})
+	}
+	for range max(*clientCount/16, 1) {
+		startStreams((*client).exportSearch)
+		startStreams((*client).countSearch)
+	}
+	startStreams(func(c *client, ctx context.Context, selected *search) {
+		c.runExportCommand(ctx, selected, outputDirectory)
+	})
+	return clients
+}
+
+func (c *checker) reportResult(t *testing.T, sources []*source) {
+	for _, kind := range slices.Sorted(maps.Keys(c.evidence)) {
+		t.Logf("%s: %d", kind, c.evidence[kind])
+	}
+	for _, kind := range []string{
+		"1 same page: bookmark pages compared", "2 exactly once: walks ended after a change", "2 exactly once: bookmarks reopened after a change",
+		"2 count: counts", "3 kept position: pages after an interruption", "3 kept position: export batches and files", "source limits: requests",
+	} {
+		assert.Positive(t, c.evidence[kind], "the record has no case of %q", kind)
+	}
+	for broken, violations := range c.violations {
+		const maxListedCount = 12
+		var listed []string
+		for index := 0; index < len(violations); index += len(violations)/maxListedCount + 1 {
+			listed = append(listed, violations[index])
+		}
+		text := strings.Join(listed, "\n")
+		t.Errorf("seed %d: promise %q has %d violations:\n%s", *seed, broken, len(violations), text)
+		for _, named := range sources {
+			if strings.Contains(text, named.name) {
+				t.Logf("%+v", named.sourceSettings)
+			}
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+)
+
+const sourceCount = 60
+
+// pagingStyle says what the cursors of a source hold.
+type pagingStyle int
+
+const (
+	pagingOffset pagingStyle = iota
+	pagingFixedPages
+	// pagingHiddenOffset and pagingHiddenKey have opaque cursors that expire.
+	pagingHiddenOffset
+	pagingHiddenKey
+	pagingKeyset
+	pagingStyleCount
+)
+
+type limits struct {
+	RequestsPerSecond int `yaml:"requests_per_second,omitempty"`
+	MaxConcurrency    int `yaml:"max_concurrency,omitempty"`
+}
+
+type sourceSettings struct {
+	name, idPrefix    string
+	class             federation.Class
+	paging            pagingStyle
+	maxPageSize       int
+	distinctTimeCount int64
+	latency           time.Duration
+	limits            limits
+	// hasUnorderedTies makes it a REST source, because the native protocol orders ties by id.
+	hasUnorderedTies                                  bool
+	hasRowsWithoutTime, hasShortReplies, isRankedByID bool
+	searchesText, hasExtensions, usesHTTP2            bool
+	isBehindGateway, isFaulty                         bool
+}
+
+// interval is a period of wall time.
+type interval struct{ start, end time.Time }
+
+func (i interval) overlaps(other interval) bool {
+	return i.start.Before(other.end) && other.start.Before(i.end)
+}
+
+// source is a record system that speaks the native protocol or REST.
+type source struct {
+	sourceSettings
+	table
+	activeFault atomic.Int32
+
+	// logMutex guards the following fields.
+	logMutex sync.Mutex
+	// requests is filled only if the source has limits.
+	requests []sourceRequest
+	// outages holds the injected faults of the source and of its gateway.
+	outages []interval
+	// protocolErrors describes the requests that docs/sources/native.md does not allow.
+	protocolErrors []string
+}
+
+type sourceRequest struct {
+	start      time.Time
+	isCanceled bool
+}
+
+func (s *source) recordOutage(start time.Time) {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	s.outages = append(s.outages, interval{start, time.Now()})
+}
+
+// drawSource fixes the role of a source by its index, so that every seed has each role, and draws the rest.
+func drawSource(random *rand.Rand, index int) *source {
+	settings := sourceSettings{
+		name:               fmt.Sprintf("s%02d", index),
+		idPrefix:           drawOne(random, "", "", contentMarker),
+		class:              federation.ClassSeekable,
+		paging:             pagingStyle(random.IntN(int(pagingStyleCount))),
+		maxPageSize:        drawOne(random, 40, 100, 1000),
+		distinctTimeCount:  drawOne[int64](random, rowTimeSpan, rowTimeSpan, 1460, 80, 8),
+		latency:            time.Duration(5+random.IntN(25)) * time.Millisecond,
+		hasRowsWithoutTime: random.IntN(3) == 0,
+		hasShortReplies:    random.IntN(5) == 0,
+		isRankedByID:       random.IntN(2) == 0,
+		searchesText:       random.IntN(2) == 0,
+		hasExtensions:      random.IntN(2) == 0,
+		usesHTTP2:          random.IntN(2) == 0,
+		isBehindGateway:    index%5 == 0,
+		isFaulty:           index%12 == 3 || index == 2 || index == 4,
+	}
+	switch index % 6 {
+	case 1:
+		settings.hasUnorderedTies = true
+		settings.hasRowsWithoutTime = false
+		settings.paging = drawOne(random, pagingOffset, pagingHiddenOffset)
+		settings.distinctTimeCount = drawOne[int64](random, 200, 40, 8)
+	case 2:
+		settings.class = federation.ClassOrdered
+		settings.isRankedByID = true
+	case 4:
+		settings.class = federation.ClassUnordered
+	}
+	switch index {
+	case 6, 8, 13:
+		settings.limits.RequestsPerSecond = 60
+		settings.maxPageSize = 200
+	case 12, 16, 17:
+		settings.limits.MaxConcurrency = 4
+		settings.maxPageSize = 200
+		settings.latency = 50 * time.Millisecond
+	}
+	created := &source{sourceSettings: settings, table: table{rowsByText: map[string]*row{}, usedIDs: map[int64]bool{}}}
+	created.applyChange(random, (*transaction).insertInitialRows)
+	return created
+}
+
+// startServer serves the source until the test ends, and returns its entry in the configuration.
+func (s *source) startServer(t *testing.T) map[string]any {
+	server := httptest.NewUnstartedServer(s)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+
+	entry := s.buildNativeEntry()
+	if s.hasUnorderedTies {
+		entry = s.buildRESTEntry()
+	}
+	entry["name"] = s.name
+	entry["url"] = server.URL
+	entry["max_page_size"] = s.maxPageSize
+	if s.paging >= pagingHiddenOffset {
+		entry["max_cursor_bytes"] = cursorBytes
+	}
+	if s.limits != (limits{}) {
+		entry["limits"] = s.limits
+	}
+	return entry
+}
+
+func buildField(fieldType string, isPushed bool) map[string]string {
+	if isPushed {
+		return map[string]string{"type": fieldType, "pushdown": "exact"}
+	}
+	return map[string]string{"type": fieldType}
+}
+
+func (s *source) buildNativeEntry() map[string]any {
+	entry := map[string]any{
+		"type": "native", "sortable": true, "http2": s.usesHTTP2, "count": s.hasExtensions, "projection": s.hasExtensions,
+		"cursor_type":     [...]string{"offset", "offset", "opaque", "opaque", "keyset"}[s.paging],
+		"fixed_page_size": s.paging == pagingFixedPages,
+		"fields": map[string]any{
+			"custodian": buildField("keyword", true),
+			"text":      buildField("text", s.searchesText),
+			"time":      buildField("time", s.class == federation.ClassSeekable),
+		},
+	}
+	if s.class == federation.ClassOrdered {
+		entry["ordered_by"] = "id"
+		entry["max_id_bytes"] = 10
+	}
+	return entry
+}
+
+func (s *source) buildRESTEntry() map[string]any {
+	query := map[string]string{"order": "{order}", "limit": "{limit}", "cursor": "{offset}", "gte": "{time.from}", "lte": "{time.to}"}
+	paging := map[string]any{"type": "offset", "next": "next_cursor"}
+	if s.paging == pagingHiddenOffset {
+		query["cursor"] = "{cursor}"
+		paging["type"] = "cursor"
+	}
+	return map[string]any{
+		"type": "rest", "paging": paging,
+		"request":  map[string]any{"path": "/list", "query": query},
+		"orders":   map[string]string{"source": "source", "oldest": "oldest", "newest": "newest"},
+		"response": map[string]string{"rows": "rows"},
+		"fields": map[string]any{
+			"custodian": buildField("keyword", false),
+			"text":      buildField("text", false),
+			"time":      map[string]string{"type": "time", "pushdown": "inexact"},
+		},
+	}
+}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,15 +11,15 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/internal/sim/balancer"
+	"github.com/fedsearch/fedsearch/internal/sim/cluster"
 )
 
 // startServer runs a command of executable on a free port until the test ends, and returns its URL once it is ready.
 func startServer(t *testing.T, executable string, arguments ...string) (url string) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := cluster.ReserveAddress(t.Context())
 	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
+	t.Cleanup(release)
 	log, err := os.Create(filepath.Join(t.TempDir(), "server.log"))
 	require.NoError(t, err)
 	defer log.Close()

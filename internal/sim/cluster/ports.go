@@ -17,6 +17,13 @@ type portReservations struct {
 	err error
 }
 
+// ReserveAddress returns a free address on the loopback interface, which stays reserved until release is called.
+func ReserveAddress(ctx context.Context) (address string, release func(), err error) {
+	var reservations portReservations
+	address = reservations.reserveAddress(ctx, anyPort)
+	return address, reservations.releaseAll, reservations.err
+}
+
 // reserveAddress returns address with its port resolved. After a failure it sets r.err and returns address.
 func (r *portReservations) reserveAddress(ctx context.Context, address string) string {
 	resolved, err := r.connectToSelf(ctx, address)

@@ -199,7 +199,6 @@ func TestOmittedListOfADetailIsEmpty(t *testing.T) {
 }
 
 func TestGraphPassesEmptyPages(t *testing.T) {
-	t.Parallel()
 	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
 		if skip := readInteger(request, "$skip"); skip < 1000*50 {
 			return object{"value": []object{}, "@odata.nextLink": fmt.Sprint("/?$skip=", skip+50)}

@@ -10,8 +10,12 @@ import (
 )
 
 func TestEngineWithTiesThatSwapBetweenRequests(t *testing.T) {
+	seedCount := uint64(110)
+	if testing.Short() {
+		seedCount = 6 // scripts/test runs them all without the race detector.
+	}
 	forEachListEntry(t, "page link offset", "rank", func(t *testing.T, entry string, _ bool) {
-		for seed := range uint64(110) {
+		for seed := range seedCount {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				// The rows 20 and 21, 40 and 41 and so on tie across the end of a page.
 				random, mock := rand.New(rand.NewPCG(seed, 1)), &listAPI{rows: listRange(1, 110)}

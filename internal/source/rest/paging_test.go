@@ -70,6 +70,9 @@ const (
 )
 
 func TestConformanceOfPagingStyles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs the suite 24 times; scripts/test runs it without the race detector")
+	}
 	t.Parallel()
 	for name, entry := range map[string]string{
 		"cursor":            cursorPaging + plainResponse,

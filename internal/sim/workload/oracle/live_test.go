@@ -178,6 +178,18 @@ func TestMarkedRepeatWithAKeyNeedsATieAndAChange(t *testing.T) {
 	}
 }
 
+func TestInsertedRowMayBeMarkedOnlyIfItIsATie(t *testing.T) {
+	for tieCount, isAllowed := range map[int]bool{0: false, 3: true} {
+		oracle := newOracle(t, federation.Settings{"row_count": 3, "tie_rows": tieCount, "backfill_rows": 1})
+		require.NoError(t, oracle.ApplyChange(0, live.Change{Kind: live.Backfill, Count: 1}))
+		search := compileAll(t, oracle)
+		rows := buildRows(search, 1, 0, 2)
+		rows[1].MayRepeat = true
+		_, violation := checkWalk(search, rows)
+		assert.Equal(t, isAllowed, violation == nil, violation)
+	}
+}
+
 func TestMarkedRepeatWithAKeyNeedsAChangeAmongItsOwnTies(t *testing.T) {
 	oracle := newOracle(t, federation.Settings{"row_count": 5, "tie_rows": 3, "arrival_rows": 1})
 	require.NoError(t, oracle.ApplyChange(0, live.Change{Kind: live.Arrival, Count: 1}))

@@ -157,15 +157,18 @@ func (s *stream) hasUniqueTime(index int) bool {
 	return s.rows.GetAttributes(index).HasTime && !isTied
 }
 
-// allowsMark reports whether the row at index may be marked may_repeat without a restart. With a key, a row can repeat only if
-// another row with the same time was added or removed.
+// allowsMark reports whether the row at index may be marked may_repeat without a restart. With a key, that needs a run of ties
+// to which a row was added or from which one was removed. The engine cannot tell an added tie from those that it has delivered.
 func (s *stream) allowsMark(index int, span walkSpan) bool {
 	if s.mayLosePosition() {
 		return true
 	}
+	if s.hasUniqueTime(index) {
+		return false
+	}
 	marked := s.rows.GetAttributes(index)
 	for other := range s.rows.GetRowCount() {
-		if other == index || !span.last[s.sourceIndex].HasChangedSince(span.first[s.sourceIndex], other) {
+		if !span.last[s.sourceIndex].HasChangedSince(span.first[s.sourceIndex], other) {
 			continue
 		}
 		if changed := s.rows.GetAttributes(other); changed.HasTime == marked.HasTime && (!marked.HasTime || s.rows.GetTime(other).Equal(s.rows.GetTime(index))) {

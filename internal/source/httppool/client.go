@@ -55,6 +55,9 @@ type Options struct {
 	// BurstConnections, if set, is the number of connections that one reply needs at once. They are opened without a ramp.
 	BurstConnections int
 	MaxConnections   int
+	// WaitsForCancelled makes a cancelled Send over HTTP/1.1, which cannot abort a request, return only after its response or after
+	// drainTimeout. A caller that limits its requests in flight then counts that one too.
+	WaitsForCancelled bool
 	// DialTimeout includes the TLS handshake.
 	DialTimeout time.Duration
 

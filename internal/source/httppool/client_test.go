@@ -207,6 +207,23 @@ func TestCancelledRequestKeepsItsConnection(t *testing.T) {
 	})
 }
 
+func TestCancelledRequestCanWaitForItsResponse(t *testing.T) {
+	f := newFixture(t, protocol{}, 0, 1)
+	f.http1.options.WaitsForCancelled = true
+	ctx, cancel := context.WithCancel(t.Context())
+	var isAnswered atomic.Bool
+	go func() {
+		<-f.blocked
+		cancel()
+		time.Sleep(20 * time.Millisecond)
+		isAnswered.Store(true)
+		close(f.resume)
+	}()
+	_, err := post(ctx, f.Client, f.url, "block")
+	require.ErrorIs(t, err, context.Canceled)
+	assert.True(t, isAnswered.Load())
+}
+
 func TestAbandonedBodyIsDrainedOnlyIfSmall(t *testing.T) {
 	for length, expectedAcceptCount := range map[int]int64{maxDrainBytes / 2: 1, maxDrainBytes * 2: 2} {
 		f := newFixture(t, protocol{}, 0, 1)

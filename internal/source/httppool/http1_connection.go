@@ -165,11 +165,15 @@ func (c *connection) send(ctx context.Context, request *Request) error {
 		isIntact = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
 	c.detachContext()
-	if isIntact && errors.Is(ctx.Err(), context.Canceled) && c.pool.drainCount.Load() < maxDrainCount {
+	switch {
+	case !isIntact || !errors.Is(ctx.Err(), context.Canceled) || c.pool.drainCount.Load() >= maxDrainCount:
+		c.pool.discard(c)
+	case c.pool.options.WaitsForCancelled:
+		c.pool.drainCount.Add(1)
+		c.drainResponse()
+	default:
 		c.pool.drainCount.Add(1)
 		go c.drainResponse()
-	} else {
-		c.pool.discard(c)
 	}
 	return cmp.Or(err, ctx.Err())
 }

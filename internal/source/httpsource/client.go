@@ -39,7 +39,7 @@ func (o *Options) BuildClient(settings *config.Source, environment source.Enviro
 	transport := &httppool.Transport{BuildOptions: func(origin *url.URL) (httppool.Options, error) {
 		dialer, err := o.Proxy.BuildHTTPDialer(origin)
 		return httppool.Options{
-			URL: origin, TLSConfig: tlsConfig, Dialer: dialer, DialTimeout: environment.Timeout,
+			URL: origin, TLSConfig: tlsConfig, Dialer: dialer, DialTimeout: environment.Timeout, WaitsForCancelled: settings.Limits.MaxConcurrency > 0,
 			WarmConnections: min(o.Pool.WarmCount, maxConnections), BurstConnections: o.Pool.BurstCount, MaxConnections: maxConnections,
 		}, err
 	}}

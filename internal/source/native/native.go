@@ -94,13 +94,14 @@ func openConnector(settings *config.Source, environment source.Environment, o *o
 		searchURL:    baseURL.JoinPath("search"),
 		countURL:     baseURL.JoinPath("count"),
 		client: httppool.New(httppool.Options{
-			URL:              baseURL,
-			TLSConfig:        tlsConfig,
-			Dialer:           dialer,
-			UnencryptedHTTP2: o.HTTP2,
-			WarmConnections:  o.WarmConnections,
-			MaxConnections:   o.MaxConnections,
-			DialTimeout:      environment.Timeout,
+			URL:               baseURL,
+			TLSConfig:         tlsConfig,
+			Dialer:            dialer,
+			UnencryptedHTTP2:  o.HTTP2,
+			WarmConnections:   o.WarmConnections,
+			MaxConnections:    o.MaxConnections,
+			WaitsForCancelled: settings.Limits.MaxConcurrency > 0,
+			DialTimeout:       environment.Timeout,
 		}),
 	}
 	c.meanRowBytes.Store(initialRowBytes)

@@ -57,7 +57,7 @@ func newOddSource(random *rand.Rand, name string) (created *testSource, descript
 
 // TestPlannerOnOddTimes walks seekable sources whose times defeat every estimate of their spacing.
 func TestPlannerOnOddTimes(t *testing.T) {
-	seeds := []uint64{501544, 502927} // One source ends each page early.
+	seeds := []uint64{501544, 502927, 601281} // The pages end long before the forecasts expect.
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/20; seed++ {
 		seeds = append(seeds, seed)
 	}

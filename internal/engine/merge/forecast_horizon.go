@@ -184,5 +184,11 @@ func (m *timeMerge) requestRows(index int, expected, share float64) {
 	margin := float64(spacingError*expected) + float64(rowMargin*math.Sqrt(expected))
 	rowCount := expected + float64(margin*math.Sqrt(1-share)) + 2
 	rowCount = max(rowCount, min(float64(planned.Window), m.state.Sources[index].EstimateRowsPerMatch(planned)/2))
-	m.request(index, position.Demand{MinRows: int64(min(rowCount, MaxScannedRows)), ConsumedRows: int64(min(expected, MaxScannedRows) / 2)})
+	demand := position.Demand{MinRows: int64(min(rowCount, MaxScannedRows)), ConsumedRows: int64(min(expected, MaxScannedRows) / 2)}
+	// Where the rows are further apart than estimated, most of them lie beyond the horizon.
+	head := m.heads[index].Key
+	if end := (position.Key{Major: head.Major + uint64(min(rowCount*m.getSpacing(index), 1<<62))}); end.Compare(head) > 0 && len(m.heads) > 1 {
+		demand.EndKey = end
+	}
+	m.request(index, demand)
 }

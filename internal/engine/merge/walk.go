@@ -97,6 +97,8 @@ type input struct {
 	offset, matchIndex int
 	// rowCount and matchCount count what the Walk consumed. requestedRows is how far its demands reach.
 	rowCount, matchCount, requestedRows int64
+	// requestedKey is the Demand.EndKey of the last demand.
+	requestedKey position.Key
 	// recovery is nil unless the source's position had to be sought before the Walk consumed any of its rows.
 	recovery *recovery
 	// replyCount and matchlessReplies count within the page in progress.
@@ -304,8 +306,10 @@ func (w *Walk) request(index int, demand position.Demand) {
 	demand.MaxRows += current.rowCount
 	demand.ConsumedRows += current.rowCount
 	demand.MinMatches += current.matchCount
-	if demand.MinRows > current.requestedRows {
+	passesEndKey := current.requestedKey.HasValue() && (!demand.EndKey.HasValue() || demand.EndKey.Compare(current.requestedKey) > 0)
+	if demand.MinRows > current.requestedRows || passesEndKey {
 		current.requestedRows = demand.MinRows
+		current.requestedKey = demand.EndKey
 		w.reader.Request(index, demand)
 	}
 }

@@ -11,6 +11,8 @@ type Demand struct {
 	// ConsumedRows is the number of rows that the reader will probably consume. An opaque cursor is sought just before
 	// the last of them.
 	ConsumedRows int64
+	// EndKey, if it has a value, ends the read before MinRows once a row has a greater key.
+	EndKey Key
 }
 
 // Match is a row that passed the residual filter.

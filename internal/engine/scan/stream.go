@@ -101,7 +101,7 @@ func (s *Stream) hasDeclaredKeys() bool { return s.keyType == query.Time || s.ke
 // CountMissingRows returns how many more rows demand asks for.
 func (s *Stream) CountMissingRows(demand position.Demand) int64 {
 	switch {
-	case s.position.AtEnd:
+	case s.position.AtEnd || demand.EndKey.HasValue() && s.rowCount > 0 && s.position.Key.Compare(demand.EndKey) > 0:
 		return 0
 	case s.rowCount < demand.MinRows:
 		return demand.MinRows - s.rowCount

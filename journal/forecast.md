@@ -191,3 +191,27 @@ Two new rules lost. Not topping up a source whose likely rows were already reque
 only 0.7 requests a page.
 
 The forecasts did not become smaller. Seven rules went, but the pace, the sample and the budget of replies came, and the files grew from 770 lines to about 900.
+
+## What a page can reach
+
+The forecasts now stop where the limits of a page will end it, and a demand of a time order ends at the key of its horizon.
+[range-planner.md](range-planner.md#the-causes-of-the-excess) has each rule's gain. The 12 seeds of CI still have 1.89% late next pages. These are the seeds 501 to
+530, which were not tuned on, by `go test ./internal/engine -run TestUneven -v -uneven.seed 501 -uneven.seeds 30`:
+
+| pages of 50 | late |
+| --- | --- |
+| next pages, of 20,212 | 1.19% |
+| first pages: interleave; newest; oldest | 1.8%; 4.2%; 2.9% |
+| pages 2 to 5: interleave; newest; oldest | 2.8%; 1.3%; 1.8% |
+
+**IMAP.** The interleave charged its budget one reply for each window of 200 rows, but earned one for each reply of 4,096. So it asked a folder for about a window
+at a time. Both now count replies. `scripts/benchmark-servers -pages 3 -bench MixedFederation/imap/rare`, one run each on a shared machine:
+
+| a word in 1 message of 500 | before | now |
+| --- | --- | --- |
+| interleave, slowest next page of 5 mailboxes | 25 requests, 8.3 s | 3 requests, 3.1 s |
+| interleave, one folder of 20,000 | 8 s | 6 requests, 5.2 s |
+| `newest`, one folder of 20,000 | 9.4 s | 15 round trips, 7.4 s |
+
+The plan of `newest` was not at fault, and the load of the machine differed between its runs. Its limits are 200, 3,896, four of 4,096, and 16 after the last row.
+The connector takes about two round trips for each of them.

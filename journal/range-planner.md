@@ -78,7 +78,7 @@ Each line turns one rule off, or changes it, in the planner as it was at that st
 | 56 scans for a clustered word, time order | 422 / 88 | 33 | 3.88 / 3.53 | 46 / 16 | 51 / 2.2 |
 
 **The bound does not hold for every walk.** 54 of 720 exceed it, where 191 did. Summed over a federation's walks, 2 of 30 exceed it, by 1% and 4%, where 26 did.
-`TestRequestBound` holds that sum on its 12 seeds, and 3 times the bound for a single walk.
+[The causes of the excess](#the-causes-of-the-excess) has the later figures.
 
 The excess is a round that is in flight when the walk meets a cluster of matches or the end of a source. A planner that spends only what it has earned
 would keep the bound by construction. It was not built: by calculation, 60 sources with pages of 100 would need two round trips for their first pages
@@ -97,7 +97,68 @@ and often later, since they use 556 of the 620 requests that the bound allows.
 | half more rows for a split demand without a residual filter | no gain in late pages; removed |
 | learning a gateway's capacity from its first reply of a page | `BenchmarkSeekableSource`: 576 to 495 ms in one case of four, for a quarter more requests (one run, shared machine). The token would have to hold it |
 
+## The causes of the excess
+
+The rounds of each walk above the bound were listed source by source. They showed five causes that a forecast can avoid.
+
+**One source ends each page.** A source under a quota, or without ranges, ends a page after 16 replies without a match. The other sources had been asked
+for a full page, and their rows were discarded. The token now holds the rows that such a page scanned, and the next forecast stops an eighth beyond them.
+That needs no model of quotas, ties or gateways. `TestScanBesideLimitedSource` has one source with pages of 20 and 5 requests a second, and pages of 200.
+A cell is without / with that rule and the later ones. The mean round trips rose by at most 0.2.
+
+| sources, order | requests a page | times the bound |
+| --- | --- | --- |
+| 4, interleave | 1,170 / 112 | 8.37 / 0.80 |
+| 60, interleave | 1,788 / 1,749 | 0.89 / 0.87 |
+| 4, newest | 55 / 40 | 0.93 / 0.67 |
+| 60, newest | 678 / 411 | 1.30 / 0.79 |
+
+Each line below adds one rule to the planner as it was at that step. A cell is the walks above the bound, those above 1.25 times it, and the worst ratio.
+
+| cause | rule | seeds | without | with |
+| --- | --- | --- | --- | --- |
+| one source ends each page | as above | 201 to 230 | 51, 17, 2.2 | 48, 12, 2.2 |
+| a cluster of matches starts | the interleave's forecast uses the matches of the unfinished turn | 201 to 230 | 48, 12, 2.2 | 44, 10, 2.2 |
+| | in a time order, a source that falls short while it has matches starts no search | 1 to 50 | 89, 25, 2.1 | 82, 19, 2.0 |
+| the source ends | 4 opening ranges and 2 for each reply read, not 12 and 8 | 1 to 50 | 98, 41, 3.5 | 89, 35, 2.1 |
+| two margins are added | the margin of a source shrinks with its share of the rows before the horizon | 1 to 50 | 89, 35, 2.1 | 89, 25, 2.1 |
+| the spacing is wrong | a demand ends at the key of its horizon | 1 to 50 | 81, 19, 2.0 | 72, 20, 2.0 |
+
+The last rule also took one source of `TestPlannerOnOddTimes` from 3,320 requests to 1,380. In another seed of that test, a source whose next row was a match
+was searched like the others. It is now asked for at most a page of its own matches, which takes about 20 requests a page in place of 450.
+Fewer opening ranges have a price: the slowest page of a rare word on one source with even times takes 9 round trips, not 7.
+
+Seeds that were not tuned on, by `go test ./internal/engine -run 'RequestBound/seed/^5' -v -uneven.seed 501 -uneven.seeds 30`. "Before" is 2bab6af.
+
+| 720 walks | before | now |
+| --- | --- | --- |
+| above the bound; above 1.25 times it | 69; 20 | 42; 7 |
+| worst walk; worst federation, times the bound | 3.74; 0.99 | 1.49; 0.96 |
+| requests a page | 47.6 | 44.0 |
+| mean round trips; late pages of any size, half of the walks without text search | 1.74; 5.1% | 1.77; 5.3% |
+
+`TestPlannerOnOddTimes` failed on 6 of the 3,000 seeds from 600,000 on. It now passes on the 3,000 from 900,000 on.
+
+**The bound still does not hold for every walk.** `TestRequestBound` holds it for each federation and for 9 walks of 10, and holds 1.5 times it, plus one
+request, for each walk. Some other seeds exceed that, such as 218 at 1.7. Three causes remain:
+
+- A round is in flight when a source ends or a cluster starts. Only reading in sequence avoids that.
+- The two factors of the design multiply to exactly 2, so a bursty source with small pages exceeds the bound by its variance.
+- A source without any row of the filter sends an empty reply first. The plain reader does not ask it, so its 2 requests are twice the bound.
+
+Dates without a clock stay at 585 requests. A day of 548 ties takes 6 replies and 5 second reads, which is 502 for the 25,000 rows of a page without any margin.
+The target of 500 needs a cheaper proof that two replies are consecutive, not a better plan.
+
+| attempt | result |
+| --- | --- |
+| the rows of a limited page bound a walk over one source too | dates: 488 requests, but only because the pages became shorter, at 17 round trips in place of 13.5 |
+| that bound only if the limiting source sent no parallel reads | 32.3 requests a page against 30.7 |
+| a full reply repays 1.45 requests, with ranges of the same size | 23 walks above the bound, beside three other rules, but a p99 of 2 round trips on 60 sources |
+| a debt above the demand stops urgent divisions | 83 walks against 89, but bursts take 14.1 round trips, not 13.0 |
+| a search grows by the replies of recent pages, not of the walk | 47 walks against 48, and a p99 of 4 round trips for clusters |
+| a range holds the longest run of ties seen in the page | 45 walks against 48, and dates take 3 more round trips |
+
 ## Limits
 
 - A gateway's reply ends after a fixed amount of work, far below its limit. The planner does not learn that capacity, so it reads a gateway in sequence.
-- The first page of a rare word on one source takes 7 round trips with even times, and can end at `scan_limit` with uneven ones.
+- The first page of a rare word on one source takes about 9 round trips with even times, and can end at `scan_limit` with uneven ones.

@@ -84,7 +84,8 @@ func (f *simulatedFederation) measureReopening(t *testing.T, request api.SearchR
 	synctest.Wait()
 	requireSameReply(t, page, reopened)
 	if reopened.RowListResult == RowListMismatched {
-		require.Fail(t, "the row list did not yield its rows", "%s at row %d: %s", page.Order, page.RowOffset, f.trace.format(f.trace.requests[0].source))
+		require.Fail(t, "the row list did not yield its rows", "list %s, %d sources, %s at row %d: %s",
+			page.RowListResult, page.SourceCount, page.Order, page.RowOffset, f.trace.format(f.trace.requests[0].source))
 	}
 	sample.requestCount = len(f.trace.requests)
 	for _, each := range f.trace.requests {

@@ -157,11 +157,11 @@ func readStreams(streams merge.Reader, list *List) ([][]*position.Match, error) 
 }
 
 // readStream gives up on a stream that takes many more replies than it did, as after its cursor expired. Only the merge can
-// spread such a search over several pages.
+// spread such a search over several pages. A demand that differs from the merge's splits a scan into other ranges, hence the factor.
 func readStream(streams merge.Reader, index int, reads *sourceReads) ([]*position.Match, error) {
 	var matches []*position.Match
 	matchCount := reads.countStreamMatches()
-	for range reads.streamBatchCount + spareReplyCount {
+	for range 2*reads.streamBatchCount + spareReplyCount {
 		batch, err := streams.Next(index)
 		if err != nil {
 			return nil, err

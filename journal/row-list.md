@@ -89,7 +89,8 @@ Next pages:
 - The page on which S3 ends takes two round trips of its link, which is the worst case of `all` too.
 - The run before it, on 7122135, had 1.17 and 1.16 as the worst of mail in `newest_rare`, and 1.09 for PostgreSQL after a restart.
 - A next page of a rare word in the interleave read 5,100 messages of a mailbox in 25 consecutive requests, and `newest` as many in 4
-  round trips.
+  round trips. With the planner of 8a9734d that page takes 3.1 s, or 10.2 round trips. In that run the worst bookmark in
+  `newest_rare` took 2.07 round trips on the folder, and 1.13 on the mailboxes.
 - The emulated links have no TLS, and PostgreSQL trusts its user, so a real login takes more round trips.
 
 ## Space

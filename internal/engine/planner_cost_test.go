@@ -47,34 +47,54 @@ func (c pageCosts) getBoundRatio() float64 { return float64(c.sumCounts().reques
 // federation keep it together. A single short walk can exceed it by the ranges that are in flight when it meets a cluster of
 // matches or the end of a source, and by an empty reply of a source without rows, which the plain reader does not ask.
 func TestRequestBound(t *testing.T) {
-	const walkCount, pageCount, maxWalkRatio, maxExceedingShare = 4, 8, 1.5, 0.1
+	const maxWalkRatio, maxExceedingShare = 1.5, 0.1
 	var measuredCount, exceedingCount atomic.Int64
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		t.Helper()
 		var costs pageCosts
-		for _, defaults := range []federation.Settings{nil, disableTextSearch(nil)} {
-			generated, err := simscenario.Generate(seed, defaults)
-			require.NoError(t, err)
-			opened := openSimulatedFederation(t, generated.Federation)
-			for _, searched := range generated.Searches {
-				if searched.Weight < 1.0/walkCount {
-					continue
-				}
-				walk := opened.measureWalk(t, searched, pageCount)
-				t.Logf("%.2f of the bound: seed %d, %q %s, pages of %d, %d sources, settings %v: %v",
-					walk.getBoundRatio(), seed, searched.Query, searched.Order, searched.PageSize, walk[0].sourceCount, defaults, walk)
-				assert.LessOrEqual(t, float64(walk.sumCounts().requestCount), maxWalkRatio*walk.getBound()+1, "%+v", searched)
-				measuredCount.Add(1)
-				if walk.getBoundRatio() > 1 {
-					exceedingCount.Add(1)
-				}
-				costs = append(costs, walk...)
+		for _, walk := range measureBoundedWalks(t, seed, maxWalkRatio) {
+			measuredCount.Add(1)
+			if walk.getBoundRatio() > 1 {
+				exceedingCount.Add(1)
 			}
+			costs = append(costs, walk...)
 		}
 		t.Logf("total of seed %d: %.2f of the bound", seed, costs.getBoundRatio())
 		assert.LessOrEqual(t, costs.getBoundRatio(), 1.0)
 	}, 207, 213)
 	assert.LessOrEqual(t, float64(exceedingCount.Load()), maxExceedingShare*float64(measuredCount.Load()))
+}
+
+// These federations fail TestRequestBound. journal/range-planner.md says why.
+func TestKnownMissesOfTheRequestBoundDoNotGrow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
+	}
+	for _, seed := range []uint64{218, 408, 409, 429} {
+		runOnFakeClock(t, fmt.Sprint(seed), func(t *testing.T) { measureBoundedWalks(t, seed, 1.75) })
+	}
+}
+
+// measureBoundedWalks returns the costs of the popular searches of a federation. Each may take maxWalkRatio times its bound.
+func measureBoundedWalks(t *testing.T, seed uint64, maxWalkRatio float64) (walks []pageCosts) {
+	t.Helper()
+	const walkCount, pageCount = 4, 8
+	for _, defaults := range []federation.Settings{nil, disableTextSearch(nil)} {
+		generated, err := simscenario.Generate(seed, defaults)
+		require.NoError(t, err)
+		opened := openSimulatedFederation(t, generated.Federation)
+		for _, searched := range generated.Searches {
+			if searched.Weight < 1.0/walkCount {
+				continue
+			}
+			walk := opened.measureWalk(t, searched, pageCount)
+			t.Logf("%.2f of the bound: seed %d, %q %s, pages of %d, %d sources, settings %v: %v",
+				walk.getBoundRatio(), seed, searched.Query, searched.Order, searched.PageSize, walk[0].sourceCount, defaults, walk)
+			assert.LessOrEqual(t, float64(walk.sumCounts().requestCount), maxWalkRatio*walk.getBound()+1, "%+v", searched)
+			walks = append(walks, walk)
+		}
+	}
+	return walks
 }
 
 // TestScanCostWithUnevenTimes holds the cost of a word in 1 row of 500, on one source with pages of 100 rows.

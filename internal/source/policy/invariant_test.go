@@ -189,6 +189,20 @@ func TestInvariantOnRandomSources(t *testing.T) {
 	}
 }
 
+// These sources fail TestInvariantOnRandomSources: bulk work gets 78% of the capacity of one, and pages take 1.54 times as long on the other.
+func TestKnownMissesOfTheInvariantDoNotGrow(t *testing.T) {
+	const depth = 32
+	random := rand.New(rand.NewPCG(1410, 0))
+	drawn := drawConditions(random)
+	bulk := runLoad(t, drawn, load{class: drawOne(random, ClassScan, ClassBackground), streamCount: 1, streamDepth: depth})
+	assert.GreaterOrEqual(t, bulk.getBulkRate()/drawn.getMaxRate(depth), 0.75)
+
+	drawn = drawConditions(rand.New(rand.NewPCG(852, 0)))
+	alone := runLoad(t, drawn, load{hasReader: true})
+	shared := runLoad(t, drawn, load{hasReader: true, class: ClassBackground, streamCount: 10, streamDepth: 4})
+	assert.LessOrEqual(t, float64(shared.getPageLatency(50))/float64(alone.getPageLatency(50)), 1.6)
+}
+
 func TestInvariantOnTypicalSources(t *testing.T) {
 	const ms = time.Millisecond
 	for name, drawn := range map[string]conditions{

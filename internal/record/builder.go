@@ -11,7 +11,8 @@ type Builder struct {
 
 // Reset starts a row. It overwrites the storage of the Record that the previous Finish filled.
 func (b *Builder) Reset(id string) {
-	b.buffer, b.err = AppendString(append(b.buffer[:0], `{"id":`...), id), nil
+	b.buffer = AppendString(append(b.buffer[:0], `{"id":`...), id)
+	b.err = nil
 }
 
 // AddString adds a string member.

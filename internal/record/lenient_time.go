@@ -25,7 +25,8 @@ var (
 // ParseTime parses a timestamp in any unambiguous format, and returns it in UTC: RFC 3339, the other forms of ISO 8601,
 // SQL's and RFC 5322. A time without a zone is in UTC.
 func ParseTime(text []byte) (t time.Time, ok bool) {
-	if t, ok = ParseRFC3339(text); ok {
+	t, ok = ParseRFC3339(text)
+	if ok {
 		return t, true
 	}
 	const maxTimeBytes = 80
@@ -48,7 +49,8 @@ func ParseTime(text []byte) (t time.Time, ok bool) {
 // ParseTimeValue is ParseTime for a value that is known to be a time, so it also reads Unix time. ok is false, and err
 // nil, for the ways in which stores write a missing time: blank, or 0000-00-00. Any other text is ErrInvalidTime.
 func ParseTimeValue(text []byte) (t time.Time, ok bool, err error) {
-	if t, ok = ParseTime(text); ok {
+	t, ok = ParseTime(text)
+	if ok {
 		return t, true, nil
 	}
 	if len(bytes.Trim(text, " 0-/:.TZ+")) == 0 {

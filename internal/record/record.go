@@ -53,7 +53,8 @@ type Record struct {
 // it. It does not allocate once the Record has held a row of the same shape. After an error the Record's
 // contents are unspecified.
 func (r *Record) Parse(data []byte) (length int, err error) {
-	if length, err = r.ParseFields(data); err == nil && r.ID == nil {
+	length, err = r.ParseFields(data)
+	if err == nil && r.ID == nil {
 		return 0, ErrMissingID
 	}
 	return length, err
@@ -68,7 +69,9 @@ func (r *Record) ParseFields(data []byte) (length int, err error) {
 	if data[start] != '{' {
 		return 0, ErrNotObject
 	}
-	r.ID, r.Members, r.unescaped = nil, r.Members[:0], r.unescaped[:0]
+	r.ID = nil
+	r.Members = r.Members[:0]
+	r.unescaped = r.unescaped[:0]
 	end := r.scanMembers(data, start)
 	if end < 0 {
 		return 0, convertFailure(end)
@@ -105,7 +108,8 @@ func (r *Record) scanMembers(data []byte, index int) int {
 			// Appending a composite literal would copy it through the stack, which stalls store forwarding.
 			r.Members = append(r.Members, Member{})
 			member := &r.Members[len(r.Members)-1]
-			member.Name, member.Value = name, data[valueStart:valueEnd]
+			member.Name = name
+			member.Value = data[valueStart:valueEnd]
 		}
 		if valueEnd < len(data) && data[valueEnd] == ',' {
 			index = skipSpace(data, valueEnd+1)
@@ -115,7 +119,8 @@ func (r *Record) scanMembers(data []byte, index int) int {
 		if index < len(data) && data[index] == '}' {
 			return index + 1
 		}
-		if index = scanSeparator(data, index, ','); index < 0 {
+		index = scanSeparator(data, index, ',')
+		if index < 0 {
 			return index
 		}
 	}
@@ -169,7 +174,8 @@ func (r *Record) GetTime() (t time.Time, ok bool, err error) {
 	}
 	for element := range IterateScalars(value) {
 		if parsed, isTime, _ := parseTimeJSON(element); isTime && (!ok || parsed.Before(t)) {
-			t, ok = parsed, true
+			t = parsed
+			ok = true
 		}
 	}
 	return t, ok, nil

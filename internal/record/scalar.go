@@ -8,7 +8,8 @@ func IterateScalars(value []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for rest := value; len(rest) > 0; {
 			var scalar []byte
-			if scalar, rest = cutScalar(rest, value[0] == '['); scalar != nil && !yield(scalar) {
+			scalar, rest = cutScalar(rest, value[0] == '[')
+			if scalar != nil && !yield(scalar) {
 				return
 			}
 		}

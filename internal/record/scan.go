@@ -89,17 +89,21 @@ func scanContainer(data []byte, index, depth int, closer byte) int {
 	}
 	for {
 		if closer == '}' {
-			if _, index = scanName(data, index); index < 0 {
+			_, index = scanName(data, index)
+			if index < 0 {
 				return index
 			}
 		}
-		if index = scanValue(data, index, depth); index < 0 {
+		index = scanValue(data, index, depth)
+		if index < 0 {
 			return index
 		}
-		if index = skipSpace(data, index); index < len(data) && data[index] == closer {
+		index = skipSpace(data, index)
+		if index < len(data) && data[index] == closer {
 			return index + 1
 		}
-		if index = scanSeparator(data, index, ','); index < 0 {
+		index = scanSeparator(data, index, ',')
+		if index < 0 {
 			return index
 		}
 	}
@@ -124,12 +128,14 @@ func scanNumber(data []byte, index int) int {
 		return index
 	}
 	if index < len(data) && data[index] == '.' {
-		if index = scanDigits(data, index+1); index < 0 {
+		index = scanDigits(data, index+1)
+		if index < 0 {
 			return index
 		}
 	}
 	if index < len(data) && data[index]|0x20 == 'e' {
-		if index++; index < len(data) && (data[index] == '+' || data[index] == '-') {
+		index++
+		if index < len(data) && (data[index] == '+' || data[index] == '-') {
 			index++
 		}
 		index = scanDigits(data, index)
@@ -166,7 +172,8 @@ func scanName(data []byte, index int) (nameEnd, valueStart int) {
 	if index >= len(data) || data[index] != '"' {
 		return 0, failAt(data, index)
 	}
-	if nameEnd = scanString(data, index); nameEnd < 0 {
+	nameEnd = scanString(data, index)
+	if nameEnd < 0 {
 		return 0, nameEnd
 	}
 	return nameEnd, scanSeparator(data, nameEnd, ':')

@@ -23,7 +23,8 @@ func DecodeEscape(content []byte) (character rune, length int) {
 		return character, 6
 	}
 	if len(content) >= 12 && content[6] == '\\' && content[7] == 'u' {
-		if character = utf16.DecodeRune(character, decodeHex(content[8:12])); character != utf8.RuneError {
+		character = utf16.DecodeRune(character, decodeHex(content[8:12]))
+		if character != utf8.RuneError {
 			return character, 12
 		}
 	}

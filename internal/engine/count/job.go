@@ -138,7 +138,8 @@ func (j *job) finishSource(index int, err error) error {
 	defer j.mutex.Unlock()
 	j.runningCount--
 	if failure, isFailure := errors.AsType[*source.Error](err); isFailure {
-		j.progress.Failures[index], j.hasProgress = failure, true
+		j.progress.Failures[index] = failure
+		j.hasProgress = true
 		return nil
 	}
 	return err

@@ -113,7 +113,8 @@ func (c *sourceCounter) countSpans(ctx context.Context, spans []span) ([]int64, 
 			bounds = append(bounds, newTimeFilter(query.OpLess, counted.end))
 		}
 		group.Go(func() (err error) {
-			if err = ctx.Err(); err == nil {
+			err = ctx.Err()
+			if err == nil {
 				counts[index], err = c.countExactly(ctx, bounds...)
 			}
 			return err

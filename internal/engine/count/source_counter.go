@@ -121,5 +121,6 @@ func (c *sourceCounter) replaceTally(months Histogram, end position.Position) {
 		progress.Tally.Months.add(months, 1)
 		progress.Tally.Counts[c.index], progress.State.Sources[c.index].Position = months.GetTotal(), end
 	})
-	c.months, c.position = months, end
+	c.months = months
+	c.position = end
 }

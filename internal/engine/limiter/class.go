@@ -75,7 +75,8 @@ func (c *class) selectWaiterToRefuse() (selected *waiter) {
 	var maxBytes int64
 	for _, newest := range c.waiters.IterateCallers() {
 		if owner := newest.lease.account; owner.used+owner.queued >= maxBytes {
-			selected, maxBytes = newest, owner.used+owner.queued
+			selected = newest
+			maxBytes = owner.used + owner.queued
 		}
 	}
 	return selected

@@ -177,7 +177,8 @@ func (m *timeMerge) requestMatches(forecast headForecast) {
 		demand.MinRows = min(demand.MinRows, replyCount*planned.getReplyRows(), getMaxForecastRows(planned))
 	}
 	if planned.IsFiltered && state.Position.RowCount == 0 {
-		demand.MinMatches, demand.MaxRows = sampleMatches, window
+		demand.MinMatches = sampleMatches
+		demand.MaxRows = window
 	}
 	if forecast.isLikely {
 		demand.ConsumedRows = 1 + int64(max(forecast.repeats-float64(2*math.Sqrt(forecast.repeats)), 0)*rowsPerMatch)

@@ -59,7 +59,10 @@ func findOffset(accruals []accrual, total float64) float64 {
 		if gained >= total {
 			break
 		}
-		if total, offset, rate = total-gained-each.atHead, each.offset, rate+each.rate; total <= 0 {
+		total = total - gained - each.atHead
+		offset = each.offset
+		rate += each.rate
+		if total <= 0 {
 			return offset
 		}
 	}

@@ -69,13 +69,16 @@ func (w *Walk) forecastTurns() {
 // simulateTurns returns a copy of f with the turns that yield its matches and spareCount more.
 func (f turnForecast) simulateTurns(spareCount int) *turnForecast {
 	state := f.walk.state
-	f.spareCount, f.sources = spareCount, make([]sourceForecast, len(state.Sources))
+	f.spareCount = spareCount
+	f.sources = make([]sourceForecast, len(state.Sources))
 	index, turnRows, turnMatches := state.Turn, state.TurnRows, state.TurnMatches
 	for idleCount := 0; idleCount < len(f.sources) && !f.isSufficient(); idleCount++ {
 		if f.addTurn(index, turnRows, turnMatches) {
 			idleCount = -1
 		}
-		index, turnRows, turnMatches = (index+1)%len(f.sources), 0, 0
+		index = (index + 1) % len(f.sources)
+		turnRows = 0
+		turnMatches = 0
 	}
 	return &f
 }
@@ -171,7 +174,8 @@ func (f *turnForecast) addFilteredTurn(index int, startRowCount int64, turnRows,
 	missRate := max(1-1/rowsPerMatch, 0.02)
 	// The error of the estimate is common to all turns of the source, so its variance grows with their square.
 	forecast.variance += float64(missRate * (matches + (float64(total*total)-float64(forecast.expected*forecast.expected))/(weight+1)))
-	forecast.rowCount, forecast.expected = forecast.rowCount+int64(length), total
+	forecast.rowCount += int64(length)
+	forecast.expected = total
 }
 
 // estimateRowsPerMatch returns the rows for each match of the source at index, and the number of matches behind that.
@@ -205,7 +209,9 @@ func (f *turnForecast) buildDemand(index int) position.Demand {
 	window := int64(planned.Window)
 	if f.walk.isOpening(index) { // A first turn ends at a match that may be anywhere in the first window.
 		rowsPerMatch, _ := f.estimateRowsPerMatch(index)
-		demand.MinMatches, demand.MaxRows, demand.ConsumedRows = 1, window-rowCount, 0
+		demand.MinMatches = 1
+		demand.MaxRows = window - rowCount
+		demand.ConsumedRows = 0
 		demand.MinRows = max(demand.MinRows, min(int64(rowsPerMatch*openingRows/denseRowsPerMatch), demand.MaxRows))
 	}
 	if forecast.turnCount > 1 && (rowCount+demand.MinRows)%window != 0 {

@@ -77,7 +77,9 @@ func (w *Walk) selectTurn() bool {
 }
 
 func (w *Walk) passTurn() {
-	w.state.Turn, w.state.TurnMatches, w.state.TurnRows = (w.state.Turn+1)%len(w.state.Sources), 0, 0
+	w.state.Turn = (w.state.Turn + 1) % len(w.state.Sources)
+	w.state.TurnMatches = 0
+	w.state.TurnRows = 0
 }
 
 // continueTurn consumes the current source's rows up to its next match, or loads more of them.

@@ -49,7 +49,9 @@ func getSourceRank(order api.Order, index, sourceCount int) int {
 
 // StartAt moves a state that has delivered nothing before the rows with key.
 func (s *State) StartAt(key position.Key, order api.Order) {
-	s.Watermark, s.IsRepositioned, s.StartKey = Head{Key: key}, true, key
+	s.Watermark = Head{Key: key}
+	s.IsRepositioned = true
+	s.StartKey = key
 	for index := range s.Sources {
 		if current := &s.Sources[index]; current.Status == Active {
 			current.Position, current.Bound = position.StartAt(key, order == api.OrderNewest), key
@@ -62,9 +64,13 @@ func (s *State) StartAt(key position.Key, order api.Order) {
 func (s *State) Reverse(reversedPlan *Plan, inRun *position.Position, estimates *State) *State {
 	reversed, sourceCount, isDescending := NewState(reversedPlan), len(s.Sources), reversedPlan.Order == api.OrderNewest
 	key, watermarkRank := s.Watermark.Key.Reverse(), sourceCount-1-s.Watermark.SourceRank
-	reversed.Watermark, reversed.Burstiness, reversed.RowOffset = Head{Key: key, SourceRank: watermarkRank}, estimates.Burstiness, s.RowOffset
+	reversed.Watermark = Head{Key: key, SourceRank: watermarkRank}
+	reversed.Burstiness = estimates.Burstiness
+	reversed.RowOffset = s.RowOffset
 	reversed.Navigation = estimates.Navigation
-	reversed.IsRepositioned, reversed.IsBackward, reversed.OffsetBase = true, !s.IsBackward, 0
+	reversed.IsRepositioned = true
+	reversed.IsBackward = !s.IsBackward
+	reversed.OffsetBase = 0
 	reversed.OffsetBase = s.GetUserOffset() - reversed.GetUserOffset()
 	for index := range reversed.Sources {
 		current, estimate := &reversed.Sources[index], &estimates.Sources[index]
@@ -82,8 +88,10 @@ func (s *State) Reverse(reversedPlan *Plan, inRun *position.Position, estimates 
 		default:
 			current.Position = position.StartAt(key, isDescending)
 		}
-		if current.Bound = current.Position.Key; estimate.HasRemainingRows() {
-			current.RowsPerMatch, current.RowsPerDelivery = estimate.RowsPerMatch, estimate.RowsPerDelivery
+		current.Bound = current.Position.Key
+		if estimate.HasRemainingRows() {
+			current.RowsPerMatch = estimate.RowsPerMatch
+			current.RowsPerDelivery = estimate.RowsPerDelivery
 		}
 	}
 	return reversed

@@ -92,12 +92,14 @@ func (w *Walk) interruptPage() error {
 	var indexes []int
 	for index := range w.inputs {
 		if search := w.inputs[index].recovery; search != nil {
-			next.Sources[index].Position, next.Sources[index].IsRecovering = search.position, w.state.Sources[index].IsRecovering
+			next.Sources[index].Position = search.position
+			next.Sources[index].IsRecovering = w.state.Sources[index].IsRecovering
 			indexes = append(indexes, index)
 		}
 	}
 	if w.canStore(next, indexes...) {
-		w.page.StopReason, w.page.Next = api.StopRecovering, next
+		w.page.StopReason = api.StopRecovering
+		w.page.Next = next
 	}
 	return nil
 }
@@ -113,7 +115,8 @@ func (w *Walk) continueSearch(index int) error {
 		if batch == nil {
 			return err
 		}
-		if w.acceptBatch(index, batch); !w.state.Sources[index].IsRecovering {
+		w.acceptBatch(index, batch)
+		if !w.state.Sources[index].IsRecovering {
 			break
 		}
 	}

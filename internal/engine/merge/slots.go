@@ -34,7 +34,8 @@ func ListSlotless(walkPlan *Plan, state *State) []bool {
 		if state.Sources[index].Status != Active || walkPlan.Sources[index].SlotWidth == 0 {
 			continue
 		}
-		candidates, isSlotless[index] = append(candidates, index), true
+		candidates = append(candidates, index)
+		isSlotless[index] = true
 		if planned := walkPlan.Sources[index]; state.Sources[index].Position.RowCount < getOpeningRows(planned) {
 			spareWidth = max(spareWidth, planned.SlotWidth)
 		}

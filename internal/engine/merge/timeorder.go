@@ -84,7 +84,8 @@ func (m *timeMerge) advance(index int) error {
 	m.state.Turn = index
 	if m.inputs[index].countBufferedRows() > 0 {
 		isLate := m.heads[index].compare(m.state.Watermark) < 0
-		if m.deliverRow(index, isLate); !isLate {
+		m.deliverRow(index, isLate)
+		if !isLate {
 			m.state.Watermark = m.heads[index]
 		}
 		m.state.Sources[index].HasHead = false
@@ -128,7 +129,8 @@ func (m *timeMerge) seekMatch(index int) {
 	default:
 		return
 	}
-	state.Bound, state.HasHead = m.heads[index].Key, hasMatch
+	state.Bound = m.heads[index].Key
+	state.HasHead = hasMatch
 }
 
 // hasArrivedBehind reports whether the next buffered row of the source at index has arrived behind the position. A source that

@@ -117,9 +117,13 @@ func NewWalk(walkPlan *Plan, state *State, reader Reader, options Options) *Walk
 // NextPage returns up to pageSize rows. The Walk is unusable after an error or a page that is recovering.
 func (w *Walk) NextPage(pageSize int) (Page, error) {
 	w.page = Page{Rows: make([]Row, 0, pageSize), Failures: w.page.Failures}
-	w.pageSize, w.byteCount, w.scannedRows, w.missCount = pageSize, 0, 0, 0
+	w.pageSize = pageSize
+	w.byteCount = 0
+	w.scannedRows = 0
+	w.missCount = 0
 	for index := range w.inputs {
-		w.inputs[index].replyCount, w.inputs[index].matchlessReplies = 0, 0
+		w.inputs[index].replyCount = 0
+		w.inputs[index].matchlessReplies = 0
 	}
 	fillPage := w.mergeByTime
 	if w.plan.Order == api.OrderInterleave {
@@ -261,7 +265,11 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 	return nil
 }
 
-func (i *input) setBatch(batch *position.Batch) { i.batch, i.offset, i.matchIndex = batch, 0, 0 }
+func (i *input) setBatch(batch *position.Batch) {
+	i.batch = batch
+	i.offset = 0
+	i.matchIndex = 0
+}
 
 func (w *Walk) acceptBatch(index int, batch *position.Batch) {
 	current := &w.inputs[index]

@@ -33,8 +33,10 @@ func (p *Plan) Reposition(order api.Order) *Plan {
 	repositioned.Order, repositioned.Sources, repositioned.splits = order, slices.Clone(p.Sources), slices.Clip(p.splits)
 	for index := range repositioned.Sources {
 		method := &repositioned.Sources[index].Method
-		if method.Order, method.Ordering = source.Order(order), GetTimeOrdering(source.Order(order)); method.Class == position.Keyset {
-			method.Class, method.HasKey = position.Seekable, true
+		method.Order, method.Ordering = source.Order(order), GetTimeOrdering(source.Order(order))
+		if method.Class == position.Keyset {
+			method.Class = position.Seekable
+			method.HasKey = true
 		}
 	}
 	return &repositioned

@@ -105,7 +105,8 @@ func (p *Plan) buildSource(input Input) Source {
 		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
 		candidate.Method, candidate.Window, candidate.FormatHash = method, selectWindow(&used, method), p.hashFormat(&used)
 		if method.Class != position.Seekable {
-			if candidate.FixedPageSize = used.FixedPageSize; !method.IsAddressable() {
+			candidate.FixedPageSize = used.FixedPageSize
+			if !method.IsAddressable() {
 				candidate.MaxCursorBytes = used.GetMaxCursorBytes(method.Order)
 			}
 		}
@@ -166,10 +167,15 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	planned := &p.Sources[index]
 	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
-	definition.Pushed, definition.Residual, definition.GetMatcher = filters.pushed, filters.residual, filters.getMatcher
-	definition.Window, definition.SourceCount = planned.Window, len(p.Sources)
-	definition.HasTightQuota, definition.MaxConcurrency = planned.HasTightQuota, planned.MaxConcurrency
-	definition.MaxHistoryLength, definition.KeepsSourceOrder = position.MaxHistoryLength, p.IsFormat1
+	definition.Pushed = filters.pushed
+	definition.Residual = filters.residual
+	definition.GetMatcher = filters.getMatcher
+	definition.Window = planned.Window
+	definition.SourceCount = len(p.Sources)
+	definition.HasTightQuota = planned.HasTightQuota
+	definition.MaxConcurrency = planned.MaxConcurrency
+	definition.MaxHistoryLength = position.MaxHistoryLength
+	definition.KeepsSourceOrder = p.IsFormat1
 	return definition
 }
 
@@ -180,7 +186,8 @@ func (p *Plan) GetMethod(index int, capabilities *source.Capabilities) scan.Meth
 	case p.IsFormat1 && method.CursorType == source.CursorKeyset && !capabilities.OpaqueRowCursors: // That format has no class.
 		method.Class = position.Keyset
 	case method.Ordering.Field == source.IDField && method.Ordering != capabilities.OrderedBy:
-		method.Class, method.Ordering = position.Unordered, source.Ordering{} // The anchor stands in for the id.
+		method.Class = position.Unordered
+		method.Ordering = source.Ordering{} // The anchor stands in for the id.
 	}
 	return method
 }

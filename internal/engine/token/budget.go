@@ -51,7 +51,8 @@ func (s sizing) getMinimalWidth(order api.Order, planned *plan.Source) int {
 	if planned.IsEmpty {
 		return width
 	}
-	if width += sourceFlagWidth + s.GetMinimalWidth(planned.Method.Layout); planned.IsFiltered {
+	width += sourceFlagWidth + s.GetMinimalWidth(planned.Method.Layout)
+	if planned.IsFiltered {
 		width += merge.RowsPerEventWidth
 	}
 	if order != api.OrderInterleave && (s.keepsEstimates || !planned.Method.HasKey) {
@@ -78,7 +79,8 @@ func (s sizing) measure(walkPlan *plan.Plan) (minimalWidth, totalSlotWidth, maxS
 	for index := range walkPlan.Sources {
 		slotWidth := s.getSlotWidth(&walkPlan.Sources[index])
 		minimalWidth += s.getMinimalWidth(walkPlan.Order, &walkPlan.Sources[index])
-		totalSlotWidth, maxSlotWidth = totalSlotWidth+slotWidth, max(maxSlotWidth, slotWidth)
+		totalSlotWidth += slotWidth
+		maxSlotWidth = max(maxSlotWidth, slotWidth)
 	}
 	return minimalWidth, totalSlotWidth, maxSlotWidth
 }
@@ -147,7 +149,8 @@ func (t *Token) reserveRoom() error {
 		if walkPlan.Order != api.OrderInterleave {
 			break
 		}
-		if walkPlan.Sources = sources; t.fallBackUntilFit(false, acceptAny) {
+		walkPlan.Sources = sources
+		if t.fallBackUntilFit(false, acceptAny) {
 			minimalWidth, _, _ := slotSizing.measure(walkPlan)
 			walkPlan.SlotBudget = max(t.GetUsage().getFreeWidth()-minimalWidth, 1)
 			assignSlotWidths(walkPlan)
@@ -168,7 +171,8 @@ func (t *Token) fallBackUntilFit(needsAllSlots bool, isAccepted func(*plan.Sourc
 		tightExcess, worstExcess := t.measureExcess()
 		excess, getWidth := tightExcess, tightSizing.getWidth
 		if !needsAllSlots || tightExcess <= 0 {
-			excess, getWidth = worstExcess, worstSizing.getMinimalWidth
+			excess = worstExcess
+			getWidth = worstSizing.getMinimalWidth
 		}
 		if excess <= 0 {
 			return true
@@ -179,7 +183,8 @@ func (t *Token) fallBackUntilFit(needsAllSlots bool, isAccepted func(*plan.Sourc
 			if saving == 0 {
 				break
 			}
-			excess, isChanged = excess-saving, true
+			excess -= saving
+			isChanged = true
 		}
 		if !isChanged {
 			return false
@@ -197,7 +202,9 @@ func (t *Token) applyBestFallback(getWidth func(api.Order, *plan.Source) int, is
 			saving := getWidth(t.Plan.Order, planned) - getWidth(t.Plan.Order, &planned.Fallbacks[rank])
 			if saving > 0 && isAccepted(&planned.Fallbacks[rank]) {
 				if saving > bestSaving {
-					best, fallbacks, bestSaving = planned, planned.Fallbacks[rank:], saving
+					best = planned
+					fallbacks = planned.Fallbacks[rank:]
+					bestSaving = saving
 				}
 				break
 			}

@@ -68,7 +68,8 @@ func codeTally(codec *bitstream.Codec, tally *count.Tally) {
 	for index := range monthCount {
 		var skippedMonthCount, rowCount int64
 		if codec.Writer != nil {
-			skippedMonthCount, rowCount = int64(months[index]-previous-1), tally.Months[months[index]]
+			skippedMonthCount = int64(months[index] - previous - 1)
+			rowCount = tally.Months[months[index]]
 		}
 		codec.CodeCount(&skippedMonthCount, int64(count.EndMonth))
 		codec.CodeSized(&rowCount)

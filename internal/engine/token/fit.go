@@ -58,7 +58,8 @@ func (t *Token) fit(buffer []byte, state *merge.State) (*fitting, error) {
 	// A token is usually as full as the one before it.
 	for levelIndex := max(t.levelIndex-1, 0); levelIndex < len(levels); levelIndex++ {
 		for index := range f.details {
-			if f.details[index] = position.DetailFull; isSlotless != nil && isSlotless[index] && !f.isInProgress(index) {
+			f.details[index] = position.DetailFull
+			if isSlotless != nil && isSlotless[index] && !f.isInProgress(index) {
 				f.details[index] = position.DetailGuarded
 			}
 		}
@@ -91,7 +92,8 @@ func (f *fitting) reduce(levelIndex int, detail position.Detail) bool {
 	for index := range f.details {
 		// The source whose turn it is keeps its cursor to the last, so that the walk advances at any depth.
 		if f.details[index] > detail && (detail == position.DetailHinted || index != f.state.Turn || !f.hasReservedCursor(index)) {
-			f.details[index], indexes = detail, append(indexes, index)
+			f.details[index] = detail
+			indexes = append(indexes, index)
 		}
 	}
 	if !f.write(levelIndex, after) {
@@ -105,7 +107,8 @@ func (f *fitting) reduce(levelIndex int, detail position.Detail) bool {
 	})
 	f.details = original
 	for _, index := range indexes {
-		f.details[index], excessWidth = detail, excessWidth-before[index]+after[index]
+		f.details[index] = detail
+		excessWidth = excessWidth - before[index] + after[index]
 		if excessWidth <= 0 && f.write(levelIndex, nil) {
 			return true
 		}
@@ -132,7 +135,8 @@ func (f *fitting) estimateCursorValue(index int) int64 {
 // write encodes the payload at a level and reports whether it fits. widths, if not nil, receives the bits of each source.
 func (f *fitting) write(levelIndex int, widths []int) bool {
 	header, selected := *f.token, levels[levelIndex]
-	if header.levelIndex = levelIndex; !selected.keepsNames {
+	header.levelIndex = levelIndex
+	if !selected.keepsNames {
 		header.names = header.names.shorten(header.Plan)
 	}
 	writer := bitstream.NewWriter(appendSection(appendSection(f.payload[:0], header.encodedPlan), header.names.encoded))
@@ -150,7 +154,8 @@ func (f *fitting) write(levelIndex int, widths []int) bool {
 		}
 	}
 	freeWidth := maxPayloadWidth - writer.GetWidth()
-	if f.excessWidth = -freeWidth; min(fullLength, selected.minHistoryLength) > 0 {
+	f.excessWidth = -freeWidth
+	if min(fullLength, selected.minHistoryLength) > 0 {
 		f.excessWidth += measureHistories(lengths, min(fullLength, selected.minHistoryLength))
 	}
 	if f.excessWidth <= 0 {

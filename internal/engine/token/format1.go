@@ -29,10 +29,12 @@ const (
 // assignFormat1Method derives the method of planned, in which only an id can be a key.
 func assignFormat1Method(planned *plan.Source, order source.Order) {
 	method := &planned.Method
-	if method.Order = order; order != source.OrderSource {
+	method.Order = order
+	if order != source.OrderSource {
 		method.Ordering = plan.GetTimeOrdering(order)
 	} else if planned.MaxIDBytes > 0 {
-		method.Class, method.Ordering = position.Ordered, source.Ordering{Field: source.IDField}
+		method.Class = position.Ordered
+		method.Ordering = source.Ordering{Field: source.IDField}
 	}
 }
 

@@ -88,14 +88,16 @@ func ParseKeyRing(text []byte) (*KeyRing, error) {
 	ring := &KeyRing{}
 	for index, line := range strings.Split(keyFileNormalizer.Replace(string(text)), "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		if line = strings.TrimSpace(line); line == "" {
+		line = strings.TrimSpace(line)
+		if line == "" {
 			continue
 		}
 		parsed, err := parseKey(line)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", index+1, err)
 		}
-		if ring.keys = append(ring.keys, parsed); len(ring.keys) > maxKeyCount {
+		ring.keys = append(ring.keys, parsed)
+		if len(ring.keys) > maxKeyCount {
 			return nil, fmt.Errorf("more than %d keys", maxKeyCount)
 		}
 	}

@@ -18,13 +18,15 @@ func (t *Token) GetUserOrder() api.Order {
 // might not fit. The encoded plan stays that of the first page; the state says how to derive this one from it.
 func (t *Token) Reposition(order api.Order) (*Token, error) {
 	repositioned := *t
-	repositioned.Plan, repositioned.levelIndex = t.Plan.Reposition(order), 0
+	repositioned.Plan = t.Plan.Reposition(order)
+	repositioned.levelIndex = 0
 	if t.State.IsRepositioned {
 		return &repositioned, nil
 	}
 	minimalWidth, _, maxSlotWidth := worstSizing.measure(repositioned.Plan)
 	usage, width := repositioned.GetUsage(), globalWidth-8*usualGlobalBytes+minimalWidth+maxSlotWidth
-	if usage.PositionBytes = (width + 7) / 8; width > usage.getFreeWidth() {
+	usage.PositionBytes = (width + 7) / 8
+	if width > usage.getFreeWidth() {
 		return nil, &BudgetError{Usage: usage, Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
 	}
 	return &repositioned, nil
@@ -54,12 +56,14 @@ func (c *stateCodec) codeNavigation(navigation *merge.Navigation) {
 	}
 	c.CodeBool(&navigation.IsIncomplete)
 	c.CodeBool(&navigation.HasUnorderedTies)
-	if c.CodeBool(&navigation.IsRepositioned); !navigation.IsRepositioned {
+	c.CodeBool(&navigation.IsRepositioned)
+	if !navigation.IsRepositioned {
 		return
 	}
 	c.CodeBool(&navigation.IsBackward)
 	c.CodeKey(&navigation.StartKey)
-	if c.CodeSigned(&navigation.OffsetBase); c.Reader == nil {
+	c.CodeSigned(&navigation.OffsetBase)
+	if c.Reader == nil {
 		return
 	}
 	order := c.plan.Order

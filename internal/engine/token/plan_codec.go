@@ -38,7 +38,10 @@ var sourceColumns = []sourceColumn{
 			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.Method.CursorType)<<4 | packFlags(s.IsPrefiltered, s.PushesWholeFilter)<<6
 		},
 		func(s *plan.Source, value int) {
-			s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty = value&1 != 0, value&2 != 0, value&4 != 0, value&8 != 0
+			s.FixedPageSize = value&1 != 0
+			s.IsFiltered = value&2 != 0
+			s.IsSparse = value&4 != 0
+			s.IsEmpty = value&8 != 0
 			s.Method.CursorType, s.IsPrefiltered = source.CursorType(value>>4&3), value>>6&1 != 0
 			s.PushesWholeFilter = value>>7&1 != 0
 		},
@@ -72,7 +75,8 @@ func appendMethod(buffer []byte, method *scan.Method) []byte {
 func (r *textReader) readMethod(method *scan.Method) {
 	packed := r.readInteger(len(sourceOrders) << 4)
 	method.Order, method.Class, method.HasKey = sourceOrders[packed>>4], position.Class(packed>>2&3), packed&1 != 0
-	if method.Ordering = plan.GetTimeOrdering(method.Order); method.Order == source.OrderSource {
+	method.Ordering = plan.GetTimeOrdering(method.Order)
+	if method.Order == source.OrderSource {
 		method.Ordering = source.Ordering{Field: r.readSection(), IsDescending: packed&2 != 0}
 	}
 }
@@ -176,7 +180,8 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	reader := textReader{text: text}
 	walkPlan := &plan.Plan{QueryText: reader.readSection(), IsFormat1: isFormat1}
 	flags := reader.readInteger(len(orders) << 1)
-	walkPlan.Order, walkPlan.HasAllSources = orders[flags>>1], flags&1 != 0
+	walkPlan.Order = orders[flags>>1]
+	walkPlan.HasAllSources = flags&1 != 0
 	schemas := reader.readSchemas()
 	walkPlan.Sources = make([]plan.Source, reader.readLength())
 	if len(schemas) == 0 || len(walkPlan.Sources) == 0 {
@@ -187,7 +192,8 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	}
 	columns, grammar := sourceColumns, query.Grammar2
 	if isFormat1 {
-		columns, grammar = columns[:format1ColumnCount], query.Grammar1
+		columns = columns[:format1ColumnCount]
+		grammar = query.Grammar1
 	}
 	for _, column := range columns {
 		for index := range walkPlan.Sources {
@@ -204,7 +210,8 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	if reader.hasFailed {
 		return nil, errors.New("plan is truncated")
 	}
-	if walkPlan.Query, err = grammar.Parse(walkPlan.QueryText); err != nil {
+	walkPlan.Query, err = grammar.Parse(walkPlan.QueryText)
+	if err != nil {
 		return nil, fmt.Errorf("parse query: %w", err)
 	}
 	return walkPlan, nil

@@ -110,7 +110,8 @@ func (t sourceNameTable) resolveHashes(directory *Directory) []string {
 	names := make([]string, len(t.encoded)/nameHashSize)
 	for index := range names {
 		hash := nameHash(t.encoded[index*nameHashSize:])
-		if names[index] = directory.namesByHash[hash]; names[index] == "" {
+		names[index] = directory.namesByHash[hash]
+		if names[index] == "" {
 			names[index] = hash.getLabel()
 		}
 	}

@@ -57,7 +57,8 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 	}
 	c.CodeCount(&state.RowOffset, maxRowOffset)
 	c.codeIndex(&state.Turn, len(state.Sources)-1)
-	if bitstream.CodeBits(c.bits, &c.rowCountWidth, rowCountWidthWidth); c.rowCountWidth > maxRowCountWidth && c.Reader != nil {
+	bitstream.CodeBits(c.bits, &c.rowCountWidth, rowCountWidthWidth)
+	if c.rowCountWidth > maxRowCountWidth && c.Reader != nil {
 		c.Reader.Fail()
 	}
 	if c.plan.Order == api.OrderInterleave {
@@ -86,7 +87,8 @@ func (c *stateCodec) codeState(state *merge.State, details []position.Detail) {
 	if c.plan.Order != api.OrderInterleave {
 		c.codeNavigation(&state.Navigation)
 	}
-	if c.codeWalk(state); c.Reader != nil {
+	c.codeWalk(state)
+	if c.Reader != nil {
 		for index := range state.Sources {
 			c.codeSource(&c.plan.Sources[index], &state.Sources[index], 0)
 		}
@@ -96,7 +98,8 @@ func (c *stateCodec) codeState(state *merge.State, details []position.Detail) {
 	for index := range state.Sources {
 		startWidth := c.Writer.GetWidth()
 		copied = state.Sources[index]
-		if c.codeSource(&c.plan.Sources[index], &copied, details[index]); c.widths != nil {
+		c.codeSource(&c.plan.Sources[index], &copied, details[index])
+		if c.widths != nil {
 			c.widths[index] = c.Writer.GetWidth() - startWidth
 		}
 	}
@@ -108,15 +111,18 @@ func (c *stateCodec) codeStatus(planned *plan.Source, state *merge.SourceState) 
 	if status == merge.Active && state.Position.AtEnd {
 		status = statusAtEnd
 	}
-	if bitstream.CodeBits(c.bits, &status, statusWidth); status == statusAtEnd {
+	bitstream.CodeBits(c.bits, &status, statusWidth)
+	if status == statusAtEnd {
 		state.Position.AtEnd = true
 	} else {
 		state.Status = status
 	}
-	if bitstream.CodeBits(c.bits, &state.Position.RowCount, c.rowCountWidth); !state.HasRemainingRows() {
+	bitstream.CodeBits(c.bits, &state.Position.RowCount, c.rowCountWidth)
+	if !state.HasRemainingRows() {
 		return false
 	}
-	if c.CodeBool(&state.HasTimedOut); planned.IsFiltered {
+	c.CodeBool(&state.HasTimedOut)
+	if planned.IsFiltered {
 		bitstream.CodeBits(c.bits, &state.RowsPerMatch, merge.RowsPerEventWidth)
 	}
 	return true
@@ -178,7 +184,8 @@ func (c *stateCodec) codeHistories(state *merge.State, details []position.Detail
 func measureHistories(lengths []int, maxLength int) int {
 	width := bitstream.GetCountWidth(int64(maxLength))
 	for _, length := range lengths {
-		if width += 1 + min(length, maxLength)*position.FingerprintWidth; length < maxLength {
+		width += 1 + min(length, maxLength)*position.FingerprintWidth
+		if length < maxLength {
 			width += bitstream.GetCountWidth(int64(length))
 		}
 	}

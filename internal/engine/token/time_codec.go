@@ -82,7 +82,8 @@ func (c *stateCodec) codeBound(state *merge.SourceState) {
 	bitstream.CodeBits(c.bits, &delta, boundDeltaWidth)
 	switch unitIndex {
 	case unitFirst:
-		state.Bound, state.HasHead = position.FirstKey, false
+		state.Bound = position.FirstKey
+		state.HasHead = false
 	case unitLast:
 		state.Bound = position.LastKey
 	default:

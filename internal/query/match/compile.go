@@ -112,14 +112,16 @@ func appendRequired(required []query.Filter, filter query.Filter) (extended []qu
 		return append(required, filter), isMergeable(filter)
 	case query.KindAnd:
 		for _, operand := range slices.Backward(filter.Children) {
-			if extended, ok = appendRequired(required, operand); ok {
+			extended, ok = appendRequired(required, operand)
+			if ok {
 				break
 			}
 		}
 	case query.KindOr:
 		extended = required
 		for _, operand := range filter.Children {
-			if extended, ok = appendRequired(extended, operand); !ok {
+			extended, ok = appendRequired(extended, operand)
+			if !ok {
 				break
 			}
 		}
@@ -153,7 +155,8 @@ func (c *compiler) compileOr(operands []query.Filter) node {
 		}
 		index := slices.IndexFunc(groups, func(group []*query.Predicate) bool { return canMerge(group[0], predicate) })
 		if index < 0 {
-			index, groups = len(groups), append(groups, nil)
+			index = len(groups)
+			groups = append(groups, nil)
 		}
 		groups[index] = append(groups[index], predicate)
 	}
@@ -191,7 +194,8 @@ func (c *compiler) compilePattern(predicate *query.Predicate) node {
 	form := newTextForm(predicate)
 	index := slices.Index(c.patternFields, form)
 	if index < 0 {
-		index, c.patternFields = len(c.patternFields), append(c.patternFields, form)
+		index = len(c.patternFields)
+		c.patternFields = append(c.patternFields, form)
 	}
 	return &patternNode{form: form, stateIndex: index, root: compileTextPattern(predicate.Pattern, form.ignoresAccents, &c.normalizer)}
 }

@@ -33,7 +33,8 @@ func compileGlob(text string, boundary byte, normalize func(fragment string, isF
 	fragments, wildcards := query.SplitGlob(text)
 	for index, fragment := range fragments {
 		literal := bytes.Clone(normalize(fragment, index == 0, index == len(wildcards)))
-		if compiled.pattern = append(compiled.pattern, literal...); index == 0 {
+		compiled.pattern = append(compiled.pattern, literal...)
+		if index == 0 {
 			compiled.head = literal
 		}
 		if len(literal) > len(compiled.longest) {
@@ -128,7 +129,9 @@ func (g *glob) matchAt(text []byte, start int) (end int) {
 	for end = start; patternIndex < len(g.pattern); patternIndex++ {
 		switch current := g.pattern[patternIndex]; {
 		case current == anyCharacters:
-			starIndex, starStart, starEnd = patternIndex, end, end
+			starIndex = patternIndex
+			starStart = end
+			starEnd = end
 		case end < len(text) && current == text[end]:
 			end++
 		case end < len(text) && current == oneCharacter && text[end] != g.boundary:
@@ -138,7 +141,8 @@ func (g *glob) matchAt(text []byte, start int) (end int) {
 		default:
 			_, length := utf8.DecodeRune(text[starEnd:])
 			starEnd += length
-			patternIndex, end = starIndex, starEnd
+			patternIndex = starIndex
+			end = starEnd
 		}
 	}
 	return end
@@ -149,7 +153,8 @@ func skipMarkedCharacter(text []byte, index int) int {
 	_, length := utf8.DecodeRune(text[index:])
 	for index += length; index < len(text) && text[index] >= utf8.RuneSelf; index += length {
 		var codePoint rune
-		if codePoint, length = utf8.DecodeRune(text[index:]); getCharacter(codePoint).class != classMark {
+		codePoint, length = utf8.DecodeRune(text[index:])
+		if getCharacter(codePoint).class != classMark {
 			break
 		}
 	}
@@ -166,7 +171,8 @@ func (g *glob) findMatches(words []byte, yield func(start, end int) bool) {
 		if offset < 0 {
 			return
 		}
-		if start += offset; !utf8.RuneStart(words[start]) {
+		start += offset
+		if !utf8.RuneStart(words[start]) {
 			continue
 		}
 		if end := g.matchAt(words, start); end >= 0 && !yield(start, end) {

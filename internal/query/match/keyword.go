@@ -63,7 +63,8 @@ func newNeedleTest(predicates []*query.Predicate, buffers *normalizer) scalarTes
 	var initials uint32
 	for index, predicate := range predicates {
 		keyword := foldConstant(predicate, predicate.Value, buffers)
-		if initials |= 1 << (keyword[0] % 32); len(keyword) == 1 {
+		initials |= 1 << (keyword[0] % 32)
+		if len(keyword) == 1 {
 			initials = math.MaxUint32
 		}
 		if predicate.Operator == query.OpPrefix {

@@ -59,12 +59,15 @@ func (m *Matcher) Match(row *record.Record) bool {
 		return verdict(constant) == verdictTrue
 	}
 	state, _ := evaluationPool.Get().(*evaluation)
-	state.row.ID, state.row.Members, state.isExact = row.ID, row.Members, false
+	state.row.ID = row.ID
+	state.row.Members = row.Members
+	state.isExact = false
 	for index := range m.textFields {
 		if index == len(state.textStates) {
 			state.textStates = append(state.textStates, textState{})
 		}
-		state.textStates[index].hasSignature, state.textStates[index].hasHits = false, false
+		state.textStates[index].hasSignature = false
+		state.textStates[index].hasHits = false
 	}
 	result := m.root.evaluate(state)
 	if result == verdictUnknown {
@@ -77,7 +80,8 @@ func (m *Matcher) Match(row *record.Record) bool {
 		}
 		result = m.root.evaluate(state)
 	}
-	state.row.ID, state.row.Members = nil, nil
+	state.row.ID = nil
+	state.row.Members = nil
 	evaluationPool.Put(state)
 	return result != verdictFalse
 }
@@ -89,14 +93,16 @@ func (m *Matcher) MarkUnreadable(row *record.Record) {
 		return
 	}
 	state, _ := evaluationPool.Get().(*evaluation)
-	state.row.ID, state.row.Members = row.ID, row.Members
+	state.row.ID = row.ID
+	state.row.Members = row.Members
 	var names []string
 	for _, comparison := range m.comparisons {
 		if comparison.evaluate(state) == verdictUnknown && !slices.Contains(names, comparison.field) {
 			names = append(names, comparison.field)
 		}
 	}
-	state.row.ID, state.row.Members = nil, nil
+	state.row.ID = nil
+	state.row.Members = nil
 	evaluationPool.Put(state)
 	if len(names) == 0 {
 		return

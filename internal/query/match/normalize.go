@@ -40,7 +40,8 @@ func (n *normalizer) repairIf(isLenient bool, text []byte) []byte {
 		return nil
 	}
 	var isChanged bool
-	if n.repaired, isChanged = fold.Repair(n.repaired, text); !isChanged {
+	n.repaired, isChanged = fold.Repair(n.repaired, text)
+	if !isChanged {
 		return nil
 	}
 	return n.repaired
@@ -89,7 +90,8 @@ func appendFolded(buffer, text []byte) (folded []byte, combines bool) {
 		}
 		codePoint, length := utf8.DecodeRune(text[index:])
 		properties := getCharacter(codePoint)
-		buffer, combines = append(buffer, properties.folded...), combines || properties.combines
+		buffer = append(buffer, properties.folded...)
+		combines = combines || properties.combines
 		index += length
 	}
 	return buffer, combines
@@ -101,7 +103,8 @@ func (n *normalizer) splitWords(text []byte) []byte {
 	if !isASCII(text) {
 		text = n.foldText(text)
 	}
-	n.words, n.mayNeedRepair = append(n.words[:0], ' '), false
+	n.words = append(n.words[:0], ' ')
+	n.mayNeedRepair = false
 	words, previous := n.words, classSeparator
 	for len(text) > 0 {
 		if text[0] < utf8.RuneSelf {
@@ -109,7 +112,8 @@ func (n *normalizer) splitWords(text []byte) []byte {
 				words = append(words, ' ')
 			}
 			words, text = appendASCIIWords(words, text)
-			if previous = classSpaced; words[len(words)-1] == ' ' {
+			previous = classSpaced
+			if words[len(words)-1] == ' ' {
 				previous = classSeparator
 			}
 			continue

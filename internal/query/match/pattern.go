@@ -66,7 +66,9 @@ func (n *patternNode) evaluate(state *evaluation) verdict {
 }
 
 func (s *patternState) loadWords(state *evaluation, form textForm) {
-	s.isValid, s.words, s.ends = true, s.words[:0], s.ends[:0]
+	s.isValid = true
+	s.words = s.words[:0]
+	s.ends = s.ends[:0]
 	buffers := &state.normalizer
 	addReading := func(text []byte) {
 		s.words = append(s.words, form.splitWords(text, buffers)...)
@@ -131,7 +133,8 @@ func (p *textPattern) appendSpans(spans []span, words []byte) []span {
 func appendNearSpans(spans, candidates, partners []span, distance int, allowsBefore, allowsAfter bool) []span {
 	firsts, lasts := make([]int, len(partners)), make([]int, len(partners))
 	for index, partner := range partners {
-		firsts[index], lasts[index] = partner.first, partner.last
+		firsts[index] = partner.first
+		lasts[index] = partner.last
 	}
 	slices.Sort(firsts)
 	slices.Sort(lasts)

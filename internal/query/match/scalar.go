@@ -22,7 +22,8 @@ type scalarNode struct {
 func (n *scalarNode) evaluate(state *evaluation) verdict {
 	result := verdictFalse
 	for scalar := range record.IterateScalars(state.getValue(n.field)) {
-		if result = max(result, n.test(state.normalizer.unquoteScalar(scalar), &state.normalizer)); result == verdictTrue {
+		result = max(result, n.test(state.normalizer.unquoteScalar(scalar), &state.normalizer))
+		if result == verdictTrue {
 			break
 		}
 	}
@@ -36,7 +37,8 @@ func newNumberTest(predicate *query.Predicate) scalarTest {
 		value, ok := parseDecimal(text)
 		// A text without a digit, such as n/a, stands for a missing number.
 		if !ok && predicate.IsLenient && bytes.ContainsAny(text, "0123456789") {
-			if value, ok = parseFormattedNumber(text); !ok {
+			value, ok = parseFormattedNumber(text)
+			if !ok {
 				return verdictUnknown
 			}
 		}

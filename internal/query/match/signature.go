@@ -49,7 +49,8 @@ func (s *signer) addNeedles(needles []needle) []uint64 {
 	keyLength, keyCount := maxKeyLength, 0
 	for _, current := range needles {
 		for run, isPrefix := range iterateRuns(current.text) {
-			if keyCount++; isPrefix {
+			keyCount++
+			if isPrefix {
 				keyLength = min(keyLength, len(run))
 			}
 		}
@@ -70,7 +71,8 @@ func (s *signer) addNeedles(needles []needle) []uint64 {
 			nextBit = bits.RotateLeft64(nextBit, 1)
 		}
 		if signatures[index] == 0 {
-			signatures[index], s.hasKeylessNeedle = fullSignature, true
+			signatures[index] = fullSignature
+			s.hasKeylessNeedle = true
 		}
 	}
 	return signatures
@@ -122,7 +124,8 @@ func (s *signer) signValue(value []byte, buffers *signatureBuffers) (signature u
 	const tailLength = simd.BlockSize + simd.Margin
 	if blockCount >= len(buffers.masks) {
 		capacity := blockCount + blockCount/4 + 1
-		buffers.masks, buffers.padded = make([]uint64, capacity), make([]byte, simd.Margin+capacity*simd.BlockSize+tailLength)
+		buffers.masks = make([]uint64, capacity)
+		buffers.padded = make([]byte, simd.Margin+capacity*simd.BlockSize+tailLength)
 	}
 	// Nothing writes to the margin before the value, so it stays zero.
 	padded, masks := buffers.padded, buffers.masks[:blockCount]
@@ -135,7 +138,8 @@ func (s *signer) signValue(value []byte, buffers *signatureBuffers) (signature u
 			index := simd.Margin + blockIndex*simd.BlockSize + bits.TrailingZeros64(mask)
 			if padded[index] >= utf8.RuneSelf || padded[index] == '\\' {
 				// MarkCandidates cannot tell that a run starts after an escape such as \u002f.
-				if index = s.skipCharacter(padded, index); index < 0 {
+				index = s.skipCharacter(padded, index)
+				if index < 0 {
 					return fullSignature
 				}
 			}

@@ -123,7 +123,8 @@ func (f *textField) hashHead(text []byte) uint64 {
 func (n *textNode) evaluate(state *evaluation) verdict {
 	field, cached := n.field, &state.textStates[n.field.index]
 	if !cached.hasSignature {
-		cached.signature, cached.hasSignature = field.signer.signValue(state.getValue(field.name), &state.signatureBuffers), true
+		cached.signature = field.signer.signValue(state.getValue(field.name), &state.signatureBuffers)
+		cached.hasSignature = true
 	}
 	if cached.signature&n.signatureUnion == 0 || !n.mayMatch(cached.signature) {
 		return verdictFalse
@@ -132,7 +133,8 @@ func (n *textNode) evaluate(state *evaluation) verdict {
 		return verdictUnknown
 	}
 	if !cached.hasHits {
-		cached.hits, cached.hasHits = field.findHits(state, cached.hits), true
+		cached.hits = field.findHits(state, cached.hits)
+		cached.hasHits = true
 	}
 	if slices.Contains(cached.hits[n.startID:n.endID], true) {
 		return verdictTrue

@@ -23,7 +23,8 @@ func (x *exchange) auditPage(page *engine.Page) error {
 		UnverifiedSources: page.UnverifiedSources, RestartSources: x.searchRequest.RestartSources,
 	}
 	for index := range page.Rows {
-		if event.RowCountBySource[page.Rows[index].Source]++; page.Rows[index].MayRepeat {
+		event.RowCountBySource[page.Rows[index].Source]++
+		if page.Rows[index].MayRepeat {
 			event.MayRepeatCount++
 		}
 	}
@@ -67,7 +68,8 @@ func (x *exchange) auditRefusal() {
 	case x.searchRequest != nil:
 		event.Query = fmt.Sprintf("%.*s", maxAuditedQueryLength, x.searchRequest.Query)
 	case x.recordRequest != nil:
-		event.Sources, event.RecordID = []string{x.recordRequest.Source}, x.recordRequest.ID
+		event.Sources = []string{x.recordRequest.Source}
+		event.RecordID = x.recordRequest.ID
 	default:
 		return
 	}
@@ -78,7 +80,9 @@ func (x *exchange) auditRefusal() {
 
 func (x *exchange) writeAuditEvent(event *audit.Event) error {
 	event.Time, event.RequestID, event.Action = time.Now().UTC(), x.requestID, x.route.name
-	event.User, event.UserName, event.ClientAddress = x.identity.ID, x.identity.Name, x.request.RemoteAddr
+	event.User = x.identity.ID
+	event.UserName = x.identity.Name
+	event.ClientAddress = x.request.RemoteAddr
 	if err := x.backend.AuditLog.Write(event); err != nil {
 		return fmt.Errorf("write audit_log: %w", err)
 	}

@@ -45,7 +45,9 @@ func (s *exportStream) writePage(page *engine.Page) error {
 // updateSummary keeps every source that was unverified on any page.
 func (s *exportStream) updateSummary(page *api.PageInfo) {
 	summary := &s.summary
-	summary.SkippedSources, summary.SourceCount, summary.RowsScanned = page.SkippedSources, page.SourceCount, page.RowsScanned
+	summary.SkippedSources = page.SkippedSources
+	summary.SourceCount = page.SourceCount
+	summary.RowsScanned = page.RowsScanned
 	summary.UnverifiedSources = append(summary.UnverifiedSources, page.UnverifiedSources...)
 	slices.Sort(summary.UnverifiedSources)
 	summary.UnverifiedSources = slices.Compact(summary.UnverifiedSources)

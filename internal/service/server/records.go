@@ -74,7 +74,8 @@ func (x *exchange) writeContent(content *source.Content) error {
 	}
 	x.rowCount++
 	setDownloadHeaders(x.Header(), content, x.recordRequest)
-	if x.WriteHeader(http.StatusOK); x.request.Method == http.MethodHead {
+	x.WriteHeader(http.StatusOK)
+	if x.request.Method == http.MethodHead {
 		return nil
 	}
 	_, err := body.WriteTo(contentWriter{x})

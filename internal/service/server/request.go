@@ -109,7 +109,8 @@ func decodeRequest(body []byte, members []member) (*api.ExplainRequest, error) {
 	// The syntax is valid, so one punctuation byte precedes each name and each value.
 	for rest := bytes.TrimLeft(body, jsonWhitespace); len(rest) > 1; {
 		var rawName, value []byte
-		if rawName, rest = cutValue(rest); len(rawName) == 0 {
+		rawName, rest = cutValue(rest)
+		if len(rawName) == 0 {
 			break
 		}
 		value, rest = cutValue(rest)

@@ -86,7 +86,8 @@ func (x *exchange) Write(data []byte) (int, error) {
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		x.setWriteDeadline(time.Now().Add(writeTimeout))
 		count, err := x.writer.Write(chunk)
-		if writtenCount += count; err != nil {
+		writtenCount += count
+		if err != nil {
 			return writtenCount, errClientGone
 		}
 	}

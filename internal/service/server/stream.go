@@ -33,7 +33,8 @@ func (s *lineStream) serve(run func(*api.SearchRequest) error) error {
 	for err = run(request); errors.Is(err, errBackendReplaced); {
 		s.backend.usage.RUnlock()
 		s.backend = s.server.acquireBackend()
-		if err = s.authenticate(); err == nil {
+		err = s.authenticate()
+		if err == nil {
 			err = run(&api.SearchRequest{PageToken: s.checkpoint, PageSize: request.PageSize, AllowIncomplete: request.AllowIncomplete})
 		}
 	}
@@ -54,7 +55,8 @@ func (s *lineStream) serve(run func(*api.SearchRequest) error) error {
 // passCheckpoint returns an error if the stream must not continue after checkpoint, which has been written. An empty
 // one is the end.
 func (s *lineStream) passCheckpoint(checkpoint string) error {
-	switch s.checkpoint = checkpoint; {
+	s.checkpoint = checkpoint
+	switch {
 	case checkpoint == "":
 		return nil
 	case s.server.getPhase() == PhaseDraining:

@@ -114,7 +114,8 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body, res
 		return err
 	}
 	defer response.Body.Close()
-	if text, err = io.ReadAll(response.Body); err != nil {
+	text, err = io.ReadAll(response.Body)
+	if err != nil {
 		return err
 	}
 	if response.StatusCode != http.StatusOK {

@@ -64,7 +64,8 @@ func Serve(ctx context.Context, listener net.Listener, addresses []string) error
 func (b *balancer) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	var body []byte
 	if request.Body != nil {
-		if body, err = io.ReadAll(io.LimitReader(request.Body, maxReplayBytes)); err != nil {
+		body, err = io.ReadAll(io.LimitReader(request.Body, maxReplayBytes))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -98,7 +99,8 @@ func (b *balancer) forwardRequest(target *node, request *http.Request, body []by
 	ctx, cancel := target.bindContext(request.Context())
 	attempt := request.WithContext(ctx)
 	url := *request.URL
-	url.Scheme, url.Host = "http", target.address
+	url.Scheme = "http"
+	url.Host = target.address
 	attempt.URL = &url
 	if len(body) == maxReplayBytes {
 		attempt.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), request.Body))
@@ -138,7 +140,8 @@ func (p *pooledBody) Close() error {
 func bufferBody(response *http.Response) error {
 	body := &pooledBody{replyBuffers.Get().(*bytes.Buffer)}
 	_, err := body.ReadFrom(response.Body)
-	if err = errors.Join(err, response.Body.Close()); err != nil {
+	err = errors.Join(err, response.Body.Close())
+	if err != nil {
 		return err
 	}
 	response.Body, response.ContentLength = body, int64(body.Len())

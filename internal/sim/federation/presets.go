@@ -80,7 +80,8 @@ func applyMixedPreset(source *Source, index int) {
 	source.CursorStyle = selectCyclically(index, CursorBase64, CursorOffset, CursorHex, CursorDecimal, CursorBase64URL)
 	source.CursorBytes = selectCyclically(index, 16, 8, 12, 20)
 	if index%20 == 14 {
-		source.CursorStyle, source.CursorBytes = CursorRaw, 24
+		source.CursorStyle = CursorRaw
+		source.CursorBytes = 24
 	}
 	source.ShortPageFraction = selectCyclically(index, 0, 0, 0, 0, 0, 0, 0.05)
 	if index%10 == 7 {
@@ -131,7 +132,9 @@ func applyUnevenPreset(source *Source, index int) {
 
 // applyLivePreset repeats its classes every 4 sources, its cursors every 5 and its times every 7.
 func applyLivePreset(source *Source, index int) {
-	source.Dataset.RowCount, source.BackfillRows, source.ArrivalRows = 12_000, 2000, 7000
+	source.Dataset.RowCount = 12_000
+	source.BackfillRows = 2000
+	source.ArrivalRows = 7000
 	source.MaxPageSize = selectCyclically(index, 100, 1000, 50)
 	source.setClass(selectCyclically(index, ClassSeekable, ClassOrdered, ClassSeekable, ClassUnordered))
 	isSeekable := source.GetClass() == ClassSeekable
@@ -141,13 +144,17 @@ func applyLivePreset(source *Source, index int) {
 	case 1:
 		source.HidesOffset = true
 	case 2:
-		source.CursorStyle, source.FixedPageSize, source.MaxPageSize = CursorOffset, true, 50
+		source.CursorStyle = CursorOffset
+		source.FixedPageSize = true
+		source.MaxPageSize = 50
 	case 3:
-		source.ShortPageFraction, source.EmptyPageFraction = 0.1, 0.02
+		source.ShortPageFraction = 0.1
+		source.EmptyPageFraction = 0.02
 	}
 	switch index % 7 {
 	case 2:
-		source.Dataset.TieRows, source.Dataset.TieInterval = 300, 1500
+		source.Dataset.TieRows = 300
+		source.Dataset.TieInterval = 1500
 	case 3:
 		source.Dataset.MissingTimeFraction = 0.05
 	case 4:
@@ -157,7 +164,8 @@ func applyLivePreset(source *Source, index int) {
 	}
 	switch {
 	case source.OrderedByID && index%8 == 5 && source.Dataset.MissingTimeFraction == 0:
-		source.OrderedByID, source.OrderedByTime = false, true
+		source.OrderedByID = false
+		source.OrderedByTime = true
 	case isSeekable && index%12 == 2:
 		source.CursorBytes = 150
 	case isSeekable && index%12 == 6:

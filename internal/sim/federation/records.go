@@ -85,7 +85,8 @@ func listRecordFiles(path string) ([]string, error) {
 func buildSourceName(path string, usedNames map[string]bool) string {
 	stem := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
 	stem = strings.Trim(invalidNameCharacters.ReplaceAllString(stem, "-"), "-")
-	if stem = stem[:min(len(stem), maxNameLength)]; stem == "" {
+	stem = stem[:min(len(stem), maxNameLength)]
+	if stem == "" {
 		stem = "records"
 	}
 	name := stem

@@ -74,7 +74,8 @@ func Load(path string) (*Federation, error) {
 	}
 	for index := range federation.Sources {
 		if file := &federation.Sources[index].RecordsFile; *file != "" && !filepath.IsAbs(*file) {
-			if *file, err = filepath.Abs(filepath.Join(filepath.Dir(path), *file)); err != nil {
+			*file, err = filepath.Abs(filepath.Join(filepath.Dir(path), *file))
+			if err != nil {
 				return nil, err
 			}
 		}

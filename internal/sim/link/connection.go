@@ -115,7 +115,8 @@ func (c *connection) enqueueSegment(settings *Settings, data []byte, latency tim
 		next.due = next.due.Add(settings.RoundTrip + settings.drawRetransmissionLoss())
 	}
 	c.queuedBytes += len(data)
-	if c.queue = append(c.queue, next); len(c.queue) == 1 {
+	c.queue = append(c.queue, next)
+	if len(c.queue) == 1 {
 		c.timer.Reset(time.Until(next.due))
 	}
 }
@@ -130,7 +131,8 @@ func (c *connection) deliverSegments() {
 		err := c.writeBuffers(buffers)
 		c.mutex.Lock()
 		if err != nil {
-			c.writeErr, segmentCount = err, len(c.queue)
+			c.writeErr = err
+			segmentCount = len(c.queue)
 		}
 		for _, delivered := range c.queue[:segmentCount] {
 			c.queuedBytes -= len(delivered.data)
@@ -166,7 +168,8 @@ func (c *connection) collectDueSegments() net.Buffers {
 			if index+1 < len(c.queue) {
 				gap = min(gap, max(c.queue[index+1].arrival.Sub(next.arrival), 0))
 			}
-			next.due, next.isTailLost = next.due.Add(gap), false
+			next.due = next.due.Add(gap)
+			next.isTailLost = false
 		}
 		if next.due.After(now) {
 			break
@@ -183,7 +186,8 @@ func (c *connection) Close() error {
 	if c.isClosed {
 		return net.ErrClosed
 	}
-	c.isClosed, c.writeErr = true, net.ErrClosed
+	c.isClosed = true
+	c.writeErr = net.ErrClosed
 	c.hasCapacity.Broadcast()
 	if len(c.queue) == 0 {
 		return c.closeInner()

@@ -72,7 +72,9 @@ func (s *State) appendRows(rowCount, idShift int) error {
 		return fmt.Errorf("row count %d exceeds the %d that remain of arrival_rows", rowCount, freeCount)
 	}
 	segment := Segment{Start: s.usedEnd, End: s.usedEnd + rowCount, IDShift: idShift}
-	s.Segments, s.added, s.usedEnd = append(s.Segments, segment), append(s.added, segment), segment.End
+	s.Segments = append(s.Segments, segment)
+	s.added = append(s.added, segment)
+	s.usedEnd = segment.End
 	return nil
 }
 

@@ -37,7 +37,8 @@ func Read(path string) ([]Row, error) {
 	for line := range bytes.Lines(text) {
 		lineNumber++
 		// Concatenated files have a byte order mark at the start of each part.
-		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff"))); len(line) == 0 {
+		line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))
+		if len(line) == 0 {
 			continue
 		}
 		var row Row
@@ -56,7 +57,8 @@ func Read(path string) ([]Row, error) {
 func (r *Row) parseLine(line []byte, lineNumber int) error {
 	length, err := r.Parse(line)
 	if errors.Is(err, record.ErrMissingID) {
-		if line, err = replaceID(line, lineNumber); err != nil {
+		line, err = replaceID(line, lineNumber)
+		if err != nil {
 			return err
 		}
 		length, err = r.Parse(line)

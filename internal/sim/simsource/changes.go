@@ -35,7 +35,8 @@ func (s *Server) ApplyChanges(changes ...live.Change) (err error) {
 		state = pending[len(pending)-1].state
 	}
 	for _, change := range changes {
-		if state, err = state.Apply(change); err != nil {
+		state, err = state.Apply(change)
+		if err != nil {
 			return err
 		}
 		pending = append(pending, pendingState{state, change.AfterRequests})
@@ -49,7 +50,8 @@ func (c *changeLog) getState(isSearch bool) *live.State {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.pending) > 0 && c.pending[0].requestCount == 0 {
-		c.present, c.pending = c.pending[0].state, c.pending[1:]
+		c.present = c.pending[0].state
+		c.pending = c.pending[1:]
 	}
 	if len(c.pending) > 0 && isSearch {
 		c.pending[0].requestCount--

@@ -68,10 +68,12 @@ func (s *Server) readStream(base *stream, request *searchRequest, faults *faultS
 	p := &pager{server: s, request: request, faults: faults, stream: faults.applyEdits(base, state), epoch: faults.epoch}
 	rejectsOldCursors := faults.has(admin.FaultExpiredCursors)
 	if state != nil && state.ExpiryCount > 0 {
-		p.epoch, rejectsOldCursors = p.epoch+state.ExpiryCount, true
+		p.epoch += state.ExpiryCount
+		rejectsOldCursors = true
 	}
 	p.codec = cursorCodec{style: s.settings.CursorStyle, byteCount: s.settings.CursorBytes, hidesOffset: s.settings.HidesOffset, stream: &p.stream}
-	if p.start, err = p.codec.decodeCursor(request.Cursor); err != nil {
+	p.start, err = p.codec.decodeCursor(request.Cursor)
+	if err != nil {
 		return page{}, err
 	}
 	isOpaque := request.Cursor != "" && s.settings.CursorStyle != federation.CursorOffset
@@ -96,7 +98,8 @@ func (s *Server) fetchByID(ids []string, faults *faultSet) (page, error) {
 		}
 		if ok && state != nil {
 			versions := state.AppendVersions(nil, key.index)
-			if ok = len(versions) > 0 && state.IsPresent(slices.Max(versions)); ok {
+			ok = len(versions) > 0 && state.IsPresent(slices.Max(versions))
+			if ok {
 				key.index, key.idShift = slices.Max(versions), slices.Max(versions)-key.index
 			}
 		}
@@ -124,10 +127,12 @@ func (p *pager) buildPage() page {
 	result.rows = make([]rowKey, 0, limit)
 	for {
 		key, nextPosition, ok := p.stream.findRow(position)
-		if result.isLast = !ok; !ok || len(result.rows) == limit {
+		result.isLast = !ok
+		if !ok || len(result.rows) == limit {
 			break
 		}
-		result.rows, position = append(result.rows, key), nextPosition
+		result.rows = append(result.rows, key)
+		position = nextPosition
 		if p.request.RowCursors {
 			result.rowCursors = append(result.rowCursors, p.issueCursor(position, 0))
 		}
@@ -166,13 +171,16 @@ func (p *pager) drawReply() (isEmptyFirst bool, limit int) {
 func (p *pager) setNextCursor(result *page, position, limit int) {
 	switch faults := p.faults; {
 	case faults.has(admin.FaultRepeatedCursor) && p.request.Cursor != "":
-		result.nextCursor, result.isLast = p.request.Cursor, false
+		result.nextCursor = p.request.Cursor
+		result.isLast = false
 		return
 	case faults.has(admin.FaultEmptyCursor):
-		result.nextCursor, result.isLast = "", false
+		result.nextCursor = ""
+		result.isLast = false
 		return
 	case faults.has(admin.FaultFirstPage):
-		position, result.isLast = p.start.position+position, false
+		position = p.start.position + position
+		result.isLast = false
 	case faults.has(admin.FaultOffsetSkip):
 		position += 2 * faults.getCount(admin.FaultOffsetSkip, 1)
 	case faults.has(admin.FaultStepBack):
@@ -181,7 +189,8 @@ func (p *pager) setNextCursor(result *page, position, limit int) {
 		// The stream is cut into blocks of count pages, and the end of a block leads back to its start.
 		blockSize := 2 * limit * faults.getCount(admin.FaultCycle, 2)
 		if blockStart := p.start.position - p.start.position%blockSize; result.isLast || position >= blockStart+blockSize {
-			position, result.isLast = blockStart, false
+			position = blockStart
+			result.isLast = false
 		}
 	}
 	result.nextCursor = p.issueCursor(position, 0)

@@ -233,7 +233,8 @@ func (s *Server) ReadRows(filter query.Filter, order, cursor string, limit int) 
 	return func(yield func([]byte) bool) {
 		encodeRow, row := s.catalog.table.newRowEncoder(nil), []byte(nil)
 		for _, key := range result.rows {
-			if row = encodeRow(row[:0], key); !yield(row) {
+			row = encodeRow(row[:0], key)
+			if !yield(row) {
 				return
 			}
 		}

@@ -99,7 +99,8 @@ func applyEdits(base *stream, state *live.State, insertedIndexes, deletedIndexes
 	if len(insertedIndexes)+len(deletedIndexes) == 0 {
 		return edited
 	}
-	edited.inserted, edited.deleted = map[int]int{}, map[int]bool{}
+	edited.inserted = map[int]int{}
+	edited.deleted = map[int]bool{}
 	for _, index := range insertedIndexes {
 		if ordinal, ok := base.findOrdinal(index); ok {
 			if base.isReversed {

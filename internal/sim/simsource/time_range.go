@@ -58,7 +58,8 @@ func (c *catalog) addBound(split *splitFilter, bound *query.Predicate) {
 		split.rest = append(split.rest, query.Filter{Kind: query.KindPredicate, Predicate: bound})
 		return
 	}
-	split.hasBound, split.bounds = true, indexRange{max(split.bounds.start, accepted.start), min(split.bounds.end, accepted.end)}
+	split.hasBound = true
+	split.bounds = indexRange{max(split.bounds.start, accepted.start), min(split.bounds.end, accepted.end)}
 }
 
 // widenBound returns the bounds of the whole days that hold the times that bound accepts.

@@ -35,7 +35,8 @@ func parseDSN(dsn string) (*pgconn.Config, error) {
 	separator := " "
 	if urlPattern.MatchString(dsn) {
 		// A password may hold a question mark.
-		if separator = "?"; strings.Contains(dsn[strings.Index(dsn, "@")+1:], "?") {
+		separator = "?"
+		if strings.Contains(dsn[strings.Index(dsn, "@")+1:], "?") {
 			separator = "&"
 		}
 	}

@@ -202,7 +202,8 @@ func (f *filterFormatter) formatIDs(ids []string) string {
 	switch {
 	case id.IsArray:
 	case id.isInteger():
-		value, arrayType = "t."+id.quoteName(), "int8"
+		value = "t." + id.quoteName()
+		arrayType = "int8"
 		isValid = func(text string) bool {
 			_, err := strconv.ParseInt(text, 10, 64)
 			return err == nil
@@ -239,7 +240,8 @@ func (s *statement) bindArray(values []string) string {
 // formatEquality relies on the collation "C", in which lower changes only ASCII letters.
 func (f *filterFormatter) formatEquality(field field, spellings []string) string {
 	return field.formatAny(func(value string) string {
-		if value = "lower(" + value + ` COLLATE "C")`; !f.table.locale.isUTF8() {
+		value = "lower(" + value + ` COLLATE "C")`
+		if !f.table.locale.isUTF8() {
 			return f.formatEncodedEquality(value, spellings)
 		}
 		return fmt.Sprintf("%s = ANY (%s::text[])", value, f.statement.bindArray(spellings))

@@ -84,7 +84,8 @@ func (s *session) probeIndexes(ctx context.Context) error {
 	addProbe := func(formatClause func(*statement) string, read func(planNode)) {
 		var probe statement
 		probe.text = fmt.Sprintf("EXPLAIN (FORMAT JSON) SELECT FROM %s AS t %s", t.id.Table, formatClause(&probe))
-		statements, readers = append(statements, probe), append(readers, read)
+		statements = append(statements, probe)
+		readers = append(readers, read)
 	}
 	id := "t." + t.id.quoteName()
 	addProbe(func(*statement) string { return "ORDER BY " + id }, func(plan planNode) {

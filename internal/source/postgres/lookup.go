@@ -71,7 +71,8 @@ func buildLookup(term *query.Predicate, hasLigatureIndex, hasUnicodeTrigrams boo
 		runs = append(runs, nil)
 		for _, segment := range word.Pattern {
 			if hasLigatureIndex && slices.ContainsFunc(segment, ligaturePattern.MatchString) {
-				segment, result.omitsLigatures = slices.DeleteFunc(slices.Clone(segment), ligaturePattern.MatchString), true
+				segment = slices.DeleteFunc(slices.Clone(segment), ligaturePattern.MatchString)
+				result.omitsLigatures = true
 			}
 			if slices.ContainsFunc(segment, hasOtherCharacter) {
 				runs = append(runs, nil)
@@ -108,7 +109,8 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 		omitsLigatures := false
 		for _, current := range lookups {
 			if current.fieldName == field.name {
-				first, second = append(first, current.expressions[0]), append(second, current.expressions[1])
+				first = append(first, current.expressions[0])
+				second = append(second, current.expressions[1])
 				omitsLigatures = omitsLigatures || current.omitsLigatures
 			}
 		}

@@ -91,7 +91,8 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 
 	c.members = c.options.listMembers(settings.Fields)
 	cursorFormat := fmt.Sprintf("postgres %q %q %q", c.options.Table, c.options.IDColumn, c.options.Columns[keyset.TimeField])
-	if c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat); err != nil {
+	c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat)
+	if err != nil {
 		return nil, err
 	}
 	c.capabilities.HasLocators = true

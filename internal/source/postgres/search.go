@@ -69,7 +69,8 @@ func (f *filterFormatter) formatSearch(field field, predicates []*query.Predicat
 			expressions = append(expressions, expression)
 		}
 	}
-	if f.regexpCount += len(expressions); f.regexpCount > maxRegexpCount || !f.table.locale.isUTF8() ||
+	f.regexpCount += len(expressions)
+	if f.regexpCount > maxRegexpCount || !f.table.locale.isUTF8() ||
 		f.isFormat1 && len(expressions[0]) > maxRegexpBytes {
 		f.hasOmittedSearch = true
 		return "TRUE"

@@ -64,7 +64,8 @@ func (t *table) newPageQuery(request source.PageRequest) *pageQuery {
 	}
 	direction, nullsDirection := " ASC", " ASC NULLS FIRST"
 	if request.Order == source.OrderNewest {
-		direction, nullsDirection = " DESC", " DESC NULLS LAST"
+		direction = " DESC"
+		nullsDirection = " DESC NULLS LAST"
 	}
 	q.rangeOrder = formatOrder(sortKeys, direction)
 	q.streamOrder = formatOrder(sortKeys, nullsDirection)

@@ -68,7 +68,8 @@ func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Co
 // Ping reads the description of the table, which costs no more round trips than an empty statement. At long intervals
 // it also looks for the indexes again.
 func (s *session) Ping(ctx context.Context) (err error) {
-	if s.table, err = s.describeTable(ctx); err != nil {
+	s.table, err = s.describeTable(ctx)
+	if err != nil {
 		return err
 	}
 	if known := s.connector.indexes.Load(); known != nil && time.Since(known.probeTime) < maxIndexSetAge {

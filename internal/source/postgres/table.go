@@ -108,7 +108,8 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 		serverEncoding: s.connection.ParameterStatus("server_encoding"), clientEncoding: s.getClientEncoding(),
 		isDayFirst: strings.Contains(s.connection.ParameterStatus("DateStyle"), "DMY"),
 	}}
-	if t.id, err = columns.findColumn(options.IDColumn); err != nil {
+	t.id, err = columns.findColumn(options.IDColumn)
+	if err != nil {
 		return nil, err
 	}
 	if t.id.hasOrderedValues() {
@@ -138,7 +139,8 @@ func parseName(name string) (exact, folded pgx.Identifier) {
 	for _, part := range namePartPattern.FindAllString(name, -1) {
 		if len(part) > 2 && part[0] == '"' && part[len(part)-1] == '"' {
 			part = strings.ReplaceAll(part[1:len(part)-1], `""`, `"`)
-			exact, folded = append(exact, part), append(folded, part)
+			exact = append(exact, part)
+			folded = append(folded, part)
 		} else {
 			exact, folded = append(exact, part), append(folded, strings.ToLower(part))
 		}

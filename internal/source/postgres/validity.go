@@ -68,7 +68,8 @@ func (f field) formatUnreadableValue() string {
 	}
 	value, from := "t."+f.column.quoteName(), ""
 	if elements := f.formatElements(); elements != "" {
-		value, from = "element", " FROM "+elements
+		value = "element"
+		from = " FROM " + elements
 	}
 	return fmt.Sprintf(`(SELECT to_json(left(%[1]s::text, 200))%s WHERE btrim(%[1]s::text) <> '' AND NOT %[3]s LIMIT 1)`,
 		value, from, f.formatValidity(value))

@@ -29,7 +29,8 @@ func CountMatches(ctx context.Context, connector source.Connector, pushed, resid
 	for requestCount := 0; requestCount < maxSampleRequests && request.Limit > 0; requestCount++ {
 		var err error
 		request.Cursor, err = connector.FetchPage(ctx, request, func(row *source.Row) error {
-			rowCount, byteCount = rowCount+1, byteCount+len(row.JSON)
+			rowCount++
+			byteCount += len(row.JSON)
 			if !row.Excluded && matcher.Match(&row.Record) {
 				matchCount++
 			}

@@ -22,7 +22,8 @@ func (o *Options) BuildCapabilities(settings *config.Source, pushdown query.Push
 	capabilities, err := keyset.NewCapabilities(settings, pushdown, cursorFormat)
 	capabilities.Schema = addImplicitFields(capabilities.Schema)
 	capabilities.OrdersTiesByID = o.OrderedBy != ""
-	capabilities.ReversesTies, capabilities.ReversesCursors = true, true
+	capabilities.ReversesTies = true
+	capabilities.ReversesCursors = true
 	return capabilities, err
 }
 

@@ -48,7 +48,8 @@ func FetchRecord(ctx context.Context, connector source.Connector, id string, yie
 	for isFound := false; ; {
 		var err error
 		request.Cursor, err = connector.FetchPage(ctx, request, func(row *source.Row) error {
-			if isFound = string(row.ID) == id; !isFound {
+			isFound = string(row.ID) == id
+			if !isFound {
 				return nil
 			}
 			return yield(row)

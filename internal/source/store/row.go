@@ -45,7 +45,10 @@ func (b *RowBuilder) AddUnreadableValue(name string, fieldType query.FieldType, 
 
 // BuildRow parses the members added since its last call into target, which is valid until its next call.
 func (b *RowBuilder) BuildRow(id string, target *record.Record) error {
-	defer func() { b.members, b.unsearchableParts = b.members[:0], b.unsearchableParts[:0] }()
+	defer func() {
+		b.members = b.members[:0]
+		b.unsearchableParts = b.unsearchableParts[:0]
+	}()
 	if b.joinMembers(id, b.members, target) == nil {
 		return nil
 	}

@@ -32,7 +32,8 @@ func (d TimeDomain) ComputeRange(predicate *query.Predicate) TimeRange {
 	case query.OpGreaterOrEqual:
 		low = instant
 	default:
-		low, high = instant, instant
+		low = instant
+		high = instant
 	}
 	low, high = low.Add(d.Resolution-time.Nanosecond).Truncate(d.Resolution), high.Truncate(d.Resolution)
 	if low.After(high) || low.After(d.Max) || high.Before(d.Min) {

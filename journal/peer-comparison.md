@@ -60,3 +60,77 @@ An index sorted for `newest` (`BenchmarkTimeOrders`, ms a request, two runs):
 | newest, from a bound | 15 to 19 | 3.4 to 4.0 |
 | newest, from a cursor | 22 to 23 | 9 to 11 |
 | oldest | 12 to 15 | 43 to 53 |
+
+# On an idle machine
+
+## The earlier ratio was not a fair one
+
+The 1.9 times of [forecast.md](forecast.md) was one run on a loaded machine. Cross-cluster search always ran first, after 4 s of warm-up,
+so it paid for the JIT compilation of the sources. Since 18b23c3 the products of one server are all warmed up before any is measured.
+The effects of the load and of the warm-up were not separated.
+
+## Runs
+
+32 idle cores, `-duration 6s`. The release 4153d1c and the current build (3f4de6c on OpenSearch, baf1b56 on PostgreSQL) ran alternately, on
+new servers each time. Cross-cluster search ran with the current build. A cell is run 1 / 2 / 3. No page failed or had a wrong row.
+
+| product | clients | in one round trip, % | KB a page | median ms | p99 ms | pages/s | CPU ms a page: sources | CPU ms a page: product |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cross-cluster search | 10 | 100 | 2,143 | 308 | 310 / 312 / 311 | 30 | 78 / 79 / 77 | 19 / 17 / 16 |
+| | 100 | 95 / 87 / 89 | 2,144 | 336 / 344 / 338 | 394 / 503 / 497 | 281 / 268 / 274 | 63 | 15 / 17 / 17 |
+| | 300 | 0 | 2,144 | 1,063 / 1,016 / 1,012 | 1,350 / 1,303 / 1,283 | 276 / 283 / 283 | 63 / 60 / 62 | 16 / 16 / 17 |
+| fedsearch on OpenSearch | 10 | 100 | 103 / 102 / 102 | 307 | 312 / 313 / 309 | 30 | 59 / 55 / 55 | 26 / 32 / 24 |
+| | 100 | 99 | 103 | 313 / 310 / 310 | 361 / 335 / 355 | 302 / 305 / 305 | 45 / 44 / 43 | 27 / 26 / 27 |
+| | 300 | 0 | 104 / 104 / 103 | 741 / 728 / 725 | 1,301 / 1,834 / 1,327 | 356 / 355 / 366 | 42 / 41 / 41 | 24 / 25 / 23 |
+| 4153d1c on OpenSearch, runs of 4 s | 10 | 90 | 102 | 308 / 307 / 307 | 601 / 600 / 601 | 27 | 62 / 77 / 66 | 26 / 23 / 22 |
+| | 100 | 90 | 102 | 312 / 316 / 311 | 608 / 613 / 607 | 273 / 273 / 275 | 46 / 47 / 46 | 25 / 24 / 24 |
+| | 300 | 3 / 5 / 1 | 106 / 106 / 105 | 839 / 731 / 666 | 1,661 / 1,687 / 1,223 | 310 / 351 / 388 | 43 / 43 / 40 | 27 / 24 / 21 |
+| fedsearch on PostgreSQL | 10 | 100 | 181 | 306 / 306 / 305 | 308 / 308 / 307 | 30 | 35 / 35 / 36 | 17 / 17 / 15 |
+| | 100 | 4 | 181 | 761 / 766 / 767 | 893 / 890 / 890 | 125 | 32 / 32 / 29 | 16 / 17 / 15 |
+| | 300 | 2 / 3 / 3 | 181 | 2,201 / 2,217 / 2,209 | 2,740 / 2,736 / 2,759 | 127 | 30 / 31 / 29 | 16 / 19 / 16 |
+| 4153d1c on PostgreSQL | 10 | 90 | 181 | 305 / 304 / 305 | 597 / 597 / 596 | 27 | 33 / 31 / 34 | 14 / 14 / 15 |
+| | 100 | 1 | 183 | 723 / 717 / 719 | 1,030 / 1,037 / 1,053 | 126 / 127 / 126 | 31 / 29 / 32 | 13 / 12 / 13 |
+| | 300 | 1 | 187 | 2,023 / 2,022 / 2,040 | 3,063 / 3,069 / 3,071 | 129 / 131 / 131 | 30 / 28 / 30 | 15 / 14 / 16 |
+
+The ratio at 300 clients is 1.29, 1.26 and 1.29, against a target of 2. Since the release the late pages are gone, the rate at saturation
+on OpenSearch is unchanged, and that on PostgreSQL is 3% lower.
+
+Trial runs on the shared machine, with 5,000 rows a source (load average 130 to 155 during the first two), pages/s with 100 and 300 clients:
+
+| run | cross-cluster search | fedsearch on OpenSearch | fedsearch on PostgreSQL |
+| --- | --- | --- | --- |
+| 2 s, three products running at once | 119, 147 | 336 of 408 pages failed | 107, 121 |
+| 2 s | 94, 95 | 143, 138 | |
+| 8 s, with goroutine dumps | | 81, 79 | |
+| 8 s, with a CPU profile | | 111, 94 | |
+
+In the first, 14 of the benchmark's proxies had stopped accepting connections. The links of all three products need about the 20,000
+descriptors that it had, so it now runs the products of one server at a time, and a proxy that cannot accept fails the run.
+
+One more run there, with 10,000 rows: Trino had a median of 1,896 ms for one client, and 8,057 ms and 1.2 pages/s for ten. One page of
+postgres_fdw took 35.1 s.
+
+## What binds the ratio
+
+CPU does: with 300 clients of fedsearch about 10% of the machine is idle. A page has rows of 44 of the 60 sources, so it saves few requests,
+and half of a request's cost is fixed. CPU time of OpenSearch for 3 rows of a shard of 10,000, in ms, shared machine, the second and third
+of three passes of 3,200 requests (the first was still falling, from 1.79):
+
+| request | ms |
+| --- | --- |
+| as now | 1.03 / 0.89 |
+| without gzip | 0.95 / 0.81 |
+| without URL parameters | 1.08 / 0.91 |
+| without `docvalue_fields` | 0.91 / 0.79 |
+| `match_all` outside a `bool` | 0.99 / 0.96 |
+| a plain sort | 0.89 / 0.99 |
+| with a lower bound | 0.99 / 1.05 |
+| with a lower and an upper bound | 0.85 / 0.96 |
+| no document fetched | 0.69 / 0.78 |
+| `match_none`, without gzip | 0.35 / 0.46 |
+
+None was adopted. The two that gain a tenth have a price: twice the bytes on the link, or times as `_source` spells them.
+
+The node's profile is flat: decoding hits is 17%, HTTP 14%, gzip 13% (3.5% to allocate a reader for each reply), and encoding the request 6%.
+Removing all of the JSON work and that allocation would save about 6 of the 65 ms of a page, and was not built. A node that cost nothing
+would give (62 + 16) / 41 = 1.9 times, before the proxies and clients are counted. PostgreSQL is bound by the 32 connections to its farthest source.

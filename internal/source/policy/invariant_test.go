@@ -189,7 +189,8 @@ func TestInvariantOnRandomSources(t *testing.T) {
 	}
 }
 
-// These sources fail TestInvariantOnRandomSources: bulk work gets 78% of the capacity of one, and pages take 1.54 times as long on the other.
+// These sources fail TestInvariantOnRandomSources. Bulk work gets 78% of the capacity of one. On the other, pages take 1.1 to 1.8
+// times as long, depending on the order in which goroutines run.
 func TestKnownMissesOfTheInvariantDoNotGrow(t *testing.T) {
 	const depth = 32
 	random := rand.New(rand.NewPCG(1410, 0))
@@ -200,7 +201,7 @@ func TestKnownMissesOfTheInvariantDoNotGrow(t *testing.T) {
 	drawn = drawConditions(rand.New(rand.NewPCG(852, 0)))
 	alone := runLoad(t, drawn, load{hasReader: true})
 	shared := runLoad(t, drawn, load{hasReader: true, class: ClassBackground, streamCount: 10, streamDepth: 4})
-	assert.LessOrEqual(t, float64(shared.getPageLatency(50))/float64(alone.getPageLatency(50)), 1.6)
+	assert.LessOrEqual(t, float64(shared.getPageLatency(50))/float64(alone.getPageLatency(50)), 2.0)
 }
 
 func TestInvariantOnTypicalSources(t *testing.T) {

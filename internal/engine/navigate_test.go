@@ -151,6 +151,25 @@ func TestPreviousPageFollowsDeletionsInsideARunOfTies(t *testing.T) {
 	}
 }
 
+// An inserted tie makes a page start again at the first row of its run.
+func TestNextPageReturnsFromThePageBeforeARestartedRun(t *testing.T) {
+	for name, formatTie := range map[string]func(id int) string{
+		"with a time":    func(id int) string { return formatTimedRow(id, 0) },
+		"without a time": func(id int) string { return fmt.Sprintf(`{"id":"%d"}`, id) },
+	} {
+		listed := newListSource(pushedTimeField)
+		listed.capabilities.OrdersTiesByID = true
+		listed.rows = []string{formatTie(2), formatTie(3), formatTie(4), formatTie(5), formatTimedRow(6, 1)}
+		node := newListEngine(t, listed)
+		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
+		listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, formatTie(1)) })
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+		actual := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		require.Equal(t, []string{"a/1", "a/2", "a/3", "a/4", "a/5", "a/6"}, actual, name)
+	}
+}
+
 func TestStartTime(t *testing.T) {
 	sources := newSeekableSources(2, 100)
 	for _, each := range sources {

@@ -14,10 +14,11 @@ func ReversePosition(batch *position.Batch, capabilities *source.Capabilities, i
 	key, layout := batch.Keys[match.Index], position.Layout{Class: position.Seekable, HasKey: true}
 	startsRun := batch.Rules.HasKey && (batch.Start.TieCount == 0 || batch.Start.Key != key)
 	if startsRun && batch.Start.Key == key && batch.Start.Repeats.RestartCount > 0 {
-		// The walk stood inside this run, and no longer knows where. Any of its rows may lie on either side.
-		reversed := position.StartAt(key.Reverse(), !isDescending)
-		reversed.Repeats.RowCount = position.MaxCount
-		return reversed
+		// The walk stood inside this run, and no longer knows where. Any of its rows may lie on either side, also after the
+		// walk has turned back here.
+		repeats := position.Repeats{RowCount: position.MaxCount, RestartCount: 1}
+		reversed := position.Position{Proof: position.Proof{Key: key.Reverse(), Repeats: repeats}}
+		return reversed.Rewind(layout)
 	}
 	if startsRun {
 		return position.StartAfter(key.Reverse(), !isDescending)

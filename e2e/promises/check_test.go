@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -228,10 +229,14 @@ func (c *checker) checkCount(e *exchange) {
 	actual[withoutTime] = e.counts.CountWithoutTime
 	maps.Copy(actual, e.counts.CountsBySource)
 	maps.Copy(actual, e.counts.CountsByMonth)
+	var wrongCounts []string
 	for group, count := range actual {
 		if count < minimum[group] || count > maximum[group] {
-			c.rejectReply(e, promiseExactCount, "the count for %s is %d, expected %d to %d", group, count, minimum[group], maximum[group])
+			wrongCounts = append(wrongCounts, fmt.Sprintf("%s is %d, expected %d to %d", group, count, minimum[group], maximum[group]))
 		}
+	}
+	if len(wrongCounts) > 0 {
+		c.rejectReply(e, promiseExactCount, "the count for %s; sources %s", strings.Join(wrongCounts, "; for "), e.search.listSourceNames())
 	}
 	c.addEvidence(promiseExactCount, "counts", 1)
 	c.addEvidence(promiseExactCount, "counts that lost their node", min(e.failoverCount, 1))

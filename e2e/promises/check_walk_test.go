@@ -15,8 +15,10 @@ type walkState struct {
 	// restarted and unverified hold source names.
 	restarted, unverified []string
 	hasIncompletePage     bool
-	// ambiguousRuns holds the runs of ties that were marked may_repeat when the walk turned around. Their rows can lie on either side.
+	// ambiguousRuns holds the runs of ties that may have started again before the walk turned around. optionalRows holds their
+	// rows that were delivered until then, which can lie on either side of the turn.
 	ambiguousRuns []tieRun
+	optionalRows  []*row
 }
 
 type tieRun struct {
@@ -28,9 +30,33 @@ func (w *walkState) isAmbiguous(r *row) bool {
 	return slices.Contains(w.ambiguousRuns, tieRun{r.source, r.time})
 }
 
-// requires reports whether r, if it matches, must come exactly once in a walk that lasts until lastTick.
-func (w *walkState) requires(r *row, lastTick int64) bool {
-	return r.existsThroughout(w.firstTick, lastTick) && !w.isAmbiguous(r)
+func (w *walkState) addAmbiguousRun(tie *row) {
+	if !w.isAmbiguous(tie) {
+		w.ambiguousRuns = append(slices.Clip(w.ambiguousRuns), tieRun{tie.source, tie.time})
+	}
+}
+
+// findAmbiguousRows is called before the previous page e is removed from w.
+func (w *walkState) findAmbiguousRows(e *exchange) {
+	for _, marked := range slices.Concat(w.rows, e.origin.rows, e.rows) {
+		if marked.mayRepeat {
+			w.addAmbiguousRun(marked.row)
+		}
+	}
+	for _, last := range slices.Backward(w.rows) {
+		if last.hasChangedTie(w.firstTick, e.lastTick) {
+			w.addAmbiguousRun(last.row)
+		}
+		if !last.isLate {
+			break
+		}
+	}
+	w.optionalRows = slices.Clip(w.optionalRows)
+	for _, earlier := range w.rows {
+		if w.isAmbiguous(earlier.row) {
+			w.optionalRows = append(w.optionalRows, earlier.row)
+		}
+	}
 }
 
 // hasUnverifiedTies reports whether r can be lost or repeated as documented: it lies in a run of unordered ties that has exceeded
@@ -144,12 +170,10 @@ func isFirstPage(info api.PageInfo) bool {
 
 // rewindWalk removes the rows of a previous page from the end of walk. Its unchanged rows must be the last that the walk delivered.
 func (c *checker) rewindWalk(e *exchange, walk *walkState) {
-	for _, marked := range slices.Concat(walk.rows, e.origin.rows, e.rows) {
-		if marked.mayRepeat && !walk.isAmbiguous(marked.row) {
-			walk.ambiguousRuns = append(slices.Clip(walk.ambiguousRuns), tieRun{marked.source, marked.time})
-		}
+	walk.findAmbiguousRows(e)
+	isChanged := func(r deliveredRow) bool {
+		return !r.existsThroughout(walk.firstTick, e.lastTick) || walk.isAmbiguous(r.row)
 	}
-	isChanged := func(r deliveredRow) bool { return !walk.requires(r.row, e.lastTick) }
 	earlier := slices.DeleteFunc(slices.Clone(walk.rows), isChanged)
 	received := slices.DeleteFunc(slices.Clone(e.rows), isChanged)
 	keptCount := max(len(earlier)-len(received), 0)
@@ -172,7 +196,7 @@ func formatRows(rows []deliveredRow) (text string) {
 }
 
 func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow) {
-	isUnmarkedRepeat := state.delivered[received.row] && !received.mayRepeat && !state.after.isAmbiguous(received.row)
+	isUnmarkedRepeat := state.delivered[received.row] && !received.mayRepeat
 	switch {
 	case !e.search.matches(received.row):
 		c.rejectReply(e, promiseExactlyOnce, "%v does not match the query", received.row)
@@ -203,11 +227,15 @@ func (c *checker) checkTimeOrder(e *exchange, walk *walkState, received delivere
 	if received.isLate && isUnchanged && !received.mayRepeat && !walk.hasIncompletePage {
 		c.rejectReply(e, promiseOrder, "%v is marked late, but no page was incomplete", received.row)
 	}
-	if e.search.order == api.OrderInterleave || received.isLate || received.mayRepeat {
+	// A row without a time that is inserted into a source without other rows can be taken for the end of that source.
+	isUnsorted := func(r deliveredRow) bool {
+		return r.isLate || r.mayRepeat || r.time == 0 && r.insertTick > walk.firstTick
+	}
+	if e.search.order == api.OrderInterleave || isUnsorted(received) {
 		return
 	}
 	for _, earlier := range slices.Backward(walk.rows) {
-		if earlier.isLate || earlier.mayRepeat {
+		if isUnsorted(earlier) {
 			continue
 		}
 		if received.time != earlier.time && received.time < earlier.time == (e.search.order == api.OrderOldest) {
@@ -245,7 +273,8 @@ func (c *checker) checkEnd(e *exchange, state *pageState) {
 	for _, selected := range e.search.sources {
 		for _, expected := range selected.rowsByText {
 			switch {
-			case !e.search.matches(expected) || !state.after.requires(expected, e.lastTick) || state.delivered[expected]:
+			case !e.search.matches(expected) || !expected.existsThroughout(state.after.firstTick, e.lastTick):
+			case state.delivered[expected] || slices.Contains(state.after.optionalRows, expected):
 			case state.after.hasUnverifiedTies(expected):
 				c.addEvidence(promiseExactlyOnce, "rows lost in unverified ties", 1)
 			default:

@@ -89,4 +89,26 @@ Where ties have an order, the second read now compares the whole page, which fin
 `TestShiftsThatCancelAroundAFixedPageHideRows` keeps the case, and the fuzzer does not mix the two kinds within one page.
 
 An unordered source whose cursor leads back can make its last row look like one that an edit has moved to the end. The rows before it then
-come again with a mark, and the walk is not refused. Seed 45006996 of `TestRandomCycleRepeatsNoRow` fails in that way.
+come again with a mark, and the walk is not refused. To tell the two apart would take one more rule among the detectors, and no row is lost.
+`TestLeadBackBeforeTheLastRowGivesMarkedRepeats` keeps the case, which is seed 45006996 of `TestRandomCycleRepeatsNoRow`.
+
+## The losses that the second reading left open
+
+**Changes between requests.** One export in 1,500 and one navigation in 3,000 lost rows, depending on the Go scheduler. The modelled source now
+records its replies, and can prove that a row crossed the boundary of two replies and returned between their reads. Repeating the two seeds
+at 4695ad1 lost rows in 93 of 2,000 and 6 of at most 600 runs, each time with that proof. `model_concurrent_test.go` orders requests on the fake clock, so a
+seed fixes the result, and it fails on any loss without the proof. With a change before one request in 10, 11 of 18,000 exports and 1 of
+12,000 navigations lost rows, all with it.
+
+**An unreadable key after empty replies** was a fault, in 22 of 100 walks of `TestUnreadableTimesAfterEmptyReplies` over an unchanging source. One empty
+reply at the start of a parallel range, or 8 at the end of the one before it, moved the position to the bound between them. A row with an
+unreadable time that started the range then seemed to precede it. The position now stays at a consumed row. A range passes up to 2 empty
+replies within its first step. After more, or after 8 at its end, the stream reads on from its last row without parallel ranges. Doing so after the first empty reply was
+simpler, but would end parallel reads for any source that sends one now and then.
+
+**Two cases stay**, and `keys_limits_test.go` asserts them.
+
+- At a start time or a turn there is no consumed row to read on from. Many sources return a row with an unreadable time in every range, so to
+  deliver those that start a range would repeat all the earlier ones.
+- A source whose timed rows are all gone looks like one that never had any, unless a stored probe says otherwise. To deliver its rows would put
+  those of every source without times after each start time.

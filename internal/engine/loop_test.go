@@ -46,7 +46,21 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 	}
 }
 
+// A cursor of this unordered source leads back, so that its last row seems to have been moved to the end by an edit.
+func TestLeadBackBeforeTheLastRowGivesMarkedRepeats(t *testing.T) {
+	runOnFakeClock(t, "known seed 45006996", func(t *testing.T) {
+		repeats := walkRandomCycle(t, 45006996)
+		require.NotEmpty(t, repeats)
+		require.Equal(t, listRowNames(repeats), selectRows(repeats, func(row api.Row) bool { return row.Source == faultyName && row.MayRepeat }))
+	})
+}
+
 func checkRandomCycle(t *testing.T, seed uint64) {
+	require.Empty(t, listRowNames(walkRandomCycle(t, seed)))
+}
+
+// walkRandomCycle requires that the first deliveries of the rows are the whole walk, and returns the other deliveries.
+func walkRandomCycle(t *testing.T, seed uint64) (repeats []api.Row) {
 	random := newRandom(seed)
 	rowCount := pick(random, 60, 60, 300, 300, 1200)
 	sources := newTestSources(2+random.IntN(2), rowCount, func(index int, created *testSource) {
@@ -84,6 +98,7 @@ func checkRandomCycle(t *testing.T, seed uint64) {
 	// Half of the sources are repaired before the walk has been refused, perhaps with the bad cursor in its token.
 	repairChance := pick(random, 0, 0.2)
 	var names []string
+	isDelivered := map[string]bool{}
 	for pageCount := 0; request.Query != "" || request.PageToken != ""; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
 		request.PageSize = new(pick(random, pageSizes...))
@@ -92,7 +107,14 @@ func checkRandomCycle(t *testing.T, seed uint64) {
 			require.NotNil(t, faulty.intercept, "%v", err)
 			requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
 		} else {
-			names = append(names, listRowNames(page.Rows)...)
+			for index, name := range listRowNames(page.Rows) {
+				if isDelivered[name] {
+					repeats = append(repeats, page.Rows[index])
+				} else {
+					names = append(names, name)
+				}
+				isDelivered[name] = true
+			}
 			request = api.SearchRequest{PageToken: page.NextPageToken, AllowIncomplete: request.AllowIncomplete}
 			require.LessOrEqual(t, len(names), len(expected))
 			require.True(t, page.Complete || faulty.intercept != nil, "%v", page.UnavailableSources)
@@ -106,6 +128,7 @@ func checkRandomCycle(t *testing.T, seed uint64) {
 		expected, names = slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(names))
 	}
 	require.Equal(t, expected, names)
+	return repeats
 }
 
 func requireOpened(t *testing.T, node *Engine, request api.SearchRequest) *openedWalk {

@@ -17,20 +17,24 @@ import (
 // TestNavigationAcrossInsertions moves in both directions while rows are inserted and deleted near the page. The unchanged rows of
 // each page must continue those of the page before it, unless they are marked.
 func TestNavigationAcrossInsertions(t *testing.T) {
-	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
-		var sources []*modelSource
-		for sourceCount := pick(random, 1, 2, 4); len(sources) < sourceCount; {
-			created := newModelSource(random, 80, true)
-			created.changesLeft = pick(random, 0, 3, 30)
-			// Rows without a time count as the oldest in a source that has no other row, so they must do so in every source.
-			if created.ranksByID && created.timelessSecond == leadingSecond && created.capabilities.Schema[1].Pushdown != query.PushdownNone {
-				sources = append(sources, created)
-			}
+	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, 0) })
+}
+
+// checkNavigation gives changeChance to each modelSource.
+func checkNavigation(t *testing.T, random *rand.Rand, changeChance float64) {
+	var sources []*modelSource
+	for sourceCount := pick(random, 1, 2, 4); len(sources) < sourceCount; {
+		created := newModelSource(random, 80, true)
+		created.changesLeft = pick(random, 0, 3, 30)
+		created.changeChance = changeChance
+		// Rows without a time count as the oldest in a source that has no other row, so they must do so in every source.
+		if created.ranksByID && created.timelessSecond == leadingSecond && created.capabilities.Schema[1].Pushdown != query.PushdownNone {
+			sources = append(sources, created)
 		}
-		request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest)}
-		request.StartTime = pick(random, "", baseTime.Add(3*time.Second).Format(time.RFC3339))
-		newModelFederation(t, sources).checkMoves(t, random, request)
-	})
+	}
+	request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest)}
+	request.StartTime = pick(random, "", baseTime.Add(3*time.Second).Format(time.RFC3339))
+	newModelFederation(t, sources).checkMoves(t, random, request)
 }
 
 // mergedRow identifies a row of a modelFederation. Its fields are in the order of their significance in a time order.
@@ -64,8 +68,8 @@ func (f *modelFederation) requireNoGap(t *testing.T, current *sweep, end mergedR
 	for index, each := range f.sources {
 		for _, id := range each.listUnchangedMatchIDs() {
 			row := f.getMergedRow(index, strconv.Itoa(id))
-			if current.direction*row.compare(*current.edge) > 0 && current.direction*row.compare(end) < 0 {
-				require.True(t, current.isDelivered[row], "%v was skipped", row)
+			if current.direction*row.compare(*current.edge) > 0 && current.direction*row.compare(end) < 0 && !current.isDelivered[row] {
+				f.requireCancellingShifts(t, index, id)
 			}
 		}
 	}

@@ -65,6 +65,8 @@ type modelSource struct {
 	// changesLeft counts the remaining changes. Each request is preceded by one with the probability changeChance.
 	changesLeft  int
 	changeChance float64
+	// replies records the replies to offsets, if changeChance is positive.
+	replies []modelReply
 	// focus, if set, is the row around which most changes happen.
 	focus *modelRow
 	// rowsByID holds every row that has existed, and isUnchanged the ids of those that always have.
@@ -243,6 +245,7 @@ func (s *modelSource) buildReply(request source.PageRequest) ([]modelRow, source
 	}
 	end := min(start+rowCount, len(rows))
 	served := rows[min(start, end):end]
+	s.recordReply(request, rows, start, start+rowCount)
 	switch {
 	case end == len(rows) && (!s.endsWithEmptyReply || len(served) < rowCount):
 		return served, source.Cursor{}, nil
@@ -256,7 +259,10 @@ func (s *modelSource) buildReply(request source.PageRequest) ([]modelRow, source
 	return served, source.NewCursor(fmt.Sprintf(modelCursorFormat, generation, 0, rows[end-1].second, rows[end-1].rank)), nil
 }
 
-func (s *modelSource) FetchPage(_ context.Context, request source.PageRequest, yield func(*source.Row) error) (next source.Cursor, err error) {
+func (s *modelSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (next source.Cursor, err error) {
+	if err := s.waitForLatency(ctx, request); err != nil {
+		return source.Cursor{}, err
+	}
 	var rows []modelRow
 	s.update(func() {
 		if s.changeChance > 0 && s.random.Float64() < s.changeChance {

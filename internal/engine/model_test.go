@@ -116,12 +116,7 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
 		request.PageSize = new(pick(random, 1, 2, 7, 10) * len(f.sources))
 		page := f.readPage(t, request)
-		for _, row := range page.Rows {
-			delivered[parseSourceIndex(row.Source)].addRow(row)
-		}
-		for _, name := range page.UnverifiedSources {
-			delivered[parseSourceIndex(name)].isUnverified = true
-		}
+		addPageBySource(delivered, page)
 		f.applyRandomChanges(random, page)
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
@@ -133,5 +128,14 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 		for _, id := range delivered[index].markedIDs {
 			require.True(t, each.hasChangedTies[each.rowsByID[id].second], "row %s is marked although its ties did not change", id)
 		}
+	}
+}
+
+func addPageBySource(delivered []deliveries, page *Page) {
+	for _, row := range page.Rows {
+		delivered[parseSourceIndex(row.Source)].addRow(row)
+	}
+	for _, name := range page.UnverifiedSources {
+		delivered[parseSourceIndex(name)].isUnverified = true
 	}
 }

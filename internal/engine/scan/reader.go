@@ -12,6 +12,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+// maxLeadingEmptyReplies bounds the empty replies that one step passes at the start of a parallel range. A page does not count them.
+const maxLeadingEmptyReplies = 2
+
 // reader reads one range of a stream, one reply after another. It sends the request that the hint of its position suggests, has
 // the reply verified, and replaces a hint that fails.
 type reader struct {
@@ -22,6 +25,8 @@ type reader struct {
 	isFinished bool
 	// hasPassedLeadingRows is true if a row without a readable value directly precedes the first row of the range.
 	hasPassedLeadingRows bool
+	// startsAtBound is true if the range starts at the bound of another, which is no row's key.
+	startsAtBound bool
 
 	// window holds the rows between the two cursors of the hint, if the reader has read them.
 	window    window
@@ -93,13 +98,19 @@ func (r *reader) advance(ctx context.Context, needed need) (*position.Batch, err
 		if err != nil {
 			return nil, err
 		}
-		if batch != nil {
+		if batch != nil && !r.awaitsFirstRow(reply) {
 			batch.IsPipelined = read.isPipelined
 			batch.IsSearching = batch.IsSearching || reply.isRecovering
 			batch.IsUnverified = batch.IsUnverified || reply.isUnverified
 			return batch, nil
 		}
 	}
+}
+
+// awaitsFirstRow reports whether reply is one of a few empty replies that start a range, which cannot be joined without its first row.
+func (r *reader) awaitsFirstRow(reply *Reply) bool {
+	isEmpty := reply.CountRows() == 0 && reply.next.Valid
+	return isEmpty && r.startsAtBound && r.position.TieCount == 0 && r.position.Hint.Stall.Length <= maxLeadingEmptyReplies
 }
 
 // useReply returns the batch of reply, or nil if that needs the next reply too.

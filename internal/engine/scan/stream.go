@@ -43,7 +43,8 @@ type keyRange struct {
 	// isJoined is true once the positions of the reader are those of the stream. Until then the stream stands at its last row,
 	// and not at the start of this range, so that a row that arrives between the two is still ahead of it.
 	isJoined bool
-	// hasAmbiguousStart is true if the first rows have no readable value. Either every range returns them, or only this one does.
+	// hasAmbiguousStart is true if the first rows have no readable value, or are unknown because a batch has ended before them.
+	// Either every range returns such rows, or only this one does.
 	hasAmbiguousStart bool
 
 	// isDue is true while a batch is to be read for needed. getBatch, if set, waits for it.
@@ -88,7 +89,7 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 
 // newRange returns the range of the keys from origin up to bound.
 func (s *Stream) newRange(origin, bound position.Key) *keyRange {
-	return &keyRange{reader: reader{stream: s, position: s.position.SkipTo(origin), bound: bound}}
+	return &keyRange{reader: reader{stream: s, position: s.position.SkipTo(origin), bound: bound, startsAtBound: true}}
 }
 
 // newOpenRange returns the range of all rows after start.
@@ -140,7 +141,7 @@ func (k *keyRange) collectBatch(ctx context.Context) error {
 	batch.IsPipelined = batch.IsPipelined || k.needed.sequence > 0
 	k.batches = append(k.batches, batch)
 	k.spacing = measureSpacing(batch.Keys)
-	k.hasAmbiguousStart = k.hasPassedLeadingRows
+	k.hasAmbiguousStart = k.hasAmbiguousStart || k.hasPassedLeadingRows || k.position.TieCount == 0 && !k.isFinished
 	k.isDue = false
 	return nil
 }
@@ -232,15 +233,16 @@ func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange
 
 // passRangeEnd goes on after batch, which ends the first range.
 func (s *Stream) passRangeEnd(batch *position.Batch) {
-	if bound := s.ranges[0].bound; bound != position.FirstKey {
+	isBounded, stall := s.ranges[0].bound != position.FirstKey, batch.End.Hint.Stall
+	if isBounded && stall.Length < maxEmptyRepliesInWindow {
 		s.ranges = s.ranges[1:]
-		if batch.End.Hint.Stall.Length >= maxEmptyRepliesInWindow { // A resume would have to pass the same empty replies again.
-			batch.End = batch.End.SkipTo(bound)
-		}
 		return
 	}
 	s.discardRangesAfter(0)
 	switch {
+	case isBounded: // Each resume could pass the same empty replies again. A stalled range is not split, so its cursors make progress.
+		batch.End = batch.End.Rewind(s.Layout)
+		batch.End.Hint.Stall = stall
 	case verify.IsStreamEnd(&batch.End.Proof, batch.Checkpoints.Origin):
 		batch.End = position.Position{RowCount: batch.End.RowCount, AtEnd: true}
 	case s.rules.CanSeekTail:

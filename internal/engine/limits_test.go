@@ -193,7 +193,13 @@ func walkAcrossCancellingShifts(t *testing.T, index int) []string {
 			listed.rows = slices.Insert(listed.rows, index, formatTimedRow(99, index+1))
 		}
 	}
+	return requireWalk(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest})
+}
+
+// newSequentialEngine returns an engine that sends listed one request at a time.
+func newSequentialEngine(t *testing.T, listed *listSource) *Engine {
+	t.Helper()
 	settings := &config.Source{Name: "a", Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 1}}
 	bound := &Source{Name: "a", Connector: listed, Policy: policy.New(settings, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)}
-	return requireWalk(t, newEngineOf(t, []*Source{bound}, 512<<20), api.SearchRequest{Query: "*", Order: api.OrderOldest})
+	return newEngineOf(t, []*Source{bound}, 512<<20)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -319,4 +320,21 @@ func checkLiveTies(t *testing.T, seed uint64) {
 			delivered.requireAll(t, tied.unchangedIDs)
 		}
 	})
+}
+
+// The first reply ends with row 13, and all the rows before that row then move behind it.
+func TestLongRunThatReordersAroundItsAnchorIsNoCursorLoop(t *testing.T) {
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+	listed.capabilities.CursorType = source.CursorOffset
+	listed.capabilities.MaxPageSize = 14
+	ids := newRandom(0).Perm(40)
+	listed.setTies(ids)
+	var reorder sync.Once
+	listed.shorten = func(_, limit int) int {
+		reorder.Do(func() { listed.setTies(slices.Concat(ids[14:27], ids[13:14], ids[:13], ids[27:])) })
+		return limit
+	}
+	var delivered deliveries
+	delivered.readPages(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest}, maxTestPages)
+	delivered.requireAll(t, ids)
 }

@@ -160,8 +160,8 @@ func (r *reader) recoverFrom(ctx context.Context, cause error) (*position.Batch,
 	case failure.Code != api.SourceCursorLoop:
 	case s.Capabilities.HasGuardedCursors && r.replayCount == 0 && !s.IsOptional:
 		return r.rebuildGuard(ctx, cause)
-	case s.Capabilities.ProgressMarkers && s.Class != position.Keyset && !r.hasStoredReplay && r.replayCount < maxReplays/2:
-		return r.startReplay(ctx) // A gateway also sends rows again when it finds that its source has changed.
+	case r.canChangeRepeatRows() && !r.hasStoredReplay && r.replayCount < maxReplays/2:
+		return r.startReplay(ctx)
 	case !r.isHintStored || s.Class == position.Keyset || current.Replay.IsActive:
 	case current.Hint.SkipsEmptyReplies && current.Hint.Stall.Length >= maxEmptyRepliesInWindow:
 	case current.Hint.Next.Valid:
@@ -171,6 +171,13 @@ func (r *reader) recoverFrom(ctx context.Context, cause error) (*position.Batch,
 		return r.startReplay(ctx)
 	}
 	return nil, cause
+}
+
+// canChangeRepeatRows reports whether rows can come again without a loop: among ties in no order, and from a gateway that has found
+// its source changed.
+func (r *reader) canChangeRepeatRows() bool {
+	s := r.stream
+	return s.Capabilities.ProgressMarkers && s.Class != position.Keyset || s.HasKey && !s.rules.OrdersTies(&r.position.Proof)
 }
 
 // rebuildGuard replays a stream whose cursors hold the state of a run-ahead guard, or else returns cause. A token from the middle

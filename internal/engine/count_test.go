@@ -115,6 +115,13 @@ func TestCountUsesOnlyAnExactOwnCount(t *testing.T) {
 		"estimate": {func(each *countingSource) {
 			each.adjust = func(_ query.Filter, hits *api.HitCount) { hits.Exact = false }
 		}, true},
+		"as many arrivals as rows without a time": {func(each *countingSource) {
+			each.adjust = func(filter query.Filter, hits *api.HitCount) {
+				if !hasTime(filter) { // The total is counted before the arrival.
+					hits.Count--
+				}
+			}
+		}, true},
 		"rows with two times": {func(each *countingSource) {
 			each.adjust = func(filter query.Filter, hits *api.HitCount) {
 				if hasTime(filter) && hits.Count > 0 {

@@ -93,11 +93,15 @@ func (c *sourceCounter) countMonths(ctx context.Context, total int64) (Histogram
 		}
 		spans = parts
 	}
-	if missing := total - months.GetTotal(); missing != 0 {
-		hasTime := newTimeFilter(query.OpGreaterOrEqual, 0)
-		if count, err := c.countExactly(ctx, query.Filter{Kind: query.KindNot, Children: []query.Filter{hasTime}}); err != nil || count != missing {
-			return nil, errInexact
-		}
+	// Arrivals can make up for the rows without a time, so those are counted also if the months equal total.
+	missing := total - months.GetTotal()
+	hasTime := newTimeFilter(query.OpGreaterOrEqual, 0)
+	count, err := c.countExactly(ctx, query.Filter{Kind: query.KindNot, Children: []query.Filter{hasTime}})
+	switch {
+	case missing == 0 && errors.Is(err, errInexact):
+	case err != nil || count != missing:
+		return nil, errInexact
+	case missing > 0:
 		months[NoMonth] = missing
 	}
 	return months, nil

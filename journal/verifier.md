@@ -46,6 +46,10 @@ declared order of ids later, the digest still fails and the run comes again.
 - When a page's first row was the first row of the window, the window became empty and still counted as the start of its range. Three rows
   were lost in 1 of 2,000 seeds of `TestLiveTies`.
 - A replay of an unordered stream rejected a moved anchor, went on, and accepted the same anchor once its predecessors had left the window.
+- An unordered source with fixed pages, whose rows at each page boundary swap before half of all requests, lost a row in 15 of 3,000 walks. Rows
+  that came again were counted twice, so a replay expected the anchor too late, and took its move forward for deletions. Correcting the count
+  in both directions made it 155 of 2,500, because a window's repeated rows bias the expected index on purpose. Only lowering it left 1 of 3,000:
+  an anchor that began a window counted as attached to predecessors that were not in view. With both fixed, 7,000 walks lost none.
 - The reader did not become smaller. `verify` has about 600 lines, as hoped, but `scan` and `unordered` together have more than `scan` had. Rows
   without a readable key, empty replies and the detectors of unordered sources take most of it, and none could be dropped without failing a test.
 

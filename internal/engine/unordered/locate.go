@@ -121,6 +121,11 @@ func (l *locator) isUnmoved(cut int) bool {
 func (l *locator) accept(cut int) verify.Result {
 	current, key := l.current, l.current.Key
 	l.SetAnchor(&current.Proof, cut-1)
+	// A replay expects the anchor at TieCount. If rows that come again were counted twice, an anchor that has passed new rows
+	// would seem to follow deletions.
+	if current.Repeats != (position.Repeats{}) {
+		current.TieCount = max(current.TieCount+min(int64(cut)-l.ExpectedCut-l.RepeatedCount, 0), 1)
+	}
 	if !current.Key.HasValue() {
 		current.Key = key // A row without a value does not show whether it leads or ends the stream.
 	}
@@ -192,7 +197,8 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	}
 	current, cut := l.current, index+1
 	shift, attachedCount := int64(cut)-l.ExpectedCut, l.countAttachedRows(index)
-	isAttached := attachedCount >= min(index, len(l.predecessors), maxAttachedRows)
+	// An anchor that starts the segment shows no predecessor.
+	isAttached := attachedCount >= min(max(index, 1), len(l.predecessors), maxAttachedRows)
 	followingCount := l.CountRows() - cut
 	switch {
 	case followingCount < neighborCount && !l.IsLast && (!isAttached || followingCount == 0):

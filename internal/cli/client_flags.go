@@ -95,7 +95,8 @@ func (f *serverFlags) buildClientWith(options client.Options) (*client.Client, e
 	if err != nil {
 		return nil, err
 	}
-	if options.BearerToken = strings.TrimSpace(token); token == "" && f.bearerTokenPath == "" && store.HasSession() {
+	options.BearerToken = strings.TrimSpace(token)
+	if token == "" && f.bearerTokenPath == "" && store.HasSession() {
 		options.GetBearerToken = store.GetBearerToken
 	}
 	return client.New(f.getServerURL(), options)

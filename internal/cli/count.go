@@ -60,7 +60,8 @@ func (f *countFlags) runCount(command *cobra.Command, arguments []string) error 
 func showCountProgress(progress *terminal.Progress, counts *api.Counts) {
 	total := counts.RowsScanned
 	for _, pending := range counts.PendingSources {
-		if total += max(pending.RowsToScan-pending.RowsScanned, 0); pending.RowsToScan == 0 {
+		total += max(pending.RowsToScan-pending.RowsScanned, 0)
+		if pending.RowsToScan == 0 {
 			total = 0
 			break
 		}

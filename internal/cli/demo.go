@@ -28,7 +28,8 @@ func newDemoCommand() *cobra.Command {
 			if err := checkLoopback("--listen", options.BalancerAddress); err != nil {
 				return err
 			}
-			if options.Federation, err = sources.loadFederation(); err != nil {
+			options.Federation, err = sources.loadFederation()
+			if err != nil {
 				return err
 			}
 			return demo.Run(command.Context(), options, command.OutOrStdout())

@@ -108,7 +108,9 @@ func removeRepeatedSearch(ctx context.Context, server *client.Client, request *a
 	if (request.Query != "" && !query.IsStoredAs(request.Query, actual.Query)) || (request.Order != "" && request.Order != actual.Order) || hasOtherSources {
 		return fmt.Errorf("--page-token belongs to another search (query %q, order %s); omit QUERY, --order and --sources to resume it", actual.Query, actual.Order)
 	}
-	request.Query, request.Order, request.Sources = "", "", nil
+	request.Query = ""
+	request.Order = ""
+	request.Sources = nil
 	return nil
 }
 
@@ -132,7 +134,8 @@ func findNonEmptyPage(pages iter.Seq2[*api.Page, error], progress *terminal.Prog
 
 func formatSearchHint(err error, request api.SearchRequest) (hint string) {
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeSourceFailed {
-		if hint = formatRestartHint(problem.Sources); !request.AllowIncomplete {
+		hint = formatRestartHint(problem.Sources)
+		if !request.AllowIncomplete {
 			hint += "\nAdd --allow-incomplete to continue with the other sources."
 		}
 	}

@@ -42,7 +42,8 @@ func (f *federationFlags) loadFederation() (_ *federation.Federation, err error)
 	}
 	spec := &federation.Spec{Preset: federation.Preset(f.preset)}
 	if f.recordsPath != "" {
-		if spec, err = federation.BuildRecordsSpec(f.recordsPath); err != nil {
+		spec, err = federation.BuildRecordsSpec(f.recordsPath)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -94,7 +95,8 @@ func newSimSourceCommand() *cobra.Command {
 			}
 			if certificatePath != "" {
 				server.Certificate = new(tls.Certificate)
-				if *server.Certificate, err = tls.LoadX509KeyPair(certificatePath, keyPath); err != nil {
+				*server.Certificate, err = tls.LoadX509KeyPair(certificatePath, keyPath)
+				if err != nil {
 					return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 				}
 			}

@@ -53,7 +53,8 @@ func newSimFaultCommand() *cobra.Command {
 		var faults []admin.Fault
 		for _, kind := range kinds {
 			// The endpoint reads a probability of zero as the default, 1.
-			if fault.Kind = admin.FaultKind(kind); kind != noFault && fault.Probability != 0 {
+			fault.Kind = admin.FaultKind(kind)
+			if kind != noFault && fault.Probability != 0 {
 				faults = append(faults, fault)
 			}
 		}

@@ -49,7 +49,8 @@ func (f *workloadProbeFlags) runProbe(command *cobra.Command, _ []string) (err e
 	}
 	target := &workload.Target{Federation: sources, SourceAddresses: f.sourceAddresses, SourceAdmins: newAdminClients(f.adminAddresses)}
 	if len(f.sourceAddresses) == 0 {
-		if target, err = workload.StartTarget(command.Context(), cluster.Options{Federation: sources}, workload.EngineSpec{}); err != nil {
+		target, err = workload.StartTarget(command.Context(), cluster.Options{Federation: sources}, workload.EngineSpec{})
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, target.Cluster.Close()) }()

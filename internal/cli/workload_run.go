@@ -119,7 +119,8 @@ func (f *workloadRunFlags) loadSpecs(paths []string) (specs []*workload.Spec, er
 }
 
 func (f *workloadRunFlags) runSpec(ctx context.Context, spec *workload.Spec) (result *report.Result, err error) {
-	if f.cluster.Federation, err = loadFederationOrResolve(f.federationPath, spec.Federation); err != nil {
+	f.cluster.Federation, err = loadFederationOrResolve(f.federationPath, spec.Federation)
+	if err != nil {
 		return nil, err
 	}
 	target := &workload.Target{
@@ -127,7 +128,8 @@ func (f *workloadRunFlags) runSpec(ctx context.Context, spec *workload.Spec) (re
 		SourceAdmins: newAdminClients(f.adminAddresses),
 	}
 	if !f.isRemote() {
-		if target, err = workload.StartTarget(ctx, f.cluster, spec.Engines); err != nil {
+		target, err = workload.StartTarget(ctx, f.cluster, spec.Engines)
+		if err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, target.Cluster.Close()) }()

@@ -105,7 +105,8 @@ func (w *openedWalk) reportCount(progress count.Progress, isEnd bool, emit func(
 		Query:     walkPlan.QueryText, Order: walkPlan.Order, SourceNames: walkPlan.ListSourceNames(), SourceRequestCount: progress.RequestCount,
 	}
 	if !isEnd {
-		if report.PageToken, err = w.engine.keys.SealCheckpoint(w.token, progress.State, progress.Tally); err != nil {
+		report.PageToken, err = w.engine.keys.SealCheckpoint(w.token, progress.State, progress.Tally)
+		if err != nil {
 			return err
 		}
 	}

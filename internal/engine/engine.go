@@ -77,7 +77,8 @@ func New(options Options) (*Engine, error) {
 		names = append(names, bound.Name)
 	}
 	var err error
-	if engine.directory, err = token.NewDirectory(names); err != nil {
+	engine.directory, err = token.NewDirectory(names)
+	if err != nil {
 		return nil, err
 	}
 	return engine, nil

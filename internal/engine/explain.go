@@ -30,7 +30,8 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	var counts sync.WaitGroup
 	for index := range walkPlan.Sources {
 		entry := &explanation.Sources[index]
-		if *entry = current.explainSource(index, slices.Contains(deferred, index)); !entry.Searched || current.sources[index] == nil {
+		*entry = current.explainSource(index, slices.Contains(deferred, index))
+		if !entry.Searched || current.sources[index] == nil {
 			continue
 		}
 		definition := walkPlan.Define(index, current.sources[index].Connector)
@@ -56,19 +57,26 @@ func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplana
 	case planned.IsEmpty && w.token.Plan.Query.DescribeMismatch(planned.Schema) != "":
 		entry.Status, entry.Detail = api.StatusNoSuchField, w.token.Plan.Query.DescribeMismatch(planned.Schema)
 	case failure != nil:
-		entry.Status, entry.Detail = api.StatusReconfigured, failure.Detail
+		entry.Status = api.StatusReconfigured
+		entry.Detail = failure.Detail
 	case !state.HasRemainingRows():
-		entry.Searched, entry.Status = true, api.StatusExhausted
+		entry.Searched = true
+		entry.Status = api.StatusExhausted
 	case isDeferred:
-		entry.Searched, entry.Status, entry.Detail = true, api.StatusDeferred, "its further rows come later, when the token has space for its cursor"
+		entry.Searched = true
+		entry.Status = api.StatusDeferred
+		entry.Detail = "its further rows come later, when the token has space for its cursor"
 	case state.IsRecovering:
-		entry.Searched, entry.Status, entry.Detail = true, api.StatusRecovering, "its position is being sought again"
+		entry.Searched = true
+		entry.Status = api.StatusRecovering
+		entry.Detail = "its position is being sought again"
 		if search := &state.Position; search.Replay.IsActive {
 			entry.RowsToRecover = search.Rewind(planned.Method.Layout).Hint.Skip
 			entry.RowsRecovered = min(max(entry.RowsToRecover-search.Hint.Skip, 0), entry.RowsToRecover)
 		}
 	default:
-		entry.Searched, entry.Status = true, api.StatusActive
+		entry.Searched = true
+		entry.Status = api.StatusActive
 	}
 	return entry
 }
@@ -84,7 +92,8 @@ func (w *openedWalk) explainOtherSources() []api.SourceExplanation {
 		case !w.caller.canRead(bound.Name):
 			entry.Status, entry.Detail = api.StatusNoAccess, newForbiddenFailure(bound.Name).Detail
 		case w.token.Plan.HasAllSources:
-			entry.Status, entry.Detail = api.StatusAddedSince, "it was added or granted after this search began"
+			entry.Status = api.StatusAddedSince
+			entry.Detail = "it was added or granted after this search began"
 		}
 		entries = append(entries, entry)
 	}

@@ -22,7 +22,9 @@ func parseStartTime(text string, order api.Order) (position.Key, error) {
 	}
 	start, isTime := record.ParseRFC3339([]byte(text))
 	if day, err := time.Parse(time.DateOnly, text); err == nil {
-		if start, isTime = day, true; isDescending {
+		start = day
+		isTime = true
+		if isDescending {
 			start = day.AddDate(0, 0, 1).Add(-time.Nanosecond)
 		}
 	}
@@ -49,7 +51,8 @@ func (w *openedWalk) moveToStartTime(request *api.SearchRequest) error {
 	if len(unseekable) > 0 && !request.AllowIncomplete {
 		return newProblemWithSources(api.CodeInvalidRequest, unseekable, "leave them out of sources, set allow_incomplete, or bound time in the query")
 	}
-	if w.token, err = w.token.Reposition(request.Order); err != nil {
+	w.token, err = w.token.Reposition(request.Order)
+	if err != nil {
 		return api.NewProblem(api.CodeTokenBudgetExceeded, "%v", err)
 	}
 	w.token.State.StartAt(key, request.Order)
@@ -150,11 +153,13 @@ func (r *walkRun) addPreviousToken(page *Page) (err error) {
 	if r.turn == nil || !hasRowsBefore(r.token.State) {
 		return nil
 	}
-	if page.NoPreviousReason = r.findObstacle(r.state); page.NoPreviousReason != "" {
+	page.NoPreviousReason = r.findObstacle(r.state)
+	if page.NoPreviousReason != "" {
 		return nil
 	}
 	var turned *token.Token
-	if turned, page.NoPreviousReason = r.buildReverseToken(); turned != nil {
+	turned, page.NoPreviousReason = r.buildReverseToken()
+	if turned != nil {
 		page.PreviousPageToken, err = r.sealToken(turned, turned.State)
 	}
 	return err

@@ -39,14 +39,19 @@ func (e *Engine) openWalk(caller Caller, request *api.SearchRequest) (*openedWal
 	var err error
 	isChanged := true
 	if request.PageToken == "" {
-		if current.token, err = e.createToken(caller, request); err == nil && request.StartTime != "" {
+		current.token, err = e.createToken(caller, request)
+		if err == nil && request.StartTime != "" {
 			err = current.moveToStartTime(request)
 		}
-	} else if isChanged, err = current.resume(request); err == nil {
-		err = e.checkQueue(caller, current.token.Plan.ListSourceNames())
+	} else {
+		isChanged, err = current.resume(request)
+		if err == nil {
+			err = e.checkQueue(caller, current.token.Plan.ListSourceNames())
+		}
 	}
 	if err == nil && isChanged {
-		if current.text, err = current.seal(current.token.State); err == nil {
+		current.text, err = current.seal(current.token.State)
+		if err == nil {
 			err = current.open()
 		}
 	}
@@ -186,7 +191,8 @@ func (w *openedWalk) resume(request *api.SearchRequest) (isChanged bool, err err
 	opened := w.token
 	isChanged = !opened.IsKeyCurrent && opened.Bookmark == nil // Opening a bookmark seals it again.
 	if request.PageSize != nil && *request.PageSize != opened.PageSize {
-		opened.PageSize, isChanged = *request.PageSize, true
+		opened.PageSize = *request.PageSize
+		isChanged = true
 	}
 	dropped, err := w.findSources("drop_sources", request.DropSources)
 	if err != nil {

@@ -120,7 +120,8 @@ func (e *Engine) searchRecord(ctx context.Context, caller Caller, reference api.
 			defer page.Release()
 			return emit(&page.Rows[0])
 		}
-		if page.Release(); page.NextPageToken == "" {
+		page.Release()
+		if page.NextPageToken == "" {
 			return newRecordNotFoundProblem(reference)
 		}
 		request = &api.SearchRequest{PageToken: page.NextPageToken}

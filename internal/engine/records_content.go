@@ -65,7 +65,8 @@ func (r *contentReader) Read(buffer []byte) (int, error) {
 	timer := time.AfterFunc(contentReadTimeout, r.cancel)
 	length, err := r.body.Read(buffer)
 	isLengthKnown := r.remainingBytes >= 0
-	if r.remainingBytes -= int64(length); isLengthKnown && r.remainingBytes == 0 && err == nil {
+	r.remainingBytes -= int64(length)
+	if isLengthKnown && r.remainingBytes == 0 && err == nil {
 		_, err = r.body.Peek(1)
 	}
 	switch isInTime := timer.Stop(); {

@@ -148,7 +148,8 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 	page := r.buildPage(&merged, r.pageToken, r.rowOffset)
 	page.SourceRequestCount = r.prefetcher.GetRequestCount()
 	if merged.StopReason != api.StopEnd {
-		if page.NextPageToken, err = r.seal(merged.Next); err != nil {
+		page.NextPageToken, err = r.seal(merged.Next)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -97,7 +97,8 @@ func ParseNumberKey(literal string, isDescending bool) (_ Key, isNumber bool) {
 // FormatNumber returns the number at which the rows with the key k start. It reports false if there is none.
 func (k Key) FormatNumber(isDescending bool) (literal string, hasNumber bool) {
 	ascending := k.negateIf(isDescending)
-	if literal = strconv.FormatInt(ascending.GetValue(), 10); ascending.Minor > 0 {
+	literal = strconv.FormatInt(ascending.GetValue(), 10)
+	if ascending.Minor > 0 {
 		sum := new(big.Rat).Add(big.NewRat(ascending.GetValue(), 1), big.NewRat(int64(ascending.Minor), minorScale))
 		literal = sum.FloatString(3)
 	}

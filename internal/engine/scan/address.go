@@ -51,7 +51,8 @@ func (r *reader) resolveAddress() {
 	if endsPage := hint.Skip == int64(s.Capabilities.MaxPageSize); endsPage && current.TieCount > 0 && r.retryCount == 0 {
 		following := *hint
 		s.moveHintTo(&following, hint.Index+hint.Skip)
-		hint.Next, hint.NextOffset = following.Cursor, hint.Skip
+		hint.Next = following.Cursor
+		hint.NextOffset = hint.Skip
 	}
 }
 
@@ -95,7 +96,8 @@ func (r *reader) bisect(ctx context.Context, guess int64) error {
 			break
 		}
 		if isBefore {
-			low, lowHash = probe, hash
+			low = probe
+			lowHash = hash
 		} else {
 			high = probe
 		}

@@ -82,7 +82,8 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err 
 		IsUnverified: &reply.isUnverified,
 	}
 	if sent.isKeysOnly && s.Class != position.Unordered { // The connector can then spare the downloads for each row.
-		asked.Residual, asked.OmitsContent = query.Filter{Kind: query.KindTrue}, true
+		asked.Residual = query.Filter{Kind: query.KindTrue}
+		asked.OmitsContent = true
 	}
 	reply.next, err = s.Connector.FetchPage(ctx, asked, collected.addRow)
 	if bufferedBytes := collected.bufferedBytes.Load(); bufferedBytes > 0 {
@@ -137,9 +138,12 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	}
 	if index >= reply.request.retainFrom {
 		c.retainedBytes += len(row.JSON)
-	} else if c.overlapBytes += len(row.JSON); c.overlapBytes > min(maxOverlapBytes, maxRowBytes) {
-		reply.firstRetained = index + 1
-		return nil
+	} else {
+		c.overlapBytes += len(row.JSON)
+		if c.overlapBytes > min(maxOverlapBytes, maxRowBytes) {
+			reply.firstRetained = index + 1
+			return nil
+		}
 	}
 	if len(row.JSON) > maxRowBytes {
 		return source.Errorf(api.SourceOverlongPage, "a matching row of %d bytes exceeds max_row_bytes %d; it is row %d after the last one consumed",
@@ -180,14 +184,16 @@ func (c *collector) copyFields(row *source.Row) []byte {
 func (c *collector) allocate(first *source.Row) {
 	stream, reply := c.stream, &c.reply
 	limit := reply.request.limit
-	if reply.Hashes = make([]uint64, 0, limit); stream.matcher == nil && !reply.request.isKeysOnly {
+	reply.Hashes = make([]uint64, 0, limit)
+	if stream.matcher == nil && !reply.request.isKeysOnly {
 		reply.matches = make([]position.Match, 0, limit)
 	}
 	if stream.readsKeys {
 		reply.Keys = make([]position.Key, 0, limit)
 	}
 	if stream.Class != position.Keyset {
-		c.ids, c.idEnds = make([]byte, 0, limit*min(len(first.ID)+1, 64)), make([]int32, 0, limit)
+		c.ids = make([]byte, 0, limit*min(len(first.ID)+1, 64))
+		c.idEnds = make([]int32, 0, limit)
 	}
 }
 
@@ -201,7 +207,8 @@ func (c *collector) addKeys(row *source.Row, isMatch bool) error {
 			c.ids = append(append(c.ids, record.FormatValue(row.GetValue(stream.Ordering.Field))...), 0)
 		}
 		c.ids = append(c.ids, row.ID...)
-		id, c.idEnds = c.ids[start:], append(c.idEnds, int32(len(c.ids)))
+		id = c.ids[start:]
+		c.idEnds = append(c.idEnds, int32(len(c.ids)))
 	}
 	reply.Hashes = append(reply.Hashes, xxh3.Hash(id))
 	reply.byteCount += RowOverheadBytes + len(id)
@@ -231,9 +238,11 @@ func (c *collector) splitIDs() {
 	ids, start := string(c.ids), int32(0)
 	c.reply.IDs = make([]string, len(c.idEnds))
 	for index, end := range c.idEnds {
-		c.reply.IDs[index], start = ids[start:end], end
+		c.reply.IDs[index] = ids[start:end]
+		start = end
 	}
-	c.ids, c.idEnds = nil, nil
+	c.ids = nil
+	c.idEnds = nil
 }
 
 func (c *collector) reserveStep() error {

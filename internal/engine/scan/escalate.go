@@ -106,7 +106,8 @@ func (r *reader) startNearbyReplay(ctx context.Context) (*position.Batch, error)
 	isHintAtStart := !hint.Cursor.Valid
 	if !isHintAtStart && r.window.CountRows() > 0 {
 		var err error
-		if isHintAtStart, err = r.isFirstRow(ctx, r.window.Hashes[0]); err != nil {
+		isHintAtStart, err = r.isFirstRow(ctx, r.window.Hashes[0])
+		if err != nil {
 			return nil, err
 		}
 	}

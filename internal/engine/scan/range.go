@@ -30,7 +30,10 @@ func BuildBound(ordering source.Ordering, fieldType query.FieldType, key positio
 	}
 	if fieldType == query.Number {
 		predicate.Value, hasLiteral = key.FormatNumber(ordering.IsDescending)
-	} else if predicate.Time, hasLiteral = key.GetTime(ordering.IsDescending); hasLiteral {
+		return predicate, hasLiteral
+	}
+	predicate.Time, hasLiteral = key.GetTime(ordering.IsDescending)
+	if hasLiteral {
 		predicate.Value = predicate.Time.Format(time.RFC3339Nano)
 	}
 	return predicate, hasLiteral

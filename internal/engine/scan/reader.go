@@ -256,8 +256,10 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 	r.position = batch.ConsumeRows(r.position, batch.CountRows())
 	batch.Start.Hint.Stall = position.Stall{}
 	if batch.CountRows() > 0 {
-		r.retryCount, r.replayCount = 0, 0
-		r.hasStoredReplay, r.hasLedBack = false, false
+		r.retryCount = 0
+		r.replayCount = 0
+		r.hasStoredReplay = false
+		r.hasLedBack = false
 	}
 	if end == r.window.CountRows() {
 		r.passReplyEnd(reply, batch.CountRows() > 0)
@@ -289,7 +291,8 @@ func (r *reader) passReplyEnd(reply *Reply, hasNewRows bool) {
 		hint.Cursor = reply.next
 	case hasNewRows && (canLengthen || s.CursorType == source.CursorOffset):
 	default:
-		hint.Next, hint.NextOffset = reply.next, hint.Skip
+		hint.Next = reply.next
+		hint.NextOffset = hint.Skip
 	}
 	if hasNewRows && !s.rules.HasFixedTies && len(r.readAhead) == 0 && s.rules.CanReopen(&r.position) && s.canSeek(r.position.Key) {
 		r.position = r.position.Rewind(s.Layout)

@@ -39,7 +39,8 @@ func ReversePosition(batch *position.Batch, capabilities *source.Capabilities, i
 	reversed = reversed.Rewind(layout)
 	switch {
 	case capabilities.ReversesCursors && batch.Cursors != nil:
-		reversed.Hint.Cursor, reversed.Hint.Skip = source.NewCursor(batch.Cursors[match.Index]), 0
+		reversed.Hint.Cursor = source.NewCursor(batch.Cursors[match.Index])
+		reversed.Hint.Skip = 0
 	case !isRunEnded: // A replay takes the longest replies.
 		reversed.Hint.Skip = 0
 		reversed.Replay = position.Replay{IsActive: true, IsWhole: true}

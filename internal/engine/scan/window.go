@@ -87,7 +87,8 @@ func (r *reader) openWindow(rows position.Rows) window {
 func (r *reader) closeWindow() {
 	r.window = window{}
 	r.position.Hint.SkipsEmptyReplies = false
-	r.position.Hint.Next, r.position.Hint.NextOffset = source.Cursor{}, 0
+	r.position.Hint.Next = source.Cursor{}
+	r.position.Hint.NextOffset = 0
 }
 
 // restoreWindow reads the rows between the two cursors of the hint. It closes the window if the source no longer has them.
@@ -185,7 +186,8 @@ func (r *reader) truncateWindow(rowCount int, next position.Checkpoint) {
 	}
 	replay.IsActive = true
 	hint.Skip -= next.Index - hint.Index
-	hint.Cursor, hint.Index = next.Cursor, next.Index
+	hint.Cursor = next.Cursor
+	hint.Index = next.Index
 	r.window = r.openWindow(position.Rows{})
 }
 
@@ -223,7 +225,8 @@ func (r *reader) passRowsBefore(index int) bool {
 		verify.Pass(&r.stream.rules, current, &passed)
 		unordered.Pass(current, passed.Hashes)
 		hint.Skip -= target.Index - hint.Index
-		hint.Cursor, hint.Index = target.Cursor, target.Index
+		hint.Cursor = target.Cursor
+		hint.Index = target.Index
 		r.window.dropBefore(passedCount)
 	}
 	hint.NextOffset = int64(r.window.CountRows())

@@ -82,7 +82,9 @@ func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {
 			// earlier rows too.
 			isFound = isFound && cut+lostCount != end+count
 		case !isFound || count < lostCount:
-			cut, lostCount, isFound = end, count, true
+			cut = end
+			lostCount = count
+			isFound = true
 		}
 	}
 	return cut, lostCount, isFound

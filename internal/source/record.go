@@ -61,7 +61,8 @@ func (c *Content) GetBufferBytes() int64 {
 func As[T any](connector Connector) (found T, isFound bool) {
 	for {
 		wrapper, isWrapper := connector.(interface{ Unwrap() Connector })
-		if found, isFound = connector.(T); isFound || !isWrapper {
+		found, isFound = connector.(T)
+		if isFound || !isWrapper {
 			return found, isFound
 		}
 		connector = wrapper.Unwrap()

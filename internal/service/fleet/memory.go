@@ -42,7 +42,8 @@ func (b *memoryBudget) admit(ctx context.Context, expectedBytes int64) (release 
 	if expectedBytes < minAdmittedBytes {
 		return func() {}, nil
 	}
-	if expectedBytes = min(expectedBytes, b.capacity/2); !b.expected.TryAcquire(expectedBytes) {
+	expectedBytes = min(expectedBytes, b.capacity/2)
+	if !b.expected.TryAcquire(expectedBytes) {
 		ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 		defer cancel()
 		if b.expected.Acquire(ctx, expectedBytes) != nil {

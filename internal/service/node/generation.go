@@ -68,7 +68,8 @@ func (n *node) buildGeneration(settings *config.Config, previous *generation, fi
 }
 
 func (g *generation) loadKeys(files fileSet) (err error) {
-	if g.keys, err = token.LoadKeyRing(files.add(g.config.TokenKeyFile)); err != nil || g.config.TLS.CertFile == "" {
+	g.keys, err = token.LoadKeyRing(files.add(g.config.TokenKeyFile))
+	if err != nil || g.config.TLS.CertFile == "" {
 		return err
 	}
 	certificate, err := tls.LoadX509KeyPair(files.add(g.config.TLS.CertFile), files.add(g.config.TLS.KeyFile))
@@ -86,7 +87,8 @@ func (g *generation) buildAccess(previous *generation) (err error) {
 	}
 	// The file is always opened again, so that SIGHUP completes a log rotation.
 	if g.config.AuditLog != "" {
-		if g.backend.AuditLog, err = audit.Open(g.config.AuditLog); err != nil {
+		g.backend.AuditLog, err = audit.Open(g.config.AuditLog)
+		if err != nil {
 			return err
 		}
 	}
@@ -96,7 +98,8 @@ func (g *generation) buildAccess(previous *generation) (err error) {
 		g.backend.Authenticator = auth.NewAnonymous(slices.Concat(g.config.Auth.AllowedHosts, []string{listenHost, hostName}))
 		return nil
 	}
-	if g.provider = previous.provider; previous.config.Auth.Issuer != g.config.Auth.Issuer {
+	g.provider = previous.provider
+	if previous.config.Auth.Issuer != g.config.Auth.Issuer {
 		g.provider = auth.NewProvider(g.config.Auth.Issuer)
 	}
 	sourceNames := make([]string, len(g.config.Sources))
@@ -115,7 +118,8 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 		settings := &g.config.Sources[index]
 		opened := previous.sourceByName[settings.Name]
 		if opened == nil || !opened.isCurrent(settings, environment, g.config.Peers.IsSet()) {
-			if opened, err = n.newOpenSource(settings, environment, g.config.Peers.IsSet(), files); err != nil {
+			opened, err = n.newOpenSource(settings, environment, g.config.Peers.IsSet(), files)
+			if err != nil {
 				return err
 			}
 		}
@@ -127,7 +131,8 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 		}
 	}
 	g.fleet.Peers = g.config.Peers
-	if g.fleet.Credentials, err = fleet.DeriveCredentials(g.keys, g.certificate != nil); err != nil {
+	g.fleet.Credentials, err = fleet.DeriveCredentials(g.keys, g.certificate != nil)
+	if err != nil {
 		return err
 	}
 	g.backend.Engine, err = engine.New(options)

@@ -93,10 +93,12 @@ func Run(ctx context.Context, options Options) error {
 
 // initialize builds the first generation and the server, and records in files what it has read.
 func (n *node) initialize(files fileSet) (err error) {
-	if n.initialConfig, err = n.loadConfig(files); err != nil {
+	n.initialConfig, err = n.loadConfig(files)
+	if err != nil {
 		return err
 	}
-	if n.listenAddress, err = net.ResolveTCPAddr("tcp", n.initialConfig.Listen); err != nil {
+	n.listenAddress, err = net.ResolveTCPAddr("tcp", n.initialConfig.Listen)
+	if err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
 	daemon.TuneGarbageCollector(n.initialConfig.MemoryLimit)

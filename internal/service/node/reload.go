@@ -55,7 +55,8 @@ func (n *node) watchFiles(ctx context.Context, loaded fileSet) {
 			// Two polls must agree, because the first half of a file that is being written can be valid.
 			poll := loaded.reread()
 			isStable := maps.Equal(poll, previousPoll)
-			if previousPoll = poll; !isStable || maps.Equal(poll, loaded) {
+			previousPoll = poll
+			if !isStable || maps.Equal(poll, loaded) {
 				continue
 			}
 		}

@@ -20,7 +20,8 @@ type responseBody struct {
 
 func (b *responseBody) Read(buffer []byte) (length int, err error) {
 	if b.err == nil {
-		if length, b.err = b.content.Read(buffer); b.err != nil {
+		length, b.err = b.content.Read(buffer)
+		if b.err != nil {
 			c := b.connection
 			duration, isCold := time.Since(c.prefixTime), c.slowness == 0
 			if c.addSample(c.receivedBytes, duration, c.pool.roundTrip.get()) && isCold {

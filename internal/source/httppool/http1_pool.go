@@ -241,7 +241,8 @@ func (p *http1Pool) addConnection() {
 func (p *http1Pool) maintain(isWarm bool, warmCount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isWarm, p.warmCount = isWarm, warmCount
+	p.isWarm = isWarm
+	p.warmCount = warmCount
 	if now := time.Now(); now.After(p.windowEndTime) {
 		p.previousPeakDemand, p.peakDemand, p.windowEndTime = p.peakDemand, 0, now.Add(demandWindow)
 	}
@@ -287,6 +288,7 @@ func (p *http1Pool) close() {
 		grantToWaiter(&p.waiters, grant{err: ErrClosed})
 	}
 	p.cancelDials()
-	p.idle, p.fastIdle = append(p.idle, p.fastIdle...), nil
+	p.idle = append(p.idle, p.fastIdle...)
+	p.fastIdle = nil
 	p.closeIdle(math.MaxInt)
 }

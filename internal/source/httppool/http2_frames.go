@@ -43,7 +43,8 @@ func (c *http2Connection) readFrames() error {
 		}
 		c.mutex.Lock()
 		c.receiveTime = time.Now()
-		c.awaitTime, c.pingTime = time.Time{}, time.Time{}
+		c.awaitTime = time.Time{}
+		c.pingTime = time.Time{}
 		if !isStreamError {
 			err = c.handleFrame(frame)
 		} else if s := c.streamByID[streamError.StreamID]; s != nil {
@@ -136,7 +137,8 @@ func (c *http2Connection) applySetting(setting http2.Setting) error {
 // resumeSenders adds windowChange to each stream's window, and wakes those that have a part of their body to send.
 func (c *http2Connection) resumeSenders(windowChange int64) {
 	for _, s := range c.streamByID {
-		if s.sendWindow += windowChange; len(s.unsent) > 0 {
+		s.sendWindow += windowChange
+		if len(s.unsent) > 0 {
 			s.signalUpdate()
 		}
 	}

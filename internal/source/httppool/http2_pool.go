@@ -155,7 +155,8 @@ func (p *http2Pool) selectConnection(isBulk bool) (selected *http2Connection) {
 			continue
 		}
 		if cost := c.estimateCost(isBulk, p.useTime); selected == nil || cost < leastCost {
-			selected, leastCost = c, cost
+			selected = c
+			leastCost = cost
 		}
 	}
 	if selected != nil && !isBulk {

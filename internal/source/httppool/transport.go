@@ -28,7 +28,8 @@ func (t *Transport) RoundTrip(request *http.Request) (response *http.Response, e
 	sent := &Request{Method: request.Method, URL: request.URL, Header: request.Header.Clone()}
 	if request.Body != nil {
 		defer request.Body.Close()
-		if sent.Body, err = io.ReadAll(request.Body); err != nil {
+		sent.Body, err = io.ReadAll(request.Body)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -46,16 +47,20 @@ func (t *Transport) RoundTrip(request *http.Request) (response *http.Response, e
 	if decodesGzip {
 		sent.Header.Set("Accept-Encoding", "gzip")
 	}
-	if response, err = client.Send(request.Context(), sent); err != nil {
+	response, err = client.Send(request.Context(), sent)
+	if err != nil {
 		return nil, err
 	}
 	body := &transportBody{encoded: response.Body, decoded: response.Body}
 	if decodesGzip && strings.EqualFold(response.Header.Get("Content-Encoding"), "gzip") {
-		body.decoded, response.ContentLength, response.Uncompressed = nil, -1, true
+		body.decoded = nil
+		response.ContentLength = -1
+		response.Uncompressed = true
 		response.Header.Del("Content-Encoding")
 		response.Header.Del("Content-Length")
 	}
-	response.Request, response.Body = request, body
+	response.Request = request
+	response.Body = body
 	return response, nil
 }
 

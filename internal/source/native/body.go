@@ -95,7 +95,8 @@ func (b *bodyReader) openDecoder(isZstd bool, memory source.MemoryAccount) error
 	}
 	input, heldBytes := io.Reader(b.encoded), int(length)
 	if length == maxBufferedEncodedBytes {
-		if input = io.MultiReader(b.encoded, &b.network); isZstd {
+		input = io.MultiReader(b.encoded, &b.network)
+		if isZstd {
 			heldBytes += maxZstdWindowBytes
 		}
 	}
@@ -120,8 +121,9 @@ func (b *bodyReader) resetDecoder(input io.Reader, isZstd bool) (err error) {
 		return d.gzip.Reset(d.input)
 	}
 	if d.zstd == nil {
-		if d.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes),
-			zstd.WithDecoderMaxMemory(maxZstdWindowBytes)); err != nil {
+		d.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes),
+			zstd.WithDecoderMaxMemory(maxZstdWindowBytes))
+		if err != nil {
 			return err
 		}
 	}
@@ -174,7 +176,8 @@ func (g *gatedReader) Read(buffer []byte) (int, error) {
 		g.err = err
 		return length, err
 	}
-	if g.byteCount += int64(length); g.byteCount > g.maxByteCount {
+	g.byteCount += int64(length)
+	if g.byteCount > g.maxByteCount {
 		return 0, errBodyTooLarge
 	}
 	if gateErr := g.acquireSlotIf(g.isLarge); gateErr != nil {

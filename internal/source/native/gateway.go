@@ -48,8 +48,10 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	}
 	capabilities := o.buildCapabilities(settings)
 	capabilities.MaxPageSize = min(cmp.Or(settings.MaxPageSize, GatewayPageSize), GatewayPageSize)
-	capabilities.CursorFormat, capabilities.ProgressMarkers = "gateway", true
-	capabilities.OpaqueRowCursors, capabilities.OrdersTiesByID = !o.Keyed, false
+	capabilities.CursorFormat = "gateway"
+	capabilities.ProgressMarkers = true
+	capabilities.OpaqueRowCursors = !o.Keyed
+	capabilities.OrdersTiesByID = false
 	capabilities.Schema = slices.Clone(capabilities.Schema)
 	gateway := &gatewayConnector{}
 	if o.Upstream == nil {

@@ -85,7 +85,8 @@ func decodeOptions(settings *config.Source, fleetSize int, typeDefaults options)
 
 func (o *options) validate(settings *config.Source) error {
 	var err error
-	if o.ordering, err = source.ParseOrdering(o.OrderedBy, settings.Fields); err != nil {
+	o.ordering, err = source.ParseOrdering(o.OrderedBy, settings.Fields)
+	if err != nil {
 		return settings.Errorf("ordered_by", "%v", err)
 	}
 	_, isKnownCursorType := cursorTypeByName[o.CursorType]

@@ -105,7 +105,9 @@ func (c projectingConnector) scan(ctx context.Context, request source.PageReques
 // fetchMatches replaces each matching row by the whole row. It follows cursors, because any reply may be short.
 func (c projectingConnector) fetchMatches(ctx context.Context, request source.PageRequest, page *projectedPage) error {
 	byID := &searchRequest{ids: page.matchingIDs}
-	byID.Filter, byID.Order, byID.Limit = request.Filter, request.Order, len(page.matchingIDs)
+	byID.Filter = request.Filter
+	byID.Order = request.Order
+	byID.Limit = len(page.matchingIDs)
 	for emptyReplyCount := 0; len(page.pendingIndexByID) > 0; {
 		pendingCount := len(page.pendingIndexByID)
 		var err error
@@ -132,7 +134,8 @@ func (c projectingConnector) fetchMatches(ctx context.Context, request source.Pa
 }
 
 func (p *projectedPage) retain(index int, row *source.Row) error {
-	if p.retainedBytes += len(row.JSON); p.retainedBytes > maxRetainedBytes {
+	p.retainedBytes += len(row.JSON)
+	if p.retainedBytes > maxRetainedBytes {
 		return errTooManyRetainedBytes
 	}
 	p.rows[index].text = bytes.Clone(row.JSON)

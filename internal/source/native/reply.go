@@ -92,7 +92,8 @@ func parseSearchReply(ctx context.Context, response *http.Response, limits reply
 	if err := p.body.open(ctx, response, maxBytes, limits.memory); err != nil {
 		return searchReply{}, err
 	}
-	p.replyLimits, p.yield = limits, yield
+	p.replyLimits = limits
+	p.yield = yield
 	p.stream = jsonStream{reader: &p.body, storage: p.window[:], overheadBudget: overheadBudget, memory: limits.memory}
 	if err := p.parseObject(); err != nil {
 		return searchReply{}, err
@@ -110,8 +111,13 @@ func (p *replyParser) release() {
 		windowPool.Put(p.stream.window)
 	}
 	p.replyState = replyState{}
-	p.row.Cursor, p.rowCursors, p.rowCursorEnds = nil, p.rowCursors[:0], p.rowCursorEnds[:0]
-	p.row.Excluded, p.row.MayRepeat, p.isMarker, p.mayRepeat = false, false, p.isMarker[:0], p.mayRepeat[:0]
+	p.row.Cursor = nil
+	p.rowCursors = p.rowCursors[:0]
+	p.rowCursorEnds = p.rowCursorEnds[:0]
+	p.row.Excluded = false
+	p.row.MayRepeat = false
+	p.isMarker = p.isMarker[:0]
+	p.mayRepeat = p.mayRepeat[:0]
 	parserPool.Put(p)
 }
 
@@ -163,7 +169,8 @@ func (p *replyParser) parseMember() error {
 	case string(name) == "next_cursor":
 		return p.parseNextCursor()
 	}
-	if literal, err = p.stream.readOverhead(); string(name) == "recovering" && p.hasMarkers {
+	literal, err = p.stream.readOverhead()
+	if string(name) == "recovering" && p.hasMarkers {
 		p.isRecovering = string(literal) == "true"
 	}
 	if string(name) == "unverified" && p.hasMarkers {
@@ -205,7 +212,8 @@ func (p *replyParser) parseRow() error {
 		if p.rowCount >= len(p.isMarker) {
 			return newInvalidError(markersDetail)
 		}
-		p.row.Excluded, p.row.MayRepeat = p.isMarker[p.rowCount], p.rowCount < len(p.mayRepeat) && p.mayRepeat[p.rowCount]
+		p.row.Excluded = p.isMarker[p.rowCount]
+		p.row.MayRepeat = p.rowCount < len(p.mayRepeat) && p.mayRepeat[p.rowCount]
 	}
 	p.row.Locator = nil
 	if p.rowCount < len(p.locators) {
@@ -225,7 +233,8 @@ func (p *replyParser) parseRowCursor() error {
 		return err
 	}
 	var isString bool
-	if p.rowCursors, isString = appendStringValue(p.rowCursors, literal); !isString {
+	p.rowCursors, isString = appendStringValue(p.rowCursors, literal)
+	if !isString {
 		return newInvalidError(`an element of "cursors" is not a string of valid UTF-8`)
 	}
 	p.rowCursorEnds = append(p.rowCursorEnds, len(p.rowCursors))

@@ -35,14 +35,16 @@ var windowPool = sync.Pool{New: func() any { return new([windowBytes]byte) }}
 // fill reads until unread holds length bytes or the reader has ended.
 func (s *jsonStream) fill(length int) {
 	if s.window == nil && max(s.byteCount, length) >= len(s.storage) && s.err == nil {
-		if s.err = reserveMemory(s.memory, windowBytes); s.err != nil {
+		s.err = reserveMemory(s.memory, windowBytes)
+		if s.err != nil {
 			return
 		}
 		s.window = windowPool.Get().(*[windowBytes]byte)
 		s.storage = s.window[:]
 	}
 	if length > len(s.storage) && s.err == nil {
-		if s.err = reserveMemory(s.memory, length-len(s.storage)); s.err != nil {
+		s.err = reserveMemory(s.memory, length-len(s.storage))
+		if s.err != nil {
 			return
 		}
 		s.storage = make([]byte, length)
@@ -51,7 +53,8 @@ func (s *jsonStream) fill(length int) {
 	for end < length && s.err == nil {
 		var count int
 		count, s.err = s.reader.Read(s.storage[end:])
-		end, s.byteCount = end+count, s.byteCount+count
+		end += count
+		s.byteCount += count
 	}
 	s.unread = s.storage[:end]
 }
@@ -79,7 +82,8 @@ func (s *jsonStream) skipSpace() (bool, error) {
 				return true, nil
 			}
 			s.unread = s.unread[1:]
-			if s.overheadBudget--; s.overheadBudget < 0 {
+			s.overheadBudget--
+			if s.overheadBudget < 0 {
 				return false, newOverheadError()
 			}
 		}

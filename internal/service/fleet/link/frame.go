@@ -54,7 +54,8 @@ func NewBuffer() *Buffer { return bufferPool.Get().(*Buffer) }
 
 // Release returns b to the pool. No slice of it may be used afterwards.
 func (b *Buffer) Release() {
-	if b.Bytes = b.Bytes[:0]; cap(b.Bytes) >= minPooledBytes && cap(b.Bytes) <= maxPooledBytes {
+	b.Bytes = b.Bytes[:0]
+	if cap(b.Bytes) >= minPooledBytes && cap(b.Bytes) <= maxPooledBytes {
 		bufferPool.Put(b)
 	}
 }

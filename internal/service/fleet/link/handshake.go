@@ -132,7 +132,8 @@ func (c *Credentials) dial(ctx context.Context, address string) (*tls.Conn, inst
 		socket = tls.Client(socket, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
 	}
 	secured := tls.Client(socket, c.buildClientConfig())
-	if err = requestUpgrade(socket, address); err == nil {
+	err = requestUpgrade(socket, address)
+	if err == nil {
 		_, err = io.ReadFull(secured, remoteID[:])
 	}
 	if err != nil {
@@ -167,7 +168,8 @@ func (c *Credentials) accept(writer http.ResponseWriter, localID instanceID) (*t
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // The next read or write fails too.
 	secured := tls.Server(socket, c.buildServerConfig())
-	if _, err = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocolName); err == nil {
+	_, err = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocolName)
+	if err == nil {
 		_, err = secured.Write(localID[:])
 	}
 	if err != nil {

@@ -32,7 +32,7 @@ delivered row, and half of the changes wait for one or two more requests, so the
 One fix brought two new failing seeds and the endless walk, so every fix needs a run of some thousand seeds:
 `go test ./e2e -run Random -live-seed N -live-seed-count 330`. The default seeds are too few to show a fault that 1 in 500 has.
 
-## The last run
+## The last run of format 2
 
 On c7702ff, 990 seeds of random changes passed, and 660 behind a gateway. `live.yaml` recorded 12,401 resumes, 10,259 of
 them after a change and 2,070 after a node failed, with no violation; 5,661 of its 565,295 rows were marked `may_repeat`,
@@ -52,3 +52,69 @@ It also rejected every `may_repeat` on a source with a key. The engine marks row
 without a time, when a change leaves it no proof of which it has passed: 5 of 15,252 resumes in `live.yaml`. That is short of
 "no row is repeated on a seekable source", and within "doubt ends in a marked repeat". An exception for runs under 8 rows
 did not cover the cases, so the oracle now allows the mark on any tied row of a source that has changed, and on no other.
+
+## Format 3: what the history could not show
+
+The oracle does detect a lost row, an unmarked repeat and a differing replay (`TestEachCorruptionBreaksItsPromise`). It had three
+faults, now fixed. It accepted a row that was deleted before the request, it did not measure export checkpoints, and it rejected
+the mark on an inserted tie while allowing it on the rest of that run.
+
+The larger gap was in what the workloads do. They reopen a bookmark only at once, and never go back, count, reload or use a gateway.
+A simulated source computes its rows from their index, so it cannot insert a row in the middle, edit one in place or reorder ties.
+The oracle keeps one position for each source, so it could not check any of those. `live.yaml` passed on the first build of format 3,
+which had the faults below.
+
+So `e2e/promises` has sources of its own, which keep every version of 600 rows each, and a checker that compares sets. A request with an
+earlier token starts a branch of the walk, and each branch must keep the promises by itself. A source may be named only if the record
+explains it, and every walk must end after the last fault. 23 corruptions of a correct record test the checker.
+
+| fault | effect | test of the fix |
+| --- | --- | --- |
+| After a tie was inserted, the previous page and then its next token skipped the whole run. | lost rows | `TestNextPageReturnsFromThePageBeforeARestartedRun` |
+| An insertion shifted the probe behind rows without a time. They came as ties of the last time, and again at the end. | unmarked repeats | `TestRowsWithoutATimeComeOnceWhileOffsetsShift` |
+| As many arrivals as rows without a time made a source's months add up to its total. | `count_without_time` too low | `TestCountUsesOnlyAnExactOwnCount` |
+| Ties reordered behind a gateway, or around the anchor of a long run. | false `cursor_loop` | `TestTiesThatReorderDuringAPageAreNoCursorLoop`, `TestLongRunThatReordersAroundItsAnchorIsNoCursorLoop` |
+| Deletions between pipelined requests removed the anchor and all later rows. | false `cursor_loop` | the test of shifting offsets, in 1 of 80,000 seeds |
+| After a reload, the old queue went on granting its waiting permits. | 7 requests in flight for a limit of 4 | `TestPermitThatWasQueuedBeforeAReloadWaitsForTheNewQueue` |
+| A cancelled HTTP/1.1 request freed its slot while the source still worked on it. | 5 in flight after a reload | `TestCancelledRequestCanWaitForItsResponse` |
+
+The lost rows showed once in about 15 runs, and the wrong count in none. Both showed within minutes with 150 rows a source, replies of 10 to 100
+rows, one row in 7 without a time, pages of 1 and 2 rows, and `-changes 900`. Small sources put far more changes next to a position.
+
+The first checker was stricter than the documents in five ways. It now allows marks in changed ties that ids order, a repeat in a
+long unverified run, `cursor_expired` after two expiries within one request, the short timeout after an incomplete page, and a `late`
+row of a previous page that comes again. The first two were missing from `docs/guarantees.md`. It also counts a request as in flight
+for only half of its latency, because a source notices a cancellation late.
+
+### What remains
+
+- A source that changes during several consecutive attempts can be named with `cursor_loop` instead of `source_changed`. The checker
+  rejects that, and 3 of 12 runs with `-changes 400` failed for it (seeds 50, 51 and 52).
+- With seed 52, an unordered source behind a gateway kept that code for 5 s, and then repeated a row without the mark. The cause was not found.
+- In `oldest`, a row without a time that is inserted during the walk can come last, and not marked `late`. The promise covers only
+  unchanged rows, so the checker allows it.
+- Once in about 45 runs, during a reload, two pages were refused because a gateway's source failed with a bare status 400. Their
+  retries succeeded. The cause was not found.
+
+### The last run of format 3
+
+On d8ecad8, on a shared machine, with the unused seeds 101 to 106 and `-rounds 3 -clients 60`. Each run has 4 nodes, 2 gateways and 60
+sources. In all, one node was killed 18 times, and so were all nodes at once. There were as many pauses, restarts, reloads and faults of a gateway.
+
+| promise | cases | violations |
+| --- | --- | --- |
+| 1. same token, same bytes | 16,485 pages compared, of which 9,841 bookmarks and 269 previous pages | 0 |
+| 2. every unchanged row once | 7,097,058 rows in 7,325 finished walks, 4,155 of them across changes; 4,614 bookmarks reopened after a change; 46,314 rows marked | 0 |
+| 2. one order at any page size | 556,664 rows compared between walks | 0 |
+| 2. previous pages | 3,877 | 0 |
+| 2. counts | 371, of which 67 lost their node | 0 |
+| 3. no position lost | 73,180 pages, 7,812 after a node failed; 851 export batches and files, 34 after an interruption; every walk ended | 0 |
+| 3. no row stored | 174,434 log lines, 138,532 lines of metrics, 78,057 replies with their profiles; no file created | 0 |
+| token length | the longest had 3,999 characters | 0 |
+| 4. failed sources named, and no others | 6,015 | 0 |
+| `limits` at the source | 123,658 requests; the largest burst was 0.73 s of the quota; at most 4 in flight for a limit of 4, and 8 while an owner changed | 0 |
+
+With seed 107, `live.yaml` recorded 10,698 resumes, `faults.yaml` 13,326, and `kill-third.yaml` with 600 walks 47,160, all without a violation.
+
+The check does not cover PostgreSQL, IMAP, S3, OpenSearch, a partition between nodes, TLS, OIDC, key rotation, `start_time`,
+`drop_sources`, or tokens of earlier formats.

@@ -38,3 +38,10 @@ the rejection for a server at its connection limit and dialled again, and the po
 round trip of 300 ms those logins took longer than `source_timeout`, and 4153d1c answered `timeout` after 5 s. The same retries made 37 logins in an hour of probes, where 15 were intended.
 `source.Error.IsAuthenticationFailure` now ends both kinds of retry. A page keeps its released code, and only the health endpoint
 has the new code `authentication_failed`.
+
+## Probes took the owner's connections
+
+With 12 nodes and six folders of one Dovecot account, pages once failed with `rate_limited`, and otherwise the test took 6 to 19 s. A node that
+started before the owner probed the sources itself. Its pool then kept those connections, because it stopped keeping idle ones only after it had
+once been the owner. Now only the first candidate probes such a source in the first 3 s, and a pool keeps no idle connection until its node is the
+owner. 15 runs took 3.0 to 3.7 s. The two changes were not measured apart.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -34,6 +36,8 @@ type Source struct {
 	declines       declineTable
 	path           networkPath
 
+	startTime time.Time
+
 	// usage is read-locked by each request of another node. hasServed is true after one, until KeepWarm has seen it.
 	usage                          sync.RWMutex
 	hasServed                      atomic.Bool
@@ -49,6 +53,7 @@ func (f *Fleet) NewSource(settings *config.Source, connector source.Connector, s
 	entryDigest := settings.ComputeDigest()
 	s := &Source{
 		fleet: f, name: settings.Name, placementKey: settings.Name, hasLimits: settings.Limits != config.Limits{},
+		startTime:     time.Now(),
 		hasCostlyRows: connector.Capabilities().RowCost > 1,
 		digest:        computeDigest(layout + " " + f.options.Version + " " + string(entryDigest[:])),
 		nameDigest:    computeDigest(layout + " " + settings.Name),
@@ -151,8 +156,14 @@ func (s *Source) callConnector(ctx context.Context, asked *operation, yield func
 
 // FetchHealth returns the result of ServeHealth on the source's owner.
 func (s *Source) FetchHealth(ctx context.Context) (api.SourceHealth, error) {
-	opened, err := s.openHop(ctx, s.iterateOwners(0), policy.Call{}, operation{Kind: operationFetchHealth})
-	if errors.Is(err, errNoPeer) {
+	// While a fleet starts, each node would otherwise stand in for the owner, and take one of the source's few connections.
+	owners, candidates := s.iterateOwners(0), s.getCandidates()
+	awaitsOwner := s.hasScarceConnections && time.Since(s.startTime) < startupDuration && len(candidates) > 0 && !candidates[0].IsSelf()
+	if awaitsOwner {
+		owners = slices.Values(candidates[:1])
+	}
+	opened, err := s.openHop(ctx, owners, policy.Call{}, operation{Kind: operationFetchHealth})
+	if errors.Is(err, errNoPeer) && !awaitsOwner {
 		return s.ServeHealth(ctx), nil
 	}
 	if err != nil {

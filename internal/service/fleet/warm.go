@@ -38,12 +38,16 @@ func (s *Source) KeepWarm(ctx context.Context) {
 		maxWarmRank = standbyCount
 		directPool.setActive(network.MarkMinimal(ctx), warmer, hasPool)
 	}
+	if hasPool && s.hasScarceConnections { // Until this node is the owner, its pool keeps no connection, such as that of a health probe.
+		ended, end := context.WithCancel(ctx)
+		end()
+		warmer.KeepWarm(ended)
+	}
 	gauge := s.fleet.metrics.ownership.WithLabelValues(s.name)
 	var lingerEndTime time.Time
-	startTime := time.Now()
 	// The first intervals are short, so that the owners have their connections when the node becomes ready.
 	for interval := maintenanceInterval / 32; ctx.Err() == nil; interval = min(2*interval, maintenanceInterval) {
-		rank := s.findOwnRank(time.Since(startTime) < startupDuration)
+		rank := s.findOwnRank(time.Since(s.startTime) < startupDuration)
 		s.forgetOutageIfCutOff()
 		hasServed := s.hasServed.Swap(false)
 		if hasServed || rank == 0 {

@@ -72,7 +72,7 @@ func (g *group) getMember(login string) *member {
 func (g *group) keepWarm(ctx context.Context, listLogins func(context.Context) []string) {
 	g.setKeepsIdle(true)
 	defer g.setKeepsIdle(false)
-	for {
+	for ctx.Err() == nil {
 		g.setWarmLogins(listLogins(ctx))
 		if sleep.For(ctx, maintenanceInterval) != nil {
 			return

@@ -31,6 +31,9 @@ var (
 )
 
 func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this process serves the sources, and is too slow for that with the race detector on 2 cores; scripts/test runs it without")
+	}
 	random := rand.New(rand.NewPCG(*seed, 0))
 	d := startDeployment(t, random)
 	directoryBefore, err := os.Stat(d.temporaryDirectory)

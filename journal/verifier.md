@@ -92,6 +92,8 @@ would need four changes instead of two, for half as many requests more, and woul
 Where ties have an order, the second read now compares the whole page, which finds such changes inside it for no request more.
 `TestShiftsThatCancelAroundAFixedPageHideRows` keeps the case, and the fuzzer does not mix the two kinds within one page.
 
+With seed 700457 of `TestRandomCycleRepeatsNoRow`, a looping source is refused with `source_changed` instead of `cursor_loop`.
+
 An unordered source whose cursor leads back can make its last row look like one that an edit has moved to the end. The rows before it then
 come again with a mark, and the walk is not refused. To tell the two apart would take one more rule among the detectors, and no row is lost.
 `TestLeadBackBeforeTheLastRowGivesMarkedRepeats` keeps the case, which is seed 45006996 of `TestRandomCycleRepeatsNoRow`.

@@ -49,18 +49,24 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 // A cursor of this unordered source leads back, so that its last row seems to have been moved to the end by an edit.
 func TestLeadBackBeforeTheLastRowGivesMarkedRepeats(t *testing.T) {
 	runOnFakeClock(t, "known seed 45006996", func(t *testing.T) {
-		repeats := walkRandomCycle(t, 45006996)
+		repeats := walkRandomCycle(t, 45006996, api.SourceCursorLoop)
 		require.NotEmpty(t, repeats)
 		require.Equal(t, listRowNames(repeats), selectRows(repeats, func(row api.Row) bool { return row.Source == faultyName && row.MayRepeat }))
 	})
 }
 
+func TestCycleThatIsReportedAsAChangeLosesNoRow(t *testing.T) {
+	runOnFakeClock(t, "known seed 700457", func(t *testing.T) {
+		require.Empty(t, walkRandomCycle(t, 700457, api.SourceChanged))
+	})
+}
+
 func checkRandomCycle(t *testing.T, seed uint64) {
-	require.Empty(t, listRowNames(walkRandomCycle(t, seed)))
+	require.Empty(t, listRowNames(walkRandomCycle(t, seed, api.SourceCursorLoop)))
 }
 
 // walkRandomCycle requires that the first deliveries of the rows are the whole walk, and returns the other deliveries.
-func walkRandomCycle(t *testing.T, seed uint64) (repeats []api.Row) {
+func walkRandomCycle(t *testing.T, seed uint64, expectedCode api.SourceCode) (repeats []api.Row) {
 	random := newRandom(seed)
 	rowCount := pick(random, 60, 60, 300, 300, 1200)
 	sources := newTestSources(2+random.IntN(2), rowCount, func(index int, created *testSource) {
@@ -105,7 +111,7 @@ func walkRandomCycle(t *testing.T, seed uint64) (repeats []api.Row) {
 		page, err := search(t, node, request)
 		if err != nil {
 			require.NotNil(t, faulty.intercept, "%v", err)
-			requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
+			requireSourceFailure(t, err, faultyName, expectedCode)
 		} else {
 			for index, name := range listRowNames(page.Rows) {
 				if isDelivered[name] {

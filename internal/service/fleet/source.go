@@ -163,7 +163,7 @@ func (s *Source) FetchHealth(ctx context.Context) (api.SourceHealth, error) {
 		owners = slices.Values(candidates[:1])
 	}
 	opened, err := s.openHop(ctx, owners, policy.Call{}, operation{Kind: operationFetchHealth})
-	if errors.Is(err, errNoPeer) && !awaitsOwner {
+	if errors.Is(err, errNoPeer) && (!awaitsOwner || candidates[0].IsSelf()) { // Only a dial shows that an address is this node's.
 		return s.ServeHealth(ctx), nil
 	}
 	if err != nil {

@@ -74,7 +74,9 @@ func (s *Source) findOwnRank(countsUnavailable bool) int {
 		if rank == 0 {
 			maxAge = maintenanceInterval / 2
 		}
-		isAvailable := s.isAvailable(candidate)
+		// A refusal expires between two intervals, so only the outage shows that a candidate is still down.
+		outageStartTime := candidate.GetOutageStartTime()
+		isAvailable := s.isAvailable(candidate) && (outageStartTime.IsZero() || time.Since(outageStartTime) < 2*maintenanceInterval)
 		candidate.Ping(maxAge)
 		if isAvailable || countsUnavailable {
 			rank++

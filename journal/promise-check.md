@@ -94,7 +94,8 @@ for only half of its latency, because a source notices a cancellation late.
 - In `oldest`, a row without a time that is inserted during the walk can come last, and not marked `late`. The promise covers only
   unchanged rows, so the checker allows it.
 - Once in about 45 runs, during a reload, two pages were refused because a gateway's source failed with a bare status 400. Their
-  retries succeeded. The cause was not found.
+  retries succeeded. The likely cause was found after the run below. Go's server answers 400 if `ReadHeaderTimeout` passes on an unused warm
+  connection just as a request arrives, as it did for 629 of 6,000 requests that were sent at that moment. The HTTP/1.1 pool now sends such a request once more.
 
 ### The last run of format 3
 

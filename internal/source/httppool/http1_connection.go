@@ -103,7 +103,9 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 			return c.readResponse()
 		})
 		// A server that closes an idle connection may send 408 first, and the request may cross it.
-		isIdleTimeout := err == nil && response.StatusCode == http.StatusRequestTimeout
+		// Go's server sends 400 instead if its timeout passes while it reads the request line. That is retried only once.
+		isCutOff := err == nil && response.StatusCode == http.StatusBadRequest && response.Close && retryCount == 1
+		isIdleTimeout := isCutOff || err == nil && response.StatusCode == http.StatusRequestTimeout
 		switch {
 		case isIdleTimeout && mayRetry:
 			_ = response.Body.Close()

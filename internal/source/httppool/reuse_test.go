@@ -183,3 +183,19 @@ func TestBurstOpensFewConnectionsAtOnce(t *testing.T) {
 	close(f.resume)
 	requests.Wait()
 }
+
+func TestRequestThatCrossesTheHeaderTimeoutIsSentAgain(t *testing.T) {
+	client, address := startRawServer(t, protocol{}, func(socket net.Conn, index int, body []byte) {
+		if index == 0 {
+			_, _ = io.WriteString(socket, formatResponse(body))
+			return
+		}
+		_, _ = io.WriteString(socket, "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n400 Bad Request")
+		_ = socket.Close()
+	})
+	for _, expected := range []string{"first", "second"} {
+		actual, err := post(t.Context(), client, address, expected)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
+	}
+}

@@ -18,17 +18,17 @@ func TestNoPromiseBreaksOnSixtyLiveSourcesWhileNodesFail(t *testing.T) {
 		"--set", "federation.min_round_trip=10ms", "--set", "federation.max_round_trip=40ms", "../workloads/live.yaml")
 	assert.Zero(t, result.ViolationCount)
 
-	verdict, err := history.Check(historyPath)
+	checkResult, err := history.Check(historyPath)
 	require.NoError(t, err)
 	var summary strings.Builder
-	require.NoError(t, verdict.Write(&summary))
+	require.NoError(t, checkResult.Write(&summary))
 	t.Log(summary.String())
-	assert.Empty(t, verdict.Violations)
-	assert.Empty(t, verdict.FailedSources[api.SourceUnreachable], "a failed owner is not a failed source")
-	assert.Empty(t, verdict.FailedSources[api.SourceInvalidResponse])
+	assert.Empty(t, checkResult.Violations)
+	assert.Empty(t, checkResult.FailedSources[api.SourceUnreachable], "a failed owner is not a failed source")
+	assert.Empty(t, checkResult.FailedSources[api.SourceInvalidResponse])
 	for name, count := range map[string]int{
-		"replays": verdict.ReplayCount, "ends": verdict.EndCount, "order comparisons": verdict.OrderComparisonCount,
-		"pages after a node failed": verdict.RetriedCount, "pages after a change": verdict.ResumeAfterChangeCount,
+		"replays": checkResult.ReplayCount, "ends": checkResult.EndCount, "order comparisons": checkResult.OrderComparisonCount,
+		"pages after a node failed": checkResult.RetriedCount, "pages after a change": checkResult.ResumeAfterChangeCount,
 	} {
 		assert.Positive(t, count, "the history has no %s", name)
 	}

@@ -57,14 +57,14 @@ faults:
 	result := runWorkloadCommand(t, "run", "--history", historyPath, workloadPath)
 	assert.Zero(t, result.ViolationCount)
 
-	verdict, err := history.Check(historyPath)
+	checkResult, err := history.Check(historyPath)
 	require.NoError(t, err)
-	assert.Empty(t, verdict.Violations)
-	named := slices.Concat(verdict.FailedSources[api.SourceUnreachable], verdict.FailedSources[api.SourceInvalidResponse])
+	assert.Empty(t, checkResult.Violations)
+	named := slices.Concat(checkResult.FailedSources[api.SourceUnreachable], checkResult.FailedSources[api.SourceInvalidResponse])
 	assert.Subset(t, []string{"mail-03", "mail-06"}, named, "a failed owner is not a failed source")
 	for name, count := range map[string]int{
-		"replays": verdict.ReplayCount, "ends": verdict.EndCount, "order comparisons": verdict.OrderComparisonCount,
-		"pages after a node failed": verdict.RetriedCount, "named failures": verdict.NamedFailureCount,
+		"replays": checkResult.ReplayCount, "ends": checkResult.EndCount, "order comparisons": checkResult.OrderComparisonCount,
+		"pages after a node failed": checkResult.RetriedCount, "named failures": checkResult.NamedFailureCount,
 	} {
 		assert.Positive(t, count, "the history has no %s", name)
 	}

@@ -79,14 +79,14 @@ func newWorkloadCheckCommand() *cobra.Command {
 		Short: "Check the histories of one run against the four promises",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			verdict, err := history.Check(paths...)
+			checkResult, err := history.Check(paths...)
 			if err != nil {
 				return err
 			}
-			if err := verdict.Write(command.OutOrStdout()); err != nil {
+			if err := checkResult.Write(command.OutOrStdout()); err != nil {
 				return err
 			}
-			if len(verdict.Violations) > 0 {
+			if len(checkResult.Violations) > 0 {
 				return errors.New("the history breaks a promise")
 			}
 			return nil

@@ -21,14 +21,14 @@ import (
 	simscenario "github.com/fedsearch/fedsearch/internal/sim/scenario"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
+	"github.com/fedsearch/fedsearch/internal/sim/workload/report"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 var unevenTrace = flag.String("uneven.trace", "", "log the requests of each late page whose order and cause contain this text")
 
-// maxFloorRatio is the multiple of its floor above which a page is late.
-const maxFloorRatio = 1.15
+const maxFloorRatio = report.MaxFloorRatio
 
 // tracedRequest is one request of a page, with times from the start of that page.
 type tracedRequest struct {

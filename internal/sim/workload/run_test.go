@@ -47,7 +47,7 @@ func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 }
 
 // runGroups runs the groups of a workload file for 10 s of fake time, and checks the history.
-func runGroups(t *testing.T, sources *federation.Federation, engine http.Handler, groups string, schedule workload.Schedule) (result *report.Result, verdict *history.Verdict) {
+func runGroups(t *testing.T, sources *federation.Federation, engine http.Handler, groups string, schedule workload.Schedule) (result *report.Result, checkResult *history.CheckResult) {
 	t.Helper()
 	spec, err := workload.ParseSpec([]byte("{warm_up: 1s, duration: 10s, groups: [" + groups + "]}"))
 	require.NoError(t, err)
@@ -57,9 +57,9 @@ func runGroups(t *testing.T, sources *federation.Federation, engine http.Handler
 		result, err = workload.Run(t.Context(), spec, target, options)
 		require.NoError(t, err)
 	})
-	verdict, err = history.Check(options.HistoryPath)
+	checkResult, err = history.Check(options.HistoryPath)
 	require.NoError(t, err)
-	return result, verdict
+	return result, checkResult
 }
 
 func TestOracleAgreesWithFiltersOnRenderedRows(t *testing.T) {
@@ -79,10 +79,10 @@ func TestOracleAgreesWithFiltersOnRenderedRows(t *testing.T) {
 		for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
 			t.Run(fmt.Sprint(query, " ", order), func(t *testing.T) {
 				group := fmt.Sprintf("{walks: 1, order: %s, page_size: 100, think_time: {min: 1s, max: 1s}, queries: {%q: 1}}", order, query)
-				result, verdict := runGroups(t, sources, newReferenceEngine(t, sources, order, matches), group, workload.Schedule{})
+				result, checkResult := runGroups(t, sources, newReferenceEngine(t, sources, order, matches), group, workload.Schedule{})
 				assert.Empty(t, result.Violations)
-				assert.Empty(t, verdict.Violations)
-				assert.Positive(t, verdict.EndCount)
+				assert.Empty(t, checkResult.Violations)
+				assert.Positive(t, checkResult.EndCount)
 			})
 		}
 	}
@@ -121,11 +121,11 @@ func TestEachCorruptionBreaksItsPromise(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			engine.corrupt = c.corrupt
 			group := fmt.Sprintf(`{walks: 1, order: %s, replay_fraction: 1, think_time: {min: 2s, max: 2s}, queries: {"*": 1}}`, c.order)
-			result, verdict := runGroups(t, sources, engine, group, workload.Schedule{})
+			result, checkResult := runGroups(t, sources, engine, group, workload.Schedule{})
 			require.NotEmpty(t, result.Violations)
 			assert.Contains(t, result.Violations[0], c.detail)
 			assert.Positive(t, result.Groups[0].CountPages(report.OutcomeWrong))
-			assert.Positive(t, verdict.ViolationCounts[c.promise])
+			assert.Positive(t, checkResult.ViolationCounts[c.promise])
 		})
 	}
 
@@ -136,10 +136,10 @@ func TestEachCorruptionBreaksItsPromise(t *testing.T) {
 			}
 		}
 		groups := `{walks: 1, page_size: 25, queries: {"*": 1}}, {walks: 1, page_size: 50, queries: {"*": 1}}`
-		result, verdict := runGroups(t, sources, engine, groups, workload.Schedule{})
+		result, checkResult := runGroups(t, sources, engine, groups, workload.Schedule{})
 		assert.Empty(t, result.Violations, "each walk alone is a valid interleave")
-		require.NotEmpty(t, verdict.Violations)
-		assert.Contains(t, verdict.Violations[0], "differ in the order")
+		require.NotEmpty(t, checkResult.Violations)
+		assert.Contains(t, checkResult.Violations[0], "differ in the order")
 	})
 }
 
@@ -158,9 +158,9 @@ func TestRefusalsAndRetriesCountAgainstLatency(t *testing.T) {
 			engine.ServeHTTP(writer, request)
 		}
 	})
-	result, verdict := runGroups(t, sources, handler, `{walks: 2, page_size: 5, queries: {"*": 1}}`, workload.Schedule{})
+	result, checkResult := runGroups(t, sources, handler, `{walks: 2, page_size: 5, queries: {"*": 1}}`, workload.Schedule{})
 	assert.Empty(t, result.Violations)
-	assert.Positive(t, verdict.RetriedCount)
+	assert.Positive(t, checkResult.RetriedCount)
 	summary := result.Summarize().Groups[0]
 	assert.Nil(t, summary.P99, "a tenth of the pages were refused")
 	assert.Equal(t, new(200.0), summary.ByOutcome[report.OutcomeServed].Worst, "the failed attempt counts")
@@ -180,8 +180,8 @@ func TestShardsSeekDeepStartsAndMerge(t *testing.T) {
 	startTime := time.Date(2000, 1, 1, 0, 1, 0, 0, time.UTC) // One minute after the start of the fake clock.
 	var results []*report.Result
 	for shard := range 2 {
-		result, verdict := runGroups(t, sources, engine, group, workload.Schedule{Shard: shard, ShardCount: 2, StartTime: startTime})
-		assert.Empty(t, verdict.Violations)
+		result, checkResult := runGroups(t, sources, engine, group, workload.Schedule{Shard: shard, ShardCount: 2, StartTime: startTime})
+		assert.Empty(t, checkResult.Violations)
 		results = append(results, result)
 	}
 	merged, err := report.Merge(results)
@@ -196,10 +196,10 @@ func TestExportIsCheckedToItsEnd(t *testing.T) {
 	sources := resolveFederation(t, 600)
 	engine := newReferenceEngine(t, sources, api.OrderOldest, matchAll)
 	const group = `{walks: 1, mode: export, think_time: {min: 5s, max: 5s}, queries: {"*": 1}}`
-	result, verdict := runGroups(t, sources, engine, group, workload.Schedule{})
+	result, checkResult := runGroups(t, sources, engine, group, workload.Schedule{})
 	assert.Empty(t, result.Violations)
-	assert.Positive(t, verdict.EndCount)
-	assert.Equal(t, 1800*verdict.EndCount, verdict.RowCount)
+	assert.Positive(t, checkResult.EndCount)
+	assert.Equal(t, 1800*checkResult.EndCount, checkResult.RowCount)
 
 	engine.rows = slices.Delete(engine.rows, 1000, 1001)
 	result, _ = runGroups(t, sources, engine, group, workload.Schedule{})

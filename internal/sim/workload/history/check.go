@@ -14,7 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 )
 
-// maxListedViolations bounds Verdict.Violations.
+// maxListedViolations bounds CheckResult.Violations.
 const maxListedViolations = 20
 
 // pageKey and offsetKey hold a version, because the promises compare only what unchanged sources gave.
@@ -31,7 +31,7 @@ type offsetKey struct {
 }
 
 type checker struct {
-	Verdict
+	CheckResult
 	sources      []federation.Source
 	oracle       *oracle.Oracle
 	searches     map[string]*oracle.Search
@@ -41,9 +41,9 @@ type checker struct {
 }
 
 // Check checks the histories of one run, one for each shard, against each other and against the oracle.
-func Check(paths ...string) (*Verdict, error) {
+func Check(paths ...string) (*CheckResult, error) {
 	c := &checker{
-		Verdict:      Verdict{ViolationCounts: map[oracle.Promise]int{}, FailedSources: map[api.SourceCode][]string{}},
+		CheckResult:  CheckResult{ViolationCounts: map[oracle.Promise]int{}, FailedSources: map[api.SourceCode][]string{}},
 		searches:     map[string]*oracle.Search{},
 		states:       map[string]oracle.State{},
 		bodyDigests:  map[pageKey]uint64{},
@@ -54,7 +54,7 @@ func Check(paths ...string) (*Verdict, error) {
 			return nil, err
 		}
 	}
-	return &c.Verdict, nil
+	return &c.CheckResult, nil
 }
 
 func (c *checker) checkFile(path string) error {

@@ -49,12 +49,12 @@ type Sample struct {
 	SlowestSource string
 }
 
-// maxFloorRatio is the multiple of its floor above which a page is late.
-const maxFloorRatio = 1.15
+// MaxFloorRatio is the multiple of its floor above which a page is late.
+const MaxFloorRatio = 1.15
 
 // IsLate reports whether the page, served or not, took longer than its floor allows.
 func (s *Sample) IsLate() bool {
-	return s.Floor > 0 && float64(s.Latency) > maxFloorRatio*float64(s.Floor)
+	return s.Floor > 0 && float64(s.Latency) > MaxFloorRatio*float64(s.Floor)
 }
 
 // Distribution holds a value for each served page of a set, and counts the others.

@@ -11,8 +11,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 )
 
-// Verdict says how much evidence a history holds for each promise, and which replies break one.
-type Verdict struct {
+// CheckResult says how much evidence a history holds for each promise, and which replies break one.
+type CheckResult struct {
 	// ReplayCount counts the complete pages that repeat an earlier token and page size.
 	ReplayCount int
 	// RowCount and EndCount count the rows and the ends of walks. OrderComparisonCount counts the offsets that a
@@ -33,54 +33,54 @@ type Verdict struct {
 	Violations      []string
 }
 
-func (v *Verdict) countEvidence(line *entry, next oracle.State) {
+func (r *CheckResult) countEvidence(line *entry, next oracle.State) {
 	page := line.Reply.Page
 	if len(line.Reply.ListFailures()) > 0 {
-		v.NamedFailureCount++
+		r.NamedFailureCount++
 	}
 	for _, failure := range line.Reply.ListFailures() {
-		if !slices.Contains(v.FailedSources[failure.Code], failure.Source) {
-			v.FailedSources[failure.Code] = append(v.FailedSources[failure.Code], failure.Source)
+		if !slices.Contains(r.FailedSources[failure.Code], failure.Source) {
+			r.FailedSources[failure.Code] = append(r.FailedSources[failure.Code], failure.Source)
 		}
 	}
 	if page == nil {
 		return
 	}
-	v.RowCount += len(page.Rows)
-	v.RestartCount += min(len(line.Request.RestartSources), 1)
+	r.RowCount += len(page.Rows)
+	r.RestartCount += min(len(line.Request.RestartSources), 1)
 	for _, row := range page.Rows {
 		if row.MayRepeat {
-			v.MayRepeatCount++
+			r.MayRepeatCount++
 		}
 	}
 	if page.NextPageToken == "" {
-		v.EndCount++
+		r.EndCount++
 	}
 	if line.Request.PageToken != "" {
-		v.ResumeCount++
-		v.ResumeAfterChangeCount += min(max(line.Reply.FirstVersion-next.StartVersion, 0), 1)
-		v.RetriedCount += min(line.Reply.RetryCount, 1)
+		r.ResumeCount++
+		r.ResumeAfterChangeCount += min(max(line.Reply.FirstVersion-next.StartVersion, 0), 1)
+		r.RetriedCount += min(line.Reply.RetryCount, 1)
 	}
 }
 
 // Write prints one line for each promise, the sources that failed, and the first violations.
-func (v *Verdict) Write(writer io.Writer) error {
+func (r *CheckResult) Write(writer io.Writer) error {
 	evidence := map[oracle.Promise]string{
-		oracle.PromiseSamePage: fmt.Sprintf("same token, same page: %d repeated pages compared", v.ReplayCount),
+		oracle.PromiseSamePage: fmt.Sprintf("same token, same page: %d repeated pages compared", r.ReplayCount),
 		oracle.PromiseExactlyOnce: fmt.Sprintf("every row once, in one order: %d rows, %d marked may_repeat, %d ends, %d order comparisons",
-			v.RowCount, v.MayRepeatCount, v.EndCount, v.OrderComparisonCount),
+			r.RowCount, r.MayRepeatCount, r.EndCount, r.OrderComparisonCount),
 		oracle.PromiseKeptPosition: fmt.Sprintf("no position lost: %d resumed pages, %d after a node failed, %d after some of %d changes",
-			v.ResumeCount, v.RetriedCount, v.ResumeAfterChangeCount, v.ChangeCount),
-		oracle.PromiseNamedFailure: fmt.Sprintf("failed sources named: %d refused or incomplete pages, %d restarts", v.NamedFailureCount, v.RestartCount),
+			r.ResumeCount, r.RetriedCount, r.ResumeAfterChangeCount, r.ChangeCount),
+		oracle.PromiseNamedFailure: fmt.Sprintf("failed sources named: %d refused or incomplete pages, %d restarts", r.NamedFailureCount, r.RestartCount),
 	}
 	var text strings.Builder
 	for promise := oracle.PromiseSamePage; promise <= oracle.PromiseNamedFailure; promise++ {
-		fmt.Fprintf(&text, "promise %d, %s: %d violations\n", promise, evidence[promise], v.ViolationCounts[promise])
+		fmt.Fprintf(&text, "promise %d, %s: %d violations\n", promise, evidence[promise], r.ViolationCounts[promise])
 	}
-	for _, code := range slices.Sorted(maps.Keys(v.FailedSources)) {
-		fmt.Fprintf(&text, "named with %s: %s\n", code, strings.Join(slices.Sorted(slices.Values(v.FailedSources[code])), " "))
+	for _, code := range slices.Sorted(maps.Keys(r.FailedSources)) {
+		fmt.Fprintf(&text, "named with %s: %s\n", code, strings.Join(slices.Sorted(slices.Values(r.FailedSources[code])), " "))
 	}
-	for _, violation := range v.Violations {
+	for _, violation := range r.Violations {
 		fmt.Fprintln(&text, violation)
 	}
 	_, err := io.WriteString(writer, text.String())

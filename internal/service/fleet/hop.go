@@ -30,9 +30,9 @@ type hop struct {
 
 // openHop sends asked to each of peers in turn, until the reply of one has begun. It returns errNoPeer if all have failed or
 // declined. A reply that is only an error gives that error.
-func (s *Source) openHop(ctx context.Context, peers iter.Seq[*link.Peer], call policy.Call, asked operation) (*hop, error) {
+func (s *Source) openHop(ctx context.Context, peers iter.Seq[*link.Peer], call *policy.Call, asked *operation) (*hop, error) {
 	for peer := range peers {
-		opened := startHop(peer, s.digest, &request{Call: call, Operation: asked}, s.getSilenceTimeout())
+		opened := startHop(peer, s.digest, &request{Call: *call, Operation: *asked}, s.getSilenceTimeout())
 		opened.span = profile.FromContext(ctx).StartRequest()
 		err := opened.receive(ctx)
 		if err == nil {

@@ -157,7 +157,7 @@ func (a *attempt) fetchRows(ctx context.Context) (err error) {
 	asked.Page.Memory = &a.memory
 	asked.Page.IsRecovering = &isRecovering
 	asked.Page.IsUnverified = &isUnverified
-	a.result, err = a.reply.source.fetchRows(ctx, asked, a.addRow)
+	err = a.reply.source.fetchRows(ctx, &asked, &a.result, a.addRow)
 	a.result.IsRecovering = a.result.IsRecovering || isRecovering
 	a.result.IsUnverified = a.result.IsUnverified || isUnverified
 	if byteCount := a.memory.reservedBytes.Load(); err == nil || byteCount > a.reply.footprint.bytes.Load() {

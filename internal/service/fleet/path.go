@@ -80,7 +80,7 @@ func (s *Source) sendToSource(ctx context.Context, asked *operation, readHop fun
 		go s.probePath()
 	}
 	if !asked.IsRelayed && (hedgesSilentPath || hasFailed) {
-		err := s.relay(ctx, *asked, readHop)
+		err := s.relay(ctx, asked, readHop)
 		if !errors.Is(err, errNoPeer) {
 			return err
 		}
@@ -130,15 +130,16 @@ func (s *Source) hasPathFailed(ctx context.Context, err error, startTime time.Ti
 }
 
 // relay sends one attempt through another node. It returns errNoPeer if none has begun to reply.
-func (s *Source) relay(ctx context.Context, asked operation, readHop func(*hop) error) error {
-	asked.IsRelayed = true
+func (s *Source) relay(ctx context.Context, asked *operation, readHop func(*hop) error) error {
+	relayed := *asked
+	relayed.IsRelayed = true
 	call := policy.Call{IsLastAttempt: true}
 	if network.IsBulk(ctx) {
 		call.ExpectedBytes = policy.LargeReplyBytes
 	}
 	startTime := time.Now()
 	relayIndex := int(s.path.relayIndex.Load())
-	opened, err := s.openHop(ctx, s.iterateRelays(&relayIndex), call, asked)
+	opened, err := s.openHop(ctx, s.iterateRelays(&relayIndex), &call, &relayed)
 	switch {
 	case err == nil:
 		err = readHop(opened)

@@ -57,7 +57,7 @@ func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(
 	if asked.Page.Residual.Kind == query.KindTrue {
 		startIndex = rand.N(max(len(s.listActiveOwners(call)), 1))
 	}
-	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), call, *asked)
+	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), &call, asked)
 	if err == nil {
 		err = readHop(opened)
 	}

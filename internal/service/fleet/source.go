@@ -83,13 +83,6 @@ func (s *Source) Unwrap() source.Connector { return s.inner }
 
 func (s *Source) Capabilities() source.Capabilities { return s.inner.Capabilities() }
 
-func (s *Source) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {
-	if classifier, hasClassifier := source.As[source.PredicateClassifier](s.inner); hasClassifier {
-		return classifier.ClassifyPredicate(predicate)
-	}
-	return query.PushdownExact
-}
-
 // Close waits for the requests of other nodes, and closes the inner connector.
 func (s *Source) Close() error {
 	s.usage.Lock()
@@ -97,7 +90,8 @@ func (s *Source) Close() error {
 }
 
 func (s *Source) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	outcome, err := s.fetchRows(ctx, operation{Kind: operationFetchPage, Page: request}, yield)
+	var outcome result
+	err := s.fetchRows(ctx, &operation{Kind: operationFetchPage, Page: request}, &outcome, yield)
 	if outcome.IsUnverified && request.IsUnverified != nil {
 		*request.IsUnverified = true
 	}
@@ -111,7 +105,8 @@ func (s *Source) CountRows(ctx context.Context, filter query.Filter) (api.HitCou
 	if _, canCount := source.As[source.Counter](s.inner); !canCount {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
-	outcome, err := s.fetchRows(ctx, operation{Kind: operationCountRows, Page: source.PageRequest{Filter: filter}}, nil)
+	var outcome result
+	err := s.fetchRows(ctx, &operation{Kind: operationCountRows, Page: source.PageRequest{Filter: filter}}, &outcome, nil)
 	return outcome.Hits, err
 }
 
@@ -119,28 +114,23 @@ func (s *Source) FetchRecord(ctx context.Context, id string, yield func(*source.
 	if _, canRead := source.As[source.RecordReader](s.inner); !canRead {
 		return errors.ErrUnsupported
 	}
-	_, err := s.fetchRows(ctx, operation{Kind: operationFetchRecord, RecordID: id}, yield)
-	return err
+	return s.fetchRows(ctx, &operation{Kind: operationFetchRecord, RecordID: id}, new(result), yield)
 }
 
-// fetchRows runs one attempt of an operation whose reply is rows and a result.
-func (s *Source) fetchRows(ctx context.Context, asked operation, yield func(*source.Row) error) (outcome result, err error) {
+// fetchRows runs one attempt of an operation whose reply is rows and a result, which it stores in outcome. asked and outcome are
+// large, and a copy in each frame would double the stack of every waiting request.
+func (s *Source) fetchRows(ctx context.Context, asked *operation, outcome *result, yield func(*source.Row) error) error {
 	readHop := func(opened *hop) error {
 		defer opened.close()
 		err := opened.yieldRows(ctx, s.positionFields, asked.Page.Memory, yield)
-		outcome = opened.result
+		*outcome = opened.result
 		return err
 	}
-	callConnector := func() (err error) {
-		outcome, err = s.callConnector(ctx, &asked, yield)
-		return err
-	}
-	err = s.runAttempt(ctx, &asked, readHop, callConnector)
-	return outcome, err
+	return s.runAttempt(ctx, asked, readHop, func() error { return s.callConnector(ctx, asked, outcome, yield) })
 }
 
 // callConnector requires that the inner connector has the interface of asked.
-func (s *Source) callConnector(ctx context.Context, asked *operation, yield func(*source.Row) error) (outcome result, err error) {
+func (s *Source) callConnector(ctx context.Context, asked *operation, outcome *result, yield func(*source.Row) error) (err error) {
 	switch asked.Kind {
 	case operationCountRows:
 		counter, _ := source.As[source.Counter](s.inner)
@@ -151,7 +141,7 @@ func (s *Source) callConnector(ctx context.Context, asked *operation, yield func
 	default:
 		outcome.Next, err = s.inner.FetchPage(ctx, asked.Page, yield)
 	}
-	return outcome, err
+	return err
 }
 
 // FetchHealth returns the result of ServeHealth on the source's owner.
@@ -162,7 +152,7 @@ func (s *Source) FetchHealth(ctx context.Context) (api.SourceHealth, error) {
 	if awaitsOwner {
 		owners = slices.Values(candidates[:1])
 	}
-	opened, err := s.openHop(ctx, owners, policy.Call{}, operation{Kind: operationFetchHealth})
+	opened, err := s.openHop(ctx, owners, &policy.Call{}, &operation{Kind: operationFetchHealth})
 	if errors.Is(err, errNoPeer) && (!awaitsOwner || candidates[0].IsSelf()) { // Only a dial shows that an address is this node's.
 		return s.ServeHealth(ctx), nil
 	}

@@ -7,11 +7,20 @@ object was neither found by the search nor listed by `unsearchable:true`, and th
 | option | outcome |
 | --- | --- |
 | Refuse the page | One object with its own access rule would block the bucket for ever. |
-| Return the object as a match of every word | The results would hold rows that do not match, and stored walks would change. |
-| **Confirm the refusal** | Chosen. Codes that name a passing cause are retried and then refuse the page. Any other refusal must occur four times, and another object must be readable afterwards. `NoSuchKey` means a deletion only if a new listing agrees. |
+| Confirm the refusal | Built first. A refusal must occur four times, and another object must be readable afterwards. One that lasted about 200 ms and then ended was still missed, and any longer wait only moves that limit. |
+| Count the refused rows in the token | Not built. A count names no row, and it would have to pass through the owner, the gateway, the merge and the bookmark. |
+| **Return the object as a possible match** | Chosen, after it had been rejected because results would hold rows that do not match. The confirmation stays, to keep such rows rare. |
 
-A refusal of one object that outlasts the four requests and then ends is still missed. Closing that gap needs a count of the unsearchable
-rows that a walk has scanned.
+The row names its missing fields in `unsearched_fields`, and the matcher assumes the best case for them. The mark is in the row and not in
+`source.Row`, so the owner, the gateway and a count need no code for it. The cost is that a permanently refused row appears in every search
+that it could match, also in a walk that an earlier release began. Archived objects are exempt, since they can be most of a bucket.
+
+Looking for the same kind elsewhere found these:
+
+- Exchange's notice has its own sender and no date, so the filter on headers dropped it from every search by person or date.
+- In a time order, a message without any date ranked in 1970. A date range lost it, and so did a refusal that began or ended between two pages.
+  The cursor now holds 7 bits of a digest of those messages, so 1 change in 126 among several such messages goes unnoticed.
+- Status 500 for one row's content blocked the source for ever.
 
 ## Replies that a clock shortened
 S3 and REST ended a reply after half of the timeout, and S3 also when memory was refused. The reply then depended on timing. Both now finish
@@ -34,5 +43,5 @@ APIs that encode Protocol Buffers answer `{}` for an empty list, and others send
 
 ## Mailboxes that Graph does not serve
 Graph gives one error for mailboxes that are on-premises, inactive or unlicensed, and any tenant may have such users. Refusing every search
-would block the source, and a row for each in `*` would shift stored walks. So a search that names one is refused, `unsearchable:true` gives a
-row for each, and every page carries a notice.
+would block the source. At first only `unsearchable:true` named them, which missed a mailbox that was being migrated. Now each search has a row
+for each one, except for guests and users without a mail address, who can be thousands.

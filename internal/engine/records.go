@@ -20,12 +20,12 @@ const (
 	maxLookupDuration = 30 * time.Second
 )
 
-// describe adds to info what the optional interfaces of the connector tell.
+// describe adds to info what the connector says about the records of its source.
 func (b *boundSource) describe(info *api.SourceInfo) {
 	if describer, canDescribe := source.As[source.ScopeDescriber](b.Connector); canDescribe {
 		info.Scope = describer.DescribeScope()
 	}
-	_, info.HasContent = source.GetRecordReader(b.Connector)
+	info.HasContent = b.capabilities.HasContent
 }
 
 // FetchRecord calls emit with the row that reference names. The row is valid during the call.

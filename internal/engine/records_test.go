@@ -30,10 +30,7 @@ func (w wrappedConnector) Unwrap() source.Connector { return w.Connector }
 func TestSourceIsDescribedThroughItsWrappers(t *testing.T) {
 	var info api.SourceInfo
 	(&boundSource{Source: &Source{Connector: wrappedConnector{Connector: describedConnector{}}}}).describe(&info)
-	assert.Equal(t, api.SourceInfo{Scope: "every folder", HasContent: true}, info)
-
-	(&boundSource{Source: &Source{Connector: wrappedConnector{Connector: struct{ source.Connector }{}}}}).describe(&info)
-	assert.False(t, info.HasContent)
+	assert.Equal(t, api.SourceInfo{Scope: "every folder"}, info, "fetching by id implies no originals")
 }
 
 // largeFileSource serves an original of 100 MiB for any id.

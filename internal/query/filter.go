@@ -128,6 +128,25 @@ func (f Filter) MapPredicates(replace func(leaf Filter) Filter) Filter {
 	}
 }
 
+// AssumeValues returns the filter that a row satisfies if further values in the fields that satisfy isPartial can make it satisfy f,
+// or with isBestCase false, if it satisfies f whatever those values are. A further value can only make a predicate true.
+func (f Filter) AssumeValues(isPartial func(fieldName string) bool, isBestCase bool) Filter {
+	if f.Kind == KindPredicate && isBestCase && isPartial(f.Predicate.Field) {
+		return NewConstant(true)
+	}
+	if f.Kind == KindNot {
+		return negate(f.Children[0].AssumeValues(isPartial, !isBestCase))
+	}
+	if len(f.Children) == 0 {
+		return f
+	}
+	operands := make([]Filter, len(f.Children))
+	for index, child := range f.Children {
+		operands[index] = child.AssumeValues(isPartial, isBestCase)
+	}
+	return combine(f.Kind, operands...)
+}
+
 // ListFields returns the sorted names of the fields that f reads.
 func (f Filter) ListFields() []string {
 	names := f.appendFields(nil)

@@ -62,6 +62,9 @@ const (
 	IDField = "id"
 	// UnsearchablePartsField is an array of strings, one for each part of the row that could not be read.
 	UnsearchablePartsField = "unsearchable_parts"
+	// UnsearchedFieldsMember is an array of the names of the fields whose values the source has withheld, wholly or in part. A later
+	// search may get them, and then cannot tell that this one did not. So the row matches whatever those values could make it match.
+	UnsearchedFieldsMember = "unsearched_fields"
 )
 
 // isDefaultText reports whether a term without a field name reads f as text.
@@ -112,6 +115,16 @@ func (s Schema) Find(name string) (Field, bool) {
 		return s[index], true
 	}
 	return Field{}, false
+}
+
+// ListNames returns the names of the fields, without excludedNames.
+func (s Schema) ListNames(excludedNames ...string) (names []string) {
+	for _, field := range s {
+		if !slices.Contains(excludedNames, field.Name) {
+			names = append(names, field.Name)
+		}
+	}
+	return names
 }
 
 // resolveName returns the index of the field that a query means by name, or -1: the field with exactly this name,

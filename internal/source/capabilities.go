@@ -65,6 +65,8 @@ type Capabilities struct {
 
 	// HasLocators is true if rows have a Locator, and the connector serves PageRequest.Locators.
 	HasLocators bool
+	// HasContent is true if RecordReader.OpenContent may return an original.
+	HasContent bool
 
 	// OpaqueRowCursors is true if the cursors of CursorKeyset come from the source, so that the connector cannot check them.
 	// Otherwise the connector itself rejects a key that does not advance.

@@ -23,6 +23,8 @@ type Error struct {
 	IsAuthenticationFailure bool
 	// IsConnectionFailure is true if the source sent no answer, so that the fault may lie in this node's network path.
 	IsConnectionFailure bool
+	// IsInternalError is true for HTTP status 500, with which a healthy server also answers the request for one damaged row.
+	IsInternalError bool
 }
 
 // Errorf returns an Error with a formatted detail.

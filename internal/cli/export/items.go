@@ -35,7 +35,9 @@ type Item struct {
 	Content
 	MayRepeat             bool  `json:"may_repeat,omitempty"`
 	UnsearchablePartCount int64 `json:"unsearchable_part_count,omitempty"`
-	Original              *File `json:"original,omitempty"`
+	// IsUnsearched is true if the row has query.UnsearchedFieldsMember.
+	IsUnsearched bool  `json:"unsearched,omitempty"`
+	Original     *File `json:"original,omitempty"`
 	// OriginalError says why the original was not saved.
 	OriginalError string `json:"original_error,omitempty"`
 }
@@ -141,6 +143,7 @@ func (l *itemLister) readItems(output io.Reader, emit func([]Item) error) error 
 	l.manifest.MayRepeatRowCount = 0
 	l.manifest.UnsearchableRowCount = 0
 	l.manifest.UnsearchablePartCount = 0
+	l.manifest.UnsearchedRowCount = 0
 	items, rowNumber := make([]Item, 0, rowsPerDirectory), int64(0)
 	for row, err := range iterateStoredRows(output, l.manifest.Format) {
 		if err != nil {
@@ -167,6 +170,10 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 		RowNumber: rowNumber, RecordReference: row.RecordReference, ByteOffset: row.byteOffset, MayRepeat: row.mayRepeat,
 		Content:               Content{ByteCount: int64(len(row.text)), SHA256: hex.EncodeToString(digest[:])},
 		UnsearchablePartCount: countElements(row.getField(query.UnsearchablePartsField)),
+		IsUnsearched:          countElements(row.getField(query.UnsearchedFieldsMember)) > 0,
+	}
+	if item.IsUnsearched {
+		l.manifest.UnsearchedRowCount++
 	}
 	if item.MayRepeat {
 		l.manifest.MayRepeatRowCount++

@@ -42,11 +42,13 @@ type Manifest struct {
 	RowsScanned       *int64 `json:"rows_scanned,omitempty"`
 	MayRepeatRowCount int64  `json:"may_repeat_row_count"`
 	// UnsearchableRowCount counts the exported rows that have unsearchable_parts, and UnsearchablePartCount those parts.
-	UnsearchableRowCount  int64      `json:"unsearchable_row_count"`
-	UnsearchablePartCount int64      `json:"unsearchable_part_count"`
-	Items                 *File      `json:"items,omitempty"`
-	Originals             *Originals `json:"originals,omitempty"`
-	Copies                *Copies    `json:"copies,omitempty"`
+	UnsearchableRowCount  int64 `json:"unsearchable_row_count"`
+	UnsearchablePartCount int64 `json:"unsearchable_part_count"`
+	// UnsearchedRowCount counts the exported rows whose content the source has withheld, so that they may not match.
+	UnsearchedRowCount int64      `json:"unsearched_row_count"`
+	Items              *File      `json:"items,omitempty"`
+	Originals          *Originals `json:"originals,omitempty"`
+	Copies             *Copies    `json:"copies,omitempty"`
 }
 
 // File identifies a file by its path from the directory of the manifest, with slashes.
@@ -90,7 +92,7 @@ type OmittedSource struct {
 }
 
 // ListIncompleteReasons says what the export lacks of what was requested: each selected source that was left out,
-// whatever the cause, each of those that gave rows before, and each original that was not saved.
+// whatever the cause, each of those that gave rows before, withheld content, and each original that was not saved.
 func (m *Manifest) ListIncompleteReasons() []string {
 	selection := namepattern.Parse(m.SelectedSources)
 	namesByReason := map[api.SourceStatus][]string{}
@@ -107,6 +109,9 @@ func (m *Manifest) ListIncompleteReasons() []string {
 		if rowCount := m.RowCounts[omitted.Source]; rowCount > 0 {
 			reasons = append(reasons, fmt.Sprintf("source %s is only partly exported: row count %d", omitted.Source, rowCount))
 		}
+	}
+	if m.UnsearchedRowCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("rows whose content the source withheld: %d", m.UnsearchedRowCount))
 	}
 	if m.Originals != nil && m.Originals.MissingCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("rows whose original was not saved: %d", m.Originals.MissingCount))

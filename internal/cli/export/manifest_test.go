@@ -191,3 +191,16 @@ func TestFilesOfVersion1Resume(t *testing.T) {
 	f.SaveOriginals = true
 	assert.EqualValues(t, 1, f.runExport().Originals.FileCount)
 }
+
+func TestWithheldContentMakesTheExportIncomplete(t *testing.T) {
+	for _, fileName := range []string{"rows.jsonl", "rows.csv"} {
+		f := newFixture(t, fileName, 1)
+		f.SaveOriginals = true
+		f.handler.Rows[0].Fields = json.RawMessage(`{"unsearched_fields":["text"]}`)
+		f.handler.Intercept(nil, nil, apitest.Reply(newSourceProblem(api.SourceInvalidResponse)))
+		manifest := f.runExport()
+		assert.False(t, manifest.Complete)
+		assert.Equal(t, []string{"rows whose content the source withheld: 1", "rows whose original was not saved: 1"}, manifest.IncompleteReasons)
+		assert.True(t, f.readItems()[0].IsUnsearched)
+	}
+}

@@ -125,7 +125,7 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory, sa
 	switch isSourceFault := code == api.CodeSourceFailed || code == api.CodeForbidden || errors.Is(err, client.ErrTransferCut); {
 	case err == nil:
 		item.Original = original
-	case code == api.CodeNotFound, isSourceFault && d.Request.AllowIncomplete:
+	case code == api.CodeNotFound, isSourceFault && (d.Request.AllowIncomplete || item.IsUnsearched):
 		item.OriginalError = err.Error()
 	case isSourceFault:
 		return fmt.Errorf("row %d: %w: %w", item.RowNumber, ErrOriginalFailed, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/mattn/go-runewidth"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -57,6 +58,9 @@ func formatRow(row api.Row, fields []string) ([]string, error) {
 	}
 	if row.MayRepeat {
 		cells[0] += " (may repeat)"
+	}
+	if parsed.GetValue(query.UnsearchedFieldsMember) != nil {
+		cells[0] += " (may not match)"
 	}
 	if len(fields) == 0 {
 		return append(cells, formatTime(&parsed), formatSummary(&parsed)), nil

@@ -16,7 +16,7 @@ func Compile(filter query.Filter) *Matcher {
 	for _, field := range c.textFields {
 		field.buildIndexes()
 	}
-	return &Matcher{root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons}
+	return &Matcher{filter: filter, root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons}
 }
 
 type compiler struct {

@@ -135,3 +135,14 @@ func TestMatchDoesNotAllocate(t *testing.T) {
 		assert.Zero(t, allocationCount, text)
 	}
 }
+
+func TestWithheldValuesMayMatch(t *testing.T) {
+	row := parseRow(t, `"from":"dana@north.example","text":"okapi","unsearched_fields":["text"]`)
+	for text, expected := range map[string]bool{
+		"zebra": true, "-zebra": true, "zebra NEAR/2 heron": true, "NOT (from:dana@north.example -zebra)": true, "okapi": true,
+		"-okapi": false, "zebra from:lee@north.example": false, "amount:5": false,
+	} {
+		assert.Equal(t, expected, compileMailQuery(t, query.Grammar2, text).Match(row), text)
+	}
+	assert.False(t, compileMailQuery(t, query.Grammar2, "zebra").Match(parseRow(t, `"unsearched_fields":"text"`)))
+}

@@ -16,6 +16,7 @@ import (
 
 // Matcher is a compiled filter. It is safe for concurrent use.
 type Matcher struct {
+	filter            query.Filter
 	root              node
 	textFields        []*textField
 	patternFieldCount int
@@ -52,9 +53,13 @@ type evaluation struct {
 // A pooled evaluation holds row text only until the garbage collector empties the pool.
 var evaluationPool = sync.Pool{New: func() any { return new(evaluation) }}
 
-// Match reports whether the filter accepts row, or may do so because a time or a number in it cannot be read. For
-// the operators of the native protocol it allocates only where a value is in an unusual form.
+// Match reports whether the filter accepts row, or may do so because a time or a number in it cannot be read, or because it has
+// query.UnsearchedFieldsMember. For the operators of the native protocol it allocates only where a value is in an unusual form.
 func (m *Matcher) Match(row *record.Record) bool {
+	return m.matchValues(row) || m.matchWithheldValues(row)
+}
+
+func (m *Matcher) matchValues(row *record.Record) bool {
 	if constant, ok := m.root.(constantNode); ok {
 		return verdict(constant) == verdictTrue
 	}

@@ -29,7 +29,7 @@ func (c coverage) check(t *testing.T, description string, names []string) {
 func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
-			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies HasLocators Notices MaxLimit",
+			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies HasLocators HasContent Notices MaxLimit",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors",
 		},
@@ -38,7 +38,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount"},
-		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure"},
+		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},
 		reflect.TypeFor[query.Field]():    {carried: "Name Type Pushdown Traits"},
 		reflect.TypeFor[query.Pattern]():  {carried: "Kind Text Operands Distance"},

@@ -140,3 +140,26 @@ func (c comparison) compareRecords(t *testing.T) {
 		})
 	}
 }
+
+// CheckWalks checks that request gives each of expectedIDs once, and that a count agrees, with and without a gateway.
+func CheckWalks(t *testing.T, connector source.Connector, request api.SearchRequest, expectedIDs []string) {
+	t.Helper()
+	s := &suite{Subject: StartGateway(t, connector)}
+	for route, current := range map[string]source.Connector{"direct": connector, "gateway": s.OpenConnector(t)} {
+		node := s.newEngine(t, generateKeyRing(t), current)
+		description := fmt.Sprintf("query %q, order %s, start_time %q, %s", request.Query, request.Order, request.StartTime, route)
+		for _, pageSize := range []int{1, 50} {
+			request.PageSize = &pageSize
+			assert.ElementsMatch(t, expectedIDs, walkPages(t, []*engine.Engine{node}, request), "%s, page size %d", description, pageSize)
+		}
+		if request.StartTime != "" {
+			continue
+		}
+		var rowCount int64
+		require.NoError(t, node.Count(t.Context(), engine.Caller{}, &request, func(report *engine.CountReport) error {
+			rowCount = report.Count
+			return nil
+		}))
+		assert.EqualValues(t, len(expectedIDs), rowCount, "count of %s", description)
+	}
+}

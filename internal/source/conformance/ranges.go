@@ -106,6 +106,10 @@ func (s *suite) testRecords(t *testing.T) {
 		})
 		return rows, err
 	}
+	if isReader {
+		_, err := reader.OpenContent(t.Context(), "987654321")
+		assert.Equal(t, !errors.Is(err, errors.ErrUnsupported), s.capabilities.HasContent, "Capabilities.HasContent")
+	}
 	idField, _ := s.capabilities.Schema.Find(query.IDField)
 	for _, index := range []int{0, len(s.rows) / 2, len(s.rows) - 1} {
 		id := string(s.rows[index].ID)

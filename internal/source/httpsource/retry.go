@@ -3,6 +3,7 @@ package httpsource
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -12,8 +13,11 @@ import (
 
 const (
 	maxRetryCount = 3
-	// maxRateLimitedRetryCount allows for the time that the scheduler takes to learn an undeclared quota.
-	maxRateLimitedRetryCount = 6
+	// maxExtendedRetryCount allows for the time that the scheduler takes to learn an undeclared quota, and tells a damaged row
+	// from a server that fails at random.
+	maxExtendedRetryCount = 6
+	// maxDamagedCount bounds the requests of one reply whose internal errors count as those of their rows.
+	maxDamagedCount = 8
 	// The delay before a retry is retryDelayStep times its number.
 	retryDelayStep = 50 * time.Millisecond
 	// maxRetryDelay is the longest Retry-After that is waited for inside a reply. The scheduler handles a longer one.
@@ -39,11 +43,20 @@ func getRetryLimit(failure *source.Error) int {
 	switch {
 	case !failure.IsRetryable() || failure.RetryAfter > maxRetryDelay:
 		return 0
-	case failure.Code == api.SourceRateLimited:
-		return maxRateLimitedRetryCount
+	case failure.Code == api.SourceRateLimited || failure.IsInternalError:
+		return maxExtendedRetryCount
 	default:
 		return maxRetryCount
 	}
+}
+
+// DamageCounter counts the requests of one reply that end in an internal error. It is safe for concurrent use.
+type DamageCounter struct{ count atomic.Int32 }
+
+// AcceptError reports whether err, a result of RetryRowRequest, is to be listed on its row. Otherwise it fails the reply.
+func (c *DamageCounter) AcceptError(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && failure.IsInternalError && c.count.Add(1) <= maxDamagedCount
 }
 
 // HasCode reports whether err is a failure of the source with this code.

@@ -171,6 +171,12 @@ func getTimeRange(predicate *query.Predicate) timeRange {
 	}
 }
 
+// narrow returns the part of t that getTimeRange gives for predicate.
+func (t timeRange) narrow(predicate *query.Predicate) timeRange {
+	bounds := getTimeRange(predicate)
+	return timeRange{max(t.earliest, bounds.earliest), min(t.latest, bounds.latest)}
+}
+
 // buildDateKey accepts every message whose time is in times, if the server can read its date.
 func (b criteriaBuilder) buildDateKey(times timeRange) string {
 	formatKey := func(name string, unixTime int64) string {

@@ -41,6 +41,11 @@ func newSpacing(distance, matchCount int64) spacing {
 	return spacing(min(float64(maxSpacing), 1+math.Round(spacingStepsPerDoubling*math.Log2(mean))))
 }
 
+// encodeUndatedDigest returns what the cursor of an exhaustive search, which needs no spacing, holds in its place. Only the digest 0 gives 1.
+func encodeUndatedDigest(digest uint64) spacing {
+	return spacing(1 + min(1, digest) + digest%uint64(maxSpacing-1))
+}
+
 // getDistance returns the distance that is expected to hold matchCount matches. An unknown spacing counts as 1.
 func (s spacing) getDistance(matchCount int) int64 {
 	return int64(float64(matchCount) * math.Exp2(float64(max(s, 1)-1)/spacingStepsPerDoubling))

@@ -42,13 +42,19 @@ func TestMessageThatFetchDoesNotDeliverIsListed(t *testing.T) {
 		"NIL body":     {editReply: replaceMessage6(start + structure + ` BODY[HEADER.FIELDS (Date)] "" BODY[1] NIL BODY[TEXT] NIL)`)},
 		"placeholder": {editReply: replaceMessage6(start + structure +
 			` BODY[HEADER.FIELDS (Date)] "Subject: Retrieval using the IMAP4 protocol failed for the following message: 6" BODY[1] "" BODY[TEXT] "")`)},
+		"placeholder body": {editReply: replaceMessage6(start + structure +
+			` BODY[HEADER.FIELDS (Date)] "" BODY[1] "" BODY[TEXT] "The server couldn't retrieve the following message:")`)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server.uids = []uint32{5, 6, 7}
 			for folderName, prefix := range map[string]string{"INBOX": "", "*": "7."} {
-				connector := server.openFolder(t, folderName, "")
+				connector := server.openFolder(t, folderName, "sortable: true")
+				for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+					request := api.SearchRequest{Query: "zebra -following time>2024-01-01 time<2025-01-01", Order: order}
+					conformance.CheckWalks(t, connector, request, []string{prefix + "5", prefix + "6", prefix + "7"})
+				}
 				for _, order := range allOrders {
-					for text, expected := range map[string][]string{"zebra": {prefix + "5", prefix + "7"}, "unsearchable:true": {prefix + "6"}} {
+					for text, expected := range map[string][]string{"zebra": {prefix + "5", prefix + "6", prefix + "7"}, "unsearchable:true": {prefix + "6"}} {
 						request := conformance.NewRequest(t, connector, text)
 						request.Order = order
 						request.Limit = 2
@@ -164,5 +170,45 @@ func TestStallDoesNotChangeLaterReplies(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, rows)
 		assert.Equal(t, expectedNext, next)
+	}
+}
+
+func TestPlaceholderPassesFiltersOnTheHeader(t *testing.T) {
+	server := scriptedServer{uids: []uint32{5, 6, 7}, editReply: replaceMessage6(`* 1 FETCH (UID 6 INTERNALDATE "01-Mar-2024 08:00:00 +0000" ` +
+		`BODY[HEADER.FIELDS (Date)] "Subject: Retrieval using the IMAP4 protocol failed" BODY[1] "" BODY[TEXT] "")`)}
+	server.getStatus = func(command string) string {
+		if strings.Contains(command, "CHARSET") {
+			return "NO [BADCHARSET (US-ASCII)] The specified charset is not supported."
+		}
+		return ""
+	}
+	connector := server.openFolder(t, "", "sortable: true")
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+		for _, text := range []string{"from:smith", "time<2020-01-01", "time>2025-01-01"} {
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: text, Order: order}, []string{"6"})
+		}
+	}
+}
+
+func TestTimeOrderIsRefusedWhileADateIsWithheld(t *testing.T) {
+	var isWithheld atomic.Bool
+	omitMessage := replaceMessage6("* OK still here")
+	connector := scriptedServer{uids: []uint32{5, 6, 7}, editReply: func(reply string) string {
+		if isWithheld.Load() {
+			return omitMessage(reply)
+		}
+		return reply
+	}}.openConnector(t)
+	for _, order := range allOrders[1:] {
+		for _, isWithheldFirst := range []bool{false, true} {
+			isWithheld.Store(isWithheldFirst)
+			first, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Order: order, Limit: 1})
+			require.NoError(t, err)
+			request := source.PageRequest{Order: order, Limit: 1, Cursor: next}
+			isWithheld.Store(!isWithheldFirst)
+			conformance.RequireFailure(t, connector, request, api.SourceChanged, "withholds")
+			isWithheld.Store(isWithheldFirst)
+			assert.ElementsMatch(t, []string{"5", "6", "7"}, conformance.ListIDs(append(first, conformance.ReadRows(t, connector, request)...)))
+		}
 	}
 }

@@ -18,6 +18,10 @@ var errFetchRefused = source.Errorf(api.SourceUnreachable, "the server refused F
 var errDateRefused = source.Errorf(api.SourceInvalidResponse,
 	"the server does not send the date of a message; search in the order interleave, which lists it as unsearchable")
 
+// errDatesChanged means that a message may have passed the cursor, since one without a time ranks first.
+var errDatesChanged = &source.Error{Code: api.SourceChanged, Transient: true, Detail: "the server withholds the dates of other messages than " +
+	"at the previous page; try again, and if that fails restart this source"}
+
 // errMessageMoved has a code that is retried.
 var errMessageMoved = staleError{source.Errorf(api.SourceUnreachable, "a message was deleted or moved during the request")}
 

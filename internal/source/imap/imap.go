@@ -101,6 +101,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		MaxPageSize:        cmp.Or(settings.MaxPageSize, defaultMaxPageSize),
 		MaxLimit:           cmp.Or(settings.MaxPageSize, defaultMaxLimit),
 		HasLocators:        true,
+		HasContent:         true,
 		MaxRowBytes:        settings.MaxRowBytes,
 		CursorType:         source.CursorKeyset,
 		MaxCursorBytes:     c.layout.maxBytes,

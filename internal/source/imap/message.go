@@ -1,20 +1,17 @@
 package imap
 
 import (
-	"cmp"
+	"bytes"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/extract"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
 	"github.com/fedsearch/fedsearch/internal/source/rowfit"
 )
-
-// placeholderSubject starts the subject of the notice that Exchange sends in place of a message that it cannot convert.
-const placeholderSubject = "Retrieval using the IMAP4 protocol failed"
 
 type messageState uint8
 
@@ -57,14 +54,10 @@ type draft struct {
 	// missing lists the sections that root lacks.
 	missing           []section
 	unsearchableParts []string
-	reservedBytes     int
-}
-
-// newRefusedDraft returns the draft of a message of which the server sends no more than partial, which may be nil.
-func newRefusedDraft(partial *draft) *draft {
-	refused := cmp.Or(partial, &draft{root: email.NewPart(email.Header{}, nil)})
-	refused.unsearchableParts = append(refused.unsearchableParts, "message: refused by the server")
-	return refused
+	// unsearchedFields is set if the server has withheld the message or a section, and isPlaceholder if root is its notice of that.
+	unsearchedFields []string
+	isPlaceholder    bool
+	reservedBytes    int
 }
 
 func (c *connector) getUnixTime(header email.Header, arrival time.Time) int64 {
@@ -87,12 +80,14 @@ func (r *request) parseDraft(items *fetchedItems) *draft {
 	if len(items.sections[headerSection]) >= maxHeaderBytes {
 		parsed.unsearchableParts = append(parsed.unsearchableParts, "header: too large")
 	}
-	if strings.HasPrefix(header.Get("Subject"), placeholderSubject) {
-		parsed.unsearchableParts = append(parsed.unsearchableParts, "message: replaced by the server")
-	}
 	body := items.sections[textSection]
 	if body == nil && !items.structure.GetElement(0).IsList && !parsed.root.IsMessage() {
 		body = items.sections[firstPartSection]
+	}
+	if isPlaceholderHeader(header) || bytes.HasPrefix(body, []byte(placeholderText)) {
+		parsed.isPlaceholder = true
+		parsed.unsearchableParts = append(parsed.unsearchableParts, "message: replaced by the server")
+		parsed.unsearchedFields = r.listMessageFields()
 	}
 	if body != nil && len(body) <= smallMessageBytes {
 		parsed.root.Body = body
@@ -136,10 +131,17 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: []string{built.folderName}, IsScalar: true},
 			built.owner.getCustodian())
 	}
+	document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: parsed.unsearchedFields})
 	if err := document.BuildRow(&row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
 		return row, err
 	}
 	if o.residual != nil && !o.residual.Match(&row.Record) {
+		if parsed.isPlaceholder {
+			// A term under NOT may have matched the notice, which says nothing about the message.
+			return o.buildRow(built, &draft{
+				root: email.NewPart(email.Header{}, nil), time: parsed.time, unsearchableParts: parsed.unsearchableParts, unsearchedFields: parsed.unsearchedFields,
+			})
+		}
 		row = source.Row{Excluded: true}
 		err := rowfit.Document{ID: document.ID, Time: document.Time}.Encode(&row.Record)
 		return row, err

@@ -144,7 +144,7 @@ func (f fixture) testRefusedMessage(t *testing.T, server *testserver.Dovecot) {
 	paths, err := filepath.Glob(directory + "/*")
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(os.Chmod(paths[0], 0), os.Chmod(paths[3], 0)))
-	conformance.CheckSearches(t, connector, map[string]string{"zebra": "2 3 5 6", `unsearchable_parts:"message: refused by the server"`: "1 4"})
+	conformance.CheckSearches(t, connector, map[string]string{"zebra": "1 2 3 4 5 6", "okapi": "1 4", `unsearchable_parts:"message: refused by the server"`: "1 4"})
 	// If no message can be read, the server is at fault.
 	for _, path := range paths {
 		require.NoError(t, os.Chmod(path, 0))

@@ -115,7 +115,7 @@ func (o *operation) listBodySearchSteps(current *segment) []step {
 
 // listHeaderFilterSteps returns the steps that remove the matches whose header fails the filter.
 func (o *operation) listHeaderFilterSteps(current *segment) []step {
-	fieldNames := []string{"Date", email.JournalFieldName}
+	fieldNames := o.addPlaceholderField("Date", email.JournalFieldName)
 	matcher := match.Compile(replacePredicates(current.filter, func(leaf query.Filter) query.Filter {
 		predicate := *leaf.Predicate
 		if isHeaderPredicate(&predicate) {
@@ -140,7 +140,7 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 			return nil
 		}
 		root := items.parseHeader()
-		if keepsJournalReports && root.IsJournalReport() {
+		if isPlaceholderHeader(root.Header) || keepsJournalReports && root.IsJournalReport() {
 			return nil
 		}
 		otherParties := root.ListOtherParties("")

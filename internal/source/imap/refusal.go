@@ -5,9 +5,46 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
 )
+
+// placeholderText starts the notice that Exchange sends in place of a message that it cannot convert.
+const placeholderText = "The server couldn't retrieve the following message"
+
+var bodyFields = []string{email.FieldAttachmentText, email.FieldAttachments, email.FieldLinks, email.FieldText}
+
+// isPlaceholderHeader reports whether header belongs to that notice.
+func isPlaceholderHeader(header email.Header) bool {
+	return strings.HasPrefix(header.Get("Subject"), "Retrieval using the IMAP4 protocol failed")
+}
+
+// addPlaceholderField returns fieldNames with the header field that isPlaceholderHeader reads, unless the server is known to send no notices.
+func (s *session) addPlaceholderField(fieldNames ...string) []string {
+	if s.isDovecot {
+		return fieldNames
+	}
+	return append(fieldNames, "Subject")
+}
+
+// listMessageFields returns the fields whose values come from a FETCH.
+func (c *connector) listMessageFields() []string {
+	return c.capabilities.Schema.ListNames(query.IDField, query.UnsearchablePartsField, fieldFolder, fieldCustodian)
+}
+
+// newRefusedDraft returns the draft of a message of which the server sends no more than partial, which may be nil.
+func (c *connector) newRefusedDraft(partial *draft) *draft {
+	refused := cmp.Or(partial, &draft{root: email.NewPart(email.Header{}, nil)})
+	refused.unsearchableParts = append(refused.unsearchableParts, "message: refused by the server")
+	refused.unsearchedFields = bodyFields
+	if partial == nil || partial.isPlaceholder || partial.root.IsJournalReport() {
+		refused.unsearchedFields = c.listMessageFields()
+	}
+	return refused
+}
 
 // fetchMessages finishes those of messages that stay in the batch.
 //
@@ -78,7 +115,7 @@ func (d *download) markRefusedMessages(messages []*message) error {
 			return err
 		}
 		for _, refused := range group {
-			if err := d.finishMessage(refused, newRefusedDraft(refused.draft)); err != nil {
+			if err := d.finishMessage(refused, d.newRefusedDraft(refused.draft)); err != nil {
 				return err
 			}
 		}

@@ -24,6 +24,8 @@ type keySearch struct {
 	operation *operation
 	// keyByLocation holds the keys that have been fetched.
 	keyByLocation map[location]timeKey
+	// undatedDigest is that of keyRange.
+	undatedDigest uint64
 }
 
 // listKeys searches the period that the spacing of the cursor suggests if usesSpacing. Otherwise it searches the whole
@@ -69,6 +71,8 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 		return result, err
 	}
 	keys, err := k.fetchKeys(segments)
+	result.isExhaustive = !o.trustsDates()
+	result.undatedDigest = k.undatedDigest
 	result.keys = w.sortKeys(keys, result.horizon)
 	return result, err
 }
@@ -165,10 +169,19 @@ func (k *keySearch) applyFilter(segments []*segment) error {
 }
 
 func (k *keySearch) formatKeyItems() string {
-	if k.layout.hasFolders {
-		return formatHeaderItems([]string{"Date", "Message-ID"})
+	fieldNames := []string{"Date"}
+	if !k.operation.trustsDates() {
+		fieldNames = k.operation.addPlaceholderField(fieldNames...)
 	}
-	return formatHeaderItems([]string{"Date"})
+	if k.layout.hasFolders {
+		fieldNames = append(fieldNames, "Message-ID")
+	}
+	return formatHeaderItems(fieldNames)
+}
+
+// clampTime returns the rank of a message whose Date header is withheld. That header may be in the range of the query, so the rank is.
+func (w *timeWalk) clampTime(unixTime int64) int64 {
+	return max(min(unixTime, w.queryTimes.latest), w.queryTimes.earliest)
 }
 
 // newKeyStep returns a step that adds to keyByLocation. With acceptsArrival a message needs no header for that.
@@ -180,6 +193,9 @@ func (k *keySearch) newKeyStep(target *folder, commands []*wire.Command, accepts
 		}
 		header, _ := email.ParseHeader(items.sections[headerSection])
 		key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
+		if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header)) {
+			key.unixTime = k.clampTime(key.unixTime)
+		}
 		if k.layout.hasFolders {
 			key.identity = uint32(xxh3.HashString(email.ParseMessageID(header)))
 		}
@@ -228,7 +244,7 @@ func (k *keySearch) retryKeys(uidsByFolder map[*folder][]uint32) error {
 	return o.runSteps(steps...)
 }
 
-// fetchKeys returns the keys of the matches of segments. A message whose date the server does not send ranks in 1970.
+// fetchKeys returns the keys of the matches of segments. A message whose date the server does not send ranks as the oldest.
 func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 	if err := k.requestKeys(k.listMissingUIDs(segments)); err != nil {
 		return nil, err
@@ -252,7 +268,8 @@ func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 				// The search of the period around 1970 would not return it.
 				return nil, errDateRefused
 			case isExisting:
-				keys = append(keys, timeKey{location: target})
+				keys = append(keys, timeKey{unixTime: k.clampTime(0), location: target})
+				k.undatedDigest += xxh3.Hash(k.layout.encodeLocation(target))
 			case k.layout.hasFolders:
 				return nil, errMessageMoved
 			}

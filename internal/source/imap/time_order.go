@@ -31,6 +31,8 @@ type timeWalk struct {
 	spacing spacing
 	// start and end are the first and the last time to deliver, in the direction of the walk.
 	start, end int64
+	// queryTimes is the range that the query allows, without the bounds of this request.
+	queryTimes timeRange
 	// untimedFilter is the pushed filter without the conjuncts that start and end hold.
 	untimedFilter query.Filter
 	// keysByMailbox holds the keys that the request has fetched, so that a second search need not fetch them again.
@@ -43,10 +45,14 @@ type keyRange struct {
 	horizon int64
 	// uidValidity is that of the folder of a source that has one.
 	uidValidity uint32
+	// isExhaustive is true if the search has read every message, whatever its date. undatedDigest then identifies those of which the server
+	// has sent no time at all.
+	isExhaustive  bool
+	undatedDigest uint64
 }
 
 func (r *request) newTimeWalk() (*timeWalk, error) {
-	w := &timeWalk{request: r, direction: 1}
+	w := &timeWalk{request: r, direction: 1, queryTimes: allTimes}
 	times, conjuncts := allTimes, []query.Filter{r.Filter}
 	if r.Filter.Kind == query.KindAnd {
 		conjuncts = r.Filter.Children
@@ -54,8 +60,10 @@ func (r *request) newTimeWalk() (*timeWalk, error) {
 	isBound := map[*query.Predicate]bool{}
 	for _, conjunct := range conjuncts {
 		if conjunct.Kind == query.KindPredicate && isTimePredicate(conjunct.Predicate) {
-			bounds := getTimeRange(conjunct.Predicate)
-			times = timeRange{max(times.earliest, bounds.earliest), min(times.latest, bounds.latest)}
+			times = times.narrow(conjunct.Predicate)
+			if !conjunct.Predicate.IsRangeBound {
+				w.queryTimes = w.queryTimes.narrow(conjunct.Predicate)
+			}
 			isBound[conjunct.Predicate] = true
 		}
 	}
@@ -107,13 +115,13 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	for _, listed := range mailboxes {
 		w.keysByMailbox[listed] = map[location]timeKey{}
 	}
-	if w.spacing != 0 {
-		found, err := w.mergeKeys(ctx, mailboxes, true)
-		if err != nil || len(found.keys) >= r.Limit || found.horizon == w.end {
-			return w.buildPage(found, mailboxes), err
-		}
+	found, err := w.mergeKeys(ctx, mailboxes, w.spacing != 0)
+	if err == nil && w.spacing != 0 && len(found.keys) < r.Limit && found.horizon != w.end {
+		found, err = w.mergeKeys(ctx, mailboxes, false)
 	}
-	found, err := w.mergeKeys(ctx, mailboxes, false)
+	if found.isExhaustive && w.spacing != 0 && w.spacing != w.estimateSpacing(found) {
+		return page{}, errDatesChanged
+	}
 	return w.buildPage(found, mailboxes), err
 }
 
@@ -125,6 +133,8 @@ func (w *timeWalk) mergeKeys(ctx context.Context, mailboxes []mailbox, usesSpaci
 			return keyRange{}, current.err
 		}
 		merged.keys = append(merged.keys, current.result.keys...)
+		merged.isExhaustive = merged.isExhaustive || current.result.isExhaustive
+		merged.undatedDigest += current.result.undatedDigest
 		merged.uidValidity = current.result.uidValidity
 		if w.isLater(merged.horizon, current.result.horizon) {
 			merged.horizon = current.result.horizon
@@ -159,6 +169,8 @@ func (w *timeWalk) buildPage(found keyRange, mailboxes []mailbox) (result page) 
 func (w *timeWalk) estimateSpacing(found keyRange) spacing {
 	const minKeyCount = 8
 	switch keyCount := len(found.keys); {
+	case found.isExhaustive:
+		return encodeUndatedDigest(found.undatedDigest)
 	case searchesBodies(w.Filter):
 		return 0 // The work of such a search depends on the number of messages, and not on that of the matches.
 	case found.horizon == w.end && keyCount <= w.Limit+maxMarginKeyCount:

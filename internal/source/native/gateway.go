@@ -55,6 +55,7 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	capabilities.Schema = slices.Clone(capabilities.Schema)
 	gateway := &gatewayConnector{}
 	if o.Upstream == nil {
+		capabilities.HasContent = true // Only a request can tell.
 		for index := range capabilities.Schema {
 			capabilities.Schema[index].Pushdown = query.PushdownExact
 		}

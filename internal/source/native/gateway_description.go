@@ -41,6 +41,7 @@ type GatewayDescription struct {
 	OrdersTiesByID   bool   `json:"orders_ties_by_id,omitempty" yaml:"orders_ties_by_id,omitempty"`
 	ReversesTies     bool   `json:"reverses_ties,omitempty" yaml:"reverses_ties,omitempty"`
 	HasLocators      bool   `json:"locators,omitempty" yaml:"locators,omitempty"`
+	HasContent       bool   `json:"content,omitempty" yaml:"content,omitempty"`
 
 	Notices []source.Notice `json:"notices,omitempty" yaml:"notices,omitempty"`
 }
@@ -95,6 +96,7 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.OrdersTiesByID = d.OrdersTiesByID
 	capabilities.ReversesTies = d.ReversesTies
 	capabilities.HasLocators = d.HasLocators
+	capabilities.HasContent = d.HasContent
 	capabilities.Notices = d.Notices
 	if d.StreamsPages {
 		capabilities.MaxLimit = capabilities.MaxPageSize

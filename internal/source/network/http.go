@@ -34,6 +34,7 @@ func ClassifyStatus(status int, header http.Header) *source.Error {
 		failure.Code = api.SourceTimeout
 	case status >= http.StatusInternalServerError:
 		failure.Code = api.SourceUnreachable
+		failure.IsInternalError = status == http.StatusInternalServerError
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		failure.Detail += ": access denied; check the source's credentials"
 		failure.IsAuthenticationFailure = true

@@ -4,6 +4,7 @@ package overlay
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -168,6 +169,22 @@ func (c *connector) extendRows(yield func(*source.Row) error) func(*source.Row) 
 			}
 			extended.SetMember([]byte(alias), value)
 		}
+		c.addUnsearchedAliases(&extended.Record)
 		return yield(&extended)
+	}
+}
+
+// addUnsearchedAliases adds the aliases of the fields in query.UnsearchedFieldsMember to that member.
+func (c *connector) addUnsearchedAliases(row *record.Record) {
+	names := match.ListUnsearchedFields(row)
+	innerCount := len(names)
+	for _, alias := range c.aliases {
+		if innerCount > 0 && slices.Contains(names, c.targetByAlias[alias]) {
+			names = append(names, alias)
+		}
+	}
+	if len(names) > innerCount {
+		value, _ := json.Marshal(names) // Strings are always valid.
+		row.SetMember([]byte(query.UnsearchedFieldsMember), value)
 	}
 }

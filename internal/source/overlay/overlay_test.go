@@ -20,7 +20,7 @@ const testSettings = "constants: {custodian: Dana, unit: 17}\naliases: {status: 
 var testRows = []string{
 	`{"id":"1","state":"open","title":"wire transfer","owner":"dana@north.example"}`,
 	`{"id":"2","state":"closed","title":"lunch","custodian":"undeclared"}`,
-	`{"id":"3","status":"open"}`,
+	`{"id":"3","status":"open","unsearched_fields":["owner"]}`,
 }
 
 // stubConnector serves testRows in one page, and records the filters that it gets.
@@ -167,4 +167,10 @@ func TestWrapRejectsInvalidSettings(t *testing.T) {
 		_, err := wrapConnector(t, new(stubConnector), entry)
 		assert.ErrorContains(t, err, expected)
 	}
+}
+
+func TestAliasOfAnUnsearchedFieldMayMatch(t *testing.T) {
+	wrapped, err := wrapConnector(t, &stubConnector{}, "aliases: {author: owner}")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"1", "3"}, listMatchingIDs(t, wrapped, "author:dana@north.example"))
 }

@@ -3,6 +3,9 @@ package rest
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net/http"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,6 +35,18 @@ type attachmentOptions struct {
 	Size      string `yaml:"size"`
 }
 
+var errAttachmentWithheld = errors.New("the API refuses an attachment that a later request may get")
+
+func (o *attachmentOptions) getName(attachment gjson.Result) string {
+	return cmp.Or(attachment.Get(o.Name).String(), "attachment")
+}
+
+// isSubstitute reports whether response holds a web page, such as a login form, in place of file.
+func isSubstitute(response *http.Response, file extract.File, listedBytes int64) bool {
+	isPage := strings.HasPrefix(strings.ToLower(response.Header.Get("Content-Type")), "text/html")
+	return isPage && int64(len(file.Content)) != listedBytes && !strings.Contains(strings.ToLower(path.Ext(file.Name)+file.MediaType), "htm")
+}
+
 func (c *connector) hasAttachments() bool {
 	return c.Response.Attachments != "" || slices.ContainsFunc(c.details, func(detail *detailOptions) bool { return detail.Attachments != "" })
 }
@@ -53,6 +68,7 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 	results := make([]extract.Result, len(draft.attachments))
 	matchedNames := make([][]string, len(results))
 	byteCounts := make([]int, len(results))
+	isWithheld := make([]bool, len(results))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(draft.owner.admission.PipelineDepth)
 	for index, attachment := range draft.attachments {
@@ -61,6 +77,11 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 				results[index], err = r.readAttachment(ctx, draft, attachment)
 				return err
 			})
+			isWithheld[index] = errors.Is(err, errAttachmentWithheld) || r.damaged.AcceptError(err)
+			if isWithheld[index] {
+				results[index].UnsearchableParts = []string{reasonNotDownloadable.FormatPart(draft.owner.Attachments.getName(attachment))}
+				return nil
+			}
 			if err != nil {
 				return err
 			}
@@ -77,6 +98,9 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 		})
 	}
 	err = group.Wait()
+	if slices.Contains(isWithheld, true) {
+		draft.noteWithheld(email.FieldAttachmentText)
+	}
 	for index, result := range results {
 		reservedBytes += byteCounts[index]
 		for _, text := range result.Texts {
@@ -109,7 +133,7 @@ func (r *rowReader) reduceTexts(result *extract.Result, maxRowBytes int) (matche
 
 func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachment gjson.Result) (extract.Result, error) {
 	options := &draft.owner.Attachments
-	file := extract.File{Name: cmp.Or(attachment.Get(options.Name).String(), "attachment"), MediaType: attachment.Get(options.MediaType).Str}
+	file := extract.File{Name: options.getName(attachment), MediaType: attachment.Get(options.MediaType).Str}
 	maxFileBytes := int64(draft.owner.environment.LimitFileBytes(extract.MaxFileBytes, 1))
 	refuse := func(reason extract.Reason) (extract.Result, error) {
 		return extract.Result{UnsearchableParts: []string{reason.FormatPart(file.Name)}}, nil
@@ -130,15 +154,16 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	values := draft.owner.bindRow(draft.id)
 	values[placeholderAttachmentID] = draft.owner.newUntrustedValue(getScalarText(attachment.Get(options.ID)))
 	response, refusal, err := draft.owner.openResource(ctx, options.resource, values)
-	if isPermanentFailure(refusal, err) {
+	switch {
+	case isPermanentRefusal(refusal, err):
 		return refuse(reasonNotDownloadable)
-	}
-	if err != nil {
+	case isRefusal(refusal, err):
+		return extract.Result{}, errAttachmentWithheld
+	case err != nil:
 		return extract.Result{}, err
 	}
 	download := &extract.BufferAccount{Memory: r.extractor.Memory}
 	defer download.Release()
-	file.MediaType = cmp.Or(file.MediaType, response.Header.Get("Content-Type"))
 	file.Content, err = httpsource.BufferBody(response, maxFileBytes, download)
 	_ = response.Body.Close()
 	if httpsource.HasCode(err, api.SourceOverlongPage) {
@@ -147,6 +172,10 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	if err != nil {
 		return extract.Result{}, err
 	}
+	if isSubstitute(response, file, attachment.Get(options.Size).Int()) {
+		return extract.Result{}, errAttachmentWithheld
+	}
+	file.MediaType = cmp.Or(file.MediaType, response.Header.Get("Content-Type"))
 	defer source.GetMonitor(ctx).SuspendTimeout()()
 	result, err := r.extractor.ReadFile(ctx, file)
 	if err != nil && ctx.Err() != nil {

@@ -80,10 +80,11 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
+	c.capabilities.HasContent = c.Record != nil || c.usesPlaceholder(placeholderIDEqual)
 	switch {
 	case c.isPartitioned():
 		return newPartitionedConnector(c), nil
-	case c.Record != nil || c.usesPlaceholder(placeholderIDEqual):
+	case c.capabilities.HasContent:
 		return recordConnector{c}, nil
 	default:
 		return c, nil

@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
@@ -59,6 +61,18 @@ func (o *options) isDetailField(name string) bool {
 	return false
 }
 
+// listFields returns the names of the fields that a reply may add to.
+func (d *detailOptions) listFields() []string {
+	names := slices.Sorted(maps.Keys(d.Fields))
+	if slices.ContainsFunc(d.members, func(member memberMapping) bool { return member.fieldType == query.Text }) {
+		names = append(names, renderedTextField)
+	}
+	if d.Attachments != "" {
+		names = append(names, email.FieldAttachments, email.FieldAttachmentText)
+	}
+	return names
+}
+
 func (d *detailOptions) isWorthSelecting(ids []string) bool {
 	return d.Select != nil && len(ids) >= minSelectedRowCount
 }
@@ -75,7 +89,7 @@ func (c *connector) markLackingRows(ctx context.Context, detail *detailOptions, 
 		return nil
 	}
 	received, err := c.fetchDetail(ctx, *detail.Select, c.bindRows(ids), memory)
-	if isPermanentFailure(received, err) {
+	if isRefusal(received, err) {
 		return nil
 	}
 	if err != nil {
@@ -122,8 +136,7 @@ func (r *rowReader) addDetails(ctx context.Context, draft *rowDraft) error {
 	return nil
 }
 
-// addDetail reads all pages of detail. What the API will never give is noted as unsearchable; a failure that can pass
-// is returned.
+// addDetail reads all pages of detail. What the API withholds of this row is noted in draft; a failure of the API is returned.
 func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *detailOptions) error {
 	if err := r.acquireSlot(ctx); err != nil {
 		return err
@@ -134,7 +147,12 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 	for pageIndex := range int64(maxDetailPageCount) {
 		values.bindPosition(rowCount, pageIndex+1)
 		received, err := draft.owner.fetchDetail(ctx, detail.resource, values, r.memory)
-		if isPermanentFailure(received, err) {
+		if isPermanentRefusal(received, err) {
+			break
+		}
+		isWithheld := isRefusal(received, err) || r.damaged.AcceptError(err)
+		if isWithheld {
+			draft.noteWithheld(detail.listFields()...)
 			break
 		}
 		if err == nil {
@@ -145,6 +163,7 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 		}
 		rows := received.body.Get(detail.Rows)
 		if !rows.IsArray() && !draft.owner.isEmptyList(received, rows, rows.Exists() || received.readTotal(detail.Total) == 0) {
+			draft.noteWithheld(detail.listFields()...)
 			break
 		}
 		draft.addDetailReply(detail, received)
@@ -152,6 +171,9 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 		rowCount += pageRowCount
 		if rowCount >= received.readTotal(detail.Total) {
 			return nil
+		}
+		if pageRowCount == 0 {
+			draft.noteWithheld(detail.listFields()...)
 		}
 		if pageRowCount == 0 || !detail.isPaged() {
 			break
@@ -169,9 +191,16 @@ func (d *rowDraft) addDetailReply(detail *detailOptions, received *reply) {
 	d.listAttachments(detail.Attachments, received.body)
 }
 
-// isPermanentFailure reports whether the API refuses one resource, in a way that says nothing about its health or the
+// isRefusal reports whether the API refuses one resource, in a way that says nothing about its health or the
 // credentials. received is nil if no reply arrived.
-func isPermanentFailure(received *reply, err error) bool {
+func isRefusal(received *reply, err error) bool {
 	isRefused := received != nil && received.status >= http.StatusMultipleChoices && received.status != http.StatusUnauthorized
 	return httpsource.HasCode(err, api.SourceOverlongPage) || (isRefused && httpsource.HasCode(err, api.SourceInvalidResponse))
+}
+
+// isPermanentRefusal reports whether a refusal follows from what the resource is: too large, removed, or of a kind without content,
+// such as an attached link.
+func isPermanentRefusal(received *reply, err error) bool {
+	return httpsource.HasCode(err, api.SourceOverlongPage) ||
+		isRefusal(received, err) && (received.status == http.StatusMethodNotAllowed || received.status == http.StatusGone)
 }

@@ -230,3 +230,20 @@ func TestServiceNowLabelsJournalsAndWithheldFields(t *testing.T) {
 	assert.Equal(t, []string{"a1"}, conformance.SearchIDs(t, opened, "unsearchable_parts:text"))
 	requireFindings(t, opened, `warning: field "text" is withheld`, "warning: the attachments", "fault: access rules blank the description")
 }
+
+func TestRowWithAWithheldDetailMayMatch(t *testing.T) {
+	mock := &ticketAPI{statusByRow: map[int]int{1: 302, 2: 404, 5: 403, 6: 400, 9: 410}}
+	conformance.CheckWalks(t, mock.open(t, detailEntry), api.SearchRequest{Query: "note7x2"}, []string{"1", "2", "5", "6", "7"})
+	conformance.CheckSearches(t, mock.open(t, detailEntry), map[string]string{"note7x2 comment_count:2": "2 6", "title:note7x2": ""})
+}
+
+func TestInternalErrorOfOneDetailBlocksNoOtherRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mock := &ticketAPI{statusByRow: map[int]int{2: http.StatusInternalServerError}}
+		assert.Equal(t, []string{"2", "7"}, conformance.SearchIDs(t, mock.open(t, detailEntry), "note7x2"))
+		for id := range 100 {
+			mock.statusByRow[id+1] = http.StatusInternalServerError
+		}
+		conformance.RequireFailure(t, mock.open(t, detailEntry), source.PageRequest{}, api.SourceUnreachable, "500")
+	})
+}

@@ -35,10 +35,12 @@ type partitionOptions struct {
 	// Field is the keyword field that holds the names of a row's partition.
 	Field string `yaml:"field"`
 	List  struct {
-		resource      `yaml:",inline"`
-		Rows          string   `yaml:"rows"`
-		ID            string   `yaml:"id"`
-		Names         []string `yaml:"names"`
+		resource `yaml:",inline"`
+		Rows     string   `yaml:"rows"`
+		ID       string   `yaml:"id"`
+		Names    []string `yaml:"names"`
+		// NoRows lists paths of which one has a value if the partition is expected to be empty.
+		NoRows        []string `yaml:"no_rows"`
 		Next          string   `yaml:"next"`
 		LinkParameter string   `yaml:"link_parameter"`
 	} `yaml:"list"`
@@ -59,6 +61,8 @@ type partition struct {
 	hash uint64
 	// row holds only the names, for the selection by a filter.
 	row record.Record
+	// isExpectedEmpty is true if the list gives no sign of rows, as for a guest without a mailbox.
+	isExpectedEmpty bool
 }
 
 func (o *options) isPartitioned() bool {
@@ -177,7 +181,9 @@ func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error
 			if id == "" {
 				return nil, newInvalidReplyError("a row has no string or number at partitions.list.id")
 			}
-			partitions = append(partitions, c.newPartition(strings.Clone(id), names))
+			discovered := c.newPartition(strings.Clone(id), names)
+			discovered.isExpectedEmpty = slices.ContainsFunc(list.NoRows, func(path string) bool { return isTruthy(item.Get(path)) })
+			partitions = append(partitions, discovered)
 		}
 		if next == "" {
 			return sortPartitions(partitions), nil

@@ -65,7 +65,14 @@ func (c *company) serve(writer http.ResponseWriter, request *http.Request) any {
 func (c *company) listUsers(offset int) object {
 	users := []object{}
 	for _, name := range sliceWindow(slices.Sorted(maps.Keys(c.messagesByUser)), offset, 100) {
-		users = append(users, object{"id": name, "mail": name + "@example.com", "displayName": "Dr " + name})
+		user := object{"id": name, "mail": name + "@example.com", "displayName": "Dr " + name, "userType": "Member"}
+		switch name {
+		case "guest":
+			user["userType"] = "Guest"
+		case "printer":
+			user["mail"] = nil
+		}
+		users = append(users, user)
 	}
 	if offset+100 >= len(c.messagesByUser) {
 		return object{"value": users}
@@ -199,21 +206,39 @@ func TestMailboxesOnPremisesAreNamed(t *testing.T) {
 	opened := openConnector(t, tenant.url, companyEntry)
 	unservedIDs := []string{"dana:unsearchable", "erik:unsearchable"}
 	assert.ElementsMatch(t, unservedIDs, conformance.SearchIDs(t, opened, "unsearchable:true"))
-	assert.ElementsMatch(t, tenant.listRowIDs(), conformance.SearchIDs(t, opened, "NOT custodian:erik"))
+	assert.ElementsMatch(t, append(tenant.listRowIDs(), unservedIDs[0]), conformance.SearchIDs(t, opened, "NOT custodian:erik"))
 	node := newEngine(t, token.GenerateKey(), sourceEntry{tenant.url, companyEntry})
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
 		result := walkEngine(t, node, api.SearchRequest{Query: "unsearchable:true OR time>1900-01-01", Order: order, PageSize: new(1)}, nil)
 		require.NoError(t, result.err)
 		assert.ElementsMatch(t, append(tenant.listRowIDs(), unservedIDs...), result.ids, order)
 	}
-	_, err := walkRows(t, opened, conformance.NewRequest(t, opened, "custodian:alice OR custodian:dana"))
-	requireFailure(t, err, api.SourceInvalidResponse, "hosted on-premises")
 
 	text, err := fetchRecordJSON(t, opened, unservedIDs[0])
 	require.NoError(t, err)
 	assert.JSONEq(t, `{"id": "dana:unsearchable", "custodian": ["dana@example.com", "dana", "Dr dana"],
-		"unsearchable_parts": ["mailbox: hosted on-premises, inactive or unlicensed"]}`, text)
+		"unsearchable_parts": ["mailbox: hosted on-premises, inactive or unlicensed"],
+		"unsearched_fields": ["attachment_text", "attachments", "bcc", "bcc_name", "cc", "cc_name", "from", "from_name", "message_id", "other_parties",
+		"other_parties_name", "rendered_text", "reply_to", "reply_to_name", "sender", "sender_name", "subject", "text", "time", "to", "to_name"]}`, text)
 	requireNoRecord(t, opened, "alice:unsearchable")
 	assert.Contains(t, fmt.Sprint(opened.(source.Diagnoser).Diagnose(t.Context(), nil)), "dana@example.com, erik@example.com")
 	assert.Contains(t, opened.(source.ScopeDescriber).DescribeScope(), "on-premises")
+}
+
+func TestUnservedMailboxIsARowOfEachSearch(t *testing.T) {
+	t.Parallel()
+	tenant := startCompany(t, map[string][]document{"alice": listTimedDocuments()[:3], "dana": nil, "guest": nil, "printer": nil})
+	opened := openConnector(t, tenant.url, companyEntry)
+	allIDs := append(tenant.listRowIDs(), "dana:unsearchable")
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+		for text, expectedIDs := range map[string][]string{
+			"kickback": {"dana:unsearchable"}, "time>1990-01-01 time<2100-01-01": allIDs,
+			"custodian:alice OR custodian:guest": append(tenant.listRowIDs(), "guest:unsearchable"),
+		} {
+			conformance.CheckWalks(t, opened, api.SearchRequest{Query: text, Order: order}, expectedIDs)
+		}
+	}
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "1990-01-01T00:00:00Z"}, tenant.listRowIDs())
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "*", Order: api.OrderNewest, StartTime: "2100-01-01T00:00:00Z"}, allIDs)
+	assert.Len(t, conformance.SearchIDs(t, opened, "unsearchable:true"), 3)
 }

@@ -31,6 +31,7 @@ type rowDraft struct {
 	arrays            []draftArray
 	attachments       []gjson.Result
 	unsearchableParts []string
+	unsearchedFields  []string
 	// isTruncated is true once fitTexts has shortened the arrays.
 	isTruncated bool
 	// detailMask has bit i set if the detail at index i takes a request for this row.
@@ -80,6 +81,15 @@ func (d *rowDraft) noteUnsearchable(part string) {
 	}
 }
 
+// noteWithheld records that the API has refused values of the fields called names, which a later request may get.
+func (d *rowDraft) noteWithheld(names ...string) {
+	for _, name := range names {
+		if _, isDeclared := d.owner.capabilities.Schema.Find(name); isDeclared && !slices.Contains(d.unsearchedFields, name) {
+			d.unsearchedFields = append(d.unsearchedFields, name)
+		}
+	}
+}
+
 // noteUnsearchableParts notes each part whose path has a value in parent.
 func (d *rowDraft) noteUnsearchableParts(pathByPart map[string]string, parent gjson.Result) {
 	for _, part := range slices.Sorted(maps.Keys(pathByPart)) {
@@ -107,7 +117,7 @@ func (d *rowDraft) countBytes() (byteCount int) {
 	for _, array := range d.arrays {
 		byteCount += array.countBytes()
 	}
-	for _, part := range d.unsearchableParts {
+	for _, part := range slices.Concat(d.unsearchableParts, d.unsearchedFields) {
 		byteCount += len(part)
 	}
 	return byteCount
@@ -175,6 +185,9 @@ func (d *rowDraft) buildRecord(builder *record.Builder, target *record.Record) e
 	}
 	if len(d.unsearchableParts) > 0 {
 		builder.AddStrings(query.UnsearchablePartsField, d.unsearchableParts)
+	}
+	if len(d.unsearchedFields) > 0 {
+		builder.AddStrings(query.UnsearchedFieldsMember, d.unsearchedFields)
 	}
 	if d.isTruncated {
 		builder.AddJSON("truncated", []byte("true"))

@@ -23,7 +23,8 @@ type rowReader struct {
 	memory                             source.MemoryAccount
 	extractor                          *extract.Extractor
 	// slots bounds the requests in flight by the pipeline depth.
-	slots *semaphore.Weighted
+	slots   *semaphore.Weighted
+	damaged httpsource.DamageCounter
 }
 
 func (c *connector) newRowReader(request source.PageRequest) *rowReader {

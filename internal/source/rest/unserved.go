@@ -10,8 +10,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A partition is unserved if it may hold rows that the API cannot list, such as a mailbox that is hosted on-premises. A search that
-// names it is refused. Any other search passes over it, and unsearchable:true gives one row that names it.
+// A partition is unserved if it may hold rows that the API cannot list, such as a mailbox that is hosted on-premises. A search gets one
+// row that stands for it, since the API may serve it again before anyone asks which partitions were missed. One that is expected to be
+// empty has that row only if the query names it, or reads unsearchable_parts.
 
 const unservedRowID = "unsearchable"
 
@@ -26,10 +27,10 @@ func (e *unservedError) Error() string { return e.failure.Error() }
 func (e *unservedError) Unwrap() error { return e.failure }
 
 func (c *connector) newUnservedError(rule *absenceRule) error {
+	reason := cmp.Or(rule.Unsearchable, "listed but not served")
 	return &unservedError{
-		reason: c.Partitions.Variable + ": " + rule.Unsearchable,
-		failure: newInvalidReplyError("the query selects a %s that cannot be searched (%s); add unsearchable:true to the condition on %s to see which",
-			c.Partitions.Variable, rule.Unsearchable, c.Partitions.Field),
+		reason:  c.Partitions.Variable + ": " + reason,
+		failure: newInvalidReplyError("the API does not serve this %s: %s", c.Partitions.Variable, reason),
 	}
 }
 
@@ -58,10 +59,11 @@ func (c *connector) describeUnservedPartitions() string {
 // replaceUnservedRows returns what request gets from the connector's partition. The row that names it has no time, so it comes first
 // in the order oldest and last in the order newest.
 func (c *connector) replaceUnservedRows(request source.PageRequest, unserved *unservedError) (*batch, error) {
-	if !slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
-		if !c.compilePartitionFilter(request.Filter).Match(&c.newPartition("", nil).row) {
-			return nil, unserved.failure
-		}
+	isNamed := !c.compilePartitionFilter(request.Filter).Match(&c.newPartition("", nil).row)
+	if c.partition.isExpectedEmpty && !isNamed && !slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
+		return &batch{}, nil
+	}
+	if slices.ContainsFunc(listConjuncts(request.Filter), isLowerRangeBound) {
 		return &batch{}, nil
 	}
 	window := c.newTimeWindow(request.Order)
@@ -76,6 +78,11 @@ func (c *connector) replaceUnservedRows(request source.PageRequest, unserved *un
 	return &batch{entries: []entry{row}}, nil
 }
 
+func isLowerRangeBound(filter query.Filter) bool {
+	predicate := filter.Predicate
+	return predicate != nil && predicate.IsRangeBound && (predicate.Operator == query.OpGreater || predicate.Operator == query.OpGreaterOrEqual)
+}
+
 // buildDraft returns the row of e, whose owner is c.
 func (e entry) buildDraft(c *connector) (*rowDraft, error) {
 	if e.unservedReason == "" {
@@ -83,6 +90,7 @@ func (e entry) buildDraft(c *connector) (*rowDraft, error) {
 	}
 	draft := &rowDraft{owner: c, id: unservedRowID, unsearchableParts: []string{e.unservedReason}, lackingDetails: c.details}
 	draft.appendTexts(c.Partitions.Field, c.partition.names...)
+	draft.unsearchedFields = c.capabilities.Schema.ListNames(c.Partitions.Field, query.IDField, query.UnsearchablePartsField)
 	return draft, nil
 }
 

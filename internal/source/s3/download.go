@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,37 +18,44 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
-// An object that cannot be read matches no word, and unsearchable:true lists it. That holds only if a later search meets the
-// same refusal. So a refusal counts as the object's own only if it repeats while other objects can be read.
+// A refusal may end at any time, so its object is a row of every search that its content could match. The repeats and verifyAccess
+// only keep a short refusal, or one of all objects, from filling the results with such rows.
+
+const (
+	// reasonArchived is the one refusal that describes the stored object: it lasts until someone restores the object.
+	reasonArchived extract.Reason = "archived"
+	reasonRefused  extract.Reason = "refused by the server"
+)
 
 // confirmationDelays precede the repeats of a request that was refused.
 var confirmationDelays = []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}
 
-// reasonByCode holds the refusals that describe the stored object, and need no confirmation.
 var reasonByCode = map[string]extract.Reason{
-	"InvalidObjectState":    "archived",
-	"KMS.DisabledException": extract.ReasonEncrypted, "KMS.NotFoundException": extract.ReasonEncrypted,
-}
-
-// unconfirmedReasonByCode holds the refusals that may instead describe the store or the credentials.
-var unconfirmedReasonByCode = map[string]extract.Reason{
-	"AccessDenied": "access denied",
-	"NoSuchKey":    "listed but not served",
+	"InvalidObjectState":    reasonArchived,
+	"KMS.DisabledException": extract.ReasonEncrypted,
+	"KMS.NotFoundException": extract.ReasonEncrypted,
+	"AccessDenied":          "access denied",
+	"NoSuchKey":             "listed but not served",
 	// The store needs the key that the uploader chose (SSE-C).
 	"InvalidRequest": extract.ReasonEncrypted,
 }
 
 // getReason returns why the object of a refused download is unsearchable, or "" if the refusal is not about that object.
 func (r *refusal) getReason() extract.Reason {
-	reason := cmp.Or(reasonByCode[r.code], unconfirmedReasonByCode[r.code])
+	reason := reasonByCode[r.code]
 	switch {
 	case r.failure.IsRetryable():
 		return ""
 	case reason == "" && r.isAboutName():
-		return "refused by the server"
+		return reasonRefused
 	default:
 		return reason
 	}
+}
+
+// isAuthorized reports whether the store has checked the credentials before it refused.
+func (r *refusal) isAuthorized() bool {
+	return r.getReason() == reasonArchived || r.getReason() == extract.ReasonEncrypted && strings.HasPrefix(r.code, "KMS.")
 }
 
 // download is the content of an object, or the reason why it has none.
@@ -55,6 +63,8 @@ type download struct {
 	content []byte
 	header  http.Header
 	reason  extract.Reason
+	// isWithheld is true if a later request may get the content.
+	isWithheld bool
 	// memory holds the reservation of content.
 	memory extract.BufferAccount
 }
@@ -63,7 +73,12 @@ type download struct {
 type accessRecord struct {
 	readableKey atomic.Pointer[string]
 	// refusal is the last one that made an object unsearchable.
-	refusal atomic.Pointer[refusal]
+	refusal atomic.Pointer[source.Error]
+}
+
+func (o *operation) recordRefusal(failure *source.Error, reason extract.Reason) *download {
+	o.access.refusal.Store(failure)
+	return &download{reason: reason, isWithheld: true}
 }
 
 // downloadListedObject returns source.ErrRecordNotFound if the object was deleted after it was listed.
@@ -77,7 +92,7 @@ func (o *operation) downloadListedObject(ctx context.Context, listed *object) (*
 		switch {
 		case reason == "":
 			return nil, refused.failure
-		case reasonByCode[refused.code] != "":
+		case reason == reasonArchived:
 			return &download{reason: reason}, nil
 		case refused.code == "NoSuchKey":
 			found, err := o.findObject(ctx, listed.Key)
@@ -85,9 +100,8 @@ func (o *operation) downloadListedObject(ctx context.Context, listed *object) (*
 				return nil, cmp.Or(err, source.ErrRecordNotFound)
 			}
 		}
-		if repeatCount == len(confirmationDelays) {
-			o.access.refusal.Store(refused)
-			return &download{reason: reason}, nil
+		if repeatCount == len(confirmationDelays) || refused.isAuthorized() {
+			return o.recordRefusal(refused.failure, reason), nil
 		}
 		if sleep.For(ctx, confirmationDelays[repeatCount]) != nil {
 			return nil, httpsource.NewTimeoutError()
@@ -146,7 +160,7 @@ func (o *operation) verifyAccess(ctx context.Context) error {
 			return nil
 		}
 	}
-	failure := *refused.failure
+	failure := *refused
 	failure.Detail += "; no other object that was tried can be read either"
 	return &failure
 }
@@ -157,5 +171,5 @@ func (c *connector) isAuthorized(ctx context.Context, key string) bool {
 	if response != nil {
 		_ = response.Body.Close() // Nothing was read.
 	}
-	return response != nil || refused != nil && reasonByCode[refused.code] != ""
+	return response != nil || refused != nil && refused.isAuthorized()
 }

@@ -34,8 +34,9 @@ func TestOneRefusedObjectBlocksNoOther(t *testing.T) {
 	_, err := connector.(source.RecordReader).OpenContent(t.Context(), "NoSuchKey")
 	require.ErrorContains(t, err, "listed but not served")
 	conformance.CheckSearches(t, connector, map[string]string{
-		"zebra": "readable", "unsearchable:true": "AccessDenied InvalidObjectState InvalidRequest InvalidURI NoSuchKey",
-		`unsearchable_parts:"InvalidObjectState: archived"`: "InvalidObjectState", "zebra id:AccessDenied": "",
+		"zebra": "AccessDenied InvalidRequest InvalidURI NoSuchKey readable", "zebra unsearchable:false": "readable",
+		"unsearchable:true": "AccessDenied InvalidObjectState InvalidRequest InvalidURI NoSuchKey",
+		`unsearchable_parts:"InvalidObjectState: archived"`: "InvalidObjectState", "zebra id:AccessDenied": "AccessDenied",
 	})
 }
 
@@ -132,4 +133,21 @@ func TestACutListingIsTransient(t *testing.T) {
 	var failure *source.Error
 	require.ErrorAs(t, err, &failure)
 	assert.True(t, failure.Transient)
+}
+
+func TestARefusalThatOutlastsItsRepeatsIsARow(t *testing.T) {
+	for code, status := range map[string]int{"AccessDenied": 403, "NoSuchKey": 404, "BadRequest": 400, "KMS.DisabledException": 400, "InternalError": 500} {
+		t.Run(code, func(t *testing.T) {
+			t.Parallel()
+			bucket := startBucket(t, map[string][]byte{"a": []byte("okapi"), "b": []byte("zebra"), "c": []byte("zebra")})
+			intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
+				isRefused := request.URL.Path == "/records/b"
+				if isRefused {
+					s3mock.WriteError(writer, request, status, code)
+				}
+				return isRefused
+			})
+			conformance.CheckSearches(t, newSubject(t, bucket, "").OpenConnector(t), map[string]string{"zebra": "b c", "zebra -name:b": "c"})
+		})
+	}
 }

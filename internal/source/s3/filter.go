@@ -62,16 +62,3 @@ func isContentField(name string) bool {
 	field, isDeclared := schema.Find(name)
 	return isDeclared && field.Pushdown == query.PushdownNone
 }
-
-// assumeContent returns what filter is if the content turns out in the best way for a match, or else in the worst.
-func assumeContent(filter query.Filter, isBest bool) query.Filter {
-	if filter.Kind == query.KindPredicate && isContentField(filter.Predicate.Field) {
-		return query.NewConstant(isBest)
-	}
-	children := filter.Children
-	filter.Children = nil
-	for _, child := range children {
-		filter.Children = append(filter.Children, assumeContent(child, isBest != (filter.Kind == query.KindNot)))
-	}
-	return filter
-}

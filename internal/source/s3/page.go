@@ -61,6 +61,7 @@ type operation struct {
 	// ordinal counts the listed keys. Its start depends on the cursor, so that the keys of two replies do not appear adjacent.
 	ordinal uint16
 	access  accessRecord
+	damaged httpsource.DamageCounter
 }
 
 func (c *connector) newOperation(request source.PageRequest) *operation {
@@ -70,8 +71,8 @@ func (c *connector) newOperation(request source.PageRequest) *operation {
 	}
 	o.extractor.MaxFileMemoryBytes = c.environment.MaxFileMemoryBytes
 	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
-		o.possible = match.Compile(assumeContent(request.Residual, true))
-		o.certain = match.Compile(assumeContent(request.Residual, false))
+		o.possible = match.Compile(request.Residual.AssumeValues(isContentField, true))
+		o.certain = match.Compile(request.Residual.AssumeValues(isContentField, false))
 	}
 	return o
 }
@@ -224,12 +225,18 @@ func (o *operation) yieldEntries(ctx context.Context, depth int, yield func(*sou
 }
 
 func (o *operation) completeEntry(ctx context.Context, current *entry) error {
-	return httpsource.RetryRowRequest(ctx, func() error {
+	err := httpsource.RetryRowRequest(ctx, func() error {
 		if current.lookup != nil {
 			return o.readLocatedEntry(ctx, current)
 		}
 		return o.readContent(ctx, current)
 	})
+	isDamaged := current.needsContent && o.damaged.AcceptError(err)
+	if !isDamaged {
+		return err
+	}
+	failure, _ := errors.AsType[*source.Error](err)
+	return o.extractText(ctx, current, o.recordRefusal(failure, reasonRefused))
 }
 
 // discardContent frees the rows that were read ahead and not yielded.

@@ -18,6 +18,8 @@ import (
 // shownTextBytes bounds the text in a row, apart from the passages that match. Whole files would fill a page with a few rows.
 const shownTextBytes = 32 << 10
 
+var downloadedFields = []string{email.FieldAttachmentText, email.FieldParties, email.FieldParties + email.NameSuffix, email.FieldText}
+
 // describeObject returns the part of a row that a listing gives.
 func describeObject(listed *object) rowfit.Document {
 	newKeyword := func(name, value string) rowfit.Member {
@@ -75,10 +77,10 @@ func (o *operation) extractText(ctx context.Context, current *entry, received *d
 	if received.reason != "" {
 		result.UnsearchableParts = []string{received.reason.FormatPart(file.Name)}
 	}
-	return o.buildRow(current, file.Name, result)
+	return o.buildRow(current, file.Name, result, received.isWithheld)
 }
 
-func (o *operation) buildRow(current *entry, fileName string, result extract.Result) error {
+func (o *operation) buildRow(current *entry, fileName string, result extract.Result, isWithheld bool) error {
 	var text string
 	var names, texts, matchedNames []string
 	textBytes := 0
@@ -105,6 +107,9 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 		rowfit.Member{Name: email.FieldMatchedAttachments, Values: matchedNames},
 		rowfit.Member{Name: query.UnsearchablePartsField, Values: result.UnsearchableParts})
 	document.Members = append(document.Members, result.Parties.ListMembers(email.FieldParties)...)
+	if isWithheld {
+		document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: downloadedFields})
+	}
 	if err := document.BuildRow(&current.row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	c.capabilities = source.Capabilities{
 		Schema: schema, MaxPageSize: min(cmp.Or(settings.MaxPageSize, maxListedCount), maxListedCount), MaxRowBytes: settings.MaxRowBytes,
 		RowCost: rowCost, CursorType: source.CursorKeyset, MaxCursorBytes: cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes),
-		CursorFormat: "s3 " + c.Prefix, HasLocators: true,
+		CursorFormat: "s3 " + c.Prefix, HasLocators: true, HasContent: true,
 		Notices: []source.Notice{{Field: source.TimeField, Code: api.SourceUploadTime, Detail: timeNotice}},
 	}
 	var err error

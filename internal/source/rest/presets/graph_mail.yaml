@@ -78,9 +78,10 @@ partitions:
   field: custodian
   list:
     path: /v1.0/users
-    query: {$select: "id,mail,userPrincipalName,displayName", $top: 999, $skiptoken: "{cursor}"}
+    query: {$select: "id,mail,userPrincipalName,displayName,userType", $top: 999, $skiptoken: "{cursor}"}
     rows: value
     names: [mail, userPrincipalName, displayName]
+    no_rows: ['[@this].#(userType=="Guest")', "[@this].#(mail==~null)"]
     next: \@odata\.nextLink
     link_parameter: $skiptoken
   absent:

@@ -16,6 +16,12 @@ export function listBadges({ rows, earlierRowNumber }) {
   const unsearchableParts = flattenValue(rows[0].fields.unsearchable_parts);
   /** @type {[isShown: unknown, label: string, severity: Badge["severity"], description: string][]} */
   const candidates = [
+    [
+      rows[0].fields.unsearched_fields,
+      "May not match",
+      "warning",
+      "Its source withheld content that could match. Search again later.",
+    ],
     [unsearchableParts, "Partly searched", "warning", `These parts could not be read: ${unsearchableParts}`],
     [
       rows.some((row) => row.late),

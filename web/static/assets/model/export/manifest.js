@@ -52,6 +52,8 @@ function describeSources({ settings, statistics, explanations, restartedNames, u
   for (const { source, row_count } of leftOut) {
     if (row_count) incompleteReasons.push(`source ${source} is only partly exported: row count ${row_count}`);
   }
+  const { unsearched_row_count } = statistics.counts;
+  if (unsearched_row_count) incompleteReasons.push(`rows whose content the source withheld: ${unsearched_row_count}`);
   return {
     complete: incompleteReasons.length === 0,
     incomplete_reasons: incompleteReasons,

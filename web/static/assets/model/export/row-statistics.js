@@ -4,7 +4,13 @@ import { getMessageId } from "../copies.js";
 export class RowStatistics {
   /** @type {Map<string, number>} By source. */
   rowCounts = new Map();
-  counts = { row_count: 0, may_repeat_row_count: 0, unsearchable_row_count: 0, unsearchable_part_count: 0 };
+  counts = {
+    row_count: 0,
+    may_repeat_row_count: 0,
+    unsearchable_row_count: 0,
+    unsearchable_part_count: 0,
+    unsearched_row_count: 0,
+  };
   /** @type {Map<string, import("../address.js").RecordReference[]>} By Message-ID. */
   #messages = new Map();
 
@@ -17,6 +23,7 @@ export class RowStatistics {
     this.counts.may_repeat_row_count += may_repeat ? 1 : 0;
     this.counts.unsearchable_row_count += Math.min(1, partCount);
     this.counts.unsearchable_part_count += partCount;
+    this.counts.unsearched_row_count += fields.unsearched_fields ? 1 : 0;
     const messageId = getMessageId(row);
     if (!messageId) return;
     const references = this.#messages.get(messageId) ?? [];

@@ -136,6 +136,8 @@ func (r *Row) GetByteCount() int { return len(r.JSON) + r.OmittedBytes }
 type Environment struct {
 	// FleetSize is the number of engine nodes that share the source.
 	FleetSize int
+	// HasPeers is true if another node may be the source's owner.
+	HasPeers bool
 	// Timeout bounds the silence of the source during one read, retries included.
 	Timeout time.Duration
 	// MaxFileMemoryBytes bounds the memory for reading one file, or is 0 for no bound. A file that needs more is listed

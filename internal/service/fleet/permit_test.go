@@ -94,7 +94,7 @@ func TestPermitThatWasQueuedBeforeAReloadWaitsForTheNewQueue(t *testing.T) {
 func TestNodeGrantsNoPermitToOneThatRanksItEarlier(t *testing.T) {
 	nodes := startFleet(t, 2, oneSlot)
 	waitUntil(t, func() bool {
-		return nodes[1].source.findOwnRank(false) == 1 && nodes[1].source.getCandidates()[1].IsSelf()
+		return nodes[1].source.findOwnRank() == 1 && nodes[1].source.getCandidates()[1].IsSelf()
 	})
 	sent := &request{Operation: operation{Kind: operationAcquirePermit, Rank: 0}}
 	permit := startHop(nodes[0].source.getCandidates()[1], nodes[0].source.nameDigest, sent, testTimeout)

@@ -62,6 +62,7 @@ func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(
 		err = readHop(opened)
 	}
 	if errors.Is(err, errNoPeer) || errors.Is(err, errPeerOverloaded) && !s.isExclusive() {
+		s.hasServed.Store(true)
 		return policy.ErrNotForwarded
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -72,17 +73,40 @@ func TestProfileCountsTheRequestsOfTheOwner(t *testing.T) {
 	assert.Equal(t, []int64{3, 3, 300}, []int64{totals.RequestCount, totals.RoundTripCount, totals.ByteCount})
 }
 
-func TestHealthComesFromTheFirstAvailableOwner(t *testing.T) {
+func TestHealthComesFromTheFirstCandidateThatIsNotDown(t *testing.T) {
+	t.Parallel()
 	nodes := startFleet(t, 3, oneSlot)
 	for index, n := range nodes {
 		n.source.ServeHealth = func(context.Context) api.SourceHealth { return api.SourceHealth{LatencyMilliseconds: int64(1 + index)} }
 	}
 	for ownerIndex, owner := range nodes {
-		health, err := nodes[2].source.FetchHealth(t.Context())
-		require.NoError(t, err)
+		var health api.SourceHealth
+		waitUntil(t, func() bool {
+			var err error
+			health, err = nodes[2].source.FetchHealth(t.Context())
+			return err == nil
+		})
 		assert.EqualValues(t, 1+ownerIndex, health.LatencyMilliseconds)
 		owner.kill()
 	}
+}
+
+func TestNodeThatStartsBeforeTheOwnerSendsNoProbeAndDialsNoSuccessor(t *testing.T) {
+	nodes := startFleet(t, 3, "")
+	nodes[0].kill()
+	_, err := nodes[2].source.FetchHealth(t.Context())
+	require.True(t, isHopFailure(err))
+	assert.False(t, nodes[2].source.getCandidates()[1].HasAnsweredWithin(time.Hour))
+}
+
+func TestHealthPollPassesOverANodeWithOtherSettings(t *testing.T) {
+	nodes := startFleet(t, 2, "")
+	nodes[0].setSource(oneSlot)
+	nodes[1].source.ServeHealth = func(context.Context) api.SourceHealth { return api.SourceHealth{Status: api.HealthOK} }
+	waitUntil(t, func() bool {
+		health, _ := nodes[1].source.FetchHealth(t.Context())
+		return health.Status == api.HealthOK
+	})
 }
 
 func TestPanicInAConnectorFailsOnlyItsRequest(t *testing.T) {

@@ -4,10 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -36,9 +34,7 @@ type Source struct {
 	declines       declineTable
 	path           networkPath
 
-	startTime time.Time
-
-	// usage is read-locked by each request of another node. hasServed is true after one, until KeepWarm has seen it.
+	// usage is read-locked by each request of another node. hasServed is true after a read as the owner, until KeepWarm has seen it.
 	usage                          sync.RWMutex
 	hasServed                      atomic.Bool
 	smallFootprint, largeFootprint replyFootprint
@@ -53,7 +49,6 @@ func (f *Fleet) NewSource(settings *config.Source, connector source.Connector, s
 	entryDigest := settings.ComputeDigest()
 	s := &Source{
 		fleet: f, name: settings.Name, placementKey: settings.Name, hasLimits: settings.Limits != config.Limits{},
-		startTime:     time.Now(),
 		hasCostlyRows: connector.Capabilities().RowCost > 1,
 		digest:        computeDigest(layout + " " + f.options.Version + " " + string(entryDigest[:])),
 		nameDigest:    computeDigest(layout + " " + settings.Name),
@@ -144,21 +139,22 @@ func (s *Source) callConnector(ctx context.Context, asked *operation, outcome *r
 	return err
 }
 
-// FetchHealth returns the result of ServeHealth on the source's owner.
+// FetchHealth returns the result of ServeHealth on the first candidate that is not down and has this node's settings. Unlike a read,
+// it does not fail over at once: while a fleet starts, every node would then connect to every candidate, and probe the source.
 func (s *Source) FetchHealth(ctx context.Context) (api.SourceHealth, error) {
-	// While a fleet starts, each node would otherwise stand in for the owner, and take one of the source's few connections.
-	owners, candidates := s.iterateOwners(0), s.getCandidates()
-	awaitsOwner := s.hasScarceConnections && time.Since(s.startTime) < startupDuration && len(candidates) > 0 && !candidates[0].IsSelf()
-	if awaitsOwner {
-		owners = slices.Values(candidates[:1])
+	for _, candidate := range s.getCandidates() {
+		if !candidate.IsSelf() && !candidate.IsDown() {
+			poll := startHop(candidate, s.digest, &request{Operation: operation{Kind: operationFetchHealth}}, exclusiveSilenceTimeout)
+			err := poll.receive(ctx)
+			poll.close()
+			if !errors.Is(err, errDeclined) && !candidate.IsSelf() {
+				return poll.result.Health, err
+			}
+		}
+		// The poll may be the dial that reveals this node's own address.
+		if candidate.IsSelf() {
+			break
+		}
 	}
-	opened, err := s.openHop(ctx, owners, &policy.Call{}, &operation{Kind: operationFetchHealth})
-	if errors.Is(err, errNoPeer) && (!awaitsOwner || candidates[0].IsSelf()) { // Only a dial shows that an address is this node's.
-		return s.ServeHealth(ctx), nil
-	}
-	if err != nil {
-		return api.SourceHealth{}, err
-	}
-	defer opened.close()
-	return opened.result.Health, nil
+	return s.ServeHealth(ctx), nil
 }

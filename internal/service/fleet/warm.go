@@ -22,8 +22,6 @@ const (
 	// In a fleet of up to maxWholePoolCount nodes each keeps a whole pool, and a source still has fewer connections than from the
 	// minimal pools of 200.
 	maxWholePoolCount = 32
-	// startupDuration is how long a candidate that is unavailable is taken to be starting together with this node.
-	startupDuration = 3 * time.Second
 )
 
 // KeepWarm keeps a link to the source's owner, and the connections to the source that the routing rule needs: a whole pool on the
@@ -38,16 +36,11 @@ func (s *Source) KeepWarm(ctx context.Context) {
 		maxWarmRank = standbyCount
 		directPool.setActive(network.MarkMinimal(ctx), warmer, hasPool)
 	}
-	if hasPool && s.hasScarceConnections { // Until this node is the owner, its pool keeps no connection, such as that of a health probe.
-		ended, end := context.WithCancel(ctx)
-		end()
-		warmer.KeepWarm(ended)
-	}
 	gauge := s.fleet.metrics.ownership.WithLabelValues(s.name)
 	var lingerEndTime time.Time
 	// The first intervals are short, so that the owners have their connections when the node becomes ready.
 	for interval := maintenanceInterval / 32; ctx.Err() == nil; interval = min(2*interval, maintenanceInterval) {
-		rank := s.findOwnRank(time.Since(s.startTime) < startupDuration)
+		rank := s.findOwnRank()
 		s.forgetOutageIfCutOff()
 		hasServed := s.hasServed.Swap(false)
 		if hasServed || rank == 0 {
@@ -62,23 +55,20 @@ func (s *Source) KeepWarm(ctx context.Context) {
 	}
 }
 
-// findOwnRank returns this node's index among the available candidates, or math.MaxInt if it is not a standby. It pings the
-// owner, so that a node learns of its failure without a read that waits for it, and connects to the standbys.
-func (s *Source) findOwnRank(countsUnavailable bool) int {
+// findOwnRank returns this node's index among the candidates that are not down, or math.MaxInt if it is not a standby. It connects
+// to the candidates before that index.
+func (s *Source) findOwnRank() int {
 	rank := 0
 	for _, candidate := range s.getCandidates() {
 		if candidate.IsSelf() {
 			break
 		}
-		maxAge := time.Hour
-		if rank == 0 {
-			maxAge = maintenanceInterval / 2
+		// A read waits exclusiveSilenceTimeout for a silent owner, which a ping spares it. The shorter wait is not worth the pings.
+		if rank == 0 && s.isExclusive() {
+			candidate.Ping(maintenanceInterval / 2)
 		}
-		// A refusal expires between two intervals, so only the outage shows that a candidate is still down.
-		outageStartTime := candidate.GetOutageStartTime()
-		isAvailable := s.isAvailable(candidate) && (outageStartTime.IsZero() || time.Since(outageStartTime) < 2*maintenanceInterval)
-		candidate.Ping(maxAge)
-		if isAvailable || countsUnavailable {
+		candidate.Preconnect()
+		if !candidate.IsDown() {
 			rank++
 		}
 		if rank > standbyCount {

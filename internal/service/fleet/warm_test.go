@@ -12,7 +12,6 @@ import (
 
 func TestOwnerAnswersItsFirstHealthPoll(t *testing.T) {
 	owner := startFleet(t, 1, oneSlot)[0]
-	owner.source.hasScarceConnections = true
 	owner.source.ServeHealth = func(context.Context) api.SourceHealth { return api.SourceHealth{Status: api.HealthOK} }
 	health, err := owner.source.FetchHealth(t.Context())
 	require.NoError(t, err)
@@ -20,6 +19,7 @@ func TestOwnerAnswersItsFirstHealthPoll(t *testing.T) {
 }
 
 func TestSuccessorWarmsItsPoolWhileTheOwnerIsDown(t *testing.T) {
+	t.Parallel()
 	nodes := startFleet(t, 2, oneSlot)
 	nodes[0].kill()
 	successor := nodes[1]

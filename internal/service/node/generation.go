@@ -111,14 +111,14 @@ func (g *generation) buildAccess(previous *generation) (err error) {
 }
 
 func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (err error) {
-	environment := source.Environment{FleetSize: g.config.FleetSize, Timeout: g.config.SourceTimeout}
-	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(n.initialConfig.MemoryLimit, g.config.Peers.IsSet())
+	environment := source.Environment{FleetSize: g.config.FleetSize, HasPeers: g.config.Peers.IsSet(), Timeout: g.config.SourceTimeout}
+	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(n.initialConfig.MemoryLimit, environment.HasPeers)
 	options := engine.Options{Keys: g.keys, Limiter: n.limiter}
 	for index := range g.config.Sources {
 		settings := &g.config.Sources[index]
 		opened := previous.sourceByName[settings.Name]
-		if opened == nil || !opened.isCurrent(settings, environment, g.config.Peers.IsSet()) {
-			opened, err = n.newOpenSource(settings, environment, g.config.Peers.IsSet(), files)
+		if opened == nil || !opened.isCurrent(settings, environment) {
+			opened, err = n.newOpenSource(settings, environment, files)
 			if err != nil {
 				return err
 			}

@@ -9,11 +9,11 @@ import (
 )
 
 // attachWatcher makes the requests of s, which must not go through the fleet yet, evidence of its health.
-func (n *node) attachWatcher(s *openSource, settings *config.Source, hasPeers bool) {
+func (n *node) attachWatcher(s *openSource, settings *config.Source) {
 	options := health.Options{
 		Name: settings.Name, Connector: s.Connector, Policy: s.Policy, RequestsPerSecond: settings.Limits.RequestsPerSecond, Logger: n.logger,
 	}
-	if !hasPeers {
+	if !s.environment.HasPeers {
 		options.WatcherCount = s.environment.FleetSize
 	}
 	s.watcher = health.NewWatcher(options)

@@ -33,7 +33,7 @@ type openSource struct {
 }
 
 // newOpenSource records the connector's files in files even if it fails, so that repairing one causes a reload.
-func (n *node) newOpenSource(settings *config.Source, environment source.Environment, hasPeers bool, files fileSet) (*openSource, error) {
+func (n *node) newOpenSource(settings *config.Source, environment source.Environment, files fileSet) (*openSource, error) {
 	opened := &openSource{settingsDigest: settings.ComputeDigest(), environment: environment, files: fileSet{}}
 	connector, err := registry.Open(settings, environment)
 	for _, path := range settings.ListResolvedPaths() {
@@ -44,8 +44,8 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 		return nil, err
 	}
 	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: policy.New(settings, environment, n.policyMetrics)}
-	n.attachWatcher(opened, settings, hasPeers)
-	if hasPeers {
+	n.attachWatcher(opened, settings)
+	if environment.HasPeers {
 		opened.fleetSource, err = n.fleet.NewSource(settings, opened.Connector, opened.Policy)
 		if err != nil {
 			return nil, errors.Join(err, connector.Close())
@@ -57,8 +57,8 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 	return opened, nil
 }
 
-func (s *openSource) isCurrent(settings *config.Source, environment source.Environment, hasPeers bool) bool {
-	return (s.fleetSource != nil) == hasPeers && s.settingsDigest == settings.ComputeDigest() && s.environment == environment && maps.Equal(s.files, s.files.reread())
+func (s *openSource) isCurrent(settings *config.Source, environment source.Environment) bool {
+	return s.settingsDigest == settings.ComputeDigest() && s.environment == environment && maps.Equal(s.files, s.files.reread())
 }
 
 // startWarming returns false if the connector has no pool to warm, or if it is warm already.

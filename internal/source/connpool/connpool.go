@@ -44,6 +44,8 @@ type Size struct {
 	// hold at most AccountMax connections, or Max if that is greater.
 	AccountKey string
 	AccountMax int
+	// IsStandby makes the pool keep no idle connection before KeepWarm, because the source's owner may need all that the server allows.
+	IsStandby bool
 }
 
 // DivideSize returns one node's share of the connections of the fleet. limits.max_concurrency replaces
@@ -54,7 +56,10 @@ func DivideSize(defaults Size, settings *config.Source, environment source.Envir
 	}
 	fleetSize := max(1, environment.FleetSize)
 	share := defaults.Max / fleetSize
-	return Size{Max: max(1, share), Warm: min(share, defaults.Warm), AccountKey: defaults.AccountKey, AccountMax: defaults.AccountMax / fleetSize}
+	return Size{
+		Max: max(1, share), Warm: min(share, defaults.Warm), IsStandby: environment.HasPeers,
+		AccountKey: defaults.AccountKey, AccountMax: defaults.AccountMax / fleetSize,
+	}
 }
 
 // Pool holds the connections to one source. It is safe for concurrent use.

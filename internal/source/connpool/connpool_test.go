@@ -292,3 +292,25 @@ func TestWaitsAreProfiled(t *testing.T) {
 		assert.Equal(t, profile.Totals{ConnectTime: 100 * time.Millisecond, QueueTime: time.Second}, recorders[1].GetTotals())
 	})
 }
+
+func TestPoolOfANodeWithPeersKeepsNoConnectionBeforeKeepWarm(t *testing.T) {
+	for hasPeers, expectedOpenCount := range map[bool]int64{false: 1, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			server := new(fakeServer)
+			size := DivideSize(Size{Max: 4, Warm: 2}, new(config.Source), source.Environment{HasPeers: hasPeers})
+			pool, err := New(size, func(context.Context) (*fakeServer, error) {
+				server.openCount.Add(1)
+				return server, nil
+			})
+			require.NoError(t, err)
+			defer pool.Close()
+			require.NoError(t, fetchRowAfter(t.Context(), pool, 0, time.Minute, new(atomic.Int64)))
+			synctest.Wait()
+			assert.Equal(t, expectedOpenCount, server.openCount.Load())
+
+			go pool.KeepWarm(t.Context())
+			synctest.Wait()
+			assert.EqualValues(t, 2, server.openCount.Load())
+		})
+	}
+}

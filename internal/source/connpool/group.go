@@ -26,7 +26,7 @@ type group struct {
 	memberByLogin map[string]*member
 	// accountWarmCount bounds the connections of the account that stay open while it is idle.
 	accountWarmCount int
-	// keepsIdle is false once keepWarm has ended, and after close.
+	// keepsIdle is false once keepWarm has ended, after close, and for a standby before keepWarm.
 	keepsIdle, isClosed bool
 }
 
@@ -37,7 +37,7 @@ func NewGroup[C Connection](size Size, connect func(ctx context.Context, login s
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Group[C]{&group{
-		account: joinAccount(size.AccountKey), size: size, cancelDials: cancel, memberByLogin: map[string]*member{}, keepsIdle: true,
+		account: joinAccount(size.AccountKey), size: size, cancelDials: cancel, memberByLogin: map[string]*member{}, keepsIdle: !size.IsStandby,
 		connect: func(login string) (Connection, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
@@ -72,7 +72,7 @@ func (g *group) getMember(login string) *member {
 func (g *group) keepWarm(ctx context.Context, listLogins func(context.Context) []string) {
 	g.setKeepsIdle(true)
 	defer g.setKeepsIdle(false)
-	for ctx.Err() == nil {
+	for {
 		g.setWarmLogins(listLogins(ctx))
 		if sleep.For(ctx, maintenanceInterval) != nil {
 			return

@@ -126,6 +126,7 @@ func (c *connector) createPools(settings *config.Source, environment source.Envi
 		size.AccountMax = connpool.DivideSize(connpool.Size{Max: size.AccountMax}, settings, environment).Max
 		size.Max = min(size.Max, size.AccountMax)
 		size.Warm /= max(1, environment.FleetSize)
+		size.IsStandby = environment.HasPeers
 		accountKey += " " + settings.Name
 	case c.layout.hasFolders:
 		size = connpool.DivideSize(accountPoolSize, settings, environment)

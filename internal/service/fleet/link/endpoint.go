@@ -12,12 +12,17 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/batchwriter"
 )
 
+// maxPreconnectCount bounds the handshakes that no request waits for. Without it, those of a fleet that starts with little CPU time
+// out together, and are repeated without end.
+const maxPreconnectCount = 4
+
 // Endpoint is one node's end of all its links. It is safe for concurrent use.
 type Endpoint struct {
-	id          instanceID
-	handler     Handler
-	logger      *slog.Logger
-	credentials atomic.Pointer[Credentials]
+	id              instanceID
+	handler         Handler
+	logger          *slog.Logger
+	credentials     atomic.Pointer[Credentials]
+	preconnectSlots chan struct{}
 
 	mutex    sync.Mutex
 	links    map[*openLink]struct{}
@@ -34,7 +39,7 @@ type openLink struct {
 
 // NewEndpoint returns an endpoint whose incoming requests go to handler. SetCredentials must precede any link.
 func NewEndpoint(handler Handler, logger *slog.Logger) *Endpoint {
-	e := &Endpoint{handler: handler, logger: logger, links: map[*openLink]struct{}{}}
+	e := &Endpoint{handler: handler, logger: logger, links: map[*openLink]struct{}{}, preconnectSlots: make(chan struct{}, maxPreconnectCount)}
 	_, _ = rand.Read(e.id[:]) // It never fails.
 	return e
 }

@@ -51,3 +51,29 @@ func TestNodeThatHasAnsweredLateGetsABoundedGrace(t *testing.T) {
 		assert.InDelta(t, maxGrace+testSilenceTimeout, measureSilence(t.Context(), t, p), float64(testSilenceTimeout/2))
 	})
 }
+
+func TestPreconnectWaitsForAFreeSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newScriptedPeer()
+		session := p.session
+		p.session = nil
+		slots := p.endpoint.preconnectSlots
+		for range maxPreconnectCount {
+			slots <- struct{}{}
+		}
+		p.Preconnect()
+		p.Preconnect()
+		time.Sleep(2 * downDelay)
+		assert.Zero(t, p.GetOutageStartTime(), "the start of a dial")
+
+		p.mutex.Lock()
+		p.session = session
+		p.connectTime = time.Now()
+		p.mutex.Unlock()
+		<-slots
+		time.Sleep(2 * handshakeTimeout)
+		synctest.Wait()
+		assert.EqualValues(t, 1, session.lastID, "requests")
+		assert.Len(t, slots, maxPreconnectCount-1, "a silent node frees its slot")
+	})
+}

@@ -17,6 +17,8 @@ const (
 	// maxSilence ends a connection. After a partition a new one works sooner than TCP's next retransmission.
 	maxSilence      = 3 * time.Second
 	retirementDelay = time.Minute
+	// downDelay exceeds the time between the starts of nodes that are started together.
+	downDelay = 3 * time.Second
 	// A node that has answered late is busy, not dead, and a failover would repeat its work. For graceDuration it gets graceFactor
 	// times that delay beyond each silence timeout, up to maxGrace.
 	graceFactor   = 3
@@ -31,6 +33,7 @@ type Peer struct {
 	endpoint               *Endpoint
 	address                string
 	isSelf, isIncompatible atomic.Bool
+	isPreconnecting        atomic.Bool
 
 	mutex sync.Mutex
 	// session is nil while there is no connection and no dial. disconnect ends it.
@@ -72,6 +75,24 @@ func (p *Peer) Start(request []byte, silenceTimeout time.Duration) *Call {
 	return session.startCall(p, request, silenceTimeout)
 }
 
+// Preconnect opens a connection ahead of the first request, once the endpoint has a free slot. It does not wait.
+func (p *Peer) Preconnect() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.session != nil || p.IsSelf() || p.isPreconnecting.Load() {
+		return
+	}
+	p.isPreconnecting.Store(true)
+	go func() {
+		p.endpoint.preconnectSlots <- struct{}{}
+		call := p.Start(nil, handshakeTimeout)
+		_, _, _ = call.Receive(context.Background()) // The session records its own failure.
+		call.Close()
+		<-p.endpoint.preconnectSlots
+		p.isPreconnecting.Store(false)
+	}()
+}
+
 // Ping connects to the node, or asks it for a frame unless one has arrived within maxAge. It does not wait.
 func (p *Peer) Ping(maxAge time.Duration) {
 	p.mutex.Lock()
@@ -105,6 +126,12 @@ func (p *Peer) GetOutageStartTime() time.Time {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.outageStartTime
+}
+
+// IsDown reports whether another node has answered no ping or dial for downDelay.
+func (p *Peer) IsDown() bool {
+	startTime := p.GetOutageStartTime()
+	return !p.IsSelf() && !startTime.IsZero() && time.Since(startTime) >= downDelay
 }
 
 // IsSilent reports whether the node has left a ping or a dial unanswered for timeout.

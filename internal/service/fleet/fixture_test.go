@@ -128,10 +128,11 @@ func (c *fakeConnector) OpenContent(ctx context.Context, id string) (*source.Con
 // pausableListener records what its connections write, and holds their reads while gate is locked.
 type pausableListener struct {
 	net.Listener
-	gate    sync.RWMutex
-	mutex   sync.Mutex
-	written bytes.Buffer
-	sockets []net.Conn
+	gate     sync.RWMutex
+	mutex    sync.Mutex
+	written  bytes.Buffer
+	sockets  []net.Conn
+	isKilled bool
 }
 
 type pausableConn struct {
@@ -147,6 +148,9 @@ func (l *pausableListener) Accept() (net.Conn, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sockets = append(l.sockets, socket)
+	if l.isKilled {
+		_ = socket.Close()
+	}
 	return &pausableConn{socket, l}, nil
 }
 
@@ -186,7 +190,10 @@ func startFleet(t *testing.T, nodeCount int, extraKeys string) []*testNode {
 		server := httptest.NewUnstartedServer(n.WrapHandler(http.NotFoundHandler()))
 		n.listener = &pausableListener{Listener: server.Listener}
 		server.Listener = n.listener
-		t.Cleanup(n.kill)
+		t.Cleanup(func() {
+			n.kill()
+			_ = n.listener.Close()
+		})
 		addresses, servers = append(addresses, n.listener.Addr().String()), append(servers, server)
 		nodeByAddress[n.listener.Addr().String()] = n
 	}
@@ -229,11 +236,11 @@ func (n *testNode) setSource(extraKeys string) {
 	n.Configure(n.settings)
 }
 
-// kill closes the node's sockets at once.
+// kill closes the node's sockets at once, and each later one. The port stays bound, or another test's server could answer on it.
 func (n *testNode) kill() {
-	_ = n.listener.Close()
 	n.listener.mutex.Lock()
 	defer n.listener.mutex.Unlock()
+	n.listener.isKilled = true
 	for _, socket := range n.listener.sockets {
 		_ = socket.Close()
 	}

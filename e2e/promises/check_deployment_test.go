@@ -3,6 +3,7 @@ package promises
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -41,7 +42,7 @@ func fetchMetrics(ctx context.Context, processURL string) ([]byte, error) {
 }
 
 // checkSourceRequests checks the requests that a source has received.
-func (c *checker) checkSourceRequests(s *source, ownerChanges []interval) {
+func (c *checker) checkSourceRequests(s *source, ownerChanges []interval, partitions []partition) {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
 	for _, message := range s.protocolErrors {
@@ -50,20 +51,22 @@ func (c *checker) checkSourceRequests(s *source, ownerChanges []interval) {
 	slices.SortFunc(s.requests, func(a, b sourceRequest) int { return a.start.Compare(b.start) })
 	c.addEvidence(promiseLimits, "requests", len(s.requests))
 	if s.limits.RequestsPerSecond > 0 {
-		c.checkRate(s)
+		c.checkRate(s, partitions)
 	}
 	if s.limits.MaxConcurrency > 0 {
-		c.checkConcurrency(s, ownerChanges)
+		c.checkConcurrency(s, ownerChanges, partitions)
 	}
 }
 
-// checkRate applies the limit as a source would: with a token bucket that holds the requests of one second.
-func (c *checker) checkRate(s *source) {
+// checkRate applies the limit as a source would: with a token bucket that holds the requests of one second. During a partition,
+// each owner has that limit.
+func (c *checker) checkRate(s *source, partitions []partition) {
 	rate := float64(s.limits.RequestsPerSecond)
 	var burst float64
 	var previous time.Time
 	for _, request := range s.requests {
-		burst = max(burst-rate*request.start.Sub(previous).Seconds(), 0) + 1
+		ownerCount := countOwners(partitions, interval{request.start.Add(-faultGap / 2), request.start})
+		burst = max(burst-rate*request.start.Sub(previous).Seconds(), 0) + 1/float64(ownerCount)
 		previous = request.start
 		c.recordMaximum(promiseLimits, "largest burst, in percent of requests_per_second", int(100*burst/rate))
 		if burst > rate {
@@ -75,7 +78,7 @@ func (c *checker) checkRate(s *source) {
 
 // checkConcurrency allows twice max_concurrency while an owner changes, for the requests that were already in flight. The source
 // notices a cancellation late, so a request counts for the first half of the latency, and only if it outlasted the second half.
-func (c *checker) checkConcurrency(s *source, ownerChanges []interval) {
+func (c *checker) checkConcurrency(s *source, ownerChanges []interval, partitions []partition) {
 	var inFlight []sourceRequest
 	for _, request := range s.requests {
 		if request.isCanceled {
@@ -85,7 +88,11 @@ func (c *checker) checkConcurrency(s *source, ownerChanges []interval) {
 		inFlight = append(inFlight, request)
 		limit := s.limits.MaxConcurrency
 		kind := "most requests in flight"
-		if slices.ContainsFunc(ownerChanges, interval{inFlight[0].start.Add(-faultGap / 2), request.start}.overlaps) {
+		period := interval{inFlight[0].start.Add(-faultGap / 2), request.start}
+		if ownerCount := countOwners(partitions, period); ownerCount > 1 {
+			limit *= ownerCount
+			kind += fmt.Sprintf(" during a partition with %d owners", ownerCount)
+		} else if slices.ContainsFunc(ownerChanges, period.overlaps) {
 			limit *= 2
 			kind += " while an owner changes"
 		}

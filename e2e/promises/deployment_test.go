@@ -28,6 +28,8 @@ type deployment struct {
 	sources            []*source
 	gateways           []*gateway
 	nodes              *cluster.Cluster
+	peerProxies        []*peerProxy
+	partitions         []partition
 	// ownerChanges holds the periods in which a node was failing, starting or reloading.
 	ownerChanges []interval
 }
@@ -67,13 +69,28 @@ func startDeployment(t *testing.T, random *rand.Rand) *deployment {
 			entry["max_row_bytes"] = reloadedValues[0]
 		}
 	}
-	d.nodes = d.startCluster(t, nodeCount, map[string]any{"sources": entries, "log_level": "debug", "slow_page_threshold": "1ms", "audit_log": "stdout"})
+	d.startNodes(t, entries)
 	return d
+}
+
+func (d *deployment) startNodes(t *testing.T, entries []map[string]any) {
+	var peers []string
+	for range nodeCount {
+		proxy := listenForPeers(t)
+		d.peerProxies = append(d.peerProxies, proxy)
+		peers = append(peers, proxy.listener.Addr().String())
+	}
+	d.nodes = d.startCluster(t, nodeCount, map[string]any{
+		"sources": entries, "peers": peers, "log_level": "debug", "slow_page_threshold": "1ms", "audit_log": "stdout",
+	})
+	for index, node := range d.nodes.Engines {
+		go d.peerProxies[index].acceptConnections(t.Context(), node.Address)
+	}
 }
 
 func (d *deployment) startCluster(t *testing.T, engineCount int, config map[string]any) *cluster.Cluster {
 	started, err := cluster.Start(t.Context(), cluster.Options{
-		Federation: &federation.Federation{Engine: config}, Binary: d.binaryPath, EngineCount: engineCount, HasPeers: true,
+		Federation: &federation.Federation{Engine: config}, Binary: d.binaryPath, EngineCount: engineCount,
 		Directory:         filepath.Join(t.ArtifactDir(), fmt.Sprint("cluster-", engineCount)),
 		EngineEnvironment: []string{"GOMAXPROCS=2", "HOME=" + d.temporaryDirectory, "TMPDIR=" + d.temporaryDirectory},
 	})

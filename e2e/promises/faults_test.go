@@ -102,7 +102,7 @@ func (d *deployment) changeSources(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// injectProcessFaults injects each fault of a node or a gateway once, in random order.
+// injectProcessFaults injects each fault of a node, a gateway or the links between nodes once, in random order.
 func (d *deployment) injectProcessFaults(ctx context.Context, random *rand.Rand) error {
 	nodes := d.nodes.Engines
 	faults := []func() error{
@@ -111,6 +111,8 @@ func (d *deployment) injectProcessFaults(ctx context.Context, random *rand.Rand)
 		func() error { return d.failNodes(ctx, pauseProcess, drawOne(random, nodes...)) },
 		func() error { return d.failNodes(ctx, restartProcess, drawOne(random, nodes...)) },
 		func() error { return d.failNodes(ctx, d.reloadConfig, drawOne(random, nodes...)) },
+		func() error { return d.partitionNodes(ctx, drawOne(random, d.peerProxies...)) },
+		func() error { return d.partitionNodes(ctx, d.peerProxies...) },
 		func() error {
 			return drawOne(random, d.gateways...).injectFault(ctx, drawOne(random, killProcess, pauseProcess, restartProcess))
 		},

@@ -69,7 +69,7 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 		}
 	}
 	for _, checked := range d.sources {
-		c.checkSourceRequests(checked, d.ownerChanges)
+		c.checkSourceRequests(checked, d.ownerChanges, d.partitions)
 	}
 	for _, process := range d.listProcesses() {
 		log, err := os.ReadFile(process.LogPath)

@@ -32,7 +32,10 @@ func (s needleSet) buildIndex() {
 // findLongestPrefix returns the index of the longest needle that text starts with, or -1. The shorter ones are its
 // ancestors. It relies on this: every prefix of text is a prefix of the last needle that does not sort after text.
 func (s needleSet) findLongestPrefix(text []byte) int {
-	index := sort.Search(len(s), func(index int) bool { return s[index].text > string(text) }) - 1
+	index := sort.Search(len(s), func(index int) bool {
+		// The race detector reads every byte of a converted slice, so text is cut to the bytes that are compared.
+		return s[index].text > string(text[:min(len(text), len(s[index].text))])
+	}) - 1
 	for index >= 0 && string(text[:min(len(text), len(s[index].text))]) != s[index].text {
 		index = s[index].parent
 	}

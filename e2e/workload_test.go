@@ -70,6 +70,21 @@ faults:
 	}
 }
 
+func TestKillWaitsForARestartOfTheSameNode(t *testing.T) {
+	workloadPath := writeFile(t, "overlap.yaml", `
+federation: {source_count: 2, max_round_trip: 1ms}
+engines: {count: 2, cores: 1}
+warm_up: 0s
+duration: 1s
+groups:
+  - {walks: 1, queries: {"*": 1}}
+faults:
+  - {at: 0s, every: 100ms, action: restart, engines: [1]}
+  - {at: 10ms, for: 50ms, every: 110ms, action: kill, engines: [1]}
+`)
+	assert.Zero(t, runWorkloadCommand(t, "run", workloadPath).ViolationCount)
+}
+
 func TestWorkloadAndProbeDriveARunningCluster(t *testing.T) {
 	c := startCluster(t, `{source_count: 6, max_round_trip: 1ms}`)
 	federationPath := filepath.Join(t.TempDir(), "federation.yaml")

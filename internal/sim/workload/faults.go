@@ -127,7 +127,12 @@ func (d *driver) switchFault(ctx context.Context, fault *FaultSpec, active *acti
 		})
 	}
 	for _, index := range fault.Engines {
-		switches.Go(func() error { return switchEngine(ctx, d.target.Cluster.Engines[index], fault.Action, isActive) })
+		switches.Go(func() error {
+			// A restart may outlast the gap to the engine's next fault.
+			active.engineMutexes[index].Lock()
+			defer active.engineMutexes[index].Unlock()
+			return switchEngine(ctx, d.target.Cluster.Engines[index], fault.Action, isActive)
+		})
 	}
 	if err := switches.Wait(); err != nil {
 		return fmt.Errorf("%s: %w", description, err)
@@ -150,10 +155,21 @@ func switchEngine(ctx context.Context, engine *cluster.Process, action Action, i
 	return engine.Restart(ctx)
 }
 
-// activeFaults lets faults overlap on one source, whose admin endpoint replaces the whole list.
+// activeFaults lets faults overlap on one engine, and on one source, whose admin endpoint replaces the whole list.
 type activeFaults struct {
-	mutex    sync.Mutex
-	bySource map[*admin.Client][]*admin.Fault
+	mutex         sync.Mutex
+	bySource      map[*admin.Client][]*admin.Fault
+	engineMutexes map[int]*sync.Mutex
+}
+
+func newActiveFaults(faults []FaultSpec) *activeFaults {
+	active := &activeFaults{bySource: map[*admin.Client][]*admin.Fault{}, engineMutexes: map[int]*sync.Mutex{}}
+	for _, fault := range faults {
+		for _, index := range fault.Engines {
+			active.engineMutexes[index] = new(sync.Mutex)
+		}
+	}
+	return active
 }
 
 func (a *activeFaults) switchFault(ctx context.Context, source *admin.Client, fault *admin.Fault, isActive bool) error {

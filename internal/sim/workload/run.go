@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/history"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
@@ -123,7 +122,7 @@ func (d *driver) runWalks(ctx context.Context, walks []*walk) error {
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return measureUsage(taskContext, d.target, d.window, d.result) })
 	if d.schedule.Shard == 0 {
-		active := &activeFaults{bySource: map[*admin.Client][]*admin.Fault{}}
+		active := newActiveFaults(d.spec.Faults)
 		for index := range d.spec.Faults {
 			tasks.Go(func() error { return d.runFault(taskContext, &d.spec.Faults[index], active) })
 		}

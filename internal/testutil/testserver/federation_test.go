@@ -107,6 +107,7 @@ func readPages(t testing.TB, request api.SearchRequest, nodes ...*client.Client)
 }
 
 func TestOneQueryPagesThroughEveryServer(t *testing.T) {
+	t.Parallel()
 	f := startFederation(t)
 	// No body repeats a marker, and every connector maps the title to a text field.
 	const queryText = "doc00* NOT doc005* OR doc012*"

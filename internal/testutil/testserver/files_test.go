@@ -90,6 +90,7 @@ func listReferences(pages []*api.Page) (references []string) {
 }
 
 func TestOneQueryFindsEveryFormatOnEveryServer(t *testing.T) {
+	t.Parallel()
 	files, f := listPlantedFiles(t), newFederation()
 	redmine := testserver.StartRedmine(t, listIssues(len(files), func(int) string { return "See the file." }))
 	var messages, expected, expectedUnsearchable []string

@@ -79,6 +79,7 @@ func getRowMonth(t *testing.T, row api.Row) string {
 }
 
 func TestNavigationOnRealServers(t *testing.T) {
+	t.Parallel()
 	f := startTiedSources(t)
 	node, other := f.startNode(t), f.startNode(t)
 	for _, names := range [][]string{{"postgres"}, {"opensearch"}, {"inbox"}, {"folders"}, nil} {

@@ -23,10 +23,11 @@ type OpenSearch struct {
 	TransportAddress string
 }
 
-// StartOpenSearch starts an empty cluster that is small enough for a test.
+// StartOpenSearch starts an empty cluster that is small enough for a test. The JVM's optimizing compiler is off, because
+// it costs more than it saves in so short a run.
 func StartOpenSearch(t testing.TB) *OpenSearch {
 	t.Helper()
-	return StartSizedOpenSearch(t, "-Xms512m -Xmx512m -XX:ActiveProcessorCount=2")
+	return StartSizedOpenSearch(t, "-Xms512m -Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1")
 }
 
 // StartSizedOpenSearch starts an empty cluster whose JVM has javaOptions.

@@ -7,13 +7,8 @@ import (
 	"time"
 )
 
-const (
-	// MaxQueuedChunks chunks of a reply may wait for Receive. A further one stops the link's reader, which slows the sender.
-	MaxQueuedChunks = 2
-	// checksPerTimeout is how often a waiting call checks its node in each silence timeout. It counts checks and not time,
-	// so a pause of this process does not count against the other node.
-	checksPerTimeout = 4
-)
+// MaxQueuedChunks chunks of a reply may wait for Receive. A further one stops the link's reader, which slows the sender.
+const MaxQueuedChunks = 2
 
 // The failures of a call.
 var (
@@ -28,11 +23,12 @@ type Call struct {
 	// SignalTrigger, if set, makes Receive call Signal once after the channel is closed.
 	SignalTrigger <-chan struct{}
 
-	peer           *Peer
-	session        *clientSession
-	id             uint64
-	silenceTimeout time.Duration
-	chunks         chan frame
+	session *clientSession
+	id      uint64
+	watcher *silenceWatcher
+	// silent receives a value from watcher.
+	silent chan struct{}
+	chunks chan frame
 	// current is the chunk that Receive returned last.
 	current *Buffer
 	closed  chan struct{}
@@ -42,10 +38,9 @@ type Call struct {
 // ErrSilent, ErrDisconnected or that of ctx. A reply may take any time while its node answers pings.
 func (c *Call) Receive(ctx context.Context) (chunk []byte, isLast bool, err error) {
 	c.releaseChunk()
-	interval := c.silenceTimeout / checksPerTimeout
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for silentCheckCount := 0; silentCheckCount <= checksPerTimeout; {
+	c.watcher.add(c)
+	defer c.watcher.remove(c)
+	for {
 		select {
 		case received := <-c.chunks:
 			c.current = received.payload
@@ -57,20 +52,12 @@ func (c *Call) Receive(ctx context.Context) (chunk []byte, isLast bool, err erro
 		case <-c.SignalTrigger:
 			c.SignalTrigger = nil
 			c.Signal()
-		case <-ticker.C:
-			silentCheckCount = c.countSilentChecks(silentCheckCount, interval)
+		case <-c.silent:
+			return nil, false, ErrSilent
 		case <-ctx.Done():
 			return nil, false, ctx.Err()
 		}
 	}
-	return nil, false, ErrSilent
-}
-
-// countSilentChecks pings a quiet node, and returns the number of checks that the unanswered ping has lasted for. A ping that
-// is older than the call counts for at most two checks at a time.
-func (c *Call) countSilentChecks(previousCount int, interval time.Duration) int {
-	c.peer.Ping(interval)
-	return min(previousCount+2, 1+int(c.peer.getSilence()/interval))
 }
 
 // Signal sends a value to the Signals of the server's Exchange.
@@ -99,14 +86,23 @@ type clientSession struct {
 	// failed is closed when the connection has ended.
 	failed chan struct{}
 
-	mutex    sync.Mutex
-	lastID   uint64
-	callByID map[uint64]*Call
+	mutex            sync.Mutex
+	lastID           uint64
+	callByID         map[uint64]*Call
+	watcherByTimeout map[time.Duration]*silenceWatcher
+}
+
+func newClientSession(send sendFunc) *clientSession {
+	return &clientSession{send: send, failed: make(chan struct{}), callByID: map[uint64]*Call{}, watcherByTimeout: map[time.Duration]*silenceWatcher{}}
 }
 
 func (s *clientSession) startCall(peer *Peer, request []byte, silenceTimeout time.Duration) *Call {
-	call := &Call{peer: peer, session: s, silenceTimeout: silenceTimeout, chunks: make(chan frame, MaxQueuedChunks), closed: make(chan struct{})}
+	call := &Call{session: s, silent: make(chan struct{}, 1), chunks: make(chan frame, MaxQueuedChunks), closed: make(chan struct{})}
 	s.mutex.Lock()
+	if s.watcherByTimeout[silenceTimeout] == nil {
+		s.watcherByTimeout[silenceTimeout] = newSilenceWatcher(peer, silenceTimeout)
+	}
+	call.watcher = s.watcherByTimeout[silenceTimeout]
 	s.lastID++
 	call.id = s.lastID
 	s.callByID[call.id] = call

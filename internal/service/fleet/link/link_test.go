@@ -16,12 +16,12 @@ const testSilenceTimeout = 160 * time.Millisecond
 // newScriptedPeer returns a connected peer whose node answers only pings: each after the next of answerDelays, and then none.
 func newScriptedPeer(answerDelays ...time.Duration) *Peer {
 	p := NewEndpoint(nil, slog.New(slog.DiscardHandler)).NewPeer("")
-	p.session = &clientSession{callByID: map[uint64]*Call{}, send: func(kind frameKind, _ uint64, _ []byte) {
+	p.session = newClientSession(func(kind frameKind, _ uint64, _ []byte) {
 		if kind == framePing && len(answerDelays) > 0 {
 			time.AfterFunc(answerDelays[0], p.recordReceipt)
 			answerDelays = answerDelays[1:]
 		}
-	}}
+	})
 	return p
 }
 

@@ -187,7 +187,7 @@ func (p *Peer) connect() *clientSession {
 		return p.session
 	}
 	queue := batchwriter.New()
-	session := &clientSession{send: newSocketSender(queue), failed: make(chan struct{}), callByID: map[uint64]*Call{}}
+	session := newClientSession(newSocketSender(queue))
 	ctx, cancel := context.WithCancel(context.Background())
 	p.session = session
 	p.disconnect = cancel

@@ -102,12 +102,8 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 			}
 			return c.readResponse()
 		})
-		// A server that closes an idle connection may send 408 first, and the request may cross it.
-		// Go's server sends 400 instead if its timeout passes while it reads the request line. That is retried only once.
-		isCutOff := err == nil && response.StatusCode == http.StatusBadRequest && response.Close && retryCount == 1
-		isIdleTimeout := isCutOff || err == nil && response.StatusCode == http.StatusRequestTimeout
 		switch {
-		case isIdleTimeout && mayRetry:
+		case mayRetry && err == nil && isIdleTimeout(response):
 			_ = response.Body.Close()
 		case !isUnanswered || !mayRetry && ctx.Err() == nil:
 			return response, err
@@ -116,10 +112,19 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 	return nil, ctx.Err()
 }
 
+// isIdleTimeout reports whether response only announces the end of an idle connection, which the request has crossed. That is 408, or
+// from Go's server a 400 without the Date that the response of any handler has.
+func isIdleTimeout(response *http.Response) bool {
+	if response.StatusCode == http.StatusBadRequest {
+		return response.Close && response.Header.Get("Date") == ""
+	}
+	return response.StatusCode == http.StatusRequestTimeout
+}
+
 // isQuiet reports whether an idle connection can take a request: it is open, and the server has sent nothing since
 // the last response. It costs one system call that does not wait.
 func (c *connection) isQuiet() bool {
-	deadline, transport := time.Now(), c.socket
+	transport := c.socket
 	secured, hasTLS := transport.(*tls.Conn)
 	if hasTLS {
 		transport = secured.NetConn()
@@ -128,6 +133,7 @@ func (c *connection) isQuiet() bool {
 	if isKnown && !hasInput && !hasTLS {
 		return true
 	}
+	deadline := time.Now()
 	if hasInput || !isKnown {
 		// The input may be a session ticket, which a read consumes without a result.
 		deadline = deadline.Add(time.Millisecond)
@@ -201,7 +207,9 @@ func (c *connection) detachContext() {
 
 func (c *connection) readPrefix() error {
 	length, err := io.ReadAtLeast(c.socket, c.prefix[:], 1)
-	c.unreadPrefix, c.receivedBytes, c.prefixTime = c.prefix[:length], int64(length), time.Now()
+	c.unreadPrefix = c.prefix[:length]
+	c.receivedBytes = int64(length)
+	c.prefixTime = time.Now()
 	return err
 }
 

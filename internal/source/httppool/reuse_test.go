@@ -199,3 +199,49 @@ func TestRequestThatCrossesTheHeaderTimeoutIsSentAgain(t *testing.T) {
 		assert.Equal(t, expected, actual)
 	}
 }
+
+// Warm connections are opened together, so their timeouts pass together.
+func TestHeaderTimeoutIsRetriedAfterAnotherStaleConnection(t *testing.T) {
+	const timeoutResponse = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n400 Bad Request"
+	for name, firstResponse := range map[string]string{"closed": "", "timed out": timeoutResponse} {
+		t.Run(name, func(t *testing.T) {
+			var requestCount atomic.Int64
+			client, address := startRawServer(t, protocol{}, func(socket net.Conn, _ int, body []byte) {
+				_, _ = io.WriteString(socket, []string{firstResponse, timeoutResponse, formatResponse(body)}[requestCount.Add(1)-1])
+				_ = socket.Close()
+			})
+			addIdleConnections(t, client, 2)
+			actual, err := post(t.Context(), client, address, "body")
+			require.NoError(t, err)
+			assert.Equal(t, "body", actual)
+		})
+	}
+}
+
+func TestBadRequestFromAHandlerIsSentOnce(t *testing.T) {
+	var requestCount atomic.Int64
+	client, address := startRawServer(t, protocol{}, func(socket net.Conn, _ int, _ []byte) {
+		requestCount.Add(1)
+		_, _ = io.WriteString(socket, "HTTP/1.1 400 Bad Request\r\nDate: Fri, 01 Mar 2024 08:00:00 GMT\r\nConnection: close\r\n\r\nexpired cursor")
+		_ = socket.Close()
+	})
+	addIdleConnections(t, client, 2)
+	actual, err := post(t.Context(), client, address, "body")
+	require.NoError(t, err)
+	assert.Equal(t, "expired cursor", actual)
+	assert.EqualValues(t, 1, requestCount.Load())
+}
+
+func addIdleConnections(t *testing.T, client *Client, connectionCount int) {
+	t.Helper()
+	client.http1.options.MaxConnections = connectionCount
+	var connections []*connection
+	for range connectionCount {
+		opened, err := client.http1.acquire(t.Context(), false)
+		require.NoError(t, err)
+		connections = append(connections, opened)
+	}
+	for _, opened := range connections {
+		client.http1.release(opened)
+	}
+}

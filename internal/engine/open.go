@@ -27,6 +27,8 @@ type openedWalk struct {
 	knownFailure *merge.SourceError
 	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
 	sources []*boundSource
+	// sourceNames is parallel to them too, and is shared by the pages of the request.
+	sourceNames []string
 }
 
 // openWalk validates request and authorizes caller. A page is always computed from a token that was opened, also a
@@ -46,7 +48,7 @@ func (e *Engine) openWalk(caller Caller, request *api.SearchRequest) (*openedWal
 	} else {
 		isChanged, err = current.resume(request)
 		if err == nil {
-			err = e.checkQueue(caller, current.token.Plan.ListSourceNames())
+			err = e.checkQueue(caller, current.sourceNames)
 		}
 	}
 	if err == nil && isChanged {
@@ -242,6 +244,7 @@ func (w *openedWalk) open() (err error) {
 	if err != nil {
 		return newInvalidTokenProblem(err)
 	}
+	w.sourceNames = w.token.Plan.ListSourceNames()
 	if w.token.Bookmark != nil {
 		w.text = w.token.Bookmark.StartText
 	}
@@ -277,7 +280,7 @@ func (w *openedWalk) authorize() error {
 		if w.sources[index] == nil {
 			continue
 		}
-		limits := w.sources[index].Policy.GetDeclaredLimits()
+		limits := w.sources[index].limits
 		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
 		if planned[index].IsFiltered {
 			planned[index].MaxLimit = w.sources[index].Connector.Capabilities().MaxLimit

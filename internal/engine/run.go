@@ -54,7 +54,7 @@ func (w *openedWalk) start(ctx context.Context, options merge.Options) (*walkRun
 // openStreams returns the reader of the walk's sources from the token's positions, and the prefetcher behind it.
 func (w *openedWalk) openStreams(ctx context.Context, options merge.Options) (*prefetch.Prefetcher, merge.Reader) {
 	prefetcher := prefetch.New(ctx, prefetch.Options{
-		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), OpenSource: w.openSource, SourceNames: w.token.Plan.ListSourceNames(),
+		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), OpenSource: w.openSource, SourceNames: w.sourceNames,
 		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0,
 	})
 	return prefetcher, &profiledReader{Reader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}
@@ -163,7 +163,7 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 // buildPage returns the page of merged without its next token.
 func (w *openedWalk) buildPage(merged *merge.Page, pageToken string, rowOffset int64) *Page {
 	walkPlan := w.token.Plan
-	page := &Page{Query: walkPlan.QueryText, Order: w.token.GetUserOrder(), SourceNames: walkPlan.ListSourceNames()}
+	page := &Page{Query: walkPlan.QueryText, Order: w.token.GetUserOrder(), SourceNames: w.sourceNames}
 	page.setRows(merged.Rows)
 	page.PageInfo = api.PageInfo{
 		PageToken: pageToken, RowOffset: rowOffset, StartTime: w.formatStartTime(), StopReason: merged.StopReason, RowsScanned: merged.Next.CountRowsScanned(),

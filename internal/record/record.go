@@ -92,11 +92,14 @@ func (r *Record) scanMembers(data []byte, index int) int {
 		end := skipPlainName(data, index+1)
 		valueStart := end + len(`":`)
 		if valueStart < len(data) && data[index] == '"' && string(data[end:valueStart]) == `":` {
-			name, valueStart = data[index+1:end], skipSpace(data, valueStart)
-		} else if end, valueStart = scanName(data, index); valueStart >= 0 {
-			name = r.unescape(data[index+1 : end-1])
+			name = data[index+1 : end]
+			valueStart = skipSpace(data, valueStart)
 		} else {
-			return valueStart
+			end, valueStart = scanName(data, index)
+			if valueStart < 0 {
+				return valueStart
+			}
+			name = r.unescape(data[index+1 : end-1])
 		}
 		valueEnd := scanValue(data, valueStart, 1)
 		if valueEnd < 0 {

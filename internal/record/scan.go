@@ -124,7 +124,10 @@ func scanNumber(data []byte, index int) int {
 	}
 	if index < len(data) && data[index] == '0' {
 		index++
-	} else if index = scanDigits(data, index); index < 0 {
+	} else {
+		index = scanDigits(data, index)
+	}
+	if index < 0 {
 		return index
 	}
 	if index < len(data) && data[index] == '.' {

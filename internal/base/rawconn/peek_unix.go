@@ -10,6 +10,9 @@ import (
 // PeekInput reports, without waiting, whether a read of socket would return at once: bytes have arrived or it has
 // ended. isKnown is false for a socket that cannot be inspected.
 func PeekInput(socket net.Conn) (hasInput, isKnown bool) {
+	if wrapped, isWrapped := socket.(interface{ hasInput() bool }); isWrapped {
+		return wrapped.hasInput(), true
+	}
 	inspectable, canInspect := socket.(syscall.Conn)
 	if !canInspect {
 		return false, false

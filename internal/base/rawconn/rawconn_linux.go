@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxCallBytes bounds one system call, during which the goroutine cannot be preempted.
@@ -18,6 +20,7 @@ const maxCallBytes = 256 << 10
 // connection leaves deadlines, Close and waiting to the runtime's poller.
 type connection struct {
 	*net.TCPConn
+	raw            syscall.RawConn
 	reader, writer direction
 }
 
@@ -47,6 +50,7 @@ func Wrap(socket net.Conn) net.Conn {
 	}
 	c := &connection{
 		TCPConn: tcpSocket,
+		raw:     raw,
 		reader:  direction{name: "read", trap: syscall.SYS_READ, poll: raw.Read},
 		writer:  direction{name: "write", trap: syscall.SYS_WRITE, poll: raw.Write},
 	}
@@ -76,6 +80,17 @@ func (c *connection) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += byteCount
 	}
 	return writtenCount, err
+}
+
+// hasInput implements PeekInput.
+func (c *connection) hasInput() bool {
+	var errno syscall.Errno
+	err := c.raw.Control(func(descriptor uintptr) {
+		var buffer byte
+		//nolint:gosec // The pointer is converted within the call's arguments, as package unsafe requires.
+		_, _, errno = syscall.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&buffer)), 1, syscall.MSG_PEEK, 0, 0)
+	})
+	return err != nil || errno != syscall.EAGAIN
 }
 
 // transfer waits until one system call has moved a prefix of buffer. Its errors are those of net.TCPConn.

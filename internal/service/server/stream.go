@@ -90,7 +90,8 @@ func (s *lineStream) writeLines() error {
 	var err error
 	if s.compressor == nil {
 		_, err = s.Write(lines)
-	} else if _, err = s.compressor.Write(lines); err == nil {
+	} else {
+		_, _ = s.compressor.Write(lines) // Flush returns the same error.
 		err = s.compressor.Flush()
 	}
 	if err != nil {

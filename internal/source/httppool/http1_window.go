@@ -10,7 +10,9 @@ import (
 // waiter and slow start has been taking longer than that wait. Otherwise a further connection opens its window.
 func (p *http1Pool) acquireFast(ctx context.Context) *connection {
 	p.mutex.Lock()
-	p.demoteClosedWindows()
+	if last := len(p.fastIdle) - 1; last >= 0 && !p.isFast(p.fastIdle[last]) {
+		p.demoteClosedWindows()
+	}
 	if len(p.fastIdle) > 0 {
 		defer p.mutex.Unlock()
 		return p.takeFast(len(p.fastIdle) - 1)
@@ -47,7 +49,8 @@ func (p *http1Pool) demoteClosedWindows() {
 	p.fastIdle = slices.DeleteFunc(p.fastIdle, func(c *connection) bool {
 		isClosed := !p.isFast(c)
 		if isClosed {
-			c.throughput, p.idle = throughput{}, append(p.idle, c)
+			c.throughput = throughput{}
+			p.idle = append(p.idle, c)
 		}
 		return isClosed
 	})

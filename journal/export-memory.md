@@ -23,3 +23,32 @@ source gave 182,000. Budgets of 1.5, 1.6, 1.7 and 1.8 replies gave 200,000, 242,
 The target of 300,000 is missed. The bound is memory: a fifth of the default `memory_limit` holds about 150,000 rows, and a round trip
 takes 190 ms on average. Capping a single export at half of the read-ahead cost 54% more requests, and was undone. It delivers 212,000
 rows/s, against 186,000 for `4153d1c` in a run side by side.
+
+## An export leases its share, and asks only for the rows that fit
+
+The test of three exports failed in about 1 run of 100, with six round trips between two checkpoints. A trace showed three causes:
+
+- An export sized its replies for a share that it had not leased. Another export took that memory, its streams paused, and the merge
+  waited for them one at a time.
+- The limit applied to the bytes of a reply, and the rows to ask for came from the reply before. So every first reply, and every reply after
+  a fall of the share, was discarded and requested again. Offsets were requested for the merge's whole read-ahead, whatever the share was.
+- The share was only computed at a checkpoint, and a scan has one in 120,000 rows.
+
+Now the lease grows to the share before the replies are sized, the share follows each batch, and the demand itself is cut to the rows
+that fit. The lease keeps a part for each stream, at least two small replies, also while other streams hold more than theirs. Three exports of 30 sources with 4,000 rows each, on a node of 128 MiB
+and a fake clock, before and after:
+
+| Sources | Longest wait, ms | Total, s | Rows fetched for 360,000 | Exports refused |
+| --- | --- | --- | --- | --- |
+| keysets | 400; 200 | 2.8; 2.6 | 476,000; 360,000 | 0; 0 |
+| offsets | 2,100; 200 | 7.2; 2.4 | 822,000; 361,000 | 2; 0 |
+| one row in 211 has 100 KB | 2,000; 1,800 | 17.3; 5.5 | 1,066,000; 363,000 | 0; 0 |
+| fixed pages of 1,000 rows | 1,100; 1,500 | | | 2; 1 or 2 |
+
+Leasing the share did not help by itself, and neither did the larger admission. Cutting the demand removed the waits, but made a scan that matches nothing
+seven times slower until the share followed each batch. Two fixed pages of each source exceed the whole class, so one export runs and the others
+resume from their checkpoints. Without a part for each stream, exports that started at the same instant still waited up to 12 round trips.
+With it, 1,200 runs of the test had no wait above four. `three-exports` went from 267,000 to 303,000 rows/s, and one export from 256,000 to 295,000, in one run
+each on a shared machine. A budget of 2 replies for each source gave 272,000 and 264,000.
+
+One case remains on so small a node: when a sparse scan reaches dense matches with rows of 100 KB, one of three exports is sometimes refused, and resumes.

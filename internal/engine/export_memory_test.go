@@ -19,7 +19,7 @@ import (
 const exportRoundTrip = 100 * time.Millisecond
 
 func newExportedSource(name string, rowCount, maxPageSize int) *testSource {
-	served := newTestSource(name, rowCount, matchAll)
+	served := newTestSource(name, rowCount, func(index int) bool { return index%50 == 0 })
 	served.capabilities.MaxPageSize = maxPageSize
 	served.capabilities.CursorType = source.CursorKeyset
 	served.latency = func() time.Duration { return exportRoundTrip }
@@ -30,10 +30,10 @@ func newExportedSource(name string, rowCount, maxPageSize int) *testSource {
 }
 
 // checkExport exports every row, and returns the longest time between two checkpoints.
-func checkExport(t *testing.T, node *Engine, callerID string, expectedRowCount int) (maxInterval time.Duration) {
+func checkExport(t *testing.T, node *Engine, callerID, queryText string, expectedRowCount int) (maxInterval time.Duration) {
 	rowCount := 0
 	checkpointTime := time.Now()
-	err := node.Export(t.Context(), Caller{ID: callerID}, &api.SearchRequest{Query: "*"}, func(page *Page) error {
+	err := node.Export(t.Context(), Caller{ID: callerID}, &api.SearchRequest{Query: queryText}, func(page *Page) error {
 		for _, row := range page.Rows {
 			if len(row.Fields) > 0 {
 				rowCount++
@@ -72,29 +72,48 @@ func TestExportReleasesTheRepliesOfLosingHedges(t *testing.T) {
 			}
 			return exportRoundTrip
 		}
-		checkExport(t, newEngineOf(t, []*Source{{Name: "a", Connector: completingConnector{served}, Policy: hedged}}, 5<<20), "", rowCount)
+		checkExport(t, newEngineOf(t, []*Source{{Name: "a", Connector: completingConnector{served}, Policy: hedged}}, 5<<20), "", "*", rowCount)
 		time.Sleep(time.Minute)
 	})
 }
 
 func TestConcurrentExportsAreNeitherRefusedNorStalled(t *testing.T) {
-	const sourceCount, rowCount = 30, 1500
-	for _, startInterval := range []time.Duration{0, 3 * exportRoundTrip} {
+	const sourceCount, rowCount, exportCount = 30, 1500, 3
+	for _, test := range []struct {
+		cursorType    source.CursorType
+		query         string
+		matchCount    int
+		startInterval time.Duration
+	}{
+		{source.CursorKeyset, "*", rowCount, 0},
+		{source.CursorKeyset, "*", rowCount, 3 * exportRoundTrip},
+		{source.CursorOffset, "*", rowCount, 5 * exportRoundTrip / 2},
+		// A scan has few checkpoints, so it must follow its share between them.
+		{source.CursorKeyset, "text:zebra", rowCount / 50, 3 * exportRoundTrip / 2},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			var sources []*Source
+			var connectors []*testSource
 			for index := range sourceCount {
-				name := fmt.Sprint("s", index)
-				sources = append(sources, newEngineSource(name, newExportedSource(name, rowCount, 1000), false))
+				served := newExportedSource(fmt.Sprint("s", index), rowCount, 1000)
+				served.capabilities.CursorType = test.cursorType
+				sources = append(sources, newEngineSource(served.name, served, false))
+				connectors = append(connectors, served)
 			}
 			node := newEngineOf(t, sources, 128<<20)
 			var exports sync.WaitGroup
-			for index := range 3 {
+			for index := range exportCount {
 				exports.Go(func() {
-					assert.LessOrEqual(t, checkExport(t, node, fmt.Sprint(index), sourceCount*rowCount), 5*exportRoundTrip)
+					assert.LessOrEqual(t, checkExport(t, node, fmt.Sprint(index), test.query, sourceCount*test.matchCount), 5*exportRoundTrip, "%+v", test)
 				})
-				time.Sleep(startInterval)
+				time.Sleep(test.startInterval)
 			}
 			exports.Wait()
+			fetchedCount := 0
+			for _, served := range connectors {
+				fetchedCount += served.rowCount
+			}
+			assert.LessOrEqual(t, fetchedCount, exportCount*sourceCount*rowCount*105/100, "%+v", test)
 		})
 	}
 }

@@ -21,16 +21,16 @@ func (l *Lease) GetSize() int64 {
 	return l.granted
 }
 
-// GetExportShare returns the bytes that one export should hold. That is an equal part of the read-ahead, and no
-// more than three quarters of what the others leave, because an export whose client stops reading keeps what it has.
+// GetExportShare returns the bytes that one export should hold. That is an equal part of the read-ahead, counting the queued exports,
+// and no more than three quarters of what the others leave, because an export whose client stops reading keeps what it has.
 func (l *Lease) GetExportShare() int64 {
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
 	exports := &l.limiter.classes[Export]
 	readAheadBytes := l.limiter.getExportReadAheadBytes()
-	equalShare := readAheadBytes / int64(max(exports.leaseCount, 1))
+	equalShare := readAheadBytes / int64(max(exports.leaseCount+exports.waiters.Len(), 1))
 	otherBytes := exports.used - l.granted
-	return max(min(equalShare, readAheadBytes-otherBytes, (exports.capacity-otherBytes)*3/4), 0)
+	return max(min(equalShare, readAheadBytes-otherBytes, (exports.capacity-otherBytes)*3/4, l.granted+l.limiter.getFreeBytes(Export)), 0)
 }
 
 func (l *Limiter) getExportReadAheadBytes() int64 {
@@ -82,7 +82,7 @@ func (l *Lease) canSpeculate(byteCount int64) bool {
 	case l.class == Export && limiter.classes[Export].used+byteCount > limiter.getExportReadAheadBytes():
 		return false
 	}
-	return !limiter.hasWaiters() && limiter.hasCapacity(l.class, byteCount, 0)
+	return !limiter.hasWaiters() && byteCount <= limiter.getFreeBytes(l.class)
 }
 
 // Release returns the memory. Later calls do nothing.

@@ -100,13 +100,13 @@ func (l *Limiter) getUsed() int64 {
 // hasWaiters leaves out exports, which wait for each other and not for what pages could give up.
 func (l *Limiter) hasWaiters() bool { return l.classes[Cheap].queued+l.classes[Bulk].queued > 0 }
 
-// hasCapacity reports whether byteCount more bytes exceed no capacity by more than reserveBytes.
-func (l *Limiter) hasCapacity(pageClass Class, byteCount, reserveBytes int64) bool {
-	byteCount -= reserveBytes
-	if pageClass != Cheap && l.classes[Bulk].used+l.classes[Export].used+byteCount > l.capacity*bulkPercent/capacityPercent {
-		return false
+// getFreeBytes returns the bytes that pageClass can add without exceeding any capacity. It is negative if one is exceeded.
+func (l *Limiter) getFreeBytes(pageClass Class) int64 {
+	freeBytes := min(l.capacity-l.getUsed(), l.classes[pageClass].capacity-l.classes[pageClass].used)
+	if pageClass == Cheap {
+		return freeBytes
 	}
-	return l.getUsed()+byteCount <= l.capacity && l.classes[pageClass].used+byteCount <= l.classes[pageClass].capacity
+	return min(freeBytes, l.capacity*bulkPercent/capacityPercent-l.classes[Bulk].used-l.classes[Export].used)
 }
 
 // canAdmit lets a page whose account would hold less than half of the average use part of the headroom. Accounts
@@ -118,7 +118,7 @@ func (l *Limiter) canAdmit(lease *Lease) bool {
 	if lease.class != Export && 2*(lease.account.used+lease.granted)*int64(accountCount) < l.getUsed() {
 		reserveBytes = l.getShare(reservePercent)
 	}
-	return l.hasCapacity(lease.class, lease.granted, reserveBytes)
+	return lease.granted <= l.getFreeBytes(lease.class)+reserveBytes
 }
 
 // FormatAccountID separates a caller's searches by their sources, in any order, so that those that wait for a source

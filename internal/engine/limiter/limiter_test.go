@@ -19,7 +19,7 @@ const (
 // fill admits pages of callerID until the next one would queue.
 func fill(t *testing.T, limiter *Limiter, callerID string, pageClass Class) (leases []*Lease) {
 	t.Helper()
-	for limiter.hasCapacity(pageClass, pageBytes, 0) {
+	for pageBytes <= limiter.getFreeBytes(pageClass) {
 		lease, err := limiter.Admit(t.Context(), callerID, pageClass, pageBytes)
 		require.NoError(t, err)
 		leases = append(leases, lease)

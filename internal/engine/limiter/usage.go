@@ -36,15 +36,23 @@ func (u *Usage) ReserveSpeculation(byteCount, maxLeaseBytes int64) bool {
 }
 
 func (u *Usage) add(byteCount int64, isNeeded bool) bool {
-	if missingBytes := u.usedBytes + byteCount - u.leasedBytes; missingBytes > 0 {
-		hasGrown := u.lease.Grow(missingBytes, isNeeded)
-		if !hasGrown {
-			return false
-		}
-		u.leasedBytes += missingBytes
+	u.growLease(u.usedBytes+byteCount, isNeeded)
+	if u.usedBytes+byteCount > u.leasedBytes {
+		return false
 	}
 	u.usedBytes += byteCount
 	return true
+}
+
+// growLease raises leasedBytes to minBytes if the Limiter allows that.
+func (u *Usage) growLease(minBytes int64, isNeeded bool) {
+	if minBytes <= u.leasedBytes {
+		return
+	}
+	hasGrown := u.lease.Grow(minBytes-u.leasedBytes, isNeeded)
+	if hasGrown {
+		u.leasedBytes = minBytes
+	}
 }
 
 // Free ends the use of byteCount bytes that were reserved.
@@ -52,6 +60,16 @@ func (u *Usage) Free(byteCount int64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.usedBytes -= byteCount
+}
+
+// LeaseExportShare returns the bytes that an export should hold. The lease then has at least that size, so no other export can
+// take the memory for which this one sizes its replies.
+func (u *Usage) LeaseExportShare() int64 {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	share := u.lease.GetExportShare()
+	u.growLease(share, false)
+	return min(share, u.leasedBytes)
 }
 
 // ShrinkLease returns the unused part of the lease to the Limiter, but keeps minBytes.

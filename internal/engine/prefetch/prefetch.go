@@ -115,6 +115,10 @@ func (p *Prefetcher) Next(index int) (*position.Batch, error) {
 
 // resumeWorkers starts the paused streams for which there is now memory. The caller holds the mutex.
 func (p *Prefetcher) resumeWorkers() {
+	if p.options.IsExport {
+		leaseBytes := p.divideExportShare()
+		defer p.usage.ShrinkLease(leaseBytes) // The paused streams take the freed memory before any other export can.
+	}
 	if p.hasPausedWorker {
 		p.hasPausedWorker = false
 		for _, current := range p.demanded {
@@ -136,7 +140,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	if p.options.IsExport {
 		// An export holds its lease for minutes, so it is admitted with little and reads ahead with what is spare.
 		pageClass = limiter.Export
-		heldBytes = min(heldBytes, maxExportAdmissionBytes)
+		heldBytes = exportPageBytes + int64(p.options.SourceCount)*minExportSourceBytes
 	} else if total.isScan() {
 		pageClass = limiter.Bulk
 	}
@@ -187,20 +191,16 @@ func (p *Prefetcher) ReleaseRows(page *merge.Page) {
 	for _, row := range page.Rows {
 		p.workers[row.SourceIndex].undeliveredCount--
 	}
-	var active []*worker
 	for _, current := range p.demanded {
 		current.dropDeliveredFields()
-		if page.Next.Sources[current.index].Status != merge.Active {
+		current.isInactive = page.Next.Sources[current.index].Status != merge.Active
+		if current.isInactive {
 			p.consumedBytes += int64(current.currentBytes)
 			current.currentBytes = 0
-		} else if current.failure == nil {
-			active = append(active, current)
 		}
 	}
 	p.usage.Free(p.consumedBytes)
 	p.consumedBytes = 0
-	p.usage.ShrinkLease(0)
-	p.divideExportShare(active)
 	p.hasPausedWorker = true // The bound on queued batches also pauses a worker.
 	p.resumeWorkers()
 }

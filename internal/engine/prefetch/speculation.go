@@ -2,8 +2,10 @@ package prefetch
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 )
 
@@ -13,10 +15,12 @@ const (
 	maxPageSpeculationBytes = 48 << 20
 	// maxStepBytes bounds what a request reserves before its reply arrives.
 	maxStepBytes = 1 << 20
-	// maxExportAdmissionBytes is all that an export needs to start. Its first replies divide it.
-	maxExportAdmissionBytes = 4 << 20
 	// minExportReplyBytes keeps an export from sending a request for each row when its share is small.
 	minExportReplyBytes = 48 << 10
+	// minExportSourceBytes is what an export is admitted with for each source, and keeps whatever its share is.
+	minExportSourceBytes = 2*minExportReplyBytes + requestOverheadBytes
+	// exportPageBytes is about what the rows between two checkpoints hold.
+	exportPageBytes = 2 << 20
 	// exportRepliesPerSource is what an export holds of each source: the next reply, and the undelivered part of the one that the merge is
 	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/export-memory.md).
 	exportRepliesPerSource = 1.75
@@ -36,8 +40,13 @@ func (p *Prefetcher) getMaxSpeculativeBytes() int64 {
 // divideExportShare sizes the replies of the active workers by their sources' latencies. A source delivers one reply
 // in each round trip, and the merge advances at the pace of the slowest, so equal sizes would waste memory on the near ones.
 // Half of the share is divided equally, which lets the near ones catch up after the merge has waited for another.
-func (p *Prefetcher) divideExportShare(active []*worker) {
-	meanReplyBytes := float64(p.lease.GetExportShare()/int64(max(len(active), 1))-requestOverheadBytes) / exportRepliesPerSource
+//
+// It returns the size that the lease should keep. That has each stream's part, also while other streams still hold more than
+// theirs. Otherwise the stream would pause, and the merge would wait for such streams one round trip at a time.
+func (p *Prefetcher) divideExportShare() (leaseBytes int64) {
+	active := slices.DeleteFunc(slices.Clone(p.demanded), func(w *worker) bool { return w.isInactive || w.failure != nil })
+	leaseBytes = max(p.consumedBytes, exportPageBytes)
+	meanReplyBytes := float64((p.usage.LeaseExportShare()-leaseBytes)/int64(max(len(active), 1))-requestOverheadBytes) / exportRepliesPerSource
 	var totalLatency time.Duration
 	for _, current := range active {
 		totalLatency += current.policy.GetLatency()
@@ -48,20 +57,38 @@ func (p *Prefetcher) divideExportShare(active []*worker) {
 			weight = (1 + float64(latency)*float64(len(active))/float64(totalLatency)) / 2
 		}
 		current.exportReplyBytes = int64(weight * meanReplyBytes)
+		replyBytes := min(current.exportReplyBytes, current.footprint.estimateCost(int64(current.maxPageSize)).heldBytes)
+		heldBytes := current.countBatchBytes() + max(current.stepBytes, replyBytes+requestOverheadBytes)
+		leaseBytes += max(int64(exportRepliesPerSource*float64(replyBytes))+requestOverheadBytes, minExportSourceBytes, heldBytes)
 	}
+	return leaseBytes
 }
 
 // getExportReplyBytes returns the memory that one reply of an export may take.
 func (w *worker) getExportReplyBytes() int64 { return max(w.exportReplyBytes, minExportReplyBytes) }
 
-// limitRetainedBytes lowers the bytes of matches that one reply of an export keeps. A page keeps byteCount, because
-// the size of its replies can show in its next token.
+// fitExportDemand limits demand to the rows that the export has memory for. An export consumes every row in the end, so within that
+// limit it asks for a full reply, also where the merge has asked for less so far.
+func (w *worker) fitExportDemand(demand position.Demand) position.Demand {
+	rowBytes := w.footprint.RowSize.GetBytes() + scan.RowOverheadBytes + scan.MatchOverheadBytes
+	if w.lastBatch.rowCount > 0 {
+		rowBytes = w.lastBatch.heldBytes/w.lastBatch.rowCount + 1
+		demand.MinRows = max(demand.MinRows, w.finished.rowCount+int64(w.maxPageSize))
+	}
+	maxRows := w.finished.rowCount + max(w.getExportReplyBytes()/rowBytes, 1)
+	demand.MinRows = min(demand.MinRows, maxRows)
+	demand.MaxRows = min(demand.MaxRows, maxRows)
+	demand.ConsumedRows = demand.MinRows
+	return demand
+}
+
+// limitRetainedBytes lowers the bytes of matches that one reply of an export keeps, in case its rows are much larger than the last
+// ones. A page keeps byteCount, because the size of its replies can show in its next token.
 func (w *worker) limitRetainedBytes(byteCount int) int {
 	if !w.prefetcher.options.IsExport {
 		return byteCount
 	}
-	rowBytes := w.footprint.RowSize.GetBytes()
-	return min(byteCount, int(w.getExportReplyBytes()*rowBytes/(rowBytes+scan.RowOverheadBytes+scan.MatchOverheadBytes)))
+	return min(byteCount, 2*int(w.getExportReplyBytes()))
 }
 
 // limitStepBytes bounds what a step reserves before its replies arrive.
@@ -78,11 +105,16 @@ func (w *worker) isFarEnoughAhead() bool {
 	if !w.prefetcher.options.IsExport {
 		return false
 	}
-	var byteCount int64
+	isAhead := len(w.batches) > 0 && w.countBatchBytes() > w.getExportReplyBytes()
+	w.prefetcher.hasPausedWorker = w.prefetcher.hasPausedWorker || isAhead
+	return isAhead
+}
+
+// countBatchBytes returns the memory of the current batch and of the queued ones.
+func (w *worker) countBatchBytes() int64 {
+	byteCount := int64(w.currentBytes)
 	for _, batch := range w.batches {
 		byteCount += int64(batch.ByteCount)
 	}
-	isAhead := 2*byteCount > w.getExportReplyBytes()
-	w.prefetcher.hasPausedWorker = w.prefetcher.hasPausedWorker || isAhead
-	return isAhead
+	return byteCount
 }

@@ -37,19 +37,19 @@ type worker struct {
 	failure                error
 	isRunning, isWaitedFor bool
 	wasWaitedFor           bool
-	// class is that of the step in progress. finished counts the rows of the steps before it.
-	class    policy.Class
-	finished cost
-	// hasAdvanced is true if the last batch had rows.
-	hasAdvanced bool
+	// isInactive is true if the source had ended, or took no turns, at an export's last checkpoint.
+	isInactive bool
+	// class is that of the step in progress. finished counts the rows of the steps before it, and lastBatch those of the last one.
+	class               policy.Class
+	finished, lastBatch cost
 	// currentBytes is the memory of the batch that the merge is consuming, and currentMatches its matches that still hold their fields.
 	// undeliveredCount counts the matches that the merge has received and that no page has delivered.
 	currentMatches   []position.Match
 	undeliveredCount int
 	currentBytes     int
-	// creditBytes is the memory that was reserved for the step in progress and that its replies have yet to use.
-	creditBytes      int64
-	exportReplyBytes int64
+	// stepBytes is the memory that was reserved for the step in progress, and creditBytes the part that its replies have yet to use.
+	stepBytes, creditBytes int64
+	exportReplyBytes       int64
 }
 
 func newWorker(prefetcher *Prefetcher, index int) *worker {
@@ -60,7 +60,6 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 		return created
 	}
 	opened.Definition.IsOptional = prefetcher.options.AllowIncomplete
-	created.exportReplyBytes = maxExportAdmissionBytes / int64(prefetcher.options.SourceCount)
 	created.maxPageSize = opened.Definition.Capabilities.MaxPageSize
 	created.policy = opened.Policy
 	created.footprint = opened.Footprint
@@ -80,8 +79,7 @@ func (w *worker) start() {
 	}
 }
 
-// selectDemand returns the demand of the next step. An export reads every row in the end, so its stream asks for a full reply
-// whenever it has the memory, also where the merge has asked for less so far.
+// selectDemand returns the demand of the next step.
 func (w *worker) selectDemand() (demand position.Demand, hasMissingRows bool) {
 	for len(w.demands) > 0 && w.stream.CountMissingRows(w.demands[0]) == 0 {
 		w.demands = w.demands[1:]
@@ -89,8 +87,8 @@ func (w *worker) selectDemand() (demand position.Demand, hasMissingRows bool) {
 	if len(w.demands) > 0 {
 		demand = w.demands[0]
 	}
-	if w.prefetcher.options.IsExport && w.hasAdvanced {
-		demand.MinRows = max(demand.MinRows, w.finished.rowCount+int64(w.maxPageSize))
+	if w.prefetcher.options.IsExport {
+		demand = w.fitExportDemand(demand)
 	}
 	return demand, w.stream.CountMissingRows(demand) > 0
 }
@@ -112,6 +110,7 @@ func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
 		}
 		return position.Demand{}, false
 	}
+	w.stepBytes = held
 	w.creditBytes = held - requestOverheadBytes
 	w.class = w.selectClass(step)
 	return demand, true
@@ -134,11 +133,12 @@ func (w *worker) run(demand position.Demand) {
 		batch, err := w.readBatch(demand)
 		w.prefetcher.mutex.Lock()
 		w.prefetcher.usage.Free(w.creditBytes + requestOverheadBytes)
+		w.stepBytes = 0
 		w.creditBytes = 0
 		if err == nil {
 			w.batches = append(w.batches, batch)
-			w.hasAdvanced = batch.CountRows() > 0
-			w.finished = w.finished.add(cost{rowCount: int64(batch.CountRows()), matchCount: int64(len(batch.Matches))})
+			w.lastBatch = cost{rowCount: int64(batch.CountRows()), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
+			w.finished = w.finished.add(w.lastBatch)
 		} else if !errors.Is(err, errShed) {
 			w.failure = err
 		}
@@ -192,11 +192,23 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 	}
 	batch := w.batches[0]
 	w.batches[0], w.batches = nil, w.batches[1:]
-	prefetcher.consumedBytes += int64(w.currentBytes)
+	w.releaseCurrentBatch()
 	w.currentBytes = batch.ByteCount
 	w.currentMatches = batch.Matches
 	w.undeliveredCount += len(batch.Matches)
 	return batch, nil
+}
+
+// releaseCurrentBatch frees the batch that the merge has replaced, except for the matches that the page in progress holds.
+// The caller holds the mutex.
+func (w *worker) releaseCurrentBatch() {
+	pageBytes := 0
+	for index := range w.currentMatches {
+		pageBytes += len(w.currentMatches[index].Fields) + scan.MatchOverheadBytes
+	}
+	pageBytes = min(pageBytes, w.currentBytes)
+	w.prefetcher.consumedBytes += int64(pageBytes)
+	w.prefetcher.usage.Free(int64(w.currentBytes - pageBytes))
 }
 
 // dropDeliveredFields lets the garbage collector have the delivered rows of the current batch. The caller holds the mutex.

@@ -135,9 +135,7 @@ func (r *reader) learnReplySize(reply *Reply) {
 	} else if *countdown > 0 {
 		*countdown--
 	}
-	switch maxBytes := s.transport.LimitRetainedBytes(s.getMaxRetainedBytes()); {
-	case maxBytes < s.getMaxRetainedBytes():
-		r.fitRowsInto(maxBytes, reply)
+	switch {
 	case reply.reducedRowCount > 0:
 		r.maxNewRows = int64(max(reply.reducedRowCount*3/4, 1))
 	case reply.byteCount < s.getMaxRetainedBytes()/4:

@@ -208,9 +208,8 @@ func (s *Stream) canSplit(whole *keyRange) bool {
 	current := &whole.position
 	knowsSpacing := s.position.Estimates.Spacing > 1 // Rows that all tie give the least value.
 	isBeforeFirstRow := current.TieCount == 0 && current.Hint.Next.Valid
-	isShortOfMemory := whole.maxNewRows > 0 && s.transport.LimitRetainedBytes(s.getMaxRetainedBytes()) < maxRetainedBytes
 	return knowsSpacing && !s.splitter.isDisabled && current.Key.HasValue() && !current.Estimates.IsRangeLoose && !current.IsStalled() &&
-		!isBeforeFirstRow && !isShortOfMemory && len(whole.readAhead) == 0
+		!isBeforeFirstRow && len(whole.readAhead) == 0
 }
 
 // addRange adds whole to the round, in parts if the demand needs more than one batch of it.

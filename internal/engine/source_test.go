@@ -231,7 +231,7 @@ func (s *testSource) encodeCursor(stream testStream, index, emptyCount int) sour
 	}
 	binary.BigEndian.PutUint16(data[4:], uint16(emptyCount))
 	if data[6] = s.generation; s.mintsCursors {
-		s.serial++
+		s.serial = max(s.serial+1, 1) // Zero would repeat a cursor from before mintsCursors was set.
 		data[7] = s.serial
 	}
 	return source.NewCursor(base64.StdEncoding.EncodeToString(data))

@@ -11,15 +11,13 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/internal/sim/balancer"
-	"github.com/fedsearch/fedsearch/internal/sim/cluster"
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 )
 
 // startServer runs a command of executable on a free port until the test ends, and returns its URL once it is ready.
 func startServer(t *testing.T, executable string, arguments ...string) (url string) {
 	t.Helper()
-	address, release, err := cluster.ReserveAddress(t.Context())
-	require.NoError(t, err)
-	t.Cleanup(release)
+	address := loopback.ReserveAddress(t)
 	log, err := os.Create(filepath.Join(t.TempDir(), "server.log"))
 	require.NoError(t, err)
 	defer log.Close()

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
@@ -86,6 +87,8 @@ func (d *deployment) startNodes(t *testing.T, entries []map[string]any) {
 	for index, node := range d.nodes.Engines {
 		go d.peerProxies[index].acceptConnections(t.Context(), node.Address)
 	}
+	// The proxies forwarded nothing while the nodes started.
+	d.partitions = append(d.partitions, partition{interval{end: time.Now()}, nodeCount})
 }
 
 func (d *deployment) startCluster(t *testing.T, engineCount int, config map[string]any) *cluster.Cluster {

@@ -2,12 +2,10 @@ package node_test
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,28 +14,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 )
-
-var lastPortOffset atomic.Int64
 
 // startPeers starts nodes with one key that list each other as peers. settings holds the other keys.
 func startPeers(t *testing.T, nodeCount int, settings string) []*process {
 	t.Helper()
-	listeners, addresses := make([]net.Listener, nodeCount), make([]string, nodeCount)
-	for index := range listeners {
-		// The port is below the ephemeral range, so that no connection takes it before its node has started.
-		waitUntil(t, "a port is free", func() bool {
-			var err error
-			addresses[index] = fmt.Sprint("127.0.0.1:", 10_000+(int64(os.Getpid())*97+lastPortOffset.Add(1))%20_000)
-			listeners[index], err = net.Listen("tcp", addresses[index])
-			return err == nil
-		})
+	addresses := make([]string, nodeCount)
+	for index := range addresses {
+		addresses[index] = loopback.ReserveAddress(t)
 	}
 	nodes := make([]*process, nodeCount)
 	for index := range nodes {
 		nodes[index] = newProcess(t, fmt.Sprintf("peers: [%s]\n%s", strings.Join(addresses, ", "), settings))
 		nodes[index].writeFile("token.keys", nodes[0].readFile("token.keys"))
-		require.NoError(t, listeners[index].Close())
 		nodes[index].launch("--listen", addresses[index])
 	}
 	for _, n := range nodes {

@@ -22,6 +22,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/cli"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 )
 
 const (
@@ -89,7 +90,7 @@ func (p *process) writeConfig(settings string) {
 }
 
 func (p *process) buildCommand(arguments ...string) *exec.Cmd {
-	arguments = append([]string{"serve", "--config", filepath.Join(p.directory, "fedsearch.yaml"), "--listen", "127.0.0.1:0"}, arguments...)
+	arguments = append([]string{"serve", "--config", filepath.Join(p.directory, "fedsearch.yaml"), "--listen", loopback.ReserveAddress(p.t)}, arguments...)
 	command := exec.CommandContext(p.t.Context(), cmp.Or(p.executable, os.Args[0]), arguments...)
 	if p.shellSetup != "" {
 		command = exec.CommandContext(p.t.Context(), "sh", append([]string{"-c", p.shellSetup + ` && exec "$0" "$@"`}, command.Args...)...)

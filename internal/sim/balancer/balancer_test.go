@@ -12,13 +12,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 )
 
 // startBalancer starts one node for each handler, and returns the URL of a balancer for them and for a dead node.
 func startBalancer(t *testing.T, handlers ...http.HandlerFunc) string {
 	t.Helper()
-	dead := httptest.NewServer(nil)
-	addresses := []string{dead.Listener.Addr().String()}
+	addresses := []string{loopback.ReserveAddress(t)}
 	for _, handler := range handlers {
 		node := httptest.NewServer(handler)
 		t.Cleanup(node.Close)
@@ -26,7 +27,6 @@ func startBalancer(t *testing.T, handlers ...http.HandlerFunc) string {
 	}
 	front := httptest.NewServer(New(t.Context(), addresses))
 	t.Cleanup(front.Close)
-	dead.Close()
 	return front.URL
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/sim/ports"
 )
 
 // Options describes a cluster.
@@ -62,7 +63,7 @@ type Cluster struct {
 	options   Options
 	group     *processGroup
 	processes []*Process
-	ports     portReservations
+	ports     ports.Reservations
 	closeOnce sync.Once
 }
 
@@ -84,7 +85,7 @@ func (c *Cluster) Close() (err error) {
 		for _, process := range c.processes {
 			err = errors.Join(err, process.Kill())
 		}
-		c.ports.releaseAll()
+		c.ports.ReleaseAll()
 		if c.options.Directory == "" {
 			err = errors.Join(err, os.RemoveAll(c.Directory))
 		}
@@ -112,9 +113,9 @@ func (c *Cluster) ListAdminClients() admin.Clients {
 
 // StartGateway adds a gateway with the configuration at configPath. It has the binary and the environment of the engine nodes.
 func (c *Cluster) StartGateway(ctx context.Context, name, configPath string) (*Process, error) {
-	address := c.ports.reserveAddress(ctx, anyPort)
-	if c.ports.err != nil {
-		return nil, c.ports.err
+	address := c.ports.ReserveAddress(ctx, ports.AnyLoopbackAddress)
+	if c.ports.Err != nil {
+		return nil, c.ports.Err
 	}
 	gateway := c.addProcess(name, address, c.options.EngineBinary, "gateway", "--config", configPath)
 	gateway.environment = c.options.EngineEnvironment
@@ -168,17 +169,17 @@ func (c *Cluster) resolvePaths() (err error) {
 
 func (c *Cluster) addProcesses(ctx context.Context) error {
 	for index := range c.options.Federation.Sources {
-		if err := c.addSource(index, c.ports.reserveAddress(ctx, anyPort), c.ports.reserveAddress(ctx, anyPort)); err != nil {
+		if err := c.addSource(index, c.ports.ReserveAddress(ctx, ports.AnyLoopbackAddress), c.ports.ReserveAddress(ctx, ports.AnyLoopbackAddress)); err != nil {
 			return err
 		}
 	}
 	for index := range c.options.EngineCount {
-		c.addEngine(index, c.ports.reserveAddress(ctx, anyPort))
+		c.addEngine(index, c.ports.ReserveAddress(ctx, ports.AnyLoopbackAddress))
 	}
 	if c.options.BalancerAddress != "" {
-		c.addBalancer(c.ports.reserveAddress(ctx, c.options.BalancerAddress))
+		c.addBalancer(c.ports.ReserveAddress(ctx, c.options.BalancerAddress))
 	}
-	return c.ports.err
+	return c.ports.Err
 }
 
 func (c *Cluster) addProcess(name, address string, commandLine ...string) *Process {

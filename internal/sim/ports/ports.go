@@ -1,37 +1,33 @@
-package cluster
+// Package ports keeps the kernel from giving a server's port to anyone else, also while the server is down.
+package ports
 
 import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 )
 
-const anyPort = "127.0.0.1:0"
+// AnyLoopbackAddress asks for a free port on the loopback interface.
+const AnyLoopbackAddress = "127.0.0.1:0"
 
-// portReservations keeps the kernel from giving a cluster's ports to anyone else, also while a process is down.
-// It holds an accepted connection on each port but no listener, so a server that sets SO_REUSEADDR, as every Go
+// Reservations holds an accepted connection on each port but no listener, so a server that sets SO_REUSEADDR, as every Go
 // server does, can still listen there.
-type portReservations struct {
+type Reservations struct {
+	// Err is the first failure of ReserveAddress.
+	Err error
+
 	connections []net.Conn
-	// err is the first failure of reserveAddress.
-	err error
 }
 
-// ReserveAddress returns a free address on the loopback interface, which stays reserved until release is called.
-func ReserveAddress(ctx context.Context) (address string, release func(), err error) {
-	var reservations portReservations
-	address = reservations.reserveAddress(ctx, anyPort)
-	return address, reservations.releaseAll, reservations.err
-}
-
-// reserveAddress returns address with its port resolved. After a failure it sets r.err and returns address.
-func (r *portReservations) reserveAddress(ctx context.Context, address string) string {
+// ReserveAddress returns address with its port resolved. After a failure it sets r.Err and returns address.
+func (r *Reservations) ReserveAddress(ctx context.Context, address string) string {
 	resolved, err := r.connectToSelf(ctx, address)
-	r.err = cmp.Or(r.err, err)
+	r.Err = cmp.Or(r.Err, err)
 	return cmp.Or(resolved, address)
 }
 
-func (r *portReservations) connectToSelf(ctx context.Context, address string) (resolved string, err error) {
+func (r *Reservations) connectToSelf(ctx context.Context, address string) (resolved string, err error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return "", err
@@ -50,8 +46,10 @@ func (r *portReservations) connectToSelf(ctx context.Context, address string) (r
 	return listener.Addr().String(), nil
 }
 
-func (r *portReservations) releaseAll() {
-	for _, connection := range r.connections {
+// ReleaseAll closes the accepted end of each connection first. That leaves the port in TIME_WAIT, so a client's last
+// attempts to connect reach no other server.
+func (r *Reservations) ReleaseAll() {
+	for _, connection := range slices.Backward(r.connections) {
 		_ = connection.Close()
 	}
 }

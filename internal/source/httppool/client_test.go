@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/source/profile"
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 )
 
 type protocol struct {
@@ -47,7 +48,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, p protocol, warmConnections, maxConnections int) *fixture {
 	f := &fixture{blocked: make(chan string, 1000), resume: make(chan struct{})}
-	f.server = httptest.NewUnstartedServer(f)
+	f.server = &httptest.Server{Listener: loopback.Listen(t), Config: &http.Server{Handler: f}}
 	f.server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:

@@ -44,6 +44,14 @@ set on this corpus, so it is not a held-out test.
 The PKCS #7 library recursed without a bound: a message of 16 MiB ended the process with a stack overflow. A loop that walks to the
 signed content replaced it.
 
+## A second set of samples
+49 small files were written from the kinds of the first faults. 29 were neither found nor listed: escapes
+in SQL, YAML and URLs, terminal colors, HTML inside JSON, a file in hexadecimal, Outlook's conditional comments, two concatenated ZIP files and others.
+27 are now found or listed. The two that remain are an mbox file whose lines end in a bare CR, and base64 that is folded after 8 characters.
+
+Every picture in a document is now listed, since no size separates a logo from a pasted line of text. On the SpamAssassin corpus, 369 messages
+gained a word, the same 60 are listed, and the text grew by 3%.
+
 ## Memory
 A file that needed more than one request can get was refused with 503 on every retry. Its bound now follows from `memory_limit`,
 never from free memory, so the file is listed in the same way under any load. Without peers the bound is 40%, below the limiter's

@@ -53,7 +53,7 @@ func (p *People) addMailbox(tokens []string) {
 	isWordAnAddress := false
 	endWord := func() {
 		if isWordAnAddress && !hasAngleAddress {
-			p.Addresses = append(p.Addresses, decodeWords(word.String()))
+			p.Addresses = append(p.Addresses, DecodeWords(word.String()))
 		} else {
 			name.WriteString(word.String())
 		}
@@ -64,7 +64,7 @@ func (p *People) addMailbox(tokens []string) {
 		switch {
 		case isAngleAddress(token):
 			endWord()
-			p.Addresses = append(p.Addresses, decodeWords(parseAngleAddress(token)))
+			p.Addresses = append(p.Addresses, DecodeWords(parseAngleAddress(token)))
 		case len(token) > 1 && token[0] == '"':
 			word.WriteString(quotedPairReplacer.Replace(token[1 : len(token)-1]))
 		case strings.ContainsAny(token[:1], "()<>\" \t"):
@@ -76,7 +76,7 @@ func (p *People) addMailbox(tokens []string) {
 		}
 	}
 	endWord()
-	if text := strings.Join(strings.Fields(decodeWords(name.String())), " "); text != "" {
+	if text := strings.Join(strings.Fields(DecodeWords(name.String())), " "); text != "" {
 		p.Names = append(p.Names, text)
 		if len(p.Addresses) == addressCount {
 			// The sender has quoted or encoded the address together with the name.

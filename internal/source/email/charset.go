@@ -3,6 +3,7 @@ package email
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -49,12 +50,16 @@ func findEncoding(label string) encoding.Encoding {
 	return nil
 }
 
+// isDefaultLabel reports whether senders also write label on text that is in another charset.
+func isDefaultLabel(label string) bool {
+	return slices.Contains([]string{"", "utf-8", "utf8", "us-ascii"}, strings.ToLower(label))
+}
+
 // DecodeCharset converts content to UTF-8. isKnown is false if the text is probably wrong: label is unknown and content
 // is not plainly UTF-8, or content does not fit the charset.
 func DecodeCharset(label string, content []byte) (text string, isKnown bool) {
 	label = strings.ToLower(strings.TrimSpace(label))
-	// Senders also write these labels on text that is in another charset.
-	isDefault := label == "" || label == "utf-8" || label == "utf8" || label == "us-ascii"
+	isDefault := isDefaultLabel(label)
 	if marked := labelByByteOrderMark[string(content[:min(2, len(content))])]; marked != "" {
 		label = marked
 		content = content[2:]

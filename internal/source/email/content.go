@@ -241,7 +241,7 @@ func (p *Part) formatForwardedHeader() string {
 	var lines []string
 	for _, name := range ForwardedFieldNames {
 		for _, value := range p.Header.Values(name) {
-			lines = append(lines, name+": "+decodeWords(p.transcodeValue(value)))
+			lines = append(lines, name+": "+DecodeWords(p.transcodeValue(value)))
 		}
 	}
 	return strings.Join(lines, "\n")

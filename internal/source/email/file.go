@@ -37,8 +37,8 @@ func (p *Part) mayHoldEncodedText(content []byte, text string) bool {
 	isProse := slices.Contains([]string{"text/plain", "text/html", "text/enriched", "text/rfc822-headers"}, p.MediaType)
 	return p.GetFileName() != "" || p.MediaType == "message/partial" || (strings.HasPrefix(p.MediaType, "text/") && !isProse) ||
 		IsBinary([]byte(text[:min(len(text), SniffBytes)])) ||
-		// A data URL, and the source of another message, as in a delivery report.
-		bytes.Contains(content, []byte(";base64,")) || strings.Contains(text, "\nContent-Transfer-Encoding:")
+		// A data URL, a URL with an escaped space or slash, and the source of another message, as in a delivery report.
+		bytes.Contains(content, []byte(";base64,")) || strings.Contains(text, "%2") || strings.Contains(text, "\nContent-Transfer-Encoding:")
 }
 
 // formatMediaType returns the media type with the parameters that say how to read a text.
@@ -105,7 +105,7 @@ func findUnreadLines(rawHeader []byte) []byte {
 			unread = append(unread, line...)
 		}
 	}
-	return []byte(decodeWords(string(unread)))
+	return []byte(DecodeWords(string(unread)))
 }
 
 // addUndisplayed adds bytes of a stored message that lie outside all of its parts. They may be a whole message, if its

@@ -47,6 +47,9 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 		// Without delsp a line ends between words, so joining the lines would change no match.
 		text = joinFlowedLines(text)
 	}
+	if isCharsetKnown && isDefaultLabel(label) && !utf8.Valid(content) {
+		links = append(links, listOtherReadings(text)...)
+	}
 	return text, links, isCharsetKnown
 }
 
@@ -79,6 +82,8 @@ func findEmbeddedReason(text string) string {
 	switch {
 	case strings.Contains(text, "-----BEGIN PGP MESSAGE-----"):
 		return reasonEncrypted
+	case strings.Contains(text, "(This file must be converted with BinHex"):
+		return "unsupported format"
 	case (strings.HasPrefix(text, "begin ") || strings.Contains(text, "\nbegin ")) &&
 		uuencodedFilePattern.MatchString(text):
 		return "uuencoded"

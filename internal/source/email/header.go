@@ -64,9 +64,9 @@ var (
 	percentPattern     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 )
 
-// decodeWords decodes the encoded words of RFC 2047. Unlike mime.WordDecoder it joins the bytes of adjacent words
+// DecodeWords decodes the encoded words of RFC 2047. Unlike mime.WordDecoder it joins the bytes of adjacent words
 // before it converts them, because senders split a word inside a character.
-func decodeWords(value string) string {
+func DecodeWords(value string) string {
 	if !strings.Contains(value, "=?") {
 		return repairUTF8(value)
 	}

@@ -57,7 +57,7 @@ func NewPart(header Header, body []byte) *Part {
 
 // GetFileName returns the decoded name of the part, or "".
 func (p *Part) GetFileName() string {
-	return decodeWords(cmp.Or(decodeParameter(p.DispositionParameters, "filename"), decodeParameter(p.Parameters, "name")))
+	return DecodeWords(cmp.Or(decodeParameter(p.DispositionParameters, "filename"), decodeParameter(p.Parameters, "name")))
 }
 
 // Role says what the content of a part is used for.

@@ -107,3 +107,25 @@ func isWesternLetterSequence(previous, current, next rune) bool {
 		return true
 	}
 }
+
+// listOtherReadings returns the distinct words that text, which was read as Windows-1252, has in the Central European and the Baltic
+// code page. A short text in these can pass isWestern, as the Hungarian "tűz" does as "tûz".
+func listOtherReadings(text string) (readings []string) {
+	// A text in another charset would have failed isWestern long before it has this many accented words.
+	const maxWordCount = 200
+	isRead := map[string]bool{}
+	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !unicode.IsLetter(character) }) {
+		if len(isRead) == maxWordCount || !strings.ContainsFunc(word, isAccentedLetter) || isRead[word] {
+			continue
+		}
+		isRead[word] = true
+		encoded, err := charmap.Windows1252.NewEncoder().String(word)
+		for _, codePage := range []*charmap.Charmap{charmap.Windows1250, charmap.Windows1257} {
+			reading, _ := codePage.NewDecoder().String(encoded) // Every byte has a character.
+			if err == nil && reading != word && !slices.Contains(readings, reading) {
+				readings = append(readings, reading)
+			}
+		}
+	}
+	return readings
+}

@@ -47,6 +47,9 @@ func (x *extraction) readZIP(file File) error {
 	if err := x.writeComment(archive.Comment); err != nil {
 		return err
 	}
+	if hasUnlistedFirstEntry(content, archive.File) {
+		x.addReason(ReasonDamaged)
+	}
 	entries := slices.DeleteFunc(archive.File, func(entry *zip.File) bool { return strings.HasSuffix(entry.Name, "/") })
 	switch {
 	case findEntry(entries, "[Content_Types].xml") != nil:
@@ -63,6 +66,20 @@ func (x *extraction) readZIP(file File) error {
 		}
 	}
 	return nil
+}
+
+// hasUnlistedFirstEntry reports whether content starts with an entry that its directory lacks, as when two archives were concatenated.
+func hasUnlistedFirstEntry(content []byte, entries []*zip.File) bool {
+	const headerBytes = 30
+	if len(content) < headerBytes || !bytes.HasPrefix(content, []byte("PK\x03\x04")) {
+		return false
+	}
+	nameBytes := int64(binary.LittleEndian.Uint16(content[26:]))
+	extraBytes := int64(binary.LittleEndian.Uint16(content[28:]))
+	return !slices.ContainsFunc(entries, func(entry *zip.File) bool {
+		offset, _ := entry.DataOffset() // It is 0 for a damaged entry.
+		return offset == headerBytes+nameBytes+extraBytes
+	})
 }
 
 func (x *extraction) writeComment(comment string) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/hex"
 	"net/http"
 	"strconv"
 	"strings"
@@ -58,19 +59,55 @@ func findRunEnd(text string) int {
 
 // readBase64Runs adds each run of base64 in text that holds text or a file.
 func (x *extraction) readBase64Runs(text string) error {
+	// checkedBytes is the length of the rest of text after the last run that was tested for the URL alphabet.
+	checkedBytes := len(text)
 	for len(text) > 0 {
 		end := findRunEnd(text)
+		if end > 0 && len(text) <= checkedBytes && end < len(text) && isURLCharacter(text[end]) {
+			urlEnd := findURLRunEnd(text, end)
+			checkedBytes = len(text) - urlEnd
+			if urlEnd >= minWrappedBytes && isRecognized(decodeBase64(text[:min(urlEnd, email.SniffBytes)])) {
+				end = urlEnd
+			}
+		}
 		run := text[:end]
 		isPadded := end%4 >= 2 && strings.HasPrefix(text[end:], "=="[end%4-2:])
 		text = text[max(end, 1):]
 		// Padding is further evidence, so a padded run may be shorter.
-		if (end >= minBase64Bytes || (isPadded && end >= minBase64Bytes/2)) && hasMixedCase(run) {
+		if (end >= minBase64Bytes || (isPadded && end >= minBase64Bytes/2)) && (hasMixedCase(run) || findHexDigits(run) != "") {
 			if err := x.recordFailure(x.readBase64(run)); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isURLCharacter reports whether value is one of the two characters by which the URL alphabet of base64 differs.
+func isURLCharacter(value byte) bool { return value == '-' || value == '_' }
+
+// findURLRunEnd extends the run text[:end] over the URL alphabet.
+func findURLRunEnd(text string, end int) int {
+	for end < len(text) && (isBase64Byte[text[end]] || isURLCharacter(text[end])) {
+		end++
+	}
+	return end
+}
+
+// isRecognized tells encoded content from the decoding of a long identifier.
+func isRecognized(content []byte) bool {
+	isMedia, _ := classifyMedia(content)
+	return isMedia || detectFormat(File{Content: content}) != nil || decodeShortText(content) != ""
+}
+
+// findHexDigits returns the digits of a run that may be a file in hexadecimal, as in a database dump, or "".
+func findHexDigits(run string) string {
+	const minDigitCount = 256
+	digits := strings.TrimPrefix(strings.TrimPrefix(run, "0x"), "x")
+	if len(digits) < minDigitCount || strings.Trim(digits, "0123456789abcdefABCDEF") != "" || strings.Trim(digits, digits[:1]) == "" {
+		return ""
+	}
+	return digits
 }
 
 // hasMixedCase rules out words, numbers and hexadecimal digits.
@@ -83,7 +120,10 @@ func (x *extraction) readBase64(run string) error {
 		return err
 	}
 	defer x.release(len(run))
-	content := decodeBase64(run)
+	content, _ := hex.DecodeString(findHexDigits(run)) // Only an odd last digit can fail.
+	if len(content) == 0 {
+		content = decodeBase64(run)
+	}
 	switch {
 	case strings.Contains(http.DetectContentType(content), "font"):
 		return nil
@@ -111,6 +151,8 @@ func decodeBase64(run string) []byte {
 	for index := range len(run) {
 		if isBase64Byte[run[index]] {
 			block = append(block, run[index])
+		} else if isURLCharacter(run[index]) {
+			block = append(block, "+/"[strings.IndexByte("-_", run[index])])
 		}
 		if len(block) == cap(block) || index == len(run)-1 {
 			content, _ = base64.RawStdEncoding.AppendDecode(content, block)

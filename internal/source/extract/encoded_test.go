@@ -2,6 +2,7 @@ package extract
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"math/rand/v2"
 	"regexp"
 	"strings"
@@ -58,6 +59,26 @@ func TestSearchesEncodedText(t *testing.T) {
 		"folded.ics":    "BEGIN:VCALENDAR\r\nATTACH;ENCODING=BASE64:" + encodeBase64(document, "\r\n ") + "\r\nEND:VCALENDAR",
 		"people.ldif":   "description:: " + encodeBase64([]byte(sentence), "") + "\ncn: Dana",
 		"chat.html":     `<script>var chat = [{"text": "The wire\ntransfer reached Z\u00fcrich"}]</script><div id=root></div>`,
+		"dump.sql":      `INSERT INTO m VALUES ('The wire\r\ntransfer reached Zürich');`,
+		"python.log":    `C:\new\run.py: b'The wire\ttransfer reached Z\xc3\xbcrich'`,
+		"access.log":    "GET /?q=The%20wire+transfer%20reached%20Z%C3%BCrich 100%",
+		"color.log":     "The \x1b[1;31mwire\x1b[0m transfer reached Zürich",
+		"appended.log":  strings.Repeat("a line\r\n", 1000) + strings.Join(strings.Split(sentence, ""), "\x00"),
+		"subjects.csv":  "1,=?utf-8?Q?The_wire_trans?= =?utf-8?Q?fer_reached_Z=C3=BCrich?=",
+		"teams.json":    `{"content":"<p>The <b>wire</b>&nbsp;trans<i>fer</i> reached Zürich</p>"}`,
+		"escaped.xml":   "<d>The &lt;b>wire&lt;/b> transfer reached Zürich</d>",
+		"tight.txt":     "a\nContent-Transfer-Encoding:quoted-printable\n\n" + quoted,
+		"gmail.json":    `{"raw":"` + base64.URLEncoding.EncodeToString(filesample.Build("docx", sentence)) + `"}`,
+		"blob.sql":      `INSERT INTO f VALUES (0x` + hex.EncodeToString(document) + `);`,
+		"title.html":    `<p title="` + sentence + `">a`,
+		"meta.html":     `<meta name="description" content="` + sentence + `">`,
+		"data.html":     `<div data-message="` + sentence + `">a`,
+		"frame.html":    `<iframe srcdoc="The <b>wire</b> transfer reached Zürich"></iframe>`,
+		"comment.html":  `<p>a<!-- ` + sentence + ` -->`,
+		"cdata.xhtml":   `<p><![CDATA[` + sentence + `]]></p>`,
+		"script.html":   `<script>show('` + sentence + `')</script>`,
+		"style.html":    `<style>p:after { content: "` + sentence + `" }</style>`,
+		"outlook.eml":   "Content-Type: text/html\n\n<!--[if mso]><p>The <b>wire</b> transfer reached Zürich</p><![endif]-->",
 		"link.html":     `<a href="data:application/pdf;base64,` + encodeBase64(document, "") + `">file</a>`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -94,9 +115,11 @@ func TestSeparatesTheValuesOfXML(t *testing.T) {
 
 func TestListsTextThatItMayHaveMisread(t *testing.T) {
 	for content, expected := range map[string]string{
-		"Dvo\xf8\xe1k asked for the charset":                                       "a: unknown charset",
-		`<?xml version="1.0" encoding="x-private"?><a>` + "\xe8</a>":               "a: unknown charset",
-		strings.Repeat("echo install\n", 1000) + string(generateRandomBytes(9000)): "a: unsupported format",
+		"(This file must be converted with BinHex 4.0)\n:$f*TEQKPH#":                               "a: unsupported format",
+		string(filesample.Build("zip", "first file")) + string(filesample.Build("docx", "second")): "a: damaged",
+		"Dvo\xf8\xe1k asked for the charset":                                                       "a: unknown charset",
+		`<?xml version="1.0" encoding="x-private"?><a>` + "\xe8</a>":                               "a: unknown charset",
+		strings.Repeat("echo install\n", 1000) + string(generateRandomBytes(9000)):                 "a: unsupported format",
 	} {
 		assert.Contains(t, readContent(t, "a", []byte(content)).UnsearchableParts, expected)
 	}
@@ -120,4 +143,14 @@ func FuzzText(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSearchesEachPlausibleReadingOfAnUndeclaredCharset(t *testing.T) {
+	assertPhrases(t, readContent(t, "a", []byte("t\xfbz")), "tûz", "tűz")
+	assertPhrases(t, readContent(t, "a", []byte("podpisz umow\xea")), "umowę")
+}
+
+func TestListsAPictureBesideText(t *testing.T) {
+	result := readContent(t, "a", filesample.BuildPDF("q 200 0 0 40 0 0 cm BI ID x EI Q BT /F 9 Tf (see above) Tj ET"))
+	assert.Equal(t, Result{Texts: []Text{{"a", "see above"}}, UnsearchableParts: []string{"a: picture"}}, result)
 }

@@ -2,22 +2,18 @@ package extract
 
 import (
 	"bytes"
-	"html"
+	"cmp"
 	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
-
-	"golang.org/x/text/encoding/charmap"
 
 	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 var (
-	// getJSONFragmentPattern matches what tells the escapes of JSON from the backslashes of a Windows path.
-	getJSONFragmentPattern     = compileLazily(`\\u[[:xdigit:]]{4}|"\s*:\s*\[?\s*\\*"`)
 	getCharsetParameterPattern = compileLazily(`(?i);CHARSET="?([\w.-]+)`)
+	getQuotedPrintablePattern  = compileLazily(`:[ \t]*(?i:quoted-printable)`)
 )
 
 // readEncodedText adds what is encoded inside text, which the caller has written as it is. Any format can hold these
@@ -28,7 +24,10 @@ func (x *extraction) readEncodedText(text string) error {
 
 // readEncodedLines is readEncodedText with the function that undoes the escapes of a line.
 func (x *extraction) readEncodedLines(text string, decodeLine func(string) string) error {
-	if strings.Contains(text, ": quoted-printable") || strings.Contains(text, ": Quoted-Printable") || strings.Contains(text, ": QUOTED-PRINTABLE") {
+	// Decoding even a short line takes as long as parsing this many bytes.
+	const decodedLineBytes = 192
+	hasName := strings.Contains(text, "rintable") || strings.Contains(text, "RINTABLE") // This is much faster than the pattern.
+	if hasName && getQuotedPrintablePattern().MatchString(text) {
 		if err := x.recordFailure(x.readQuotedPrintable(text)); err != nil {
 			return err
 		}
@@ -37,7 +36,7 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) strin
 		segment := rest[:findSegmentEnd(rest)]
 		rest = rest[len(segment):]
 		if decoded := decodeLine(segment); decoded != segment {
-			if err := x.writeNote(decoded); err != nil {
+			if err := cmp.Or(x.spend(decodedLineBytes), x.writeNote(decoded)); err != nil {
 				return err
 			}
 		}
@@ -112,63 +111,6 @@ func (x *extraction) decodeProperty(property []byte) string {
 	return string(name) + ":" + strings.ReplaceAll(x.decodeQuotedPrintable(value, charset), "\n", `\n`) + "\n"
 }
 
-// decodeEscapes undoes the escapes of JSON and HTML inside a line of another format, such as a log or a CSV file.
-func decodeEscapes(line string) string {
-	const maxLevelCount = 4
-	for range maxLevelCount {
-		if !strings.Contains(line, `\`) || !getJSONFragmentPattern().MatchString(line) {
-			break
-		}
-		// Only a line with an escaped quote can hold JSON inside a string.
-		isNested := strings.Contains(line, `\"`)
-		line = unescapeJSON(line)
-		if !isNested {
-			break
-		}
-	}
-	return decodeLetters(line)
-}
-
-// decodeLetters undoes the encodings that replace only letters outside ASCII.
-func decodeLetters(line string) string {
-	if hasLetterReference(line) {
-		line = html.UnescapeString(line)
-	}
-	return repairDoubleEncoding(line)
-}
-
-// hasLetterReference reports whether line has a character reference of HTML that stands for part of a word.
-func hasLetterReference(line string) bool {
-	const maxNameBytes = 10
-	for {
-		_, rest, isFound := strings.Cut(line, "&")
-		if !isFound {
-			return false
-		}
-		line = rest
-		if end := strings.IndexByte(rest[:min(len(rest), maxNameBytes)], ';'); end > 0 {
-			first, _ := utf8.DecodeRuneInString(html.UnescapeString("&" + rest[:end+1]))
-			if unicode.IsLetter(first) {
-				return true
-			}
-		}
-	}
-}
-
-// repairDoubleEncoding decodes a line whose UTF-8 bytes were each taken for a Latin-1 character. The chat exports of
-// Facebook and Instagram write "ü" as \u00c3\u00bc.
-func repairDoubleEncoding(line string) string {
-	// A continuation byte has become one of U+0080 to U+00BF, and a leading byte one of U+00C0 to U+00FF.
-	if strings.IndexByte(line, 0xc2) < 0 || strings.IndexByte(line, 0xc3) < 0 {
-		return line
-	}
-	repaired, err := charmap.ISO8859_1.NewEncoder().String(line)
-	if err != nil || !utf8.ValidString(repaired) {
-		return line
-	}
-	return repaired
-}
-
 var characterByEscape = map[byte]rune{'"': '"', '\\': '\\', '/': '/', 'b': ' ', 'f': ' ', 'n': '\n', 'r': '\r', 't': '\t'}
 
 // unescapeJSON replaces each valid escape, and keeps all else. Unlike a parser it thus reads JSON Lines, JSON with
@@ -201,10 +143,12 @@ func unescapeJSON(text string) string {
 
 // parseEscape reads the escape at the start of text. An invalid escape is its backslash.
 func parseEscape(text string) (character rune, length int) {
-	const unicodeEscapeBytes = len(`\u0000`)
-	if len(text) >= unicodeEscapeBytes && text[1] == 'u' {
-		if value, err := strconv.ParseUint(text[2:unicodeEscapeBytes], 16, 16); err == nil {
-			return rune(value), unicodeEscapeBytes
+	for _, form := range []string{`\u0000`, `\x00`} {
+		if len(text) < len(form) || text[1] != form[1] {
+			continue
+		}
+		if value, err := strconv.ParseUint(text[2:len(form)], 16, 16); err == nil {
+			return rune(value), len(form)
 		}
 	}
 	if len(text) >= 2 && characterByEscape[text[1]] != 0 {

@@ -33,6 +33,7 @@ type Reason string
 const (
 	ReasonDamaged        Reason = "damaged"
 	ReasonEncrypted      Reason = "encrypted"
+	ReasonPicture        Reason = "picture"
 	ReasonScanned        Reason = "scanned"
 	ReasonTooDeep        Reason = "nested too deeply"
 	ReasonTooLarge       Reason = "too large"

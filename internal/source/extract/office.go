@@ -54,7 +54,7 @@ func isOfficePart(name string) bool {
 	return (directory == "word" || directory == "xl" || directory == "ppt") && path.Ext(name) == ".xml"
 }
 
-// addPackageMedia reads or lists the media of a document, apart from its illustrations. An enhanced metafile is mostly a pasted
+// addPackageMedia reads or lists the media of a document. An enhanced metafile is mostly a pasted
 // table or diagram, unless it is the preview of one of the embeddedCount embedded files.
 func (x *extraction) addPackageMedia(media []*zip.File, embeddedCount int, hasText bool) error {
 	if len(media) > 0 && !hasText {
@@ -64,6 +64,9 @@ func (x *extraction) addPackageMedia(media []*zip.File, embeddedCount int, hasTe
 		var err error
 		switch extension, reason := getExtension(entry.Name), ClassifyName(entry.Name); {
 		case reason == "image" || extension == ".wdp" || extension == ".wmf" || extension == ".svm":
+			if !slices.Contains(x.part.reasons, ReasonScanned) {
+				x.addReason(ReasonPicture)
+			}
 		case extension == ".svg":
 			err = x.scanEntry(entry, &markupHandler{x: x, rules: vocabulary{"text": noteLineRule, "style": {isSetting: true}}})
 		case extension == ".emf" && embeddedCount > 0:

@@ -72,7 +72,7 @@ func TestListsEveryPartOfAPackageThatItCannotRead(t *testing.T) {
 		{"word/media/table.emf", "\x01\x00\x00\x00\x00\x00", []string{"a/table.emf: unsupported format"}},
 		{"word/header1.xml", `<pic:pic><a:ext cx="5760000" cy="8150000"/></pic:pic>`, []string{"a: scanned"}},
 		{"word/header1.xml", `<pic:pic><a:ext cx="1800000" cy="900000"/></pic:pic>`, nil},
-		{"word/media/logo.png", "\x89PNG\r\n\x1a\n\x00\x00\x00", nil},
+		{"word/media/logo.png", "\x89PNG\r\n\x1a\n\x00\x00\x00", []string{"a: picture"}},
 		{"word/printerSettings/printerSettings1.bin", "\x00\x00\x00\x01", nil},
 	} {
 		result := readContent(t, "a", filesample.BuildOffice("word/document.xml", "<w:t>body</w:t>", test.name, test.content))

@@ -2,6 +2,7 @@ package extract
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,7 +24,11 @@ func TestInterpretsTextOperators(t *testing.T) {
 		"ET BI /W 1 ID \x00(EI \xff( EI BT 3 Tr (after) Tj % comment (\n":   "after",
 		`200 0 Td (right) Tj -200 0 Td (left) Tj /Missing 9 Tf ( font) Tj `: "right\nleft font",
 	} {
-		assert.Equal(t, Result{Texts: []Text{{"a", expected}}}, readContent(t, "a", filesample.BuildPDF("BT /F 10 Tf "+content+" ET")), content)
+		expectedResult := Result{Texts: []Text{{"a", expected}}}
+		if strings.Contains(content, " BI ") {
+			expectedResult.UnsearchableParts = []string{"a: picture"}
+		}
+		assert.Equal(t, expectedResult, readContent(t, "a", filesample.BuildPDF("BT /F 10 Tf "+content+" ET")), content)
 	}
 }
 

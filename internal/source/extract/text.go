@@ -168,7 +168,7 @@ func (x *extraction) readTypedText(source *email.Part) error {
 		return err
 	}
 	if source.MediaType == typeHTML {
-		if err := cmp.Or(x.readDataURLs(source.Body), x.readScriptData(source.Body)); err != nil {
+		if err := cmp.Or(x.readDataURLs(source.Body), x.readHTMLData(source.Body)); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,9 @@
 package htmltext
 
 import (
+	"bytes"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"golang.org/x/net/html"
@@ -37,21 +39,33 @@ func Convert(document string) string {
 	return text
 }
 
-// ConvertWithLinks is Convert that also returns the distinct link targets, percent-decoded, the alternative
-// texts of images and the values of form fields. They are separate from text, where they would interrupt a phrase.
+// ConvertWithLinks is Convert that also returns the distinct link targets, percent-decoded, and the texts in
+// attributes and comments. They are separate from text, where they would interrupt a phrase.
 func ConvertWithLinks(document string) (text string, links []string) {
+	return convertDocument(document, convertNested)
+}
+
+func convertDocument(document string, convertInner func(string) string) (text string, links []string) {
 	var blocks strings.Builder
 	blocks.Grow(len(document))
 	tokenizer := html.NewTokenizer(strings.NewReader(document))
 	isInCode, isListed := false, map[string]bool{"": true}
+	addLink := func(link string) {
+		if !isListed[link] {
+			isListed[link] = true
+			links = append(links, link)
+		}
+	}
 	for tokenType := tokenizer.Next(); tokenType != html.ErrorToken; tokenType = tokenizer.Next() {
 		switch tokenType {
 		case html.TextToken:
 			if !isInCode {
 				blocks.WriteString(textReplacer.Replace(string(tokenizer.Text())))
 			}
+		case html.CommentToken:
+			addLink(convertInner(trimComment(string(tokenizer.Text()))))
 		case html.StartTagToken, html.EndTagToken, html.SelfClosingTagToken:
-			name, _ := tokenizer.TagName()
+			name, hasAttribute := tokenizer.TagName()
 			element := atom.Lookup(name)
 			isInCode = tokenType == html.StartTagToken && (element == atom.Script || element == atom.Style)
 			if !isInCode {
@@ -59,9 +73,10 @@ func ConvertWithLinks(document string) (text string, links []string) {
 				tokenizer.NextIsNotRawText()
 			}
 			blocks.WriteString(separatorByElement[element])
-			if link := readLink(tokenizer, element); !isListed[link] {
-				isListed[link] = true
-				links = append(links, link)
+			for hasAttribute {
+				var key, value []byte
+				key, value, hasAttribute = tokenizer.TagAttr()
+				addLink(readAttribute(element, key, value, convertInner))
 			}
 		}
 	}
@@ -88,26 +103,46 @@ func collapseSpaces(texts ...string) string {
 	return collapsed.String()
 }
 
-var linkAttributeByElement = map[atom.Atom]string{atom.A: "href", atom.Area: "href", atom.Form: "action", atom.Img: "alt", atom.Input: "value"}
+// settingsPattern matches the comments in which Office stores its settings.
+var settingsPattern = regexp.MustCompile(`(?i)<xml>\s*<(w:WordDocument|o:OfficeDocumentSettings)|^(Start|End)Fragment\s*$`)
 
-// readLink returns the link of the current tag, or "".
-func readLink(tokenizer *html.Tokenizer, element atom.Atom) string {
-	attribute, hasMore := linkAttributeByElement[element]
-	for hasMore {
-		var key, value []byte
-		key, value, hasMore = tokenizer.TagAttr()
-		if string(key) != attribute {
-			continue
-		}
-		link := strings.TrimSpace(string(value))
-		if strings.HasPrefix(link, "data:") && strings.Contains(link, ";base64,") {
-			return ""
-		}
-		// A mail filter that rewrites links percent-encodes the original target.
-		if decoded, err := url.PathUnescape(link); err == nil {
-			link = strings.ToValidUTF8(decoded, "\ufffd")
-		}
-		return link
+// trimComment returns the markup in a comment. Outlook displays that of a conditional one, and an XML parser that of a CDATA section.
+func trimComment(comment string) string {
+	if settingsPattern.MatchString(comment) {
+		return ""
 	}
-	return ""
+	comment = strings.TrimPrefix(comment, "[CDATA[")
+	if strings.HasPrefix(comment, "[if ") || strings.HasPrefix(comment, "[endif]") {
+		_, comment, _ = strings.Cut(comment, "]>")
+	}
+	return strings.TrimSuffix(comment, "<![endif]")
+}
+
+// convertNested returns all text of a document inside another. Its own nested documents stay as they are written.
+func convertNested(document string) string {
+	if !strings.ContainsAny(document, "<&") {
+		return strings.TrimSpace(document)
+	}
+	text, links := convertDocument(document, strings.TrimSpace)
+	return strings.TrimSpace(text + "\n" + strings.Join(links, "\n"))
+}
+
+// readAttribute returns the text of an attribute, or "" if it has none.
+func readAttribute(element atom.Atom, key, value []byte, convertInner func(string) string) string {
+	switch name := atom.Lookup(key); {
+	case bytes.HasPrefix(bytes.TrimSpace(value), []byte("data:")) && bytes.Contains(value, []byte(";base64,")):
+		return ""
+	case name == atom.Srcdoc:
+		return convertInner(string(value))
+	case name == atom.Href && (element == atom.A || element == atom.Area), name == atom.Action:
+	case name == atom.Alt, name == atom.Title, name == atom.Placeholder, name == atom.Label, name == atom.Value && element == atom.Input:
+	default:
+		return ""
+	}
+	text := strings.TrimSpace(string(value))
+	// A mail filter that rewrites links percent-encodes the original target.
+	if decoded, err := url.PathUnescape(text); err == nil {
+		return strings.ToValidUTF8(decoded, "\ufffd")
+	}
+	return text
 }

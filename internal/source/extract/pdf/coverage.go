@@ -55,14 +55,17 @@ func (c *coverage) getPercent() int {
 	return 100 * pointCount / (gridSize * gridSize)
 }
 
+// minOutlineCurveCount makes a word, since the outline of a letter has about ten curves.
+const minOutlineCurveCount = 100
+
 // isScanned reports whether the page may show text as an image or as outlines. Real text on the page does not rule that
 // out: it may be a footer, a Bates number, or an OCR layer of unknown quality.
 func (p *interpreter) isScanned() bool {
 	const (
 		// maxFooterGlyphCount is about three lines.
 		maxFooterGlyphCount = 300
-		// The outline of a letter has about ten curves. Outlines count if they can be several times the real text.
-		minOutlineCurveCount, curvesPerGlyph = 100, 40
+		// Outlines count if they can be several times the real text.
+		curvesPerGlyph = 40
 	)
 	switch percent := p.images.getPercent(); {
 	case percent >= 50:

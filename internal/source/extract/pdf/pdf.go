@@ -32,6 +32,7 @@ const (
 	FaultAudio     Fault = "audio"
 	FaultDamaged   Fault = "damaged"
 	FaultEncrypted Fault = "encrypted"
+	FaultPicture   Fault = "picture"
 	FaultScanned   Fault = "scanned"
 	FaultTooLarge  Fault = "too large"
 	FaultUnmapped  Fault = "font without Unicode mapping"
@@ -68,6 +69,8 @@ type reader struct {
 	// objectStreamBytes holds what was charged for each object stream.
 	objectStreamBytes map[int]int
 	layout            layout
+	// hasPicture is true if a page may show text as an image or as outlines, and hasScan if that may be most of its text.
+	hasPicture, hasScan bool
 }
 
 // Read writes the text of a file to sink. It returns only an error of ctx or of sink.
@@ -86,6 +89,9 @@ func Read(ctx context.Context, content []byte, sink Sink) error {
 		if !loaded.isStandard() && !loaded.legibility.isLegible() {
 			r.addFault(FaultUnmapped)
 		}
+	}
+	if r.hasPicture && !r.hasScan {
+		r.addFault(FaultPicture)
 	}
 	r.readNotes(catalog)
 	return r.err
@@ -200,6 +206,8 @@ func (r *reader) readPage(page, attributes types.Dict) {
 		p.runAppearance(r.getDictionary(annotation))
 	}
 	if p.isScanned() {
+		r.hasScan = true
 		r.addFault(FaultScanned)
 	}
+	r.hasPicture = r.hasPicture || p.images.hasImage || p.curveCount >= minOutlineCurveCount
 }

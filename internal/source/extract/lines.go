@@ -1,0 +1,124 @@
+package extract
+
+import (
+	"encoding/hex"
+	"html"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+
+	"github.com/fedsearch/fedsearch/internal/source/email"
+	"github.com/fedsearch/fedsearch/internal/source/htmltext"
+)
+
+// The functions of this file return a second reading of one line, or the line itself if it has none. Each tests for a
+// character before it runs a pattern, since they run on every line of every text.
+
+var (
+	getBackslashEscapePattern = compileLazily(`\\([nrt]|u[[:xdigit:]]{4}|x[[:xdigit:]]{2})`)
+	// getWindowsPathPattern matches a path whose backslashes are not doubled, which shows that its text has no escapes.
+	getWindowsPathPattern   = compileLazily(`\b[A-Z]:\\[^\\\s"']\S*`)
+	getJSONStringPattern    = compileLazily(`"\s*:\s*\[?\s*\\*"`)
+	getPercentEscapePattern = compileLazily(`(%[[:xdigit:]]{2})+`)
+	getTerminalStylePattern = compileLazily(`\x1b\[[\d;]*[mK]`)
+	// getInlineMarkupPattern matches the HTML that interrupts a word or a phrase.
+	getInlineMarkupPattern = compileLazily(`<(?i:/(a|b|i|u|em|strong|span|font)>|br\s*/?>)`)
+)
+
+// decodeEscapes undoes backslash escapes, as in a log, a database dump or YAML, and then those of decodeLetters.
+func decodeEscapes(line string) string {
+	const maxLevelCount = 4
+	for range maxLevelCount {
+		if !hasBackslashEscape(line) {
+			break
+		}
+		// Only a line with an escaped quote can hold JSON inside a string.
+		isNested := strings.Contains(line, `\"`)
+		line = unescapeJSON(line)
+		if !isNested {
+			break
+		}
+	}
+	return decodeLetters(line)
+}
+
+func hasBackslashEscape(line string) bool {
+	if strings.IndexByte(line, '\\') < 0 {
+		return false
+	}
+	if strings.Contains(line, `:\`) && !getJSONStringPattern().MatchString(line) {
+		line = getWindowsPathPattern().ReplaceAllString(line, "")
+	}
+	return getBackslashEscapePattern().MatchString(line)
+}
+
+// decodeLetters undoes the encodings that use no backslash.
+func decodeLetters(line string) string {
+	if strings.Contains(line, "=?") {
+		line = email.DecodeWords(line)
+	}
+	switch {
+	case strings.IndexByte(line, '<') >= 0 && getInlineMarkupPattern().MatchString(line):
+		line = htmltext.Convert(line)
+	case hasLetterReference(line):
+		line = html.UnescapeString(line)
+	}
+	return repairDoubleEncoding(removeControlSequences(decodePercentEscapes(line)))
+}
+
+// hasLetterReference reports whether line has a character reference of HTML that stands for part of a word, or for a space.
+func hasLetterReference(line string) bool {
+	const maxNameBytes = 10
+	for {
+		_, rest, isFound := strings.Cut(line, "&")
+		if !isFound {
+			return false
+		}
+		line = rest
+		if end := strings.IndexByte(rest[:min(len(rest), maxNameBytes)], ';'); end > 0 {
+			first, _ := utf8.DecodeRuneInString(html.UnescapeString("&" + rest[:end+1]))
+			if unicode.IsLetter(first) || unicode.IsSpace(first) {
+				return true
+			}
+		}
+	}
+}
+
+// repairDoubleEncoding decodes a line whose UTF-8 bytes were each taken for a Latin-1 character. The chat exports of
+// Facebook and Instagram write "ü" as \u00c3\u00bc.
+func repairDoubleEncoding(line string) string {
+	// A continuation byte has become one of U+0080 to U+00BF, and a leading byte one of U+00C0 to U+00FF.
+	if strings.IndexByte(line, 0xc2) < 0 || strings.IndexByte(line, 0xc3) < 0 {
+		return line
+	}
+	repaired, err := charmap.ISO8859_1.NewEncoder().String(line)
+	if err != nil || !utf8.ValidString(repaired) {
+		return line
+	}
+	return repaired
+}
+
+// decodePercentEscapes decodes the URLs and form data in line.
+func decodePercentEscapes(line string) string {
+	if strings.IndexByte(line, '%') < 0 {
+		return line
+	}
+	return getPercentEscapePattern().ReplaceAllStringFunc(line, func(escapes string) string {
+		content, _ := hex.DecodeString(strings.ReplaceAll(escapes, "%", "")) // The pattern has checked the digits.
+		text, _ := email.DecodeCharset("", content)
+		return text
+	})
+}
+
+// removeControlSequences removes the colors of a terminal, and the zero bytes of UTF-16 that was appended to a log.
+func removeControlSequences(line string) string {
+	if strings.IndexByte(line, 0x1b) >= 0 {
+		line = getTerminalStylePattern().ReplaceAllString(line, "")
+	}
+	if strings.Count(strings.Trim(line, "\x00"), "\x00") > 1 {
+		line = strings.ReplaceAll(line, "\x00", "")
+	}
+	return line
+}

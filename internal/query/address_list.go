@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"errors"
 	"regexp"
 	"slices"
@@ -10,7 +11,7 @@ import (
 
 // The syntax of a pasted list, over the classes of its tokens.
 const (
-	displayNameSyntax = `(?:Q|[UW](?:[UW,]|\([UW,]+\))*)`
+	displayNameSyntax = `(?:Q|[UW](?:[UW,]|Q[UW]|\((?:[UW,]+|A)\))*)`
 	mailboxSyntax     = `(?:` + displayNameSyntax + `?M|A)`
 	// contactSyntax is a name that Outlook lists without an address.
 	contactSyntax = `(?:U(?:[UW,]*U)?)`
@@ -52,7 +53,7 @@ func (r *rewrittenText) relocateError(err error) error {
 // rewriteAddressLists rewrites addresses on consecutive lines, and mailboxes such as Dana Weiss <dana@example.com>.
 // Display names are dropped, since an address finds its messages under every name.
 func rewriteAddressLists(text string) (rewrittenText, error) {
-	if !strings.Contains(text, "@") || !strings.ContainsAny(text, "<"+lineBreaksAndTab) {
+	if !strings.Contains(text, "@") || !strings.ContainsAny(text, "<"+lineBreaksAndTab+fullWidthSeparators) {
 		return rewrittenText{text: text}, nil
 	}
 	tokens := splitListTokens(text)
@@ -63,7 +64,12 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 	var builder strings.Builder
 	var lists []rewrittenList
 	var copiedOffset, builtLength int
-	for _, bounds := range listPattern.FindAllIndex(classes, -1) {
+	listBounds := listPattern.FindAllIndex(classes, -1)
+	for index, bounds := range listBounds {
+		if index > 0 && isInterruptedList(tokens, classes, listBounds[index-1], bounds) {
+			return rewrittenText{}, newError(text, tokens[bounds[0]].start, "other text interrupts this list of addresses; "+
+				"paste only the addresses to find any of them, or write AND between them to require all")
+		}
 		before, list, listClasses := tokens[:bounds[0]], tokens[bounds[0]:bounds[1]], classes[bounds[0]:bounds[1]]
 		if !slices.Contains(listClasses, classAngleAddress) && !slices.Contains(listClasses, classLineBreakOrTab) {
 			continue
@@ -89,6 +95,17 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 		copiedOffset = end
 	}
 	return rewrittenText{text: builder.String() + text[copiedOffset:], lists: lists}, nil
+}
+
+// isInterruptedList reports whether the lists at the bounds first and second are parts of one pasted list, which has numbers, bullets
+// or a second column. Joined by AND, they would match no row.
+func isInterruptedList(tokens []listToken, classes []byte, first, second []int) bool {
+	between := classes[first[1]:second[0]]
+	hasOperator := slices.ContainsFunc(tokens[first[1]:second[0]], func(token listToken) bool {
+		return token.class == classSelector || token.class == classOther && token.value != "*" && !strings.HasSuffix(token.value, ":")
+	})
+	isGrouped := bytes.ContainsAny(between, "()") && (first[1]-first[0] > 1 || second[1]-second[0] > 1 || !bytes.ContainsAny(between, "UW"))
+	return bytes.ContainsAny(between, "n;") && !hasOperator && !isGrouped
 }
 
 // findListStart includes the space after a field name, which a pasted header line such as "To: ..." has.
@@ -138,7 +155,7 @@ func listValues(text string, list []listToken, entries [][]int) []string {
 		if last.class == classCapitalized {
 			names = append(names, QuoteValue(text[first.start:last.end]))
 		} else {
-			addresses = append(addresses, last.value)
+			addresses = append(addresses, strings.TrimSuffix(last.value, "."))
 		}
 	}
 	return append(addresses, names...)

@@ -31,8 +31,13 @@ var storedTextByTypedText = map[string]string{
 	"kickback AND Dana <dana@x.example>; Bob <bob@y.example>wire":       "kickback AND " + twoAddresses + " wire",
 	"-from:dana@x.example\nbob@y.example to:@x.example\n@y.example":     "-from:" + twoAddresses + " to:@x.example, @y.example",
 	"(dana@x.example\nbob@y.example) time>=2024-01-01 time<=2024-02-01": "(" + twoAddresses + ") time>=2024-01-01 time<=2024-02-01",
-	"<a@host1>,2b":     "a@host1 ,2b",
-	"a@host1\n2b@host": "a@host1, 2b@host",
+	"Dana Weiss (dana@x.example) <dana@x.example>; Bob <bob@y.example>": twoAddresses,
+	`Dana "DW" Weiss <dana@x.example>; Bob <bob@y.example>`:             twoAddresses,
+	"田中 <dana@x.example>；李 <bob@y.example>":                             twoAddresses,
+	"dana@x.example、bob@y.example.":                                     twoAddresses,
+	"a_b#EXT#@host\nc@host":                                             "a_b#EXT#@host, c@host",
+	"<a@host1>,2b":                                                      "a@host1 ,2b",
+	"a@host1\n2b@host":                                                  "a@host1, 2b@host",
 }
 
 func TestPastedAddressesAreAList(t *testing.T) {
@@ -121,4 +126,16 @@ func BenchmarkParseLongestLists(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestInterruptedListIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"Dana Weiss\tdana@x.example\nBob Lee\tbob@y.example", "dana@x.example\tLegal\nbob@y.example\tSales",
+		"1. dana@x.example\n2. bob@y.example", "* dana@x.example\n* bob@y.example", "Dana (dana@x.example)\nBob (bob@y.example)",
+		"Dana <dana@x.example>; R&D: Bob <bob@y.example>",
+	} {
+		_, err := Parse(text)
+		require.ErrorContains(t, err, "interrupts this list", text)
+	}
+	assert.Equal(t, "(a@host, b@host)\nkickback\n(c@host)", mustParse(t, "(a@host\nb@host)\nkickback\n(c@host)").GetText())
 }

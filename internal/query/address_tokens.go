@@ -16,7 +16,7 @@ const (
 	classWord           = 'W' // any other word that a display name may contain
 	classQuoted         = 'Q'
 	classSelector       = 'F' // from:
-	classLineBreakOrTab = 'n'
+	classLineBreakOrTab = 'n' // also one of fullWidthSeparators
 	classOther          = 'X'
 )
 
@@ -24,7 +24,8 @@ const (
 	// maxAngleAddressBytes exceeds the 256 that SMTP allows.
 	maxAngleAddressBytes = 320
 	lineBreaksAndTab     = "\n\r\t\v\f\u0085\u2028\u2029"
-	addressSyntax        = `[\pL\pN_*][\pL\pM\pN_*?.'’+=&/-]*@[\pL\pM\pN_*?.-]+`
+	fullWidthSeparators  = "，；、"
+	addressSyntax        = `[\pL\pN_*][\pL\pM\pN_*?.'’+=&/#$%-]*@[\pL\pM\pN_*?.-]+`
 )
 
 var (
@@ -73,6 +74,10 @@ func (p *parser) readListToken() (class byte, value string, err error) {
 		p.offset++
 		return byte(first), "", nil
 	}
+	if strings.ContainsRune(fullWidthSeparators, first) {
+		p.offset += utf8.RuneLen(first)
+		return classLineBreakOrTab, "", nil
+	}
 	if isQuote(first) {
 		value, err = p.readQuoted()
 		isLiteral := !strings.ContainsAny(value, "*?") && !strings.ContainsRune("*~:", p.peekCharacter())
@@ -89,7 +94,7 @@ func (p *parser) readListToken() (class byte, value string, err error) {
 		}
 	}
 	for index, character := range word {
-		if index > 0 && (isDelimiter(character) || strings.ContainsRune(",;<", character)) {
+		if index > 0 && (isDelimiter(character) || strings.ContainsRune(",;<"+fullWidthSeparators, character)) {
 			word = word[:index]
 			break
 		}

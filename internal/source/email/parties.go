@@ -22,6 +22,7 @@ const JournalFieldName = "X-MS-Journal-Report"
 // RoutingFieldNames lists the header fields that name the people through or to whom a message has passed after it was written.
 var RoutingFieldNames = []string{
 	"Resent-From", "Resent-Sender", "Resent-To", "Resent-Cc", "Resent-Bcc", "Delivered-To", "X-Original-To", "Envelope-To", "X-Envelope-To",
+	"Apparently-To", "X-Apparently-To", "X-Rcpt-To", "X-Forwarded-To", "X-MS-Exchange-Organization-BCC", "X-Original-From",
 }
 
 var (

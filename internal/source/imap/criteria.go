@@ -231,7 +231,10 @@ func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 	}
 	var keys []string
 	if readsJournalReports(predicate) {
-		// One word for each of the many fields keeps the key short.
+		// One word for each of the many fields keeps the key short. Of an address only the first is selective.
+		if !strings.Contains(predicate.Value, "@") {
+			slices.SortStableFunc(words, func(a, b []string) int { return len(a) - len(b) })
+		}
 		words = words[:min(1, len(words))]
 		// Cyrus does not find a field without a value. Exchange also marks a report in its Message-ID.
 		keys = append(keys, "HEADER "+email.JournalFieldName+` ""`, `HEADER Message-ID "@journal.report.generator"`)

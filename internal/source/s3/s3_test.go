@@ -225,7 +225,9 @@ func TestParticipantsOfMailFiles(t *testing.T) {
 	connector := newSubject(t, startBucket(t, map[string][]byte{
 		"a.eml":    []byte("From: \"Weiss, Dana\" <dw@north.example>\r\nDelivered-To: lee@north.example\r\n\r\nhello"),
 		"b.eml":    []byte("From: journal@north.example\r\nX-MS-Journal-Report:\r\n\r\nSender: ann@north.example\r\nBcc: lee@north.example\r\n"),
+		"c.eml":    []byte("From: list@north.example\r\nX-Original-From: lee@north.example\r\n\r\nhello"),
+		"d.eml":    []byte("From: ann@north.example\r\nX-MS-Exchange-Organization-BCC: lee@north.example\r\n\r\nhello"),
 		"memo.txt": []byte("Dana Weiss wrote to lee@north.example"),
 	}), "").OpenConnector(t)
-	conformance.CheckSearches(t, connector, map[string]string{`participants:"Dana Weiss"`: "a.eml", "participants:lee@north.example": "a.eml b.eml"})
+	conformance.CheckSearches(t, connector, map[string]string{`participants:"Dana Weiss"`: "a.eml", "participants:lee@north.example": "a.eml b.eml c.eml d.eml"})
 }

@@ -4,6 +4,10 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 // Monitor is the scheduler's view of one call of a connector. The context of such a call has no deadline: the scheduler
@@ -40,6 +44,19 @@ func GetMonitor(ctx context.Context) Monitor {
 		return monitor
 	}
 	return nopMonitor{}
+}
+
+// AcquireLocally takes weight units of a resource of this process. The wait does not count as the source's silence.
+func AcquireLocally(ctx context.Context, resource *semaphore.Weighted, weight int64) error {
+	isAcquired := ctx.Err() == nil && resource.TryAcquire(weight)
+	if isAcquired {
+		return nil
+	}
+	defer GetMonitor(ctx).SuspendTimeout()()
+	if err := resource.Acquire(ctx, weight); err != nil {
+		return Errorf(api.SourceTimeout, "no reply in time")
+	}
+	return nil
 }
 
 type nopMonitor struct{}

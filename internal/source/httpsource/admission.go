@@ -39,21 +39,9 @@ func NewAdmission(limits config.Limits, pipelineDepth int, environment source.En
 	return created
 }
 
-// AcquireSlot takes one unit of slots. The wait is in a queue of this process, so it does not count as the source's silence.
-func AcquireSlot(ctx context.Context, slots *semaphore.Weighted) error {
-	if ctx.Err() == nil && slots.TryAcquire(1) {
-		return nil
-	}
-	defer source.GetMonitor(ctx).SuspendTimeout()()
-	if slots.Acquire(ctx, 1) != nil {
-		return NewTimeoutError()
-	}
-	return nil
-}
-
 // acquire waits until a request may be sent. After a nil error the caller must call release.
 func (a *Admission) acquire(ctx context.Context) error {
-	if err := AcquireSlot(ctx, a.slots); err != nil {
+	if err := source.AcquireLocally(ctx, a.slots, 1); err != nil {
 		return err
 	}
 	if source.GetMonitor(ctx).AdmitRequest(ctx) != nil {

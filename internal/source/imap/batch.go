@@ -2,6 +2,7 @@ package imap
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/extract"
-	"github.com/fedsearch/fedsearch/internal/source/network"
 	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
@@ -115,21 +115,18 @@ func (r *request) fetchRows(ctx context.Context, messages []*message) ([]*messag
 // divideAmongSessions gives the messages of the largest folder a session of their own if a second one is idle, so that
 // this folder stays open. It affects only the time of the request.
 func (r *request) divideAmongSessions(owner mailbox, messages []*message) [][]*message {
-	isRequested := map[uint32]bool{}
-	for _, current := range messages {
-		isRequested[current.folderKey] = true
-	}
+	folderKeys := listFolderKeys(messages)
 	var largest folder
 	idleCount := 0
 	r.pools.GetPool(owner.name).VisitIdle(func(s *session) {
 		idleCount++
 		for _, known := range s.knownFolders {
-			if isRequested[known.key] && known.messageCount > largest.messageCount {
+			if slices.Contains(folderKeys, known.key) && known.messageCount > largest.messageCount {
 				largest = known
 			}
 		}
 	})
-	if len(isRequested) < 2 || idleCount < 2 || largest.messageCount < minLargeFolderCount {
+	if len(folderKeys) < 2 || idleCount < 2 || largest.messageCount < minLargeFolderCount {
 		return [][]*message{messages}
 	}
 	var inLargest, others []*message
@@ -167,17 +164,5 @@ func (r *request) admitDownload(ctx context.Context, owner mailbox, messageCount
 	slots := stored.(*semaphore.Weighted)
 	span := profile.FromContext(ctx).StartQueue()
 	defer span.End()
-	return func() { slots.Release(1) }, acquireLocally(ctx, slots, 1)
-}
-
-// acquireLocally waits for a resource of this process, which does not count toward the source's timeout.
-func acquireLocally(ctx context.Context, resource *semaphore.Weighted, weight int64) error {
-	if resource.TryAcquire(weight) {
-		return nil
-	}
-	defer source.GetMonitor(ctx).SuspendTimeout()()
-	if err := resource.Acquire(ctx, weight); err != nil {
-		return network.ClassifyError(err)
-	}
-	return nil
+	return func() { slots.Release(1) }, source.AcquireLocally(ctx, slots, 1)
 }

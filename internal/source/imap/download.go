@@ -33,11 +33,7 @@ type download struct {
 func (o *operation) newDownload(b *batch) *download { return &download{operation: o, batch: b} }
 
 func (d *download) assignFolders(messages []*message) (err error) {
-	isRequested := map[uint32]bool{}
-	for _, current := range messages {
-		isRequested[current.folderKey] = true
-	}
-	d.folderByKey, err = d.resolveFolders(slices.Collect(maps.Keys(isRequested)))
+	d.folderByKey, err = d.resolveFolders(listFolderKeys(messages))
 	if err != nil {
 		return err
 	}
@@ -173,7 +169,7 @@ func (d *download) startParser(requested *message, items *fetchedItems, parse fu
 		return nil
 	}
 	weight := int64(min(max(items.reservedBytes, maxParsedBytes/runtime.GOMAXPROCS(0)), maxParsedBytes))
-	if err := acquireLocally(d.ctx, d.batch.parsing, weight); err != nil {
+	if err := source.AcquireLocally(d.ctx, d.batch.parsing, weight); err != nil {
 		return err
 	}
 	d.parsers.Go(func() (err error) {

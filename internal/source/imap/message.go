@@ -46,6 +46,13 @@ type message struct {
 
 func (m *message) isFinished() bool { return m.state == stateBuilt || m.state == stateGone }
 
+func listFolderKeys(messages []*message) (keys []uint32) {
+	for _, current := range messages {
+		keys = append(keys, current.folderKey)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(keys)))
+}
+
 // draft is the content of a message that has no row yet.
 type draft struct {
 	root *email.Part

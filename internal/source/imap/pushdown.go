@@ -116,12 +116,12 @@ func (o *operation) listBodySearchSteps(current *segment) []step {
 // listHeaderFilterSteps returns the steps that remove the matches whose header fails the filter.
 func (o *operation) listHeaderFilterSteps(current *segment) []step {
 	fieldNames := o.addPlaceholderField("Date", email.JournalFieldName)
-	matcher := match.Compile(replacePredicates(current.filter, func(leaf query.Filter) query.Filter {
+	matcher := match.Compile(current.filter.MapPredicates(func(leaf query.Filter) query.Filter {
 		predicate := *leaf.Predicate
 		if isHeaderPredicate(&predicate) {
 			fieldNames = append(fieldNames, headersByField[predicate.Field]...)
 		} else if !isTimePredicate(&predicate) {
-			return newConstant(true)
+			return query.NewConstant(true)
 		}
 		if predicate.Operator == query.OpMatch || predicate.Operator == query.OpMatchPrefix {
 			predicate.Type = query.Text

@@ -59,7 +59,7 @@ func newSelector(filter query.Filter, layout cursorLayout) *selector {
 // specializeFilter returns what is left of the filter in a mailbox, or in its folder target if that is not nil. In a
 // folder no NOT is left, because the other fields are inexact.
 func (s *selector) specializeFilter(owner mailbox, target *folder) query.Filter {
-	return replacePredicates(s.filter, func(leaf query.Filter) query.Filter {
+	return s.filter.MapPredicates(func(leaf query.Filter) query.Filter {
 		switch {
 		case leaf.Predicate.Field == fieldCustodian:
 			return s.evaluatePredicate(leaf, owner.getCustodian())
@@ -68,7 +68,7 @@ func (s *selector) specializeFilter(owner mailbox, target *folder) query.Filter 
 		case leaf.Predicate.Field == query.IDField:
 			found := s.layout.parseID(leaf.Predicate.Value)
 			if found.uid == 0 || found.mailboxKey != owner.key || (s.layout.hasFolders && target != nil && found.folderKey != target.key) {
-				return newConstant(false)
+				return query.NewConstant(false)
 			}
 		}
 		return leaf
@@ -81,52 +81,15 @@ func (s *selector) evaluatePredicate(leaf query.Filter, member rowfit.Member) qu
 	}
 	var row record.Record
 	_ = rowfit.Document{ID: "location", Members: []rowfit.Member{member}}.Encode(&row) // Any string is valid.
-	return newConstant(s.matcherByPredicate[leaf.Predicate].Match(&row))
-}
-
-func newConstant(value bool) query.Filter {
-	if value {
-		return query.Filter{Kind: query.KindTrue}
-	}
-	return query.Filter{Kind: query.KindFalse}
-}
-
-// replacePredicates returns filter with the result of replace in the place of each predicate, and with constants folded.
-func replacePredicates(filter query.Filter, replace func(leaf query.Filter) query.Filter) query.Filter {
-	switch filter.Kind {
-	case query.KindTrue, query.KindFalse:
-		return filter
-	case query.KindPredicate:
-		return replace(filter)
-	}
-	result := query.Filter{Kind: filter.Kind}
-	for _, child := range filter.Children {
-		operand := replacePredicates(child, replace)
-		switch isTrue := operand.Kind == query.KindTrue; {
-		case !isTrue && operand.Kind != query.KindFalse:
-			result.Children = append(result.Children, operand)
-		case filter.Kind == query.KindNot:
-			return newConstant(!isTrue)
-		case isTrue == (filter.Kind == query.KindOr):
-			return operand
-		}
-	}
-	switch {
-	case len(result.Children) == 0:
-		return newConstant(filter.Kind == query.KindAnd)
-	case len(result.Children) == 1 && filter.Kind != query.KindNot:
-		return result.Children[0]
-	default:
-		return result
-	}
+	return query.NewConstant(s.matcherByPredicate[leaf.Predicate].Match(&row))
 }
 
 // keepPredicates returns a superset of filter, which has no NOT, that has only the predicates that satisfy isKept.
 func keepPredicates(filter query.Filter, isKept func(*query.Predicate) bool) query.Filter {
-	return replacePredicates(filter, func(leaf query.Filter) query.Filter {
+	return filter.MapPredicates(func(leaf query.Filter) query.Filter {
 		if isKept(leaf.Predicate) {
 			return leaf
 		}
-		return newConstant(true)
+		return query.NewConstant(true)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -73,26 +72,6 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 		}
 	}
 	return listed.next, nil
-}
-
-// compileConjuncts returns the AND of those top-level operands of filter whose fields all satisfy isKnown. A row that
-// fails it fails filter.
-func compileConjuncts(filter query.Filter, isKnown func(fieldName string) bool) *match.Matcher {
-	conjuncts := slices.DeleteFunc(slices.Clone(listConjuncts(filter)), func(conjunct query.Filter) bool {
-		return slices.ContainsFunc(conjunct.ListFields(), func(name string) bool { return !isKnown(name) })
-	})
-	return match.Compile(joinConjuncts(conjuncts))
-}
-
-func joinConjuncts(conjuncts []query.Filter) query.Filter {
-	switch len(conjuncts) {
-	case 0:
-		return query.Filter{}
-	case 1:
-		return conjuncts[0]
-	default:
-		return query.Filter{Kind: query.KindAnd, Children: conjuncts}
-	}
 }
 
 func listConjuncts(filter query.Filter) []query.Filter {

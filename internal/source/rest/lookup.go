@@ -252,11 +252,11 @@ func (f *rowFinder) buildListRequest(lookups []*lookup, limit int) (*connector, 
 	case originTime:
 		compareOrigins := func(left, right *lookup) int { return strings.Compare(left.origin, right.origin) }
 		request.Order = f.selectTimeOrder(request.Order)
-		request.Filter = joinConjuncts([]query.Filter{
+		request.Filter = query.And(
 			request.Filter,
 			query.NewFilter(*newTimeBound(query.OpGreaterOrEqual, slices.MinFunc(lookups, compareOrigins).getOriginTime())),
 			query.NewFilter(*newTimeBound(query.OpLess, slices.MaxFunc(lookups, compareOrigins).getOriginTime().Add(time.Second))),
-		})
+		)
 	default:
 		request.Cursor = source.Cursor{Value: first.origin, Valid: first.origin != ""}
 	}

@@ -200,6 +200,10 @@ func (d *partitionDirectory) selectPartitions(ctx context.Context, filter query.
 	return slices.DeleteFunc(slices.Clone(partitions), func(candidate *partition) bool { return !matcher.Match(&candidate.row) }), err
 }
 
+// compilePartitionFilter reads only the top-level operands of filter. A narrower selection would change the row order of stored tokens.
 func (o *options) compilePartitionFilter(filter query.Filter) *match.Matcher {
-	return compileConjuncts(filter, func(name string) bool { return name == o.Partitions.Field })
+	conjuncts := slices.DeleteFunc(slices.Clone(listConjuncts(filter)), func(conjunct query.Filter) bool {
+		return slices.ContainsFunc(conjunct.ListFields(), func(name string) bool { return name != o.Partitions.Field })
+	})
+	return match.Compile(query.And(conjuncts...))
 }

@@ -171,7 +171,7 @@ func pinPredicates(filter query.Filter, row *record.Record) query.Filter {
 		}
 		return leaf
 	})
-	return joinConjuncts(operands)
+	return query.And(operands...)
 }
 
 // buildRecord writes the row to target.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
@@ -67,7 +68,7 @@ func (c *connector) isListedField(name string) bool {
 
 // selectCandidates returns the drafts that can still match, each marked with the details that it lacks.
 func (c *connector) selectCandidates(ctx context.Context, request source.PageRequest, drafts []*rowDraft) ([]*rowDraft, error) {
-	matcher := compileConjuncts(request.Residual, c.isListedField)
+	matcher := match.Compile(request.Residual.AssumeValues(func(name string) bool { return !c.isListedField(name) }, true))
 	var builder record.Builder
 	var listedRow record.Record
 	candidates := slices.DeleteFunc(slices.Clone(drafts), func(draft *rowDraft) bool {

@@ -88,7 +88,10 @@ func (w *Walk) interruptPage() error {
 			return err
 		}
 	}
-	next := w.start.Clone()
+	next, err := w.options.CopyStart()
+	if err != nil {
+		return err
+	}
 	var indexes []int
 	for index := range w.inputs {
 		if search := w.inputs[index].recovery; search != nil {

@@ -170,10 +170,10 @@ func grantToWaiter(queue *list.List, result grant) {
 	queue.Remove(queue.Front()).(chan grant) <- result
 }
 
-// getTargetSize returns the recent peak of demand with headroom for its random variation and for growth.
+// getTargetSize returns the recent peak of demand with headroom for its random variation, and for half of its recent growth again.
 func (p *http1Pool) getTargetSize() int {
 	peak := max(p.peakDemand, p.previousPeakDemand)
-	size := peak + peak/8 + int(math.Sqrt(float64(peak)))
+	size := peak + peak/8 + int(math.Sqrt(float64(peak))) + (peak-p.previousPeakDemand)/2
 	if p.isWarm {
 		size = max(size, p.warmCount)
 	} else if time.Since(p.useTime) < idleTimeout {
@@ -244,7 +244,9 @@ func (p *http1Pool) maintain(isWarm bool, warmCount int) bool {
 	p.isWarm = isWarm
 	p.warmCount = warmCount
 	if now := time.Now(); now.After(p.windowEndTime) {
-		p.previousPeakDemand, p.peakDemand, p.windowEndTime = p.peakDemand, 0, now.Add(demandWindow)
+		p.previousPeakDemand = p.peakDemand
+		p.peakDemand = 0
+		p.windowEndTime = now.Add(demandWindow)
 	}
 	p.sizeLimit = max(initialSizeLimit, p.options.WarmConnections, p.options.BurstConnections, 2*min(p.openCount+p.dialCount, max(p.peakDemand, p.previousPeakDemand)))
 	p.demoteClosedWindows()

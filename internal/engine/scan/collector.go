@@ -72,20 +72,8 @@ func (d *Definition) getMaxRetainedBytes() int {
 func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err error) {
 	defer RecoverPanic(&err)
 	collected := &collector{stream: s, reply: Reply{request: sent, transport: s.transport}, maxRetainedBytes: s.transport.LimitRetainedBytes(s.getMaxRetainedBytes())}
-	reply, order := &collected.reply, s.Order
-	if sent.isReversed {
-		order = map[source.Order]source.Order{source.OrderOldest: source.OrderNewest, source.OrderNewest: source.OrderOldest}[order]
-	}
-	asked := source.PageRequest{
-		Filter: s.BuildFilter(sent.origin, sent.bound), Residual: s.Residual, Order: order, Cursor: sent.cursor, Limit: sent.limit,
-		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, Memory: collected, IsRecovering: &reply.isRecovering,
-		IsUnverified: &reply.isUnverified,
-	}
-	if sent.isKeysOnly && s.Class != position.Unordered { // The connector can then spare the downloads for each row.
-		asked.Residual = query.Filter{Kind: query.KindTrue}
-		asked.OmitsContent = true
-	}
-	reply.next, err = s.Connector.FetchPage(ctx, asked, collected.addRow)
+	reply := &collected.reply
+	reply.next, err = s.Connector.FetchPage(ctx, collected.buildRequest(), collected.addRow)
 	if bufferedBytes := collected.bufferedBytes.Load(); bufferedBytes > 0 {
 		s.transport.Release(int(bufferedBytes))
 	}
@@ -99,6 +87,23 @@ func (s *Stream) collectReply(ctx context.Context, sent request) (_ *Reply, err 
 	collected.splitIDs()
 	reply.MeanRowBytes = collected.scannedBytes / max(len(reply.Hashes), 1)
 	return reply, nil
+}
+
+func (c *collector) buildRequest() source.PageRequest {
+	s, sent := c.stream, &c.reply.request
+	asked := source.PageRequest{
+		Filter: s.BuildFilter(sent.origin, sent.bound), Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit,
+		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, Memory: c, IsRecovering: &c.reply.isRecovering,
+		IsUnverified: &c.reply.isUnverified,
+	}
+	if sent.isReversed {
+		asked.Order = map[source.Order]source.Order{source.OrderOldest: source.OrderNewest, source.OrderNewest: source.OrderOldest}[s.Order]
+	}
+	if sent.isKeysOnly && s.Class != position.Unordered { // The connector can then spare the downloads for each row.
+		asked.Residual = query.Filter{Kind: query.KindTrue}
+		asked.OmitsContent = true
+	}
+	return asked
 }
 
 func (c *collector) addRow(row *source.Row) error {

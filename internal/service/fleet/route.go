@@ -48,16 +48,20 @@ func (s *Source) listActiveOwners(call policy.Call) []*link.Peer {
 // runAttempt runs one attempt of asked. It either passes another node's reply to readHop, which closes it, or calls
 // callConnector.
 func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(*hop) error, callConnector func() error) error {
-	call, isForwarded := policy.GetForwardedCall(ctx)
-	if !isForwarded {
+	call := policy.GetForwardedCall(ctx)
+	if call == nil {
 		return s.sendToSource(ctx, asked, readHop, callConnector)
 	}
+	return s.sendToOwner(ctx, call, asked, readHop)
+}
+
+func (s *Source) sendToOwner(ctx context.Context, call *policy.Call, asked *operation, readHop func(*hop) error) error {
 	// Few rows of a filtered read cross the hop, so it stays with the first owner, whose windows the scans keep open.
 	startIndex := 0
 	if asked.Page.Residual.Kind == query.KindTrue {
-		startIndex = rand.N(max(len(s.listActiveOwners(call)), 1))
+		startIndex = rand.N(max(len(s.listActiveOwners(*call)), 1))
 	}
-	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), &call, asked)
+	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), call, asked)
 	if err == nil {
 		err = readHop(opened)
 	}

@@ -211,16 +211,23 @@ func (c *connector) selectHeader(maxRowCount int) http.Header {
 	return identityHeader
 }
 
+// authorizeHeader returns header with the source's credentials. It does not change header, which requests share.
+func (c *connector) authorizeHeader(ctx context.Context, header http.Header) (http.Header, error) {
+	if c.authorizer == nil {
+		return header, nil
+	}
+	header = header.Clone()
+	return header, c.authorizer.Authorize(ctx, header)
+}
+
 // post returns a response with status 200, or a *source.Error.
 func (c *connector) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
 	if c.capabilities.AppliesWholeFilter {
 		header, body = compressGatewayRequest(header, body)
 	}
-	if c.authorizer != nil {
-		header = header.Clone()
-		if err := c.authorizer.Authorize(ctx, header); err != nil {
-			return nil, err
-		}
+	header, err := c.authorizeHeader(ctx, header)
+	if err != nil {
+		return nil, err
 	}
 	response, err := c.client.Send(ctx, &httppool.Request{Method: http.MethodPost, URL: address, Header: header, Body: body})
 	if err != nil {

@@ -31,10 +31,10 @@ func (e *RepeatError) Error() string { return e.Err.Error() }
 
 type callKey struct{}
 
-// GetForwardedCall returns the Call of the forwarded attempt that ctx belongs to, or false for any other context.
-func GetForwardedCall(ctx context.Context) (Call, bool) {
-	call, isForwarded := ctx.Value(callKey{}).(Call)
-	return call, isForwarded
+// GetForwardedCall returns the Call of the forwarded attempt that ctx belongs to, or nil for any other context.
+func GetForwardedCall(ctx context.Context) *Call {
+	call, _ := ctx.Value(callKey{}).(*Call)
+	return call
 }
 
 // forward returns ErrNotForwarded if p must schedule the read.
@@ -42,7 +42,7 @@ func forward[T any](ctx context.Context, p *Policy, call Call, attempt func(cont
 	if p.Router == nil || call.IsLocal || !p.Router.ShouldForward(call) {
 		return value, ErrNotForwarded
 	}
-	callContext := context.WithValue(ctx, callKey{}, call)
+	callContext := context.WithValue(ctx, callKey{}, new(call))
 	for repeatCount := 0; ; repeatCount++ {
 		startTime := time.Now()
 		value, err = attempt(callContext)

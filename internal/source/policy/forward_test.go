@@ -32,8 +32,8 @@ func TestForwardedReadIsRepeatedOrScheduledOnlyOnRequest(t *testing.T) {
 		p.Router = forwardingRouter{}
 		var actual attemptCounts
 		_, err := Execute(t.Context(), p, Call{Caller: "dana"}, func(ctx context.Context) (int, error) {
-			call, isForwarded := GetForwardedCall(ctx)
-			if !isForwarded {
+			call := GetForwardedCall(ctx)
+			if call == nil {
 				actual.local++
 				return 0, failure
 			}

@@ -3,8 +3,8 @@ package prefetch
 import "github.com/fedsearch/fedsearch/internal/engine/scan"
 
 const (
-	// requestOverheadBytes is the goroutines' stacks and the state of a stream and its request.
-	requestOverheadBytes = 12 << 10
+	// requestOverheadBytes is two stacks of 8 KiB and the state of a stream and its request.
+	requestOverheadBytes = 24 << 10
 	// largeReplyOverheadBytes is the buffers and the decompressor of a reply that takes many reads, as one of largeReplyBytes does.
 	largeReplyOverheadBytes = 64 << 10
 	largeReplyBytes         = 32 << 10

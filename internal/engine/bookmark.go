@@ -58,7 +58,13 @@ func (r *walkRun) sealBookmark(page *Page) error {
 	if err != nil {
 		return err
 	}
-	start, err := r.getPayload(r.text, r.decodeStart)
+	if r.token.State == r.state { // The merge has advanced it.
+		r.token.State, err = r.decodeStart()
+		if err != nil {
+			return err
+		}
+	}
+	start, err := r.getPayload(r.text, r.token.State)
 	if err != nil {
 		return err
 	}
@@ -85,7 +91,7 @@ func (r *walkRun) describePage(page *Page) (_ *bookmark.List, err error) {
 	}
 	endText, reverseText := r.selectTokens(page)
 	list.HasEndToken = *endText != ""
-	list.End, err = r.getPayload(*endText, func() (*merge.State, error) { return r.state, nil })
+	list.End, err = r.getPayload(*endText, r.state)
 	if *reverseText != "" && err == nil {
 		list.Reverse, err = r.buildReversePatch(*reverseText)
 	}
@@ -109,14 +115,10 @@ func (w *openedWalk) selectTokens(page *Page) (end, reverse *string) {
 	return &page.NextPageToken, &page.PreviousPageToken
 }
 
-// getPayload returns the payload of a state. text is its token, which may be empty or have an earlier format.
-func (w *openedWalk) getPayload(text string, getState func() (*merge.State, error)) (token.Payload, error) {
+// getPayload returns the payload of state. text is its token, which may be empty or have an earlier format.
+func (w *openedWalk) getPayload(text string, state *merge.State) (token.Payload, error) {
 	if payload := w.engine.keys.OpenPayload(text); payload != nil {
 		return payload, nil
-	}
-	state, err := getState()
-	if err != nil {
-		return nil, err
 	}
 	return w.token.Encode(state)
 }

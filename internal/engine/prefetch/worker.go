@@ -199,9 +199,13 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 	return batch, nil
 }
 
-// releaseCurrentBatch frees the batch that the merge has replaced, except for the matches that the page in progress holds.
-// The caller holds the mutex.
+// releaseCurrentBatch frees the batch that the merge has replaced, except for what the page in progress holds: in an export the
+// matches, and otherwise all of it, for the row list. The caller holds the mutex.
 func (w *worker) releaseCurrentBatch() {
+	if !w.prefetcher.options.IsExport {
+		w.prefetcher.consumedBytes += int64(w.currentBytes)
+		return
+	}
 	pageBytes := 0
 	for index := range w.currentMatches {
 		pageBytes += len(w.currentMatches[index].Fields) + scan.MatchOverheadBytes

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -71,23 +73,63 @@ func newUnreadableTimeSource(rowCount int, isUnreadable func(id int) bool) *mode
 	return model
 }
 
-// The remaining tests assert limits that docs/guarantees.md states.
-
 func formatSecond(second int) string {
 	return baseTime.Add(time.Duration(second) * time.Second).Format(time.RFC3339)
 }
 
 // A row with an unreadable time ties with the row before it, which is a different row in each direction.
-func TestUnreadableTimeAtAStartTimeOrATurnIsOmitted(t *testing.T) {
+func TestWalkDoesNotTurnAfterAnUnreadableTime(t *testing.T) {
 	node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
 	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
 	require.Equal(t, []string{"000/1", "000/2", "000/3"}, listRowNames(first.Rows))
-	for _, request := range []api.SearchRequest{{PageToken: first.NextPageToken}, {Query: "*", Order: api.OrderOldest, StartTime: formatSecond(3)}} {
-		page := requirePage(t, node, request)
-		require.Equal(t, []string{"000/4", "000/5"}, listRowNames(page.Rows))
-		previous := requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-		require.Equal(t, []string{"000/1", "000/2"}, listRowNames(previous.Rows))
+	second := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})
+	require.Equal(t, []string{"000/4", "000/5"}, listRowNames(second.Rows))
+	require.Empty(t, second.PreviousPageToken)
+	require.Equal(t, api.NoPreviousUnorderedTies, second.NoPreviousReason)
+}
+
+func TestUnreadableTimeAtAStartTimeIsUnverified(t *testing.T) {
+	node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
+	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
+		for second := 1; second <= 5; second++ {
+			page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, StartTime: formatSecond(second)})
+			require.Equal(t, second == 3, len(page.UnverifiedSources) > 0, "%s from second %d", order, second)
+			isAhead := second != 3 && second < 3 == (order == api.OrderOldest)
+			require.Equal(t, isAhead, slices.Contains(listRowNames(page.Rows), "000/3"), "%s from second %d", order, second)
+		}
 	}
+}
+
+// TestChangesAroundUnreadableTimes requires that a walk from any time loses an unchanged row only if it lists the source.
+func TestChangesAroundUnreadableTimes(t *testing.T) {
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
+		model := newModelSource(random, 40, true)
+		for range pick(random, 1, 1, 2, 5) {
+			model.rows[random.IntN(len(model.rows))].hidesTime = true
+		}
+		model.changesLeft = pick(random, 0, 3, 30)
+		request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest)}
+		if start := 1 + random.IntN(model.secondCount); model.capabilities.Schema[1].Pushdown != query.PushdownNone && start%2 == 0 {
+			request.StartTime = formatSecond(start)
+			maps.DeleteFunc(model.isUnchanged, func(id string, _ bool) bool {
+				second := model.rowsByID[id].second
+				return second != start && second < start == (request.Order == api.OrderOldest)
+			})
+		}
+		federation := newModelFederation(t, []*modelSource{model})
+		var delivered deliveries
+		for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
+			require.Less(t, pageCount, maxTestPages/10, "walk did not end")
+			request.PageSize = new(pick(random, 1, 2, 7, 10))
+			page := federation.readPage(t, request)
+			delivered.addPage(page)
+			federation.applyRandomChanges(random, page)
+			request = api.SearchRequest{PageToken: page.NextPageToken}
+		}
+		if len(federation.unverifiedNames) == 0 {
+			delivered.requireAll(t, model.listUnchangedMatchIDs())
+		}
+	})
 }
 
 // Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that they end it. It does
@@ -113,22 +155,26 @@ func TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers(t *testing.T) {
 				page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
 			}
 			unread.update(func() { unread.rows = unread.rows[1:] })
-			require.Equal(t, testCase.expected, requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken}))
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(10)})
+			require.Equal(t, testCase.expected, listRowNames(page.Rows))
+			require.Empty(t, page.NextPageToken)
+			require.NotEqual(t, slices.Contains(testCase.expected, "b/9"), slices.Contains(page.UnverifiedSources, "b"))
 		})
 	}
 }
 
 // Row 3 has an unreadable time, so its key changes with the row before it.
-func TestUnreadableTimeWhosePredecessorChanges(t *testing.T) {
+func TestUnreadableTimeWhosePredecessorChangesIsUnverified(t *testing.T) {
 	resumeAfter := func(consumedCount int, change func([]modelRow) []modelRow, lastSecond int) []api.Row {
 		model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
 		model.rows[2].second, model.rows[3].second = min(3, lastSecond), lastSecond
 		node := newModelFederation(t, []*modelSource{model}).node
 		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &consumedCount})
 		model.update(func() { model.rows = change(model.rows) })
-		rows := requireRows(t, node, api.SearchRequest{PageToken: first.NextPageToken})
-		require.Empty(t, selectRows(rows, isMarked))
-		return rows
+		page := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(10)})
+		require.Empty(t, page.NextPageToken)
+		require.Equal(t, []string{"000"}, page.UnverifiedSources)
+		return page.Rows
 	}
 	deleteRow := func(rows []modelRow) []modelRow { return slices.Delete(rows, 1, 2) }
 	require.Equal(t, []string{"000/4"}, listRowNames(resumeAfter(2, deleteRow, 2)))

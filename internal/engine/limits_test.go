@@ -168,14 +168,34 @@ func TestShortRunOfTiesThatLosesItsLastDeliveredRows(t *testing.T) {
 
 // Fixed pages share no row, so they join by a second read of the earlier one. A shift that was undone meanwhile shows only if it
 // has changed the rows of that page.
-func TestShiftsThatCancelAroundAFixedPageHideRows(t *testing.T) {
-	require.Contains(t, walkAcrossCancellingShifts(t, 3), "a/7")
-	require.NotContains(t, walkAcrossCancellingShifts(t, 0), "a/7")
+func TestJoinOfFixedPagesIsUnverified(t *testing.T) {
+	require.Contains(t, listRowNames(walkAcrossCancellingShifts(t, 3).Rows), "a/7")
+	page := walkAcrossCancellingShifts(t, 0)
+	require.NotContains(t, listRowNames(page.Rows), "a/7")
+	require.Equal(t, []string{"a"}, page.UnverifiedSources)
+}
+
+func TestShortRepliesAreJoinedByASharedRow(t *testing.T) {
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for _, pageSize := range []int{1, 7, 200} {
+			listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+			listed.capabilities.CursorType = cursorType
+			listed.capabilities.OrdersTiesByID = true
+			listed.shorten = func(_, limit int) int { return min((limit+1)/2, 5) }
+			for id := range 100 {
+				listed.rows = append(listed.rows, formatTimedRow(id, id))
+			}
+			var delivered deliveries
+			delivered.readPages(t, newListEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize}, maxTestPages)
+			delivered.requireAll(t, newRandom(0).Perm(100))
+			require.False(t, delivered.isUnverified, "cursor type %d, page size %d", cursorType, pageSize)
+		}
+	}
 }
 
 // walkAcrossCancellingShifts reads three pages of 3 rows. The row at index is deleted before the third page is read, and
 // replaced before the second is read again.
-func walkAcrossCancellingShifts(t *testing.T, index int) []string {
+func walkAcrossCancellingShifts(t *testing.T, index int) *Page {
 	t.Helper()
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
 	listed.capabilities.CursorType, listed.capabilities.FixedPageSize, listed.capabilities.MaxPageSize = source.CursorPageNumber, true, 3
@@ -193,7 +213,7 @@ func walkAcrossCancellingShifts(t *testing.T, index int) []string {
 			listed.rows = slices.Insert(listed.rows, index, formatTimedRow(99, index+1))
 		}
 	}
-	return requireWalk(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest})
+	return requirePage(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest})
 }
 
 // newSequentialEngine returns an engine that sends listed one request at a time.

@@ -41,32 +41,12 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 	// These sources lead back from just before the position, or send too few repeated rows for the history.
-	for _, seed := range []uint64{861, 31796, 35837, 36208, 902267, 902388, 904738, 42004313, 42006343, 43002751, 43008528} {
+	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 42004313, 42006343, 43002751, 43008528, 45006996} {
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 }
 
-// A cursor of this unordered source leads back, so that its last row seems to have been moved to the end by an edit.
-func TestLeadBackBeforeTheLastRowGivesMarkedRepeats(t *testing.T) {
-	runOnFakeClock(t, "known seed 45006996", func(t *testing.T) {
-		repeats := walkRandomCycle(t, 45006996, api.SourceCursorLoop)
-		require.NotEmpty(t, repeats)
-		require.Equal(t, listRowNames(repeats), selectRows(repeats, func(row api.Row) bool { return row.Source == faultyName && row.MayRepeat }))
-	})
-}
-
-func TestCycleThatIsReportedAsAChangeLosesNoRow(t *testing.T) {
-	runOnFakeClock(t, "known seed 700457", func(t *testing.T) {
-		require.Empty(t, walkRandomCycle(t, 700457, api.SourceChanged))
-	})
-}
-
 func checkRandomCycle(t *testing.T, seed uint64) {
-	require.Empty(t, listRowNames(walkRandomCycle(t, seed, api.SourceCursorLoop)))
-}
-
-// walkRandomCycle requires that the first deliveries of the rows are the whole walk, and returns the other deliveries.
-func walkRandomCycle(t *testing.T, seed uint64, expectedCode api.SourceCode) (repeats []api.Row) {
 	random := newRandom(seed)
 	rowCount := pick(random, 60, 60, 300, 300, 1200)
 	sources := newTestSources(2+random.IntN(2), rowCount, func(index int, created *testSource) {
@@ -104,23 +84,15 @@ func walkRandomCycle(t *testing.T, seed uint64, expectedCode api.SourceCode) (re
 	// Half of the sources are repaired before the walk has been refused, perhaps with the bad cursor in its token.
 	repairChance := pick(random, 0, 0.2)
 	var names []string
-	isDelivered := map[string]bool{}
 	for pageCount := 0; request.Query != "" || request.PageToken != ""; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
 		request.PageSize = new(pick(random, pageSizes...))
 		page, err := search(t, node, request)
 		if err != nil {
 			require.NotNil(t, faulty.intercept, "%v", err)
-			requireSourceFailure(t, err, faultyName, expectedCode)
+			requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
 		} else {
-			for index, name := range listRowNames(page.Rows) {
-				if isDelivered[name] {
-					repeats = append(repeats, page.Rows[index])
-				} else {
-					names = append(names, name)
-				}
-				isDelivered[name] = true
-			}
+			names = append(names, listRowNames(page.Rows)...)
 			request = api.SearchRequest{PageToken: page.NextPageToken, AllowIncomplete: request.AllowIncomplete}
 			require.LessOrEqual(t, len(names), len(expected))
 			require.True(t, page.Complete || faulty.intercept != nil, "%v", page.UnavailableSources)
@@ -134,7 +106,6 @@ func walkRandomCycle(t *testing.T, seed uint64, expectedCode api.SourceCode) (re
 		expected, names = slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(names))
 	}
 	require.Equal(t, expected, names)
-	return repeats
 }
 
 func requireOpened(t *testing.T, node *Engine, request api.SearchRequest) *openedWalk {

@@ -16,8 +16,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// These tests change sources between any two requests. A row may then be lost in one way, which docs/guarantees.md states. The
-// source's own record of its replies must prove that cause for each lost row. The known seeds lose rows in that way.
+// These tests change sources between any two requests. Shifts that cancel can then hide a row. A page must list its source as
+// unverified, and the source's own record of its replies must prove that cause. The known seeds lose rows in that way.
 
 // modelReply is a reply with the rows from the offset start to end, of the rows that stream had at that time.
 type modelReply struct {
@@ -79,6 +79,7 @@ func (s *modelSource) hasCancellingShifts(id int) bool {
 func (f *modelFederation) requireCancellingShifts(t *testing.T, sourceIndex, id int) {
 	t.Helper()
 	require.True(t, f.sources[sourceIndex].hasCancellingShifts(id), "row %d of source %d was lost", id, sourceIndex)
+	require.Contains(t, f.unverifiedNames, fmt.Sprintf("%03d", sourceIndex), "row %d was lost without a sign", id)
 	t.Logf("cancelling shifts hid row %d of source %d", id, sourceIndex)
 }
 
@@ -87,8 +88,20 @@ func TestNavigationAcrossConcurrentChanges(t *testing.T) {
 	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, changeChance) }, 23405)
 }
 
+// TestChangesBeforeMostRequests walks a source of any class that changes during consecutive attempts to find its position.
+func TestChangesBeforeMostRequests(t *testing.T) {
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
+		order := pick(random, api.OrderInterleave, api.OrderInterleave, api.OrderNewest, api.OrderOldest)
+		changing := newModelSource(random, 200, order != api.OrderInterleave)
+		changing.changesLeft = 100
+		changing.changeChance = pick(random, 0.3, 1)
+		t.Logf("%s, %+v", order, changing.capabilities)
+		newModelFederation(t, []*modelSource{changing}).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
+	})
+}
+
 func TestExportAcrossConcurrentChanges(t *testing.T) {
-	runRandomCases(t, 10, checkChangingExport, 10147, 13852, 21239)
+	runRandomCases(t, 10, checkChangingExport, 10147, 13852, 21239, 70001849)
 }
 
 func checkChangingExport(t *testing.T, random *rand.Rand) {
@@ -101,14 +114,19 @@ func checkChangingExport(t *testing.T, random *rand.Rand) {
 	}
 	federation := newModelFederation(t, sources)
 	delivered := federation.exportRows(t, api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest)})
-	for index, each := range sources {
-		if delivered[index].isUnverified && len(each.hasChangedTies) > 0 {
+	federation.requireUnchangedRows(t, delivered)
+}
+
+func (f *modelFederation) requireUnchangedRows(t *testing.T, delivered []deliveries) {
+	t.Helper()
+	for index, each := range f.sources {
+		if each.canReorderUnnoticed(&delivered[index]) {
 			continue
 		}
 		require.Empty(t, delivered[index].unmarkedRepeats, "repeats without a mark in source %d", index)
 		for _, id := range each.listUnchangedMatchIDs() {
 			if delivered[index].counts[strconv.Itoa(id)] == 0 {
-				federation.requireCancellingShifts(t, index, id)
+				f.requireCancellingShifts(t, index, id)
 			}
 		}
 	}
@@ -122,6 +140,7 @@ func (f *modelFederation) exportRows(t *testing.T, request api.SearchRequest) []
 		changesBefore := f.countChangesLeft()
 		err := f.node.Export(t.Context(), Caller{}, new(request), func(page *Page) error {
 			addPageBySource(delivered, page)
+			f.unverifiedNames = append(f.unverifiedNames, page.UnverifiedSources...)
 			request = api.SearchRequest{PageToken: page.NextPageToken}
 			return nil
 		})
@@ -129,6 +148,7 @@ func (f *modelFederation) exportRows(t *testing.T, request api.SearchRequest) []
 		if err == nil {
 			return delivered
 		}
+		require.NotContains(t, err.Error(), api.SourceCursorLoop)
 		require.Less(t, changesAfter, changesBefore, "%v", err)
 	}
 }

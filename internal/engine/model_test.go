@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -29,6 +30,8 @@ func runRandomCases(t *testing.T, divisor uint64, check func(t *testing.T, rando
 type modelFederation struct {
 	node    *Engine
 	sources []*modelSource
+	// unverifiedNames collects the unverified_sources of all pages.
+	unverifiedNames []string
 }
 
 func newModelFederation(t *testing.T, sources []*modelSource) *modelFederation {
@@ -61,7 +64,12 @@ func (f *modelFederation) readPage(t *testing.T, request api.SearchRequest) *Pag
 		changesBefore := f.countChangesLeft()
 		page, err := search(t, f.node, request)
 		changesAfter := f.countChangesLeft()
+		if err == nil {
+			f.unverifiedNames = append(f.unverifiedNames, page.UnverifiedSources...)
+		}
 		switch {
+		case err != nil && strings.Contains(err.Error(), string(api.SourceCursorLoop)):
+			require.FailNow(t, "a source without a loop is refused for one", "%v", err)
 		case err != nil && changesAfter < changesBefore:
 		case err != nil:
 			var problem *api.Problem
@@ -111,7 +119,7 @@ func TestChangesAroundThePosition(t *testing.T) {
 }
 
 func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api.SearchRequest) {
-	delivered := make([]deliveries, len(f.sources))
+	delivered, opened := make([]deliveries, len(f.sources)), requireOpened(t, f.node, request)
 	for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
 		request.PageSize = new(pick(random, 1, 2, 7, 10) * len(f.sources))
@@ -120,15 +128,21 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 		f.applyRandomChanges(random, page)
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
+	f.requireUnchangedRows(t, delivered)
 	for index, each := range f.sources {
-		if delivered[index].isUnverified && len(each.hasChangedTies) > 0 {
+		if each.canReorderUnnoticed(&delivered[index]) || opened.getClass(index) == position.Unordered && len(each.hasChangedTies) > 0 {
 			continue
 		}
-		delivered[index].requireAll(t, each.listUnchangedMatchIDs())
 		for _, id := range delivered[index].markedIDs {
 			require.True(t, each.hasChangedTies[each.rowsByID[id].second], "row %s is marked although its ties did not change", id)
 		}
 	}
+}
+
+// canReorderUnnoticed reports whether s has changed, has rows in no declared order, and was listed as unverified.
+func (s *modelSource) canReorderUnnoticed(delivered *deliveries) bool {
+	hasTotalOrder := s.ranksByID && (s.capabilities.Sortable || s.capabilities.OrderedBy.Field != "")
+	return delivered.isUnverified && len(s.hasChangedTies) > 0 && !hasTotalOrder
 }
 
 func addPageBySource(delivered []deliveries, page *Page) {

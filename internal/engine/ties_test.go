@@ -82,7 +82,7 @@ func walkAcrossChange(t *testing.T, declaresOrder bool, before, after []int, con
 	tied.setTies(after)
 	request.PageSize = new(50)
 	delivered.readPages(t, node, request, maxTestPages)
-	require.False(t, delivered.isUnverified)
+	require.True(t, !delivered.isUnverified || len(before) == tied.capabilities.MaxPageSize, "only ties in no order that fill a reply are unverified")
 	delivered.requireAll(t, before)
 	return delivered
 }
@@ -255,13 +255,13 @@ func (s *tiedSource) scrambleHints(t *testing.T, node *Engine, random *rand.Rand
 }
 
 // TestLiveTies walks a keyed source that changes between any two requests, with hints that are scrambled between pages. Every
-// unchanged row comes unless a page says that the source is unverified, which takes ties in no order.
+// unchanged row comes unless a page says that the source is unverified and its ties have no order.
 func TestLiveTies(t *testing.T) {
 	endSeed := *firstSeed + *seedCount
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}
-	for _, seed := range []uint64{42002634, 42003503, 45002338} { // Ties pass each other between two replies.
+	for _, seed := range []uint64{42002634, 42003503, 45002338, 70011398} { // Ties pass each other between two replies.
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}
 }
@@ -269,7 +269,7 @@ func TestLiveTies(t *testing.T) {
 func checkLiveTies(t *testing.T, seed uint64) {
 	random := newRandom(seed)
 	tied, changesLeft, changeChance := newTiedSource(random), pick(random, 0, 3, 30), pick(random, 0.02, 0.2, 1)
-	// Rows are not both inserted and deleted while a page is read: TestShiftsThatCancelAroundAFixedPageHideRows has that limit.
+	// Rows are not both inserted and deleted while a page is read, so ordered ties lose no row even on an unverified page.
 	shiftDuringPage := pick(random, insertion, deletion, deletion)
 	tied.beforeRequest = func() {
 		if changesLeft > 0 && tied.random.Float64() < changeChance {
@@ -294,6 +294,7 @@ func checkLiveTies(t *testing.T, seed uint64) {
 		page, err := search(t, node, request)
 		tied.update(func() { changesAfter = changesLeft })
 		if err != nil {
+			requireSourceFailure(t, err, "a", api.SourceChanged)
 			require.Less(t, changesAfter, changesBefore, "refused although the source did not change: %v", err)
 			continue
 		}
@@ -312,11 +313,13 @@ func checkLiveTies(t *testing.T, seed uint64) {
 		for _, id := range delivered.markedIDs {
 			require.NotEmpty(t, tied.changedSeconds, "row %s is marked", id)
 		}
-		if delivered.isUnverified {
+		canOverlapReplies := !tied.capabilities.FixedPageSize && tied.capabilities.MaxPageSize > 1 && tied.shorten == nil
+		needsNoReplay := scrambleChance == 0 && len(tied.changedSeconds) == 0
+		if delivered.isUnverified && canOverlapReplies && needsNoReplay {
 			require.False(t, tied.capabilities.OrdersTiesByID)
-			require.True(t, longestRun >= tied.capabilities.MaxPageSize || scrambleChance > 0 || len(tied.changedSeconds) > 0, "a run of %d ties is unverified", longestRun)
+			require.GreaterOrEqual(t, longestRun+1, tied.capabilities.MaxPageSize, "the run and both its neighbors fit in a reply")
 		}
-		if !delivered.isUnverified || len(tied.changedSeconds) == 0 {
+		if !delivered.isUnverified || tied.capabilities.OrdersTiesByID || len(tied.changedSeconds) == 0 {
 			delivered.requireAll(t, tied.unchangedIDs)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -110,6 +111,9 @@ func (c *sourceCounter) addBatch(batch *position.Batch) error {
 		progress.Tally.Months.add(added, 1)
 		progress.Tally.Counts[c.index] += int64(len(batch.Matches))
 		progress.State.Sources[c.index].Position = c.position
+		if batch.IsUnverified && !slices.Contains(progress.UnverifiedIndexes, c.index) {
+			progress.UnverifiedIndexes = append(progress.UnverifiedIndexes, c.index)
+		}
 	})
 	return nil
 }

@@ -83,7 +83,8 @@ func (m *timeMerge) findLeastHead() int {
 func (m *timeMerge) advance(index int) error {
 	m.state.Turn = index
 	if m.inputs[index].countBufferedRows() > 0 {
-		isLate := m.heads[index].compare(m.state.Watermark) < 0
+		countsAsOldest := m.heads[index].Key == position.LastKey && m.inputs[index].batch.Start.Tail == position.TailAmbiguous
+		isLate := countsAsOldest || m.heads[index].compare(m.state.Watermark) < 0
 		m.deliverRow(index, isLate)
 		if !isLate {
 			m.state.Watermark = m.heads[index]

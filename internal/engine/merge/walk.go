@@ -141,7 +141,7 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 		return Page{}, err
 	}
 	if w.page.StopReason == api.StopRecovering {
-		return Page{StopReason: api.StopRecovering, Next: w.page.Next}, nil
+		return Page{StopReason: api.StopRecovering, UnverifiedIndexes: w.page.UnverifiedIndexes, Next: w.page.Next}, nil
 	}
 	w.storePositions()
 	w.state.LimitedScanRows = 0

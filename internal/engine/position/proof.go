@@ -46,6 +46,8 @@ const (
 	TailUnknown Tail = iota
 	TailAbsent
 	TailPresent
+	// TailAmbiguous means that no row of the order "oldest" has a time. They count as the oldest, but may have followed deleted rows.
+	TailAmbiguous
 )
 
 // MaxRestartCount bounds Repeats.RestartCount, so that every walk ends.

@@ -7,6 +7,8 @@ type Rows struct {
 	Hashes        []uint64
 	ContentHashes []uint16
 	Keys          []Key
+	// IsKeyInferred is true for a row without a readable value that has the key of the row before it.
+	IsKeyInferred []bool
 	IDs           []string
 	// Cursors holds the cursor after each row.
 	Cursors []string
@@ -16,7 +18,7 @@ type Rows struct {
 func (r Rows) Slice(start, end int) Rows {
 	return Rows{
 		Hashes: r.Hashes[start:end], ContentHashes: sliceUnlessNil(r.ContentHashes, start, end), Keys: sliceUnlessNil(r.Keys, start, end),
-		IDs: sliceUnlessNil(r.IDs, start, end), Cursors: sliceUnlessNil(r.Cursors, start, end),
+		IsKeyInferred: sliceUnlessNil(r.IsKeyInferred, start, end), IDs: sliceUnlessNil(r.IDs, start, end), Cursors: sliceUnlessNil(r.Cursors, start, end),
 	}
 }
 
@@ -42,12 +44,18 @@ func (r Rows) Concat(later Rows) Rows {
 	}
 	return Rows{
 		Hashes: slices.Concat(r.Hashes, later.Hashes), ContentHashes: slices.Concat(r.ContentHashes, later.ContentHashes),
-		Keys: slices.Concat(r.Keys, later.Keys), IDs: slices.Concat(r.IDs, later.IDs), Cursors: slices.Concat(r.Cursors, later.Cursors),
+		Keys: slices.Concat(r.Keys, later.Keys), IsKeyInferred: slices.Concat(r.IsKeyInferred, later.IsKeyInferred),
+		IDs: slices.Concat(r.IDs, later.IDs), Cursors: slices.Concat(r.Cursors, later.Cursors),
 	}
 }
 
 // CountRows returns the number of rows, whether or not they match.
 func (r *Rows) CountRows() int { return len(r.Hashes) }
+
+// HasInferredKey reports whether IsKeyInferred holds for a row from start to end.
+func (r *Rows) HasInferredKey(start, end int) bool {
+	return slices.Contains(sliceUnlessNil(r.IsKeyInferred, start, end), true)
+}
 
 // SetAnchor makes the row at index the anchor of proof.
 func (r *Rows) SetAnchor(proof *Proof, index int) {

@@ -4,6 +4,7 @@ import "math/bits"
 
 const (
 	stallHashWidth = 40
+	stallHashMask  = 1<<stallHashWidth - 1
 	// MaxStallLength bounds the replies without progress, since a source that mints a new cursor for each empty
 	// reply cannot otherwise be told from one that never ends.
 	MaxStallLength = 1 << 20
@@ -16,13 +17,15 @@ type Stall struct {
 	Hash uint64
 }
 
+// HasHash reports whether AddReply would report a cycle for hash.
+func (s *Stall) HasHash(hash uint64) bool { return s.Length > 0 && hash&stallHashMask == s.Hash }
+
 // AddReply records a reply, and reports whether it shows a cycle.
 func (s *Stall) AddReply(hash uint64) (isRepeat bool) {
-	hash &= 1<<stallHashWidth - 1
-	isRepeat = s.Length > 0 && hash == s.Hash
+	isRepeat = s.HasHash(hash)
 	s.Length++
 	if s.Length&(s.Length-1) == 0 {
-		s.Hash = hash
+		s.Hash = hash & stallHashMask
 	}
 	return isRepeat
 }

@@ -48,12 +48,6 @@ func (r *reader) resolveAddress() {
 		return
 	}
 	s.moveHintTo(hint, hint.Index+hint.Skip-s.rules.CountOverlapRows(&current.Proof))
-	if endsPage := hint.Skip == int64(s.Capabilities.MaxPageSize); endsPage && current.TieCount > 0 && r.retryCount == 0 {
-		following := *hint
-		s.moveHintTo(&following, hint.Index+hint.Skip)
-		hint.Next = following.Cursor
-		hint.NextOffset = hint.Skip
-	}
 }
 
 // checkNextAddress validates the cursor that ends a reply of an addressable source.

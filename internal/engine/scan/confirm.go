@@ -47,6 +47,41 @@ func (r *reader) newKeysRequest(cursor source.Cursor, rowCount int) request {
 	return request{origin: hint.Origin, bound: hint.Bound, cursor: cursor, limit: r.stream.clampLimit(int64(rowCount))}
 }
 
+// overlapNextReply replaces a request whose reply would share no row with the window, if the source allows. It obtains a cursor before
+// the last consumed rows, or else repeats a short reply with a greater limit.
+func (r *reader) overlapNextReply(ctx context.Context, needed *need) error {
+	s, hint := r.stream, &r.position.Hint
+	overlap := s.rules.CountOverlapRows(&r.position.Proof)
+	passedCount := hint.Skip - overlap
+	isOverlapProof := s.rules.OrdersTies(&r.position.Proof) || overlap > r.position.TieCount
+	sharesNoRow := hint.Next.Valid && hint.NextOffset > passedCount && hint.NextOffset <= hint.Skip
+	isSearching := r.position.Replay.IsActive || r.hasStoredReplay || hint.SkipsEmptyReplies
+	if !sharesNoRow || !isOverlapProof || r.hasOverlapped || isSearching || !s.canOverlapReplies() {
+		return nil
+	}
+	r.hasOverlapped = true
+	r.forgetReplies()
+	if passedCount <= 0 {
+		needed.missingRows = max(needed.missingRows, maxWidenedRows)
+		return nil
+	}
+	if s.IsAddressable() {
+		s.moveHintTo(hint, hint.Index+passedCount)
+		return nil
+	}
+	passed, err := r.readRows(ctx, position.Checkpoint{Cursor: hint.Cursor}, int(passedCount))
+	if err == nil && passed.next.Valid {
+		hint.Cursor = passed.next
+		hint.Skip -= int64(passed.CountRows())
+	}
+	return err
+}
+
+// canOverlapReplies reports whether the limit decides where a reply ends, and a shared row is what verifies the next one.
+func (s *Stream) canOverlapReplies() bool {
+	return !s.Capabilities.FixedPageSize && s.Capabilities.MaxPageSize > 1 && !s.HasStableCursors() && s.Class != position.Unordered
+}
+
 // confirmJoin reports whether the rows of the window from the index firstEvidence on were consecutive when reply, which ends the
 // window, was read.
 func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Reply, firstEvidence int) (bool, error) {
@@ -68,15 +103,7 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 		if err != nil || len(hashes) < end-start {
 			return false, err
 		}
-		// Ties may change their order within a reply, so they are compared as a set, without the row that precedes them.
-		first := min(max(firstEvidence+1, start), end-1)
-		if first > start && r.stream.HasKey && r.window.Keys[first-1] == r.position.Key { // No row precedes them in their range.
-			first--
-		}
-		if r.stream.rules.OrdersTies(&r.position.Proof) { // The other rows show a deletion that an insertion has made up for.
-			first = start
-		}
-		if position.AddToDigest(0, hashes[first-start:]...) != position.AddToDigest(0, r.window.Hashes[first:end]...) {
+		if position.AddToDigest(0, hashes...) != position.AddToDigest(0, r.window.Hashes[start:end]...) { // Ties may change their order.
 			return false, nil
 		}
 		end = start

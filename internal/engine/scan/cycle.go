@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,7 +17,52 @@ const (
 	// cycleRepeatCount is the number of times that a reply recurs in a cycle. Rows that arrive before a hidden offset bring a reply
 	// back too, but the stream then gets past it.
 	cycleRepeatCount = 3
+	// maxRecordedReplies bounds the requests of confirmLoop.
+	maxRecordedReplies = 32
 )
+
+// errRowsMoved means that rows have seemed to repeat while the source was changing.
+var errRowsMoved = errors.New("the source has changed between two requests")
+
+type recordedReply struct {
+	request  request
+	rowCount int
+	digest   uint64
+}
+
+func (r *reader) recordReply(reply *Reply) {
+	if len(r.recorded) == maxRecordedReplies {
+		r.recorded = r.recorded[maxRecordedReplies/2:]
+		r.hasLedBack = false // The dropped replies may have shown a change that explains it.
+	}
+	recorded := recordedReply{request: reply.request, rowCount: reply.CountRows(), digest: hashSequence(reply.Hashes)}
+	r.recorded = append(r.recorded, recorded)
+}
+
+func hashSequence(hashes []uint64) (digest uint64) {
+	for _, hash := range hashes {
+		digest = 31*digest + hash
+	}
+	return digest
+}
+
+// confirmLoop returns errRowsMoved in place of a cursor_loop unless the source answers the recorded requests as it did before. Changes
+// between requests can imitate any loop, but only a loop is reproducible.
+func (r *reader) confirmLoop(ctx context.Context, cause error) error {
+	if failure, isFailure := errors.AsType[*source.Error](cause); !isFailure || failure.Code != api.SourceCursorLoop {
+		return cause
+	}
+	for _, earlier := range r.recorded {
+		again, err := r.stream.fetchKeys(ctx, earlier.request)
+		if err != nil {
+			return err
+		}
+		if hashSequence(again.Hashes[:min(again.CountRows(), earlier.rowCount)]) != earlier.digest {
+			return errRowsMoved
+		}
+	}
+	return cause
+}
 
 // addStalledReply records that reply brought no new row. hash identifies the point that the reader has come to. If it has been
 // there before, the source is asked whether it loops now, since a token may date from before its repair.
@@ -29,14 +75,20 @@ func (r *reader) addStalledReply(ctx context.Context, reply *Reply, hash uint64)
 	if !isRepeat {
 		return nil
 	}
-	return r.checkNoCycle(ctx, reply, minCycleReplies+2*stall.GetCycleLength())
+	return r.checkNoCycle(ctx, reply, minCycleReplies+(cycleRepeatCount+1)*stall.GetCycleLength())
 }
 
 // checkNoCycle returns a cursor_loop error if one of the maxReplies replies after reply keeps recurring.
 func (r *reader) checkNoCycle(ctx context.Context, reply *Reply, maxReplies int64) (err error) {
 	readCounts := map[uint64]int{}
 	for replyCount := 0; int64(len(readCounts)) <= maxReplies && reply.next.Valid; replyCount++ {
+		// The replies of two laps need not end with the same rows.
 		hash := hashReply(reply)
+		for _, rowHash := range reply.Hashes {
+			if readCounts[rowHash] > readCounts[hash] {
+				hash = rowHash
+			}
+		}
 		if readCounts[hash] == cycleRepeatCount || replyCount == maxRereadReplies {
 			return source.Errorf(api.SourceCursorLoop, "its cursors lead round in a cycle; no row was delivered again")
 		}
@@ -55,4 +107,8 @@ func hashReply(reply *Reply) uint64 {
 		return xxh3.HashString(reply.next.Value)
 	}
 	return reply.Hashes[reply.CountRows()-1]
+}
+
+func newLeadBackError() error {
+	return source.Errorf(api.SourceCursorLoop, "its cursors lead back to rows that were consumed; none was delivered again")
 }

@@ -43,8 +43,12 @@ func (r *reader) forgetReplies() {
 
 func (r *reader) newMovingRowsError() error {
 	if r.hasLedBack && !r.stream.IsAddressable() {
-		return source.Errorf(api.SourceCursorLoop, "its cursors keep leading back to rows that were consumed; none was delivered again")
+		return newLeadBackError()
 	}
+	return r.newChangedError()
+}
+
+func (r *reader) newChangedError() error {
 	return source.Errorf(api.SourceChanged, "its rows moved during each attempt to find the position after row %d", r.position.RowCount)
 }
 
@@ -152,6 +156,11 @@ func (r *reader) recoverFrom(ctx context.Context, cause error) (*position.Batch,
 	s, current := r.stream, &r.position
 	failure, isFailure := errors.AsType[*source.Error](cause)
 	switch {
+	case errors.Is(cause, errRowsMoved) && r.hasStoredReplay: // The next tokens could go round without an end.
+		return nil, r.newChangedError()
+	case errors.Is(cause, errRowsMoved):
+		r.hasLedBack = false
+		return r.startReplay(ctx)
 	case !isFailure:
 	case failure.Code == api.SourceCursorExpired && (r.replayCount >= maxReplays/2 || s.IsAddressable()):
 		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)

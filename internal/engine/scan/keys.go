@@ -76,24 +76,12 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	}
 	reply.endsWithUnreadableKey = tailStart > 0 && !verify.IsReadableValue(reply.Keys[tailStart-1]) ||
 		tailStart < len(reply.Keys) && r.position.Tail != position.TailPresent
-	r.hasPassedLeadingRows = r.hasPassedLeadingRows || r.position.TieCount == 0 && lacksValueBeforeOrigin(reply)
-	if index := verify.AssignKeys(reply.Keys, previous, tailStart); index >= 0 {
+	if index := verify.AssignKeys(&reply.Rows, previous, tailStart); index >= 0 {
 		return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
 			index+1, r.position.RowCount, s.Order, s.Ordering)
 	}
 	r.applyRange(reply)
 	return nil
-}
-
-// lacksValueBeforeOrigin reports whether the last row of reply that seems to precede its range has no readable value.
-func lacksValueBeforeOrigin(reply *Reply) (lacksValue bool) {
-	for _, key := range reply.Keys {
-		if verify.IsReadableValue(key) && key.Compare(reply.request.origin) >= 0 {
-			break
-		}
-		lacksValue = !verify.IsReadableValue(key)
-	}
-	return lacksValue
 }
 
 // isAtRangeStart reports whether only empty replies precede the window in its range.
@@ -184,6 +172,9 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 	}
 	if isLeading {
 		return position.FirstKey, err
+	}
+	if s.Order == source.OrderOldest && current.Tail == position.TailUnknown {
+		current.Tail = position.TailAmbiguous
 	}
 	return position.LastKey, err
 }

@@ -57,28 +57,22 @@ func (s *Stream) isTimeAhead(ctx context.Context, reply *Reply) (bool, error) {
 	return !hasArrived, err
 }
 
-// probeTail learns whether rows without a time end the stream. They then start the opposite order.
+// probeTail learns whether rows without a time end the stream. They then start the opposite order, and do not lead "oldest".
 func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)
-	isAbsent := hasTime || !hasRows
-	if !isAbsent && s.Order == source.OrderOldest {
-		isAbsent, err = s.hasLeadingRows(ctx)
-	}
-	if isAbsent {
+	if hasTime || !hasRows {
 		return position.TailAbsent, err
 	}
-	return position.TailPresent, err
-}
-
-// hasLeadingRows reports whether rows without a time lead the order "oldest". If no row has a time they all do, unless the walk has
-// consumed rows that were deleted since, which they may have followed.
-func (s *Stream) hasLeadingRows(ctx context.Context) (bool, error) {
-	startsWithTime, _, err := s.readTimes(ctx, request{}, 1)
-	if startsWithTime || s.startsAtKey || err != nil {
-		return !startsWithTime, err
+	if s.Order != source.OrderOldest {
+		return position.TailPresent, nil
 	}
-	hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows)
-	return hasTime, err
+	if hasTime, _, err := s.readTimes(ctx, request{}, 1); hasTime || err != nil {
+		return position.TailPresent, err
+	}
+	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); hasTime || err != nil {
+		return position.TailAbsent, err
+	}
+	return position.TailAmbiguous, nil
 }
 
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.

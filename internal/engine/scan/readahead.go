@@ -171,7 +171,7 @@ func (s *Stream) sendSecondReads(ctx context.Context, pages []*pendingRead) {
 func (r *reader) readFollowingPage(ctx context.Context, read *pendingRead, reply *Reply, needed need) {
 	s, hint := r.stream, &r.position.Hint
 	missingRows := needed.missingRows - int64(reply.CountRows())
-	isFollowed := s.Capabilities.FixedPageSize || reply.CountRows() < reply.request.limit
+	isFollowed := s.Capabilities.FixedPageSize || reply.CountRows() < reply.request.limit && !s.canOverlapReplies()
 	if s.CursorType != source.CursorOpaque || hint.NextOffset == 0 || r.position.Replay.IsActive || s.rules.CanReopen(&r.position) ||
 		!isFollowed || reply.CountRows() == 0 || missingRows <= 0 || !reply.next.Valid || read.prefixRows > 0 {
 		return

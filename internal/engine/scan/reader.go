@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/unordered"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
@@ -23,8 +22,6 @@ type reader struct {
 	// bound is the first key beyond the range, or position.FirstKey. isFinished is true once the range has ended.
 	bound      position.Key
 	isFinished bool
-	// hasPassedLeadingRows is true if a row without a readable value directly precedes the first row of the range.
-	hasPassedLeadingRows bool
 	// startsAtBound is true if the range starts at the bound of another, which is no row's key.
 	startsAtBound bool
 
@@ -42,6 +39,10 @@ type reader struct {
 	retryCount, replayCount int
 	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
 	hasLedBack bool
+	// recorded holds the reply with the last new row and those after it.
+	recorded []recordedReply
+	// hasOverlapped is true if overlapNextReply has changed the hint since the last new row.
+	hasOverlapped bool
 	// emptyReplyCount counts the consecutive empty replies after the window.
 	emptyReplyCount int
 	// isHintStored is true until a reply has rows. hasStoredReplay is true if a token held a replay, until a new row follows it.
@@ -63,6 +64,7 @@ func (r *reader) readBatch(ctx context.Context, needed need) (*position.Batch, e
 	batch, err := next.advance(ctx, needed)
 	if err != nil {
 		next.discardReadAhead()
+		err = next.confirmLoop(ctx, err)
 		next = *r
 		batch, err = next.recoverFrom(ctx, err)
 	}
@@ -83,11 +85,15 @@ func (r *reader) advance(ctx context.Context, needed need) (*position.Batch, err
 		}
 	}
 	for {
+		if err := r.overlapNextReply(ctx, &needed); err != nil {
+			return nil, err
+		}
 		read := r.takeRead(ctx, needed)
 		reply, err := read.getReply()
 		if err != nil {
 			return nil, err
 		}
+		r.recordReply(reply)
 		r.readFollowingPage(ctx, &read, reply, needed)
 		batch, err := r.useReply(ctx, &read, reply)
 		if err == nil && batch != nil && batch.CountRows() > 0 {
@@ -177,10 +183,18 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	rules, current := &r.stream.rules, &r.position
 	segment := r.getSegment(r.window.CountRows())
 	segment.IsLast = !reply.next.Valid
-	if !verify.CanVerify(rules, &current.Proof) {
-		return unordered.Locate(rules, current, &segment), nil
-	}
 	before := current.Proof
+	if !verify.CanVerify(rules, &before) {
+		result := unordered.Locate(rules, current, &segment)
+		if !r.hasLedBack || current.Repeats == before.Repeats {
+			return result, nil
+		}
+		// A cursor that leads back makes the anchor seem to have moved.
+		if err := r.confirmLoop(ctx, newLeadBackError()); !errors.Is(err, errRowsMoved) {
+			return result, err
+		}
+		return result, nil
+	}
 	result, err := verify.Locate(rules, current, &segment)
 	if rules.OrdersTies(&before) && !rules.OrdersTies(&current.Proof) {
 		r.hasStoredReplay = false // An order breaks only once, so the replay that this takes cannot recur.
@@ -194,11 +208,8 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	case err != nil || !endsWithoutAnchor || segment.Start != verify.StartUnknown:
 	case r.replayCount == 0 && !r.hasStoredReplay:
 		result.Outcome = verify.Missed
-	case r.hasLedBack && !r.hasStoredReplay && r.replayCount < maxReplays/2: // A change between two requests can look like that too.
-		r.hasLedBack = false
-		result.Outcome = verify.Missed
 	case r.hasLedBack:
-		err = source.Errorf(api.SourceCursorLoop, "its cursors lead back, and its rows then end before row %d; none was delivered again", current.RowCount)
+		err = newLeadBackError()
 	}
 	return result, err
 }
@@ -250,8 +261,11 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 	batch := &position.Batch{
 		Rows: r.window.Slice(result.Cut, end), Matches: cutMatches(reply.matches, result.Cut-replyStart, end-replyStart),
 		Start: r.position, Rules: &r.stream.rules, Checkpoints: r.window.checkpoints, FirstOffset: int64(result.Cut),
-		IsUnverified: result.IsUnverified, BreaksTieOrder: result.BreaksTieOrder,
 	}
+	// A second read of the earlier reply does not show a shift that another has undone meanwhile.
+	batch.IsUnverified = result.IsUnverified || result.FirstEvidence < replyStart && !r.stream.HasStableCursors()
+	// In the opposite order, a row without a readable value ties with its other neighbor.
+	batch.BreaksTieOrder = result.BreaksTieOrder || batch.HasInferredKey(0, batch.CountRows())
 	verify.MarkRepeats(batch)
 	r.position = batch.ConsumeRows(r.position, batch.CountRows())
 	batch.Start.Hint.Stall = position.Stall{}
@@ -260,6 +274,8 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 		r.replayCount = 0
 		r.hasStoredReplay = false
 		r.hasLedBack = false
+		r.hasOverlapped = false
+		r.recorded = r.recorded[len(r.recorded)-1:]
 	}
 	if end == r.window.CountRows() {
 		r.passReplyEnd(reply, batch.CountRows() > 0)

@@ -141,7 +141,7 @@ func (k *keyRange) collectBatch(ctx context.Context) error {
 	batch.IsPipelined = batch.IsPipelined || k.needed.sequence > 0
 	k.batches = append(k.batches, batch)
 	k.spacing = measureSpacing(batch.Keys)
-	k.hasAmbiguousStart = k.hasAmbiguousStart || k.hasPassedLeadingRows || k.position.TieCount == 0 && !k.isFinished
+	k.hasAmbiguousStart = k.hasAmbiguousStart || batch.IsUnverified || k.position.TieCount == 0 && !k.isFinished
 	k.isDue = false
 	return nil
 }
@@ -228,6 +228,10 @@ func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange
 	}
 	s.getTail = nil
 	s.position.Tail = tail
+	if tail == position.TailAmbiguous && s.startsAtKey { // Otherwise every row of a source without times would follow each start time.
+		s.position.Tail = position.TailAbsent
+		batch.IsUnverified = true
+	}
 	return nil
 }
 

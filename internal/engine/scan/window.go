@@ -209,7 +209,8 @@ func (r *reader) passReply(ctx context.Context, reply *Reply, result verify.Resu
 		return r.startReplay(ctx)
 	}
 	// The complement keeps this point apart from that of a reply that has led back to it.
-	err := r.addStalledReply(ctx, reply, ^r.window.Hashes[0])
+	index := slices.IndexFunc(r.window.Hashes, func(hash uint64) bool { return current.Hint.Stall.HasHash(^hash) })
+	err := r.addStalledReply(ctx, reply, ^r.window.Hashes[max(index, 0)])
 	return r.newEmptyBatch(), err
 }
 

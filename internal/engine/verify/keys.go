@@ -13,17 +13,19 @@ func IsReadableValue(key position.Key) bool { return key.HasValue() && key != Un
 // previous is the key of the row before the reply.
 //
 // It returns the index of the first key that decreases, or -1.
-func AssignKeys(keys []position.Key, previous position.Key, tailStart int) (decreaseIndex int) {
-	for index, key := range keys {
+func AssignKeys(rows *position.Rows, previous position.Key, tailStart int) (decreaseIndex int) {
+	rows.IsKeyInferred = make([]bool, len(rows.Keys))
+	for index, key := range rows.Keys {
 		switch {
 		case index >= tailStart:
 			key = position.LastKey
 		case !IsReadableValue(key):
+			rows.IsKeyInferred[index] = key == UnreadableKey || previous.HasValue()
 			key = previous
 		case index > 0 && key.Compare(previous) < 0:
 			return index
 		}
-		keys[index] = key
+		rows.Keys[index] = key
 		previous = key
 	}
 	return -1
@@ -33,4 +35,16 @@ func AssignKeys(keys []position.Key, previous position.Key, tailStart int) (decr
 // that needs evidence that none ends the stream.
 func IsStreamEnd(proof *position.Proof, origin position.Key) bool {
 	return !origin.HasValue() || proof.Tail == position.TailAbsent
+}
+
+// restsOnInferredKey applies rule 4 to found, the result for proof among rows.
+func restsOnInferredKey(rules *position.Rules, proof *position.Proof, rows *position.Rows, found Result) bool {
+	first, last, end := found.FirstEvidence, max(found.Cut-1, 0), found.Cut
+	if rules.OrdersTies(proof) { // The last tie stands for all earlier ones.
+		first = last
+	}
+	if proof.TieCount > 0 && proof.Anchor.FindID(rows.Hashes[last:end]) < 0 { // Consumed rows may have taken the key of an inserted one.
+		end = rows.CountRows()
+	}
+	return rows.HasInferredKey(first, end)
 }

@@ -7,6 +7,7 @@
 //  2. A row with a smaller key is consumed.
 //  3. Ties are consumed if their count and digest match, or if the source orders them and every reply has kept to that.
 //     Otherwise they are delivered again, and those that can be repeats are marked.
+//  4. A key that was inferred from another row proves nothing, since it changes with that row.
 package verify
 
 import (
@@ -97,9 +98,10 @@ func Locate(rules *position.Rules, current *position.Position, segment *Segment)
 			return Result{}, err
 		}
 	}
-	run := findRun(rules, current, segment)
+	run, before := findRun(rules, current, segment), current.Proof
 	result, err := run.locate(wasOrdered)
 	result.BreaksTieOrder = breaksTieOrder
+	result.IsUnverified = result.IsUnverified || result.Outcome == Found && restsOnInferredKey(rules, &before, &segment.Rows, result)
 	return result, err
 }
 

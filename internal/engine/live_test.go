@@ -25,10 +25,12 @@ type liveSource struct {
 	canMoveRows bool
 	// permutesTies is true if each change also reorders a run of ties. isUnverified is true once a page has said so.
 	permutesTies, isUnverified bool
+	// isPermuted holds the rows of the reordered runs that may not fit in one reply. Only those can be lost on an unverified page.
+	isPermuted map[string]bool
 }
 
 func newLiveSource(random *rand.Rand, name string, maxRows int) *liveSource {
-	created := &liveSource{testSource: newRandomSource(random, name, maxRows, 24), random: newRandom(random.Uint64()), unchanged: map[string]bool{}}
+	created := &liveSource{testSource: newRandomSource(random, name, maxRows, 24), random: newRandom(random.Uint64()), unchanged: map[string]bool{}, isPermuted: map[string]bool{}}
 	created.emptyReplies, created.canMoveRows = nil, created.capabilities.OrderedBy.Field == ""
 	created.capabilities.MaxPageSize = max(created.capabilities.MaxPageSize, 3)
 	tieLength := pick(random, 1, 1, 1, 100)
@@ -99,8 +101,12 @@ func (s *liveSource) permuteTies() {
 	if end := slices.IndexFunc(ties, func(row testRow) bool { return !row.time.Equal(tiedTime) }); end >= 0 {
 		ties = ties[:end]
 	}
+	exceedsReply := len(ties) > 1 && (len(ties) >= s.capabilities.MaxPageSize || s.shorten != nil)
 	for index := range ties {
 		ties[index].id = cmp.Or(ties[index].id, ties[index].key)
+		if exceedsReply {
+			s.isPermuted[getRowName(s.testSource, ties[index])] = true
+		}
 	}
 	s.random.Shuffle(len(ties), func(left, right int) {
 		ties[left], ties[right] = ties[right], ties[left]
@@ -118,6 +124,7 @@ func TestLiveSources(t *testing.T) {
 	runOnFakeClock(t, "a deleted tie among many", func(t *testing.T) { checkLiveWalk(t, 900031) })
 	runOnFakeClock(t, "a deleted tie in a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 42005861) })
 	runOnFakeClock(t, "arrivals while the rows without a time begin", func(t *testing.T) { checkLiveWalk(t, 41006972) })
+	runOnFakeClock(t, "a backfill before the only consumed tie of a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 70013878) })
 }
 
 func checkLiveWalk(t *testing.T, seed uint64) {
@@ -184,13 +191,13 @@ func checkLiveWalk(t *testing.T, seed uint64) {
 // requireUnchangedRows checks how often each unchanged row has come, and how often again without a mark.
 func (s *liveSource) requireUnchangedRows(t *testing.T, class position.Class, counts, unmarkedCounts map[string]int) {
 	t.Helper()
-	if s.permutesTies && s.isUnverified {
-		return
-	}
 	// Ties that no id orders are an unordered stream of their own.
 	hasOrderedTies := !s.scramblesIDs && !slices.ContainsFunc(s.rows, func(row testRow) bool { return row.id != 0 })
 	markedCount := 0
 	for name, isMatch := range s.unchanged {
+		if isMatch && s.isUnverified && s.isPermuted[name] {
+			continue
+		}
 		require.Equal(t, isMatch, counts[name] > 0, "%s of class %s is missing", name, class)
 		require.Zero(t, unmarkedCounts[name], "%s of class %s repeats without a mark", name, class)
 		if class != position.Unordered && hasOrderedTies && counts[name] > 1 {

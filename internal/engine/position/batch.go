@@ -66,6 +66,8 @@ func (c *Checkpoints) GetHint(rowCount, overlapRows int64) Hint {
 type Batch struct {
 	Rows
 	Matches []Match
+	// MayRepeat is nil, or true for each row that the stream may have consumed before, whether or not it matches.
+	MayRepeat []bool
 	// Start precedes the first row, and End follows the last.
 	Start, End Position
 	Rules      *Rules

@@ -119,6 +119,7 @@ func (c *collector) addRow(row *source.Row) error {
 		return &oversizedError{acceptedRowCount: index}
 	}
 	c.scannedBytes += row.GetByteCount()
+	reply.hasMarkedRows = reply.hasMarkedRows || row.MayRepeat
 	needsMatch := !reply.request.isKeysOnly || stream.Class == position.Unordered
 	isMatch := needsMatch && !row.Excluded && (row.IsMatch || stream.matcher == nil || stream.matcher.Match(&row.Record))
 	if err := c.addKeys(row, isMatch); err != nil {

@@ -171,6 +171,12 @@ func (r *reader) checkTiesAreStable(ctx context.Context, reply *Reply) error {
 
 // countNewRows returns how many rows of the window of an unordered stream, from cut to end, precede any duplicate candidate.
 func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (int, error) {
+	if reply.hasMarkedRows { // A replay would discard the gateway's cursor, which alone knows which rows repeat.
+		r.position.BrokenTrends = position.AllTrends
+		r.position.Detectors = position.Detectors{}
+		r.recent = nil
+		return end - cut, nil
+	}
 	known := r.window.Hashes[max(int64(cut)-r.position.TieCount, 0):cut]
 	if len(r.recent) > len(known) {
 		known = r.recent

@@ -185,15 +185,7 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	segment.IsLast = !reply.next.Valid
 	before := current.Proof
 	if !verify.CanVerify(rules, &before) {
-		result := unordered.Locate(rules, current, &segment)
-		if !r.hasLedBack || current.Repeats == before.Repeats {
-			return result, nil
-		}
-		// A cursor that leads back makes the anchor seem to have moved.
-		if err := r.confirmLoop(ctx, newLeadBackError()); !errors.Is(err, errRowsMoved) {
-			return result, err
-		}
-		return result, nil
+		return unordered.Locate(rules, current, &segment), nil
 	}
 	result, err := verify.Locate(rules, current, &segment)
 	if rules.OrdersTies(&before) && !rules.OrdersTies(&current.Proof) {

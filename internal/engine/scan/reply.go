@@ -27,6 +27,8 @@ type Reply struct {
 	isRecovering bool
 	// isUnverified is true if a gateway has accepted the position in its source without proof.
 	isUnverified bool
+	// hasMarkedRows is true if a gateway has moved its position back, so that rows repeat without a loop.
+	hasMarkedRows bool
 	// endsWithUnreadableKey is true if the value that orders the last row could not be parsed.
 	endsWithUnreadableKey bool
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.

@@ -212,7 +212,10 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	case shift == 1 && attachedCount >= minAttachedRows && current.Detectors.Successor == 0 && followingCount > 0:
 		return l.accept(cut), true
 	case followingCount == 0 && shift > l.RepeatedCount && current.Detectors.Candidate.Result != position.CheckRepeat:
-		// Edited rows often move to the end.
+		// Edited rows often move to the end. So do the last rows after a cursor that leads back, which a whole replay replaces.
+		if isAttached && !current.Replay.IsWhole {
+			return verify.Result{Outcome: verify.Missed}, true
+		}
 	case isAttached && (current.Replay.IsActive || !l.rules.IsAddressable()): // An addressable source can show more predecessors.
 		return l.accept(cut), true
 	}

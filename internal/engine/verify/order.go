@@ -63,7 +63,7 @@ func CheckTieOrder(rules *position.Rules, current *position.Position, rows *posi
 func breakTieOrder(current *position.Position) {
 	current.BrokenTrends = position.AllTrends
 	current.Replay.MustMeetAnchor = false
-	if current.Repeats.EndsAtAnchor {
+	if repeats := &current.Repeats; repeats.EndsAtAnchor || repeats.AnchorDigest != 0 && repeats.RestartCount == 0 {
 		current.Repeats = position.Repeats{RowCount: position.MaxCount, RestartCount: current.Repeats.RestartCount}
 	}
 }

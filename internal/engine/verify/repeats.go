@@ -8,7 +8,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// MarkRepeats sets MayRepeat on the matches of batch that may have been consumed before its start was moved back.
+// MarkRepeats sets MayRepeat on the rows of batch that may have been consumed before its start was moved back.
 func MarkRepeats(batch *position.Batch) {
 	repeats := &batch.Start.Repeats
 	if *repeats == (position.Repeats{}) {
@@ -16,11 +16,13 @@ func MarkRepeats(batch *position.Batch) {
 	}
 	_, tieCount := findTies(batch.Rules, batch.Start.Key, &batch.Rows)
 	markedCount := repeats.CountMarkedRows(batch.Hashes[:tieCount])
+	batch.MayRepeat = make([]bool, batch.CountRows())
+	for index, hash := range batch.Hashes[:tieCount] {
+		batch.MayRepeat[index] = int64(index) < markedCount || repeats.IsEarlierAnchor(hash)
+	}
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
-		if match.Index < tieCount && (int64(match.Index) < markedCount || repeats.IsEarlierAnchor(batch.Hashes[match.Index])) {
-			match.MayRepeat = true
-		}
+		match.MayRepeat = match.MayRepeat || batch.MayRepeat[match.Index]
 	}
 }
 

@@ -136,6 +136,8 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 	case r.countTiesBefore(cut) >= current.TieCount && r.digestTiesBefore(cut) != current.TieDigest:
 		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
 		return r.restartRun(r.boundRepeats(cut))
+	case r.rules.HasKey && !r.isAnchorBefore(int64(cut)) && cut < r.end && current.Repeats == (position.Repeats{}):
+		current.Repeats.AnchorDigest = position.AddToDigest(0, current.Anchor.Bits) // It was deleted only if the order is kept.
 	}
 	return r.accept(cut), nil
 }
@@ -202,7 +204,7 @@ func addRepeats(current *position.Position, added position.Repeats) error {
 	if earlier.RestartCount == position.MaxRestartCount {
 		return NewUnstableTiesError(current)
 	}
-	if earlier != (position.Repeats{}) {
+	if earlier.RestartCount > 0 || earlier.RowCount > 0 {
 		added = position.Repeats{RowCount: position.MaxCount}
 	}
 	added.RestartCount = earlier.RestartCount + 1

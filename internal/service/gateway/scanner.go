@@ -88,6 +88,7 @@ func (s *scanner) addBatch(batch *position.Batch) {
 			matches = matches[1:]
 		} else {
 			row, isSent = s.buildMarker(batch, index)
+			row.mayRepeat = batch.MayRepeat != nil && batch.MayRepeat[index]
 		}
 		if !isSent {
 			continue

@@ -84,7 +84,7 @@ type PageInfo struct {
 	DeferredSources    []string        `json:"deferred_sources"`
 	// SkippedSources lists the selected sources that the query cannot match.
 	SkippedSources []SourceFailure `json:"skipped_sources"`
-	// UnverifiedSources names the sources that are read without a key, where a repeated row can go unnoticed.
+	// UnverifiedSources names the sources whose position is not proven, so that a skipped or repeated row can go unnoticed.
 	UnverifiedSources []string `json:"unverified_sources"`
 	// Notices states the limits of the sources that affect this query.
 	Notices []SourceFailure `json:"notices,omitempty"`

@@ -215,11 +215,26 @@ func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow)
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in an unordered source", 1)
 	case received.source.hasUnorderedTies:
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in unordered ties", 1)
-	case received.hasChangedTie(state.after.firstTick, e.lastTick):
+	case received.hasChangedTie(state.after.firstTick, e.lastTick) && canMarkOrderedTie(e, &state.after, received.row):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in changed ties that ids order", 1)
 	default:
-		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has a key and its ties have not changed", received.row)
+		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has a key and no change of its ties explains that", received.row)
 	}
+}
+
+// canMarkOrderedTie reports whether a change among the ties of r, which ids order, can mark r as documented.
+func canMarkOrderedTie(e *exchange, walk *walkState, r *row) bool {
+	const minOrderedTies, maxSourcesWithIDs = 8, 12
+	mayLackID := r.source.isBehindGateway || len(e.search.sources) > maxSourcesWithIDs
+	precedingCount, hasDeletedTie := 0, false
+	for _, tie := range r.listTies() {
+		isEarlier := tie != r && tie.idNumber > r.idNumber == (e.search.order == api.OrderNewest)
+		if isEarlier && e.search.matches(tie) && tie.existsThroughout(walk.firstTick, e.lastTick) {
+			precedingCount++
+		}
+		hasDeletedTie = hasDeletedTie || tie.existsWithin(walk.firstTick, e.lastTick) && tie.deleteTick.Load() <= e.lastTick
+	}
+	return precedingCount < minOrderedTies || mayLackID && hasDeletedTie || walk.isAmbiguous(r)
 }
 
 func (c *checker) checkTimeOrder(e *exchange, walk *walkState, received deliveredRow) {
@@ -227,9 +242,9 @@ func (c *checker) checkTimeOrder(e *exchange, walk *walkState, received delivere
 	if received.isLate && isUnchanged && !received.mayRepeat && !walk.hasIncompletePage {
 		c.rejectReply(e, promiseOrder, "%v is marked late, but no page was incomplete", received.row)
 	}
-	// A row without a time that is inserted into a source without other rows can be taken for the end of that source.
+	// A gateway does not say whether a row without a time ends its source, or has arrived after all others were deleted.
 	isUnsorted := func(r deliveredRow) bool {
-		return r.isLate || r.mayRepeat || r.time == 0 && r.insertTick > walk.firstTick
+		return r.isLate || r.mayRepeat || r.time == 0 && r.insertTick > walk.firstTick && r.source.isBehindGateway
 	}
 	if e.search.order == api.OrderInterleave || isUnsorted(received) {
 		return

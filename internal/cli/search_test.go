@@ -103,7 +103,7 @@ func TestSearchShowsWhatWasNotSearched(t *testing.T) {
 	handler.Intercept(apitest.Reply(page), apitest.Reply(page))
 	const coverage = "2 of 5 sources searched.\nNot searched (no_such_field: no status): a, b\nNot searched (dropped): c\n"
 	_, stdout, _ := runClientCommand(t, handler, "search", "--page-token=a", "--restart-sources= mail", "--fields=subject")
-	assert.Contains(t, stdout, "mail (may repeat)  0   Invoice 0\n\nRows 1 to 1. End of the results. "+coverage+"Read without a key, so a repeated row can go unnoticed: mail\n")
+	assert.Contains(t, stdout, "mail (may repeat)  0   Invoice 0\n\nRows 1 to 1. End of the results. "+coverage+"Position not verified, so a change in the source can skip or repeat a row: mail\n")
 	assert.Equal(t, []string{"mail"}, handler.ListRequests()[0].RestartSources)
 	_, _, stderr := runClientCommand(t, handler, "search", "--json", "zebra")
 	assert.Contains(t, stderr, coverage)

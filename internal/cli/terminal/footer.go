@@ -54,7 +54,7 @@ func FormatFooter(page *api.Page) string {
 		if len(names) > maxListedUnverifiedCount {
 			list = fmt.Sprintf("%d sources (--json names them)", len(names))
 		}
-		footer += "\nRead without a key, so a repeated row can go unnoticed: " + list
+		footer += "\nPosition not verified, so a change in the source can skip or repeat a row: " + list
 	}
 	if page.PreviousPageToken != "" {
 		footer += "\nPrevious page: --previous-page-token " + Sanitize(page.PreviousPageToken)

@@ -55,18 +55,15 @@ func (r *reader) overlapNextReply(ctx context.Context, needed *need) error {
 	passedCount := hint.Skip - overlap
 	isOverlapProof := s.rules.OrdersTies(&r.position.Proof) || overlap > r.position.TieCount
 	sharesNoRow := hint.Next.Valid && hint.NextOffset > passedCount && hint.NextOffset <= hint.Skip
-	isSearching := r.position.Replay.IsActive || r.hasStoredReplay || hint.SkipsEmptyReplies
-	if !sharesNoRow || !isOverlapProof || r.hasOverlapped || isSearching || !s.canOverlapReplies() {
+	mayUndoProgress := r.hasOverlapped || r.hasStoredReplay || r.position.IsStalled()
+	if !sharesNoRow || !isOverlapProof || mayUndoProgress || !s.canOverlapReplies() {
 		return nil
 	}
 	r.hasOverlapped = true
 	r.forgetReplies()
-	if passedCount <= 0 {
+	if passedCount <= 0 || s.IsAddressable() {
 		needed.missingRows = max(needed.missingRows, maxWidenedRows)
-		return nil
-	}
-	if s.IsAddressable() {
-		s.moveHintTo(hint, hint.Index+passedCount)
+		r.resolveHint()
 		return nil
 	}
 	passed, err := r.readRows(ctx, position.Checkpoint{Cursor: hint.Cursor}, int(passedCount))

@@ -204,7 +204,10 @@ func addRepeats(current *position.Position, added position.Repeats) error {
 	if earlier.RestartCount == position.MaxRestartCount {
 		return NewUnstableTiesError(current)
 	}
-	if earlier.RestartCount > 0 || earlier.RowCount > 0 {
+	switch {
+	case earlier.EndsAtAnchor && earlier.RowCount > 0: // That anchor is still ahead.
+		added = earlier
+	case !earlier.EndsAtAnchor && earlier.RestartCount+earlier.RowCount > 0:
 		added = position.Repeats{RowCount: position.MaxCount}
 	}
 	added.RestartCount = earlier.RestartCount + 1

@@ -77,7 +77,7 @@ test("a lost position offers a restart, whose rows are marked", async (context) 
   await user.page.reload();
   await user.rows.getByText("May repeat").nth(49).waitFor();
   await user.clickButton("Source details");
-  await user.waitForText(/^This source lists its rows in no declared order/);
+  await user.waitForText(/^The position in this source could not be verified/);
 });
 
 test("a recovery shows how far each source is, and ends with the same rows", async (context) => {

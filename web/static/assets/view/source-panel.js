@@ -11,7 +11,7 @@ import { createProfileSection } from "./profile-view.js";
  */
 
 const UNVERIFIED_NOTE =
-  "This source lists its rows in no declared order. If it sent a row twice, both could appear. You need not do anything.";
+  "The position in this source could not be verified. If the source changed during the search, a row may be missing or appear twice.";
 
 /**
  * @param {string | undefined} filter
@@ -52,7 +52,7 @@ function createReport(
         createDefinition("Pushed to source", createFilter(explanation.pushed_filter, "nothing")),
         createDefinition("Filtered in engine", createFilter(explanation.engine_filter, "nothing")),
         createDefinition("Hits", hits || missingHits),
-        unverifiedNames.has(explanation.source) && createDefinition("Repeats", UNVERIFIED_NOTE),
+        unverifiedNames.has(explanation.source) && createDefinition("Unverified", UNVERIFIED_NOTE),
         // The last page has no next token, so its scan is not part of the explanation.
         !isLast && createDefinition("Rows scanned", formatNumber(explanation.rows_scanned)),
         sourceProfile && createDefinition("Time", describeSourceTime(sourceProfile)),

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
@@ -62,7 +61,6 @@ type Engine struct {
 
 type boundSource struct {
 	*Source
-	limits       config.Limits
 	capabilities source.Capabilities
 	canSeekTime  bool
 	rowSize      prefetch.RowSize
@@ -73,10 +71,7 @@ func New(options Options) (*Engine, error) {
 	engine := &Engine{keys: options.Keys, limiter: options.Limiter, sourcesByName: map[string]*boundSource{}}
 	var names []string
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
-		bound := &boundSource{
-			Source: configured, limits: configured.Policy.GetDeclaredLimits(), capabilities: configured.Connector.Capabilities(),
-			canSeekTime: plan.CanSeekTime(configured.Connector),
-		}
+		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), canSeekTime: plan.CanSeekTime(configured.Connector)}
 		engine.sources = append(engine.sources, bound)
 		engine.sourcesByName[bound.Name] = bound
 		names = append(names, bound.Name)

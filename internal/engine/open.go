@@ -280,7 +280,7 @@ func (w *openedWalk) authorize() error {
 		if w.sources[index] == nil {
 			continue
 		}
-		limits := w.sources[index].limits
+		limits := w.sources[index].Policy.GetDeclaredLimits()
 		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
 		if planned[index].IsFiltered {
 			planned[index].MaxLimit = w.sources[index].Connector.Capabilities().MaxLimit

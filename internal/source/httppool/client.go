@@ -144,6 +144,7 @@ func (c *Client) KeepWarm(ctx context.Context) {
 		c.fullWarmerCount.Add(1)
 		defer c.fullWarmerCount.Add(-1)
 	}
+	c.maintain() // The next periodic pass may come after the node has become ready.
 	c.startMaintenance()
 	<-ctx.Done()
 }

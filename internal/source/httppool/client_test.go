@@ -364,3 +364,10 @@ func TestUnusualResponses(t *testing.T) {
 		server.Close()
 	}
 }
+
+func TestKeepWarmDialsBeforeTheNextPeriodicPass(t *testing.T) {
+	f := newFixture(t, protocol{}, 4, 100)
+	f.isMaintaining.Store(true)
+	go f.KeepWarm(t.Context())
+	waitUntil(t, func() bool { return f.getIdleCount() == 4 })
+}

@@ -13,7 +13,9 @@ object was neither found by the search nor listed by `unsearchable:true`, and th
 
 The row names its missing fields in `unsearched_fields`, and the matcher assumes the best case for them. The mark is in the row and not in
 `source.Row`, so the owner, the gateway and a count need no code for it. The cost is that a permanently refused row appears in every search
-that it could match, also in a walk that an earlier release began. Archived objects are exempt, since they can be most of a bucket.
+that it could match, also in a walk that an earlier release began. Causes that are known to last are exempt, since they can
+cover most of a source: archived objects, the calendar entries of Exchange, and attachments that redirect to a store. A detail that is refused for every row is
+not: "every row of this reply" depends on the page size, and also describes a short outage.
 
 Looking for the same kind elsewhere found these:
 
@@ -43,5 +45,6 @@ APIs that encode Protocol Buffers answer `{}` for an empty list, and others send
 
 ## Mailboxes that Graph does not serve
 Graph gives one error for mailboxes that are on-premises, inactive or unlicensed, and any tenant may have such users. Refusing every search
-would block the source. At first only `unsearchable:true` named them, which missed a mailbox that was being migrated. Now each search has a row
-for each one, except for guests and users without a mail address, who can be thousands.
+would block the source, and a row for each in every search, which was tried, would give a hybrid tenant thousands and shift stored walks. So a
+mailbox has a row if the query names it or reads `unsearchable`, or if the directory says that Graph should serve it. Every page carries a notice.
+A passing refusal of a synchronized or a shared mailbox cannot be told from a permanent one, and is covered only by that notice.

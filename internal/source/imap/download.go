@@ -187,7 +187,7 @@ func (d *download) startParser(requested *message, items *fetchedItems, parse fu
 }
 
 func (d *download) parseStart(fetched *message, items *fetchedItems) error {
-	parsed := d.parseDraft(items)
+	parsed := d.parseDraft(items, fetched.folderName)
 	if parsed == nil {
 		return nil
 	}

@@ -188,6 +188,9 @@ func TestPlaceholderPassesFiltersOnTheHeader(t *testing.T) {
 			conformance.CheckWalks(t, connector, api.SearchRequest{Query: text, Order: order}, []string{"6"})
 		}
 	}
+	calendar := server.openFolder(t, "Calendar/Birthdays", "sortable: true")
+	conformance.CheckWalks(t, calendar, api.SearchRequest{Query: "time<2020-01-01", Order: api.OrderNewest}, nil)
+	conformance.CheckSearches(t, calendar, map[string]string{"zebra": "5 7", "from:smith": "", "unsearchable:true": "6"})
 }
 
 func TestTimeOrderIsRefusedWhileADateIsWithheld(t *testing.T) {

@@ -77,7 +77,7 @@ func (c *connector) getUnixTime(header email.Header, arrival time.Time) int64 {
 }
 
 // parseDraft reads the first FETCH of a message. It returns nil if the server has left out what any row needs.
-func (r *request) parseDraft(items *fetchedItems) *draft {
+func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 	if !items.hasHeader() {
 		return nil
 	}
@@ -92,8 +92,10 @@ func (r *request) parseDraft(items *fetchedItems) *draft {
 		body = items.sections[firstPartSection]
 	}
 	if isPlaceholderHeader(header) || bytes.HasPrefix(body, []byte(placeholderText)) {
-		parsed.isPlaceholder = true
+		parsed.isPlaceholder = isMailFolder(folderName)
 		parsed.unsearchableParts = append(parsed.unsearchableParts, "message: replaced by the server")
+	}
+	if parsed.isPlaceholder {
 		parsed.unsearchedFields = r.listMessageFields()
 	}
 	if body != nil && len(body) <= smallMessageBytes {

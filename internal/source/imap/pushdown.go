@@ -140,7 +140,7 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 			return nil
 		}
 		root := items.parseHeader()
-		if isPlaceholderHeader(root.Header) || keepsJournalReports && root.IsJournalReport() {
+		if isPlaceholderHeader(root.Header) && isMailFolder(current.folder.name) || keepsJournalReports && root.IsJournalReport() {
 			return nil
 		}
 		otherParties := root.ListOtherParties("")

@@ -22,6 +22,17 @@ func isPlaceholderHeader(header email.Header) bool {
 	return strings.HasPrefix(header.Get("Subject"), "Retrieval using the IMAP4 protocol failed")
 }
 
+// itemFolderNames holds the default names of the folders in which Exchange sends that notice for every item, in English, German, French,
+// Spanish, Italian, Dutch and Portuguese.
+var itemFolderNames = strings.Fields(`Calendar Contacts Tasks Notes Kalender Kontakte Aufgaben Notizen Calendrier Tâches Calendario Contactos
+	Tareas Notas Contatti Attività Note Agenda Contactpersonen Taken Notities Calendário Contatos Tarefas Anotações`)
+
+// isMailFolder reports whether a notice in the folder called name may stand for a message that a later request gets.
+func isMailFolder(name string) bool {
+	topName, _, _ := strings.Cut(name, "/")
+	return !slices.Contains(itemFolderNames, topName)
+}
+
 // addPlaceholderField returns fieldNames with the header field that isPlaceholderHeader reads, unless the server is known to send no notices.
 func (s *session) addPlaceholderField(fieldNames ...string) []string {
 	if s.isDovecot {

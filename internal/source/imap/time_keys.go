@@ -193,7 +193,7 @@ func (k *keySearch) newKeyStep(target *folder, commands []*wire.Command, accepts
 		}
 		header, _ := email.ParseHeader(items.sections[headerSection])
 		key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
-		if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header)) {
+		if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header) && isMailFolder(target.name)) {
 			key.unixTime = k.clampTime(key.unixTime)
 		}
 		if k.layout.hasFolders {

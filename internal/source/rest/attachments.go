@@ -155,7 +155,8 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	values[placeholderAttachmentID] = draft.owner.newUntrustedValue(getScalarText(attachment.Get(options.ID)))
 	response, refusal, err := draft.owner.openResource(ctx, options.resource, values)
 	switch {
-	case isPermanentRefusal(refusal, err):
+	// An API that keeps its files in an object store redirects every download.
+	case isPermanentRefusal(refusal, err), isRefusal(refusal, err) && refusal.status < http.StatusBadRequest:
 		return refuse(reasonNotDownloadable)
 	case isRefusal(refusal, err):
 		return extract.Result{}, errAttachmentWithheld

@@ -95,7 +95,7 @@ func TestAttachmentsAreReserved(t *testing.T) {
 }
 
 func TestRowWithAWithheldAttachmentMayMatch(t *testing.T) {
-	for content, expectedIDs := range map[string]string{"403": "a", "404": "a", "302": "a", "<html>Sign in</html>": "a", "405": "", "minutes": ""} {
+	for content, expectedIDs := range map[string]string{"403": "a", "404": "a", "302": "", "<html>Sign in</html>": "a", "405": "", "minutes": ""} {
 		mock := startGraphWithAttachments(t, map[string]string{"minutes.txt": content})
 		conformance.CheckSearches(t, openConnector(t, mock.url, presetEntries["graph_mail"]), map[string]string{"offshore": expectedIDs})
 	}

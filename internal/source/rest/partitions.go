@@ -39,8 +39,8 @@ type partitionOptions struct {
 		Rows     string   `yaml:"rows"`
 		ID       string   `yaml:"id"`
 		Names    []string `yaml:"names"`
-		// NoRows lists paths of which one has a value if the partition is expected to be empty.
-		NoRows        []string `yaml:"no_rows"`
+		// ServedIf lists paths that all have a value if the API should serve the partition.
+		ServedIf      []string `yaml:"served_if"`
 		Next          string   `yaml:"next"`
 		LinkParameter string   `yaml:"link_parameter"`
 	} `yaml:"list"`
@@ -61,8 +61,8 @@ type partition struct {
 	hash uint64
 	// row holds only the names, for the selection by a filter.
 	row record.Record
-	// isExpectedEmpty is true if the list gives no sign of rows, as for a guest without a mailbox.
-	isExpectedEmpty bool
+	// shouldBeServed is true if the list shows that a refusal of this partition will end.
+	shouldBeServed bool
 }
 
 func (o *options) isPartitioned() bool {
@@ -182,7 +182,8 @@ func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error
 				return nil, newInvalidReplyError("a row has no string or number at partitions.list.id")
 			}
 			discovered := c.newPartition(strings.Clone(id), names)
-			discovered.isExpectedEmpty = slices.ContainsFunc(list.NoRows, func(path string) bool { return isTruthy(item.Get(path)) })
+			isMissing := func(path string) bool { return !isTruthy(item.Get(path)) }
+			discovered.shouldBeServed = len(list.ServedIf) > 0 && !slices.ContainsFunc(list.ServedIf, isMissing)
 			partitions = append(partitions, discovered)
 		}
 		if next == "" {

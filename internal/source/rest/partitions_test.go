@@ -65,12 +65,10 @@ func (c *company) serve(writer http.ResponseWriter, request *http.Request) any {
 func (c *company) listUsers(offset int) object {
 	users := []object{}
 	for _, name := range sliceWindow(slices.Sorted(maps.Keys(c.messagesByUser)), offset, 100) {
-		user := object{"id": name, "mail": name + "@example.com", "displayName": "Dr " + name, "userType": "Member"}
-		switch name {
-		case "guest":
-			user["userType"] = "Guest"
-		case "printer":
-			user["mail"] = nil
+		user := object{"id": name, "mail": name + "@example.com", "displayName": "Dr " + name}
+		if name == "licensed" || name == "hybrid" {
+			user["assignedLicenses"] = []object{{"skuId": "1"}}
+			user["onPremisesSyncEnabled"] = object{"hybrid": true}[name]
 		}
 		users = append(users, user)
 	}
@@ -206,7 +204,7 @@ func TestMailboxesOnPremisesAreNamed(t *testing.T) {
 	opened := openConnector(t, tenant.url, companyEntry)
 	unservedIDs := []string{"dana:unsearchable", "erik:unsearchable"}
 	assert.ElementsMatch(t, unservedIDs, conformance.SearchIDs(t, opened, "unsearchable:true"))
-	assert.ElementsMatch(t, append(tenant.listRowIDs(), unservedIDs[0]), conformance.SearchIDs(t, opened, "NOT custodian:erik"))
+	assert.ElementsMatch(t, tenant.listRowIDs(), conformance.SearchIDs(t, opened, "NOT custodian:erik"))
 	node := newEngine(t, token.GenerateKey(), sourceEntry{tenant.url, companyEntry})
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
 		result := walkEngine(t, node, api.SearchRequest{Query: "unsearchable:true OR time>1900-01-01", Order: order, PageSize: new(1)}, nil)
@@ -227,12 +225,12 @@ func TestMailboxesOnPremisesAreNamed(t *testing.T) {
 
 func TestUnservedMailboxIsARowOfEachSearch(t *testing.T) {
 	t.Parallel()
-	tenant := startCompany(t, map[string][]document{"alice": listTimedDocuments()[:3], "dana": nil, "guest": nil, "printer": nil})
+	tenant := startCompany(t, map[string][]document{"alice": listTimedDocuments()[:3], "licensed": nil, "guest": nil, "hybrid": nil})
 	opened := openConnector(t, tenant.url, companyEntry)
-	allIDs := append(tenant.listRowIDs(), "dana:unsearchable")
+	allIDs := append(tenant.listRowIDs(), "licensed:unsearchable")
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
 		for text, expectedIDs := range map[string][]string{
-			"kickback": {"dana:unsearchable"}, "time>1990-01-01 time<2100-01-01": allIDs,
+			"kickback": {"licensed:unsearchable"}, "time>1990-01-01 time<2100-01-01": allIDs,
 			"custodian:alice OR custodian:guest": append(tenant.listRowIDs(), "guest:unsearchable"),
 		} {
 			conformance.CheckWalks(t, opened, api.SearchRequest{Query: text, Order: order}, expectedIDs)

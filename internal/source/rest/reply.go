@@ -53,7 +53,7 @@ func (c *connector) readReply(response *http.Response, hasCursor bool, memory so
 	if !received.isEnd {
 		received.body, bodyErr = readJSON(response, maxBytes, memory)
 	}
-	if rule := c.findAbsenceRule(received); rule != nil && (rule.Unsearchable != "" || len(c.Partitions.List.NoRows) > 0 && !c.partition.isExpectedEmpty) {
+	if rule := c.findAbsenceRule(received); rule != nil && (rule.Unsearchable != "" || c.partition.shouldBeServed) {
 		return received, c.newUnservedError(rule)
 	} else if rule != nil {
 		received.isEnd = true

@@ -10,9 +10,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A partition is unserved if it may hold rows that the API cannot list, such as a mailbox that is hosted on-premises. A search gets one
-// row that stands for it, since the API may serve it again before anyone asks which partitions were missed. One that is expected to be
-// empty has that row only if the query names it, or reads unsearchable_parts.
+// A partition is unserved if it may hold rows that the API cannot list, such as a mailbox that is hosted on-premises. One row stands
+// for it if the query names it or reads unsearchable_parts. If the API should serve it, every search gets that row, since the refusal may
+// end before anyone asks which partitions were missed.
 
 const unservedRowID = "unsearchable"
 
@@ -60,7 +60,7 @@ func (c *connector) describeUnservedPartitions() string {
 // in the order oldest and last in the order newest.
 func (c *connector) replaceUnservedRows(request source.PageRequest, unserved *unservedError) (*batch, error) {
 	isNamed := !c.compilePartitionFilter(request.Filter).Match(&c.newPartition("", nil).row)
-	if c.partition.isExpectedEmpty && !isNamed && !slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
+	if !c.partition.shouldBeServed && !isNamed && !slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
 		return &batch{}, nil
 	}
 	if slices.ContainsFunc(listConjuncts(request.Filter), isLowerRangeBound) {

@@ -11,7 +11,7 @@ const LONG_TEXT = "Lorem ipsum dolor sit amet.\n".repeat(1500);
 const LETTERS = [
   { id: "1", subject: "Long", text: `${LONG_TEXT}zebra`, time: "2024-03-01" },
   { id: "2", subject: "Noted", text: "Nothing here", note: "a zebra", url: "https://tracker.example/2" },
-  { id: "3", subject: "Scan", text: "zebra", unsearchable_parts: ["scan.tiff"] },
+  { id: "3", subject: "Scan", text: "zebra", unsearchable_parts: ["scan.tiff"], unsearched_fields: ["links"] },
 ];
 const directory = mkdtempSync(join(tmpdir(), "fedsearch-web-"));
 writeFileSync(join(directory, "letters.jsonl"), LETTERS.map((row) => `${JSON.stringify(row)}\n`).join(""));
@@ -78,7 +78,8 @@ test("a match is marked in any field and at any length, and unreadable parts are
   const user = await openSearch(context, "zebra", "letters");
   await user.rows.nth(1).locator("mark").waitFor();
   assert.deepEqual(await user.rows.locator("mark").allTextContents(), ["zebra", "zebra", "zebra"]);
-  assert.deepEqual(await user.rows.locator(".row-time").allTextContents(), ["2024-03-01", "", "Partly searched"]);
+  const badges = ["May not match", "Partly searched"].join("");
+  assert.deepEqual(await user.rows.locator(".row-time").allTextContents(), ["2024-03-01", "", badges]);
   await user.pressKeys("Enter", "m");
   assert.ok(await isInViewport(user.detail.locator("mark")));
   await user.pressKeys("j");

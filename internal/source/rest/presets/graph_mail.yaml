@@ -78,10 +78,10 @@ partitions:
   field: custodian
   list:
     path: /v1.0/users
-    query: {$select: "id,mail,userPrincipalName,displayName,userType", $top: 999, $skiptoken: "{cursor}"}
+    query: {$select: "id,mail,userPrincipalName,displayName,assignedLicenses,onPremisesSyncEnabled", $top: 999, $skiptoken: "{cursor}"}
     rows: value
     names: [mail, userPrincipalName, displayName]
-    no_rows: ['[@this].#(userType=="Guest")', "[@this].#(mail==~null)"]
+    served_if: [mail, assignedLicenses, "[@this].#(onPremisesSyncEnabled==~false)"]
     next: \@odata\.nextLink
     link_parameter: $skiptoken
   absent:

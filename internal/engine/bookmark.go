@@ -85,10 +85,7 @@ func (r *walkRun) sealBookmark(page *Page) error {
 
 // describePage returns the list of page without its rows.
 func (r *walkRun) describePage(page *Page) (_ *bookmark.List, err error) {
-	list := &bookmark.List{StopReason: page.StopReason, NoPreviousReason: page.NoPreviousReason}
-	for _, name := range page.UnverifiedSources {
-		list.UnverifiedIndexes = append(list.UnverifiedIndexes, slices.Index(page.SourceNames, name))
-	}
+	list := &bookmark.List{StopReason: page.StopReason, NoPreviousReason: page.NoPreviousReason, UnverifiedIndexes: r.lastMerged.UnverifiedIndexes}
 	endText, reverseText := r.selectTokens(page)
 	list.HasEndToken = *endText != ""
 	list.End, err = r.getPayload(*endText, r.state)
@@ -167,13 +164,10 @@ func (w *openedWalk) buildListedPage(list *bookmark.List) (*Page, error) {
 	}
 	// A backward page is shown from its end.
 	rowOffset := min(w.token.State.GetUserOffset(), end.State.GetUserOffset())
-	page := w.buildPage(&merge.Page{StopReason: list.StopReason, Next: end.State}, w.token.Bookmark.Text, rowOffset)
+	merged := &merge.Page{StopReason: list.StopReason, UnverifiedIndexes: list.UnverifiedIndexes, Next: end.State}
+	page := w.buildPage(merged, w.token.Bookmark.Text, rowOffset)
 	page.RowListResult = RowListReopened
 	page.NoPreviousReason = list.NoPreviousReason
-	page.UnverifiedSources = page.UnverifiedSources[:0]
-	for _, index := range list.UnverifiedIndexes {
-		page.UnverifiedSources = append(page.UnverifiedSources, page.SourceNames[index])
-	}
 	endText, reverseText := w.selectTokens(page)
 	if list.HasEndToken {
 		*endText, err = w.engine.keys.SealPayload(list.End)

@@ -54,6 +54,33 @@ func TestScanCost(t *testing.T) {
 	}
 }
 
+// TestSequentialScanCost holds the round trips of sources without a key, which follow their cursors for several turns a page.
+func TestSequentialScanCost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := openSpec(t, &federation.Spec{SourceCount: 3, Defaults: disableTextSearch(federation.Settings{"max_page_size": 100, "sortable": false})})
+		costs := opened.measureWalk(t, newDefaultSearch("text:otter", api.OrderInterleave), 20)[3:]
+		t.Logf("total: %v", costs)
+		// A page needs about 1,000 rows, which are 3.4 replies of each source.
+		mean, _ := costs.getRoundTrips()
+		require.LessOrEqual(t, mean, 4.0)
+	})
+}
+
+// TestClusteredScanCost holds the pages of workloads/clustered.yaml, in which clusters of matches end.
+func TestClusteredScanCost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("reads a million rows; scripts/test runs it without the race detector")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		opened := openSpec(t, &federation.Spec{Defaults: disableTextSearch(nil)})
+		costs := opened.measureWalk(t, newDefaultSearch("text:walrus", api.OrderInterleave), 37)[9:]
+		t.Logf("total: %v", costs)
+		require.Zero(t, costs.getSlowShare())
+		require.LessOrEqual(t, costs.sumCounts().requestCount, int64(28*len(costs)))
+	})
+}
+
 // TestEarlyTimeOrderCost holds the load of workloads/newest.yaml, whose pages follow a short history for the estimates.
 func TestEarlyTimeOrderCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

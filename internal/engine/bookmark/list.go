@@ -19,7 +19,7 @@ import (
 type List struct {
 	StopReason       api.StopReason
 	NoPreviousReason api.NoPreviousReason
-	// UnverifiedIndexes holds the indexes of the page's unverified_sources.
+	// UnverifiedIndexes is merge.Page.UnverifiedIndexes.
 	UnverifiedIndexes []int
 	// End is the state after the page. HasEndToken is true if the reply holds its token.
 	End         token.Payload

@@ -34,6 +34,11 @@ const (
 // getReplyRows returns the number of new rows in a full reply.
 func (s *Source) getReplyRows() int64 { return int64(max(s.Window, s.MaxLimit)) }
 
+// countScannableRows returns the number of rows of the source that count as scannedRows toward MaxScannedRows.
+func (s *Source) countScannableRows(scannedRows int) int64 {
+	return int64(scannedRows / (1 + s.ExtraRowCost))
+}
+
 // EstimateRowsPerMatch returns the expected number of rows for each match of the source.
 func (s *SourceState) EstimateRowsPerMatch(planned *Source) float64 {
 	if planned.IsFiltered && s.Position.RowCount == 0 {
@@ -63,6 +68,12 @@ func (w *Walk) getWalkRowsPerMatch() float64 {
 	return float64(w.state.CountRowsScanned()) / float64(matchCount)
 }
 
+// roundUpToWindow returns the rows from the position of the source at index to the end of the window that holds rowCount of them.
+func (w *Walk) roundUpToWindow(index int, rowCount int64) int64 {
+	window, end := int64(w.plan.Sources[index].Window), w.state.Sources[index].Position.RowCount+rowCount
+	return rowCount + (window-end%window)%window
+}
+
 // startWithSample returns demand so that the source at index tests the guess that it is sparse before it reads on.
 func (w *Walk) startWithSample(index int, demand position.Demand) position.Demand {
 	planned, rowCount := w.plan.Sources[index], max(sampleRows, (denseRowsPerMatch+1)*w.pageSize/len(w.inputs))
@@ -78,13 +89,12 @@ func (w *Walk) startWithSample(index int, demand position.Demand) position.Deman
 	return position.Demand{MinRows: int64(rowCount), MinMatches: sampleMatches, MaxRows: demand.MinRows}
 }
 
-// countConsumedReplies returns the full replies that hold the rows consumed since the first page, and since the Walk's start.
-func (w *Walk) countConsumedReplies() (total, recent float64) {
+// countConsumedReplies returns the full replies that hold the rows consumed since the first page.
+func (w *Walk) countConsumedReplies() (total float64) {
 	for index, planned := range w.plan.Sources {
 		total += float64(w.state.Sources[index].Position.RowCount) / float64(planned.getReplyRows())
-		recent += float64(w.inputs[index].rowCount) / float64(planned.getReplyRows())
 	}
-	return total, recent
+	return total
 }
 
 // countReachableRows returns the further rows that the page is expected to scan before a limit ends it. A source whose replies
@@ -109,10 +119,10 @@ type replyBudget struct {
 }
 
 func (w *Walk) newReplyBudget() replyBudget {
-	total, recent := w.countConsumedReplies()
+	total := w.countConsumedReplies()
 	matchCount := float64(1 + w.state.RowOffset)
 	return replyBudget{
-		usualCount:   total*float64(w.pageSize-len(w.page.Rows))/matchCount + float64(searchGrowth*recent),
+		usualCount:   total * float64(w.pageSize-len(w.page.Rows)) / matchCount,
 		trustedCount: freeReplies + float64(searchGrowth*total*matchCount),
 		isUnlimited:  w.options.ReadAhead > 0,
 	}

@@ -25,8 +25,8 @@ const (
 	spareFactorScale, maxSpareFactor = 4, 32
 	// minBoundRows of the bound are asked for even if that takes several requests.
 	minBoundRows = 50
-	// maxUnknownRows bounds the rows that are asked of all sources without a known head together.
-	maxUnknownRows = 3600
+	// maxUnknownRows bounds the rows that a page first asks of all sources without a known head. It suffices for 50 rows of 100 sources.
+	maxUnknownRows = 5100
 	// nearPageCount is the distance, in pages at the walk's pace, beyond which a head gets at most one request.
 	nearPageCount = 4
 	// Under a tight quota, one further head is asked for each likelyHeadsPerSpare that are expected within the page.
@@ -48,6 +48,7 @@ type headForecast struct {
 // forecastHeads requests rows from the sources whose heads may be within the page.
 func (m *timeMerge) forecastHeads() {
 	m.updateRates(len(m.page.Rows) + 1)
+	m.updateEndRate()
 	var indexes []int
 	for index := range m.heads {
 		if m.isAvailable(index) {
@@ -133,7 +134,7 @@ func (m *timeMerge) addSpareMatches(forecasts []headForecast, rowCount int) {
 		if !isModeled && !planned.HasTightQuota && !planned.IsFiltered {
 			maxCount = max(maxCount, minBoundRows)
 		}
-		if !state.HasHead {
+		if !state.HasHead && m.missCount == 0 {
 			maxCount = min(maxCount, int64(maxUnknownRows/len(forecasts)))
 		}
 		forecast.maxMatchCount = max(min(maxCount, forecast.maxMatchCount), forecast.matchCount)
@@ -167,21 +168,16 @@ func (m *timeMerge) requestMatches(forecast headForecast) {
 	demand := position.Demand{MinRows: int64(float64(forecast.matchCount) * rowsPerMatch)}
 	switch {
 	case m.options.ReadAhead > 0:
-		demand.MinRows = min(demand.MinRows, max(getMaxForecastRows(planned)/int64(len(m.heads)), 4*forecast.matchCount))
+		demand.MinRows = min(demand.MinRows, max(planned.countScannableRows(MaxScannedRows)/int64(len(m.heads)), 4*forecast.matchCount))
 	case !forecast.isNear || planned.HasTightQuota:
 		demand.MinRows = min(demand.MinRows, window)
 	case planned.IsFiltered: // Its margin would cost requests, and so would an estimate that rests on few rows.
 		expectedRows := int64((1 + spareReplyShare) * forecast.repeats * rowsPerMatch)
-		growth := min(float64(m.countReachableRows())/float64(m.state.CountRowsScanned()+1), 1)
-		replyCount := max(min(expectedRows, int64(growth*float64(state.Position.RowCount)))/planned.getReplyRows(), 1)
-		demand.MinRows = min(demand.MinRows, replyCount*planned.getReplyRows(), getMaxForecastRows(planned))
-	}
-	if planned.IsFiltered && state.Position.RowCount == 0 {
-		demand.MinMatches = sampleMatches
-		demand.MaxRows = window
+		replyCount := max(min(expectedRows, state.Position.RowCount)/planned.getReplyRows(), 1)
+		demand.MinRows = min(demand.MinRows, replyCount*planned.getReplyRows(), planned.countScannableRows(MaxScannedRows))
 	}
 	if forecast.isLikely {
-		demand.ConsumedRows = 1 + int64(max(forecast.repeats-float64(2*math.Sqrt(forecast.repeats)), 0)*rowsPerMatch)
+		demand.ConsumedRows = 1 + int64(max(forecast.repeats-math.Sqrt(forecast.repeats), 0)*rowsPerMatch)
 	}
 	m.request(forecast.index, m.startWithSample(forecast.index, demand))
 }

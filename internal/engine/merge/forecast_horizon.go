@@ -74,8 +74,6 @@ type scanModel struct {
 	// indexes lists the sources that are scanned by key. rows and replies are parallel to it.
 	indexes                []int
 	matches, rows, replies []accrual
-	// weight is the number of matches that the rates rest on.
-	weight float64
 }
 
 // buildScanModel describes the sources at indexes, which is in the order of the heads.
@@ -83,7 +81,7 @@ func (m *timeMerge) buildScanModel(indexes []int) (model scanModel) {
 	firstRank := slices.IndexFunc(indexes, func(index int) bool { return m.heads[index].Key.HasValue() })
 	for _, index := range indexes {
 		spacing, state, planned := m.getSpacing(index), &m.state.Sources[index], m.plan.Sources[index]
-		if spacing == 0 || !planned.IsFiltered && state.IsBursty {
+		if spacing == 0 {
 			continue
 		}
 		found := accrual{offset: measureSpan(m.heads[indexes[firstRank]].Key, m.heads[index].Key), rate: 1 / spacing / state.EstimateRowsPerMatch(planned)}
@@ -95,7 +93,6 @@ func (m *timeMerge) buildScanModel(indexes []int) (model scanModel) {
 			model.indexes = append(model.indexes, index)
 			model.rows = append(model.rows, accrual{offset: found.offset, rate: float64(1+planned.ExtraRowCost) / spacing})
 			model.replies = append(model.replies, accrual{offset: found.offset, rate: 1 / spacing / float64(planned.getReplyRows())})
-			model.weight += float64(float64(state.RowsPerMatch.getWeight(state.Position.RowCount)) / estimateScale)
 		}
 	}
 	return model
@@ -122,7 +119,7 @@ func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
 	}
 	needed := float64(rowCount)
 	horizon := model.findAffordableOffset(m.newReplyBudget(), needed)
-	needed += float64(matchMargin * math.Sqrt(needed+needed*needed/(model.weight+4)))
+	needed += float64(matchMargin * math.Sqrt(needed))
 	horizon = min(horizon, findOffset(model.matches, needed))
 	if len(indexes) > 1 { // A source that the model lacks can fill the page, and a slow one can end it.
 		horizon = min(horizon, paceMargin*needed*m.state.Pace.getDifference())
@@ -160,7 +157,7 @@ func (i *input) hasRecentMatches() bool {
 // findSearchOffset returns the horizon for matchCount matches once the sources' estimates have failed. The walk's average is
 // tried instead, unless a cluster has ended, after which it says little.
 func (m *timeMerge) findSearchOffset(model *scanModel, matchCount float64) float64 {
-	replyCount, _ := m.countConsumedReplies()
+	replyCount := m.countConsumedReplies()
 	offset := findOffset(model.replies, searchGrowth*(replyCount+float64(len(model.indexes))))
 	if walkRowsPerMatch := m.getWalkRowsPerMatch(); !m.hasClusters(model.indexes, walkRowsPerMatch) {
 		return min(offset, findOffset(model.rows, matchCount*walkRowsPerMatch*float64(m.missCount)))

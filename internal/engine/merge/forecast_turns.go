@@ -16,18 +16,10 @@ const (
 	openingRows = 24
 	// minRepliesPerSource may be asked for whatever the budget, since the first turn of a source consumes one of them.
 	minRepliesPerSource = 1.5
-	// maxSequentialReplies bounds the replies that are asked of a source that reads them one after another.
-	maxSequentialReplies = 32
+	// A source whose rows have all matched lately may be at the end of a cluster of matches. It is assumed to reject
+	// clusterMissShare of the share that the whole walk has rejected, and at least baseMissRate.
+	clusterMissShare, baseMissRate = 0.1, 0.02
 )
-
-// getMaxForecastRows bounds the rows that are asked of one filtered source.
-func getMaxForecastRows(planned *Source) int64 {
-	maxRows := MaxScannedRows / (1 + planned.ExtraRowCost)
-	if planned.IsSplittable {
-		return int64(maxRows)
-	}
-	return min(int64(maxRows), maxSequentialReplies*planned.getReplyRows())
-}
 
 // turnForecast accumulates the turns that are expected to fill a page.
 type turnForecast struct {
@@ -36,6 +28,8 @@ type turnForecast struct {
 	rowCount, spareCount int
 	expected, variance   float64
 	scannedRows          int
+	// minMissRate is the least share of a filtered source's rows that is assumed not to match, for the variance of its turns.
+	minMissRate float64
 	// sourceCount counts the sources that have a turn, and replyCount the full replies of the filtered ones. The first
 	// expectedReplyCount of them are expected to fill the page.
 	sourceCount, replyCount, expectedReplyCount float64
@@ -52,6 +46,8 @@ type sourceForecast struct {
 // adds the turns that fill the page should some of these sources end.
 func (w *Walk) forecastTurns() {
 	forecast := turnForecast{walk: w, rowCount: w.pageSize - len(w.page.Rows) + w.options.ReadAhead, budget: w.newReplyBudget()}
+	forecast.minMissRate = max(clusterMissShare*(1-1/max(w.getWalkRowsPerMatch(), 1)), baseMissRate)
+	w.updateEndRate()
 	likely := forecast.simulateTurns(0)
 	withSpares := likely
 	if endCount := likely.countLikelyEnds(); endCount > 0 {
@@ -98,7 +94,7 @@ func (f *turnForecast) addTurn(index, turnRows, turnMatches int) bool {
 	rowCount := state.Position.RowCount + forecast.rowCount
 	maxRows := int64(f.rowCount)
 	if planned.IsFiltered {
-		maxRows = max(getMaxForecastRows(planned), int64(4*f.rowCount))
+		maxRows = max(planned.countScannableRows(MaxScannedRows), int64(4*f.rowCount))
 	}
 	if walk.isLastBatch(index) {
 		maxRows = min(maxRows, int64(walk.inputs[index].countBufferedRows()))
@@ -171,7 +167,7 @@ func (f *turnForecast) addFilteredTurn(index int, startRowCount int64, turnRows,
 	rowsPerMatch *= float64(1 + walk.missCount)
 	matches := min(float64(length)/rowsPerMatch, float64(MaxTurnMatches-turnMatches))
 	total := forecast.expected + matches
-	missRate := max(1-1/rowsPerMatch, 0.02)
+	missRate := max(1-1/rowsPerMatch, f.minMissRate)
 	// The error of the estimate is common to all turns of the source, so its variance grows with their square.
 	forecast.variance += float64(missRate * (matches + (float64(total*total)-float64(forecast.expected*forecast.expected))/(weight+1)))
 	forecast.rowCount += int64(length)
@@ -207,6 +203,9 @@ func (f *turnForecast) buildDemand(index int) position.Demand {
 		return demand
 	}
 	window := int64(planned.Window)
+	if demand.MinRows > window { // The next reply starts at the cursor of ConsumedRows, so it would repeat the rest of that window.
+		demand.ConsumedRows = f.walk.roundUpToWindow(index, demand.ConsumedRows)
+	}
 	if f.walk.isOpening(index) { // A first turn ends at a match that may be anywhere in the first window.
 		rowsPerMatch, _ := f.estimateRowsPerMatch(index)
 		demand.MinMatches = 1
@@ -221,7 +220,7 @@ func (f *turnForecast) buildDemand(index int) position.Demand {
 		demand.MinRows = forecast.turnCount * window
 	}
 	if f.walk.options.ReadAhead == 0 { // The page ends at the scan limit, even within a turn.
-		demand.MinRows = min(demand.MinRows, int64((MaxScannedRows-f.walk.scannedRows)/(1+planned.ExtraRowCost)+1))
+		demand.MinRows = min(demand.MinRows, planned.countScannableRows(MaxScannedRows-f.walk.scannedRows)+1)
 	}
 	return f.walk.startWithSample(index, demand)
 }

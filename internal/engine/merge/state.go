@@ -35,8 +35,6 @@ type Source struct {
 	IsSparse, IsPrefiltered bool
 	// IsEmpty is true if the query is false for every row, as when it requires a field that the source lacks.
 	IsEmpty bool
-	// IsSplittable is true if the stream reads many windows in one round trip.
-	IsSplittable bool
 	// CanExpire is true if a stored cursor may have to be sought again.
 	CanExpire bool
 	// HasTightQuota is true if the source declares so few requests a second that they matter more than round trips.

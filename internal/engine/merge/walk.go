@@ -88,6 +88,8 @@ type Walk struct {
 	pageSize, byteCount, scannedRows int
 	// missCount counts the times that the merge needed a row that no forecast had asked for.
 	missCount int
+	// endRate is that of the last forecast. forecast_ends.go defines it.
+	endRate float64
 	// isUninterruptible is true once a token has proved too small for the progress of a search.
 	isUninterruptible bool
 }
@@ -313,11 +315,10 @@ func (w *Walk) skipFailedSource(index int, err error) error {
 func (w *Walk) request(index int, demand position.Demand) {
 	current := &w.inputs[index]
 	if w.options.ReadAhead > 0 {
-		window := int64(w.plan.Sources[index].Window)
-		end := w.state.Sources[index].Position.RowCount + demand.MinRows
-		demand = position.Demand{MinRows: demand.MinRows + (window-end%window)%window}
+		demand = position.Demand{MinRows: w.roundUpToWindow(index, demand.MinRows)}
 		demand.ConsumedRows = demand.MinRows
 	}
+	demand.IsEndUnlikely = w.getEndChance(index, demand.MinRows) < maxSourceEndRisk
 	demand.MinRows += current.rowCount
 	demand.MaxRows += current.rowCount
 	demand.ConsumedRows += current.rowCount

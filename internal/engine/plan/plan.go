@@ -154,7 +154,6 @@ func (p *Plan) GetMergePlan() *merge.Plan {
 	mergePlan := &merge.Plan{Order: p.Order, SlotBudget: p.SlotBudget, HasFixedTurns: p.IsFormat1, Sources: make([]*merge.Source, len(p.Sources))}
 	for index := range p.Sources {
 		planned := &p.Sources[index]
-		planned.IsSplittable = planned.Method.Class == position.Seekable || planned.Method.IsAddressable()
 		planned.CanExpire = !planned.Method.IsAddressable()
 		mergePlan.Sources[index] = &planned.Source
 	}

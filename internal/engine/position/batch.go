@@ -13,6 +13,8 @@ type Demand struct {
 	ConsumedRows int64
 	// EndKey, if it has a value, ends the read before MinRows once a row has a greater key.
 	EndKey Key
+	// IsEndUnlikely defers the request that only the end of the stream needs, so that an end within MinRows takes a further round trip.
+	IsEndUnlikely bool
 }
 
 // Match is a row that passed the residual filter.

@@ -144,7 +144,7 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 	splitRows := missingRows + min(head.position.TieCount, head.position.Hint.Skip) - int64(s.Capabilities.MaxPageSize)
 	if len(s.ranges) == 1 && (splitRows <= 0 || !s.canSplit(head)) {
 		// Only a consumed batch stores the result of the probe, so a speculative read would repeat it on every page.
-		if head.position.Hint.Origin.HasValue() && demand.ConsumedRows > 0 && !s.HasTightQuota {
+		if head.position.Hint.Origin.HasValue() && demand.ConsumedRows > 0 && !demand.IsEndUnlikely && !s.HasTightQuota {
 			s.probeTailAhead(ctx)
 		}
 		head.isDue = true

@@ -124,6 +124,8 @@ func (s *Stream) EstimateNextRows(demand position.Demand) int64 {
 
 func (k *keyRange) isIdle() bool { return len(k.batches) == 0 && !k.isDue }
 
+func (k *keyRange) isAtLastBatch() bool { return len(k.batches) == 1 && !k.isDue && k.isFinished }
+
 // collectBatch waits for the batch that is due, if any. After an error it is still due.
 func (k *keyRange) collectBatch(ctx context.Context) error {
 	if !k.isDue {
@@ -166,7 +168,12 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 		return s.Next(ctx, demand)
 	}
 	batch := head.batches[0]
-	endsRange := len(head.batches) == 1 && !head.isDue && head.isFinished
+	if head.isAtLastBatch() && batch.CountRows() > 0 && batch.Checkpoints.Origin.HasValue() && s.needsTailProbe() {
+		end := head.newEmptyBatch() // Only the end waits for the probe, not the rows before it.
+		end.Checkpoints.Origin = batch.Checkpoints.Origin
+		head.batches = append(head.batches, end)
+	}
+	endsRange := head.isAtLastBatch()
 	if err := s.learnTail(ctx, batch, endsRange); err != nil {
 		return nil, err
 	}
@@ -205,9 +212,13 @@ func (s *Stream) joinBatch(head *keyRange, batch *position.Batch, endsRange bool
 	batch.End.RowCount += int64(batch.CountRows())
 }
 
+func (s *Stream) needsTailProbe() bool {
+	return s.getTail == nil && s.position.Tail == position.TailUnknown && s.Order != source.OrderSource
+}
+
 // probeTailAhead starts to learn whether rows without a time end the stream, beside the first request for a range.
 func (s *Stream) probeTailAhead(ctx context.Context) {
-	if s.getTail == nil && s.position.Tail == position.TailUnknown && s.Order != source.OrderSource {
+	if s.needsTailProbe() {
 		s.getTail = startFuture(func() (position.Tail, error) { return s.probeTail(ctx) })
 	}
 }

@@ -24,33 +24,40 @@ const (
 type memoryBudget struct {
 	capacity  int64
 	usedBytes atomic.Int64
-	// expected admits the requests with large replies, against half of capacity.
-	expected *semaphore.Weighted
+	// pages and bulk admit the requests with large replies. Each has half of capacity, so that a page never waits for bulk work.
+	pages, bulk *semaphore.Weighted
 	// downloads bounds the buffers of originals, which last as long as their clients take, so that reads always find memory.
 	downloads *semaphore.Weighted
 }
 
 func (b *memoryBudget) setCapacity(capacity int64) {
 	b.capacity = capacity
-	b.expected = semaphore.NewWeighted(capacity / 2)
+	b.pages = semaphore.NewWeighted(capacity / 2)
+	b.bulk = semaphore.NewWeighted(capacity / 2)
 	b.downloads = semaphore.NewWeighted(capacity / 2)
 }
 
 // admit waits until the memory that a reply is expected to take is likely to be free when it arrives. A reply that
 // found none would fail after the source has done its work.
-func (b *memoryBudget) admit(ctx context.Context, expectedBytes int64) (release func(), err error) {
+func (b *memoryBudget) admit(ctx context.Context, isBulk bool, expectedBytes int64) (release func(), err error) {
 	if expectedBytes < minAdmittedBytes {
 		return func() {}, nil
 	}
 	expectedBytes = min(expectedBytes, b.capacity/2)
-	if !b.expected.TryAcquire(expectedBytes) {
+	share := b.pages
+	if isBulk {
+		share = b.bulk
+	}
+	isAdmitted := share.TryAcquire(expectedBytes)
+	if !isAdmitted {
 		ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 		defer cancel()
-		if b.expected.Acquire(ctx, expectedBytes) != nil {
+		err = share.Acquire(ctx, expectedBytes)
+		if err != nil {
 			return nil, limiter.ErrOverloaded
 		}
 	}
-	return func() { b.expected.Release(expectedBytes) }, nil
+	return func() { share.Release(expectedBytes) }, nil
 }
 
 // replyFootprint is a moving average of the memory that one source's replies have taken. It may lose an update to a

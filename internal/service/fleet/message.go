@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
@@ -37,6 +38,7 @@ const (
 	operationOpenContent
 	operationFetchHealth
 	operationAcquirePermit
+	operationRecordPage
 )
 
 type operation struct {
@@ -48,6 +50,8 @@ type operation struct {
 	IsRelayed bool
 	// Rank, with operationAcquirePermit, is the receiver's index among the sender's candidates.
 	Rank int
+	// FirstByteDelay is that of the page of operationRecordPage.
+	FirstByteDelay time.Duration
 }
 
 type status uint8
@@ -91,6 +95,8 @@ type result struct {
 	Hits         api.HitCount
 	Health       api.SourceHealth
 	Profile      profile.Totals
+	// WindowBytes accompanies Health.
+	WindowBytes int
 }
 
 // contentHeader is the first chunk of the reply to operationOpenContent.

@@ -41,8 +41,11 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 	switch asked := &received.Operation; asked.Kind {
 	case operationAcquirePermit:
 		return s.servePermit(ctx, exchange, call, asked.Rank)
+	case operationRecordPage:
+		s.policy.RecordPage(asked.FirstByteDelay)
+		return nil
 	case operationFetchHealth:
-		sendResult(exchange, nil, &result{Health: s.ServeHealth(ctx)})
+		sendResult(exchange, nil, &result{Health: s.ServeHealth(ctx), WindowBytes: s.policy.GetWindowBytes()})
 		return nil
 	case operationOpenContent:
 		return s.serveContent(ctx, exchange, call, asked, &memory)
@@ -93,7 +96,7 @@ func (r *rowReply) serve(ctx context.Context, call policy.Call) error {
 	}
 	// The limits of a source bound its replies in flight, and its queue must not hold memory that is not in use.
 	if !s.isExclusive() {
-		release, err := s.fleet.memory.admit(ctx, r.footprint.bytes.Load())
+		release, err := s.fleet.memory.admit(ctx, call.IsBulk(), r.footprint.bytes.Load())
 		if err != nil {
 			return err
 		}

@@ -120,6 +120,11 @@ func TestNodeThatReachesNeitherPeerNorSourceBlamesNoSource(t *testing.T) {
 	require.ErrorIs(t, nodes[2].fetchSmallPage(), limiter.ErrOverloaded)
 
 	alone := startFleet(t, 1, "")[0]
+	self := alone.source.getCandidates()[0]
+	waitUntil(t, func() bool {
+		self.Preconnect()
+		return self.IsSelf()
+	})
 	alone.setHook(refuseConnection)
 	assert.Equal(t, errRefused, alone.fetchSmallPage())
 }

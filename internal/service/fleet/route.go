@@ -21,6 +21,8 @@ const (
 	exclusiveSilenceTimeout = time.Second
 	// successorPingCount candidates after one that has failed are pinged together, so that several silent ones cost one timeout.
 	successorPingCount = 3
+	// pageReportInterval is the mean time between the reports that a source's owner receives from the whole fleet.
+	pageReportInterval = 500 * time.Millisecond
 )
 
 // ShouldForward implements policy.Router. This is the whole routing rule: a source with limits or scarce connections is read
@@ -72,6 +74,23 @@ func (s *Source) sendToOwner(ctx context.Context, call *policy.Call, asked *oper
 	return err
 }
 
+// ReportPage implements policy.Router. The owner would otherwise not know of the pages that its exports and counts delay.
+func (s *Source) ReportPage(firstByteDelay time.Duration) {
+	now := time.Now()
+	if dueTime := s.nextReportTime.Load(); dueTime != nil && now.Before(*dueTime) {
+		return
+	}
+	meanInterval := time.Duration(max(len(s.fleet.view.Load().addresses), 1)) * pageReportInterval
+	s.nextReportTime.Store(new(now.Add(rand.N(2 * meanInterval))))
+	go func() {
+		for owner := range s.iterateOwners(0) {
+			report := &request{Operation: operation{Kind: operationRecordPage, FirstByteDelay: firstByteDelay}}
+			startHop(owner, s.digest, report, silenceTimeout).close()
+			break
+		}
+	}()
+}
+
 // getCandidates returns the source's first owner and its successors.
 func (s *Source) getCandidates() []*link.Peer { return s.fleet.getCandidates(s.placementKey) }
 
@@ -87,11 +106,14 @@ func (s *Source) isAvailable(candidate *link.Peer) bool {
 	return !candidate.IsSelf() && !candidate.IsSilent(s.getSilenceTimeout()) && !candidate.HasJustRefused() && !s.declines.contains(candidate)
 }
 
-// iterateOwners yields the available candidates from startIndex up to this node. The caller continues after each that fails.
+// iterateOwners yields the available candidates up to this node: the one at startIndex, and then the others in order. The caller
+// continues after each that fails.
 func (s *Source) iterateOwners(startIndex int) iter.Seq[*link.Peer] {
 	return func(yield func(*link.Peer) bool) {
 		candidates := s.getCandidates()
-		candidates = candidates[min(startIndex, len(candidates)):]
+		if startIndex > 0 && startIndex < len(candidates) {
+			candidates = slices.Concat(candidates[startIndex:startIndex+1], candidates[:startIndex], candidates[startIndex+1:])
+		}
 		for index, candidate := range candidates {
 			// The call may be the dial that reveals this node's own address.
 			if s.isAvailable(candidate) && !yield(candidate) || candidate.IsSelf() {

@@ -46,6 +46,45 @@ func TestOwnerAndStandbysShareThePagesWithLargeOrCostlyRows(t *testing.T) {
 	}
 }
 
+func TestPageOfAFailedStandbyGoesToANodeWithOpenWindows(t *testing.T) {
+	nodes := startFleet(t, 5, "")
+	candidates := nodes[4].source.getCandidates()
+	waitUntil(t, func() bool {
+		var order []int
+		for owner := range nodes[4].source.iterateOwners(standbyCount) {
+			order = append(order, slices.Index(candidates, owner))
+		}
+		return slices.Equal([]int{2, 0, 1, 3}, order)
+	})
+}
+
+func TestOwnerLearnsOfPagesThatOtherNodesRead(t *testing.T) {
+	nodes := startFleet(t, 2, "")
+	// An export starts with a window of one reply only if the source has readers.
+	export := policy.Call{Class: policy.ClassBackground, ExpectedBytes: policy.LargeReplyBytes}
+	owner := nodes[0].source
+	waitUntil(t, func() bool {
+		require.NoError(t, nodes[1].fetchSmallPage())
+		release, err := owner.policy.Acquire(t.Context(), export)
+		require.NoError(t, err)
+		release()
+		return owner.policy.GetWindowBytes() == export.ExpectedBytes
+	})
+}
+
+func TestSuccessorAdoptsTheOwnersWindow(t *testing.T) {
+	const windowBytes = 50 << 20
+	nodes := startFleet(t, 2, "")
+	nodes[0].source.policy.AdoptWindow(windowBytes)
+	for _, n := range nodes {
+		n.source.ServeHealth = func(context.Context) api.SourceHealth { return api.SourceHealth{} }
+	}
+	waitUntil(t, func() bool {
+		_, _ = nodes[1].source.FetchHealth(t.Context())
+		return nodes[1].source.policy.GetWindowBytes() == windowBytes
+	})
+}
+
 func TestFilteredPageStaysWithTheFirstOwner(t *testing.T) {
 	const readCount = 20
 	nodes := startFleet(t, 5, "")

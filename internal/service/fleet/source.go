@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -33,6 +34,7 @@ type Source struct {
 	positionFields []string
 	declines       declineTable
 	path           networkPath
+	nextReportTime atomic.Pointer[time.Time]
 
 	// usage is read-locked by each request of another node. hasServed is true after a read as the owner, until KeepWarm has seen it.
 	usage                          sync.RWMutex
@@ -147,6 +149,9 @@ func (s *Source) FetchHealth(ctx context.Context) (api.SourceHealth, error) {
 			poll := startHop(candidate, s.digest, &request{Operation: operation{Kind: operationFetchHealth}}, exclusiveSilenceTimeout)
 			err := poll.receive(ctx)
 			poll.close()
+			if err == nil {
+				s.policy.AdoptWindow(poll.result.WindowBytes)
+			}
 			if !errors.Is(err, errDeclined) && !candidate.IsSelf() {
 				return poll.result.Health, err
 			}

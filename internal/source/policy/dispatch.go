@@ -38,7 +38,7 @@ func (q *queue) getDelay(class Class, level urgency, now time.Time) time.Duratio
 
 // getBulkSlotCount keeps a quarter of the slots, rounded up, for pages while there are any.
 func (q *queue) getBulkSlotCount(now time.Time) int {
-	if !q.window.hasReaders(now) {
+	if !q.window.background.hasReaders(now) {
 		return q.slotCount
 	}
 	return max(q.slotCount-(q.slotCount-1)/4-1, 1)
@@ -52,7 +52,7 @@ func (q *queue) canAdmitAtOnce(class Class, level urgency, now time.Time) bool {
 
 // admit accounts for a request that is sent now.
 func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
-	q.quota.charge(q.getEffectiveClass(call.Class), q.window.hasReaders(now), now)
+	q.quota.charge(q.getEffectiveClass(call.Class), q.window.background.hasReaders(now), now)
 	q.skipCounts[call.Class] = 0
 	for lower := call.Class + 1; lower < classCount && q.waiterCount > 0; lower++ {
 		if q.hasWaiters(lower) && q.window.getDelay(lower, now) <= 0 {
@@ -64,8 +64,8 @@ func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
 		return admitted
 	}
 	q.activeCount++
-	q.window.add(call, &admitted)
 	if call.IsBulk() {
+		q.window.add(call, &admitted)
 		q.activeBulkCount++
 	}
 	return admitted

@@ -18,6 +18,9 @@ type Router interface {
 	ShouldForward(call Call) bool
 	// AttributeFailure returns the error of a read that this node has sent itself: failure, unless the fault is this node's.
 	AttributeFailure(ctx context.Context, failure *source.Error) error
+	// ReportPage receives the time to the first byte of each page that this node has read itself, for RecordPage on the node that
+	// schedules background work. It must not block.
+	ReportPage(firstByteDelay time.Duration)
 }
 
 // ErrNotForwarded is the error of a forwarded attempt that this node must schedule itself.
@@ -58,6 +61,29 @@ func forward[T any](ctx context.Context, p *Policy, call Call, attempt func(cont
 		case repeatCount == maxRepeatCount:
 			return value, repeat.Err
 		}
+	}
+}
+
+// RecordPage makes background work yield to a page that another node has read.
+func (p *Policy) RecordPage(firstByteDelay time.Duration) {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	p.queue.window.recordPage(firstByteDelay, time.Now())
+}
+
+// GetWindowBytes returns the bytes of bulk replies that may be in flight.
+func (p *Policy) GetWindowBytes() int {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	return int(p.queue.window.sizeBytes)
+}
+
+// AdoptWindow takes the owner's window, unless this node's is in use, so that a successor need not find the source's capacity again.
+func (p *Policy) AdoptWindow(sizeBytes int) {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	if p.queue.activeBulkCount == 0 {
+		p.queue.window.sizeBytes = float64(sizeBytes)
 	}
 }
 

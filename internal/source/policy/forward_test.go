@@ -16,9 +16,21 @@ type forwardingRouter struct{}
 
 func (forwardingRouter) ShouldForward(Call) bool { return true }
 
+func (forwardingRouter) ReportPage(time.Duration) {}
+
 func (forwardingRouter) AttributeFailure(_ context.Context, failure *source.Error) error {
 	return failure
 }
+
+// reportingRouter is that of a node that reads pages directly.
+type reportingRouter struct {
+	forwardingRouter
+	owner *Policy
+}
+
+func (reportingRouter) ShouldForward(Call) bool { return false }
+
+func (r reportingRouter) ReportPage(firstByteDelay time.Duration) { r.owner.RecordPage(firstByteDelay) }
 
 func TestForwardedReadIsRepeatedOrScheduledOnlyOnRequest(t *testing.T) {
 	failure := source.Errorf(api.SourceUnreachable, "connection refused")

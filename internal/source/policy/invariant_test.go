@@ -31,6 +31,7 @@ func listSeeds(faultSeeds ...uint64) []uint64 {
 
 const (
 	warmUpDuration, measuredDuration = 20 * time.Second, 40 * time.Second
+	onsetDuration                    = 10 * time.Second
 	pageRowCount                     = 10
 )
 
@@ -38,9 +39,13 @@ const (
 type load struct {
 	// hasReader adds a user who reads a page about once a second.
 	hasReader bool
+	// isReaderRemote puts that user on a node that is not the owner.
+	isReaderRemote bool
 	// Each of streamCount callers keeps streamDepth full reads of class offered.
 	class                    Class
 	streamCount, streamDepth int
+	// isOnset starts the streams after the warm-up, and measures only their first onsetDuration.
+	isOnset bool
 }
 
 // measurement is the outcome of a load. Only failures includes the warm-up.
@@ -92,14 +97,23 @@ func runLoad(t *testing.T, drawn conditions, offered load) *measurement {
 		p := newPolicy(config.Source{Limits: drawn.getDeclaredLimits(), Hedging: config.HedgingLate}, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), warmUpDuration+measuredDuration)
 		defer cancel()
+		readerPolicy := p
+		if offered.isReaderRemote {
+			readerPolicy = newPolicy(config.Source{Hedging: config.HedgingLate}, 1)
+			readerPolicy.Router = reportingRouter{owner: p}
+		}
 		var users sync.WaitGroup
 		users.Go(func() {
 			random := rand.New(rand.NewPCG(2, 2))
 			for offered.hasReader && ctx.Err() == nil {
-				m.measureRead(ctx, p, Call{}, pageRowCount)
+				m.measureRead(ctx, readerPolicy, Call{}, pageRowCount)
 				_ = sleep.For(ctx, scale(time.Second, 0.5+random.Float64()))
 			}
 		})
+		if offered.isOnset {
+			time.Sleep(warmUpDuration)
+			time.AfterFunc(onsetDuration, cancel)
+		}
 		for index := range offered.streamCount * offered.streamDepth {
 			synctest.Wait()
 			call := Call{Caller: fmt.Sprint(index % offered.streamCount), Class: offered.class, Sequence: index / offered.streamCount}
@@ -176,8 +190,19 @@ func checkPagesDoNotWait(t *testing.T, drawn conditions) {
 	}
 }
 
+// checkOnsetOfCounts holds the second half from the start of the counts, also for a reader on another node.
+func checkOnsetOfCounts(t *testing.T, drawn conditions) {
+	alone := runLoad(t, drawn, load{hasReader: true})
+	// Only the owner reads under a declared quota. An undeclared one is found by two refusals, whose pauses must leave time for pages.
+	hasRemoteReader := !drawn.isQuotaDeclared && 2*drawn.retryAfter < onsetDuration/2
+	for _, isReaderRemote := range slices.Compact([]bool{false, hasRemoteReader}) {
+		shared := runLoad(t, drawn, load{hasReader: true, isReaderRemote: isReaderRemote, class: ClassBackground, streamCount: 10, streamDepth: 4, isOnset: true})
+		assert.LessOrEqual(t, shared.getPageLatency(50), scale(alone.getPageLatency(50), 1.5), "isReaderRemote is %v", isReaderRemote)
+	}
+}
+
 func TestInvariantOnRandomSources(t *testing.T) {
-	for _, seed := range listSeeds(467, 872, 1549, 1642) {
+	for _, seed := range listSeeds(467, 852, 872, 1410, 1549, 1642) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -187,21 +212,6 @@ func TestInvariantOnRandomSources(t *testing.T) {
 			checkPagesDoNotWait(t, drawn)
 		})
 	}
-}
-
-// These sources fail TestInvariantOnRandomSources. Bulk work gets 78% of the capacity of one. On the other, pages take 1.1 to 1.8
-// times as long, depending on the order in which goroutines run.
-func TestKnownMissesOfTheInvariantDoNotGrow(t *testing.T) {
-	const depth = 32
-	random := rand.New(rand.NewPCG(1410, 0))
-	drawn := drawConditions(random)
-	bulk := runLoad(t, drawn, load{class: drawOne(random, ClassScan, ClassBackground), streamCount: 1, streamDepth: depth})
-	assert.GreaterOrEqual(t, bulk.getBulkRate()/drawn.getMaxRate(depth), 0.75)
-
-	drawn = drawConditions(rand.New(rand.NewPCG(852, 0)))
-	alone := runLoad(t, drawn, load{hasReader: true})
-	shared := runLoad(t, drawn, load{hasReader: true, class: ClassBackground, streamCount: 10, streamDepth: 4})
-	assert.LessOrEqual(t, float64(shared.getPageLatency(50))/float64(alone.getPageLatency(50)), 2.0)
 }
 
 func TestInvariantOnTypicalSources(t *testing.T) {
@@ -223,6 +233,7 @@ func TestInvariantOnTypicalSources(t *testing.T) {
 			drawn.roundTrip = 100 * ms
 			checkProgress(t, drawn, ClassScan)
 			checkPagesDoNotWait(t, drawn)
+			checkOnsetOfCounts(t, drawn)
 		})
 	}
 }

@@ -1,6 +1,9 @@
 package policy
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// A reply is back to back with the previous one if their gap, or their overlap, is under maxGapFraction of its transfer time.
@@ -9,6 +12,8 @@ const (
 	minBackToBackCount = 2
 	// Any other reply raises the bound by boundGrowthFraction of its size, in case the link has become faster.
 	boundGrowthFraction = 0.25
+	// pacedFraction of the link's rate lets a queue drain, and leaves gaps below maxGapFraction.
+	pacedFraction = 0.9
 )
 
 // linkMeter finds a saturated link by bulk replies that arrive back to back, and bounds the window by their rate. The transfer time of
@@ -18,13 +23,21 @@ type linkMeter struct {
 	backToBackCount int
 	// boundBytes is +Inf until the link has been saturated.
 	boundBytes float64
+	// The rates of the last reply on a saturated link, in bytes a second. They differ by its compression.
+	rowRate, receiveRate float64
 }
 
 // recordReply reports whether a reply that ends now has waited for the previous one. targetDelay is the tolerated time to a first byte.
-func (m *linkMeter) recordReply(replyBytes float64, firstByteTime, now time.Time, targetDelay time.Duration) (isBackToBack bool) {
+func (m *linkMeter) recordReply(admitted grant, observed observation, now time.Time, targetDelay time.Duration) (isBackToBack bool) {
+	replyBytes := float64(admitted.byteCount)
+	firstByteTime := admitted.time.Add(observed.firstByteDelay)
 	transferTime := now.Sub(firstByteTime)
 	gap := firstByteTime.Sub(m.lastEndTime).Abs()
 	m.lastEndTime = now
+	// TCP's slow start looks like a slow link until a reply disproves it. Its first bytes may have arrived together.
+	if float64(observed.receivedBytes-2*LargeReplyBytes) > 2*m.receiveRate*transferTime.Seconds() {
+		m.boundBytes = math.Inf(1)
+	}
 	if transferTime < minToleratedDelay || gap > scale(transferTime, maxGapFraction) {
 		m.backToBackCount = 0
 		m.boundBytes += boundGrowthFraction * replyBytes
@@ -32,11 +45,18 @@ func (m *linkMeter) recordReply(replyBytes float64, firstByteTime, now time.Time
 	}
 	m.backToBackCount++
 	if m.isSaturated() {
-		m.boundBytes = replyBytes * (1 + float64(targetDelay)/float64(transferTime))
+		m.rowRate = replyBytes / transferTime.Seconds()
+		m.receiveRate = float64(observed.receivedBytes) / transferTime.Seconds()
+		m.boundBytes = replyBytes + m.rowRate*targetDelay.Seconds()
 	}
 	return true
 }
 
 func (m *linkMeter) isSaturated() bool {
 	return m.backToBackCount >= minBackToBackCount || m.backToBackCount > 0 && m.boundBytes < initialWindowBytes
+}
+
+// getPacingDelay returns the time for which a reply of byteCount bytes takes a saturated link.
+func (m *linkMeter) getPacingDelay(byteCount int) time.Duration {
+	return scale(time.Second, float64(byteCount)/(pacedFraction*m.rowRate))
 }

@@ -61,8 +61,7 @@ type queue struct {
 type grant struct {
 	time  time.Time
 	class Class
-	// byteCount is the part of the window that it holds. precedingBytes were in flight before it: of all bulk
-	// work, or for a page, of background work.
+	// byteCount is the part of the window that it holds. precedingBytes were in flight before it.
 	byteCount, precedingBytes int
 	isTrivial                 bool
 }
@@ -71,6 +70,7 @@ type grant struct {
 type observation struct {
 	isSuccess      bool
 	firstByteDelay time.Duration
+	receivedBytes  int64
 	failure        *source.Error
 	// lastSendTime is when the attempt sent its last request.
 	lastSendTime time.Time
@@ -223,13 +223,13 @@ func (q *queue) release(admitted grant, observed observation) {
 	q.activeCount--
 	if admitted.class != ClassPage {
 		q.activeBulkCount--
+		q.window.remove(admitted, now)
 	}
-	q.window.inFlightBytes[admitted.class] -= admitted.byteCount
 	q.idleEndTime = now.Add(scale(now.Sub(admitted.time), q.idleFactor))
 	switch {
 	case observed.isSuccess:
 		q.quota.recordSuccess(observed.lastSendTime)
-		q.window.recordSuccess(admitted, observed.firstByteDelay, now)
+		q.window.recordSuccess(admitted, observed, now)
 	case observed.failure != nil && asksForPause(observed.failure):
 		q.quota.recordRefusal(observed.failure, observed.lastSendTime, now)
 		if q.quota.isBlocked(now) {

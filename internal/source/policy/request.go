@@ -51,16 +51,20 @@ func (r *request) run(ctx context.Context) result {
 	r.mutex.Lock()
 	r.hasEnded = true
 	duration := now.Sub(r.sendTime)
-	observed := observation{isSuccess: err == nil, firstByteDelay: duration, lastSendTime: r.lastSendTime}
+	observed := observation{isSuccess: err == nil, firstByteDelay: duration, receivedBytes: r.byteCount, lastSendTime: r.lastSendTime}
 	if !r.firstByteTime.IsZero() {
 		observed.firstByteDelay = r.firstByteTime.Sub(r.sendTime)
 	}
 	r.mutex.Unlock()
 
+	observed.firstByteDelay = max(observed.firstByteDelay, time.Microsecond)
 	observed.failure, _ = errors.AsType[*source.Error](err)
 	if err == nil {
 		p.metrics.latency.Observe(duration.Seconds())
 		p.selectEstimator(r.read.call).AddSample(duration)
+	}
+	if err == nil && p.Router != nil && r.grant.class == ClassPage {
+		p.Router.ReportPage(observed.firstByteDelay)
 	}
 	// An attempt that rejects the rows, or that outlives the memory of its page, has still received a reply.
 	if err == nil || ctx.Err() == nil && !hasCode(err, api.SourceTimeout) {

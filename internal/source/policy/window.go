@@ -21,10 +21,6 @@ const (
 	drainIntervalRoundTrips = 32
 	// A reply below trivialReplyBytes, such as that of a health probe, comes sooner than a full one can, so it is no baseline.
 	trivialReplyBytes = 1 << 10
-	// minBackgroundDuty is the least fraction of the time for which background work has a read in flight, however late pages are.
-	minBackgroundDuty = 0.125
-	// pageMemory is how long after the last page the source is taken to have readers. It exceeds their think time.
-	pageMemory = 15 * time.Second
 )
 
 // delayTarget is the time to a reply's first byte that a source has without our load.
@@ -67,17 +63,10 @@ type window struct {
 	bulkDelays        latency.Estimator
 	previousBulkDelay time.Duration
 	link              linkMeter
+	background        backgroundLimit
 	// Before joinTime no read joins those in flight. lastDrainTime is when the window was last empty or began to drain.
 	joinTime, lastDrainTime, refillEndTime time.Time
 	isDraining                             bool
-
-	// backgroundBytes is a further bound on background work while the source has readers. It falls while pages are later than
-	// without that work, which they can be without a standing queue: on a slow link, a single large reply delays them.
-	backgroundBytes float64
-	pageTarget      delayTarget
-	lastPageTime    time.Time
-	// backgroundResumeTime realizes a bound that is smaller than one reply, as a pause after each background read.
-	backgroundResumeTime time.Time
 }
 
 func newWindow() window {
@@ -87,8 +76,6 @@ func newWindow() window {
 func (w *window) getBulkBytes() int {
 	return w.inFlightBytes[ClassScan] + w.inFlightBytes[ClassBackground]
 }
-
-func (w *window) hasReaders(now time.Time) bool { return now.Sub(w.lastPageTime) < pageMemory }
 
 // getDelay returns the time until a read of class may be sent, or untilRelease. Each class may have one read in flight whatever its
 // size, and a scan does not wait for the bytes of background work.
@@ -104,9 +91,9 @@ func (w *window) getDelay(class Class, now time.Time) time.Duration {
 	maxBytes := w.sizeBytes
 	if class == ClassBackground {
 		maxBytes -= float64(w.inFlightBytes[ClassScan])
-		if w.hasReaders(now) {
-			maxBytes = min(maxBytes, w.backgroundBytes)
-			delay = max(delay, w.backgroundResumeTime.Sub(now))
+		if w.background.hasReaders(now) {
+			maxBytes = min(maxBytes, w.background.maxBytes)
+			delay = max(delay, w.background.resumeTime.Sub(now))
 		}
 	}
 	if usedBytes > 0 && usedBytes >= maxBytes {
@@ -115,61 +102,82 @@ func (w *window) getDelay(class Class, now time.Time) time.Duration {
 	return delay
 }
 
-// add puts the read of call in flight, and notes in admitted what is ahead of it.
+// add puts the bulk read of call in flight, and notes in admitted what is ahead of it.
 func (w *window) add(call *Call, admitted *grant) {
-	admitted.precedingBytes = w.inFlightBytes[ClassBackground]
-	if !call.IsBulk() {
-		return
-	}
 	admitted.precedingBytes = w.getBulkBytes()
 	admitted.isTrivial = call.ExpectedBytes > 0 && call.ExpectedBytes < trivialReplyBytes
 	// A small reply can be much work for the source, as a count is.
 	admitted.byteCount = max(call.ExpectedBytes, LargeReplyBytes)
+	if call.Class == ClassBackground && w.inFlightBytes[ClassBackground] == 0 {
+		w.background.startTime = admitted.time
+	}
 	w.inFlightBytes[call.Class] += admitted.byteCount
-	if call.Class == ClassBackground && w.bulkTarget.baseline == 0 && w.hasReaders(admitted.time) {
+	if call.Class == ClassBackground && w.bulkTarget.baseline == 0 && w.background.hasReaders(admitted.time) {
 		// The initial window is a guess, which only a scan is urgent enough to try beside readers.
 		w.sizeBytes = float64(admitted.byteCount)
 	}
 
+	if w.isDraining {
+		// What outlasts a drain is in the tail of the service time, and no load.
+		admitted.precedingBytes = 0
+		w.isDraining = false
+		w.refillEndTime = admitted.time.Add(w.bulkTarget.baseline)
+	}
 	if admitted.precedingBytes == 0 {
 		w.lastDrainTime = admitted.time
-		if w.isDraining {
-			w.isDraining = false
-			w.refillEndTime = admitted.time.Add(w.bulkTarget.baseline)
-		}
 	}
 	// After a drain the window refills evenly over a round trip. At once, it would be a queue of that length.
 	if admitted.time.Before(w.refillEndTime) {
 		w.joinTime = admitted.time.Add(scale(w.bulkTarget.baseline, float64(admitted.byteCount)/w.sizeBytes))
 	}
+	// A window holds whole replies, so on a slow link it would keep one waiting ahead of each page.
+	if w.link.isSaturated() && w.background.hasReaders(admitted.time) {
+		w.joinTime = admitted.time.Add(w.link.getPacingDelay(admitted.byteCount))
+	}
+}
+
+// remove ends a bulk read.
+func (w *window) remove(admitted grant, now time.Time) {
+	if admitted.class == ClassBackground {
+		w.background.lastBytes = w.inFlightBytes[ClassBackground]
+		w.background.endTime = now
+	}
+	w.inFlightBytes[admitted.class] -= admitted.byteCount
+}
+
+func (w *window) recordPage(firstByteDelay time.Duration, now time.Time) {
+	w.background.recordPage(firstByteDelay, w.inFlightBytes[ClassBackground], now)
 }
 
 // recordSuccess adapts the window to the delay of a reply's first byte.
-func (w *window) recordSuccess(admitted grant, delay time.Duration, now time.Time) {
-	delay = max(delay, time.Microsecond)
+func (w *window) recordSuccess(admitted grant, observed observation, now time.Time) {
 	if admitted.class == ClassPage {
-		w.adjustBackgroundBytes(admitted, delay, now)
+		w.recordPage(observed.firstByteDelay, now)
 		return
 	}
 	if admitted.isTrivial {
 		return
 	}
-	w.adjustSize(admitted, delay, now)
-	if admitted.class == ClassBackground && w.hasReaders(now) {
-		replyBytes := float64(admitted.byteCount)
-		w.backgroundBytes = max(w.backgroundBytes, minBackgroundDuty*replyBytes)
-		unqueuedDuration := now.Sub(admitted.time) - max(delay-w.bulkTarget.baseline, 0)
-		w.backgroundResumeTime = now.Add(scale(unqueuedDuration, replyBytes/w.backgroundBytes-1))
+	previousBaseline := w.bulkTarget.baseline
+	w.adjustSize(admitted, observed, now)
+	// No drain measures the baseline of pages again, and a shorter path would hide a queue of that length.
+	if decrease := previousBaseline - w.bulkTarget.baseline; decrease > w.bulkTarget.getTolerance() {
+		w.background.pageTarget.baseline -= decrease
+	}
+	if admitted.class == ClassBackground && w.background.hasReaders(now) {
+		queueTime := max(observed.firstByteDelay-w.bulkTarget.baseline, 0)
+		w.background.startPause(admitted.byteCount, now.Sub(admitted.time)-queueTime, now)
 	}
 }
 
-func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) {
+func (w *window) adjustSize(admitted grant, observed observation, now time.Time) {
+	delay := observed.firstByteDelay
 	target := &w.bulkTarget
 	// The first reply sets the baseline by itself. If it was slow, a drain corrects that.
 	target.unloadedDelay = cmp.Or(target.unloadedDelay, delay)
 	// The reads of a burst overtake each other, and each waits longer than the last. Neither is a trait of the source.
 	replyBytes := float64(admitted.byteCount)
-	isBackToBack := w.link.recordReply(replyBytes, admitted.time.Add(delay), now, target.baseline+target.getTolerance())
+	isBackToBack := w.link.recordReply(admitted, observed, now, target.baseline+target.getTolerance())
 	if admitted.precedingBytes == 0 && !isBackToBack || target.baseline == 0 {
 		target.updateBaseline(delay)
 	}
@@ -178,10 +186,14 @@ func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) 
 	}
 	w.bulkDelays.AddSample(delay)
 	recentDelay := max(delay, w.bulkDelays.GetEstimate().Median)
-	target.baseline = min(target.baseline, recentDelay)
 
 	// Over the replies of a full window, this multiplies it by headroom.
 	headroom := float64(windowGrowthFactor)
+	if admitted.class == ClassBackground && w.background.hasReaders(now) {
+		// A reply that took long to transfer may have filled the link.
+		transferTime := max(now.Sub(admitted.time)-delay, 1)
+		headroom = min(headroom, 1+float64(delay)/float64(transferTime))
+	}
 	hasQueue := recentDelay > target.baseline+target.getTolerance()/2
 	if hasQueue {
 		// A queue delays consecutive replies. One that is slow by itself is in the tail of the service time.
@@ -191,39 +203,16 @@ func (w *window) adjustSize(admitted grant, delay time.Duration, now time.Time) 
 	usedBytes := float64(admitted.precedingBytes) + replyBytes
 	maxBytes := max(w.sizeBytes, windowGrowthFactor*max(usedBytes, float64(w.getBulkBytes())))
 	minBytes := replyBytes
-	if w.link.isSaturated() && !w.hasReaders(now) {
+	if w.link.isSaturated() && !w.background.hasReaders(now) {
 		minBytes = w.link.boundBytes // Less would leave the link idle at times, which helps only pages.
 	}
 	w.sizeBytes = min(max(w.sizeBytes+replyBytes*(headroom-1), minBytes), maxBytes, w.link.boundBytes)
 
-	// A drain would delay scans that otherwise do not wait.
-	mayDrain := hasQueue && usedBytes >= w.sizeBytes || admitted.class == ClassBackground && w.inFlightBytes[ClassScan] == 0
-	if mayDrain && now.Sub(w.lastDrainTime) > drainIntervalRoundTrips*target.baseline {
+	// A drain of a window that is not full would delay reads that otherwise do not wait.
+	if hasQueue && usedBytes >= w.sizeBytes && now.Sub(w.lastDrainTime) > drainIntervalRoundTrips*target.baseline {
 		// The time limit keeps one slow read from holding up all others.
 		w.joinTime = now.Add(2 * now.Sub(admitted.time))
 		w.lastDrainTime = now
 		w.isDraining = true
 	}
-}
-
-func (w *window) adjustBackgroundBytes(admitted grant, delay time.Duration, now time.Time) {
-	if !w.hasReaders(now) {
-		w.backgroundBytes = math.Inf(1)
-	}
-	headroom := 1 + toleratedDelayFraction
-	if admitted.precedingBytes == 0 || delay < w.pageTarget.baseline-w.pageTarget.getTolerance()/2 {
-		w.pageTarget.updateBaseline(delay)
-		w.pageTarget.updateJitter(delay)
-	} else {
-		// Without a baseline every page is late, until two have been sent alone.
-		// The lower bound keeps one slow query from counting as more than a few late pages.
-		headroom = min(max(w.pageTarget.getHeadroom(delay), 0.5), 1+toleratedDelayFraction/2)
-	}
-	if headroom < 1 {
-		w.backgroundBytes = min(w.backgroundBytes, float64(admitted.precedingBytes))
-	}
-	// A change takes a round trip to show, so the pages of one round trip count as one.
-	weight := min(float64(now.Sub(w.lastPageTime))/float64(delay), 1)
-	w.backgroundBytes *= math.Pow(headroom, weight)
-	w.lastPageTime = now
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // readBurst offers readCount full reads at once, as a page of a scan does. They reach s in a random order. It returns the longest time
@@ -57,4 +58,44 @@ func TestPagesOfAScanKeepTheQueueOfASlowLinkShort(t *testing.T) {
 			assert.GreaterOrEqual(t, busyFraction, 0.8, "at %v Mbit/s", megabitsPerSecond)
 		})
 	}
+}
+
+func TestPageBesideAScanOnASlowLinkWaitsForOneReply(t *testing.T) {
+	for _, megabitsPerSecond := range []float64{5, 20} {
+		drawn := conditions{roundTrip: 150 * time.Millisecond, megabitsPerSecond: megabitsPerSecond, maxPageSize: 1000, rowBytes: 500}
+		m := runLoad(t, drawn, load{hasReader: true, class: ClassScan, streamCount: 1, streamDepth: 25})
+		assert.LessOrEqual(t, m.getPageLatency(90), drawn.roundTrip+drawn.getTransferTime((drawn.maxPageSize+pageRowCount)*drawn.rowBytes))
+		assert.GreaterOrEqual(t, m.getBulkRate()/drawn.getMaxRate(25), 0.8, "at %v Mbit/s", megabitsPerSecond)
+	}
+}
+
+func TestSlowStartIsNotTakenForASlowLink(t *testing.T) {
+	const receivedBytes, scanReadCount = 128 << 10, 20
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{Hedging: config.HedgingOff}, 1)
+		call := Call{Class: ClassScan, ExpectedBytes: 3 * receivedBytes}
+		var reads sync.WaitGroup
+		startRead := func(firstByteDelay, transferTime time.Duration) {
+			reads.Go(func() {
+				_, err := Execute(t.Context(), p, call, func(ctx context.Context) (int, error) {
+					time.Sleep(firstByteDelay)
+					source.GetMonitor(ctx).RecordBytes(receivedBytes)
+					time.Sleep(transferTime)
+					return 0, nil
+				})
+				assert.NoError(t, err)
+			})
+		}
+		// Replies that share a cold connection arrive back to back, one in each round trip.
+		for index := range time.Duration(3) {
+			startRead((1+index)*roundTrip, roundTrip)
+		}
+		reads.Wait()
+		startTime := time.Now()
+		for range scanReadCount {
+			startRead(roundTrip, 0)
+		}
+		reads.Wait()
+		assert.LessOrEqual(t, time.Since(startTime), 3*roundTrip)
+	})
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/batchwriter"
 )
 
-// maxPreconnectCount bounds the handshakes that no request waits for. Without it, those of a fleet that starts with little CPU time
-// out together, and are repeated without end.
+// maxPreconnectCount bounds the repeated handshakes that no request waits for. Without it, those of a fleet that starts with little CPU
+// time out together, and are repeated without end.
 const maxPreconnectCount = 4
 
 // Endpoint is one node's end of all its links. It is safe for concurrent use.

@@ -52,11 +52,12 @@ func TestNodeThatHasAnsweredLateGetsABoundedGrace(t *testing.T) {
 	})
 }
 
-func TestPreconnectWaitsForAFreeSlot(t *testing.T) {
+func TestPreconnectAfterAFailureWaitsForAFreeSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newScriptedPeer()
 		session := p.session
 		p.session = nil
+		p.hasFailed = true
 		slots := p.endpoint.preconnectSlots
 		for range maxPreconnectCount {
 			slots <- struct{}{}
@@ -75,5 +76,17 @@ func TestPreconnectWaitsForAFreeSlot(t *testing.T) {
 		synctest.Wait()
 		assert.EqualValues(t, 1, session.lastID, "requests")
 		assert.Len(t, slots, maxPreconnectCount-1, "a silent node frees its slot")
+	})
+}
+
+func TestPreconnectEndsASilentConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newScriptedPeer()
+		var isDisconnected bool
+		p.disconnect = func() { isDisconnected = true }
+		p.Ping(0)
+		time.Sleep(2 * maxSilence)
+		p.Preconnect()
+		assert.True(t, isDisconnected)
 	})
 }

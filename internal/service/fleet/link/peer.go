@@ -75,14 +75,20 @@ func (p *Peer) Start(request []byte, silenceTimeout time.Duration) *Call {
 	return session.startCall(p, request, silenceTimeout)
 }
 
-// Preconnect opens a connection ahead of the first request, once the endpoint has a free slot. It does not wait.
+// Preconnect keeps a connection ready for the first request. After a failed dial, the next one waits for a free slot of the endpoint.
+// The caller does not wait.
 func (p *Peer) Preconnect() {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.session != nil || p.IsSelf() || p.isPreconnecting.Load() {
+	isRedial := p.session == nil && p.hasFailed
+	p.mutex.Unlock()
+	if !isRedial {
+		p.Ping(time.Hour)
 		return
 	}
-	p.isPreconnecting.Store(true)
+	wasWaiting := p.isPreconnecting.Swap(true)
+	if wasWaiting || p.IsSelf() {
+		return
+	}
 	go func() {
 		p.endpoint.preconnectSlots <- struct{}{}
 		call := p.Start(nil, handshakeTimeout)

@@ -24,6 +24,8 @@ func isPlaceholderHeader(header email.Header) bool {
 
 // itemFolderNames holds the default names of the folders in which Exchange sends that notice for every item, in English, German, French,
 // Spanish, Italian, Dutch and Portuguese.
+//
+//nolint:misspell // The names are not English.
 var itemFolderNames = strings.Fields(`Calendar Contacts Tasks Notes Kalender Kontakte Aufgaben Notizen Calendrier Tâches Calendario Contactos
 	Tareas Notas Contatti Attività Note Agenda Contactpersonen Taken Notities Calendário Contatos Tarefas Anotações`)
 

@@ -125,6 +125,7 @@ func TestLiveSources(t *testing.T) {
 	runOnFakeClock(t, "a deleted tie in a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 42005861) })
 	runOnFakeClock(t, "arrivals while the rows without a time begin", func(t *testing.T) { checkLiveWalk(t, 41006972) })
 	runOnFakeClock(t, "a backfill before the only consumed tie of a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 70013878) })
+	runOnFakeClock(t, "an unread tie that replaces the consumed ones in such an order", func(t *testing.T) { checkLiveWalk(t, 71003359) })
 }
 
 func checkLiveWalk(t *testing.T, seed uint64) {

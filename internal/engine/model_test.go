@@ -128,15 +128,16 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 		f.applyRandomChanges(random, page)
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
-	f.requireUnchangedRows(t, delivered)
 	for index, each := range f.sources {
 		if each.canReorderUnnoticed(&delivered[index]) || opened.getClass(index) == position.Unordered && len(each.hasChangedTies) > 0 {
+			delivered[index].unmarkedRepeats = nil // The number of rows to mark is an estimate there.
 			continue
 		}
 		for _, id := range delivered[index].markedIDs {
 			require.True(t, each.hasChangedTies[each.rowsByID[id].second], "row %s is marked although its ties did not change", id)
 		}
 	}
+	f.requireUnchangedRows(t, delivered)
 }
 
 // canReorderUnnoticed reports whether s has changed, has rows in no declared order, and was listed as unverified.

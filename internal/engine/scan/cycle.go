@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// minCycleReplies is the least number of replies that are read to see whether a suspected cycle exists.
-	minCycleReplies = 32
+	// maxCycleReplies is the number of replies in which a cycle of unknown length is sought.
+	maxCycleReplies = 32
 	// cycleRepeatCount is the number of times that a reply recurs in a cycle. Rows that arrive before a hidden offset bring a reply
 	// back too, but the stream then gets past it.
 	cycleRepeatCount = 3
@@ -75,7 +75,7 @@ func (r *reader) addStalledReply(ctx context.Context, reply *Reply, hash uint64)
 	if !isRepeat {
 		return nil
 	}
-	return r.checkNoCycle(ctx, reply, minCycleReplies+(cycleRepeatCount+1)*stall.GetCycleLength())
+	return r.checkNoCycle(ctx, reply, 2*stall.GetCycleLength())
 }
 
 // checkNoCycle returns a cursor_loop error if one of the maxReplies replies after reply keeps recurring.

@@ -59,7 +59,7 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 	case read.isPipelined && !replay.IsActive: // That reply may be older than the hint.
 		return r.retry()
 	case r.hasStoredReplay && !replay.IsActive: // The next tokens could go round without an end.
-		return nil, cmp.Or(r.checkNoCycle(ctx, reply, minCycleReplies), r.newMovingRowsError())
+		return nil, cmp.Or(r.checkNoCycle(ctx, reply, maxCycleReplies), r.newMovingRowsError())
 	case verify.CanVerify(&r.stream.rules, &current.Proof), replay.IsActive && !replay.IsWhole:
 		return r.startReplay(ctx)
 	case !replay.IsActive:

@@ -119,7 +119,7 @@ func (r *reader) findPreviousKey(ctx context.Context, reply *Reply) (position.Ke
 		for index := range reply.matches {
 			reply.matches[index].MayRepeat = reply.matches[index].MayRepeat || reply.matches[index].Index < leadingCount
 		}
-	case firstValue.HasValue() || reply.Keys[0] == verify.UnreadableKey:
+	case firstValue.HasValue() || slices.Contains(reply.Keys, verify.UnreadableKey):
 		return position.FirstKey, nil
 	default:
 		return r.findKeyOfFirstRows(ctx, reply)

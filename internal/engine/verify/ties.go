@@ -123,20 +123,25 @@ func (r *tieRun) findOrderedCut() (cut int, isFound bool) {
 
 // acceptByOrder accepts cut, before which the order puts every consumed tie, unless the evidence is against that order.
 func (r *tieRun) acceptByOrder(cut int) (Result, error) {
-	current := r.current
+	current, hasAnchor := r.current, r.isAnchorBefore(int64(cut))
+	tieCount, digest := r.countTiesBefore(cut), r.digestTiesBefore(cut)
+	if !hasAnchor {
+		tieCount++
+		digest = position.AddToDigest(digest, current.Anchor.Bits)
+	}
 	switch {
 	case cut == 0 && r.segment.Start != StartOfRange:
 		return Result{Outcome: Missed}, nil
-	case current.Replay.MustMeetAnchor && !r.isAnchorBefore(int64(cut)):
+	case current.Replay.MustMeetAnchor && !hasAnchor:
 		breakTieOrder(current) // Ties with smaller ids follow the anchor.
 		return Result{Outcome: Missed}, nil
 	case r.rules.HasFixedTies || current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest:
-	case !r.isWhole && !r.isAnchorBefore(int64(cut)): // The earlier ties may show that the order is not kept.
+	case !r.isWhole && !hasAnchor: // The earlier ties may show that the order is not kept.
 		return Result{Outcome: Missed}, nil
-	case r.countTiesBefore(cut) >= current.TieCount && r.digestTiesBefore(cut) != current.TieDigest:
+	case tieCount >= current.TieCount && digest != current.TieDigest:
 		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
 		return r.restartRun(r.boundRepeats(cut))
-	case r.rules.HasKey && !r.isAnchorBefore(int64(cut)) && cut < r.end && current.Repeats == (position.Repeats{}):
+	case r.rules.HasKey && !hasAnchor && cut < r.end && current.Repeats == (position.Repeats{}):
 		current.Repeats.AnchorDigest = position.AddToDigest(0, current.Anchor.Bits) // It was deleted only if the order is kept.
 	}
 	return r.accept(cut), nil

@@ -127,6 +127,10 @@ func CanReplayFrom(rules *position.Rules, proof *position.Proof, rows *position.
 
 // LeadsBack reports whether the first row of later sorts before the last row of earlier.
 func LeadsBack(rules *position.Rules, proof *position.Proof, earlier, later *position.Rows) bool {
+	hasInferredKey := later.HasInferredKey(0, 1) || earlier.HasInferredKey(earlier.CountRows()-1, earlier.CountRows())
+	if hasInferredKey && later.Keys[0] == earlier.Keys[earlier.CountRows()-1] { // The source does not order these rows by id.
+		return false
+	}
 	last := position.Proof{BrokenTrends: proof.BrokenTrends}
 	earlier.SetAnchor(&last, earlier.CountRows()-1)
 	return (rules.HasKey || rules.IsOrderedByID()) && CanReplayFrom(rules, &last, later)

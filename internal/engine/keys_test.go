@@ -101,6 +101,19 @@ func TestRowsWithoutATimeOutliveAllOthers(t *testing.T) {
 	require.Equal(t, []string{"a/4", "a/5"}, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken}))
 }
 
+func TestRowWithoutATimeThatReplacesAllOthersIsLate(t *testing.T) {
+	for _, field := range []query.Field{pushedTimeField, {Name: source.TimeField, Type: query.Time}} {
+		listed := newListSource(field)
+		listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
+		node := newListEngine(t, listed)
+		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
+		listed.update(func() { listed.rows = []string{`{"id":"4"}`} })
+		rows := requireRows(t, node, api.SearchRequest{PageToken: first.NextPageToken})
+		require.Equal(t, []string{"a/4"}, listRowNames(rows))
+		require.True(t, rows[0].Late)
+	}
+}
+
 // TestReplayThatShiftsOntoRowsWithoutATimeLosesNone deletes rows before the hidden offset that a recovering page has stored.
 func TestReplayThatShiftsOntoRowsWithoutATimeLosesNone(t *testing.T) {
 	const timedCount, rowCount = 60, 75

@@ -80,18 +80,14 @@ func (r *reader) bisect(ctx context.Context, guess int64) error {
 	s := r.stream
 	// The rows are probed at multiples of stride. low is the last such index known to precede the position, or 0.
 	stride := max(s.getAddressUnit(), int64(s.Capabilities.MaxPageSize/2))
-	low, high, lowHash := int64(0), int64(-1), uint64(0)
+	low, high := int64(0), int64(-1)
 	for probe, distance := max((guess-1)/stride, 1), int64(1); high < 0 || high-low > 1; distance *= 2 {
-		isBefore, hash, err := r.probeRow(ctx, probe*stride)
+		isBefore, err := r.probeRow(ctx, probe*stride)
 		if err != nil {
 			return err
 		}
-		if isBefore && hash == lowHash { // Rows have arrived meanwhile, or the source ignores the offset. The replay tells which.
-			break
-		}
 		if isBefore {
 			low = probe
-			lowHash = hash
 		} else {
 			high = probe
 		}
@@ -113,22 +109,22 @@ func (r *reader) bisect(ctx context.Context, guess int64) error {
 	return nil
 }
 
-// probeRow reports whether a replay can start with the row at index, and returns the hash of that row.
-func (r *reader) probeRow(ctx context.Context, index int64) (isBefore bool, hash uint64, err error) {
+// probeRow reports whether a replay can start with the row at index.
+func (r *reader) probeRow(ctx context.Context, index int64) (isBefore bool, err error) {
 	var probe position.Hint
 	r.stream.moveHintTo(&probe, index)
 	reply, err := r.readRows(ctx, position.Checkpoint{Cursor: probe.Cursor}, 1)
 	if err != nil || reply.CountRows() == 0 {
-		return false, 0, err
+		return false, err
 	}
 	if r.stream.HasKey && !verify.IsReadableValue(reply.Keys[0]) {
 		if r.position.Key.HasValue() || reply.Keys[0] == verify.UnreadableKey { // Such a row may lie on either side.
-			return false, 0, nil
+			return false, nil
 		}
 		reply.Keys[0] = r.position.Key
 	}
 	if r.stream.HasKey && reply.Keys[0] == r.position.Key && r.position.TieCount < position.MinOrderedTies {
-		return false, 0, nil // So few ties are compared as a set, from the first one on.
+		return false, nil // So few ties are compared as a set, from the first one on.
 	}
-	return verify.CanReplayFrom(&r.stream.rules, &r.position.Proof, &reply.Rows), reply.Hashes[0], nil
+	return verify.CanReplayFrom(&r.stream.rules, &r.position.Proof, &reply.Rows), nil
 }

@@ -46,21 +46,16 @@ func (s *Stream) readKey(row *record.Record) position.Key {
 	if s.hasDeclaredKeys() {
 		return ReadKey(row, s.Ordering, s.keyType)
 	}
-	return ReadKey(row, source.Ordering{Field: source.TimeField}, query.Time)
+	if key := ReadKey(row, source.Ordering{Field: source.TimeField}, query.Time); key != verify.UnreadableKey {
+		return key
+	}
+	return position.FirstKey
 }
 
 // prepareKeys gives each row of reply, which follows the window, a key. It checks their order, and ends reply where the range does.
 func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	s := r.stream
-	if len(reply.Keys) == 0 {
-		return nil
-	}
-	if !s.hasDeclaredKeys() {
-		for index, key := range reply.Keys {
-			if key == verify.UnreadableKey {
-				reply.Keys[index] = position.FirstKey
-			}
-		}
+	if len(reply.Keys) == 0 || !s.hasDeclaredKeys() {
 		return nil
 	}
 	previous, err := r.findPreviousKey(ctx, reply)
@@ -146,8 +141,6 @@ func (r *reader) findKeyBeforeCursor(reply *Reply, leadingCount int, firstValue 
 		return position.FirstKey
 	case current.Replay.IsWhole && (!firstValue.HasValue() || firstValue.Compare(current.Key) <= 0):
 		return position.Key{Major: current.Key.Major - 1} // Unlike FirstKey, it lets rows without a value end the stream.
-	case firstValue.Compare(current.Key) < 0:
-		return position.FirstKey
 	case int64(anchorIndex+1-leadingCount) == current.TieCount && int64(anchorIndex+1) == current.Hint.Skip: // All the ties follow them.
 		return position.FirstKey
 	}
@@ -158,16 +151,17 @@ func (r *reader) findKeyBeforeCursor(reply *Reply, leadingCount int, firstValue 
 // value follows. Otherwise they count as the oldest, or end a stream whose other rows were deleted.
 func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position.Key, error) {
 	s, current := r.stream, &r.position
-	var isLeading bool
+	isLeading := current.Tail == position.TailAbsent || !s.HasKey
 	var err error
-	switch {
-	case current.Key == position.FirstKey && s.Order == source.OrderNewest && current.TieCount == 0:
-		isLeading, err = s.isTimeAhead(ctx, reply)
+	switch startsWalk := current.Key == position.FirstKey && current.TieCount == 0; {
+	case startsWalk && s.Order == source.OrderNewest && !reply.next.Valid:
+		return position.LastKey, nil
+	case startsWalk && s.Order == source.OrderNewest: // If any row has a time, the opposite order usually starts with one.
+		isLeading, _, err = s.readTimes(ctx, request{isReversed: true}, 1)
 	case !current.Key.HasValue():
 		return current.Key, nil
-	case current.Tail == position.TailAbsent || !s.HasKey:
-		isLeading = true
-	default:
+	}
+	if !isLeading && err == nil {
 		isLeading, err = r.isValueAhead(ctx, reply, position.FirstKey, maxProbeRows)
 	}
 	if isLeading {

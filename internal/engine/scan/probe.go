@@ -41,22 +41,6 @@ func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue posit
 	return true, nil
 }
 
-// isTimeAhead reports whether a row with a time follows reply, which has none, in the order "newest". If the source has
-// such a row, the opposite order starts with one, unless the source puts rows without a time first in both.
-func (s *Stream) isTimeAhead(ctx context.Context, reply *Reply) (bool, error) {
-	if !reply.next.Valid {
-		return false, nil
-	}
-	if hasTime, _, err := s.readTimes(ctx, request{isReversed: true}, 1); hasTime || err != nil {
-		return hasTime, err
-	}
-	if hasTime, _, err := s.readTimes(ctx, request{cursor: reply.next}, maxProbeRows-len(reply.Keys)); !hasTime {
-		return false, err
-	}
-	hasArrived, _, err := s.readTimes(ctx, request{}, 1) // Rows that arrived meanwhile can pass an offset.
-	return !hasArrived, err
-}
-
 // probeTail learns whether rows without a time end the stream. They then start the opposite order, and do not lead "oldest".
 func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)

@@ -225,9 +225,6 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 		return r.retry()
 	}
 	if err := verify.CheckDistinctTies(&r.stream.rules, current, &r.window.Rows, result.Cut); err != nil {
-		if replyStart > 0 && r.retryCount < maxRetries { // The ties may have changed their order between two replies.
-			return r.retry()
-		}
 		return nil, err
 	}
 	end := max(replyStart+reply.retainedEnd, result.Cut)

@@ -11,12 +11,12 @@ import (
 // moved. No new row lies before it. The position moves back there, and the consumed rows that may follow it are marked.
 func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	current, rowCount := l.current, l.CountRows()
-	isChecking := current.Detectors.Candidate.Result != position.CheckNone && l.ExpectedCut > int64(rowCount) && !l.IsLast
+	isChecking := current.Detectors.Candidate.Result != position.CheckNone // In a loop, the anchor only seems to be missing.
 	if !current.Replay.IsActive || isChecking || len(l.predecessors) < minNeighborCount {
 		return verify.Result{}, false
 	}
 	cut, lostCount, isFound := l.findLastRun()
-	if !isFound || l.mayLoopAt(cut) {
+	if !isFound {
 		return verify.Result{}, false
 	}
 	// The lost rows may follow new ones, and are marked only as far as the anchor is seen.
@@ -42,13 +42,6 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		return verify.Result{}, false
 	}
 	return l.moveBack(cut, lostCount, markedRows), true
-}
-
-// mayLoopAt reports whether a replay that checks a duplicate candidate meets ids that turn back at cut. The anchor then only seems
-// to be missing.
-func (l *locator) mayLoopAt(cut int) bool {
-	isChecking := l.current.Detectors.Candidate.Result != position.CheckNone
-	return isChecking && l.current.HasIDTrend() && cut < l.CountRows() && !l.continuesIDTrend(cut)
 }
 
 func (l *locator) continuesIDTrend(cut int) bool {

@@ -80,3 +80,40 @@ func TestTiesThatReorderDuringAPageAreNoCursorLoop(t *testing.T) {
 		require.Len(t, delivered, ticketCount, "reordered after %d requests", requestCount)
 	}
 }
+
+// The engine must not replay the gateway's stream to check marked rows, since only the gateway's cursor knows which rows repeat.
+func TestMarkedRepeatsOfAnUnorderedSourceStartNoReplay(t *testing.T) {
+	const consumedCount, insertedCount = 50, 3
+	tickets := buildTickets(0)
+	before := tickets[insertedCount:]
+	after := slices.Concat(before[:consumedCount-2], tickets[:insertedCount], before[consumedCount-2:])
+	var current atomic.Pointer[[]ticket]
+	current.Store(&before)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		rows := *current.Load()
+		offset, _ := strconv.Atoi(request.FormValue("offset"))
+		_ = json.NewEncoder(writer).Encode(rows[min(offset, len(rows)):min(offset+10, len(rows))])
+	}))
+	t.Cleanup(server.Close)
+	node := newEngine(t, startGateway(t, "", fmt.Sprintf(`name: tickets
+type: rest
+url: %s
+max_page_size: 10
+paging: {type: offset}
+request: {path: /rows, query: {offset: "{offset}"}}`, server.URL)).entry)
+	page := fetchPage(t, node, api.SearchRequest{Query: "*", PageSize: new(consumedCount)})
+	delivered := listIDs(page)
+	current.Store(&after)
+	for page.NextPageToken != "" {
+		page = fetchPage(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(10)})
+		require.Equal(t, 1, page.SourceRequestCount)
+		for index, name := range listIDs(page) {
+			require.True(t, page.Rows[index].MayRepeat || !slices.Contains(delivered, name), "row %s is repeated without may_repeat", name)
+			delivered = append(delivered, name)
+		}
+	}
+	require.Greater(t, len(delivered), len(after))
+	for _, row := range before {
+		require.Contains(t, delivered, "a/"+row.ID)
+	}
+}

@@ -129,7 +129,7 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 		if len(federation.unverifiedNames) == 0 {
 			delivered.requireAll(t, model.listUnchangedMatchIDs())
 		}
-	}, 71000529, 71000637)
+	}, 71000529, 71000637, 72009003)
 }
 
 // Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that they end it. It does

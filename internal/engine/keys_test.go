@@ -42,6 +42,7 @@ func TestIrregularKeys(t *testing.T) {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkIrregularKeys(t, seed) })
 	}
 	runOnFakeClock(t, "a bisection among ties in no order", func(t *testing.T) { checkIrregularKeys(t, 41001678) })
+	runOnFakeClock(t, "an offset among the unreadable rows that lead a range", func(t *testing.T) { checkIrregularKeys(t, 72002375) })
 }
 
 func checkIrregularKeys(t *testing.T, seed uint64) {

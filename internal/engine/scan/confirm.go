@@ -36,10 +36,13 @@ func (r *reader) readRows(ctx context.Context, start position.Checkpoint, rowCou
 	return joined, nil
 }
 
-// leadsBackAmongTies reports whether the first of later ties with the last of earlier, and sorts before it.
+// leadsBackAmongTies reports whether the first of later ties with the last of earlier, and does not follow it in the order of ids.
 func (r *reader) leadsBackAmongTies(earlier, later *position.Rows) bool {
-	return r.stream.HasKey && earlier.CountRows() > 0 && later.CountRows() > 0 && earlier.Keys[earlier.CountRows()-1] == later.Keys[0] &&
-		verify.LeadsBack(&r.stream.rules, &r.position.Proof, earlier, later)
+	last := earlier.CountRows() - 1
+	if last < 0 || later.CountRows() == 0 || r.stream.HasKey && earlier.Keys[last] != later.Keys[0] {
+		return false
+	}
+	return earlier.Hashes[last] == later.Hashes[0] || verify.LeadsBack(&r.stream.rules, &r.position.Proof, earlier, later)
 }
 
 func (r *reader) newKeysRequest(cursor source.Cursor, rowCount int) request {

@@ -141,7 +141,7 @@ func (r *reader) findKeyBeforeCursor(reply *Reply, leadingCount int, firstValue 
 		return position.FirstKey
 	case current.Replay.IsWhole && (!firstValue.HasValue() || firstValue.Compare(current.Key) <= 0):
 		return position.Key{Major: current.Key.Major - 1} // Unlike FirstKey, it lets rows without a value end the stream.
-	case int64(anchorIndex+1-leadingCount) == current.TieCount && int64(anchorIndex+1) == current.Hint.Skip: // All the ties follow them.
+	case int64(anchorIndex+1-leadingCount) == current.TieCount: // All the ties follow them.
 		return position.FirstKey
 	}
 	return firstValue

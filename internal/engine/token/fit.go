@@ -20,7 +20,7 @@ type level struct {
 	// keepsEstimates keeps the forecast of a time order for the sources that have a key, and keepsPace merge.State.Pace
 	// and LimitedScanRows.
 	keepsEstimates, keepsPace bool
-	// minHistoryLength is the number of fingerprints that must fit, with which a moved anchor is judged.
+	// minHistoryLength is the number of fingerprints that must fit, with which a moved anchor is checked.
 	minHistoryLength int
 }
 

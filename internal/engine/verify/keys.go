@@ -37,14 +37,10 @@ func IsStreamEnd(proof *position.Proof, origin position.Key) bool {
 	return !origin.HasValue() || proof.Tail == position.TailAbsent
 }
 
-// restsOnInferredKey applies rule 4 to found, the result for proof among rows.
-func restsOnInferredKey(rules *position.Rules, proof *position.Proof, rows *position.Rows, found Result) bool {
-	first, last, end := found.FirstEvidence, max(found.Cut-1, 0), found.Cut
-	if rules.OrdersTies(proof) { // The last tie stands for all earlier ones.
-		first = last
+// restsOnInferredKey applies rule 4 to found. Such a row may be unread if it precedes the cut, and consumed if it follows it.
+func restsOnInferredKey(rows *position.Rows, found Result, ordersTies bool) bool {
+	if ordersTies { // The last tie stands for all earlier ones.
+		found = NewFound(found.Cut)
 	}
-	if proof.TieCount > 0 && proof.Anchor.FindID(rows.Hashes[last:end]) < 0 { // Consumed rows may have taken the key of an inserted one.
-		end = rows.CountRows()
-	}
-	return rows.HasInferredKey(first, end)
+	return rows.HasInferredKey(found.FirstEvidence, rows.CountRows())
 }

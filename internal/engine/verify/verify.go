@@ -98,10 +98,10 @@ func Locate(rules *position.Rules, current *position.Position, segment *Segment)
 			return Result{}, err
 		}
 	}
-	run, before := findRun(rules, current, segment), current.Proof
+	run := findRun(rules, current, segment)
 	result, err := run.locate(wasOrdered)
 	result.BreaksTieOrder = breaksTieOrder
-	result.IsUnverified = result.IsUnverified || result.Outcome == Found && restsOnInferredKey(rules, &before, &segment.Rows, result)
+	result.IsUnverified = result.IsUnverified || result.Outcome == Found && restsOnInferredKey(&segment.Rows, result, rules.OrdersTies(&current.Proof))
 	return result, err
 }
 

@@ -99,6 +99,7 @@ func TestMarkedRepeatsOfAnUnorderedSourceStartNoReplay(t *testing.T) {
 type: rest
 url: %s
 max_page_size: 10
+fields: {time: {type: time}}
 paging: {type: offset}
 request: {path: /rows, query: {offset: "{offset}"}}`, server.URL)).entry)
 	page := fetchPage(t, node, api.SearchRequest{Query: "*", PageSize: new(consumedCount)})

@@ -19,7 +19,7 @@ import (
 const (
 	// formatWidth is the size of the hash that starts a cursor and says how its stream is read.
 	formatWidth = 16
-	// historyLength is enough to judge an anchor that has moved. The engine keeps a longer history of the gateway's rows.
+	// historyLength is enough to check an anchor that has moved. The engine keeps a longer history of the gateway's rows.
 	historyLength = 7
 	// keyBytes is the space for a key, an id and the estimates of a seekable stream.
 	keyBytes = 32

@@ -93,8 +93,8 @@ func TestUnreadableTimeAtAStartTimeIsUnverified(t *testing.T) {
 	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
 		for second := 1; second <= 5; second++ {
 			page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, StartTime: formatSecond(second)})
-			require.Equal(t, second == 3, len(page.UnverifiedSources) > 0, "%s from second %d", order, second)
 			isAhead := second != 3 && second < 3 == (order == api.OrderOldest)
+			require.Equal(t, second == 3 || isAhead, len(page.UnverifiedSources) > 0, "%s from second %d", order, second)
 			require.Equal(t, isAhead, slices.Contains(listRowNames(page.Rows), "000/3"), "%s from second %d", order, second)
 		}
 	}

@@ -52,3 +52,7 @@ With it, 1,200 runs of the test had no wait above four. `three-exports` went fro
 each on a shared machine. A budget of 2 replies for each source gave 272,000 and 264,000.
 
 One case remains on so small a node: when a sparse scan reaches dense matches with rows of 100 KB, one of three exports is sometimes refused, and resumes.
+
+Leasing the whole share at once had a cost. Of eight exports whose clients read 1,000 rows/s, five were refused, because the first ones could not
+free their read-ahead within the second for which another is queued. The lease is now also bounded by twice what the export delivers in a second, and
+none of the eight is refused.

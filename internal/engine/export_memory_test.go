@@ -117,3 +117,34 @@ func TestConcurrentExportsAreNeitherRefusedNorStalled(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowExportsLeaveMemoryForOthers(t *testing.T) {
+	for _, test := range []struct{ rowInterval, firstSourceLatency time.Duration }{{time.Millisecond, exportRoundTrip}, {0, 4 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			var sources []*Source
+			for index := range 60 {
+				served := newExportedSource(fmt.Sprint("s", index), 6000, 1000)
+				if index == 0 {
+					served.latency = func() time.Duration { return test.firstSourceLatency }
+				}
+				sources = append(sources, newEngineSource(served.name, served, false))
+			}
+			node := newEngineOf(t, sources, 512<<20)
+			ctx, cancel := context.WithCancel(t.Context())
+			var exports sync.WaitGroup
+			for index := range 8 {
+				exports.Go(func() {
+					err := node.Export(ctx, Caller{ID: fmt.Sprint(index)}, &api.SearchRequest{Query: "*"}, func(page *Page) error {
+						time.Sleep(time.Duration(len(page.Rows)) * test.rowInterval)
+						return ctx.Err()
+					})
+					assert.Error(t, ctx.Err(), "export %d of %+v ended before it was cancelled: %v", index, test, err)
+				})
+				time.Sleep(2300 * time.Millisecond)
+			}
+			cancel()
+			exports.Wait()
+			time.Sleep(time.Minute)
+		})
+	}
+}

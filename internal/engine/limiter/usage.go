@@ -62,12 +62,12 @@ func (u *Usage) Free(byteCount int64) {
 	u.usedBytes -= byteCount
 }
 
-// LeaseExportShare returns the bytes that an export should hold. The lease then has at least that size, so no other export can
+// LeaseExportShare returns the bytes that an export should hold, at most maxBytes. The lease then has at least that size, so no other export can
 // take the memory for which this one sizes its replies.
-func (u *Usage) LeaseExportShare() int64 {
+func (u *Usage) LeaseExportShare(maxBytes int64) int64 {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	share := u.lease.GetExportShare()
+	share := min(u.lease.GetExportShare(), maxBytes)
 	u.growLease(share, false)
 	return min(share, u.leasedBytes)
 }

@@ -63,6 +63,7 @@ type Prefetcher struct {
 	requestCount int
 	// consumedBytes is the memory of batches that the merge has replaced.
 	consumedBytes int64
+	delivery      deliveryRate
 	// hasPausedWorker is true if a worker was refused memory since the last call of resumeWorkers.
 	hasPausedWorker bool
 }
@@ -199,6 +200,7 @@ func (p *Prefetcher) ReleaseRows(page *merge.Page) {
 			current.currentBytes = 0
 		}
 	}
+	p.delivery.addBytes(p.consumedBytes)
 	p.usage.Free(p.consumedBytes)
 	p.consumedBytes = 0
 	p.hasPausedWorker = true // The bound on queued batches also pauses a worker.

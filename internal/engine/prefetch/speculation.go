@@ -46,7 +46,8 @@ func (p *Prefetcher) getMaxSpeculativeBytes() int64 {
 func (p *Prefetcher) divideExportShare() (leaseBytes int64) {
 	active := slices.DeleteFunc(slices.Clone(p.demanded), func(w *worker) bool { return w.isInactive || w.failure != nil })
 	leaseBytes = max(p.consumedBytes, exportPageBytes)
-	meanReplyBytes := float64((p.usage.LeaseExportShare()-leaseBytes)/int64(max(len(active), 1))-requestOverheadBytes) / exportRepliesPerSource
+	share := p.usage.LeaseExportShare(p.delivery.getMaxLeaseBytes())
+	meanReplyBytes := float64((share-leaseBytes)/int64(max(len(active), 1))-requestOverheadBytes) / exportRepliesPerSource
 	var totalLatency time.Duration
 	for _, current := range active {
 		totalLatency += current.policy.GetLatency()

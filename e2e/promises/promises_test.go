@@ -80,6 +80,17 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, directoryBefore.ModTime(), directoryAfter.ModTime(), "a process created a file in its HOME or TMPDIR")
 	c.reportResult(t, d.sources)
+	d.logNodeFaults(t)
+}
+
+func (d *deployment) logNodeFaults(t *testing.T) {
+	const layout = "15:04:05.000"
+	for _, change := range d.ownerChanges {
+		t.Logf("owner change from %s to %s", change.start.Format(layout), change.end.Format(layout))
+	}
+	for _, logged := range d.partitions {
+		t.Logf("partition with %d owners from %s to %s", logged.ownerCount, logged.start.Format(layout), logged.end.Format(layout))
+	}
 }
 
 func forkRandom(random *rand.Rand) *rand.Rand {

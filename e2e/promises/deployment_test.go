@@ -88,6 +88,7 @@ func (d *deployment) startNodes(t *testing.T, entries []map[string]any) {
 		go d.peerProxies[index].acceptConnections(t.Context(), node.Address)
 	}
 	// The proxies forwarded nothing while the nodes started.
+	time.Sleep(redialInterval)
 	d.partitions = append(d.partitions, partition{interval{end: time.Now()}, nodeCount})
 }
 

@@ -12,8 +12,12 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 )
 
-// partitionDuration exceeds the 3 s after which a node closes a silent link.
-const partitionDuration = 3500 * time.Millisecond
+const (
+	// partitionDuration exceeds the 3 s after which a node closes a silent link.
+	partitionDuration = 3500 * time.Millisecond
+	// redialInterval is the time until a node dials a silent peer again. For the nodes, the partition lasts that much longer.
+	redialInterval = time.Second
+)
 
 // partition is a period in which up to ownerCount nodes may each act as the owner of a source.
 type partition struct {
@@ -75,9 +79,9 @@ func (d *deployment) partitionNodes(ctx context.Context, proxies ...*peerProxy) 
 	start := time.Now()
 	for _, proxy := range proxies {
 		proxy.forwarding.Lock()
-		defer proxy.forwarding.Unlock()
+		time.AfterFunc(partitionDuration, proxy.forwarding.Unlock)
 	}
-	err := sleep.For(ctx, partitionDuration)
+	err := sleep.For(ctx, partitionDuration+redialInterval)
 	d.partitions = append(d.partitions, partition{interval{start, time.Now()}, min(len(proxies)+1, nodeCount)})
 	return err
 }

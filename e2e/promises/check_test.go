@@ -189,12 +189,24 @@ func (c *checker) hasCause(e *exchange, failure api.SourceFailure) bool {
 		return (e.search.lacksKey(named) || named.hasUnorderedTies) && named.findLastChange(e.lastTick) > c.getWalkStartTick(e)
 	case failure.Code == api.SourceCursorExpired: // The cursors of the replays have expired too.
 		return named.countExpiries(e.firstTick, e.lastTick) > 1
-	case failure.Code == api.SourceTimeout && e.request.AllowIncomplete && e.origin != nil: // After a timeout, such a page waits only briefly.
-		return slices.ContainsFunc(e.origin.listFailures(), func(earlier api.SourceFailure) bool {
+	case failure.Code == api.SourceTimeout && e.request.AllowIncomplete: // After a timeout, such a page waits only briefly.
+		return slices.ContainsFunc(e.listPrecedingFailures(), func(earlier api.SourceFailure) bool {
 			return earlier.Source == failure.Source && earlier.Code == failure.Code
 		})
 	}
 	return failure.Code == api.SourceRateLimited && named.limits != (limits{})
+}
+
+// listPrecedingFailures returns the failures of the page before e, which a bookmark's token holds too, and those of the
+// earlier requests for the page of e.
+func (e *exchange) listPrecedingFailures() (failures []api.SourceFailure) {
+	for ; e.origin != nil; e = e.origin {
+		failures = append(failures, e.origin.listFailures()...)
+		if e.move != moveBookmark {
+			break
+		}
+	}
+	return failures
 }
 
 // checkCount requires every row that existed throughout the count, and allows those that existed for a part of it.

@@ -24,16 +24,18 @@ const (
 type memoryBudget struct {
 	capacity  int64
 	usedBytes atomic.Int64
-	// pages and bulk admit the requests with large replies. Each has half of capacity, so that a page never waits for bulk work.
+	// pages and bulk admit the requests with large replies. Each has shareBytes, so that a page never waits for bulk work.
 	pages, bulk *semaphore.Weighted
+	shareBytes  int64
 	// downloads bounds the buffers of originals, which last as long as their clients take, so that reads always find memory.
 	downloads *semaphore.Weighted
 }
 
 func (b *memoryBudget) setCapacity(capacity int64) {
 	b.capacity = capacity
-	b.pages = semaphore.NewWeighted(capacity / 2)
-	b.bulk = semaphore.NewWeighted(capacity / 2)
+	b.shareBytes = capacity * 3 / 8 // A quarter is left for the requests that need no admission.
+	b.pages = semaphore.NewWeighted(b.shareBytes)
+	b.bulk = semaphore.NewWeighted(b.shareBytes)
 	b.downloads = semaphore.NewWeighted(capacity / 2)
 }
 
@@ -43,7 +45,7 @@ func (b *memoryBudget) admit(ctx context.Context, isBulk bool, expectedBytes int
 	if expectedBytes < minAdmittedBytes {
 		return func() {}, nil
 	}
-	expectedBytes = min(expectedBytes, b.capacity/2)
+	expectedBytes = min(expectedBytes, b.shareBytes)
 	share := b.pages
 	if isBulk {
 		share = b.bulk

@@ -161,8 +161,8 @@ func (w *window) recordSuccess(admitted grant, observed observation, now time.Ti
 	previousBaseline := w.bulkTarget.baseline
 	w.adjustSize(admitted, observed, now)
 	// No drain measures the baseline of pages again, and a shorter path would hide a queue of that length.
-	if decrease := previousBaseline - w.bulkTarget.baseline; decrease > w.bulkTarget.getTolerance() {
-		w.background.pageTarget.baseline -= decrease
+	if previousBaseline-w.bulkTarget.baseline > w.bulkTarget.getTolerance() {
+		w.background.pageTarget.baseline = min(w.background.pageTarget.baseline, w.bulkTarget.baseline)
 	}
 	if admitted.class == ClassBackground && w.background.hasReaders(now) {
 		queueTime := max(observed.firstByteDelay-w.bulkTarget.baseline, 0)

@@ -99,3 +99,15 @@ func TestSlowStartIsNotTakenForASlowLink(t *testing.T) {
 		assert.LessOrEqual(t, time.Since(startTime), 3*roundTrip)
 	})
 }
+
+func TestSlowFirstReplyOfACountKeepsTheBaselineOfPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{Hedging: config.HedgingOff}, 1)
+		executeConcurrently(t, p, Call{}, newFakeSource(reply{latency: roundTrip}), 2)
+		s := newFakeSource(reply{latency: 10 * roundTrip}, reply{latency: roundTrip})
+		for range 2 {
+			assert.Empty(t, execute(t, p, Call{Class: ClassBackground}, s).code)
+		}
+		assert.Equal(t, roundTrip, p.queue.window.background.pageTarget.baseline)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source/network"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
@@ -35,11 +36,11 @@ func (s *Source) ShouldForward(call policy.Call) bool {
 	return len(owners) > 0 && !slices.ContainsFunc(owners, (*link.Peer).IsSelf)
 }
 
-// listActiveOwners returns the candidates at which call may start. Limits and background work need one queue, and so the first
-// owner. The standbys share all other reads, which keeps their congestion windows open for a failover.
+// listActiveOwners returns the candidates at which call may start. Limits and bulk work need one queue, and so the first owner. No
+// queue holds back a page of a source without limits, so the standbys share those: all their rows cross the hop.
 func (s *Source) listActiveOwners(call policy.Call) []*link.Peer {
 	ownerCount := 1
-	if !s.isExclusive() && call.Class != policy.ClassBackground {
+	if !s.isExclusive() && !call.IsBulk() {
 		ownerCount += standbyCount
 	}
 	candidates := s.getCandidates()
@@ -57,7 +58,11 @@ func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(
 }
 
 func (s *Source) sendToOwner(ctx context.Context, call *policy.Call, asked *operation, readHop func(*hop) error) error {
-	startIndex := rand.N(max(len(s.listActiveOwners(*call)), 1))
+	// Few rows of a filtered read cross the hop, so it stays with the first owner, whose windows the scans keep open.
+	startIndex := 0
+	if asked.Page.Residual.Kind == query.KindTrue {
+		startIndex = rand.N(max(len(s.listActiveOwners(*call)), 1))
+	}
 	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), call, asked)
 	if err == nil {
 		err = readHop(opened)

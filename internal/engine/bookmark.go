@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
@@ -214,9 +213,9 @@ func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, p
 		},
 	}
 	rows, err := fetcher.Fetch(ctx, list)
-	if w.token.State.IsBackward {
-		slices.Reverse(rows)
-	}
 	page.setRows(rows)
+	if w.token.State.IsBackward {
+		page.reverseRows()
+	}
 	return err
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -176,7 +175,7 @@ func (r *walkRun) readBackwardPage() (*Page, error) {
 		page.StopReason = api.StopRecovering
 		return page, nil
 	}
-	slices.Reverse(page.Rows)
+	page.reverseRows()
 	page.RowOffset = r.state.GetUserOffset()
 	obstacle := r.findObstacle(r.state)
 	switch {

@@ -268,3 +268,34 @@ func BenchmarkTimeOrderPage(b *testing.B) {
 		})
 	}
 }
+
+func TestPreviousPageMarksTheLaterCopyOfARepeatedRow(t *testing.T) {
+	const rowCount, runLength = 41, 5
+	repeatCount := 0
+	for replyLength := 10; replyLength < 10+runLength; replyLength++ {
+		listed := newListSource(pushedTimeField)
+		listed.capabilities.OrdersTiesByID = true
+		listed.capabilities.MaxPageSize = replyLength
+		var changedRows []string
+		for index := range rowCount {
+			listed.rows = append(listed.rows, formatTimedRow(100+2*index, index/runLength))
+			changedRows = append(changedRows, listed.rows[index], formatTimedRow(101+2*index, index/runLength))
+		}
+		node := newListEngine(t, listed)
+		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(rowCount - 1)})
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		listed.update(func() {
+			// The ties are inserted after the first request of the previous page.
+			listed.beforeRequest = func() { listed.beforeRequest = func() { listed.rows = changedRows } }
+		})
+		isDelivered := map[string]bool{}
+		for _, row := range requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken}).Rows {
+			if isDelivered[row.ID] {
+				repeatCount++
+				require.True(t, row.MayRepeat, "row %s, with replies of %d rows", row.ID, replyLength)
+			}
+			isDelivered[row.ID] = true
+		}
+	}
+	require.Positive(t, repeatCount)
+}

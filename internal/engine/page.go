@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/json"
+	"slices"
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -38,6 +39,21 @@ func (p *Page) setRows(rows []merge.Row) {
 	p.Rows = make([]api.Row, len(rows))
 	for index, row := range rows {
 		p.Rows[index] = api.Row{Source: p.SourceNames[row.SourceIndex], ID: row.ID, Fields: row.Fields, Late: row.IsLate, MayRepeat: row.MayRepeat}
+	}
+}
+
+// reverseRows puts rows that were read backward into the user's order. That moves a marked repeat ahead of its unmarked
+// original, so the original is marked too.
+func (p *Page) reverseRows() {
+	slices.Reverse(p.Rows)
+	isMarked := map[[2]string]bool{}
+	for index := range p.Rows {
+		row := &p.Rows[index]
+		key := [2]string{row.Source, row.ID}
+		if row.MayRepeat {
+			isMarked[key] = true
+		}
+		row.MayRepeat = isMarked[key]
 	}
 }
 

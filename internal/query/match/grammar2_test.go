@@ -82,6 +82,7 @@ func TestGrammar2FindsWhatGrammar1Misses(t *testing.T) {
 		{`"Dana Weiss"`, "from", values{`"\"Dana Weiss\" <d@north.example>"`, `"dana.weiss@north.example"`}, values{`"dana@north.example"`}},
 		{`from:"Dana Weiss"`, "from_name", values{`"Dr. Dana Weiss"`}, values{`"Dana White"`}},
 		{`from:dana`, "from", values{`"dana@north.example"`}, values{`"jordana@north.example"`}},
+		{`participants:"Dana Weiss"~1`, "from_name", values{`"Dana M. Weiss"`, `"Weiss, Dana M."`}, values{`"Dana White"`}},
 		{`participants:weiss`, "from_name", values{`"Dana Weiss"`}, nil},
 		{`participants:@north.example`, "owner", values{`"dana@north.example"`}, values{`"north.example"`}},
 		{`participants:@north.example`, "from_name", nil, values{`"North Example"`}},

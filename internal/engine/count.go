@@ -115,11 +115,17 @@ func (w *openedWalk) reportCount(progress count.Progress, isEnd bool, emit func(
 
 func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 	walkPlan, tally := w.token.Plan, progress.Tally
+	var unverifiedIndexes []int
+	for index, isUnverified := range tally.IsUnverified {
+		if isUnverified {
+			unverifiedIndexes = append(unverifiedIndexes, index)
+		}
+	}
 	counts := &api.Counts{
 		Count: tally.Months.GetTotal(), CountsBySource: map[string]int64{}, CountsByMonth: map[string]int64{}, CountWithoutTime: tally.Months[count.NoMonth],
 		PendingSources: []api.CountProgress{}, UnavailableSources: w.appendDropped(w.listCountFailures(progress)),
 		Notices:        w.listNotices(),
-		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(progress.UnverifiedIndexes...), SourceCount: len(walkPlan.Sources), RowsScanned: progress.State.CountRowsScanned(),
+		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(unverifiedIndexes...), SourceCount: len(walkPlan.Sources), RowsScanned: progress.State.CountRowsScanned(),
 	}
 	counts.Complete = len(counts.UnavailableSources) == 0
 	for month, rowCount := range tally.Months {

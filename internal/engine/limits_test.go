@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/count"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -173,6 +174,20 @@ func TestJoinOfFixedPagesIsUnverified(t *testing.T) {
 	page := walkAcrossCancellingShifts(t, 0)
 	require.NotContains(t, listRowNames(page.Rows), "a/7")
 	require.Equal(t, []string{"a"}, page.UnverifiedSources)
+}
+
+func TestCheckpointOfACountKeepsItsUnverifiedSources(t *testing.T) {
+	node := newListEngine(t, newListSource(pushedTimeField), newListSource(pushedTimeField))
+	opened, tally := requireOpened(t, node, api.SearchRequest{Query: "*"}), count.NewTally(2)
+	tally.IsUnverified[1] = true
+	checkpoint, err := node.keys.SealCheckpoint(opened.token, opened.token.State, tally)
+	require.NoError(t, err)
+	var names []string
+	require.NoError(t, node.Count(t.Context(), Caller{}, &api.SearchRequest{PageToken: checkpoint}, func(report *CountReport) error {
+		names = report.UnverifiedSources
+		return nil
+	}))
+	require.Equal(t, []string{"b"}, names)
 }
 
 func TestShortRepliesAreJoinedByASharedRow(t *testing.T) {

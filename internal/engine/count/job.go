@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -49,10 +48,8 @@ type Progress struct {
 	State *merge.State
 	Tally *Tally
 	// Failures holds the sources that have failed, by index. State keeps their positions.
-	Failures map[int]*source.Error
-	// UnverifiedIndexes lists the sources whose position this run has accepted without proof.
-	UnverifiedIndexes []int
-	RequestCount      int
+	Failures     map[int]*source.Error
+	RequestCount int
 }
 
 // job is the state that the sources of one count share.
@@ -112,10 +109,7 @@ func Run(ctx context.Context, options Options, start Progress, report func(Progr
 }
 
 func (p Progress) clone() Progress {
-	return Progress{
-		State: p.State.Clone(), Tally: p.Tally.clone(), Failures: maps.Clone(p.Failures),
-		UnverifiedIndexes: slices.Clone(p.UnverifiedIndexes), RequestCount: p.RequestCount,
-	}
+	return Progress{State: p.State.Clone(), Tally: p.Tally.clone(), Failures: maps.Clone(p.Failures), RequestCount: p.RequestCount}
 }
 
 func (j *job) openSources() (counters []*sourceCounter) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -111,9 +110,7 @@ func (c *sourceCounter) addBatch(batch *position.Batch) error {
 		progress.Tally.Months.add(added, 1)
 		progress.Tally.Counts[c.index] += int64(len(batch.Matches))
 		progress.State.Sources[c.index].Position = c.position
-		if batch.IsUnverified && !slices.Contains(progress.UnverifiedIndexes, c.index) {
-			progress.UnverifiedIndexes = append(progress.UnverifiedIndexes, c.index)
-		}
+		progress.Tally.IsUnverified[c.index] = progress.Tally.IsUnverified[c.index] || batch.IsUnverified
 	})
 	return nil
 }
@@ -123,6 +120,7 @@ func (c *sourceCounter) replaceTally(months Histogram, end position.Position) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(c.months, -1)
 		progress.Tally.Months.add(months, 1)
+		progress.Tally.IsUnverified[c.index] = false
 		progress.Tally.Counts[c.index], progress.State.Sources[c.index].Position = months.GetTotal(), end
 	})
 	c.months = months

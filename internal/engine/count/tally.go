@@ -65,13 +65,15 @@ type Tally struct {
 	Counts []int64
 	// RowsToScan is each source's estimate of the length of its stream, or zero.
 	RowsToScan []int64
+	// IsUnverified is true for each source whose position the count has accepted without proof.
+	IsUnverified []bool
 }
 
 // NewTally returns the tally at the start of sourceCount sources.
 func NewTally(sourceCount int) *Tally {
-	return &Tally{Months: Histogram{}, Counts: make([]int64, sourceCount), RowsToScan: make([]int64, sourceCount)}
+	return &Tally{Months: Histogram{}, Counts: make([]int64, sourceCount), RowsToScan: make([]int64, sourceCount), IsUnverified: make([]bool, sourceCount)}
 }
 
 func (t *Tally) clone() *Tally {
-	return &Tally{Months: maps.Clone(t.Months), Counts: slices.Clone(t.Counts), RowsToScan: slices.Clone(t.RowsToScan)}
+	return &Tally{Months: maps.Clone(t.Months), Counts: slices.Clone(t.Counts), RowsToScan: slices.Clone(t.RowsToScan), IsUnverified: slices.Clone(t.IsUnverified)}
 }

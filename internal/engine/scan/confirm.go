@@ -58,18 +58,18 @@ func (r *reader) overlapNextReply(ctx context.Context, needed *need) error {
 	passedCount := hint.Skip - overlap
 	isOverlapProof := s.rules.OrdersTies(&r.position.Proof) || overlap > r.position.TieCount
 	sharesNoRow := hint.Next.Valid && hint.NextOffset > passedCount && hint.NextOffset <= hint.Skip
-	mayUndoProgress := r.hasOverlapped || r.hasStoredReplay || r.position.IsStalled()
+	mayUndoProgress := r.overlappedSkip > 0 && hint.Skip >= r.overlappedSkip || r.hasStoredReplay || r.position.IsStalled()
 	if !sharesNoRow || !isOverlapProof || mayUndoProgress || !s.canOverlapReplies() {
 		return nil
 	}
-	r.hasOverlapped = true
+	r.overlappedSkip = hint.Skip
 	r.forgetReplies()
 	if passedCount <= 0 || s.IsAddressable() {
 		needed.missingRows = max(needed.missingRows, maxWidenedRows)
 		r.resolveHint()
 		return nil
 	}
-	passed, err := r.readRows(ctx, position.Checkpoint{Cursor: hint.Cursor}, int(passedCount))
+	passed, err := r.readRows(ctx, position.Checkpoint{Cursor: hint.Cursor, Limit: int(passedCount)}, 1)
 	if err == nil && passed.next.Valid {
 		hint.Cursor = passed.next
 		hint.Skip -= int64(passed.CountRows())

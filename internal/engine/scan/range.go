@@ -138,10 +138,14 @@ func (r *reader) applyRange(reply *Reply) {
 // isRangeLoose reports whether the rows before the origin of reply exceed the slack, or cost a request of their own.
 func (r *reader) isRangeLoose(reply *Reply) bool {
 	count := sort.Search(len(reply.Keys), func(index int) bool { return reply.Keys[index].Compare(reply.request.origin) >= 0 })
-	if count == 0 || !reply.Keys[count-1].HasValue() {
-		return count > rangeSlackRows
+	slackRows := rangeSlackRows
+	if r.stream.Capabilities.FixedPageSize { // Its cursors would cost a second read of each page, and prove nothing.
+		slackRows = max(slackRows, reply.request.limit/4)
 	}
-	return count > rangeSlackRows || reply.next.Valid && count == reply.request.limit || r.window.CountRows() > 0
+	if count == 0 || !reply.Keys[count-1].HasValue() {
+		return count > slackRows
+	}
+	return count > slackRows || reply.next.Valid && count == reply.request.limit || r.window.CountRows() > 0
 }
 
 // canEndRange reports whether the reader can keep its bound after reply. A loose range reads the rows of the earlier ones again.

@@ -41,8 +41,8 @@ type reader struct {
 	hasLedBack bool
 	// recorded holds the reply with the last new row and those after it.
 	recorded []recordedReply
-	// hasOverlapped is true if overlapNextReply has changed the hint since the last new row.
-	hasOverlapped bool
+	// overlappedSkip is the Skip of the last hint that overlapNextReply has changed since the last new row, or zero.
+	overlappedSkip int64
 	// emptyReplyCount counts the consecutive empty replies after the window.
 	emptyReplyCount int
 	// isHintStored is true until a reply has rows. hasStoredReplay is true if a token held a replay, until a new row follows it.
@@ -251,10 +251,16 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 		Rows: r.window.Slice(result.Cut, end), Matches: cutMatches(reply.matches, result.Cut-replyStart, end-replyStart),
 		Start: r.position, Rules: &r.stream.rules, Checkpoints: r.window.checkpoints, FirstOffset: int64(result.Cut),
 	}
+	if r.stream.rules.OrdersTies(&r.position.Proof) { // The last consumed row stands for all earlier ones.
+		result.FirstEvidence = max(result.Cut-1, 0)
+	}
 	// A second read of the earlier reply does not show a shift that another has undone meanwhile.
-	batch.IsUnverified = result.IsUnverified || result.FirstEvidence < replyStart && !r.stream.HasStableCursors()
+	lacksSharedRow := result.FirstEvidence < replyStart && !r.stream.HasStableCursors()
+	// An inferred key changes with another row, so its own may be unread before the cut, or consumed after it.
+	batch.IsUnverified = result.IsUnverified || lacksSharedRow || r.window.HasInferredKey(result.FirstEvidence, end)
 	// In the opposite order, a row without a readable value ties with its other neighbor.
-	batch.BreaksTieOrder = result.BreaksTieOrder || batch.HasInferredKey(0, batch.CountRows())
+	batch.BreaksTieOrder = result.BreaksTieOrder ||
+		slices.ContainsFunc(batch.Matches, func(match position.Match) bool { return batch.HasInferredKey(match.Index, match.Index+1) })
 	verify.MarkRepeats(batch)
 	r.position = batch.ConsumeRows(r.position, batch.CountRows())
 	batch.Start.Hint.Stall = position.Stall{}
@@ -263,7 +269,7 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 		r.replayCount = 0
 		r.hasStoredReplay = false
 		r.hasLedBack = false
-		r.hasOverlapped = false
+		r.overlappedSkip = 0
 		r.recorded = r.recorded[len(r.recorded)-1:]
 	}
 	if end == r.window.CountRows() {

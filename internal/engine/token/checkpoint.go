@@ -36,6 +36,9 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 	}
 	writer := bitstream.NewWriter(nil)
 	codeTally(&bitstream.Codec{Writer: writer}, tally)
+	for _, isUnverified := range tally.IsUnverified {
+		writer.WriteBool(isUnverified)
+	}
 	ciphertext, err := r.keys[0].cipher.EncryptDeterministically(writer.Finish(), []byte(pageToken))
 	if err != nil {
 		return "", fmt.Errorf("encrypt tally: %w", err)
@@ -50,7 +53,11 @@ func (r *KeyRing) OpenTally(pageToken, sealedTally string, sourceCount int) (*co
 		if payload, err := r.keys[index].cipher.DecryptDeterministically(ciphertext, []byte(pageToken)); err == nil {
 			tally, reader := count.NewTally(sourceCount), bitstream.NewReader(payload)
 			codeTally(&bitstream.Codec{Reader: reader}, tally)
-			return tally, reader.Err()
+			err = reader.Err()
+			for sourceIndex := range tally.IsUnverified { // A checkpoint of format 2 ends before these bits, which then read as false.
+				tally.IsUnverified[sourceIndex] = reader.ReadBool()
+			}
+			return tally, err
 		}
 	}
 	return nil, errors.New("the signature of its counts does not match: it was altered or truncated")

@@ -36,11 +36,3 @@ func AssignKeys(rows *position.Rows, previous position.Key, tailStart int) (decr
 func IsStreamEnd(proof *position.Proof, origin position.Key) bool {
 	return !origin.HasValue() || proof.Tail == position.TailAbsent
 }
-
-// restsOnInferredKey applies rule 4 to found. Such a row may be unread if it precedes the cut, and consumed if it follows it.
-func restsOnInferredKey(rows *position.Rows, found Result, ordersTies bool) bool {
-	if ordersTies { // The last tie stands for all earlier ones.
-		found = NewFound(found.Cut)
-	}
-	return rows.HasInferredKey(found.FirstEvidence, rows.CountRows())
-}

@@ -7,7 +7,6 @@
 //  2. A row with a smaller key is consumed.
 //  3. Ties are consumed if their count and digest match, or if the source orders them and every reply has kept to that.
 //     Otherwise they are delivered again, and those that can be repeats are marked.
-//  4. A key that was inferred from another row proves nothing, since it changes with that row.
 package verify
 
 import (
@@ -101,7 +100,6 @@ func Locate(rules *position.Rules, current *position.Position, segment *Segment)
 	run := findRun(rules, current, segment)
 	result, err := run.locate(wasOrdered)
 	result.BreaksTieOrder = breaksTieOrder
-	result.IsUnverified = result.IsUnverified || result.Outcome == Found && restsOnInferredKey(&segment.Rows, result, rules.OrdersTies(&current.Proof))
 	return result, err
 }
 

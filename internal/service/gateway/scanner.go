@@ -37,6 +37,9 @@ func (s *scanner) readReply(ctx context.Context, maxRequestCount int) (_ *reply,
 		if err != nil {
 			return nil, err
 		}
+		if len(s.reply.rows) > 0 && batch.Start.Repeats.RestartCount > s.position.Repeats.RestartCount {
+			break // Inside one reply, ties that come again would seem to break their order.
+		}
 		// Requests that were sent together count once. Only the last of a set of ranges is open, and can find the end.
 		s.addBatch(batch)
 		if !batch.IsPipelined {

@@ -118,3 +118,34 @@ simpler, but would end parallel reads for any source that sends one now and then
   deliver those that start a range would repeat all the earlier ones.
 - A source whose timed rows are all gone looks like one that never had any, unless a stored probe says otherwise. To deliver its rows would put
   those of every source without times after each start time.
+
+## No silent loss
+
+This section replaces "What remains" and "Two cases stay". The five silent cases had one cause: a position was accepted on evidence that
+was no proof. One statement in `deliverRows` now lists the source if the evidence spans two replies, or if a key was inferred from another
+row. A source without any time at a start time is listed too. On `live.yaml`, 75 of 39,492 pairs of a page and a source with a key were listed.
+
+| Option | Result |
+| --- | --- |
+| Count a join as proven if the second read covers the range from its start | Not built. A row that leaves a pushed filter and returns defeats it. |
+| Make short replies share a row, by a prefix request or a greater limit | Kept. Reading the prefix to the exact row took 66 to 81 requests for 600 rows, and one prefix request takes 54 to 60. Forgetting the attempt between pages gave a walk without an end over 20 empty replies (`TestSimulation`, seed 1839), so a stalled position joins. |
+| Let a range of fixed pages begin with a quarter of a page of earlier rows | Kept. A seekable REST source was listed on 5 of 12 pages, and now on none. |
+| Deliver the unreadable rows that start a range | Many sources return all earlier ones there. |
+| Refuse only the turns next to an unreadable time | It needs a key for each such source in the token. A match with such a time ends Previous for the walk. |
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| `cursor_loop` on a healthy source, in 10 of 2,000 walks of `TestChangesBeforeMostRequests` | Changes between requests can imitate any loop. | The last requests are repeated, and a differing reply starts a replay. |
+| A lasting `cursor_loop` or an unmarked repeat behind a gateway, in 6 of 10,000 walks | The engine took the gateway's marked repeats for a loop, and its replay discarded the cursor that held the marks. | Marked rows are not checked. 2 of 15,000 walks still repeat a row of an unordered source without the mark. |
+| Seed 700457 | The laps of a cycle ended at different rows. | Any row of a reply can match. |
+| Seed 45006996 | A nearby search cannot tell a cursor that leads back from an anchor that moved to the end. | A whole replay decides. |
+| `TestLiveTies`, seed 70011398 | Probably, the second read left out the row before the ties. The failure depended on the order of goroutines. | It compares the whole page. |
+| An export lost a row to one insertion | A page number at a boundary read its earlier page only once. | That shortcut is deleted. |
+| A REST source with `NULLS LAST` in both orders lost its rows without a time | The start of the opposite order was taken as evidence. | Its end is read without a range. With opaque cursors that is one more read of the whole stream. |
+
+**Marks on `live.yaml`** mostly follow restarts, whose number depends on timing. In one run each, 6,023 of 8,268 marks did, and 8,600 of 10,307
+at 4153d1c. Nearly all the others are in unordered sources, which 4153d1c also named with `cursor_loop` 68 times.
+
+**The reader did not shrink.** Of 17 rules that were switched off one at a time, 7 failed a test. Three of the others were deleted, and 7 were kept
+because they bound a search, save a replay or serve unordered sources. A much smaller reader would have to give up rows without a readable key, or the
+detectors of unordered sources.

@@ -120,6 +120,9 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	definition := w.token.Plan.Define(index, bound.Connector)
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
+	if w.token.State.IsBackward { // Rows that end both orders do not precede the first page.
+		definition.Capabilities.MaySortNullsLast = false
+	}
 	return prefetch.Source{
 		Definition: definition, Position: definition.SkipTo(state.Position, w.token.State.GetResumeKey(index)), Earliest: state.Bound,
 		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,

@@ -57,6 +57,8 @@ type Capabilities struct {
 	OrdersTiesByID bool
 	// ReversesTies is true if the connector itself guarantees that OrderNewest is the exact reverse of OrderOldest.
 	ReversesTies bool
+	// MaySortNullsLast is true if the rows without a time may end both time orders.
+	MaySortNullsLast bool
 	// ReversesCursors is true if a row's cursor in one time order gives, in the other and with any filter, the rows before it.
 	ReversesCursors bool
 

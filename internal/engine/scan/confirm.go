@@ -62,6 +62,9 @@ func (r *reader) overlapNextReply(ctx context.Context, needed *need) error {
 	if !sharesNoRow || !isOverlapProof || mayUndoProgress || !s.canOverlapReplies() {
 		return nil
 	}
+	if last := len(r.recorded) - 1; passedCount <= 0 && last >= 0 && r.recorded[last].request.limit >= s.clampLimit(maxWidenedRows) {
+		return nil
+	}
 	r.overlappedSkip = hint.Skip
 	r.forgetReplies()
 	if passedCount <= 0 || s.IsAddressable() {

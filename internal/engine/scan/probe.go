@@ -44,6 +44,9 @@ func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue posit
 // probeTail learns whether rows without a time end the stream. They then start the opposite order, and do not lead "oldest".
 func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)
+	if hasTime && s.Capabilities.MaySortNullsLast { // Only a read of the end of the stream, without a range, can tell.
+		return position.TailPresent, nil
+	}
 	if hasTime || !hasRows {
 		return position.TailAbsent, err
 	}

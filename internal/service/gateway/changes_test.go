@@ -118,3 +118,47 @@ request: {path: /rows, query: {offset: "{offset}"}}`, server.URL)).entry)
 		require.Contains(t, delivered, "a/"+row.ID)
 	}
 }
+
+func TestRowsWithoutATimeThatEndBothOrdersAreDelivered(t *testing.T) {
+	const nullCount = 12
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		from, to := request.FormValue("from"), request.FormValue("to")
+		var rows []any
+		for _, row := range buildTickets(0) {
+			if row.Time >= from && (to == "" || row.Time <= to) {
+				rows = append(rows, row)
+			}
+		}
+		if request.FormValue("order") == "newest" {
+			slices.Reverse(rows)
+		}
+		for index := 0; index < nullCount && from+to == ""; index++ {
+			rows = append(rows, map[string]int{"id": ticketCount + index})
+		}
+		offset, _ := strconv.Atoi(request.FormValue("offset"))
+		reply := map[string]any{"rows": append([]any{}, rows[min(offset, len(rows)):min(offset+40, len(rows))]...)}
+		if offset+40 < len(rows) {
+			reply["next"] = strconv.Itoa(offset + 40)
+		}
+		_ = json.NewEncoder(writer).Encode(reply)
+	}))
+	t.Cleanup(server.Close)
+	for _, paging := range []string{"offset", "cursor"} {
+		entry := fmt.Sprintf(`name: tickets
+type: rest
+url: %s
+max_page_size: 40
+paging: {type: %[2]s, next: next}
+request: {path: /rows, query: {order: "{order}", offset: "{%[2]s}", from: "{time.from}", to: "{time.to}"}}
+response: {rows: rows}
+orders: {source: oldest, oldest: oldest, newest: newest}
+fields: {time: {type: time, pushdown: inexact}}`, server.URL, paging)
+		for _, node := range []*engine.Engine{newEngine(t, entry), newEngine(t, startGateway(t, "", entry).entry)} {
+			for _, order := range allOrders {
+				rows := newWalk(node, "*", order, 25).readRows(t, 2*ticketCount)
+				require.Len(t, rows, ticketCount+nullCount, "%s, %s", paging, order)
+				require.Len(t, slices.Compact(slices.Sorted(slices.Values(rows))), len(rows))
+			}
+		}
+	}
+}

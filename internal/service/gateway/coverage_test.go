@@ -29,7 +29,7 @@ func (c coverage) check(t *testing.T, description string, names []string) {
 func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
-			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies HasLocators HasContent Notices MaxLimit",
+			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors",
 		},

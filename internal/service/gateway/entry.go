@@ -80,7 +80,7 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		Protocol: native.GatewayProtocol, TraitsByField: map[string]query.Traits{}, RangeByOrdering: u.listRanges(),
 		ConjunctionsOnly: capabilities.ConjunctionsOnly, OrdersTiesByID: capabilities.OrdersTiesByID,
 		ReversesTies: capabilities.ReversesTies, HasLocators: capabilities.HasLocators, Notices: capabilities.Notices,
-		StreamsPages: capabilities.MaxLimit > 0, HasContent: capabilities.HasContent,
+		StreamsPages: capabilities.MaxLimit > 0, MaySortNullsLast: capabilities.MaySortNullsLast, HasContent: capabilities.HasContent,
 	}
 	_, description.HasRecords = source.GetRecordReader(u.connector)
 	if describer, canDescribe := source.As[source.ScopeDescriber](u.connector); canDescribe {

@@ -40,6 +40,7 @@ type GatewayDescription struct {
 	ConjunctionsOnly bool   `json:"conjunctions_only,omitempty" yaml:"conjunctions_only,omitempty"`
 	OrdersTiesByID   bool   `json:"orders_ties_by_id,omitempty" yaml:"orders_ties_by_id,omitempty"`
 	ReversesTies     bool   `json:"reverses_ties,omitempty" yaml:"reverses_ties,omitempty"`
+	MaySortNullsLast bool   `json:"may_sort_nulls_last,omitempty" yaml:"may_sort_nulls_last,omitempty"`
 	HasLocators      bool   `json:"locators,omitempty" yaml:"locators,omitempty"`
 	HasContent       bool   `json:"content,omitempty" yaml:"content,omitempty"`
 
@@ -95,6 +96,7 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.ConjunctionsOnly = d.ConjunctionsOnly
 	capabilities.OrdersTiesByID = d.OrdersTiesByID
 	capabilities.ReversesTies = d.ReversesTies
+	capabilities.MaySortNullsLast = d.MaySortNullsLast
 	capabilities.HasLocators = d.HasLocators
 	capabilities.HasContent = d.HasContent
 	capabilities.Notices = d.Notices

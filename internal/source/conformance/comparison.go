@@ -115,6 +115,11 @@ func (c comparison) compareNavigation(t *testing.T) {
 				return nil, err
 			}
 			backward, first, err := followTokens(t, node, api.SearchRequest{PageToken: last.PageToken}, true)
+			if first.NoPreviousReason != "" { // It holds only the last page, which a scan_limit can leave empty on one route.
+				slices.Reverse(backward)
+				assert.True(t, slices.Equal(forward[max(len(forward)-len(backward), 0):], backward), "the last page does not end the walk")
+				backward = nil
+			}
 			return slices.Concat(forward, backward, []string{string(first.NoPreviousReason)}), err
 		})
 	}

@@ -145,15 +145,3 @@ func (r *reader) learnReplySize(reply *Reply) {
 		r.maxNewRows = 0
 	}
 }
-
-// fitRowsInto sizes the next request for an export's share of the node. That limit applies to every reply, so a request
-// that exceeds it, and is repeated, would halve the export's rate.
-func (r *reader) fitRowsInto(maxBytes int, reply *Reply) {
-	retainedBytes := 1
-	for index := range reply.matches {
-		retainedBytes += len(reply.matches[index].Fields) + len(reply.matches[index].ID)
-	}
-	if rowCount := reply.CountRows() - reply.firstRetained; rowCount > 0 {
-		r.maxNewRows = max(int64(maxBytes)*7/8*int64(rowCount)/int64(retainedBytes), 1)
-	}
-}

@@ -31,8 +31,6 @@ func (s *sourceReads) selectMethod(definition *scan.Definition, batches []*posit
 		isSparse = isSparse || definition.Capabilities.ProgressMarkers // A gateway does not send the rows that it scans.
 	}
 	switch {
-	case s.hasEnded && len(batches) == 1 && !hasLocators && !isSparse && !definition.Capabilities.FixedPageSize:
-		return false // The reply that shows the end holds the rows too.
 	case scope == ScopeNone || scope == ScopeSparse && !isSparse:
 		return false
 	case hasLocators:
@@ -58,10 +56,6 @@ func planSelections(definition *scan.Definition, batches []*position.Batch, matc
 	}
 	hasTightRange := definition.RangePushdown == query.PushdownExact || isSparse && !hasLooseRange(batches[len(batches)-1])
 	selections := groupMatches(definition, matches, definition.Class == position.Seekable && definition.PushesRangeEnd && hasTightRange)
-	// Runs of ties can leave a selection by keys half empty. Beyond that, the merge's own requests are fewer.
-	if len(selections) > 2*len(batches)+1 {
-		selections = repetitions
-	}
 	// The stream takes no space and follows rows that have shifted, but it may read a fixed page twice.
 	isStreamAsGood := len(batches) == 1 && len(selections) == 1 && !definition.Capabilities.FixedPageSize
 	hasCursors := slices.ContainsFunc(selections, func(selected selection) bool { return selected.request != nil })

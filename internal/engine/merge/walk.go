@@ -94,22 +94,6 @@ type Walk struct {
 	isUninterruptible bool
 }
 
-// input is the merge's side of one source's stream.
-type input struct {
-	// batch is nil until the first one is loaded. offset and matchIndex locate its next row and its next match.
-	batch              *position.Batch
-	offset, matchIndex int
-	// rowCount and matchCount count what the Walk consumed. requestedRows is how far its demands reach.
-	rowCount, matchCount, requestedRows int64
-	// requestedKey is the Demand.EndKey of the last demand.
-	requestedKey position.Key
-	// recovery is nil unless the source's position had to be sought before the Walk consumed any of its rows.
-	recovery *recovery
-	// replyCount and matchlessReplies count within the page in progress.
-	replyCount, matchlessReplies int32
-	hasFailed                    bool
-}
-
 // NewWalk returns a Walk that starts at state.
 func NewWalk(walkPlan *Plan, state *State, reader Reader, options Options) *Walk {
 	w := &Walk{
@@ -194,22 +178,6 @@ func (w *Walk) isPageFinished() bool {
 	return w.page.StopReason != ""
 }
 
-// countBufferedRows returns the number of loaded rows that are not consumed.
-func (i *input) countBufferedRows() int {
-	if i.batch == nil {
-		return 0
-	}
-	return i.batch.CountRows() - i.offset
-}
-
-// countRowsBeforeMatch returns the number of buffered rows that precede the next buffered match, if any.
-func (i *input) countRowsBeforeMatch() (rowCount int, hasMatch bool) {
-	if i.batch == nil || i.matchIndex == len(i.batch.Matches) {
-		return i.countBufferedRows(), false
-	}
-	return i.batch.Matches[i.matchIndex].Index - i.offset, true
-}
-
 // isLastBatch reports whether no row follows the buffered rows of the source at index.
 func (w *Walk) isLastBatch(index int) bool {
 	if batch := w.inputs[index].batch; batch != nil {
@@ -273,12 +241,6 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 	w.acceptBatch(index, batch)
 	w.anticipateRecovery(index)
 	return nil
-}
-
-func (i *input) setBatch(batch *position.Batch) {
-	i.batch = batch
-	i.offset = 0
-	i.matchIndex = 0
 }
 
 func (w *Walk) acceptBatch(index int, batch *position.Batch) {

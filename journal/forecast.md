@@ -215,3 +215,73 @@ at a time. Both now count replies. `scripts/benchmark-servers -pages 3 -bench Mi
 
 The plan of `newest` was not at fault, and the load of the machine differed between its runs. Its limits are 200, 3,896, four of 4,096, and 16 after the last row.
 The connector takes about two round trips for each of them.
+
+# Third pass: the misses against the releases
+
+[release-comparison.md](release-comparison.md) found three workloads with more round trips or requests than a release. These runs have seed 711 and
+few walks, with the sources, nodes and load on four shared cores. Each was run once. A cell is p50 / p99 in ms, and requests a page.
+
+| workload, walks | release | 390afb7 | b2df698 |
+| --- | --- | --- | --- |
+| `clustered`, 8 | 474762e: 299 / 313, 21.6 | 304 / 613, 21.6 | 298 / 321, 21.8 |
+| `page-size-10`, 100 | 474762e: 180 / 295, 1.0 | 180 / 302, 1.8 | 180 / 296, 1.0 |
+| `scan-100-unordered`, 4 | 4153d1c: 1,491 / 1,584, 626 | 1,729 / 2,083, 621 | 1,484 / 1,540, 641 |
+| `loss`, 1,200 | 474762e: 289 / 621, 5.2 | 290 / 629, 6.3 | 288 / 611, 5.3 |
+| `mixed`, 600, its pages | 474762e: 293 / 446, 7.2 | 296 / 539, 9.0 | 296 / 588, 8.1 |
+
+**The probe for rows without a time** went to each source at its second turn, which is pages 7 to 66 of 10 rows. Only a source's end needs it, so it
+now goes ahead only where the model of ends gives a chance of 1 in 10,000. That alone made 0.07% more of the interleave's pages late, because the last
+rows of a range waited for the probe even if the page ended before them. Now only the end waits. Late next pages fell from 1.44% to 1.36% in the
+interleave, and from 1.25% to 1.09% in time orders. A draft seemed to reach 1.05% with 3% fewer requests, but it skipped the probe, and `TestLiveSources` lost rows.
+
+**A cursor in the middle of a window.** A scan expected to consume, say, 1.5 of its 4 windows, so the planner sought a cursor there, and the next reply
+repeated half a window. Rounding up to the window took 60 sources without a key from 5.96 round trips and 702 requests a page to 4.83 and 644, on the fake clock.
+Expecting the whole demand to be consumed gave 4.68 and 691.
+
+**The end of a cluster.** A source whose rows had all matched got almost no margin. `clustered` has two queries, and page 34 of one was late, as the only
+next page in 400. The margin now grows with the share that the whole walk rejects. The gain is small: on 24 other queries no next page was late either way, and with 10
+sources 5.1% are, in place of 5.8%. It costs 4% to 7% of the requests of a clustered scan on the fake clock.
+
+**`mixed` is still 12% above 474762e in requests.** The likely cause, which was not isolated, is the second request that proves the position of a source
+without ranges. Its p99 falls on a few short replies. Without think time and scans, over 25 s, it is 478 ms against 531.
+
+**Early pages of a time order.** A source that has had few rows by chance was asked for too few. A share below the mean now gets the margin of the mean. On pages
+10 to 20 of 400 walks over 60 equal sources, 13 of 4,400 take a second round in place of 39, for 3% more rows. Raising the share itself gave 10, but
+broke the limit of 6 rows for each delivered.
+
+## Each rule alone
+
+The seeds are 1,001 to 1,048 with text search (26,387 pages), and 1,001 to 1,024 without (1,548 pages). A rule that changed nothing there was also tried on the cost tests.
+
+| rule | without it | decision |
+| --- | --- | --- |
+| at most 32 replies of a source without ranges | no change | removed |
+| the reply budget grows with the replies of the current page | 0.1% to 0.7% fewer requests | removed |
+| a filtered source of a time order stops at the reachable rows | 0.1% more requests | removed |
+| its first demand goes on until 3 matches | no change | removed |
+| the horizon ignores bursty sources that are not filtered | no change | removed |
+| the horizon allows for the error of the rates | 0.2% fewer requests | removed |
+| a row list repeats the merge's requests if those are far fewer | no change on 6,030 reopened pages | removed |
+| a row list reads a source that ended in one reply from its position | at most 51 requests a page, not 94 | removed |
+| 5% of margin for the spacing | 5% fewer requests on 60 equal sources (with the error of the rates off too), but a walk of seed 408 at 1.92 times the bound | kept |
+| an eighth more rows for several turns | 3.5% late on 3 half-matching sources | kept |
+| a sparse first turn takes its whole window | a first page of 3 round trips, not 2 | kept |
+| the matches of the unfinished turn | a walk of seed 7 at 2.19 times the bound | kept |
+| opening rounded ties | 2.3% late on regular sources, not 0.6% | kept |
+| telling clusters from sparse matches | never: a p99 of 5 round trips, not 2; always: 5% more requests | kept |
+| one request for a far head; the pace of the second half; the pace bounds the horizon | 3%; 1%; 3% more requests | kept |
+
+The merge did not become smaller: the removed rules were short, and the three above took their place.
+
+## Late pages
+
+`go test ./internal/engine -run TestUnevenF -v -uneven.seed 3001 -uneven.seeds 30`, pages of 50, before the margin of the mean share. A cell is 390afb7 / after.
+First pages gained from asking the unknown heads for 5,100 rows together, not 3,600.
+
+| seeds | next pages | first pages: interleave | newest | oldest |
+| --- | --- | --- | --- | --- |
+| 501 to 530 | 1.19% / 1.13% | 1.8% / 1.8% | 4.2% / 2.3% | 2.9% / 2.4% |
+| 3,001 to 3,030 | 1.75% / 1.70% | 1.6% / 1.6% | 2.8% / 1.5% | 2.9% / 1.8% |
+
+The target of 1% is missed. Short replies cause 60% of the late pages. Widening to 256 rows after one gained 0.08 points, but such a reply exceeds its
+memory share with rows of 4 KB, so it was not kept.

@@ -157,6 +157,7 @@ The target of 500 needs a cheaper proof that two replies are consecutive, not a 
 | a debt above the demand stops urgent divisions | 83 walks against 89, but bursts take 14.1 round trips, not 13.0 |
 | a search grows by the replies of recent pages, not of the walk | 47 walks against 48, and a p99 of 4 round trips for clusters |
 | a range holds the longest run of ties seen in the page | 45 walks against 48, and dates take 3 more round trips |
+| no spare replies while any source has a debt | 27 of 245 scans above the bound, against 35, with the same worst walk and 1.6% more round trips |
 
 ## Limits
 

@@ -92,11 +92,14 @@ func (m *timeMerge) listOpenHeads(indexes []int, rowCount int) (forecasts []head
 		}
 		isAffordable := !m.plan.Sources[index].HasTightQuota || rank < likelyCount+likelyCount/likelyHeadsPerSpare
 		if isAffordable && !m.isLastBatch(index) {
-			repeats := float64(shares[index] * (1 + repeatRate) / 2 * min(max(pageRows-rowsBefore+deviation, 0), float64(rowCount-headCount)))
+			rowsAfter := (1 + repeatRate) / 2 * min(max(pageRows-rowsBefore+deviation, 0), float64(rowCount-headCount))
+			repeats := float64(shares[index] * rowsAfter)
+			// A share below the mean rests on few rows and is often too low, so it gets the margin of the mean.
+			margin := float64(repeatMargin * math.Sqrt(max(repeats, rowsAfter/float64(len(indexes)))))
 			maxMatchCount := int64(rowCount-headCount) + 1
 			forecasts = append(forecasts, headForecast{
 				index: index, repeats: repeats, maxMatchCount: maxMatchCount, isLikely: isLikely, isNear: pacedRows < nearPageCount*pageRows,
-				matchCount: min(int64(repeats+float64(repeatMargin*math.Sqrt(repeats))+1.2)+2, maxMatchCount),
+				matchCount: min(int64(repeats+margin+1.2)+2, maxMatchCount),
 			})
 		}
 		openShare += shares[index]

@@ -52,7 +52,7 @@ func addPatternGuard(leaf query.Filter) query.Filter {
 func (c *compiler) compileFilter(filter query.Filter) node {
 	switch filter.Kind {
 	case query.KindTrue:
-		return constantNode(verdictTrue)
+		return constantNode(truthTrue)
 	case query.KindNot:
 		return notNode{c.compileFilter(filter.Children[0])}
 	case query.KindAnd:
@@ -62,7 +62,7 @@ func (c *compiler) compileFilter(filter query.Filter) node {
 	case query.KindPredicate:
 		return c.compilePredicates([]*query.Predicate{filter.Predicate})
 	default:
-		return constantNode(verdictFalse)
+		return constantNode(truthFalse)
 	}
 }
 

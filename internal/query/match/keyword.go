@@ -37,16 +37,16 @@ func foldConstant(predicate *query.Predicate, text string, buffers *normalizer) 
 }
 
 func removeAccentsBefore(test scalarTest) scalarTest {
-	return func(text []byte, buffers *normalizer) verdict {
+	return func(text []byte, buffers *normalizer) truthValue {
 		return test(buffers.removeAccentsIf(true, text), buffers)
 	}
 }
 
 // acceptMailboxes also applies test to each name and address of a value such as Name <address>, Name <address>.
 func acceptMailboxes(test scalarTest) scalarTest {
-	return func(text []byte, buffers *normalizer) verdict {
+	return func(text []byte, buffers *normalizer) truthValue {
 		result := test(text, buffers)
-		for result == verdictFalse && bytes.HasSuffix(text, []byte(">")) {
+		for result == truthFalse && bytes.HasSuffix(text, []byte(">")) {
 			var mailbox []byte
 			mailbox, text, _ = bytes.Cut(text, []byte(">"))
 			if name, address, ok := bytes.Cut(mailbox, []byte("<")); ok {
@@ -73,12 +73,12 @@ func newNeedleTest(predicates []*query.Predicate, buffers *normalizer) scalarTes
 		needles[index].text = string(keyword)
 	}
 	needles.buildIndex()
-	return func(text []byte, buffers *normalizer) verdict {
+	return func(text []byte, buffers *normalizer) truthValue {
 		// Only a character that is not ASCII can change the one before it.
 		if len(text) >= 2 && text[0]|text[1] < utf8.RuneSelf && initials>>(text[0]%32)&1 == 0 {
-			return verdictFalse
+			return truthFalse
 		}
-		return toVerdict(needles.findLongestPrefix(buffers.foldKeyword(text)) >= 0)
+		return toTruthValue(needles.findLongestPrefix(buffers.foldKeyword(text)) >= 0)
 	}
 }
 
@@ -87,7 +87,7 @@ func newIdentityTest(predicates []*query.Predicate) scalarTest {
 	for _, predicate := range predicates {
 		isAccepted[predicate.Value] = true
 	}
-	return func(text []byte, _ *normalizer) verdict { return toVerdict(isAccepted[string(text)]) }
+	return func(text []byte, _ *normalizer) truthValue { return toTruthValue(isAccepted[string(text)]) }
 }
 
 func newGlobTest(predicates []*query.Predicate, buffers *normalizer) scalarTest {
@@ -95,9 +95,9 @@ func newGlobTest(predicates []*query.Predicate, buffers *normalizer) scalarTest 
 	for index, predicate := range predicates {
 		globs[index] = compileKeywordGlob(predicate, buffers)
 	}
-	return func(text []byte, buffers *normalizer) verdict {
+	return func(text []byte, buffers *normalizer) truthValue {
 		folded := buffers.foldKeyword(text)
-		return toVerdict(slices.ContainsFunc(globs, func(candidate *glob) bool {
+		return toTruthValue(slices.ContainsFunc(globs, func(candidate *glob) bool {
 			return bytes.Contains(folded, candidate.longest) && candidate.matchAt(folded, 0) >= 0
 		}))
 	}

@@ -24,18 +24,18 @@ type Matcher struct {
 	comparisons []*scalarNode
 }
 
-// verdict is a value of three-valued logic, ordered so that AND is the minimum and OR the maximum.
-type verdict uint8
+// truthValue is a value of three-valued logic, ordered so that AND is the minimum and OR the maximum.
+type truthValue uint8
 
 const (
-	verdictFalse verdict = iota
-	verdictUnknown
-	verdictTrue
+	truthFalse truthValue = iota
+	truthUnknown
+	truthTrue
 )
 
-// node is a node of a compiled filter. In an exact evaluation it returns verdictUnknown only for a value that it cannot read.
+// node is a node of a compiled filter. In an exact evaluation it returns truthUnknown only for a value that it cannot read.
 type node interface {
-	evaluate(state *evaluation) verdict
+	evaluate(state *evaluation) truthValue
 }
 
 // evaluation is the state of one call of Match.
@@ -61,7 +61,7 @@ func (m *Matcher) Match(row *record.Record) bool {
 
 func (m *Matcher) matchValues(row *record.Record) bool {
 	if constant, ok := m.root.(constantNode); ok {
-		return verdict(constant) == verdictTrue
+		return truthValue(constant) == truthTrue
 	}
 	state, _ := evaluationPool.Get().(*evaluation)
 	state.row.ID = row.ID
@@ -75,7 +75,7 @@ func (m *Matcher) matchValues(row *record.Record) bool {
 		state.textStates[index].hasHits = false
 	}
 	result := m.root.evaluate(state)
-	if result == verdictUnknown {
+	if result == truthUnknown {
 		state.isExact = true
 		for index := range m.patternFieldCount {
 			if index == len(state.patternStates) {
@@ -88,7 +88,7 @@ func (m *Matcher) matchValues(row *record.Record) bool {
 	state.row.ID = nil
 	state.row.Members = nil
 	evaluationPool.Put(state)
-	return result != verdictFalse
+	return result != truthFalse
 }
 
 // MarkUnreadable adds to the member unsearchable_parts of row each time or number that the filter compares and
@@ -102,7 +102,7 @@ func (m *Matcher) MarkUnreadable(row *record.Record) {
 	state.row.Members = row.Members
 	var names []string
 	for _, comparison := range m.comparisons {
-		if comparison.evaluate(state) == verdictUnknown && !slices.Contains(names, comparison.field) {
+		if comparison.evaluate(state) == truthUnknown && !slices.Contains(names, comparison.field) {
 			names = append(names, comparison.field)
 		}
 	}
@@ -133,19 +133,19 @@ func (e *evaluation) getValue(name string) []byte {
 	return e.row.GetValue(name)
 }
 
-type constantNode verdict
+type constantNode truthValue
 
-func (n constantNode) evaluate(*evaluation) verdict { return verdict(n) }
+func (n constantNode) evaluate(*evaluation) truthValue { return truthValue(n) }
 
 type notNode struct{ operand node }
 
-func (n notNode) evaluate(state *evaluation) verdict { return verdictTrue - n.operand.evaluate(state) }
+func (n notNode) evaluate(state *evaluation) truthValue { return truthTrue - n.operand.evaluate(state) }
 
 type andNode []node
 
-func (n andNode) evaluate(state *evaluation) verdict {
-	result := verdictTrue
-	for index := 0; index < len(n) && result != verdictFalse; index++ {
+func (n andNode) evaluate(state *evaluation) truthValue {
+	result := truthTrue
+	for index := 0; index < len(n) && result != truthFalse; index++ {
 		result = min(result, n[index].evaluate(state))
 	}
 	return result
@@ -153,9 +153,9 @@ func (n andNode) evaluate(state *evaluation) verdict {
 
 type orNode []node
 
-func (n orNode) evaluate(state *evaluation) verdict {
-	result := verdictFalse
-	for index := 0; index < len(n) && result != verdictTrue; index++ {
+func (n orNode) evaluate(state *evaluation) truthValue {
+	result := truthFalse
+	for index := 0; index < len(n) && result != truthTrue; index++ {
 		result = max(result, n[index].evaluate(state))
 	}
 	return result

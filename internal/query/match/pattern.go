@@ -47,9 +47,9 @@ func compileTextPattern(pattern *query.Pattern, ignoresAccents bool, buffers *no
 	return compiled
 }
 
-func (n *patternNode) evaluate(state *evaluation) verdict {
+func (n *patternNode) evaluate(state *evaluation) truthValue {
 	if !state.isExact {
-		return verdictUnknown
+		return truthUnknown
 	}
 	cached := &state.patternStates[n.stateIndex]
 	if !cached.isValid {
@@ -58,11 +58,11 @@ func (n *patternNode) evaluate(state *evaluation) verdict {
 	start := 0
 	for _, end := range cached.ends {
 		if n.root.occursIn(cached.words[start:end]) {
-			return verdictTrue
+			return truthTrue
 		}
 		start = end
 	}
-	return verdictFalse
+	return truthFalse
 }
 
 func (s *patternState) loadWords(state *evaluation, form textForm) {

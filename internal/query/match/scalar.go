@@ -11,7 +11,7 @@ import (
 
 // scalarTest tests the text of one string, number or boolean, whatever its JSON type: sources quote large numbers,
 // and send identifiers and flags unquoted.
-type scalarTest func(text []byte, buffers *normalizer) verdict
+type scalarTest func(text []byte, buffers *normalizer) truthValue
 
 // scalarNode is true if test accepts the field's value, or any element of it.
 type scalarNode struct {
@@ -19,11 +19,11 @@ type scalarNode struct {
 	test  scalarTest
 }
 
-func (n *scalarNode) evaluate(state *evaluation) verdict {
-	result := verdictFalse
+func (n *scalarNode) evaluate(state *evaluation) truthValue {
+	result := truthFalse
 	for scalar := range record.IterateScalars(state.getValue(n.field)) {
 		result = max(result, n.test(state.normalizer.unquoteScalar(scalar), &state.normalizer))
-		if result == verdictTrue {
+		if result == truthTrue {
 			break
 		}
 	}
@@ -33,16 +33,16 @@ func (n *scalarNode) evaluate(state *evaluation) verdict {
 func newNumberTest(predicate *query.Predicate) scalarTest {
 	constant, _ := parseDecimal([]byte(predicate.Value))
 	accepted := listAcceptedOrders(predicate.Operator)
-	return func(text []byte, _ *normalizer) verdict {
+	return func(text []byte, _ *normalizer) truthValue {
 		value, ok := parseDecimal(text)
 		// A text without a digit, such as n/a, stands for a missing number.
 		if !ok && predicate.IsLenient && bytes.ContainsAny(text, "0123456789") {
 			value, ok = parseFormattedNumber(text)
 			if !ok {
-				return verdictUnknown
+				return truthUnknown
 			}
 		}
-		return toVerdict(ok && accepted[compareDecimals(&value, &constant)+1])
+		return toTruthValue(ok && accepted[compareDecimals(&value, &constant)+1])
 	}
 }
 
@@ -61,23 +61,23 @@ func parseFormattedNumber(text []byte) (value decimal, ok bool) {
 
 func newTimeTest(predicate *query.Predicate) scalarTest {
 	accepted := listAcceptedOrders(predicate.Operator)
-	return func(text []byte, _ *normalizer) verdict {
+	return func(text []byte, _ *normalizer) truthValue {
 		if value, ok := record.ParseRFC3339(text); ok || !predicate.IsLenient {
-			return toVerdict(ok && accepted[value.Compare(predicate.Time)+1])
+			return toTruthValue(ok && accepted[value.Compare(predicate.Time)+1])
 		}
 		value, ok, err := record.ParseTimeValue(text)
 		if err != nil {
-			return verdictUnknown
+			return truthUnknown
 		}
-		return toVerdict(ok && accepted[value.Compare(predicate.Time)+1])
+		return toTruthValue(ok && accepted[value.Compare(predicate.Time)+1])
 	}
 }
 
-func toVerdict(isTrue bool) verdict {
+func toTruthValue(isTrue bool) truthValue {
 	if isTrue {
-		return verdictTrue
+		return truthTrue
 	}
-	return verdictFalse
+	return truthFalse
 }
 
 // listAcceptedOrders says whether operator accepts a value that is less than, equal to and greater than its constant.

@@ -120,26 +120,26 @@ func (f *textField) hashHead(text []byte) uint64 {
 	return uint64(hash) * uint64(64*len(f.heads)) >> 32
 }
 
-func (n *textNode) evaluate(state *evaluation) verdict {
+func (n *textNode) evaluate(state *evaluation) truthValue {
 	field, cached := n.field, &state.textStates[n.field.index]
 	if !cached.hasSignature {
 		cached.signature = field.signer.signValue(state.getValue(field.name), &state.signatureBuffers)
 		cached.hasSignature = true
 	}
 	if cached.signature&n.signatureUnion == 0 || !n.mayMatch(cached.signature) {
-		return verdictFalse
+		return truthFalse
 	}
 	if !state.isExact {
-		return verdictUnknown
+		return truthUnknown
 	}
 	if !cached.hasHits {
 		cached.hits = field.findHits(state, cached.hits)
 		cached.hasHits = true
 	}
 	if slices.Contains(cached.hits[n.startID:n.endID], true) {
-		return verdictTrue
+		return truthTrue
 	}
-	return verdictFalse
+	return truthFalse
 }
 
 func (n *textNode) mayMatch(signature uint64) bool {

@@ -57,12 +57,6 @@ func (r *walkRun) sealBookmark(page *Page) error {
 	if err != nil {
 		return err
 	}
-	if r.token.State == r.state { // The merge has advanced it.
-		r.token.State, err = r.decodeStart()
-		if err != nil {
-			return err
-		}
-	}
 	start, err := r.getPayload(r.text, r.token.State)
 	if err != nil {
 		return err

@@ -73,8 +73,6 @@ func (r *profiledReader) Next(index int) (batch *position.Batch, err error) {
 	return batch, err
 }
 
-// startMerge lets the interleave advance token.State itself, since a copy would be a fifth of a waiting page's heap. It changes a source
-// only after its first demand, which has opened the stream. A time order needs its start again, to turn around.
 func (r *walkRun) startMerge(reader merge.Reader, options merge.Options) {
 	if options.ReadAhead == 0 {
 		r.recorder = bookmark.NewRecorder(reader, len(r.sources))
@@ -84,18 +82,8 @@ func (r *walkRun) startMerge(reader merge.Reader, options merge.Options) {
 		r.turn = &turnReader{Reader: reader, walk: r.openedWalk, watermarkIndex: r.token.State.GetWatermarkIndex(order)}
 		reader = r.turn
 	}
-	options.CopyStart = r.decodeStart
 	options.CanStore = r.token.CanStore
 	r.merge = merge.NewWalk(r.token.Plan.GetMergePlan(), r.token.State, reader, options)
-}
-
-// decodeStart returns token.State as it was before the merge.
-func (w *openedWalk) decodeStart() (*merge.State, error) {
-	opened, err := w.engine.keys.Open(w.text, w.engine.directory)
-	if err != nil {
-		return nil, err
-	}
-	return opened.State, nil
 }
 
 // checkSource returns an error if the source at index has remaining rows and the configuration has voided its position.

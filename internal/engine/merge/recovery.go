@@ -88,10 +88,7 @@ func (w *Walk) interruptPage() error {
 			return err
 		}
 	}
-	next, err := w.options.CopyStart()
-	if err != nil {
-		return err
-	}
+	next := w.start.Clone()
 	var indexes []int
 	for index := range w.inputs {
 		if search := w.inputs[index].recovery; search != nil {

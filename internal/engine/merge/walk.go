@@ -41,8 +41,6 @@ type Options struct {
 	// CanStore reports whether the token of state keeps the cursors of the sources at indexes. A page ends in the middle of a
 	// search only then. If it is nil, every token does.
 	CanStore func(state *State, indexes []int) bool
-	// CopyStart returns a new copy of the state at which the Walk starts. If it is set, an interleave changes the original.
-	CopyStart func() (*State, error)
 }
 
 // Row is one delivered row.
@@ -75,7 +73,7 @@ type Page struct {
 // Walk produces consecutive pages from a state.
 type Walk struct {
 	plan *Plan
-	// start is never changed. An interleave may lack it.
+	// start is never changed.
 	start, state *State
 	reader       Reader
 	options      Options
@@ -96,16 +94,10 @@ type Walk struct {
 
 // NewWalk returns a Walk that starts at state.
 func NewWalk(walkPlan *Plan, state *State, reader Reader, options Options) *Walk {
-	w := &Walk{
-		plan: walkPlan, state: state, reader: reader, options: options,
+	return &Walk{
+		plan: walkPlan, start: state, state: state.Clone(), reader: reader, options: options,
 		inputs: make([]input, len(state.Sources)), isSlotless: ListSlotless(walkPlan, state),
 	}
-	if options.CopyStart == nil || walkPlan.Order != api.OrderInterleave {
-		w.start = state
-		w.state = state.Clone()
-		w.options.CopyStart = func() (*State, error) { return state.Clone(), nil }
-	}
-	return w
 }
 
 // NextPage returns up to pageSize rows. The Walk is unusable after an error or a page that is recovering.

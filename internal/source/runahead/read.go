@@ -39,7 +39,7 @@ func (c *connector) fetchHashes(
 
 // mainReply holds the rows at the main cursor until they are known not to repeat.
 type mainReply struct {
-	rows   [][]byte
+	rows   []source.Row
 	hashes []uint64
 	next   source.Cursor
 }
@@ -57,8 +57,8 @@ func (c *connector) readMainReply(ctx context.Context, request source.PageReques
 					return err
 				}
 			}
-			byteCount += len(row.JSON)
-			reply.rows = append(reply.rows, bytes.Clone(row.JSON))
+			byteCount += row.GetByteCount()
+			reply.rows = append(reply.rows, copyRow(row))
 			return nil
 		})
 		if !errors.Is(err, errBufferFull) {
@@ -68,10 +68,33 @@ func (c *connector) readMainReply(ctx context.Context, request source.PageReques
 	}
 }
 
+// copyRow keeps the JSON of row, or the members of one that the source's owner has excluded, which has no JSON.
+func copyRow(row *source.Row) (copied source.Row) {
+	if row.JSON != nil {
+		copied.JSON = bytes.Clone(row.JSON)
+		return copied
+	}
+	copied = source.Row{Excluded: row.Excluded, OmittedBytes: row.OmittedBytes}
+	copied.ID = bytes.Clone(row.ID)
+	for _, member := range row.Members {
+		member.Name = bytes.Clone(member.Name)
+		member.Value = bytes.Clone(member.Value)
+		copied.Members = append(copied.Members, member)
+	}
+	return copied
+}
+
 func (r *mainReply) yieldRows(yield func(*source.Row) error) error {
 	var row source.Row
-	for _, text := range r.rows {
-		if _, err := row.Parse(text); err != nil {
+	for index := range r.rows {
+		copied := &r.rows[index]
+		if copied.JSON == nil {
+			if err := yield(copied); err != nil {
+				return err
+			}
+			continue
+		}
+		if _, err := row.Parse(copied.JSON); err != nil {
 			return source.Errorf(api.SourceInvalidResponse, "a row is not a JSON object with an id")
 		}
 		if err := yield(&row); err != nil {

@@ -89,6 +89,9 @@ So the late pages of `pushed` waited for handshakes. Quiet, seeds 701 to 703, at
 
 `pushed-peak` saturates the machine and routes at random, so the surplus walks collect on the slowest node. With 2,000 walks, a node collects
 garbage every 300 ms and a page costs 2.0 ms, which keeps it the slowest. Alone under that load it serves 1,969 pages/s and `4153d1c` 1,520, and both refuse.
+Lowering the live share of memory from 56 to 46% cut that cost to 1.8 ms but refused more, and a queue twice as long did not end the refusals.
+
+Without the in-place state, one node of 512 MiB under 1,300 walks admitted 1,040 to 1,140 pushed pages in the five samples in which it queued others.
 
 ### Not kept
 

@@ -97,7 +97,7 @@ func TestChangesBeforeMostRequests(t *testing.T) {
 		changing.changeChance = pick(random, 0.3, 1)
 		t.Logf("%s, %+v", order, changing.capabilities)
 		newModelFederation(t, []*modelSource{changing}).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
-	}, 72004138, 72011992)
+	}, 72004138, 72011992, 73002976)
 }
 
 func TestExportAcrossConcurrentChanges(t *testing.T) {

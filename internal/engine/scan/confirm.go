@@ -32,6 +32,7 @@ func (r *reader) readRows(ctx context.Context, start position.Checkpoint, rowCou
 		}
 		joined.Rows = joined.Concat(reply.Rows)
 		joined.next = reply.next
+		joined.lastPart = reply
 	}
 	return joined, nil
 }

@@ -31,6 +31,8 @@ type Reply struct {
 	hasMarkedRows bool
 	// endsWithUnreadableKey is true if the value that orders the last row could not be parsed.
 	endsWithUnreadableKey bool
+	// lastPart is the last of the replies that readRows has joined into this one.
+	lastPart *Reply
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.
 	reducedRowCount int
 

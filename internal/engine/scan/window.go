@@ -98,6 +98,9 @@ func (r *reader) restoreWindow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if reply.lastPart != nil && r.position.IsStalled() { // The next reply is yet to be read, and may seem to lead back.
+		r.recordReply(reply.lastPart)
+	}
 	r.window = window{}
 	err = r.prepareKeys(ctx, reply)
 	failure, isFailure := errors.AsType[*source.Error](err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
@@ -129,14 +130,39 @@ func (w *openedWalk) defineSource(index int) *scan.Definition {
 
 // reopenBookmark returns the page of the token's row list. After an error the merge shows what is there now, or names the failure.
 func (w *openedWalk) reopenBookmark(ctx context.Context, allowsIncomplete bool) (*Page, error) {
+	list, err := bookmark.Decode(w.token.Bookmark, len(w.sources))
+	if err != nil {
+		return w.mergePage(ctx, allowsIncomplete)
+	}
+	listed, listError := w.readListedPage(ctx, list, allowsIncomplete)
+	switch {
+	case listError == nil:
+		return listed, nil
+	case errors.Is(listError, limiter.ErrOverloaded):
+		return nil, newOverloadedProblem()
+	}
+	w.knownFailure, _ = errors.AsType[*merge.SourceError](listError)
+	merged, err := w.mergePage(ctx, allowsIncomplete)
+	if err != nil {
+		return nil, err
+	}
+	if !merged.Complete || errors.Is(listError, bookmark.ErrMismatch) || list.HasRows(merged.mergedRows) {
+		return merged, nil
+	}
+	// The merge shows insertions that the list does not, so a failure that has ended must not decide between the two.
+	listed, listError = w.readListedPage(ctx, list, allowsIncomplete)
+	if listError == nil {
+		merged.Release()
+		return listed, nil
+	}
+	return merged, nil
+}
+
+func (w *openedWalk) readListedPage(ctx context.Context, list *bookmark.List, allowsIncomplete bool) (*Page, error) {
 	for index := range w.sources {
 		if err := w.checkSource(index); err != nil {
 			return nil, err
 		}
-	}
-	list, err := bookmark.Decode(w.token.Bookmark, len(w.sources))
-	if err != nil {
-		return nil, err
 	}
 	page, err := w.buildListedPage(list)
 	if err != nil {

@@ -5,7 +5,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -97,15 +96,12 @@ func (w *openedWalk) search(ctx context.Context, allowsIncomplete bool) (*Page, 
 	// The tokens of a backward page lead past its rows, so they could not keep the position of a source that it lacks.
 	allowsIncomplete = allowsIncomplete && !w.token.State.IsBackward
 	if w.token.Bookmark != nil {
-		page, err := w.reopenBookmark(ctx, allowsIncomplete)
-		switch {
-		case err == nil:
-			return page, nil
-		case errors.Is(err, limiter.ErrOverloaded):
-			return nil, newOverloadedProblem()
-		}
-		w.knownFailure, _ = errors.AsType[*merge.SourceError](err)
+		return w.reopenBookmark(ctx, allowsIncomplete)
 	}
+	return w.mergePage(ctx, allowsIncomplete)
+}
+
+func (w *openedWalk) mergePage(ctx context.Context, allowsIncomplete bool) (*Page, error) {
 	run, err := w.start(ctx, merge.Options{AllowIncomplete: allowsIncomplete})
 	if err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ type Page struct {
 	RowListResult RowListResult
 
 	releases []func()
+	// mergedRows holds Rows in the order in which they were read.
+	mergedRows []merge.Row
 }
 
 // Release returns the page's memory to the limiter. Call it after the page has been written.
@@ -36,6 +38,7 @@ func (p *Page) Release() {
 }
 
 func (p *Page) setRows(rows []merge.Row) {
+	p.mergedRows = rows
 	p.Rows = make([]api.Row, len(rows))
 	for index, row := range rows {
 		p.Rows[index] = api.Row{Source: p.SourceNames[row.SourceIndex], ID: row.ID, Fields: row.Fields, Late: row.IsLate, MayRepeat: row.MayRepeat}

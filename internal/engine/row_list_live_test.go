@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -197,6 +199,34 @@ func TestRowListOmitsRowsThatArrivedBehindThePosition(t *testing.T) {
 	reopened := requirePage(t, node, api.SearchRequest{PageToken: page.PageToken})
 	require.Equal(t, RowListReopened, reopened.RowListResult)
 	requireSameReply(t, page, reopened)
+}
+
+func TestPassingFailureDoesNotChangeTheRowsOfABookmark(t *testing.T) {
+	served := newTestSource("a", 100, matchAll)
+	served.setTimePushdown(query.PushdownExact)
+	served.capabilities.CursorType = source.CursorKeyset
+	node := newEngineOf(t, []*Source{newEngineSource(served.name, locatorSource{served}, false)}, 512<<20)
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest})
+	served.update(func() {
+		served.rows = slices.Insert(served.rows, 1, testRow{key: 15, isMatch: true, time: baseTime})
+	})
+	failing := &onceFailingConnector{Connector: locatorSource{served}}
+	node = newEngineOf(t, []*Source{newEngineSource(served.name, failing, false)}, 512<<20)
+	requireSameReply(t, page, requirePage(t, node, api.SearchRequest{PageToken: page.PageToken}))
+	require.True(t, failing.hasFailed.Load())
+}
+
+type onceFailingConnector struct {
+	source.Connector
+	hasFailed atomic.Bool
+}
+
+func (c *onceFailingConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	hadFailed := c.hasFailed.Swap(true)
+	if !hadFailed {
+		return source.Cursor{}, source.Errorf(api.SourceInvalidResponse, "injected")
+	}
+	return c.Connector.FetchPage(ctx, request, yield)
 }
 
 func TestRowListFollowsPermissionsAndFailures(t *testing.T) {

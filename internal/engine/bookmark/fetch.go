@@ -88,7 +88,7 @@ func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 		rows[index].Match = (*matches)[0]
 		*matches = (*matches)[1:]
 	}
-	if hashRows(rows) != list.digest {
+	if !list.HasRows(rows) {
 		return nil, ErrMismatch
 	}
 	return rows, nil

@@ -60,6 +60,9 @@ func (s *sourceReads) countStreamMatches() int {
 
 func (s *sourceReads) usesStream() bool { return s.hasEnded || s.countStreamMatches() > 0 }
 
+// HasRows reports whether rows are the listed ones, with the same content.
+func (l *List) HasRows(rows []merge.Row) bool { return hashRows(rows) == l.digest }
+
 func hashRows(rows []merge.Row) (digest uint64) {
 	for _, row := range rows {
 		// A seed makes xxh3 derive a new secret for each long input, so the fields are hashed without one.

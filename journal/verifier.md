@@ -149,3 +149,12 @@ at 4153d1c. Nearly all the others are in unordered sources, which 4153d1c also n
 **The reader did not shrink.** Of 17 rules that were switched off one at a time, 7 failed a test. Three of the others were deleted, and 7 were kept
 because they bound a search, save a replay or serve unordered sources. A much smaller reader would have to give up rows without a readable key, or the
 detectors of unordered sources.
+
+**Open failures.** The last run gave 10,000 seeds from 74000000 on to each of 13 fuzzers. Four seeds fail, and their causes are not known.
+
+| Test | Seed | Symptom |
+| --- | --- | --- |
+| `TestChangesAroundThePosition` | 74006625 | `cursor_loop` on a healthy unordered source |
+| `TestChangesAroundUnreadableTimes` | 74007896 | `cursor_loop` on a healthy source |
+| `TestLiveTies` | 74001023 | An unchanging source is listed as unverified, although its ties fit in a reply. |
+| `TestRandomCycleRepeatsNoRow` | 74000141 | A looping source repeats rows. |

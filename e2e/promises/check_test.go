@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
-	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 )
@@ -26,9 +26,6 @@ const (
 	promiseLimits       promise = "source limits"
 )
 
-// recoveryTime is how long after an outage a node may still refuse a source without asking it.
-const recoveryTime = 3 * time.Second
-
 // checker compares a record with the promises, after the run.
 type checker struct {
 	// evidence counts the cases that were checked, by promise and kind.
@@ -36,6 +33,7 @@ type checker struct {
 	violations map[promise][]string
 	reported   map[string]bool
 
+	keyRotations []interval
 	states       map[*exchange]*pageState
 	bodies       map[bodyKey]*exchange
 	rowSequences map[sequenceKey][]deliveredRow
@@ -47,6 +45,8 @@ type bodyKey struct {
 	changeTick int64
 	token      string
 	pageSize   int
+	// keyIndex counts the earlier rotations of the token key.
+	keyIndex int
 }
 
 func newChecker() *checker {
@@ -126,16 +126,17 @@ func (c *checker) checkTokens(e *exchange) {
 // checkBody compares complete pages whose sources were in one state.
 func (c *checker) checkBody(e *exchange) {
 	changeTick := e.search.findLastChange(e.lastTick)
-	if e.isExport || !e.info.Complete || changeTick > e.firstTick {
+	if e.isExport || !e.info.Complete || changeTick > e.firstTick || slices.ContainsFunc(c.keyRotations, e.overlaps) {
 		return
 	}
+	keyIndex := sort.Search(len(c.keyRotations), func(index int) bool { return c.keyRotations[index].end.After(e.start) })
 	tokens := []string{e.info.PageToken}
 	if len(e.request.RestartSources) == 0 {
 		tokens = append(tokens, e.request.PageToken)
 	}
 	var earlier *exchange
 	for _, token := range slices.Compact(tokens) {
-		key := bodyKey{e.search, changeTick, token, *e.request.PageSize}
+		key := bodyKey{e.search, changeTick, token, *e.request.PageSize, keyIndex}
 		if c.bodies[key] == nil {
 			c.bodies[key] = e
 		} else if earlier == nil || earlier.bodyDigest == e.bodyDigest {
@@ -183,18 +184,20 @@ func (c *checker) hasCause(e *exchange, failure api.SourceFailure) bool {
 	switch {
 	case named == nil:
 		return false
-	case slices.ContainsFunc(named.outages, interval{e.start.Add(-recoveryTime), e.end}.overlaps):
+	case named.hasOutage(e.interval, failure.Code):
 		return true
-	case failure.Code == api.SourceChanged:
-		return (e.search.lacksKey(named) || named.hasUnorderedTies) && named.findLastChange(e.lastTick) > c.getWalkStartTick(e)
+	case failure.Code == api.SourceChanged && e.search.lacksKey(named):
+		return named.hasChangedRows(c.getWalkStartTick(e), e.lastTick)
+	case failure.Code == api.SourceChanged: // The same token must work once the rows stop changing.
+		return (named.hasUnorderedTies || named.hasOutage(e.interval, api.SourceCursorLoop)) && named.hasChangedRows(e.firstTick, e.lastTick)
 	case failure.Code == api.SourceCursorExpired: // The cursors of the replays have expired too.
-		return named.countExpiries(e.firstTick, e.lastTick) > 1
+		return countTicks(named.expiryTicks, e.firstTick, e.lastTick) > 1
 	case failure.Code == api.SourceTimeout && e.request.AllowIncomplete: // After a timeout, such a page waits only briefly.
 		return slices.ContainsFunc(e.listPrecedingFailures(), func(earlier api.SourceFailure) bool {
 			return earlier.Source == failure.Source && earlier.Code == failure.Code
 		})
 	}
-	return failure.Code == api.SourceRateLimited && named.limits != (limits{})
+	return failure.Code == api.SourceRateLimited && named.limits != (limits{}) && e.end.Sub(e.start) >= sourceTimeout
 }
 
 // listPrecedingFailures returns the failures of the page before e, which a bookmark's token holds too, and those of the

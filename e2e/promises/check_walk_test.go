@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
 // walkState is what a client has received on its way to a token. A request with an earlier token starts a branch of the walk,
@@ -60,9 +61,10 @@ func (w *walkState) findAmbiguousRows(e *exchange) {
 }
 
 // hasUnverifiedTies reports whether r can be lost or repeated as documented: it lies in a run of unordered ties that has exceeded
-// a reply, and a page has listed its source as unverified.
-func (w *walkState) hasUnverifiedTies(r *row) bool {
-	return r.source.hasUnorderedTies && slices.Contains(w.unverified, r.source.name) && len(r.listTies()) >= r.source.maxPageSize
+// a reply, a page has listed its source as unverified, and that source's rows have changed by lastTick.
+func (w *walkState) hasUnverifiedTies(r *row, lastTick int64) bool {
+	return r.source.hasUnorderedTies && slices.Contains(w.unverified, r.source.name) && len(r.listTies()) >= r.source.maxPageSize &&
+		r.source.hasChangedRows(w.firstTick, lastTick)
 }
 
 type pageState struct {
@@ -158,6 +160,12 @@ func (c *checker) checkPageInfo(e *exchange, state *pageState) {
 		c.rejectReply(e, promiseExactlyOnce, "row_offset is %d, expected %d", e.info.RowOffset, state.before.rowOffset)
 		state.before.rowOffset = e.info.RowOffset
 	}
+	for _, name := range e.info.UnverifiedSources {
+		listed := e.search.findSource(name)
+		if listed == nil || listed.class == federation.ClassSeekable && listed.paging == pagingKeyset && !listed.hasRowsWithoutTime {
+			c.rejectReply(e, promiseExactlyOnce, "unverified_sources has %s without a documented cause", name)
+		}
+	}
 	isShort := len(e.rows) < *e.request.PageSize && e.info.StopReason == api.StopPageFull
 	if len(e.rows) > *e.request.PageSize || isShort && (!state.isBackward || !isFirstPage(e.info)) {
 		c.rejectReply(e, promiseExactlyOnce, "page_size is %d", *e.request.PageSize)
@@ -202,18 +210,20 @@ func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow)
 		c.rejectReply(e, promiseExactlyOnce, "%v does not match the query", received.row)
 	case !received.existsWithin(e.firstTick, e.lastTick):
 		c.rejectReply(e, promiseNoStoredRow, "%v was not in its source during the request", received.row)
-	case isUnmarkedRepeat && state.after.hasUnverifiedTies(received.row):
+	case e.search.lacksKey(received.source) && !slices.Contains(e.info.UnverifiedSources, received.source.name):
+		c.rejectReply(e, promiseExactlyOnce, "%v is from an unordered source that unverified_sources omits", received.row)
+	case isUnmarkedRepeat && state.after.hasUnverifiedTies(received.row, e.lastTick):
 		c.addEvidence(promiseExactlyOnce, "rows repeated in unverified ties", 1)
 	case isUnmarkedRepeat:
 		c.rejectReply(e, promiseExactlyOnce, "%v is repeated without may_repeat", received.row)
 	case !received.mayRepeat:
 	case slices.Contains(state.after.restarted, received.source.name):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat after a restart", 1)
-	case received.source.findLastChange(e.lastTick) <= state.after.firstTick:
+	case !received.source.hasChangedRows(state.after.firstTick, e.lastTick):
 		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has not changed", received.row)
 	case e.search.lacksKey(received.source):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in an unordered source", 1)
-	case received.source.hasUnorderedTies:
+	case received.hasChangedTie(state.after.firstTick, e.lastTick) && received.source.hasUnorderedTies:
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in unordered ties", 1)
 	case received.hasChangedTie(state.after.firstTick, e.lastTick) && canMarkOrderedTie(e, &state.after, received.row):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in changed ties that ids order", 1)
@@ -290,7 +300,7 @@ func (c *checker) checkEnd(e *exchange, state *pageState) {
 			switch {
 			case !e.search.matches(expected) || !expected.existsThroughout(state.after.firstTick, e.lastTick):
 			case state.delivered[expected] || slices.Contains(state.after.optionalRows, expected):
-			case state.after.hasUnverifiedTies(expected):
+			case state.after.hasUnverifiedTies(expected, e.lastTick):
 				c.addEvidence(promiseExactlyOnce, "rows lost in unverified ties", 1)
 			default:
 				c.rejectReply(e, promiseExactlyOnce, "%v was never delivered", expected)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
 // sampleHistory is a correct record of one walk in three pages, with a bookmark, a previous page and a count.
@@ -95,6 +96,21 @@ func TestCheckerDetectsEachCorruptionOfAHistory(t *testing.T) {
 		{promiseExactlyOnce, "no selected source had", func(h *sampleHistory) {
 			h.last.addRow(api.Row{Source: "s00", ID: "1", Fields: []byte(h.deleted.encoded)})
 		}},
+		{promiseExactlyOnce, "unverified_sources omits", func(h *sampleHistory) {
+			h.first.search.order = api.OrderInterleave
+			h.deleted.source.class = federation.ClassUnordered
+		}},
+		{promiseExactlyOnce, "without a documented cause", func(h *sampleHistory) {
+			h.deleted.source.paging = pagingKeyset
+			h.deleted.source.hasRowsWithoutTime = false
+			h.last.info.UnverifiedSources = []string{"s00"}
+		}},
+		{promiseExactlyOnce, "never delivered", func(h *sampleHistory) { // The ties are unverified, but have not changed.
+			h.deleted.source.hasUnorderedTies = true
+			h.deleted.source.maxPageSize = 1
+			h.first.info.UnverifiedSources = []string{"s00"}
+			h.last.rows = h.last.rows[1:]
+		}},
 		{promiseOrder, "not marked late", func(h *sampleHistory) { slices.Reverse(h.last.rows) }},
 		{promiseOrder, "no page was incomplete", func(h *sampleHistory) { h.last.rows[0].isLate = true }},
 		{promiseOrder, "another walk", func(h *sampleHistory) { slices.Reverse(h.bookmark.rows[:2]) }},
@@ -110,6 +126,15 @@ func TestCheckerDetectsEachCorruptionOfAHistory(t *testing.T) {
 		{promiseNamedFailure, "names no source", refuseCount(api.CodeSourceFailed)},
 		{promiseNamedFailure, "without a fault", refuseCount(api.CodeSourceFailed, api.SourceFailure{Source: "s00", Code: api.SourceUnreachable})},
 		{promiseNamedFailure, "without a fault", refuseCount(api.CodeSourceFailed, api.SourceFailure{Source: "s00", Code: api.SourceChanged})},
+		{promiseNamedFailure, "without a fault", func(h *sampleHistory) {
+			h.deleted.source.recordOutage(time.Time{}, api.SourceTimeout)
+			refuseCount(api.CodeSourceFailed, api.SourceFailure{Source: "s00", Code: api.SourceCursorLoop})(h)
+		}},
+		{promiseNamedFailure, "without a fault", func(h *sampleHistory) {
+			h.deleted.source.limits.MaxConcurrency = 1
+			h.count.end = h.count.start
+			refuseCount(api.CodeSourceFailed, api.SourceFailure{Source: "s00", Code: api.SourceRateLimited})(h)
+		}},
 	} {
 		history := buildSampleHistory()
 		testCase.corrupt(history)

@@ -165,6 +165,9 @@ func (c *client) sendSearch(ctx context.Context, e *exchange) error {
 	if err != nil {
 		e.defect = err.Error()
 	}
+	if cacheControl := response.Header.Get("Cache-Control"); cacheControl != "no-store" {
+		e.defect = fmt.Sprintf("Cache-Control is %q, expected no-store", cacheControl)
+	}
 	for _, received := range page.Rows {
 		e.addRow(received)
 	}

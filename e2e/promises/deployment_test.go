@@ -33,6 +33,8 @@ type deployment struct {
 	partitions         []partition
 	// ownerChanges holds the periods in which a node was failing, starting or reloading.
 	ownerChanges []interval
+	// keyRotations holds the periods in which the nodes sealed tokens with different keys.
+	keyRotations []interval
 }
 
 type gateway struct {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/cluster"
 )
@@ -24,8 +26,9 @@ const (
 	// pauseDuration exceeds the 1.25 s after which a paused owner is replaced.
 	pauseDuration = 2 * time.Second
 	faultGap      = time.Second
-	// hangDuration exceeds the default source_timeout.
-	hangDuration        = 6 * time.Second
+	// sourceTimeout is the default of source_timeout.
+	sourceTimeout       = 5 * time.Second
+	hangDuration        = sourceTimeout + time.Second
 	sourceFaultDuration = 400 * time.Millisecond
 
 	// Bursts of changes alternate with equal periods without any, in which pages must be reproducible.
@@ -47,6 +50,17 @@ const (
 	faultRepeatedCursor
 	faultHang
 )
+
+// failureCodes holds the codes that docs/guarantees.md gives each fault.
+var failureCodes = map[sourceFault][]api.SourceCode{
+	faultServerError:    {api.SourceUnreachable},
+	faultRateLimit:      {api.SourceRateLimited},
+	faultCutBody:        {api.SourceInvalidResponse, api.SourceUnreachable},
+	faultMalformedBody:  {api.SourceInvalidResponse},
+	faultOverlongReply:  {api.SourceOverlongPage},
+	faultRepeatedCursor: {api.SourceCursorLoop},
+	faultHang:           {api.SourceTimeout},
+}
 
 // writeReply puts the rows into error bodies too, so that a node that quotes such a body leaks them.
 func (f sourceFault) writeReply(ctx context.Context, writer http.ResponseWriter, body string) {
@@ -83,7 +97,7 @@ func (s *source) injectFault(ctx context.Context, fault sourceFault) {
 	if ctx.Err() != nil {
 		return
 	}
-	defer s.recordOutage(time.Now())
+	defer s.recordOutage(time.Now(), failureCodes[fault]...)
 	duration := sourceFaultDuration
 	if fault == faultHang {
 		duration = hangDuration
@@ -117,6 +131,9 @@ func (d *deployment) injectProcessFaults(ctx context.Context, random *rand.Rand)
 			return drawOne(random, d.gateways...).injectFault(ctx, drawOne(random, killProcess, pauseProcess, restartProcess))
 		},
 	}
+	if *rotatesKey {
+		faults = append(faults, func() error { return d.rotateKey(ctx) })
+	}
 	for _, index := range random.Perm(len(faults)) {
 		time.Sleep(faultGap)
 		if err := faults[index](); err != nil {
@@ -144,7 +161,7 @@ func (g *gateway) injectFault(ctx context.Context, fault processFault) error {
 	start := time.Now()
 	err := fault(ctx, g.Process)
 	for _, affected := range g.sources {
-		affected.recordOutage(start)
+		affected.recordOutage(start, api.SourceUnreachable, api.SourceTimeout, api.SourceInvalidResponse)
 	}
 	return err
 }
@@ -169,9 +186,31 @@ func (d *deployment) reloadConfig(ctx context.Context, firstNode *cluster.Proces
 		return err
 	}
 	changed := strings.NewReplacer(reloadedValues[0], reloadedValues[1], reloadedValues[1], reloadedValues[0]).Replace(string(config))
+	return d.replaceFile(ctx, path, []byte(changed), firstNode)
+}
+
+// rotateKey adds a token key, and then makes it the one that seals.
+func (d *deployment) rotateKey(ctx context.Context) error {
+	oldKeys, readErr := os.ReadFile(d.nodes.KeyPath)
+	newKey, err := exec.CommandContext(ctx, d.binaryPath, "keygen").Output()
+	if readErr != nil || err != nil {
+		return errors.Join(readErr, err)
+	}
+	err = d.replaceFile(ctx, d.nodes.KeyPath, slices.Concat(oldKeys, newKey), d.nodes.Engines[0])
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	err = d.replaceFile(ctx, d.nodes.KeyPath, slices.Concat(newKey, oldKeys), d.nodes.Engines[0])
+	d.keyRotations = append(d.keyRotations, interval{start, time.Now()})
+	return err
+}
+
+// replaceFile returns when every node has reloaded.
+func (d *deployment) replaceFile(ctx context.Context, path string, content []byte, firstNode *cluster.Process) error {
 	expectedReloadCount := d.countReloads() + nodeCount
-	err = errors.Join(
-		os.WriteFile(path+".new", []byte(changed), 0o600),
+	err := errors.Join(
+		os.WriteFile(path+".new", content, 0o600),
 		os.Rename(path+".new", path),
 		syscall.Kill(firstNode.GetPID(), syscall.SIGHUP),
 	)

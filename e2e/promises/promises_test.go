@@ -28,6 +28,8 @@ var (
 	clientCount     = flag.Int("clients", 16, "number of clients that page; for every 16, one more exports and one counts")
 	changesPerBurst = flag.Int("changes", 200, "number of changes of sources in each burst")
 	traceDepth      = flag.Int("trace-depth", 4, "number of requests that are printed with a violation")
+	// rotatesKey is off until a rotation keeps max_concurrency (journal/promise-check.md).
+	rotatesKey = flag.Bool("rotate-key", false, "rotate the token key in each round")
 )
 
 func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
@@ -62,6 +64,7 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 	defer time.AfterFunc(completionTimeout, cancel).Stop()
 	tasks.Wait()
 
+	c.keyRotations = d.keyRotations
 	for _, finished := range clients {
 		c.checkHistory(finished.history)
 		if last := finished.unserved; last != nil {

@@ -5,15 +5,21 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
-const sourceCount = 60
+const (
+	sourceCount = 60
+	// hangRecoveryTime is how long after a hang a node may still wait only briefly, because it has had no reply yet.
+	hangRecoveryTime = 3 * time.Second
+)
 
 // pagingStyle says what the cursors of a source hold.
 type pagingStyle int
@@ -66,7 +72,7 @@ type source struct {
 	// requests is filled only if the source has limits.
 	requests []sourceRequest
 	// outages holds the injected faults of the source and of its gateway.
-	outages []interval
+	outages []outage
 	// protocolErrors describes the requests that docs/sources/native.md does not allow.
 	protocolErrors []string
 }
@@ -76,10 +82,24 @@ type sourceRequest struct {
 	isCanceled bool
 }
 
-func (s *source) recordOutage(start time.Time) {
+// outage is a period in which a source may be named with one of codes.
+type outage struct {
+	interval
+	codes []api.SourceCode
+}
+
+func (s *source) recordOutage(start time.Time, codes ...api.SourceCode) {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	s.outages = append(s.outages, interval{start, time.Now()})
+	s.outages = append(s.outages, outage{interval{start, time.Now()}, codes})
+}
+
+// hasOutage reports whether an outage explains code for a request in period. The faults must have ended.
+func (s *source) hasOutage(period interval, code api.SourceCode) bool {
+	if code == api.SourceTimeout {
+		period.start = period.start.Add(-hangRecoveryTime)
+	}
+	return slices.ContainsFunc(s.outages, func(o outage) bool { return o.overlaps(period) && slices.Contains(o.codes, code) })
 }
 
 // drawSource fixes the role of a source by its index, so that every seed has each role, and draws the rest.

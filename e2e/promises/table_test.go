@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -58,12 +59,10 @@ func (r *row) listTies() (ties []*row) {
 	return ties
 }
 
-// hasChangedTie reports whether r has ties, and a row of that run was inserted or deleted between the ticks.
+// hasChangedTie reports whether r has ties, and a row of that run was inserted, deleted or reordered between the ticks.
 func (r *row) hasChangedTie(firstTick, lastTick int64) bool {
 	ties := r.listTies()
-	return len(ties) > 1 && slices.ContainsFunc(ties, func(tie *row) bool {
-		return tie.existsWithin(firstTick, lastTick) && !tie.existsThroughout(firstTick, lastTick)
-	})
+	return len(ties) > 1 && r.source.hasChangedAny(ties, firstTick, lastTick)
 }
 
 // snapshot is the immutable content of a source between two changes.
@@ -75,12 +74,12 @@ type snapshot struct {
 
 // table holds every row that a source has had.
 type table struct {
-	mutex       sync.RWMutex
-	current     snapshot
-	rowsByText  map[string]*row
-	usedIDs     map[int64]bool
-	changeTicks []int64
-	expiryTicks []int64
+	mutex      sync.RWMutex
+	current    snapshot
+	rowsByText map[string]*row
+	usedIDs    map[int64]bool
+	// changeTicks includes the starts and ends of faults, and the ticks of the other two lists.
+	changeTicks, expiryTicks, reorderTicks []int64
 }
 
 func (t *table) getSnapshot() snapshot {
@@ -101,9 +100,21 @@ func (t *table) findLastChange(tick int64) int64 {
 	return t.changeTicks[index-1]
 }
 
-func (t *table) countExpiries(firstTick, lastTick int64) int {
-	start, _ := slices.BinarySearch(t.expiryTicks, firstTick+1)
-	end, _ := slices.BinarySearch(t.expiryTicks, lastTick+1)
+// hasChangedRows reports whether a row was inserted, deleted or reordered between the ticks. The changes must have ended.
+func (t *table) hasChangedRows(firstTick, lastTick int64) bool {
+	return t.hasChangedAny(slices.Collect(maps.Values(t.rowsByText)), firstTick, lastTick)
+}
+
+func (t *table) hasChangedAny(rows []*row, firstTick, lastTick int64) bool {
+	return countTicks(t.reorderTicks, firstTick, lastTick) > 0 || slices.ContainsFunc(rows, func(r *row) bool {
+		return r.existsWithin(firstTick, lastTick) && !r.existsThroughout(firstTick, lastTick)
+	})
+}
+
+// countTicks counts the sorted ticks that follow firstTick, up to lastTick.
+func countTicks(ticks []int64, firstTick, lastTick int64) int {
+	start, _ := slices.BinarySearch(ticks, firstTick+1)
+	end, _ := slices.BinarySearch(ticks, lastTick+1)
 	return end - start
 }
 
@@ -197,6 +208,7 @@ func (t *transaction) expireCursors() {
 func (t *transaction) reorderTies() {
 	if t.source.hasUnorderedTies {
 		t.next.tieMultiplier = 2*t.random.Int64N(1<<23) + 1
+		t.source.reorderTicks = append(t.source.reorderTicks, t.tick)
 	}
 }
 

@@ -23,11 +23,12 @@ Running each test in its own network namespace and reading `AttemptFails` in `/p
 
 ## Not explained
 
-- The promise check saw 5 or 6 requests in flight for a limit of 4 in 6 of 98 runs on starved cores, and in 1 of 48 on 2 cores of their own.
-  In the starved runs that logged their faults, that was 0.6 to 1.2 s after one had ended.
-- Once, one bookmark gave different rows twice in one state of sources that had changed since its page was merged. The likely cause is that
-  any failure to fetch a row list leads to a merge, which shows inserted rows.
-- Once, a healthy `run_ahead` source failed with `invalid_response` under the race detector.
+- The promise check saw 5 or 6 requests in flight for a limit of 4 in 6 of 98 runs on starved cores, and in 1 of 65 on 2 cores of their own.
+  In the runs that logged their faults, that was 0.55 to 1.2 s after one had ended.
+- Once, one bookmark gave different rows twice in one state of sources that had changed since its page was merged. An untested guess is that
+  a failure to fetch the row list led to a merge, which shows inserted rows.
+- Once, a healthy `run_ahead` source failed with `invalid_response` under the race detector: a copy of a row that had been parsed
+  did not parse. About 100 further runs passed.
 
 ## The time
 

@@ -97,7 +97,7 @@ for only half of its latency, because a source notices a cancellation late.
   retries succeeded. The likely cause was found after the run below. Go's server answers 400 if `ReadHeaderTimeout` passes on an unused warm
   connection just as a request arrives, as it did for 629 of 6,000 requests that were sent at that moment. The HTTP/1.1 pool now sends such a request once more.
 
-### The last run of format 3
+### A run on an early build of format 3
 
 On d8ecad8, on a shared machine, with the unused seeds 101 to 106 and `-rounds 3 -clients 60`. Each run has 4 nodes, 2 gateways and 60
 sources. In all, one node was killed 18 times, and so were all nodes at once. There were as many pauses, restarts, reloads and faults of a gateway.
@@ -117,5 +117,44 @@ sources. In all, one node was killed 18 times, and so were all nodes at once. Th
 
 With seed 107, `live.yaml` recorded 10,698 resumes, `faults.yaml` 13,326, and `kill-third.yaml` with 600 walks 47,160, all without a violation.
 
-The check does not cover PostgreSQL, IMAP, S3, OpenSearch, a partition between nodes, TLS, OIDC, key rotation, `start_time`,
+That run did not cover PostgreSQL, IMAP, S3, OpenSearch, a partition between nodes, TLS, OIDC, key rotation, `start_time`,
 `drop_sources`, or tokens of earlier formats.
+
+## Allowances that were wider than the guarantees
+
+| the checker allowed | it now requires |
+| --- | --- |
+| any code, until 3 s after any fault of the source | the code of that fault; only `timeout` gets the 3 s |
+| `may_repeat`, or a loss in unverified ties, after a fault or an expired cursor | a change of rows; for a mark in unordered ties, a change of that run |
+| `source_changed` for unordered ties after any change in the walk | a change during that request |
+| `rate_limited` for any source with `limits` | a wait of `source_timeout` |
+
+It also checks `Cache-Control`, that a page lists each unordered source as unverified, and that it lists no seekable keyset source whose rows all have times.
+Three allowances remain wider. The rate has a bucket of one second, because the source sees arrivals on a busy machine. Twice `max_concurrency` passes during any
+fault of a node. One listing as unverified covers all long runs of that source in the walk.
+
+## The last run
+
+On 6bf469a, with `-rounds 3 -clients 60` and three or four shared cores for each run. Nodes were killed, paused, restarted, reloaded and partitioned.
+The unused seeds were 9101, 9102 with `-changes 400`, and 9103 with `-rotate-key`. Only 9101 passed.
+
+| promise | cases | violations |
+| --- | --- | --- |
+| 1. same token, same bytes | 10,858 pages compared | 0 |
+| 2. every unchanged row once | 4,961,667 rows in 5,006 finished walks; 32,063 marked; 3 repeated without the mark in unverified ties, and none lost there | 0 |
+| 2. order | 364,511 rows compared between walks | 1 |
+| 2. previous pages; counts | 2,420; 199 | 0 |
+| 3. no position lost, no row stored | 53,445 pages, 4,495 after a node failed; 468 export batches and files | 0 |
+| 4. failed sources named, and no others | 2,943 | 0 |
+| `limits` at the source | 92,155 requests; 11 in flight for a limit of 4 while four nodes were cut off from each other | 1 |
+
+With seed 9104, `live.yaml` recorded 17,144 resumes and 764,610 rows without a violation. 999 of its pages were refused or incomplete with `source_changed`.
+
+### Open faults
+
+- Seed 9102: an unchanged row came with `late`, although no page was incomplete. It lay in a long run of unordered ties, and the page listed its source
+  as unverified. It was neither lost nor repeated. The cause was not traced, and the guarantees do not name this case.
+- Seed 9103: step 2 of a key rotation put 5 requests in flight for a limit of 4, as it had in 2 of 4 earlier runs. That step closes the owner's links. By the code, the
+  owner then frees the permits of requests that are still at the source, and a successor takes the closed link for a dead owner. Holding such a permit for a second, and
+  asking the owner once more, passed 4 runs. A unit test that closes the links still failed at times, so that change was not kept.
+- One run without a rotation had 5 in flight, 555 ms after a fault of a node had ended. The checker allows that for 500 ms. The cause was not found.

@@ -120,3 +120,38 @@ over HTTP/1.1, and 1.47, 1.69 and 1.74 against 1.61, 1.76 and 1.66 over HTTP/2. 
 
 All three targets are missed, and a pushed page over HTTP/1.1 costs 8 to 22% more than before. A scan's profile is flat: parsing 22%, system
 calls 14%, keys 11% and matching 10%. In a pushed page the garbage collector takes 19%, and the decoded token and its copy are 43% of the live heap.
+
+## Failover of scans: a second design
+
+The small cluster had 12 sources on 6 machines, 48 engine processes on 8, and 1,000 walks, so each source had the load of the full fleet. Each third
+of the 40 peers was paused for 8 s in turn, and clients used the other 8 processes. The first third holds the owner and both standbys of one
+source. The figures are the slowest scan after each pause and each return. Both sets of machines were noisier than the full fleet.
+
+| Machines | Design | After the pauses | After the returns |
+| --- | --- | --- | --- |
+| first | the first owner | 3,481; 1,069; 2,023 | 3,763; 722; 1,749 |
+| | the same | 2,708; 1,299; 2,057 | 1,522; 899; 1,254 |
+| | the first owner, with no window | 2,207; 1,581; 1,914 | 1,663; 899; 1,639 |
+| | each read to a random one of the owner and its standbys | 3,025; 1,993; 2,296 | 1,332; 1,291; 1,444 |
+| | each node to a fixed one of them | 2,556; 1,794; 2,296 | 1,330; 1,557; 1,289 |
+| | the same | 3,156; 1,775; 1,796 | 1,832; 1,236; 1,253 |
+| | the same, with no window | 2,357; 1,932; 2,279 | 1,326; 1,336; 1,321 |
+| second | `390afb7` | 2,889; 1,382; 1,476 | 1,500; 990; 1,245 |
+| | the same | 2,636; 1,249; 1,702 | 1,368; 819; 2,254 |
+| | the first owner, with the three repairs below (**kept**) | 2,417; 1,601; 1,534 | 1,325; 1,163; 1,238 |
+| | the same | 2,423; 1,154; 1,633 | 1,366; 896; 1,323 |
+| | random reads, with those repairs (`344bb5f`) | 2,310; 1,913; 836 | 1,339; 1,544; 1,840 |
+| | the same | 2,149; 987; 763 | 1,247; 1,268; 1,272 |
+
+The first runs showed three faults, whose repairs were not measured apart:
+
+- A successor started with the initial window, and learned nothing until its first reply had ended, 1 s later. It now takes the owner's window
+  from the health poll.
+- An owner that returned once kept scans queued for 3.4 s while the source answered in 330 ms. That run had no trace. In a traced one, replies on a cold
+  connection arrived back to back, which passes for a slow link. One fast reply now lifts that bound.
+- A read whose standby had failed went on to the fourth candidate, which has two cold connections, although the owner was alive.
+
+What remains is TCP. A reply of 120 KB takes four round trips on a cold connection, and six when a node has only two connections. Each silent
+candidate adds 200 ms. At 300 ms, that is at least 1,400 ms. Sharing the reads avoids it while one of the three nodes survives. But when a third fails, about 2 of 60
+sources lose all three, and a node that returns is cold either way. So over 60 sources the worst second hardly changes (next section), and a slow link would get
+three windows. Scans stay with the first owner.

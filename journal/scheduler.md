@@ -110,3 +110,65 @@ overtaken for the baseline. `link_meter.go` now recognizes replies that arrive b
 
 Seeds 467, 872 and 1642 now pass and run in CI. Of 2,000 seeds two fail: 1410 gets 78% of the capacity, and 852 has a median of 1.54 times.
 Of 6,000 seeds with quotas of 1 to 3 requests/s, 2531 and 5655 exceed the bound on refused requests, by one and by three.
+
+## Counts beside readers on other nodes
+With `peers`, small pages go directly, so the owner that schedules the counts saw none of them. Each node now reports the delay of a page
+to the owner, about two a second from the whole fleet. Sending a sample of the pages through the owner was rejected unmeasured, since those
+pages would wait for a failed owner.
+
+Real processes, three nodes, one source at 100 ms, three readers of pages of 10 rows, and ten counts. The figures are the median and the
+slowest page in ms, during the first 10 s of the counts, one run each. Alone, a page takes 104 to 109 ms.
+
+| Source | `390afb7` | With reports, and slower growth after a long transfer |
+| --- | --- | --- |
+| 20 Mbit/s | 296 / 1,399 | 109 / 426 |
+| 20 Mbit/s, rows of 250 bytes | 158 / 452 | 107 / 233 |
+| 100 Mbit/s, rows of 4 KB | 213 / 2,221 | 108 / 508 |
+| an undeclared quota of 10 requests/s | 381 / 2,379 | 106 / 1,761 |
+
+The counts pay for it: on the three slow links they scan 26 to 51% fewer rows, which is about what they scan on one node.
+
+In the model, 21 of 600 sources still have a median above 1.5 times in the first 10 s. On the worst of them, one reply takes seconds. Two other
+cases remain in the model for a reader on another node. Finding an undeclared quota of 2 requests/s with a `Retry-After` of 3 s pauses most of its
+first pages. And at 5 Mbit/s two of its pages time out behind the initial window of a source's first scan.
+
+On `slow-link-scan-readers`, the window held whole replies, so one always waited on the link. Pacing the reads at 90% of the link's rate took
+the readers' median from 1,105 and 1,721 ms to 678 and 579. Their p99 of 2,510 ms is the initial window.
+
+## Seeds 1410 and 852
+On 1410, some slow reply was always in flight, so no drain emptied the window and the baseline stayed stale. The first read after a drain now
+counts as unloaded. On 852 the latency fell by 40 ms, and the old baseline of pages hid a queue of that length. It now follows a large decrease of the
+bulk baseline. Following every decrease cut the counts' share of the capacity from 0.45 to 0.37, and following increases too did not repair the seed.
+Subtracting the decrease made the baseline negative after one slow reply. None of the first 4,000 seeds failed. Seed 2531 of the tight quotas still does.
+
+## A second ablation
+500 seeds and the package's other tests, with one rule removed at a time. Rules that showed nothing were then removed in groups, on 2,500 or 4,000 seeds.
+
+| Without | Effect |
+| --- | --- |
+| the periodic drain of background work; lowering the baseline to the recent median | none on 4,000 seeds: **both deleted** |
+| the lesser of two samples; leaving queue time out of the pause; the first read after a drain as unloaded | 1 seed fails, each |
+| the drain; pacing after it; the recent median as the sign of a queue | pages beside 60 scans fail |
+| the link's bound; ignoring back-to-back replies for the baseline, or for jitter | the queue of a slow link grows |
+| the link's bound as a lower limit | 34 sources get under 90% of their capacity, against 2 |
+| suspending that limit beside readers | 2 of 2,500 seeds fail |
+| one back-to-back reply as enough on a link known to be slow | 1 of 2,500 fails |
+| the lesser of two consecutive delays | 29 of 2,500 get under 90%, against 8 |
+| the tolerance for jitter | 9 get under 90% |
+| a fast page as a sample of the baseline | 5 of 4,000 medians exceed 1.25 times, against 2 |
+| one reply at first beside readers; slower growth after a long transfer; counting a page's delay twice | 26, 29 and 27 of 600 miss in the first 10 s, against 21 |
+| slower growth of the learned rate beside readers | the mean p90 of pages is 1.65 times, against 1.45 |
+| the least learned rate; growth by `Retry-After`; the growing pause; excused refusals | 12, 11, 1 and 18 tight quotas fail |
+| the unconfirmed first refusal; no rate from a source that accepts nothing | their own tests fail |
+| ignoring health probes; the weight of concurrent pages; the bound on an unused window; the growth for pages that are held back | little or none, but the model has no probes, one reader and no idle time; kept |
+
+So the package did not shrink: nearly every rule holds up some case.
+
+## A scan under an undeclared quota
+A page's end must follow from its token and its sources' rows, and a 429 follows from other users' traffic. So only a count can end the page, and the page takes
+its requests divided by the quota. These were considered, and not built:
+
+- A limit of 64 replies for every source would end a page within two minutes at 1 request/s. It would also cut a 1-in-500 page of an
+  unlimited source with replies of 100 rows to 13 rows.
+- Interim responses would keep an idle timeout from firing, but some HTTP clients take one for the final response.
+- A first page could record a learned quota in its token. That needs a new field, and helps no walk that meets the quota later.

@@ -87,8 +87,8 @@ func TestSlowStartIsNotTakenForASlowLink(t *testing.T) {
 			})
 		}
 		// Replies that share a cold connection arrive back to back, one in each round trip.
-		for index := range time.Duration(3) {
-			startRead((1+index)*roundTrip, roundTrip)
+		for index := range 3 {
+			startRead(time.Duration(1+index)*roundTrip, roundTrip)
 		}
 		reads.Wait()
 		startTime := time.Now()

@@ -155,3 +155,47 @@ What remains is TCP. A reply of 120 KB takes four round trips on a cold connecti
 candidate adds 200 ms. At 300 ms, that is at least 1,400 ms. Sharing the reads avoids it while one of the three nodes survives. But when a third fails, about 2 of 60
 sources lose all three, and a node that returns is cold either way. So over 60 sources the worst second hardly changes (next section), and a slow link would get
 three windows. Scans stay with the first owner.
+
+## Many idle nodes on one machine
+
+60 sources and idle engines shared 4 cores. With `390afb7`, 200 engines had not recovered from their start after 20 s: they held 172,000 sockets,
+and 260,000 more had just closed. While an owner had not started, each health poll dialed all 12 candidates and then probed the source. The handshakes timed
+out together, and were all repeated. Every node also pinged every owner once a second.
+
+| Change | Result |
+| --- | --- |
+| A poll passes over a candidate only after 3 s, and only the owner of a source with limits or scarce connections is pinged. | 100 engines take 1.2% of a core each, against 2.5%, and send 6,800 segments a second, against 26,900. 200 still do not recover. |
+| At most 4 dials ahead of demand run at once. | 200 recover, with 60,000 sockets. But a first dial could wait behind silent peers. |
+| Only repeated dials are bounded (kept). | 200 have 79,000 sockets after 30 s, and the count is falling. |
+
+## 800 processes packed onto 20 machines
+
+**This is not the run on 800 machines.** The engines were 200 or 800 processes with `GOMAXPROCS=2`, on the same 20 machines of 6 cores. The 60 sources ran on
+12 machines and the load on 4. The load was that of the first table. The seek was allowed 90 s, and each run measured 30 s. No page was unserved.
+
+| Machines and build | Processes | Seek, s | Pushed | Newest | Scans | Busiest engine machine | Cores of the idle engines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first, `1000a0d` | 200 | 33 to 34 | 324 | 431 | 352 | 24% | 2.2 |
+| | 800 | 33 to 34 | 972 | 969 | 1,286 | 43% | 9.8 |
+| second, `2958dca` | 200 | 35 | 329 | 430 | 423 | 41% | 2.7 |
+| | 800 | 34 | 367 | 441 | 814 | 68% | 12.8 |
+| | 200 | 34 | 329 | 433 | 407 | 45% | 2.8 |
+| | 800 | 34 | 359 | 435 | 542 | 76% | 10.0 |
+| second, `390afb7`, seek only | 800 | 36 to 43 | | | | | 15.9 |
+
+On the first machines the load generator read the metrics of all engines at once, and the slowest seconds are those of its reads. On the second it read
+those of one engine. There, 800 processes are 9 and 12% slower for pushed pages, and 33 and 93% for scans, against a target of 10%. The medians differ by at most 6%.
+The busier machines are a likely cause, which was not isolated. The seek no longer depends on the size of the fleet. That of `390afb7` was slower, which may
+explain a part of the run on 850 machines; its idle figure was taken sooner after the start. A source has 1,660 connections from 800 nodes.
+
+**`newest` misses its target of 345 at either size.** About 2% of its pages are late. Most of their profiles are alike: the same three sources get a second request, and
+two of them, at 124 ms, end at 430 ms. So that request seems to wait for the slowest source's first reply. No earlier build ran this workload in this layout.
+
+On the first machines, a third of the 200 processes was paused for 8 s, in one run of each design:
+
+| Scans go to | Pushed, worst second of the pause | Scans, each second from the pause | Scans, worst after the return |
+| --- | --- | --- | --- |
+| the first owner (kept) | 343 | 1,953; 1,836; 1,425; 893; 673; 624; 627; 626 | 1,816 |
+| the owner and its standbys | 315 | 1,841; 1,663; 1,237; 781; 655; 540; 521; 545 | 1,695 |
+
+Failures without think time were not run again.

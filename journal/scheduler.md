@@ -172,3 +172,7 @@ its requests divided by the quota. These were considered, and not built:
   unlimited source with replies of 100 rows to 13 rows.
 - Interim responses would keep an idle timeout from firing, but some HTTP clients take one for the final response.
 - A first page could record a learned quota in its token. That needs a new field, and helps no walk that meets the quota later.
+
+## The latency step, again
+In four alternating runs on 4 shared cores, the p99 of large pages was 139, 135, 136 and 135 ms, and 160, 138, 135 and 135 in `390afb7`. Nothing was changed for it. The earlier misses
+probably came from the machine's load.

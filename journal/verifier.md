@@ -158,3 +158,12 @@ detectors of unordered sources.
 | `TestChangesAroundUnreadableTimes` | 74007896 | `cursor_loop` on a healthy source |
 | `TestLiveTies` | 74001023 | An unchanging source is listed as unverified, although its ties fit in a reply. |
 | `TestRandomCycleRepeatsNoRow` | 74000141 | A looping source repeats rows. |
+
+## Open faults behind a gateway
+
+A model of a REST API, read directly and through a gateway, found two faults that are not diagnosed. It is in
+`internal/service/gateway/testdata/rest-model`, and runs when its files are copied into that package.
+
+- With seed 1630, one of 1,400, an interleave token of `4153d1c` gives the same rows in another order. The source has cursors and
+  `ordered_by`. One row fewer is scanned, which suggests that the progress markers differ.
+- At `5e12752`, 2 of 2,000 counts over a changing source failed with `invalid_response`. One of them has seed 5477.

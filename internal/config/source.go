@@ -51,7 +51,7 @@ type Source struct {
 	Participants []string `yaml:"participants"`
 
 	entry element
-	// resolvedPaths is the set of the results of ResolvePath.
+	// resolvedPaths is the set of the arguments of ResolvePath.
 	resolvedPaths *sync.Map
 }
 
@@ -175,20 +175,24 @@ func (s *Source) Errorf(keyPath, format string, arguments ...any) error {
 // ResolvePath interprets a relative path against the directory of the configuration file. A change to the file
 // at the returned path reopens the source at the next reload.
 func (s *Source) ResolvePath(path string) string {
-	path = resolvePath(s.entry.file, path)
-	if s.resolvedPaths != nil && path != "" {
+	resolved := resolvePath(s.entry.file, path)
+	if s.resolvedPaths != nil && resolved != "" {
 		s.resolvedPaths.Store(path, nil)
 	}
-	return path
+	return resolved
 }
 
-// ListResolvedPaths returns the sorted results of ResolvePath so far: the files that the connector depends on.
+// ListResolvedPaths returns the results of ResolvePath so far: the files that the connector depends on. Their order
+// does not depend on the directory of the configuration file.
 func (s *Source) ListResolvedPaths() []string {
 	var paths []string
 	for path := range s.resolvedPaths.Range {
 		paths = append(paths, path.(string))
 	}
 	slices.Sort(paths)
+	for index, path := range paths {
+		paths[index] = resolvePath(s.entry.file, path)
+	}
 	return paths
 }
 

@@ -165,6 +165,17 @@ func (r *Record) SetMember(name, value []byte) {
 	r.JSON = append(append(append(r.JSON, ':'), value...), '}')
 }
 
+// DropReplacedMembers follows Parse of the JSON of a Record that had memberCount Members. It removes the members that
+// SetMember had replaced, which remain in that JSON.
+func (r *Record) DropReplacedMembers(memberCount int) {
+	for keptCount := 1; len(r.Members) > max(memberCount, keptCount); keptCount++ {
+		index := len(r.Members) - keptCount
+		name := r.Members[index].Name
+		earlier := slices.DeleteFunc(r.Members[:index], func(member Member) bool { return bytes.Equal(member.Name, name) })
+		r.Members = slices.Delete(r.Members, len(earlier), index)
+	}
+}
+
 // GetTime returns the member "time" in UTC, as ParseTimeValue reads it, or the earliest readable element of an array.
 // ok is false if the row has no time.
 func (r *Record) GetTime() (t time.Time, ok bool, err error) {

@@ -228,3 +228,19 @@ func BenchmarkGetTime(b *testing.B) {
 	}
 	require.NoError(b, err)
 }
+
+func TestDropReplacedMembersRestoresTheMembersOfSetMember(t *testing.T) {
+	for _, text := range []string{`{"id":"1"}`, `{"country":"fr","id":"\u0031","a":[1, 2],"a":3}`, `{"id":"1","co\u0075ntry":1,"b":null,"country":2}`} {
+		var row, parsed Record
+		_, err := row.Parse([]byte(text))
+		require.NoError(t, err)
+		row.SetMember([]byte("country"), []byte(`"de"`))
+		row.SetMember([]byte("site"), []byte(`"ulm"`))
+		_, err = parsed.Parse(row.JSON)
+		require.NoError(t, err)
+		parsed.DropReplacedMembers(len(row.Members))
+		assert.Equal(t, row.Members, parsed.Members, text)
+		assert.Equal(t, "1", string(parsed.ID))
+		assert.Equal(t, `"de"`, string(parsed.GetValue("country")))
+	}
+}

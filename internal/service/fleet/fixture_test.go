@@ -230,7 +230,7 @@ func (n *testNode) setSource(extraKeys string) {
 	}
 	settings, err := config.ParseSource("{name: " + sourceName + ", type: fake, " + extraKeys + "}")
 	require.NoError(n.t, err)
-	n.source, err = n.NewSource(settings, &n.connector, policy.New(settings, source.Environment{Timeout: n.sourceTimeout}, policy.NewMetrics(nil)))
+	n.source, err = n.NewSource(settings, "", &n.connector, policy.New(settings, source.Environment{Timeout: n.sourceTimeout}, policy.NewMetrics(nil)))
 	require.NoError(n.t, err)
 	n.settings.Sources = []*Source{n.source}
 	n.Configure(n.settings)

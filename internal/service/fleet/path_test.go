@@ -135,7 +135,7 @@ func TestLastNodeNamesASourceThatIsDownWhileAnotherAnswers(t *testing.T) {
 	last := nodes[1]
 	settings, err := config.ParseSource("{name: tickets, type: fake}")
 	require.NoError(t, err)
-	healthy, err := last.NewSource(settings, new(fakeConnector), policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
+	healthy, err := last.NewSource(settings, "", new(fakeConnector), policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
 	require.NoError(t, err)
 	last.settings.Sources = append(last.settings.Sources, healthy)
 	last.Configure(last.settings)

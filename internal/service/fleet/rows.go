@@ -9,9 +9,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A row starts with a byte of flags and its cursor. A match continues with its locator and its JSON. An excluded row continues
-// with the length of its JSON, its id, and the value of each position field. A number is a varint, and a string is its length
-// and its bytes.
+// A row starts with a byte of flags and its cursor. A match continues with its locator, its JSON and its member count.
+// An excluded row continues with the length of its JSON, its id, and the value of each position field.
+// A number is a varint, and a string is its length and its bytes.
 const (
 	flagExcluded = 1 << iota
 	flagHasCursor
@@ -40,7 +40,7 @@ func (e *rowEncoder) appendRow(chunk []byte, row *source.Row) []byte {
 	}
 	chunk = appendString(append(chunk, flags), row.Cursor)
 	if isMatch {
-		return appendString(appendString(chunk, row.Locator), row.JSON)
+		return binary.AppendUvarint(appendString(appendString(chunk, row.Locator), row.JSON), uint64(len(row.Members)))
 	}
 	chunk = appendString(binary.AppendUvarint(chunk, uint64(row.GetByteCount())), row.ID)
 	for _, name := range e.positionFields {
@@ -97,6 +97,7 @@ func (d *rowDecoder) readRow() {
 		row.Locator = d.readString()
 		_, err := row.Parse(d.readString())
 		d.isMalformed = d.isMalformed || err != nil
+		row.DropReplacedMembers(int(d.readNumber()))
 		return
 	}
 	row.Locator = nil

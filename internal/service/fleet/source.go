@@ -42,8 +42,9 @@ type Source struct {
 	smallFootprint, largeFootprint replyFootprint
 }
 
-// NewSource wraps connector, and makes sourcePolicy route its reads.
-func (f *Fleet) NewSource(settings *config.Source, connector source.Connector, sourcePolicy *policy.Policy) (*Source, error) {
+// NewSource wraps connector, and makes sourcePolicy route its reads. inputs identifies all that decides a reply besides settings;
+// a node serves only the reads of nodes with equal settings and inputs.
+func (f *Fleet) NewSource(settings *config.Source, inputs string, connector source.Connector, sourcePolicy *policy.Policy) (*Source, error) {
 	layout, err := describeMessages()
 	if err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func (f *Fleet) NewSource(settings *config.Source, connector source.Connector, s
 	s := &Source{
 		fleet: f, name: settings.Name, placementKey: settings.Name, hasLimits: settings.Limits != config.Limits{},
 		hasCostlyRows: connector.Capabilities().RowCost > 1,
-		digest:        computeDigest(layout + " " + f.options.Version + " " + string(entryDigest[:])),
+		digest:        computeDigest(layout + " " + f.options.Version + " " + string(entryDigest[:]) + inputs),
 		nameDigest:    computeDigest(layout + " " + settings.Name),
 		inner:         connector, policy: sourcePolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
 	}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -20,6 +21,12 @@ import (
 // startPeers starts nodes with one key that list each other as peers. settings holds the other keys.
 func startPeers(t *testing.T, nodeCount int, settings string) []*process {
 	t.Helper()
+	return startPeersWithFiles(t, nodeCount, settings, nil)
+}
+
+// startPeersWithFiles also gives each node its own copy of the files in contentByName.
+func startPeersWithFiles(t *testing.T, nodeCount int, settings string, contentByName map[string]string) []*process {
+	t.Helper()
 	addresses := make([]string, nodeCount)
 	for index := range addresses {
 		addresses[index] = loopback.ReserveAddress(t)
@@ -28,6 +35,9 @@ func startPeers(t *testing.T, nodeCount int, settings string) []*process {
 	for index := range nodes {
 		nodes[index] = newProcess(t, fmt.Sprintf("peers: [%s]\n%s", strings.Join(addresses, ", "), settings))
 		nodes[index].writeFile("token.keys", nodes[0].readFile("token.keys"))
+		for name, content := range contentByName {
+			nodes[index].writeFile(name, content)
+		}
 		nodes[index].launch("--listen", addresses[index])
 	}
 	for _, n := range nodes {
@@ -139,4 +149,35 @@ func TestPausedNodeDoesNotBlameTheSource(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	mock.gate.Unlock()
 	assert.NoError(t, <-result)
+}
+
+// startAccountSource returns the entry of a source "a" whose only row has the request's bearer token as its id.
+func startAccountSource(t *testing.T) string {
+	t.Helper()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprintf(writer, `{"rows":[{"id":%q}],"next_cursor":null}`, strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+	}))
+	t.Cleanup(server.Close)
+	return fmt.Sprintf("- {name: a, type: native, url: %q, credentials: {bearer: {token_file: source.token}}, limits: {max_concurrency: 8}}\n", server.URL)
+}
+
+func TestOwnerWithAnotherCopyOfASourceFileIsPassedOver(t *testing.T) {
+	t.Parallel()
+	nodes := startPeersWithFiles(t, 2, authNone+"sources:\n"+startAccountSource(t), map[string]string{"source.token": "old-account"})
+	client := nodes[1-findOwner(t, nodes)]
+	client.reloadAfter(func() { client.writeFile("source.token", "new-account") })
+	assert.Equal(t, "new-account", client.mustFetchPage(api.SearchRequest{Query: "*"}).Rows[0].ID)
+}
+
+func TestOwnerWithOtherNodeSettingsIsPassedOver(t *testing.T) {
+	t.Parallel()
+	for _, setting := range []string{"memory_limit: 512MiB", "memory_limit: 256MiB\nsource_timeout: 9s"} {
+		nodes := startPeers(t, 2, authNone+"sources:\n"+startMockSource(t, 10).formatLimitedEntry("a"))
+		client := nodes[1-findOwner(t, nodes)]
+		client.stop(syscall.SIGKILL)
+		client.writeFile("fedsearch.yaml", strings.Replace(client.readFile("fedsearch.yaml"), "memory_limit: 256MiB", setting, 1))
+		client.restart()
+		assert.Len(t, client.mustFetchPage(api.SearchRequest{Query: "*"}).Rows, 10)
+		assert.Contains(t, strings.Split(string(client.mustSend("/metrics", nil).body), "\n"), "fedsearch_fleet_requests_total 0", setting)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -46,7 +47,7 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: policy.New(settings, environment, n.policyMetrics)}
 	n.attachWatcher(opened, settings)
 	if environment.HasPeers {
-		opened.fleetSource, err = n.fleet.NewSource(settings, opened.Connector, opened.Policy)
+		opened.fleetSource, err = n.fleet.NewSource(settings, opened.describeInputs(settings), opened.Connector, opened.Policy)
 		if err != nil {
 			return nil, errors.Join(err, connector.Close())
 		}
@@ -55,6 +56,19 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 		opened.poller = opened.watcher.NewPoller(opened.fleetSource.FetchHealth)
 	}
 	return opened, nil
+}
+
+// describeInputs returns what decides a reply besides the source's entry: the node's settings, the content of the files that the
+// entry names, and the scope, which a driver may have completed from environment variables.
+func (s *openSource) describeInputs(settings *config.Source) string {
+	inputs := fmt.Appendf(nil, "%+v", s.environment)
+	for _, path := range settings.ListResolvedPaths() {
+		inputs = fmt.Appendf(inputs, " %x", s.files[path])
+	}
+	if describer, hasScope := source.As[source.ScopeDescriber](s.Connector); hasScope {
+		inputs = fmt.Appendf(inputs, " %q", describer.DescribeScope())
+	}
+	return string(inputs)
 }
 
 func (s *openSource) isCurrent(settings *config.Source, environment source.Environment) bool {

@@ -83,6 +83,8 @@ type PageRequest struct {
 	Residual query.Filter
 	// OmitsContent is an optional hint: the caller only counts the rows, so one that passes Residual may be reduced likewise.
 	OmitsContent bool
+	// RetainedFields are further fields that a reduced row must hold, because the caller derives the time from them.
+	RetainedFields []string
 	// KeepsSourceOrder forbids a gateway to serve OrderSource in another order that it can seek in. A walk of token format 1
 	// sets it.
 	KeepsSourceOrder bool
@@ -102,6 +104,11 @@ type PageRequest struct {
 // NeedsFormat1Rows reports whether r belongs to an interleave that began with token format 1. Its row order depends on the
 // number of rows between the matches, so an inexact Filter must return the same superset as it did with that format.
 func (r *PageRequest) NeedsFormat1Rows() bool { return r.KeepsSourceOrder && r.Order == OrderSource }
+
+// ListRequiredFields returns the fields that a reduced row holds besides its id and Ordering.ListPositionFields.
+func (r *PageRequest) ListRequiredFields() []string {
+	return append(r.Residual.ListFields(), r.RetainedFields...)
+}
 
 // MemoryAccount charges buffers to the node's limiter. It is safe for concurrent use.
 type MemoryAccount interface {

@@ -96,7 +96,7 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	}
 	if request.Residual.Kind != query.KindTrue {
 		members = request.Residual.AppendJSON(append(members, `,"residual":`...))
-	} else if request.OmitsContent {
+	} else if request.OmitsContent && len(request.RetainedFields) == 0 {
 		members = append(members, `,"omits_content":true`...)
 	}
 	if c.capabilities.AppliesWholeFilter && !request.HashesMarkerIDs {

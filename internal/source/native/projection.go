@@ -22,7 +22,11 @@ const (
 	maxEmptyReplyCount = 16
 )
 
-var errTooManyRetainedBytes = errors.New("projected rows exceed maxRetainedBytes")
+// After either error the request is repeated without projection.
+var (
+	errTooManyRetainedBytes = errors.New("projected rows exceed maxRetainedBytes")
+	errPositionChanged      = errors.New("a row has changed its position fields since it was scanned")
+)
 
 // projectingConnector scans with only the fields that the residual filter reads, and then fetches the matching
 // rows whole, by id. It yields the same rows in the same order, those that do not match with fewer members.
@@ -39,6 +43,12 @@ type projectedPage struct {
 
 type retainedRow struct{ text, cursor []byte }
 
+func (r retainedRow) hasEqualMembers(other *source.Row, names []string) bool {
+	var row source.Row
+	_, err := row.Parse(r.text)
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool { return !bytes.Equal(row.GetValue(name), other.GetValue(name)) })
+}
+
 func (c projectingConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	if request.OmitsContent {
 		return c.search(ctx, &searchRequest{PageRequest: request, fields: c.listScanFields(request)}, yield)
@@ -52,7 +62,7 @@ func (c projectingConnector) FetchPage(ctx context.Context, request source.PageR
 	if err == nil {
 		err = c.fetchMatches(ctx, request, &page)
 	}
-	if errors.Is(err, errTooManyRetainedBytes) {
+	if errors.Is(err, errTooManyRetainedBytes) || errors.Is(err, errPositionChanged) {
 		return c.connector.FetchPage(ctx, request, yield)
 	}
 	if err != nil {
@@ -78,7 +88,7 @@ func (c projectingConnector) selectFields(request source.PageRequest) []string {
 
 // listScanFields returns the members besides the id that filter and position a row.
 func (c projectingConnector) listScanFields(request source.PageRequest) []string {
-	fields := append(request.Residual.ListFields(), c.capabilities.OrderedBy.ListPositionFields()...)
+	fields := append(request.ListRequiredFields(), c.capabilities.OrderedBy.ListPositionFields()...)
 	return slices.Compact(slices.Sorted(slices.Values(fields)))
 }
 
@@ -108,6 +118,7 @@ func (c projectingConnector) fetchMatches(ctx context.Context, request source.Pa
 	byID.Filter = request.Filter
 	byID.Order = request.Order
 	byID.Limit = len(page.matchingIDs)
+	positionFields := append(c.capabilities.OrderedBy.ListPositionFields(), request.RetainedFields...)
 	for emptyReplyCount := 0; len(page.pendingIndexByID) > 0; {
 		pendingCount := len(page.pendingIndexByID)
 		var err error
@@ -115,6 +126,9 @@ func (c projectingConnector) fetchMatches(ctx context.Context, request source.Pa
 			index, isPending := page.pendingIndexByID[string(row.ID)]
 			if !isPending {
 				return newInvalidError(`the reply to a request with "ids" holds a row that was not asked for`)
+			}
+			if !page.rows[index].hasEqualMembers(row, positionFields) {
+				return errPositionChanged
 			}
 			delete(page.pendingIndexByID, string(row.ID))
 			return page.retain(index, row)

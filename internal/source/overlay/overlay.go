@@ -110,6 +110,9 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if request.Filter.Kind == query.KindFalse || request.Residual.Kind == query.KindFalse {
 		return source.Cursor{}, nil
 	}
+	if target, isAlias := c.targetByAlias[source.TimeField]; isAlias {
+		request.RetainedFields = []string{target}
+	}
 	return c.Connector.FetchPage(ctx, request, c.extendRows(yield))
 }
 

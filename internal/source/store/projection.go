@@ -11,7 +11,7 @@ func SelectFields[Field any](request source.PageRequest, fields []Field, getName
 	if !request.OmitsContent {
 		return fields
 	}
-	names := request.Residual.ListFields()
+	names := request.ListRequiredFields()
 	for _, name := range names {
 		// A field that the row builder derives, such as the list of unreadable parts, depends on all the others.
 		if name != source.IDField && !slices.ContainsFunc(fields, func(field Field) bool { return getName(field) == name }) {

@@ -146,16 +146,39 @@ func (w *openedWalk) reopenBookmark(ctx context.Context, allowsIncomplete bool) 
 	if err != nil {
 		return nil, err
 	}
-	if !merged.Complete || errors.Is(listError, bookmark.ErrMismatch) || list.HasRows(merged.mergedRows) {
+	if merged.hasFailedSource || errors.Is(listError, bookmark.ErrMismatch) || list.HasRows(merged.mergedRows) {
 		return merged, nil
 	}
 	// The merge shows insertions that the list does not, so a failure that has ended must not decide between the two.
 	listed, listError = w.readListedPage(ctx, list, allowsIncomplete)
-	if listError == nil {
-		merged.Release()
-		return listed, nil
+	failure := bookmark.GetTransientFailure(listError)
+	isOverloaded := errors.Is(listError, limiter.ErrOverloaded)
+	if listError != nil && failure == nil && !isOverloaded && ctx.Err() == nil {
+		return merged, nil
 	}
-	return merged, nil
+	merged.Release()
+	switch {
+	case failure != nil:
+		return w.mergeWithoutSource(ctx, failure, allowsIncomplete)
+	case isOverloaded:
+		return nil, newOverloadedProblem()
+	case listError != nil:
+		return nil, ctx.Err()
+	}
+	return listed, nil
+}
+
+// mergeWithoutSource returns a page that is incomplete because of failure, or else an error that names its source.
+func (w *openedWalk) mergeWithoutSource(ctx context.Context, failure *merge.SourceError, allowsIncomplete bool) (*Page, error) {
+	if allowsIncomplete {
+		w.knownFailure = failure
+		page, err := w.mergePage(ctx, true)
+		if err != nil || page.hasFailedSource {
+			return page, err
+		}
+		page.Release()
+	}
+	return nil, newSourceProblem([]api.SourceFailure{newSourceFailure(w.sourceNames[failure.SourceIndex], failure.Err)})
 }
 
 func (w *openedWalk) readListedPage(ctx context.Context, list *bookmark.List, allowsIncomplete bool) (*Page, error) {

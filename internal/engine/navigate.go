@@ -54,6 +54,14 @@ func (w *openedWalk) moveToStartTime(request *api.SearchRequest) error {
 	if err != nil {
 		return api.NewProblem(api.CodeTokenBudgetExceeded, "%v", err)
 	}
+	for index := range w.token.Plan.Sources {
+		// A source has another class only if the token has no space for its key.
+		if planned := &w.token.Plan.Sources[index]; w.token.State.Sources[index].Status == merge.Active && planned.Method.Class != position.Seekable {
+			return api.NewProblem(api.CodeTokenBudgetExceeded,
+				"a page token cannot hold the query and the time of each of %d sources, which start_time requires: shorten the query, select fewer sources, or bound time in the query",
+				len(w.token.Plan.Sources))
+		}
+	}
 	w.token.State.StartAt(key, request.Order)
 	return nil
 }
@@ -132,7 +140,7 @@ func (r *walkRun) buildReverseToken() (*token.Token, api.NoPreviousReason) {
 	switch batch, state := r.turn.firstBatch, &next.Sources[index]; {
 	case r.startsInsideRun():
 		inRun = new(scan.ReversePosition(batch, &r.sources[index].capabilities, order == api.OrderNewest))
-	case batch == nil && state.HasRemainingRows() && state.Bound.Compare(start.Watermark.Key) <= 0 && !next.IsIncomplete:
+	case batch == nil && state.HasRemainingRows() && state.Bound.Compare(start.Watermark.Key) <= 0:
 		return nil, api.NoPreviousScanning
 	}
 	turned, err := r.token.Reposition(plan.ReverseOrder(order))
@@ -178,10 +186,14 @@ func (r *walkRun) readBackwardPage() (*Page, error) {
 	page.reverseRows()
 	page.RowOffset = r.state.GetUserOffset()
 	obstacle := r.findObstacle(r.state)
+	hasReachedStart, err := r.hasReachedStart()
+	if err != nil {
+		return nil, r.describeError(err)
+	}
 	switch {
 	case page.StopReason == api.StopEnd:
 		page.StopReason = api.StopPageFull
-	case r.hasReachedStart():
+	case hasReachedStart:
 	case obstacle != "":
 		page.NoPreviousReason = obstacle
 	default:
@@ -192,9 +204,9 @@ func (r *walkRun) readBackwardPage() (*Page, error) {
 }
 
 // hasReachedStart reports whether no row precedes the backward page that r has read. It looks for one where the walk began.
-func (r *walkRun) hasReachedStart() bool {
-	if r.state.HasStartTime() || r.state.GetUserOffset() > 0 {
-		return false
+func (r *walkRun) hasReachedStart() (bool, error) {
+	if r.state.IsAtEnd() || r.state.HasStartTime() || r.state.GetUserOffset() > 0 {
+		return r.state.IsAtEnd(), nil
 	}
 	return r.merge.IsAtEnd()
 }

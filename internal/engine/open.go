@@ -211,8 +211,9 @@ func (w *openedWalk) resume(request *api.SearchRequest) (isChanged bool, err err
 		if planned := &opened.Plan.Sources[index]; slices.Contains(dropped, index) {
 			return false, api.NewProblem(api.CodeInvalidRequest, "drop_sources and restart_sources both name %q", planned.Name)
 		} else if !planned.IsEmpty {
-			opened.State.Restart(index)
-			opened.State.IsIncomplete = true
+			if err := w.restartSource(index); err != nil {
+				return false, err
+			}
 		}
 	}
 	for _, index := range dropped {
@@ -220,6 +221,21 @@ func (w *openedWalk) resume(request *api.SearchRequest) (isChanged bool, err err
 		opened.State.Drop(index)
 	}
 	return isChanged || len(dropped)+len(restarted) > 0, nil
+}
+
+// restartSource makes the walk read the source at index again, unless the walk had to leave it out from its first page.
+func (w *openedWalk) restartSource(index int) error {
+	state := w.token.State
+	if failure := w.describeDropped(index); failure.Code == api.SourceUnsupportedOrder {
+		return newProblemWithSources(api.CodeInvalidRequest, []api.SourceFailure{failure}, "leave it out of restart_sources")
+	}
+	if state.HasStartTime() {
+		state.RestartAtStartTime(index, w.token.Plan.Order)
+	} else {
+		state.Restart(index)
+	}
+	state.IsIncomplete = true
+	return nil
 }
 
 // findSources returns the indexes in the plan of names, which the request gives in the member memberName.

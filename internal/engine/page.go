@@ -25,7 +25,9 @@ type Page struct {
 	// RowListResult is empty in an export.
 	RowListResult RowListResult
 
-	releases []func()
+	// hasFailedSource is true if a source is unavailable that the walk has not dropped.
+	hasFailedSource bool
+	releases        []func()
 	// mergedRows holds Rows in the order in which they were read.
 	mergedRows []merge.Row
 }

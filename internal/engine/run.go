@@ -175,6 +175,7 @@ func (w *openedWalk) buildPage(merged *merge.Page, pageToken string, rowOffset i
 	}
 	page.Notices = w.listNotices()
 	page.Complete = len(page.UnavailableSources) == 0
+	page.hasFailedSource = len(merged.Failures) > 0
 	for _, index := range merge.ListDeferred(walkPlan.GetMergePlan(), merged.Next) {
 		page.DeferredSources = append(page.DeferredSources, page.SourceNames[index])
 	}
@@ -238,7 +239,7 @@ func (w *openedWalk) getClass(index int) position.Class {
 }
 
 func (w *openedWalk) describeDropped(index int) api.SourceFailure {
-	walkPlan, bound := w.token.Plan, w.sources[index]
+	walkPlan, bound := w.token.Plan, w.engine.sourcesByName[w.token.Plan.Sources[index].Name]
 	if walkPlan.Order != api.OrderInterleave && bound != nil && !bound.capabilities.Sortable {
 		return newUnsortableFailure(bound.Name, w.token.GetUserOrder())
 	}

@@ -137,7 +137,22 @@ func attributeFailure(index int, err error, isPlainRange bool) error {
 	if isFailure && (failure.IsAuthenticationFailure || failure.Code == api.SourceRateLimited || failure.Code == api.SourceTimeout && isPlainRange) {
 		return &merge.SourceError{SourceIndex: index, Err: failure}
 	}
+	if isFailure && (failure.IsRetryable() || failure.Code == api.SourceTimeout) {
+		return &transientError{merge.SourceError{SourceIndex: index, Err: failure}}
+	}
 	return err
+}
+
+// transientError is a failure that a later attempt, or a merge, may not meet.
+type transientError struct{ merge.SourceError }
+
+// GetTransientFailure returns the failure behind an error of Fetch if a later attempt may return the rows, and otherwise nil.
+func GetTransientFailure(err error) *merge.SourceError {
+	if transient, isTransient := errors.AsType[*transientError](err); isTransient {
+		return &transient.SourceError
+	}
+	failure, _ := errors.AsType[*merge.SourceError](err)
+	return failure
 }
 
 // readStreams returns, for each source, the rows of list that come from its stream. The result is never nil.

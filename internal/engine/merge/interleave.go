@@ -53,16 +53,36 @@ func (w *Walk) takesTurns(index int, rowCount int64) bool {
 // interleave fills the page by giving the sources turns in a circle.
 func (w *Walk) interleave() error {
 	w.forecastTurns()
+	hasExtraSlot := false
 	for !w.isPageFinished() {
 		if !w.selectTurn() {
-			w.page.StopReason = api.StopUnavailable
-			break
+			if !w.assignExtraSlot() {
+				w.page.StopReason = api.StopUnavailable
+				break
+			}
+			hasExtraSlot = true
+			w.forecastTurns()
 		}
 		if err := w.continueTurn(); err != nil {
 			return err
 		}
 	}
+	if hasExtraSlot { // A token keeps the cursor of a deferred source only while it has the turn.
+		w.selectTurn()
+	}
 	return nil
+}
+
+// assignExtraSlot gives the turn to the first deferred source that has not failed, and reports whether there is one. It applies when
+// failed sources hold all slots.
+func (w *Walk) assignExtraSlot() bool {
+	for index, isSlotless := range w.isSlotless {
+		if isSlotless && !w.inputs[index].hasFailed {
+			w.isSlotless[index] = false
+			return w.selectTurn()
+		}
+	}
+	return false
 }
 
 // selectTurn moves the turn to the next source that takes turns, and reports whether there is one.

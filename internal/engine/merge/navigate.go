@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"slices"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
@@ -56,6 +58,22 @@ func (s *State) StartAt(key position.Key, order api.Order) {
 		if current := &s.Sources[index]; current.Status == Active {
 			current.Position, current.Bound = position.StartAt(key, order == api.OrderNewest), key
 		}
+	}
+}
+
+// RestartAtStartTime is Restart for a walk with a start time. It starts earlier only if the walk stands before that time.
+func (s *State) RestartAtStartTime(index int, order api.Order) {
+	current := &s.Sources[index]
+	keys := []position.Key{s.StartKey, s.Watermark.Key}
+	if current.HasRemainingRows() {
+		keys = append(keys, current.Position.Key)
+	}
+	s.Restart(index)
+	if key := slices.MinFunc(keys, position.Key.Compare); key.HasValue() {
+		rowCount := current.Position.RowCount
+		current.Position = position.StartAt(key, order == api.OrderNewest)
+		current.Position.RowCount = rowCount
+		current.Bound = key
 	}
 }
 

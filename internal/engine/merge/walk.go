@@ -135,11 +135,11 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 
 // IsAtEnd reads on after the last page, and reports whether it can show that no row follows. The Walk is unusable afterwards, but
 // that page stays valid.
-func (w *Walk) IsAtEnd() bool {
+func (w *Walk) IsAtEnd() (bool, error) {
 	w.state = w.state.Clone()
 	w.isUninterruptible = true
 	page, err := w.NextPage(1)
-	return err == nil && len(page.Rows) == 0 && page.StopReason == api.StopEnd
+	return len(page.Rows) == 0 && page.StopReason == api.StopEnd, err
 }
 
 // storePositions brings the positions of the state up to the rows consumed.

@@ -51,6 +51,9 @@ const (
 type Codec struct {
 	*bitstream.Codec
 	Precision
+	// IsFormat3 selects the layout of token format 3, which is frozen for writing too: the row list of a stored bookmark holds
+	// differences between payloads of that layout. Readers of earlier formats set it too. The zero value selects the current layout.
+	IsFormat3 bool
 	// previousValue and previousKnown are those of the last key and anchor, which the next usually resemble.
 	previousValue int64
 	previousKnown uint16

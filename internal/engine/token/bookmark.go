@@ -13,7 +13,10 @@ const bookmarkPrefix = 0
 // that is not zero.
 var rowListPrefix = []byte{bookmarkPrefix, 0}
 
-// Payload is the plaintext of a token of the current format, without a row list.
+// minRowListVersion is the first format with row lists.
+const minRowListVersion = 3
+
+// Payload is the plaintext of a token without a row list. It has the current format, unless it is part of a Bookmark.
 type Payload []byte
 
 // Bookmark is what a token holds besides the start of its page.
@@ -23,26 +26,39 @@ type Bookmark struct {
 	Start           Payload
 	// RowList is encoded by package bookmark.
 	RowList []byte
+	// version is the format of Start and of the payloads in RowList.
+	version byte
 }
 
 // Encode returns the payload of state, which is t.State or another state of the same walk.
 func (t *Token) Encode(state *merge.State) (Payload, error) {
-	fitted, err := t.fit(make([]byte, 0, maxPayloadSize), state)
+	return t.encodeFormat(state, formatVersion)
+}
+
+func (t *Token) encodeFormat(state *merge.State, version byte) (Payload, error) {
+	fitted, err := t.fit(make([]byte, 0, maxPayloadSize), state, version)
 	if err != nil {
 		return nil, err
 	}
 	return fitted.payload, nil
 }
 
-// Decode is the inverse of Token.Encode.
-func (p Payload) Decode(directory *Directory) (*Token, error) {
-	return decode(envelope{version: formatVersion, payload: p}, directory)
+// EncodePayload is Token.Encode in the format of b.
+func (b *Bookmark) EncodePayload(t *Token, state *merge.State) (Payload, error) {
+	return t.encodeFormat(state, b.version)
 }
 
-// SealPayload returns the token that holds payload.
-func (r *KeyRing) SealPayload(payload Payload) (string, error) { return r.encrypt(payload) }
+// DecodePayload decodes a payload from the row list of b.
+func (b *Bookmark) DecodePayload(payload Payload, directory *Directory) (*Token, error) {
+	return decode(envelope{version: b.version, payload: payload}, directory)
+}
 
-// OpenPayload is the inverse of SealPayload. It returns nil if text is invalid, is a bookmark, or has another format.
+// SealPayload returns the token that holds a payload from the row list of bookmark.
+func (r *KeyRing) SealPayload(bookmark *Bookmark, payload Payload) (string, error) {
+	return r.encrypt(bookmark.version, payload)
+}
+
+// OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has another format.
 func (r *KeyRing) OpenPayload(text string) Payload {
 	sealed, err := r.decrypt(text)
 	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
@@ -60,10 +76,10 @@ func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
 	if len(payload) > maxPayloadSize {
 		return "", ErrTooLarge
 	}
-	return r.encrypt(payload)
+	return r.encrypt(formatVersion, payload)
 }
 
-// openBookmark returns the token that sealed, a bookmark, starts with. What follows the start in an earlier format is only a
+// openBookmark returns the token that sealed, a bookmark, starts with. What follows the start in format 2 is only a
 // hint, and is ignored: the page is merged from the start, and its reply has a new bookmark.
 func (r *KeyRing) openBookmark(sealed envelope, directory *Directory) (*Token, error) {
 	sections, hasRowList := bytes.CutPrefix(sealed.payload, rowListPrefix)
@@ -72,14 +88,14 @@ func (r *KeyRing) openBookmark(sealed envelope, directory *Directory) (*Token, e
 	}
 	start, rowList := cutSection(sections)
 	opened, err := decode(envelope{version: sealed.version, payload: start}, directory)
-	if err != nil || !hasRowList || sealed.version != formatVersion {
+	if err != nil || !hasRowList || sealed.version < minRowListVersion {
 		return opened, err
 	}
-	startText, err := r.encrypt(start)
+	startText, err := r.encrypt(sealed.version, start)
 	if err != nil {
 		return nil, err
 	}
-	text, err := r.encrypt(sealed.payload)
-	opened.Bookmark = &Bookmark{Text: text, StartText: startText, Start: start, RowList: rowList}
+	text, err := r.encrypt(sealed.version, sealed.payload)
+	opened.Bookmark = &Bookmark{Text: text, StartText: startText, Start: start, RowList: rowList, version: sealed.version}
 	return opened, err
 }

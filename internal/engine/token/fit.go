@@ -46,14 +46,15 @@ type fitting struct {
 	state   *merge.State
 	details []position.Detail
 	payload []byte
+	version byte
 	// excessWidth is the number of bits by which the last attempt was too long.
 	excessWidth int
 }
 
 // fit writes to buffer the payload of state with as much detail as there is space for. It gives up, in this order: what only
 // saves requests, bits of the hashes and the source names, cursors, and guards. That costs later pages time, but no row.
-func (t *Token) fit(buffer []byte, state *merge.State) (*fitting, error) {
-	f := &fitting{token: t, state: state, details: make([]position.Detail, len(state.Sources)), payload: buffer}
+func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, error) {
+	f := &fitting{token: t, state: state, details: make([]position.Detail, len(state.Sources)), payload: buffer, version: version}
 	isSlotless := merge.ListSlotless(t.Plan.GetMergePlan(), state)
 	// A token is usually as full as the one before it.
 	for levelIndex := max(t.levelIndex-1, 0); levelIndex < len(levels); levelIndex++ {
@@ -144,6 +145,7 @@ func (f *fitting) write(levelIndex int, widths []int) bool {
 	encoder := newStateCodec(&bitstream.Codec{Writer: writer}, header.Plan, selected)
 	header.codeHeader(encoder.bits, new(header.Plan.SlotBudget))
 	encoder.widths = widths
+	encoder.IsFormat3 = f.version == 3
 	encoder.codeState(f.state, f.details)
 
 	lengths, fullLength := make([]int, 0, len(f.details)), 0

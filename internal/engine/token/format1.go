@@ -54,6 +54,7 @@ func getFormat1SlotWidth(planned *plan.Source) int {
 func readFormat1State(codec *bitstream.Codec, walkPlan *plan.Plan, selected format1Level, state *merge.State) {
 	decoder, reader := newStateCodec(codec, walkPlan, levels[0]), codec.Reader
 	decoder.level.keepsPace = false
+	decoder.IsFormat3 = true
 	decoder.codeWalk(state)
 	for index := range state.Sources {
 		planned, current := &walkPlan.Sources[index], &state.Sources[index]

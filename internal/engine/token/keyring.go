@@ -22,7 +22,7 @@ import (
 const (
 	// formatVersion is the first byte of a token. It fixes the layout, the grammar and the turn rule. Every format has
 	// the same header and cipher, so that a node can tell a later one from a forgery.
-	formatVersion = 3
+	formatVersion = 4
 
 	keyPrefix   = "fsk1."
 	keySize     = 32
@@ -140,17 +140,21 @@ func (r *KeyRing) DeriveKeys(purpose string, size int) [][]byte {
 	return derived
 }
 
-// encrypt returns the token that holds payload. Equal payloads give equal tokens.
-func (r *KeyRing) encrypt(payload []byte) (string, error) {
+// encrypt returns the token that holds payload, which has the format version. Equal payloads give equal tokens.
+func (r *KeyRing) encrypt(version byte, payload []byte) (string, error) {
 	first := &r.keys[0]
-	ciphertext, err := first.cipher.EncryptDeterministically(payload, first.header)
+	header := first.header
+	if version != header[0] {
+		header = append([]byte{version}, header[1:]...)
+	}
+	ciphertext, err := first.cipher.EncryptDeterministically(payload, header)
 	if err != nil {
 		return "", fmt.Errorf("encrypt token: %w", err)
 	}
 	// The header is one whole base64 group, so the two parts can be encoded separately.
 	scratch := getScratch()
 	defer scratchPool.Put(scratch)
-	return string(encoding.AppendEncode(encoding.AppendEncode(scratch[:0], first.header), ciphertext)), nil
+	return string(encoding.AppendEncode(encoding.AppendEncode(scratch[:0], header), ciphertext)), nil
 }
 
 // envelope is a decrypted token.

@@ -59,16 +59,16 @@ func New(walkPlan *plan.Plan, pageSize int) (*Token, error) {
 func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
 	scratch := getScratch()
 	defer scratchPool.Put(scratch)
-	fitted, err := t.fit(scratch[:0], state)
+	fitted, err := t.fit(scratch[:0], state, formatVersion)
 	if err != nil {
 		return "", err
 	}
-	return r.encrypt(fitted.payload)
+	return r.encrypt(formatVersion, fitted.payload)
 }
 
 // CanStore reports whether the token of state keeps the cursors of the sources at indexes.
 func (t *Token) CanStore(state *merge.State, indexes []int) bool {
-	fitted, err := t.fit(nil, state)
+	fitted, err := t.fit(nil, state, formatVersion)
 	return err == nil && !slices.ContainsFunc(indexes, func(index int) bool { return fitted.details[index] < position.DetailHinted })
 }
 
@@ -126,6 +126,7 @@ func decode(sealed envelope, directory *Directory) (*Token, error) {
 	case sealed.version > 1 && opened.levelIndex < len(levels):
 		decoder := newStateCodec(codec, walkPlan, levels[opened.levelIndex])
 		decoder.isFormat2 = sealed.version == 2
+		decoder.IsFormat3 = sealed.version <= 3
 		decoder.codeState(opened.State, nil)
 		decoder.codeHistories(opened.State, nil, 0)
 	default:

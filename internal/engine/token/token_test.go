@@ -197,8 +197,7 @@ func TestEveryAlteredCharacterIsRejected(t *testing.T) {
 
 func TestTokenOfALaterFormatIsNotCalledInvalid(t *testing.T) {
 	ring := newKeyRing(t)
-	ring.keys[0].header[0] = formatVersion + 1
-	text, err := ring.encrypt([]byte("any payload"))
+	text, err := ring.encrypt(formatVersion+1, []byte("any payload"))
 	require.NoError(t, err)
 	_, err = ring.Open(text, nil)
 	require.ErrorIs(t, err, ErrTooNew)
@@ -230,7 +229,7 @@ func FuzzDecode(f *testing.F) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		walkPlan := generatePlan(random)
 		if created, err := New(walkPlan, 50); err == nil {
-			fitted, err := created.fit(nil, generateWorstState(random, walkPlan))
+			fitted, err := created.fit(nil, generateWorstState(random, walkPlan), formatVersion)
 			require.NoError(f, err)
 			f.Add(uint8(formatVersion), fitted.payload)
 		}
@@ -242,7 +241,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if fitted, err := opened.fit(nil, opened.State); err == nil {
+		if fitted, err := opened.fit(nil, opened.State, formatVersion); err == nil {
 			reopened, err := decode(envelope{version: formatVersion, payload: fitted.payload}, directory)
 			require.NoError(t, err)
 			require.Equal(t, opened.State.CountRowsScanned(), reopened.State.CountRowsScanned())

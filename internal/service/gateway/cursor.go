@@ -29,12 +29,45 @@ const (
 
 var cursorPrecision = position.Precision{AnchorNibbles: 0xc03f}
 
+// currentVersion is the token format whose layout of a position the gateway writes.
+const currentVersion = 4
+
+// cursorLayout is one of the forms in which a release has written cursors.
+type cursorLayout struct {
+	version int
+	// hasFormat1Markers is true if the stream has the progress markers of the first release.
+	hasFormat1Markers bool
+}
+
+// cursorLayouts is in descending order of frequency, because the first one whose hash matches is used.
+var cursorLayouts = []cursorLayout{{currentVersion, false}, {currentVersion, true}, {3, false}, {3, true}, {2, false}, {1, true}}
+
+// hashDefinition returns the value that starts a cursor of definition, and reports whether the layout has such cursors. No two
+// versions share a value from version 4 on, so an earlier release refuses a cursor whose connector it may misread.
+func (l cursorLayout) hashDefinition(definition *scan.Definition) (formatValue uint64, exists bool) {
+	isKeyset := definition.Class == position.Keyset
+	switch {
+	case l.version == 1:
+		return hashFormat1(definition), isKeyset || isFormat1Method(definition)
+	case isKeyset && (l.version < currentVersion || l.hasFormat1Markers): // Versions 2 and 3 wrote keysets as version 1.
+		return 0, false
+	}
+	format := fmt.Appendf(nil, "%q %d %d %s %s", definition.Capabilities.CursorFormat, definition.CursorType, definition.Class, definition.Order, definition.Ordering)
+	if l.version > 2 {
+		format = fmt.Appendf(format, " format %d", l.version)
+	}
+	if l.hasFormat1Markers {
+		format = append(format, " format 1 markers"...)
+	}
+	return hashFormat(format, definition), true
+}
+
 // cursorCodec converts between a position of one stream and the cursor that the gateway gives out for it.
 type cursorCodec struct {
 	definition scan.Definition
-	// formatValue starts the cursors that the codec writes, and format2Value those of token format 2, which it only reads.
-	formatValue, format2Value uint64
-	maxBytes                  int
+	// formatValue starts the cursors that the codec writes.
+	formatValue uint64
+	maxBytes    int
 	// markerWindow decides which rows are progress markers. The engine counts those, so it must not change during a walk.
 	markerWindow int
 }
@@ -42,18 +75,13 @@ type cursorCodec struct {
 // newCursorCodec returns the codec of a stream. With hasFormat1Markers the stream has the markers of the first release.
 func newCursorCodec(definition scan.Definition, maxBytes int, hasFormat1Markers bool) *cursorCodec {
 	definition.MaxHistoryLength = historyLength
-	codec := &cursorCodec{definition: definition, formatValue: hashFormat1(&definition), maxBytes: maxBytes, markerWindow: definition.Window}
-	if definition.Class == position.Keyset { // Its cursors and its markers are those of the first release.
-		return codec
-	}
-	format := fmt.Appendf(nil, "%q %d %d %s %s", definition.Capabilities.CursorFormat, definition.CursorType, definition.Class, definition.Order, definition.Ordering)
-	codec.format2Value = hashFormat(format, &definition)
-	format = append(format, " format 3"...)
-	if hasFormat1Markers {
-		format = append(format, " format 1 markers"...)
+	codec := &cursorCodec{definition: definition, maxBytes: maxBytes, markerWindow: definition.Window}
+	// The markers of a keyset are the same in every release.
+	layout := cursorLayout{currentVersion, hasFormat1Markers && definition.Class != position.Keyset}
+	if layout.hasFormat1Markers {
 		codec.markerWindow = computeFormat1Window(definition.Connector)
 	}
-	codec.formatValue = hashFormat(format, &definition)
+	codec.formatValue, _ = layout.hashDefinition(&definition)
 	return codec
 }
 
@@ -81,29 +109,36 @@ func (u *upstream) openCursor(filter query.Filter, asked *request) (*cursorCodec
 		if asked.Cursor == nil && (asked.AnyOrder || method.Order == asked.Order) {
 			return newCursorCodec(definition, maxBytes, !asked.AnyOrder), position.Position{}, nil
 		}
-		codec, format1Codec := newCursorCodec(definition, maxBytes, false), newCursorCodec(definition, maxBytes, true)
-		reader := bitstream.NewReader(data)
-		var start position.Position
-		switch formatValue := reader.ReadBits(formatWidth); {
-		case formatValue == codec.formatValue:
-			codec.code(&bitstream.Codec{Reader: reader}, &start, 0, 0)
-		case formatValue == format1Codec.formatValue:
-			codec = format1Codec
-			codec.code(&bitstream.Codec{Reader: reader}, &start, 0, 0)
-		case formatValue == codec.format2Value && definition.Class != position.Keyset:
-			start = codec.readFormat2Position(reader)
-		case isFormat1Method(&codec.definition) && formatValue == hashFormat1(&codec.definition):
-			codec = format1Codec
-			start = readFormat1Position(reader, &codec.definition)
-		default:
-			continue
-		}
-		if reader.Err() == nil {
+		if codec, start := decodeCursor(data, definition, maxBytes); codec != nil {
 			return codec, start, nil
 		}
 	}
 	return nil, position.Position{}, source.Errorf(api.SourceReconfigured,
 		"the cursor is malformed, or the source's type, cursor settings or pushdown changed since it was issued")
+}
+
+// decodeCursor returns the position that data holds, and a nil codec unless data is a cursor of definition.
+func decodeCursor(data []byte, definition scan.Definition, maxBytes int) (*cursorCodec, position.Position) {
+	for _, layout := range cursorLayouts {
+		reader := bitstream.NewReader(data)
+		if formatValue, exists := layout.hashDefinition(&definition); !exists || formatValue != reader.ReadBits(formatWidth) {
+			continue
+		}
+		codec := newCursorCodec(definition, maxBytes, layout.hasFormat1Markers)
+		var start position.Position
+		switch {
+		case layout.version > 2 || definition.Class == position.Keyset:
+			codec.code(&position.Codec{Codec: &bitstream.Codec{Reader: reader}, IsFormat3: layout.version == 3}, &start, 0, 0)
+		case layout.version == 2:
+			start = codec.readFormat2Position(reader)
+		default:
+			start = readFormat1Position(reader, &definition)
+		}
+		if reader.Err() == nil {
+			return codec, start
+		}
+	}
+	return nil, position.Position{}
 }
 
 // encode returns the cursor of current with as much detail as fits, and reports whether that includes its hint.
@@ -118,7 +153,7 @@ func (c *cursorCodec) encode(current position.Position) (_ string, hasHint bool)
 	} {
 		writer := bitstream.NewWriter(storage[:0])
 		writer.WriteBits(c.formatValue, formatWidth)
-		c.code(&bitstream.Codec{Writer: writer}, new(current), attempt.detail, attempt.historyLength)
+		c.code(&position.Codec{Codec: &bitstream.Codec{Writer: writer}}, new(current), attempt.detail, attempt.historyLength)
 		if data := writer.Finish(); len(data) <= c.maxBytes || attempt.detail == position.DetailMinimal || c.definition.Class == position.Keyset {
 			return base64.RawURLEncoding.EncodeToString(data), attempt.detail >= position.DetailHinted
 		}
@@ -126,8 +161,8 @@ func (c *cursorCodec) encode(current position.Position) (_ string, hasHint bool)
 	panic("unreachable: the last attempt returns")
 }
 
-func (c *cursorCodec) code(bits *bitstream.Codec, current *position.Position, detail position.Detail, maxHistoryLength int) {
-	codec := position.Codec{Codec: bits, Precision: cursorPrecision}
+func (c *cursorCodec) code(codec *position.Codec, current *position.Position, detail position.Detail, maxHistoryLength int) {
+	codec.Precision = cursorPrecision
 	codec.CodeBool(&current.AtEnd)
 	if current.AtEnd {
 		return
@@ -145,7 +180,7 @@ func (c *cursorCodec) readFormat2Position(reader *bitstream.Reader) (start posit
 	if isAtEnd := reader.ReadBool(); isAtEnd {
 		return position.Position{AtEnd: true}
 	}
-	codec := position.Codec{Codec: &bitstream.Codec{Reader: reader}, Precision: cursorPrecision}
+	codec := position.Codec{Codec: &bitstream.Codec{Reader: reader}, Precision: cursorPrecision, IsFormat3: true}
 	codec.CodeSized(&start.RowCount)
 	codec.ReadFormat2(c.definition.Layout, &start)
 	codec.CodeHistory(&start.Detectors.History, 0, false)

@@ -85,3 +85,13 @@ func FuzzDecodeCursor(f *testing.F) {
 		assert.Equal(t, opened.RowCount, reopened.RowCount)
 	})
 }
+
+// An earlier release passes a keyset with its own hash on to its connector, which may read that keyset in another layout.
+func TestNewCursorHasNoHashOfAnEarlierRelease(t *testing.T) {
+	for _, stored := range storedCursors {
+		codec, opened, err := openTestCursor(describeUpstream(stored.cursorType, stored.isOrdered), stored.text)
+		require.NoError(t, err)
+		text, _ := codec.encode(opened)
+		assert.NotEqual(t, stored.text[:2], text[:2])
+	}
+}

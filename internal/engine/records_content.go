@@ -51,6 +51,12 @@ func (l *recordLookup) streamContent(parent context.Context, emit func(*source.C
 	return emit(&checked)
 }
 
+// RequireContentLength makes the body of content, which StreamContent has emitted, fail unless it has byteCount bytes.
+func RequireContentLength(content *source.Content, byteCount int64) {
+	content.ByteCount = byteCount
+	content.Body = io.NopCloser(&contentReader{body: bufio.NewReader(content.Body), remainingBytes: byteCount, cancel: func() {}})
+}
+
 // contentReader applies contentReadTimeout and verifies the announced length. It withholds the last bytes of a body
 // that turns out to be longer, because a client that has received Content-Length bytes takes them for the whole.
 type contentReader struct {

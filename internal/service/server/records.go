@@ -12,8 +12,11 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/filename"
+	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -60,7 +63,26 @@ func handleContent(x *exchange) error {
 	if err := x.readRecordRequest(); err != nil {
 		return err
 	}
-	return x.backend.Engine.StreamContent(x.request.Context(), x.getCaller(), *x.recordRequest, x.writeContent)
+	// HTTP/1.0 has no chunks, so only a Content-Length shows a cut. An original of unknown length is then read twice.
+	measuredByteCount := int64(-1)
+	err := x.streamContent(func(content *source.Content) (err error) {
+		if content.ByteCount >= 0 || x.request.ProtoAtLeast(1, 1) || x.request.Method == http.MethodHead {
+			return x.writeContent(content)
+		}
+		measuredByteCount, err = io.Copy(io.Discard, content.Body)
+		return err
+	})
+	if err != nil || measuredByteCount < 0 {
+		return err
+	}
+	return x.streamContent(func(content *source.Content) error {
+		engine.RequireContentLength(content, measuredByteCount)
+		return x.writeContent(content)
+	})
+}
+
+func (x *exchange) streamContent(emit func(*source.Content) error) error {
+	return x.backend.Engine.StreamContent(x.request.Context(), x.getCaller(), *x.recordRequest, emit)
 }
 
 // writeContent sends the header with the first bytes, so that a failure before them is an ordinary problem response.
@@ -74,12 +96,24 @@ func (x *exchange) writeContent(content *source.Content) error {
 	}
 	x.rowCount++
 	setDownloadHeaders(x.Header(), content, x.recordRequest)
+	// A proxy may lose the framing of the chunks. The trailer of gzip shows the client the end on any path.
+	needsTrailer := content.ByteCount < 0 && acceptsGzip(x.request.Header.Get("Accept-Encoding"))
+	if needsTrailer {
+		x.Header().Set("Content-Encoding", "gzip")
+	}
 	x.WriteHeader(http.StatusOK)
 	if x.request.Method == http.MethodHead {
 		return nil
 	}
-	_, err := body.WriteTo(contentWriter{x})
-	return err
+	if !needsTrailer {
+		_, err := body.WriteTo(contentWriter{x})
+		return err
+	}
+	encoder, _ := gzip.NewWriterLevel(contentWriter{x}, gzip.NoCompression) // The level is valid.
+	if _, err := body.WriteTo(encoder); err != nil {
+		return err
+	}
+	return encoder.Close()
 }
 
 // contentWriter clears the write deadline after each write, so that it does not run while the source is read.

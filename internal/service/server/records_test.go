@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -196,4 +197,44 @@ func TestClientReceivesAWholeOriginalOrAnError(t *testing.T) {
 		assert.True(t, !test.isWhole || string(actual) == expected, name)
 		assert.NotContains(t, f.log.String(), rowMarker)
 	}
+}
+
+func TestOriginalOfUnknownLengthHasAContentLengthOverHTTP10(t *testing.T) {
+	const length = 3 * contentBufferBytes
+	for _, secondLength := range []int{length, length - 1, length + 1} {
+		lengths := []int{length, secondLength}
+		f := newRecordFixture(t, func() *source.Content {
+			body := strings.NewReader(strings.Repeat("a", lengths[0]))
+			lengths = lengths[1:]
+			return &source.Content{Body: io.NopCloser(body), ByteCount: -1}
+		})
+		request, response := httptest.NewRequest(http.MethodGet, "http://localhost"+contentPath, nil), httptest.NewRecorder()
+		request.ProtoMinor = 0
+		if secondLength == length {
+			f.ServeHTTP(response, request)
+			assert.Equal(t, length, response.Body.Len())
+		} else {
+			assert.PanicsWithValue(t, http.ErrAbortHandler, func() { f.ServeHTTP(response, request) })
+			assert.Less(t, response.Body.Len(), length)
+		}
+		assert.Equal(t, strconv.Itoa(length), response.Header().Get("Content-Length"))
+	}
+}
+
+func TestClientDetectsACutOriginalBehindAProxyThatHidesIt(t *testing.T) {
+	f := newRecordFixture(t, func() *source.Content {
+		body := io.MultiReader(strings.NewReader(strings.Repeat("a", 3*contentBufferBytes)), iotest.ErrReader(io.ErrClosedPipe))
+		return &source.Content{Body: io.NopCloser(body), ByteCount: -1}
+	})
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		assert.PanicsWithValue(t, http.ErrAbortHandler, func() { f.ServeHTTP(writer, request) })
+	}))
+	defer proxy.Close()
+	server, err := client.New(proxy.URL, client.Options{MaxAttempts: 1})
+	require.NoError(t, err)
+	err = server.DownloadContent(t.Context(), api.RecordReference{Source: "files", ID: "a/b"}, func(content *client.Content) error {
+		_, err := io.ReadAll(content.Body)
+		return err
+	})
+	require.ErrorIs(t, err, client.ErrTransferCut)
 }

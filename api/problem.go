@@ -70,8 +70,8 @@ const (
 	SourcePartlyServed SourceCode = "partly_served"
 )
 
-// IsPositionLost reports whether a source with this code cannot continue from its position, so that a retry fails
-// too, and restart_sources reads it again from its start.
+// IsPositionLost reports whether a source with this code could not continue from its position, so that
+// restart_sources reads it again from its start. Retry SourceChanged first: rows may have moved only during the request.
 func (c SourceCode) IsPositionLost() bool {
 	return c == SourceChanged || c == SourceCursorExpired || c == SourceReconfigured
 }

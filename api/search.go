@@ -102,6 +102,11 @@ type Page struct {
 	Profile *Profile `json:"profile,omitempty"`
 }
 
+// DelayedRefusal is the body of a search with heartbeat=true that is refused after its first heartbeat has fixed the status at 200.
+type DelayedRefusal struct {
+	Error *Problem `json:"error"`
+}
+
 // ExportLine is one NDJSON line of POST /v1/export. Exactly one of Row, PageToken, End and Error is set.
 type ExportLine struct {
 	Row *Row `json:"row,omitempty"`
@@ -121,4 +126,14 @@ type ExportSummary struct {
 	UnverifiedSources []string        `json:"unverified_sources"`
 	SourceCount       int             `json:"source_count"`
 	RowsScanned       int64           `json:"rows_scanned"`
+	// Sources is sorted by name. It is set if the request's URL has summary=true.
+	Sources []ExportedSource `json:"sources,omitempty"`
+}
+
+// ExportedSource describes one source as it was when an export ended. The other members are those of SourceInfo.
+type ExportedSource struct {
+	SourceExplanation
+	Type       string `json:"type,omitempty"`
+	Scope      string `json:"scope,omitempty"`
+	HasContent bool   `json:"has_content,omitempty"`
 }

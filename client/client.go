@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
 )
@@ -70,7 +71,10 @@ func New(serverURL string, options Options) (*Client, error) {
 
 // Search returns one page.
 func (c *Client) Search(ctx context.Context, request api.SearchRequest) (*api.Page, error) {
-	page, err := call[api.Page](ctx, c, http.MethodPost, "v1/search", request)
+	if err := validateEncoding(request); err != nil {
+		return nil, err
+	}
+	page, err := call[api.Page](ctx, c, http.MethodPost, "v1/search?heartbeat=true", request)
 	if err == nil && page.StopReason == "" {
 		// Without this check, any JSON object would read as the end of the results.
 		return nil, errors.New("response is not a fedsearch page: it has no stop_reason")
@@ -80,6 +84,9 @@ func (c *Client) Search(ctx context.Context, request api.SearchRequest) (*api.Pa
 
 // Explain says how each source takes part in a query or in the walk of a token.
 func (c *Client) Explain(ctx context.Context, request api.ExplainRequest) (*api.Explanation, error) {
+	if err := validateEncoding(request.SearchRequest); err != nil {
+		return nil, err
+	}
 	return call[api.Explanation](ctx, c, http.MethodPost, "v1/explain", request)
 }
 
@@ -101,6 +108,16 @@ func (c *Client) GetSession(ctx context.Context) (*api.Session, error) {
 // GetServerURL returns the URL of the server without any credentials in it.
 func (c *Client) GetServerURL() string {
 	return (&url.URL{Scheme: c.serverURL.Scheme, Host: c.serverURL.Host, Path: strings.TrimSuffix(c.serverURL.Path, "/")}).String()
+}
+
+// validateEncoding refuses what the server would. json.Marshal would replace each invalid byte, and so search for other text.
+func validateEncoding(request api.SearchRequest) error {
+	for _, text := range append([]string{request.Query}, request.Sources...) {
+		if !utf8.ValidString(text) {
+			return api.NewProblem(api.CodeInvalidRequest, "query and sources must be valid UTF-8, and %.200q is not; convert it, for example with iconv", text)
+		}
+	}
+	return nil
 }
 
 func call[Response any](ctx context.Context, c *Client, method, target string, request any) (*Response, error) {
@@ -125,7 +142,19 @@ func (c *Client) fetchBody(ctx context.Context, method, target string, request a
 		return nil, err
 	}
 	defer response.Body.Close()
-	return io.ReadAll(response.Body)
+	content, err := io.ReadAll(response.Body)
+	if err != nil || !bytes.HasPrefix(content, []byte{' '}) {
+		return content, err
+	}
+	// After a heartbeat, neither the status nor a Content-Length shows that the response is a whole page.
+	var refusal api.DelayedRefusal
+	if err := json.Unmarshal(content, &refusal); err != nil {
+		return nil, fmt.Errorf("the response of /%s is cut or malformed: %w", target, err)
+	}
+	if refusal.Error != nil {
+		return nil, refusal.Error
+	}
+	return content, nil
 }
 
 // sendRequest makes one attempt and returns a response with status 200. target is a relative path with optional

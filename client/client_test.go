@@ -104,6 +104,9 @@ func TestSearchRetriesOnlyTransientFailures(t *testing.T) {
 	}{
 		"source timeout":    {apitest.Reply(newSourceProblem(api.SourceTimeout)), client.DefaultMaxAttempts, "source_failed"},
 		"token too new":     {apitest.Reply(api.NewProblem(api.CodeTokenTooNew, "format 3")), client.DefaultMaxAttempts, "token_too_new"},
+		"source changed":    {apitest.Reply(newSourceProblem(api.SourceChanged)), client.DefaultMaxAttempts, "source_failed"},
+		"delayed refusal":   {replyText(http.StatusOK, "", `  {"error":{"status":503,"code":"overloaded"}}`), client.DefaultMaxAttempts, "overloaded"},
+		"only heartbeats":   {replyText(http.StatusOK, "", "  "), client.DefaultMaxAttempts, "cut"},
 		"cursor loop":       {apitest.Reply(newSourceProblem(api.SourceCursorLoop)), 1, "source_failed"},
 		"invalid query":     {apitest.Reply(api.NewProblem(api.CodeInvalidQuery, "unclosed quote")), 1, "unclosed quote"},
 		"long Retry-After":  {replyText(http.StatusServiceUnavailable, "3600", ""), 1, "503"},
@@ -280,4 +283,20 @@ func TestCountResumesWhileItMakesProgress(t *testing.T) {
 		assert.Equal(t, failure.Error, lastError)
 		assert.Equal(t, api.SearchRequest{PageToken: apitest.FormatToken(3)}, handler.ListRequests()[3])
 	})
+}
+
+func TestQueryThatIsNotUTF8IsRefused(t *testing.T) {
+	handler := apitest.NewHandler(1)
+	server, request := newClient(t, handler, client.Options{MaxAttempts: 1}), api.SearchRequest{Query: "M\xfcller"}
+	_, err := server.Search(t.Context(), request)
+	require.ErrorContains(t, err, "valid UTF-8")
+	_, err = server.Explain(t.Context(), api.ExplainRequest{SearchRequest: request})
+	require.ErrorContains(t, err, "valid UTF-8")
+	for _, err := range server.Export(t.Context(), request) {
+		require.ErrorContains(t, err, "valid UTF-8")
+	}
+	for _, err := range server.Count(t.Context(), request) {
+		require.ErrorContains(t, err, "valid UTF-8")
+	}
+	assert.Empty(t, handler.ListRequests())
 }

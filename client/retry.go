@@ -75,6 +75,6 @@ func isTransient(err error) bool {
 
 var (
 	transientStatuses = []int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
-	// A body that the network cut is an invalid response.
-	transientSourceCodes = []api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited, api.SourceInvalidResponse}
+	// A body that the network cut is an invalid response. A source has also changed if its rows moved only during the request.
+	transientSourceCodes = []api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited, api.SourceInvalidResponse, api.SourceChanged}
 )

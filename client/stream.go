@@ -31,6 +31,9 @@ type lineHandler func(text []byte, isFirst bool) (streamEvent, error)
 
 // followStream posts request and handles each line. When the stream fails, it resumes from the last checkpoint.
 func (c *Client) followStream(ctx context.Context, target string, request api.SearchRequest, handleLine lineHandler) error {
+	if err := validateEncoding(request); err != nil {
+		return err
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		err := c.readStream(ctx, target, request, func(text []byte, isFirst bool) (streamEvent, error) {
 			event, err := handleLine(text, isFirst)
@@ -38,7 +41,8 @@ func (c *Client) followStream(ctx context.Context, target string, request api.Se
 				attemptCount = 1
 			}
 			if event.checkpoint != "" {
-				request = continueRequest(request, event.checkpoint)
+				// A token does not record that the caller has dropped a source which cannot serve the order.
+				request = api.SearchRequest{PageToken: event.checkpoint, AllowIncomplete: request.AllowIncomplete, DropSources: request.DropSources}
 			}
 			return event, err
 		})

@@ -17,14 +17,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
-const (
-	// exportPageSize is the number of rows between two checkpoints of an export.
-	exportPageSize = 2000
-	// exportReadAhead is the number of rows that an export requests beyond its current page. At a round trip of
-	// 300 ms it allows 200,000 rows a second.
-	exportReadAhead = 60_000
-)
-
 // Source is a configured source.
 type Source struct {
 	Name, Type string
@@ -118,56 +110,6 @@ func (w *openedWalk) mergePage(ctx context.Context, allowsIncomplete bool) (*Pag
 	page.releases = append(page.releases, run.prefetcher.Close)
 	return page, nil
 }
-
-// Export calls emit for each page up to the end of the walk, and then returns nil. A page is valid during its call.
-// If sources failed, Export delivers the rows of the others and then fails with their names.
-func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchRequest, emit func(*Page) error) error {
-	current, err := e.openWalk(caller, request)
-	for err == nil && current.token.State.IsBackward {
-		current, err = current.exportPreviousPage(ctx, request.AllowIncomplete, emit)
-	}
-	if err != nil {
-		return err
-	}
-	run, err := current.start(ctx, merge.Options{AllowIncomplete: request.AllowIncomplete, ReadAhead: exportReadAhead})
-	if err != nil {
-		return err
-	}
-	defer run.prefetcher.Close()
-	for {
-		page, err := run.readPage(exportPageSize)
-		if err != nil {
-			return err
-		}
-		if err := emit(page); err != nil {
-			return err
-		}
-		run.prefetcher.ReleaseRows(&run.lastMerged)
-		if page.StopReason != api.StopEnd && page.StopReason != api.StopUnavailable {
-			continue
-		}
-		// A stream has no other way to say that it lacks a source that its caller did not drop.
-		if slices.ContainsFunc(page.UnavailableSources, isUnrequestedOmission) {
-			return newSourceProblem(page.UnavailableSources)
-		}
-		return nil
-	}
-}
-
-// exportPreviousPage emits the page of a previous_page_token, and returns the walk that follows it.
-func (w *openedWalk) exportPreviousPage(ctx context.Context, allowsIncomplete bool, emit func(*Page) error) (*openedWalk, error) {
-	page, err := w.search(ctx, allowsIncomplete)
-	if err != nil {
-		return nil, err
-	}
-	defer page.Release()
-	if err := emit(page); err != nil {
-		return nil, err
-	}
-	return w.engine.openWalk(w.caller, &api.SearchRequest{PageToken: page.NextPageToken})
-}
-
-func isUnrequestedOmission(failure api.SourceFailure) bool { return failure.Code != api.SourceDropped }
 
 // ListSources describes the sources that caller may read.
 func (e *Engine) ListSources(caller Caller) api.SourceList {

@@ -21,31 +21,43 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	if err != nil {
 		return nil, err
 	}
-	walkPlan := current.token.Plan
-	explanation := &api.Explanation{
-		Query: walkPlan.QueryText, Order: current.token.GetUserOrder(), Terms: append([]api.Term{}, walkPlan.Query.ListTerms()...),
-		Sources: append(make([]api.SourceExplanation, len(walkPlan.Sources)), current.explainOtherSources()...),
-	}
-	deferred := merge.ListDeferred(walkPlan.GetMergePlan(), current.token.State)
-	var counts sync.WaitGroup
-	for index := range walkPlan.Sources {
-		entry := &explanation.Sources[index]
-		*entry = current.explainSource(index, slices.Contains(deferred, index))
-		if !entry.Searched || current.sources[index] == nil {
-			continue
-		}
-		definition := walkPlan.Define(index, current.sources[index].Connector)
-		entry.PushedFilter, entry.EngineFilter = definition.Pushed.String(), definition.Residual.String()
-		if request.Count {
-			counts.Go(func() { current.countHits(ctx, index, &definition, entry) })
+	var addHits func(int, *scan.Definition, *api.SourceExplanation)
+	if request.Count {
+		addHits = func(index int, definition *scan.Definition, entry *api.SourceExplanation) {
+			current.countHits(ctx, index, definition, entry)
 		}
 	}
-	counts.Wait()
+	walkPlan, sources := current.token.Plan, current.explainSources(addHits)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(explanation.Sources, func(left, right api.SourceExplanation) int { return cmp.Compare(left.Source, right.Source) })
-	return explanation, nil
+	return &api.Explanation{
+		Query: walkPlan.QueryText, Order: current.token.GetUserOrder(), Terms: append([]api.Term{}, walkPlan.Query.ListTerms()...), Sources: sources,
+	}, nil
+}
+
+// explainSources describes the walk's sources and the other configured ones, sorted by name. If addHits is not nil, it is
+// called concurrently for each source that is searched.
+func (w *openedWalk) explainSources(addHits func(int, *scan.Definition, *api.SourceExplanation)) []api.SourceExplanation {
+	walkPlan := w.token.Plan
+	entries := append(make([]api.SourceExplanation, len(walkPlan.Sources)), w.explainOtherSources()...)
+	deferred := merge.ListDeferred(walkPlan.GetMergePlan(), w.token.State)
+	var counts sync.WaitGroup
+	for index := range walkPlan.Sources {
+		entry := &entries[index]
+		*entry = w.explainSource(index, slices.Contains(deferred, index))
+		if !entry.Searched || w.sources[index] == nil {
+			continue
+		}
+		definition := walkPlan.Define(index, w.sources[index].Connector)
+		entry.PushedFilter, entry.EngineFilter = definition.Pushed.String(), definition.Residual.String()
+		if addHits != nil {
+			counts.Go(func() { addHits(index, &definition, entry) })
+		}
+	}
+	counts.Wait()
+	slices.SortFunc(entries, func(left, right api.SourceExplanation) int { return cmp.Compare(left.Source, right.Source) })
+	return entries
 }
 
 func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplanation {

@@ -24,6 +24,10 @@ type Page struct {
 	SourceRequestCount int
 	// RowListResult is empty in an export.
 	RowListResult RowListResult
+	// IsHeartbeat marks a page of an export that only repeats the last checkpoint. It holds nothing but its tokens.
+	IsHeartbeat bool
+	// ExportedSources is set on the page that ends an export.
+	ExportedSources []api.ExportedSource
 
 	// hasFailedSource is true if a source is unavailable that the walk has not dropped.
 	hasFailedSource bool

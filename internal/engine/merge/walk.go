@@ -38,6 +38,9 @@ type Options struct {
 	AllowIncomplete bool
 	// ReadAhead, if positive, is the number of rows beyond each page that are requested, in whole source pages.
 	ReadAhead int
+	// IsCheckpointDue, if set, is called before each reply that a page needs, and true ends the page with scan_limit. Such a
+	// page cannot be reproduced, so only an export sets it.
+	IsCheckpointDue func() bool
 	// CanStore reports whether the token of state keeps the cursors of the sources at indexes. A page ends in the middle of a
 	// search only then. If it is nil, every token does.
 	CanStore func(state *State, indexes []int) bool
@@ -213,7 +216,8 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 		return w.interruptPage()
 	}
 	hasUsedReplies := current.matchlessReplies >= MaxMatchlessReplies || int(current.replyCount) >= cmp.Or(w.plan.Sources[index].MaxReplies, MaxReplies)
-	if hasUsedReplies && !w.isUninterruptible {
+	isCheckpointDue := w.options.IsCheckpointDue != nil && w.options.IsCheckpointDue()
+	if (hasUsedReplies || isCheckpointDue) && !w.isUninterruptible {
 		w.storePositions()
 		if !w.state.Sources[index].Position.IsStalled() || w.canStore(w.state, index) {
 			w.page.StopReason = api.StopScanLimit

@@ -22,7 +22,11 @@ func handleExport(x *exchange) error {
 			return err
 		}
 		lastLine := api.ExportLine{End: true}
-		if len(s.summary.SkippedSources) > 0 || s.request.URL.Query().Get("summary") == "true" {
+		isSummaryRequested := s.request.URL.Query().Get("summary") == "true"
+		if !isSummaryRequested {
+			s.summary.Sources = nil
+		}
+		if len(s.summary.SkippedSources) > 0 || isSummaryRequested {
 			lastLine.Summary = &s.summary
 		}
 		return s.writeLine(lastLine)
@@ -30,21 +34,24 @@ func handleExport(x *exchange) error {
 }
 
 func (s *exportStream) writePage(page *engine.Page) error {
-	if err := s.recordPage(page); err != nil {
-		return err
+	if !page.IsHeartbeat {
+		if err := s.recordPage(page); err != nil {
+			return err
+		}
+		s.updateSummary(page)
 	}
 	s.sourceRequestCount = s.recorder.CountRequests()
 	s.lines.bytes = page.AppendExportLines(growForRows(s.lines.bytes, page))
 	if err := s.writeLines(); err != nil {
 		return err
 	}
-	s.updateSummary(&page.PageInfo)
 	return s.passCheckpoint(page.NextPageToken)
 }
 
 // updateSummary keeps every source that was unverified on any page.
-func (s *exportStream) updateSummary(page *api.PageInfo) {
+func (s *exportStream) updateSummary(page *engine.Page) {
 	summary := &s.summary
+	summary.Sources = page.ExportedSources
 	summary.SkippedSources = page.SkippedSources
 	summary.SourceCount = page.SourceCount
 	summary.RowsScanned = page.RowsScanned

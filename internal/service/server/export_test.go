@@ -6,11 +6,14 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
 )
@@ -130,4 +133,21 @@ func TestCheckpointNamesTheUnverifiedSourcesOfItsRows(t *testing.T) {
 	body := f.sendQuery("/v1/export").Body.String()
 	assert.Contains(t, body, `{"page_token":"`+tokenPrefix+`1"}`)
 	assert.Contains(t, body, `{"page_token":"`+tokenPrefix+`2","unverified_sources":["mail"]}`)
+}
+
+func TestSlowPageSendsHeartbeatsOnRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		var failure error
+		f.engine.beforePage = func(int) error { time.Sleep(2*heartbeat.Interval + time.Second); return failure }
+		response := f.sendQuery("/v1/search?heartbeat=true")
+		assert.True(t, response.Flushed)
+		assert.Equal(t, "  "+f.sendQuery("/v1/search").Body.String(), response.Body.String())
+
+		failure = api.NewProblem(api.CodeSourceFailed, "mail failed")
+		assertProblem(t, f.sendQuery("/v1/search"), http.StatusBadGateway, api.CodeSourceFailed, "mail failed")
+		var refusal api.DelayedRefusal
+		require.NoError(t, json.Unmarshal(f.sendQuery("/v1/search?heartbeat=true").Body.Bytes(), &refusal))
+		assert.Equal(t, failure, refusal.Error)
+	})
 }

@@ -104,6 +104,9 @@ func (x *exchange) flush() error {
 	return nil
 }
 
+// disableProxyBuffering makes nginx pass on each write, instead of holding a heartbeat until a buffer is full.
+func (x *exchange) disableProxyBuffering() { x.Header().Set("X-Accel-Buffering", "no") }
+
 func (x *exchange) setWriteDeadline(deadline time.Time) {
 	_ = http.NewResponseController(x.writer).SetWriteDeadline(deadline) // On a closed connection the write fails too.
 }

@@ -1,22 +1,37 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 func handleSearch(x *exchange) error {
+	err := x.servePage()
+	if err == nil || x.status == 0 || !x.convertError(err) {
+		return err
+	}
+	var body buffer
+	if err := encodeLine(&body, api.DelayedRefusal{Error: x.problem}); err != nil {
+		return err
+	}
+	_, err = x.Write(body.bytes)
+	return err
+}
+
+func (x *exchange) servePage() error {
 	request, err := x.readRequest(searchMembers)
 	if err != nil {
 		return err
 	}
 	ctx, recorder := profile.StartPage(x.request.Context())
-	page, err := x.backend.Engine.Search(ctx, x.getCaller(), &request.SearchRequest)
+	page, err := x.computePage(ctx, &request.SearchRequest)
 	x.finishProfile(recorder)
 	if err != nil {
 		return err
@@ -29,7 +44,40 @@ func handleSearch(x *exchange) error {
 	body := getBuffer()
 	defer body.release()
 	body.bytes = page.AppendJSON(growForRows(body.bytes, page))
+	if x.status != 0 {
+		_, err = x.Write(body.bytes)
+		return err
+	}
 	return x.writeBody(http.StatusOK, contentTypeJSON, body.bytes)
+}
+
+// computePage sends heartbeats only to a client that asks for them, because the first one fixes the status at 200.
+func (x *exchange) computePage(ctx context.Context, request *api.SearchRequest) (page *engine.Page, err error) {
+	if x.request.URL.Query().Get("heartbeat") != "true" {
+		return x.backend.Engine.Search(ctx, x.getCaller(), request)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = heartbeat.Run(x.writeHeartbeat, cancel, func() (err error) {
+		page, err = x.backend.Engine.Search(ctx, x.getCaller(), request)
+		return err
+	})
+	if err != nil && page != nil {
+		page.Release()
+	}
+	return page, err
+}
+
+// writeHeartbeat sends a space, which may precede any JSON text.
+func (x *exchange) writeHeartbeat() error {
+	if x.status == 0 {
+		x.Header()["Content-Type"] = contentTypeJSON
+		x.disableProxyBuffering()
+	}
+	if _, err := x.Write([]byte{' '}); err != nil {
+		return err
+	}
+	return x.flush()
 }
 
 // finishProfile keeps the profile of a page, whether it was served or refused, and logs it if the page was slow.

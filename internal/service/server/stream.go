@@ -35,7 +35,7 @@ func (s *lineStream) serve(run func(*api.SearchRequest) error) error {
 		s.backend = s.server.acquireBackend()
 		err = s.authenticate()
 		if err == nil {
-			err = run(&api.SearchRequest{PageToken: s.checkpoint, PageSize: request.PageSize, AllowIncomplete: request.AllowIncomplete})
+			err = run(&api.SearchRequest{PageToken: s.checkpoint, PageSize: request.PageSize, AllowIncomplete: request.AllowIncomplete, DropSources: request.DropSources})
 		}
 	}
 	if err != nil {
@@ -80,6 +80,7 @@ func (s *lineStream) writeLine(line any) error {
 func (s *lineStream) writeLines() error {
 	if s.status == 0 {
 		s.Header()["Content-Type"] = contentTypeNDJSON
+		s.disableProxyBuffering()
 		if s.negotiateCompression() {
 			s.compressor = getGzipWriter(s.exchange)
 		}

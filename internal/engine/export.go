@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
+)
+
+const (
+	// exportPageSize is the most rows between two checkpoints of an export.
+	exportPageSize = 2000
+	// exportCheckpointInterval ends a page of an export before the next reply that it needs. The clock thus moves the
+	// checkpoints, but not the rows or their order.
+	exportCheckpointInterval = 5 * time.Second
+	// exportReadAhead is the number of rows that an export requests beyond its current page. At a round trip of
+	// 300 ms it allows 200,000 rows a second.
+	exportReadAhead = 60_000
+)
+
+// exportJob is one call of Engine.Export.
+type exportJob struct {
+	request *api.SearchRequest
+	emit    func(*Page) error
+	cancel  context.CancelFunc
+	// pageStartTime belongs to the page that is being read.
+	pageStartTime time.Time
+}
+
+func (j *exportJob) isCheckpointDue() bool {
+	return time.Since(j.pageStartTime) >= exportCheckpointInterval
+}
+
+// Export calls emit for each page up to the end of the walk, and then returns nil. A page is valid during its call.
+// While a page is delayed, Export emits heartbeats, from another goroutine but never during another call.
+// If sources failed, Export delivers the rows of the others and then fails with their names.
+func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchRequest, emit func(*Page) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	job := &exportJob{request: request, emit: emit, cancel: cancel}
+	current, err := job.openWalk(e, caller)
+	for err == nil && current.token.State.IsBackward {
+		current, err = job.emitPreviousPage(ctx, current)
+	}
+	if err != nil {
+		return err
+	}
+	run, err := current.start(ctx, merge.Options{AllowIncomplete: request.AllowIncomplete, ReadAhead: exportReadAhead, IsCheckpointDue: job.isCheckpointDue})
+	if err != nil {
+		return err
+	}
+	defer run.prefetcher.Close()
+	for {
+		page, err := job.waitForPage(run.pageToken, func() (*Page, error) { return run.readPage(exportPageSize) })
+		if err != nil {
+			return err
+		}
+		if page.StopReason == api.StopEnd || page.StopReason == api.StopUnavailable {
+			return job.emitLastPage(run, page)
+		}
+		if err := emit(page); err != nil {
+			return err
+		}
+		run.prefetcher.ReleaseRows(&run.lastMerged)
+	}
+}
+
+// openWalk also accepts drop_sources with a query, since an export that has failed before its first checkpoint has no token.
+func (j *exportJob) openWalk(engine *Engine, caller Caller) (*openedWalk, error) {
+	if j.request.PageToken != "" || len(j.request.DropSources) == 0 {
+		return engine.openWalk(caller, j.request)
+	}
+	first := *j.request
+	first.DropSources, first.AllowIncomplete = nil, true
+	current, err := engine.openWalk(caller, &first)
+	if err == nil {
+		current, err = engine.openWalk(caller, &api.SearchRequest{PageToken: current.text, DropSources: j.request.DropSources})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if omitted := current.appendDropped(nil); !j.request.AllowIncomplete && slices.ContainsFunc(omitted, j.isUnrequestedOmission) {
+		return nil, newProblemWithSources(api.CodeInvalidRequest, omitted, "leave them out of sources, or name them in drop_sources")
+	}
+	return current, nil
+}
+
+// waitForPage returns the result of read. Meanwhile its heartbeats repeat pageToken, at which that page starts.
+func (j *exportJob) waitForPage(pageToken string, read func() (*Page, error)) (page *Page, err error) {
+	j.pageStartTime = time.Now()
+	sendHeartbeat := func() error {
+		return j.emit(&Page{IsHeartbeat: true, Page: api.Page{PageInfo: api.PageInfo{PageToken: pageToken, NextPageToken: pageToken}}})
+	}
+	err = heartbeat.Run(sendHeartbeat, j.cancel, func() (err error) {
+		page, err = read()
+		return err
+	})
+	if err != nil && page != nil {
+		page.Release()
+	}
+	return page, err
+}
+
+// emitPreviousPage emits the page of a previous_page_token, and returns the walk that follows it.
+func (j *exportJob) emitPreviousPage(ctx context.Context, current *openedWalk) (*openedWalk, error) {
+	page, err := j.waitForPage(current.text, func() (*Page, error) { return current.search(ctx, j.request.AllowIncomplete) })
+	if err != nil {
+		return nil, err
+	}
+	defer page.Release()
+	if err := j.emit(page); err != nil {
+		return nil, err
+	}
+	return current.engine.openWalk(current.caller, &api.SearchRequest{PageToken: page.NextPageToken})
+}
+
+// emitLastPage fails after the page if the walk lacks a source that the caller did not drop, since a stream has no other
+// way to say so. The page then has a checkpoint, without which a client would discard its rows.
+func (j *exportJob) emitLastPage(run *walkRun, page *Page) (err error) {
+	if !slices.ContainsFunc(page.UnavailableSources, j.isUnrequestedOmission) {
+		page.ExportedSources = run.describeExportedSources()
+		return j.emit(page)
+	}
+	if page.NextPageToken == "" {
+		page.NextPageToken, err = run.seal(run.state)
+		if err != nil {
+			return err
+		}
+	}
+	if err := j.emit(page); err != nil {
+		return err
+	}
+	return newSourceProblem(page.UnavailableSources)
+}
+
+// isUnrequestedOmission needs the request for a source that cannot serve the order: a token does not say who dropped it.
+func (j *exportJob) isUnrequestedOmission(failure api.SourceFailure) bool {
+	return failure.Code != api.SourceDropped && !slices.Contains(j.request.DropSources, failure.Source)
+}
+
+// describeExportedSources explains the state after the last page, with the configuration that has read that page.
+func (r *walkRun) describeExportedSources() []api.ExportedSource {
+	endToken, endWalk := *r.token, *r.openedWalk
+	endToken.State, endWalk.token = r.state, &endToken
+	var described []api.ExportedSource
+	for _, explanation := range endWalk.explainSources(nil) {
+		var info api.SourceInfo
+		if bound := r.engine.sourcesByName[explanation.Source]; bound != nil && r.caller.canRead(bound.Name) {
+			info.Type = bound.Type
+			bound.describe(&info)
+		}
+		described = append(described, api.ExportedSource{SourceExplanation: explanation, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent})
+	}
+	return described
+}

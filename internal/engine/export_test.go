@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+func TestSlowExportSavesItsPositionAsTimePasses(t *testing.T) {
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest} {
+		synctest.Test(t, func(t *testing.T) {
+			var sources []*testSource
+			for _, name := range []string{"chat", "mail"} {
+				slow := newTestSource(name, 20_000, func(index int) bool { return index%100 == 0 })
+				slow.setPushdown(query.PushdownNone)
+				slow.latency = func() time.Duration { return time.Second }
+				sources = append(sources, slow)
+			}
+			node, request := newTestEngine(t, sources), api.SearchRequest{Query: matchQuery, Order: order}
+			expected := requireWalk(t, node, request)
+			var actual []string
+			// Each stream is cut after its third checkpoint.
+			for err := io.ErrClosedPipe; err != nil; {
+				lastPageTime, pageCount := time.Now(), 0
+				err = node.Export(t.Context(), Caller{}, new(request), func(page *Page) error {
+					assert.Less(t, time.Since(lastPageTime), heartbeat.Interval)
+					actual = append(actual, listRowNames(page.Rows)...)
+					request, lastPageTime = api.SearchRequest{PageToken: page.NextPageToken}, time.Now()
+					if pageCount++; pageCount == 3 && page.NextPageToken != "" {
+						return io.ErrClosedPipe
+					}
+					return nil
+				})
+				require.False(t, t.Failed())
+				require.Contains(t, []error{nil, io.ErrClosedPipe}, err)
+			}
+			assert.Equal(t, expected, actual)
+		})
+	}
+}
+
+func TestExportAndCountSendHeartbeatsWhileTheyWaitForAQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mail := newTestSource("mail", 550, matchAll)
+		settings := &config.Source{Name: mail.name, Hedging: config.HedgingOff}
+		settings.Limits.RequestsPerSecond = 0.005
+		limited := &Source{Name: mail.name, Connector: mail, Policy: policy.New(settings, source.Environment{FleetSize: 1, Timeout: time.Hour}, testMetrics)}
+		node, request := newEngineOf(t, []*Source{limited}, 512<<20), &api.SearchRequest{Query: "*"}
+		lastLineTime := time.Now()
+		checkSilence := func() {
+			assert.LessOrEqual(t, time.Since(lastLineTime), heartbeat.Interval)
+			lastLineTime = time.Now()
+		}
+		var names, namesBeforeHeartbeat []string
+		var checkpoint string
+		require.NoError(t, node.Export(t.Context(), Caller{}, request, func(page *Page) error {
+			checkSilence()
+			names = append(names, listRowNames(page.Rows)...)
+			if page.IsHeartbeat {
+				checkpoint, namesBeforeHeartbeat = page.NextPageToken, slices.Clone(names)
+			}
+			return nil
+		}))
+		assert.Equal(t, mail.listRowNames(), names)
+		assert.Equal(t, names, append(namesBeforeHeartbeat, requireWalk(t, newTestEngine(t, []*testSource{mail}), api.SearchRequest{PageToken: checkpoint})...))
+		require.NoError(t, node.Count(t.Context(), Caller{}, request, func(*CountReport) error { checkSilence(); return nil }))
+	})
+}
+
+func TestExportEndsOnceAnUnsortableSourceIsDropped(t *testing.T) {
+	files, mail := newTestSource("files", 3, matchAll), newTestSource("mail", 30, matchAll)
+	files.capabilities.Sortable = false
+	node := newTestEngine(t, []*testSource{files, mail})
+	var names []string
+	var last Page
+	runExport := func(request api.SearchRequest) error {
+		names = nil
+		return node.Export(t.Context(), Caller{}, &request, func(page *Page) error {
+			names, last = append(names, listRowNames(page.Rows)...), *page
+			return nil
+		})
+	}
+	requireSourceFailure(t, runExport(api.SearchRequest{Query: "*", Order: api.OrderOldest, AllowIncomplete: true}), "files", api.SourceUnsupportedOrder)
+	assert.Equal(t, mail.listRowNames(), names)
+	require.NoError(t, runExport(api.SearchRequest{PageToken: last.NextPageToken, DropSources: []string{"files"}}))
+	assert.Empty(t, names)
+
+	require.NoError(t, runExport(api.SearchRequest{Query: "*", Order: api.OrderOldest, DropSources: []string{"files"}}))
+	assert.Equal(t, mail.listRowNames(), names)
+	require.Len(t, last.ExportedSources, 2)
+	assert.Equal(t, []api.SourceStatus{api.StatusDropped, api.StatusExhausted}, []api.SourceStatus{last.ExportedSources[0].Status, last.ExportedSources[1].Status})
+
+	require.ErrorContains(t, runExport(api.SearchRequest{Query: "*", Order: api.OrderOldest, DropSources: []string{"mail"}}), "invalid_request")
+}

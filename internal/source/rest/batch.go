@@ -24,6 +24,7 @@ type entry struct {
 	owner *connector
 	// unservedReason is set in the row that stands for a partition that the API does not serve.
 	unservedReason string
+	mayRepeat      bool
 }
 
 // batch is the result of one paging step.
@@ -58,6 +59,9 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 			return source.Cursor{}, err
 		}
 	}
+	if err := c.checkCredentials(ctx); err != nil {
+		return source.Cursor{}, err
+	}
 	var builder record.Builder
 	var row source.Row
 	for index, listedRow := range listed.entries {
@@ -66,6 +70,7 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 			return source.Cursor{}, err
 		}
 		row.Cursor = listedRow.cursor
+		row.MayRepeat = listedRow.mayRepeat
 		row.Locator = drafts[index].appendLocator(row.Locator[:0], &request, listed.entries[:index])
 		if err := yield(&row); err != nil {
 			return source.Cursor{}, err

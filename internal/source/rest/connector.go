@@ -10,8 +10,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -38,9 +36,8 @@ type connector struct {
 	details         []*detailOptions
 	capabilities    source.Capabilities
 	// addedFields are those that the connector declares and fills itself.
-	addedFields          []string
-	admission            *httpsource.Admission
-	lastCredentialsCheck *atomic.Pointer[time.Time]
+	addedFields []string
+	admission   *httpsource.Admission
 	// partition is set in the copy of the connector that reads one partition.
 	partition *partition
 	// selectedIDs and prefetched are set in the copies that serve locators. Each of selectedIDs matches plainPattern.
@@ -56,7 +53,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c := &connector{
 		options: loaded, placeholderUses: loaded.indexPlaceholders(), members: loaded.listMembers(), details: loaded.listDetails(),
-		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment), lastCredentialsCheck: new(atomic.Pointer[time.Time]),
+		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment),
 	}
 	c.environment = environment
 	c.baseURL, err = c.ParseURL(c.URL)
@@ -213,6 +210,9 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 	sent.limit = 1
 	sent.values[placeholderCount] = newTrustedValue("true")
 	received, err := c.sendCall(ctx, &sent)
+	if err == nil {
+		err = c.checkCredentials(ctx)
+	}
 	if err != nil {
 		return api.HitCount{}, err
 	}

@@ -142,10 +142,11 @@ func (c *connector) runChecks(ctx context.Context) []source.Finding {
 
 // Diagnose asks each partition for one row.
 func (p *partitionedConnector) Diagnose(ctx context.Context, _ []source.Connector) []source.Finding {
-	partitions, err := p.listPartitions(ctx)
+	listing, err := p.fetchListing(ctx)
 	if err != nil {
 		return []source.Finding{newFault("%v", err)}
 	}
+	partitions := listing.partitions
 	var mutex sync.Mutex
 	namesByReason := map[string][]string{}
 	err = runConcurrently(ctx, maxParallelPartitions, partitions, func(ctx context.Context, current *partition) error {

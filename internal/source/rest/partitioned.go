@@ -77,6 +77,11 @@ type partitionStream struct {
 	cursor  source.Cursor
 	entries []entry
 	isLast  bool
+	// isServed is true once the API has answered with the partition's list, and unserved is set once it has refused that.
+	isServed bool
+	unserved *unservedError
+	// isInterrupted is true if the partition is unserved although the cursor of the request follows one of its rows.
+	isInterrupted bool
 }
 
 // fill lists up to limit more rows, and at least one unless the partition ends.
@@ -85,8 +90,11 @@ func (s *partitionStream) fill(ctx context.Context, request source.PageRequest, 
 		request.Cursor = s.cursor
 		request.Limit = limit
 		listed, err := s.owner.readBatch(ctx, request)
-		if unserved, isUnserved := errors.AsType[*unservedError](err); isUnserved {
-			listed, err = s.owner.replaceUnservedRows(request, unserved)
+		s.unserved, _ = errors.AsType[*unservedError](err)
+		if s.unserved == nil {
+			s.isServed = true
+		} else {
+			listed, err = s.replaceUnservedRows(request)
 		}
 		if err != nil {
 			return err
@@ -116,12 +124,23 @@ func fillStreams(ctx context.Context, streams []*partitionStream, request source
 }
 
 func (p *partitionedConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	partitions, err := p.selectPartitions(ctx, request.Filter)
+	var stored *coverage
+	if p.base.isDiscovered() {
+		request.Cursor, stored = cutCoverage(request.Cursor, request.Order)
+	}
+	// The engine searches for a located row that is missing.
+	listing, err := p.getListing(ctx, func(cached *partitionListing) bool {
+		return len(request.Locators) > 0 || stored != nil && stored.listingDigest == cached.digest
+	})
 	if err != nil {
 		return source.Cursor{}, err
 	}
+	partitions := p.base.selectPartitions(listing, request.Filter)
 	if len(request.Locators) > 0 {
 		return p.base.fetchLocatedRows(ctx, request, partitions, yield)
+	}
+	if stored != nil && request.Order != source.OrderSource {
+		request.Cursor = listing.restoreHash(request.Cursor)
 	}
 	streams, err := p.openStreams(partitions, request)
 	if err != nil {
@@ -131,9 +150,18 @@ func (p *partitionedConnector) FetchPage(ctx context.Context, request source.Pag
 	if request.Order == source.OrderSource {
 		readStreams = concatenateStreams
 	}
-	listed, err := readStreams(ctx, streams, request)
+	listed, err := readStreams(ctx, slices.Clone(streams), request)
 	if err != nil {
 		return source.Cursor{}, err
+	}
+	if p.base.isDiscovered() {
+		unservedDigest, err := p.checkCoverage(request, stored, streams, listed)
+		if err != nil {
+			return source.Cursor{}, err
+		}
+		if listing.hasDistinctHashPrefixes() {
+			coverage{listingDigest: listing.digest, unservedDigest: unservedDigest}.addToBatch(listed, request.Order)
+		}
 	}
 	return p.base.emitBatch(ctx, request, listed, yield)
 }
@@ -234,13 +262,17 @@ func mergeStreams(ctx context.Context, streams []*partitionStream, request sourc
 
 // findOwner returns the connector of the partition that holds the row with this id, and the row's id in it.
 func (p *partitionedConnector) findOwner(ctx context.Context, id string) (*connector, string, error) {
-	partitions, err := p.listPartitions(ctx)
-	for _, candidate := range partitions {
-		if rowID, ok := strings.CutPrefix(id, candidate.id+partitionSeparator); ok {
-			return p.base.bindPartition(candidate), rowID, nil
-		}
+	isOwner := func(candidate *partition) bool { return strings.HasPrefix(id, candidate.id+partitionSeparator) }
+	listing, err := p.getListing(ctx, func(cached *partitionListing) bool { return slices.ContainsFunc(cached.partitions, isOwner) })
+	if err != nil {
+		return nil, "", err
 	}
-	return nil, "", cmp.Or(err, source.ErrRecordNotFound)
+	index := slices.IndexFunc(listing.partitions, isOwner)
+	if index < 0 {
+		return nil, "", source.ErrRecordNotFound
+	}
+	owner := listing.partitions[index]
+	return p.base.bindPartition(owner), strings.TrimPrefix(id, owner.id+partitionSeparator), nil
 }
 
 func (p *partitionedConnector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {

@@ -5,11 +5,11 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	// discoveryLifetime bounds how long a new partition goes unsearched.
-	discoveryLifetime = time.Minute
-	// discoveryTimeout is independent of the request that starts a discovery, so that a retry finds its result.
-	discoveryTimeout      = 5 * time.Minute
+	// discoveryLifetime bounds how long a walk goes on without a partition that was created after its start.
+	discoveryLifetime     = time.Minute
 	maxDiscoveryPageCount = 1000
 	// partitionSeparator joins the id of a partition and that of its row.
 	partitionSeparator = ":"
@@ -119,41 +117,44 @@ func (c *connector) formatRowID(id string) string {
 type partitionDirectory struct {
 	base    *connector
 	listing atomic.Pointer[partitionListing]
-	flights singleflight.Group
+	// servedTimes maps the hash of a partition to the time.Time at which the API last served it to this process.
+	servedTimes sync.Map
 }
 
+// partitionListing is immutable.
 type partitionListing struct {
+	// partitions are sorted by hash.
 	partitions []*partition
+	digest     uint16
 	endTime    time.Time
 }
 
-// listPartitions returns all partitions, sorted by hash. The caller must not modify the slice.
-func (d *partitionDirectory) listPartitions(ctx context.Context) ([]*partition, error) {
-	if listing := d.listing.Load(); listing != nil && (!d.base.isDiscovered() || time.Since(listing.endTime) < discoveryLifetime) {
-		return listing.partitions, nil
+// getListing returns a recent listing if isSufficient accepts it, and otherwise a new one.
+func (d *partitionDirectory) getListing(ctx context.Context, isSufficient func(*partitionListing) bool) (*partitionListing, error) {
+	listing := d.listing.Load()
+	if listing != nil && (!d.base.isDiscovered() || time.Since(listing.endTime) < discoveryLifetime && isSufficient(listing)) {
+		return listing, nil
 	}
-	select {
-	case <-ctx.Done():
-		return nil, source.Errorf(api.SourceTimeout, "partitions.list has not ended in time; it continues for the next request")
-	case result := <-d.flights.DoChan("", func() (any, error) { return d.refresh(context.WithoutCancel(ctx)) }):
-		partitions, _ := result.Val.([]*partition)
-		return partitions, result.Err
-	}
+	return d.fetchListing(ctx)
 }
 
-func (d *partitionDirectory) refresh(ctx context.Context) (partitions []*partition, err error) {
-	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
-	defer cancel()
-	if !d.base.isDiscovered() {
-		partitions = d.base.listConfiguredPartitions()
+// fetchListing shares no request with another call, whose listing may have started before a partition was created.
+func (d *partitionDirectory) fetchListing(ctx context.Context) (listing *partitionListing, err error) {
+	listing = &partitionListing{}
+	if d.base.isDiscovered() {
+		listing.partitions, err = d.base.discoverPartitions(ctx)
 	} else {
-		partitions, err = d.base.discoverPartitions(ctx)
+		listing.partitions = d.base.listConfiguredPartitions()
 	}
 	if err != nil {
 		return nil, prefixDetail("partitions.list", err)
 	}
-	d.listing.Store(&partitionListing{partitions: partitions, endTime: time.Now()})
-	return partitions, nil
+	for _, listed := range listing.partitions {
+		listing.digest ^= uint16(listed.hash)
+	}
+	listing.endTime = time.Now()
+	d.listing.Store(listing)
+	return listing, nil
 }
 
 func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error) {
@@ -195,10 +196,9 @@ func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error
 }
 
 // selectPartitions returns a new slice of the partitions whose rows can match filter.
-func (d *partitionDirectory) selectPartitions(ctx context.Context, filter query.Filter) ([]*partition, error) {
-	partitions, err := d.listPartitions(ctx)
-	matcher := d.base.compilePartitionFilter(filter)
-	return slices.DeleteFunc(slices.Clone(partitions), func(candidate *partition) bool { return !matcher.Match(&candidate.row) }), err
+func (o *options) selectPartitions(listing *partitionListing, filter query.Filter) []*partition {
+	matcher := o.compilePartitionFilter(filter)
+	return slices.DeleteFunc(slices.Clone(listing.partitions), func(candidate *partition) bool { return !matcher.Match(&candidate.row) })
 }
 
 // compilePartitionFilter reads only the top-level operands of filter. A narrower selection would change the row order of stored tokens.

@@ -110,7 +110,7 @@ func TestCustodianSelectsMailboxes(t *testing.T) {
 	tenant.requests = nil
 	ids := conformance.SearchIDs(t, opened, `(custodian:user7 OR custodian:USER8@example.com OR custodian:"dr user9") time>=2020-01-01`)
 	assert.ElementsMatch(t, []string{"user7:1", "user7:2", "user8:1", "user8:2", "user9:1", "user9:2"}, ids)
-	assert.Len(t, tenant.requests, 3)
+	assert.Len(t, tenant.requests, 6+3, "the pages of the users, and the selected mailboxes")
 	requireFindings(t, opened, "warning: Graph does not list the messages of archive mailboxes", "warning: 1 of the 501 entries")
 }
 

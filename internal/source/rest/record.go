@@ -38,7 +38,7 @@ type recordConnector struct{ *connector }
 func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
 	item, err := c.findItem(ctx, id)
 	if err != nil {
-		return err
+		return c.confirmMissingRecord(ctx, err)
 	}
 	draft, err := c.mapRow(item)
 	if err != nil {
@@ -51,11 +51,22 @@ func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(
 	if err := reader.completeRow(ctx, draft); err != nil {
 		return err
 	}
+	if err := c.checkCredentials(ctx); err != nil {
+		return err
+	}
 	draft.fitTexts(query.Filter{})
 	if err := draft.buildRecord(new(record.Builder), &row.Record); err != nil {
 		return err
 	}
 	return yield(&row)
+}
+
+// confirmMissingRecord returns err, unless that is ErrRecordNotFound and the credentials are invalid.
+func (c *connector) confirmMissingRecord(ctx context.Context, err error) error {
+	if errors.Is(err, source.ErrRecordNotFound) {
+		return cmp.Or(c.checkCredentials(ctx), err)
+	}
+	return err
 }
 
 // findItem returns the row with this id. A list with the condition {id.eq} is preferred to record.path, because it
@@ -108,6 +119,9 @@ func (c recordConnector) OpenContent(ctx context.Context, id string) (*source.Co
 	// The credentials may reach rows that the source excludes.
 	item, err := c.findItem(ctx, id)
 	if err != nil {
+		return nil, c.confirmMissingRecord(ctx, err)
+	}
+	if err := c.checkCredentials(ctx); err != nil {
 		return nil, err
 	}
 	if c.Content == nil {

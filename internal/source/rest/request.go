@@ -87,9 +87,7 @@ func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 		if err != nil {
 			return nil, err
 		}
-		waitForCheck := c.startCredentialsCheck(ctx)
 		received, err := c.exchangeJSON(request, hasCursor, sent.memory)
-		err = cmp.Or(waitForCheck(), err)
 		if !httpsource.HasCode(err, api.SourceOverlongPage) {
 			return received, err
 		}

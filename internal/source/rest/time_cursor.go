@@ -83,8 +83,12 @@ func (t timeCursor) encode() []byte {
 	return writer.Finish()
 }
 
+func isTimeCursorLength(byteCount int) bool {
+	return byteCount == minTimeCursorBytes || byteCount == maxTimeCursorBytes
+}
+
 func decodeTimeCursor(text string) (timeCursor, error) {
-	if len(text) != minTimeCursorBytes && len(text) != maxTimeCursorBytes {
+	if !isTimeCursorLength(len(text)) {
 		return timeCursor{}, newForeignCursorError()
 	}
 	reader := bitstream.NewReader([]byte(text))

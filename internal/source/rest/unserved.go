@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -56,24 +57,38 @@ func (c *connector) describeUnservedPartitions() string {
 	return ""
 }
 
-// replaceUnservedRows returns what request gets from the connector's partition. The row that names it has no time, so it comes first
-// in the order oldest and last in the order newest.
-func (c *connector) replaceUnservedRows(request source.PageRequest, unserved *unservedError) (*batch, error) {
-	isNamed := !c.compilePartitionFilter(request.Filter).Match(&c.newPartition("", nil).row)
-	if !c.partition.shouldBeServed && !isNamed && !slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
-		return &batch{}, nil
-	}
-	if slices.ContainsFunc(listConjuncts(request.Filter), isLowerRangeBound) {
-		return &batch{}, nil
+// needsUnservedRow reports whether request gets a row for the connector's partition if that is unserved from the start of the walk.
+func (c *connector) needsUnservedRow(request source.PageRequest) bool {
+	return c.partition.shouldBeServed || slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) ||
+		!c.compilePartitionFilter(request.Filter).Match(&c.newPartition("", nil).row)
+}
+
+// replaceUnservedRows returns what request gets from the partition of s. The row that names it has no time, so it comes first
+// in the order oldest and last in the order newest. In the order source it also replaces the rest of a partition that was begun.
+func (s *partitionStream) replaceUnservedRows(request source.PageRequest) (*batch, error) {
+	c := s.owner
+	if s.isServed {
+		return nil, c.newInterruptionError()
 	}
 	window := c.newTimeWindow(request.Order)
-	row := entry{unservedReason: unserved.reason}
-	row.cursor = newCursorAfter(row.time, window.direction).encode()
+	row := entry{unservedReason: s.unserved.reason}
+	afterRow := newCursorAfter(row.time, window.direction)
+	row.cursor = afterRow.encode()
 	if request.Cursor.Valid {
 		position, err := decodeTimeCursor(request.Cursor.Value)
-		if err != nil || window.compareTimes(position.time, row.time) > 0 {
-			return &batch{}, err
+		end := newCursorBefore(time.Date(maxPushedYear, time.July, 1, 0, 0, 0, 0, time.UTC))
+		s.isInterrupted = request.Order == source.OrderSource && !position.time.Equal(afterRow.time) && !position.time.Equal(end.time)
+		switch {
+		case err != nil:
+			return nil, err
+		case s.isInterrupted:
+			return &batch{entries: []entry{{unservedReason: c.formatInterruptionReason(), cursor: end.encode(), mayRepeat: true}}}, nil
+		case window.compareTimes(position.time, row.time) > 0:
+			return &batch{}, nil
 		}
+	}
+	if !c.needsUnservedRow(request) || slices.ContainsFunc(listConjuncts(request.Filter), isLowerRangeBound) {
+		return &batch{}, nil
 	}
 	return &batch{entries: []entry{row}}, nil
 }
@@ -89,8 +104,12 @@ func (e entry) buildDraft(c *connector) (*rowDraft, error) {
 		return c.mapRow(e.item)
 	}
 	draft := &rowDraft{owner: c, id: unservedRowID, unsearchableParts: []string{e.unservedReason}, lackingDetails: c.details}
-	draft.appendTexts(c.Partitions.Field, c.partition.names...)
-	draft.unsearchedFields = c.capabilities.Schema.ListNames(c.Partitions.Field, query.IDField, query.UnsearchablePartsField)
+	knownFields := []string{query.IDField, query.UnsearchablePartsField}
+	if c.partition != nil {
+		draft.appendTexts(c.Partitions.Field, c.partition.names...)
+		knownFields = append(knownFields, c.Partitions.Field)
+	}
+	draft.unsearchedFields = c.capabilities.Schema.ListNames(knownFields...)
 	return draft, nil
 }
 

@@ -1,0 +1,156 @@
+package rest
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+func generateMailbox() []document {
+	return generateRuns(rand.New(rand.NewPCG(1, 1)), slices.Repeat([]int{1}, 12)...)
+}
+
+// restartingConnector stands for a fleet: after restart, a connector that has read nothing serves the requests.
+type restartingConnector struct {
+	*partitionedConnector
+	current atomic.Pointer[partitionedConnector]
+}
+
+func openRestartingConnector(t *testing.T, address string) *restartingConnector {
+	opened := &restartingConnector{partitionedConnector: openConnector(t, address, companyEntry).(*partitionedConnector)}
+	opened.restart()
+	return opened
+}
+
+func (r *restartingConnector) restart() { r.current.Store(newPartitionedConnector(r.base)) }
+
+func (r *restartingConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	return r.current.Load().FetchPage(ctx, request, yield)
+}
+
+// walkWithRefusal walks over three mailboxes, of which those of refusedUsers are refused during the page at refusedIndex.
+func walkWithRefusal(t *testing.T, openEngine engineOpener, request api.SearchRequest, refusedIndex int, refusedUsers ...string) (result walk, missingIDs []string) {
+	tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "licensed": generateMailbox(), "shared": generateMailbox()})
+	opened, allIDs, pageIndex := openRestartingConnector(t, tenant.url), tenant.listRowIDs(), 0
+	preparePage := func([]string) {
+		tenant.applyChange(func() {
+			for _, user := range refusedUsers {
+				tenant.messagesByUser[user] = generateMailbox()
+				if pageIndex == refusedIndex {
+					tenant.messagesByUser[user] = nil
+				}
+			}
+		})
+		opened.restart()
+		pageIndex++
+	}
+	preparePage(nil)
+	request.PageSize = new(5)
+	result = walkEngine(t, openEngine(opened), request, preparePage)
+	return result, slices.DeleteFunc(allIDs, func(id string) bool { return slices.Contains(result.ids, id) })
+}
+
+func TestMailboxThatIsRefusedDuringOnePageHasARow(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for _, order := range engineOrders {
+			for _, user := range []string{"licensed", "shared"} {
+				for refusedIndex := range 7 {
+					result, missingIDs := walkWithRefusal(t, openEngine, api.SearchRequest{Query: "time>2020-01-01", Order: order}, refusedIndex, user)
+					require.NoError(t, result.err)
+					result.requireNoSilentFault(t, nil)
+					// TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow has this case.
+					isNeverServed := user == "shared" && len(missingIDs) == len(generateMailbox())
+					if len(missingIDs) > 0 && !isNeverServed {
+						assert.Contains(t, slices.Concat(result.ids, result.markedIDs), user+":unsearchable", "%s, page %d", order, refusedIndex)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestSeveralMailboxesThatAreRefusedDuringOnePageHaveARow(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
+			request := api.SearchRequest{Query: "custodian:alice OR custodian:licensed OR custodian:shared", Order: order}
+			result, _ := walkWithRefusal(t, openEngine, request, 1, "licensed", "shared")
+			require.NoError(t, result.err)
+			assert.Contains(t, result.markedIDs, "unsearchable", order)
+		}
+	})
+}
+
+func TestRefusalOfAMailboxThatWasJustServedFailsTheReply(t *testing.T) {
+	for _, order := range append(timeOrders, source.OrderSource) {
+		tenant := startCompany(t, map[string][]document{"shared": generateMailbox()})
+		opened, request := openConnector(t, tenant.url, companyEntry), source.PageRequest{Order: order, Limit: 5}
+		first, next, err := fetchRows(t, opened, request)
+		require.NoError(t, err)
+		tenant.messagesByUser["shared"] = nil
+		for _, request.Cursor = range []source.Cursor{{}, next} {
+			_, _, err = fetchRows(t, opened, request)
+			requireFailure(t, err, api.SourceUnreachable, "refuses a mailbox that it served")
+		}
+		tenant.messagesByUser["shared"] = generateMailbox()
+		remaining, err := walkRows(t, opened, request)
+		require.NoError(t, err)
+		assert.ElementsMatch(t, tenant.listRowIDs(), listIDs(append(first, remaining...)))
+	}
+}
+
+func TestNewMailboxIsSearchedAtOnce(t *testing.T) {
+	t.Parallel()
+	tenant := startCompany(t, map[string][]document{"alice": generateMailbox()})
+	openWithListing := func() source.Connector {
+		opened := openConnector(t, tenant.url, companyEntry)
+		conformance.SearchIDs(t, opened, "*")
+		return opened
+	}
+	first, second, third := openWithListing(), openWithListing(), openWithListing()
+	tenant.messagesByUser["bob"] = generateMailbox()
+	conformance.CheckWalks(t, first, api.SearchRequest{Query: "*"}, tenant.listRowIDs())
+
+	rows, next, err := fetchRows(t, first, source.PageRequest{Order: source.OrderOldest, Limit: 3})
+	require.NoError(t, err)
+	remaining, err := walkRows(t, second, source.PageRequest{Order: source.OrderOldest, Cursor: next})
+	require.NoError(t, err)
+	assert.ElementsMatch(t, tenant.listRowIDs(), listIDs(append(rows, remaining...)), "a walk that goes on at a node with an older listing")
+	_, err = fetchRecordJSON(t, third, "bob:1")
+	require.NoError(t, err)
+}
+
+func TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow(t *testing.T) {
+	knownbug.Run(t, `does not contain "shared:unsearchable"`, func(t *testing.T) {
+		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+			for refusedIndex := range 7 {
+				result, missingIDs := walkWithRefusal(t, openEngine, api.SearchRequest{Query: "*"}, refusedIndex, "shared")
+				if len(missingIDs) > 0 {
+					assert.Contains(t, slices.Concat(result.ids, result.markedIDs), "shared:unsearchable")
+				}
+			}
+		})
+	})
+}
+
+func TestMailboxThatIsRefusedDuringOneRangeHasARow(t *testing.T) {
+	knownbug.Run(t, `does not contain "licensed:unsearchable"`, func(t *testing.T) {
+		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+			request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2020-01-01T00:00:00Z"}
+			result, missingIDs := walkWithRefusal(t, openEngine, request, 1, "licensed")
+			if result.err == nil && len(missingIDs) > 0 {
+				assert.Contains(t, slices.Concat(result.ids, result.markedIDs), "licensed:unsearchable")
+			}
+		})
+	})
+}

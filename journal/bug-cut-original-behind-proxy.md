@@ -8,4 +8,5 @@ Cause: for an original of unknown length, only the missing last chunk showed a c
 Fix: for a request in HTTP/1.0, a node or a gateway reads such an original twice and announces its length. Otherwise a node wraps it
 in gzip for a client that accepts that, whose trailer no proxy restores. Cost: the second read.
 
-Tests: `TestOriginalOfUnknownLengthHasAContentLengthOverHTTP10`, `TestClientDetectsACutOriginalBehindAProxyThatHidesIt`.
+Tests: `TestOriginalOfUnknownLengthHasAContentLengthOverHTTP10`, `TestClientDetectsACutOriginalBehindAProxyThatHidesIt`,
+`TestOriginalOfUnknownLengthIsMeasuredForHTTP10`.

@@ -78,7 +78,7 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 			return
 		}
 		start, code := time.Now(), "ok"
-		x := &exchange{upstream: target, writer: writer}
+		x := &exchange{upstream: target, writer: writer, isHTTP10: !request.ProtoAtLeast(1, 1)}
 		err := g.serveSource(x, request, operate)
 		switch {
 		case request.Context().Err() != nil:

@@ -100,7 +100,7 @@ func openContent(ctx context.Context, x *exchange) (func(http.ResponseWriter) er
 	if err := x.Reserve(contentLeaseBytes); err != nil {
 		return nil, err
 	}
-	content, err := policy.OpenContent(ctx, x.upstream.policy, policy.Call{Caller: x.call.Caller, Class: policy.ClassScan}, reader, x.request.ID)
+	content, err := x.openDelimitedContent(ctx, reader)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +119,24 @@ func openContent(ctx context.Context, x *exchange) (func(http.ResponseWriter) er
 		_, err := body.WriteTo(timedWriter{writer})
 		return err
 	}, nil
+}
+
+// openDelimitedContent reads an original of unknown length twice if only its length can show the node a cut.
+func (x *exchange) openDelimitedContent(ctx context.Context, reader source.RecordReader) (*source.Content, error) {
+	call := policy.Call{Caller: x.call.Caller, Class: policy.ClassScan}
+	content, err := policy.OpenContent(ctx, x.upstream.policy, call, reader, x.request.ID)
+	if err != nil || content.ByteCount >= 0 || !x.isHTTP10 {
+		return content, err
+	}
+	byteCount, err := io.Copy(io.Discard, timedReader{content.Body, x.cancel})
+	if errors.Join(err, content.Body.Close()) != nil { // The text of a driver's error may quote the content.
+		return nil, source.Errorf(api.SourceInvalidResponse, "the transfer of the original was cut")
+	}
+	content, err = policy.OpenContent(ctx, x.upstream.policy, call, reader, x.request.ID)
+	if err == nil {
+		content.ByteCount = byteCount
+	}
+	return content, err
 }
 
 // timedReader calls cancel if one read takes contentReadTimeout.

@@ -71,6 +71,28 @@ func TestCutOriginalFails(t *testing.T) {
 	assert.ErrorContains(t, err, "was cut")
 }
 
+func TestOriginalOfUnknownLengthIsMeasuredForHTTP10(t *testing.T) {
+	bucket, remote := startBucket(t)
+	bucket.Intercept.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.URL.RawQuery == "" {
+			_, _ = io.WriteString(writer, longText) // Its length is not announced.
+		}
+		return request.URL.RawQuery == ""
+	}))
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		forwarded := request.Clone(request.Context())
+		forwarded.ProtoMinor = 0
+		remote.ServeHTTP(writer, forwarded)
+	}))
+	t.Cleanup(proxy.Close)
+	node := newEngine(t, strings.Replace(remote.entry, remote.url, proxy.URL, 1))
+	require.NoError(t, node.StreamContent(t.Context(), engine.Caller{}, api.RecordReference{Source: "a", ID: "b.txt"}, func(content *source.Content) error {
+		assert.EqualValues(t, len(longText), content.ByteCount)
+		_, err := io.Copy(io.Discard, content.Body)
+		return err
+	}))
+}
+
 func TestRejectedCredentialsAreReportedAsSuch(t *testing.T) {
 	denying := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusUnauthorized) })
 	_, _, err := conformance.FetchRows(t.Context(), openConnector(t, startGateway(t, "", serveLocalSource(t, denying, "")).entry), source.PageRequest{})

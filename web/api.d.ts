@@ -91,7 +91,14 @@ declare namespace Api {
     profile?: Profile;
   }
 
+  interface ExportedSource extends SourceExplanation {
+    type?: string;
+    scope?: string;
+    has_content?: boolean;
+  }
+
   interface ExportSummary {
+    sources?: ExportedSource[];
     unverified_sources: string[];
     rows_scanned: number;
   }

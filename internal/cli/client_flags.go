@@ -53,10 +53,16 @@ func (f *clientFlags) register(command *cobra.Command, defaultRetryCount uint) {
 	f.serverFlags.register(command, defaultRetryCount)
 	command.Annotations = map[string]string{takesQueryAnnotation: ""}
 	flags := command.Flags()
+	command.Args = cobra.MatchAll(command.Args, func(*cobra.Command, []string) error {
+		if flags.Changed("sources") && len(f.request.Sources) == 0 {
+			return errors.New("--sources is empty; omit it to search all sources")
+		}
+		return nil
+	})
 	flags.StringSliceVar(&f.request.Sources, "sources", nil, "comma-separated `names` of the sources to search, patterns such as 'mail-*', and exclusions such as -mail-fr (default: all that you may read)")
 	flags.StringVar(&f.order, "order", "", "interleave, newest or oldest (default interleave)")
 	flags.BoolVar(&f.request.AllowIncomplete, "allow-incomplete", false, "continue past a source that fails; its rows come later")
-	flags.StringSliceVar(&f.request.DropSources, "drop-sources", nil, "when resuming, comma-separated `names` of sources to leave out permanently")
+	flags.StringSliceVar(&f.request.DropSources, "drop-sources", nil, "in an export or with a token, comma-separated `names` of sources to leave out permanently")
 	flags.StringSliceVar(&f.request.RestartSources, "restart-sources", nil, "when resuming, comma-separated `names` of sources to read again from their start; their rows are marked may_repeat")
 	orders := []string{string(api.OrderInterleave), string(api.OrderNewest), string(api.OrderOldest)}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("order", cobra.FixedCompletions(orders, cobra.ShellCompDirectiveNoFileComp)))

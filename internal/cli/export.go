@@ -91,7 +91,7 @@ func formatCount(count int64, noun string) string {
 func formatSummary(manifest *export.Manifest, outputPath string) string {
 	summary := fmt.Sprintf("%s holds %s (%s) from %s; %d left out. Manifest: %s\n",
 		outputPath, formatCount(manifest.RowCount, "row"), humanize.Bytes(uint64(manifest.ByteCount)),
-		formatCount(int64(len(manifest.RowCounts)), "source"), len(manifest.SourcesLeftOut), export.GetManifestPath(outputPath))
+		formatCount(int64(len(manifest.RowCounts)), "source"), len(manifest.SourcesLeftOut)+manifest.NoAccessSourceCount, export.GetManifestPath(outputPath))
 	directory := filepath.Dir(outputPath)
 	if originals := manifest.Originals; originals != nil {
 		summary += fmt.Sprintf("%s holds %s (%s). Rows whose source has no other original: %s.\n", filepath.Join(directory, originals.Directory),
@@ -146,7 +146,7 @@ func (f *exportFlags) formatResumeHint(err error, hasStarted bool) string {
 	if errors.Is(err, export.ErrOriginalFailed) {
 		return hint + " Add --allow-incomplete to finish without the originals that fail."
 	}
-	if _, statErr := os.Stat(export.GetCheckpointPath(f.options.OutputPath)); statErr != nil || !hasStarted {
+	if _, statErr := os.Stat(export.GetCheckpointPath(f.options.OutputPath)); statErr != nil || !hasStarted || errors.Is(err, export.ErrOutputReplaced) {
 		return ""
 	}
 	if problem, ok := errors.AsType[*api.Problem](err); ok && len(problem.Sources) > 0 {

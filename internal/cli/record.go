@@ -64,10 +64,14 @@ func (f *recordFlags) saveOriginal(output io.Writer, content *client.Content) er
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, content.FileName)
 	}
+	existsError := fmt.Errorf("file %q already exists; give --original another path", path)
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(fmt.Errorf("file %q already exists; give --original another path", path), err)
+		return errors.Join(existsError, err)
 	}
 	saved, err := export.SaveFile(path, content.Body)
+	if errors.Is(err, fs.ErrExist) {
+		return existsError
+	}
 	if err != nil {
 		return err
 	}

@@ -116,12 +116,17 @@ func removeRepeatedSearch(ctx context.Context, server *client.Client, request *a
 
 // findNonEmptyPage continues through the pages that only advance a scan or a recovery. With an error it returns
 // the last such page, if there was one. If isProfiled, it returns the first page even if that is empty, since a profile
-// describes one request.
+// describes one request. The result also has the unverified sources of the pages that were passed.
 func findNonEmptyPage(pages iter.Seq2[*api.Page, error], progress *terminal.Progress, isProfiled bool) (last *api.Page, _ error) {
 	defer progress.Clear()
 	for page, err := range pages {
 		if err != nil {
 			return last, err
+		}
+		if last != nil {
+			page.UnverifiedSources = append(page.UnverifiedSources, last.UnverifiedSources...)
+			slices.Sort(page.UnverifiedSources)
+			page.UnverifiedSources = slices.Compact(page.UnverifiedSources)
 		}
 		last = page
 		if len(page.Rows) > 0 || isProfiled || page.StopReason == api.StopUnavailable {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -61,6 +62,7 @@ func TestClientCommandsReportFailures(t *testing.T) {
 	}{
 		{[]string{"search"}, nil, exitUsage, "missing QUERY"},
 		{[]string{"search", "wire transfer", "zebra"}, nil, exitUsage, "got 2 arguments"},
+		{[]string{"count", "--sources", "", "zebra"}, nil, exitUsage, "--sources is empty"},
 		{[]string{"export", "zebra"}, nil, exitUsage, `"output" not set`},
 		{[]string{"search", "other", "--page-token", "a"}, nil, exitFailure, "belongs to another search"},
 		{[]string{"search", "--sources", "mail", "--page-token", "a"}, nil, exitFailure, "belongs to another search"},
@@ -152,4 +154,32 @@ func TestCountPrintsTheResultOrHowToContinue(t *testing.T) {
 	_, stdout, _ = runClientCommand(t, handler, "count", "--page-token", "c1")
 	assert.Equal(t, "SOURCE   ROWS\nchat        0\nmail    1,203\n\nMONTH (UTC)   ROWS\n2024-03      1,200\nno time          3\n\n"+
 		"1,203 rows. 2 of 3 sources searched.\nNot searched (no_such_field): tickets\n", stdout)
+}
+
+func TestRecordKeepsAFileThatAppearsDuringTheDownload(t *testing.T) {
+	handler, path := apitest.NewHandler(1), filepath.Join(t.TempDir(), "report.txt")
+	handler.Intercept(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Disposition", "attachment")
+		// This exceeds the socket buffers, so the command is reading the body by the time the write returns.
+		_, err := writer.Write(make([]byte, 48<<20))
+		assert.NoError(t, err)
+		assert.NoError(t, os.WriteFile(path, []byte("other"), 0o600))
+	})
+	exitCode, _, stderr := runClientCommand(t, handler, "record", "--original", path, "mail", "0")
+	require.Equal(t, exitFailure, exitCode)
+	assert.Contains(t, stderr, "already exists")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	assert.Equal(t, "other", string(content))
+}
+
+func TestSearchAndCountNameEveryUnverifiedSource(t *testing.T) {
+	handler := apitest.NewHandler(1)
+	handler.Intercept(
+		apitest.Reply(api.CountLine{End: true, Counts: &api.Counts{UnverifiedSources: []string{"chat"}}}),
+		apitest.Reply(api.PageInfo{StopReason: api.StopScanLimit, NextPageToken: apitest.FormatToken(0), UnverifiedSources: []string{"chat"}}))
+	for _, command := range []string{"count", "search"} {
+		_, stdout, _ := runClientCommand(t, handler, command, "zebra")
+		assert.Contains(t, stdout, "can skip or repeat a row: chat\n", command)
+	}
 }

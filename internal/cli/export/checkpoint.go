@@ -6,16 +6,16 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 )
 
-// A checkpoint of version 1 lacks the members from HasMayRepeatColumn on.
+// A checkpoint of version 1 lacks the members from HasMayRepeatColumn on, and one of version 2 lacks EscapesInnerFormulas.
 const (
-	checkpointVersion  = "fedsearch-export-checkpoint/2"
+	checkpointVersion  = "fedsearch-export-checkpoint/3"
+	checkpointVersion2 = "fedsearch-export-checkpoint/2"
 	checkpointVersion1 = "fedsearch-export-checkpoint/1"
 )
 
@@ -56,6 +56,8 @@ type checkpoint struct {
 	UnverifiedSources []string `json:"unverified_sources,omitempty"`
 	// Summary is set at the end.
 	Summary *api.ExportSummary `json:"summary,omitempty"`
+	// EscapesInnerFormulas is that of the manifest. It is chosen with the header, so that one rule decodes a whole file.
+	EscapesInnerFormulas bool `json:"escapes_inner_formulas,omitempty"`
 }
 
 func newCheckpoint(search Search) checkpoint {
@@ -78,12 +80,12 @@ func (e *exporter) saveCheckpoint() error {
 		return err
 	}
 	e.state.SHA256, e.lastSaveTime = hex.EncodeToString(e.digest.Sum(nil)), time.Now()
-	return writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state)
+	return e.writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state)
 }
 
 // restoreState sets the state from the files of an earlier run. It returns the manifest if that run finished.
-func (e *exporter) restoreState(search Search) (*Manifest, error) {
-	saved, err := readJSONFile[checkpoint](GetCheckpointPath(e.OutputPath), checkpointVersion, checkpointVersion1)
+func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest, error) {
+	saved, err := readJSONFile[checkpoint](GetCheckpointPath(e.OutputPath), checkpointVersion, checkpointVersion2, checkpointVersion1)
 	if err != nil {
 		return nil, err
 	}
@@ -95,12 +97,17 @@ func (e *exporter) restoreState(search Search) (*Manifest, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case saved != nil && (info.Size() > 0 || (saved.ByteCount == 0 && saved.isEqual(search))):
+	case !info.Mode().IsRegular():
+		return nil, e.refuseOutput("is not a regular file")
+	case saved != nil && !isOutputCreated && (info.Size() > 0 || (saved.ByteCount == 0 && saved.isEqual(search))):
 		return nil, e.resumeFrom(saved, search)
-	case info.Size() == 0:
+	case info.Size() == 0 && (isOutputCreated || manifest == nil || manifest.ByteCount > 0):
 		// The output is new, or the user deleted it to start again.
 		e.state = newCheckpoint(search)
-		return nil, e.removeEarlierFiles(saved != nil || manifest != nil)
+		if err := e.removeEarlierFiles(saved != nil || manifest != nil); err != nil || isOutputCreated {
+			return nil, err
+		}
+		return nil, e.output.Chmod(fileMode)
 	case manifest == nil:
 		return nil, e.refuseOutput("already exists and has no checkpoint or manifest")
 	case info.Size() != manifest.ByteCount:
@@ -113,16 +120,16 @@ func (e *exporter) restoreState(search Search) (*Manifest, error) {
 // removeEarlierFiles removes the files that describe a deleted output, if a checkpoint or a manifest shows that they
 // belong to an export. Originals are never removed, and must not be mixed with those of another export.
 func (e *exporter) removeEarlierFiles(hadExport bool) error {
-	descriptions := []string{e.OutputPath + itemsSuffix, e.OutputPath + copiesSuffix, GetManifestPath(e.OutputPath)}
+	descriptions := []string{e.OutputPath + itemsSuffix, e.OutputPath + copiesSuffix, e.getPendingManifestPath(), GetManifestPath(e.OutputPath), GetCheckpointPath(e.OutputPath)}
 	obstacles := []string{e.OutputPath + originalsSuffix}
 	if !hadExport {
 		obstacles = append(obstacles, descriptions...)
 	}
 	if index := slices.IndexFunc(obstacles, fileExists); index >= 0 {
-		return fmt.Errorf("%q exists and does not belong to this export; move it, or choose another output path", obstacles[index])
+		return newForeignFileError(obstacles[index])
 	}
-	for _, path := range slices.DeleteFunc(descriptions, func(path string) bool { return !fileExists(path) }) {
-		if err := os.Remove(path); err != nil {
+	for _, path := range descriptions {
+		if err := removeIfPresent(path); err != nil {
 			return err
 		}
 	}
@@ -151,6 +158,7 @@ func (e *exporter) resumeFrom(saved *checkpoint, search Search) error {
 	e.state = *saved
 	e.isStarted = true
 	e.state.Version = checkpointVersion
+	_ = e.output.Chmod(fileMode) // It fails on a file system without modes, where the export must still resume.
 	return e.output.Truncate(saved.ByteCount)
 }
 

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
@@ -24,8 +22,6 @@ const (
 	mayRepeatColumn  = "may_repeat"
 	// renamedFieldPrefix precedes the column name of a field that is called like a fixed column.
 	renamedFieldPrefix = "fields."
-	// formulaTriggers start a formula, in ASCII and in full width.
-	formulaTriggers = "=+-@＝＋－＠"
 )
 
 // appendCSVBatch appends the header before the first row. The header cannot change later, so the members that have
@@ -37,7 +33,8 @@ func (e *exporter) appendCSVBatch(ctx context.Context, buffer []byte, batch *cli
 			return nil, err
 		}
 		e.state.HasMayRepeatColumn = true
-		buffer = appendCSVHeader(buffer, e.state.CSVFields, e.state.Order != api.OrderInterleave)
+		e.state.EscapesInnerFormulas = true
+		buffer = newCSVEncoder(&e.state).appendCSVHeader(buffer, e.state.CSVFields)
 	}
 	encoder := newCSVEncoder(&e.state)
 	for _, row := range batch.Rows {
@@ -79,9 +76,9 @@ func (e *exporter) chooseFields(ctx context.Context, rows []api.Row) ([]string, 
 	return slices.Sorted(maps.Keys(names)), nil
 }
 
-func appendCSVHeader(buffer []byte, fields []string, hasLateColumn bool) []byte {
+func (c *csvEncoder) appendCSVHeader(buffer []byte, fields []string) []byte {
 	buffer = append(buffer, csvHeaderPrefix...)
-	if hasLateColumn {
+	if c.hasLateColumn {
 		buffer = append(buffer, ",late"...)
 	}
 	buffer = append(buffer, ","+mayRepeatColumn...)
@@ -89,7 +86,7 @@ func appendCSVHeader(buffer []byte, fields []string, hasLateColumn bool) []byte 
 		if name == "source" || name == "late" || name == mayRepeatColumn || name == "other_fields" || strings.HasPrefix(name, renamedFieldPrefix) {
 			name = renamedFieldPrefix + name
 		}
-		buffer = appendTextCell(append(buffer, ','), []byte(name))
+		buffer = c.appendTextCell(append(buffer, ','), []byte(name))
 	}
 	return append(buffer, ",other_fields\r\n"...)
 }
@@ -97,6 +94,7 @@ func appendCSVHeader(buffer []byte, fields []string, hasLateColumn bool) []byte 
 type csvEncoder struct {
 	columnIndexes                     map[string]int
 	hasLateColumn, hasMayRepeatColumn bool
+	escapesInnerFormulas              bool
 	// The rest is working memory. values holds the JSON text of each column.
 	parsed, others record.Record
 	values         [][]byte
@@ -106,7 +104,7 @@ type csvEncoder struct {
 func newCSVEncoder(state *checkpoint) *csvEncoder {
 	encoder := &csvEncoder{
 		columnIndexes: map[string]int{}, values: make([][]byte, len(state.CSVFields)),
-		hasLateColumn: state.Order != api.OrderInterleave, hasMayRepeatColumn: state.HasMayRepeatColumn,
+		hasLateColumn: state.Order != api.OrderInterleave, hasMayRepeatColumn: state.HasMayRepeatColumn, escapesInnerFormulas: state.EscapesInnerFormulas,
 	}
 	for index, name := range state.CSVFields {
 		encoder.columnIndexes[name] = index
@@ -122,12 +120,15 @@ func (c *csvEncoder) appendRow(buffer []byte, row api.Row) ([]byte, error) {
 	c.others.Members = c.others.Members[:0]
 	for _, member := range c.parsed.Members {
 		if index, ok := c.columnIndexes[string(member.Name)]; ok {
+			if earlier := c.values[index]; earlier != nil { // The source has sent two members with one name.
+				c.others.Members = append(c.others.Members, record.Member{Name: member.Name, Value: earlier})
+			}
 			c.values[index] = member.Value
 		} else {
 			c.others.Members = append(c.others.Members, member)
 		}
 	}
-	buffer = appendTextCell(append(appendTextCell(buffer, []byte(row.Source)), ','), []byte(row.ID))
+	buffer = c.appendTextCell(append(c.appendTextCell(buffer, []byte(row.Source)), ','), []byte(row.ID))
 	if c.hasLateColumn {
 		buffer = strconv.AppendBool(append(buffer, ','), row.Late)
 	}
@@ -142,7 +143,7 @@ func (c *csvEncoder) appendRow(buffer []byte, row api.Row) ([]byte, error) {
 	buffer = append(buffer, ',')
 	if len(c.others.Members) > 0 {
 		c.text = c.others.AppendFields(c.text[:0])
-		buffer = appendTextCell(buffer, c.text)
+		buffer = c.appendTextCell(buffer, c.text)
 	}
 	return append(buffer, "\r\n"...), nil
 }
@@ -154,18 +155,20 @@ func (c *csvEncoder) appendValueCell(buffer, value []byte) []byte {
 		return buffer
 	case value[0] == '"':
 		c.text = record.AppendUnescaped(c.text[:0], value[1:len(value)-1])
-		return appendTextCell(buffer, c.text)
+		return c.appendTextCell(buffer, c.text)
 	case value[0] == '[' || value[0] == '{':
-		return appendTextCell(buffer, value)
+		return c.appendTextCell(buffer, value)
 	default:
 		return append(buffer, value...)
 	}
 }
 
-// appendTextCell always quotes, which encoding/csv cannot, so that a semicolon or tab in text does not look like
-// the start of another cell. It puts an apostrophe before a possible formula, and before an apostrophe, so that
-// removing one leading apostrophe always restores the text.
-func appendTextCell(buffer, text []byte) []byte {
+// appendTextCell always quotes, which encoding/csv cannot. It puts an apostrophe before a possible formula, and before an
+// apostrophe, so that decodeCell always restores the text.
+func (c *csvEncoder) appendTextCell(buffer, text []byte) []byte {
+	if c.escapesInnerFormulas {
+		text = escapeInnerFormulas(text)
+	}
 	buffer = append(buffer, '"')
 	if needsApostrophe(text) {
 		buffer = append(buffer, '\'')
@@ -178,15 +181,4 @@ func appendTextCell(buffer, text []byte) []byte {
 		buffer = append(append(buffer, text[:index+1]...), '"')
 		text = text[index+1:]
 	}
-}
-
-func needsApostrophe(text []byte) bool {
-	if len(text) > 0 && (text[0] == '\'' || text[0] < ' ') {
-		return true
-	}
-	// Some spreadsheets trim a cell before they read it.
-	first, _ := utf8.DecodeRune(bytes.TrimLeftFunc(text, func(character rune) bool {
-		return unicode.IsSpace(character) || !unicode.IsGraphic(character)
-	}))
-	return strings.ContainsRune(formulaTriggers, first)
 }

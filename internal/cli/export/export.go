@@ -2,8 +2,8 @@
 //
 // Invariant: the checkpoint file describes a prefix of the output that is already on disk, and holds the token that
 // continues after it. A rerun verifies that prefix, truncates what follows, and continues from the token. The
-// item list, the list of copies and the originals are then derived from the whole output, so they need no
-// checkpoint. The manifest is written last, and replaces the checkpoint.
+// item list, the list of copies and the originals are then derived from the whole output.
+// The manifest is written last, and replaces the checkpoint.
 package export
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 )
 
 // checkpointInterval bounds the rate of fsync calls, and the work that a crash loses.
@@ -36,7 +37,7 @@ const (
 type Options struct {
 	// OutputPath ends in .jsonl or .csv.
 	OutputPath string
-	// Request has a Query. Its DropSources and RestartSources apply when the export resumes.
+	// Request has a Query. Its RestartSources applies when the export resumes.
 	Request api.SearchRequest
 	// SaveOriginals downloads the original of each row, and ListCopies lists the rows that are one message. Both
 	// also apply to a finished export.
@@ -87,16 +88,28 @@ func Run(ctx context.Context, server *client.Client, options Options) (manifest 
 		Order:           cmp.Or(options.Request.Order, api.OrderInterleave),
 		SelectedSources: uniteNames(options.Request.Sources, nil),
 		Format:          format,
-	})
+	}, isCreated)
+	if err == nil {
+		err = removeTemporaryFiles(filepath.Dir(options.OutputPath), e.isOwnFileName)
+	}
 	if err == nil && manifest == nil {
 		manifest, err = e.runToEnd(ctx)
 	} else if err == nil {
 		err = e.amendFinishedExport(ctx, manifest)
 	}
-	if err != nil && isCreated && !e.isStarted {
+	if err == nil {
+		err = e.removeReceipts(manifest)
+	}
+	if err != nil && isCreated && !e.isStarted && e.checkOutputPath() == nil {
 		err = errors.Join(err, os.Remove(options.OutputPath))
 	}
 	return manifest, err
+}
+
+// isOwnFileName reports whether replaceFile writes the file with this name beside the output.
+func (e *exporter) isOwnFileName(name string) bool {
+	paths := []string{GetCheckpointPath(e.OutputPath), GetManifestPath(e.OutputPath), e.getPendingManifestPath(), e.OutputPath + itemsSuffix, e.OutputPath + copiesSuffix}
+	return slices.ContainsFunc(paths, func(path string) bool { return filepath.Base(path) == name })
 }
 
 func (e *exporter) runToEnd(ctx context.Context) (_ *Manifest, err error) {
@@ -106,16 +119,14 @@ func (e *exporter) runToEnd(ctx context.Context) (_ *Manifest, err error) {
 	}
 	e.reportProgress()
 	if !e.state.IsAtEnd {
-		err := e.copyRows(ctx)
-		if problem, ok := errors.AsType[*api.Problem](err); ok {
-			e.state.LostSources = uniteNames(e.state.LostSources, api.ListLostSources(problem.Sources))
-		}
-		if e.isStarted {
-			err = errors.Join(err, e.saveCheckpoint())
-		}
-		if err != nil {
-			return nil, err
-		}
+		e.keepExhaustedSources(ctx)
+		err = e.copyRemainingRows(ctx)
+	}
+	if e.isStarted && !errors.Is(err, ErrOutputReplaced) {
+		err = errors.Join(err, e.saveCheckpoint())
+	}
+	if err != nil {
+		return nil, err
 	}
 	manifest, err := e.buildManifest(ctx)
 	if err != nil {
@@ -131,10 +142,49 @@ func uniteNames(left, right []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
 
+// keepExhaustedSources does not drop a source whose rows are all in the output, since the manifest would call it partly exported.
+func (e *exporter) keepExhaustedSources(ctx context.Context) {
+	if e.state.PageToken == "" || !slices.ContainsFunc(e.Request.DropSources, func(name string) bool { return !e.state.IsDropped[name] }) {
+		return
+	}
+	explanation, err := e.server.Explain(ctx, api.ExplainRequest{SearchRequest: api.SearchRequest{PageToken: e.state.PageToken}})
+	if err != nil { // A source whose grant was revoked must be dropped in any case. The stream reports every other failure.
+		return
+	}
+	e.Request.DropSources = slices.DeleteFunc(slices.Clone(e.Request.DropSources), func(name string) bool {
+		return slices.ContainsFunc(explanation.Sources, func(source api.SourceExplanation) bool {
+			return source.Status == api.StatusExhausted && token.IsSameSource(source.Source, name)
+		})
+	})
+}
+
+// copyRemainingRows also restarts a source in RestartSources whose position was lost again between two runs.
+func (e *exporter) copyRemainingRows(ctx context.Context) error {
+	byteCount, restartedNames := e.state.ByteCount, e.buildRequest().RestartSources
+	for {
+		err := e.copyRows(ctx)
+		problem, ok := errors.AsType[*api.Problem](err)
+		if !ok {
+			return err
+		}
+		e.state.LostSources = uniteNames(e.state.LostSources, api.ListLostSources(problem.Sources))
+		neededNames := e.buildRequest().RestartSources
+		if e.state.ByteCount > byteCount || !slices.ContainsFunc(neededNames, func(name string) bool { return !slices.Contains(restartedNames, name) }) {
+			return err
+		}
+		restartedNames = uniteNames(restartedNames, neededNames)
+	}
+}
+
 // buildRequest returns the request for the rows after the current state.
 func (e *exporter) buildRequest() api.SearchRequest {
 	request := e.Request
 	request.RestartSources = nil
+	for name := range e.state.IsDropped {
+		if !slices.Contains(e.Request.RestartSources, name) {
+			request.DropSources = uniteNames(request.DropSources, []string{name})
+		}
+	}
 	if e.state.PageToken == "" {
 		return request
 	}
@@ -153,13 +203,16 @@ func (e *exporter) copyRows(ctx context.Context) error {
 		}
 		if !e.isStarted {
 			// The output may hold bytes only while a checkpoint claims it.
-			if err := writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state); err != nil {
+			if err := e.writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state); err != nil {
 				return err
 			}
 			e.isStarted = true
 		}
 		if err := e.writeBatch(ctx, batch); err != nil {
 			return err
+		}
+		for _, name := range request.RestartSources {
+			delete(e.state.IsDropped, name)
 		}
 		e.state.RestartedSources = uniteNames(e.state.RestartedSources, request.RestartSources)
 		e.state.LostSources = slices.DeleteFunc(e.state.LostSources, func(name string) bool { return slices.Contains(request.RestartSources, name) })

@@ -76,6 +76,13 @@ func (f *fixture) writeFile(path string, content []byte) {
 	require.NoError(f, os.WriteFile(path, content, fileMode))
 }
 
+func (f *fixture) writeCheckpoint(saved checkpoint) {
+	f.Helper()
+	content, err := json.Marshal(saved)
+	require.NoError(f, err)
+	f.writeFile(GetCheckpointPath(f.OutputPath), content)
+}
+
 func TestRunWritesRowsAndManifest(t *testing.T) {
 	f := newFixture(t, "rows.JSONL", 7)
 	f.handler.Rows[2].Late, f.handler.Rows[3].MayRepeat = true, true
@@ -89,7 +96,7 @@ func TestRunWritesRowsAndManifest(t *testing.T) {
 	assert.Len(t, files, 3)
 	assert.Equal(t, Content{int64(expected.Len()), fmt.Sprintf("%x", sha256.Sum256(expected.Bytes()))}, manifest.Content)
 	assert.Equal(t, map[string]int64{"chat": 0, "mail": 7}, manifest.RowCounts)
-	assert.Equal(t, []SearchedSource{{Source: "chat", IsUnverified: true}, {Source: "mail", Type: "imap", Scope: "every folder", RowCount: 7}}, manifest.SourcesSearched)
+	assert.Equal(t, []SearchedSource{{Source: "chat", IsUnverified: true}, {Source: "mail", Type: "imap", Scope: "every folder", RowCount: 7, HasContent: true}}, manifest.SourcesSearched)
 	assert.EqualValues(t, 100, *manifest.RowsScanned)
 	assert.True(t, manifest.Complete)
 
@@ -113,7 +120,7 @@ func TestRunResumesFromEveryCrashState(t *testing.T) {
 
 		for _, saved := range []checkpoint{newCheckpoint(middle.Search), *middle} {
 			for length := int(saved.ByteCount); length <= len(output); length += 61 {
-				require.NoError(t, writeJSONFile(GetCheckpointPath(f.OutputPath), saved))
+				f.writeCheckpoint(saved)
 				f.writeFile(f.OutputPath, output[:length])
 				actual := f.runExport()
 				require.Equal(t, string(output), string(f.readFiles()[f.OutputPath]))
@@ -136,8 +143,9 @@ func TestRunReportsDroppedSource(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
 	f.interruptExport()
 	f.Request.DropSources = []string{"chat"}
+	f.handler.Intercept(apitest.Reply(api.Explanation{Sources: []api.SourceExplanation{{Source: "chat", Searched: true, Status: api.StatusActive}}}))
 	manifest := f.runExport()
-	assert.Equal(t, api.SearchRequest{PageToken: apitest.FormatToken(3), DropSources: []string{"chat"}}, f.handler.ListRequests()[1])
+	assert.Equal(t, api.SearchRequest{PageToken: apitest.FormatToken(3), DropSources: []string{"chat"}}, f.handler.ListRequests()[2])
 	assert.False(t, manifest.Complete)
 	assert.Contains(t, manifest.SourcesLeftOut, OmittedSource{Source: "chat", Reason: api.StatusDropped})
 }
@@ -146,7 +154,7 @@ func TestRunReportsPartlyExportedSource(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
 	f.interruptExport()
 	f.Request.DropSources = []string{"mail"}
-	f.handler.Intercept(apitest.Reply(api.ExportLine{End: true}))
+	f.handler.Intercept(nil, apitest.Reply(api.ExportLine{End: true}))
 	manifest := f.runExport()
 	assert.Contains(t, manifest.SourcesLeftOut, OmittedSource{Source: "mail", Reason: api.StatusDropped, Scope: "every folder", IsPartlyExported: true, RowCount: 3})
 	assert.Equal(t, []string{"sources left out as dropped: mail", "source mail is only partly exported: row count 3"}, manifest.IncompleteReasons)
@@ -169,14 +177,14 @@ func TestRunChangesNoFileWhenItRefuses(t *testing.T) {
 		{"has no checkpoint", func(f *fixture) { f.writeFile(f.OutputPath, unrelated) }},
 		{"does not have the format", func(f *fixture) { f.writeFile(GetManifestPath(f.OutputPath), []byte("{}")) }},
 		{"does not have the format", func(f *fixture) {
-			f.writeFile(GetCheckpointPath(f.OutputPath), []byte(`{"version":"fedsearch-export-checkpoint/3"}`))
+			f.writeFile(GetCheckpointPath(f.OutputPath), []byte(`{"version":"fedsearch-export-checkpoint/4"}`))
 		}},
 		{"another search", func(f *fixture) { f.interruptExport(); f.Request.Query = "other" }},
 		{"another search", func(f *fixture) { f.runExport(); f.Request.Sources = []string{"mail"} }},
 		{"has changed", func(f *fixture) { f.interruptExport(); f.writeFile(f.OutputPath, unrelated) }},
 		{"has changed", func(f *fixture) { f.writeFile(f.OutputPath, unrelated[:f.runExport().ByteCount]) }},
 		{"not the file", func(f *fixture) {
-			require.NoError(f, writeJSONFile(GetCheckpointPath(f.OutputPath), newCheckpoint(f.runExport().Search)))
+			f.writeCheckpoint(newCheckpoint(f.runExport().Search))
 			f.writeFile(f.OutputPath, unrelated)
 		}},
 		{"does not belong", func(f *fixture) { f.writeFile(f.OutputPath+itemsSuffix, unrelated) }},

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 
@@ -24,6 +25,12 @@ const (
 )
 
 const fileBufferBytes = 256 << 10
+
+// ErrOutputReplaced is part of the error of an export that cannot be resumed, because its output is gone.
+var ErrOutputReplaced = errors.New("the output file was deleted, moved or replaced during the export")
+
+// temporaryNamePattern matches the files of renameio: a dot, the final name, and a random number of 63 bits.
+var temporaryNamePattern = regexp.MustCompile(`^\.(.+?)\d{12,19}$`)
 
 // openOutput opens or creates the output with an exclusive lock, which ends with the process.
 func openOutput(path string) (output *os.File, isCreated bool, err error) {
@@ -39,6 +46,19 @@ func openOutput(path string) (output *os.File, isCreated bool, err error) {
 		return nil, false, errors.Join(fmt.Errorf("lock output file %q, which another export may be writing: %w", path, err), output.Close())
 	}
 	return output, isCreated, nil
+}
+
+// checkOutputPath fails if the output was deleted or replaced. The lock then no longer covers the files beside it, which may
+// belong to another export.
+func (e *exporter) checkOutputPath() error {
+	locked, err := e.output.Stat()
+	if err != nil {
+		return err
+	}
+	if present, err := os.Stat(e.OutputPath); err != nil || !os.SameFile(locked, present) {
+		return fmt.Errorf("%w: %q", ErrOutputReplaced, e.OutputPath)
+	}
+	return nil
 }
 
 // readJSONFile returns nil if there is no file at path. A file with none of versions is an error, so that it is
@@ -60,8 +80,9 @@ func readJSONFile[Document any](path string, versions ...string) (*Document, err
 }
 
 // replaceFile replaces the file at path atomically with what write produces. The temporary file, which may hold a
-// token or an original, stays beside it under a name that starts with a dot.
-func replaceFile(path string, write func(io.Writer) error) (_ Content, err error) {
+// token or an original, stays beside it under a name that starts with a dot. beforeRename runs once that file is on
+// disk, and its error leaves path unchanged.
+func replaceFile(path string, write func(io.Writer) error, beforeRename func(Content) error) (_ Content, err error) {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(fileMode))
 	if err != nil {
 		return Content{}, err
@@ -79,15 +100,62 @@ func replaceFile(path string, write func(io.Writer) error) (_ Content, err error
 	if err != nil {
 		return Content{}, err
 	}
-	return Content{ByteCount: byteCount, SHA256: hex.EncodeToString(digest.Sum(nil))}, file.CloseAtomicallyReplace()
+	content := Content{ByteCount: byteCount, SHA256: hex.EncodeToString(digest.Sum(nil))}
+	if err := file.Sync(); err != nil {
+		return Content{}, err
+	}
+	if err := beforeRename(content); err != nil {
+		return Content{}, err
+	}
+	return content, file.CloseAtomicallyReplace()
 }
 
-// SaveFile writes all of reader to a file that only its owner can read. After an error, path is unchanged.
-func SaveFile(path string, reader io.Reader) (Content, error) {
-	return replaceFile(path, func(writer io.Writer) error {
+// removeTemporaryFiles removes what killed calls of replaceFile have left in directory, for the names that isOwnName accepts.
+func removeTemporaryFiles(directory string, isOwnName func(name string) bool) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // A directory may be writable but not readable.
+		return nil
+	}
+	for _, entry := range entries {
+		if match := temporaryNamePattern.FindStringSubmatch(entry.Name()); match != nil && isOwnName(match[1]) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
+}
+
+func copyFrom(reader io.Reader) func(io.Writer) error {
+	return func(writer io.Writer) error {
 		_, err := io.Copy(writer, reader)
 		return err
+	}
+}
+
+// SaveFile writes all of reader to a new file that only its owner can read. If path exists by then, the error is fs.ErrExist.
+func SaveFile(path string, reader io.Reader) (Content, error) {
+	// A hard link would need no placeholder, but FAT and many network file systems have none.
+	return replaceFile(path, copyFrom(reader), func(Content) error {
+		placeholder, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+		if err != nil {
+			return err
+		}
+		return placeholder.Close()
 	})
+}
+
+// checkReplaceable fails unless path, which no manifest describes, is free or already holds content.
+func (e *exporter) checkReplaceable(path string, content Content) error {
+	if err := e.checkOutputPath(); err != nil || !fileExists(path) {
+		return err
+	}
+	if present, err := hashFile(path); err != nil || present != content {
+		return errors.Join(newForeignFileError(path), err)
+	}
+	return nil
+}
+
+func newForeignFileError(path string) error {
+	return fmt.Errorf("%q exists and does not belong to this export; move it, or choose another output path", path)
 }
 
 func newJSONEncoder(writer io.Writer) *json.Encoder {
@@ -96,12 +164,12 @@ func newJSONEncoder(writer io.Writer) *json.Encoder {
 	return encoder
 }
 
-func writeJSONFile(path string, document any) error {
+func (e *exporter) writeJSONFile(path string, document any) error {
 	_, err := replaceFile(path, func(writer io.Writer) error {
 		encoder := newJSONEncoder(writer)
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(document)
-	})
+	}, func(Content) error { return e.checkOutputPath() })
 	return err
 }
 
@@ -119,4 +187,11 @@ func hashFile(path string) (Content, error) {
 func fileExists(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil
+}
+
+func removeIfPresent(path string) error {
+	if !fileExists(path) {
+		return nil
+	}
+	return os.Remove(path)
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -59,6 +60,9 @@ func (e *exporter) needsCopies() bool { return e.ListCopies || fileExists(e.Outp
 
 // amendFinishedExport verifies the derived files, and writes them again only if something requested is missing.
 func (e *exporter) amendFinishedExport(ctx context.Context, manifest *Manifest) (err error) {
+	if err := e.recoverPendingManifest(manifest); err != nil {
+		return err
+	}
 	if err := e.verifyDerivedFiles(manifest); err != nil {
 		return err
 	}
@@ -84,16 +88,36 @@ func (e *exporter) writeDerivedFiles(ctx context.Context, manifest *Manifest) (e
 		if err != nil {
 			return err
 		}
+		if manifest.Originals != nil && manifest.Items != nil {
+			listedItems, err := os.Open(e.resolvePath(manifest.Items.Name))
+			if err != nil {
+				return err
+			}
+			defer listedItems.Close()
+			lister.downloader.listedItems = json.NewDecoder(listedItems)
+		}
+		manifest.Originals = lister.downloader.originals
 	}
-	manifest.Items = &File{Name: filepath.Base(e.OutputPath) + itemsSuffix}
-	manifest.Items.Content, err = replaceFile(e.OutputPath+itemsSuffix, func(writer io.Writer) error {
-		return lister.writeItems(ctx, io.NewSectionReader(e.output, 0, manifest.ByteCount), newJSONEncoder(writer))
-	})
+	_, err = replaceFile(e.OutputPath+itemsSuffix, func(writer io.Writer) error {
+		digest := sha256.New()
+		// One more byte shows whether another program has appended to the output.
+		err := lister.writeItems(ctx, io.TeeReader(io.NewSectionReader(e.output, 0, manifest.ByteCount+1), digest), newJSONEncoder(writer))
+		if err == nil && hex.EncodeToString(digest.Sum(nil)) != manifest.SHA256 {
+			return e.refuseOutput("has changed since it was exported")
+		}
+		return err
+	}, func(items Content) error { return e.writePendingManifest(manifest, items, lister.copies) })
 	if err != nil {
 		return err
 	}
-	if lister.copies != nil {
-		manifest.Copies, err = writeCopies(e.OutputPath+copiesSuffix, lister.copies)
+	return e.publishPendingManifest()
+}
+
+// writePendingManifest completes manifest, given the new item list and the copies if these were requested.
+func (e *exporter) writePendingManifest(manifest *Manifest, items Content, copies *client.CopyIndex) (err error) {
+	manifest.Items = &File{Name: filepath.Base(e.OutputPath) + itemsSuffix, Content: items}
+	if copies != nil {
+		manifest.Copies, err = e.writeCopies(e.OutputPath+copiesSuffix, copies)
 		if err != nil {
 			return err
 		}
@@ -101,7 +125,7 @@ func (e *exporter) writeDerivedFiles(ctx context.Context, manifest *Manifest) (e
 	manifest.ClientVersion, manifest.FinishedAt = e.ClientVersion, time.Now().UTC().Truncate(time.Second)
 	manifest.IncompleteReasons = manifest.ListIncompleteReasons()
 	manifest.Complete = len(manifest.IncompleteReasons) == 0
-	return writeJSONFile(GetManifestPath(e.OutputPath), manifest)
+	return e.writeJSONFile(e.getPendingManifestPath(), manifest)
 }
 
 // itemLister turns the rows of the output into items, and counts them in manifest.
@@ -145,7 +169,7 @@ func (l *itemLister) readItems(output io.Reader, emit func([]Item) error) error 
 	l.manifest.UnsearchablePartCount = 0
 	l.manifest.UnsearchedRowCount = 0
 	items, rowNumber := make([]Item, 0, rowsPerDirectory), int64(0)
-	for row, err := range iterateStoredRows(output, l.manifest.Format) {
+	for row, err := range iterateStoredRows(output, l.manifest) {
 		if err != nil {
 			return err
 		}
@@ -211,7 +235,7 @@ func (l *itemLister) writeItemBatch(ctx context.Context, items []Item, encoder *
 	return ctx.Err()
 }
 
-func writeCopies(path string, index *client.CopyIndex) (_ *Copies, err error) {
+func (e *exporter) writeCopies(path string, index *client.CopyIndex) (_ *Copies, err error) {
 	copies := &Copies{File: File{Name: filepath.Base(path)}}
 	copies.Content, err = replaceFile(path, func(writer io.Writer) error {
 		encoder := newJSONEncoder(writer)
@@ -223,6 +247,6 @@ func writeCopies(path string, index *client.CopyIndex) (_ *Copies, err error) {
 			}
 		}
 		return nil
-	})
+	}, func(content Content) error { return e.checkReplaceable(path, content) })
 	return copies, err
 }

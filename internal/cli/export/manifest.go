@@ -14,6 +14,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/namepattern"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 )
 
 const manifestVersion = "fedsearch-export-manifest/1"
@@ -49,6 +50,10 @@ type Manifest struct {
 	Items              *File      `json:"items,omitempty"`
 	Originals          *Originals `json:"originals,omitempty"`
 	Copies             *Copies    `json:"copies,omitempty"`
+	// NoAccessSourceCount counts the selected sources that the caller may not read. A manifest is passed on, so it does not name them.
+	NoAccessSourceCount int `json:"no_access_source_count,omitempty"`
+	// EscapesInnerFormulas is true for a CSV whose texts have passed through escapeInnerFormulas.
+	EscapesInnerFormulas bool `json:"escapes_inner_formulas,omitempty"`
 }
 
 // File identifies a file by its path from the directory of the manifest, with slashes.
@@ -78,6 +83,7 @@ type SearchedSource struct {
 	EngineFilter string `json:"engine_filter,omitempty"`
 	IsUnverified bool   `json:"unverified,omitempty"`
 	IsRestarted  bool   `json:"restarted,omitempty"`
+	HasContent   bool   `json:"has_content,omitempty"`
 }
 
 // OmittedSource is a source that was not searched to its end.
@@ -97,9 +103,12 @@ func (m *Manifest) ListIncompleteReasons() []string {
 	selection := namepattern.Parse(m.SelectedSources)
 	namesByReason := map[api.SourceStatus][]string{}
 	for _, omitted := range m.SourcesLeftOut {
-		if selection.Selects(omitted.Source) {
+		if isSelected(selection, omitted.Source) {
 			namesByReason[omitted.Reason] = append(namesByReason[omitted.Reason], omitted.Source)
 		}
+	}
+	if m.NoAccessSourceCount > 0 {
+		namesByReason[api.StatusNoAccess] = []string{fmt.Sprintf("source count %d", m.NoAccessSourceCount)}
 	}
 	reasons := []string{}
 	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
@@ -153,12 +162,23 @@ func (e *exporter) fetchSourceInfo(ctx context.Context) (map[string]api.SourceIn
 	return infoByName, nil
 }
 
-// buildManifest returns the members that do not come from the rows of the output.
-func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
-	// The token says which sources the walk had. The query would describe the sources of today.
+// isSelected also accepts the label of a retired source, which no pattern matches but only the walk's own token can give.
+func isSelected(selection namepattern.List, name string) bool {
+	return selection.Selects(name) || strings.HasPrefix(name, "#")
+}
+
+// isWalkStatus reports whether a source with status was selected when the walk began.
+func isWalkStatus(status api.SourceStatus) bool {
+	return status != api.StatusNoAccess && status != api.StatusNotSelected && status != api.StatusAddedSince
+}
+
+// explainSources stands in for summary.Sources, which a stored checkpoint or the stream of an older node may lack.
+func (e *exporter) explainSources(ctx context.Context, summary *api.ExportSummary) (sources []api.ExportedSource, _ error) {
 	request := e.buildRequest()
-	request.DropSources = slices.Sorted(maps.Keys(e.state.IsDropped))
 	request.RestartSources = nil
+	if request.PageToken == "" {
+		request.DropSources = nil
+	}
 	explanation, err := e.server.Explain(ctx, api.ExplainRequest{SearchRequest: request})
 	if err != nil {
 		return nil, fmt.Errorf("list the searched sources for the manifest: %w", err)
@@ -167,37 +187,76 @@ func (e *exporter) buildManifest(ctx context.Context) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	var sourceCount int
+	var rowCount int64
+	for _, source := range explanation.Sources {
+		info := infoByName[source.Source]
+		if e.state.IsDropped[source.Source] {
+			source.Searched, source.Status = false, api.StatusDropped
+		}
+		sources = append(sources, api.ExportedSource{SourceExplanation: source, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent})
+		if isWalkStatus(source.Status) {
+			sourceCount++
+			rowCount += e.state.RowCounts[source.Source]
+		}
+	}
+	// A token says which sources the walk had. The query describes those of today.
+	if request.PageToken == "" && summary.SourceCount > 0 && (sourceCount != summary.SourceCount || rowCount != e.state.countRows()) {
+		return nil, e.refuseOutput("was exported from other sources than the server has now, and its checkpoint does not name them")
+	}
+	return sources, nil
+}
+
+// resolveSourceName returns the name of a retired source, of which a token holds only a hash, if the export knows it.
+func (e *exporter) resolveSourceName(label string) string {
+	knownNames := slices.Concat(slices.Collect(maps.Keys(e.state.RowCounts)), e.buildRequest().DropSources, e.state.SelectedSources, e.state.UnverifiedSources)
+	if index := slices.IndexFunc(knownNames, func(name string) bool { return token.IsSameSource(label, name) }); index >= 0 {
+		return knownNames[index]
+	}
+	return label
+}
+
+// buildManifest returns the members that do not come from the rows of the output.
+func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
+	summary := cmp.Or(e.state.Summary, new(api.ExportSummary))
+	sources := summary.Sources
+	if sources == nil {
+		sources, err = e.explainSources(ctx, summary)
+		if err != nil {
+			return nil, err
+		}
+	}
 	manifest := &Manifest{
 		Version: manifestVersion, File: filepath.Base(e.OutputPath), Search: e.state.Search, Content: e.state.Content,
 		StartedAt: e.state.StartedAt, RowCount: e.state.countRows(), RowCounts: maps.Clone(e.state.RowCounts),
 		Operators: e.state.Operators, SourcesSearched: []SearchedSource{}, SourcesLeftOut: []OmittedSource{},
+		EscapesInnerFormulas: e.state.EscapesInnerFormulas,
 	}
-	summary := cmp.Or(e.state.Summary, new(api.ExportSummary))
 	if e.state.Summary != nil {
 		manifest.RowsScanned = &summary.RowsScanned
 	}
-	for _, name := range request.DropSources {
-		manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: api.StatusDropped, Scope: infoByName[name].Scope})
-	}
 	unverifiedNames := slices.Concat(summary.UnverifiedSources, e.state.UnverifiedSources)
 	selection := namepattern.Parse(e.state.SelectedSources)
-	for _, source := range explanation.Sources {
-		switch name, info := source.Source, infoByName[source.Source]; {
-		case e.state.IsDropped[name]:
+	for _, source := range sources {
+		switch name := e.resolveSourceName(source.Source); {
 		case source.Searched:
 			manifest.RowCounts[name] = e.state.RowCounts[name]
 			manifest.SourcesSearched = append(manifest.SourcesSearched, SearchedSource{
-				Source: name, Type: info.Type, Scope: info.Scope, RowCount: e.state.RowCounts[name],
+				Source: name, Type: source.Type, Scope: source.Scope, HasContent: source.HasContent, RowCount: e.state.RowCounts[name],
 				PushedFilter: source.PushedFilter, EngineFilter: source.EngineFilter,
 				IsUnverified: slices.Contains(unverifiedNames, name), IsRestarted: slices.Contains(e.state.RestartedSources, name),
 			})
-		case !selection.Selects(name):
-			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: api.StatusNotSelected, Scope: info.Scope})
+		case source.Status == api.StatusNoAccess:
+			if selection.Selects(name) {
+				manifest.NoAccessSourceCount++
+			}
+		case !isSelected(selection, name):
+			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: api.StatusNotSelected, Scope: source.Scope})
 		default:
 			if source.Status == api.StatusNotSelected { // It matches a pattern, and did not when the walk began.
 				source.Status = api.StatusAddedSince
 			}
-			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: source.Status, Detail: source.Detail, Scope: info.Scope})
+			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: source.Status, Detail: source.Detail, Scope: source.Scope})
 		}
 	}
 	for index := range manifest.SourcesLeftOut {

@@ -47,9 +47,9 @@ func TestManifestIsCompleteOnlyIfEverySelectedSourceWasSearched(t *testing.T) {
 		"mail":           {},
 		"mail* -mail-*":  {},
 		"mail tickets":   {"no_such_field: tickets"},
-		"mail*":          {"added_since: mail-new", "no_access: mail-hr"},
-		"-tickets -*new": {"no_access: board, mail-hr"},
-		"":               {"added_since: mail-new", "no_access: board, mail-hr", "no_such_field: tickets"},
+		"mail*":          {"added_since: mail-new", "no_access: source count 1"},
+		"-tickets -*new": {"no_access: source count 2"},
+		"":               {"added_since: mail-new", "no_access: source count 2", "no_such_field: tickets"},
 	} {
 		f := newFixture(t, "rows.jsonl", 1)
 		f.Request.Sources = strings.Fields(sources)
@@ -60,7 +60,8 @@ func TestManifestIsCompleteOnlyIfEverySelectedSourceWasSearched(t *testing.T) {
 		}
 		assert.Equal(t, expected, manifest.IncompleteReasons, sources)
 		assert.Equal(t, len(expected) == 0, manifest.Complete, sources)
-		assert.Len(t, manifest.SourcesLeftOut, 4)
+		assert.Len(t, manifest.SourcesLeftOut, 2)
+		assert.NotRegexp(t, "board|mail-hr", string(f.readFiles()[GetManifestPath(f.OutputPath)]))
 	}
 }
 
@@ -128,7 +129,7 @@ func TestOriginalsResumeAndReportWhatIsMissing(t *testing.T) {
 	f.SaveOriginals = true
 	f.handler.Intercept(nil, nil, nil, apitest.Reply(newSourceProblem(api.SourceTimeout)))
 	f.requireFailure(ErrOriginalFailed.Error())
-	partialPath := filepath.Join(f.OutputPath+originalsSuffix, "000000001", ".000000002-message.eml123")
+	partialPath := filepath.Join(f.OutputPath+originalsSuffix, "000000001", ".000000002-_message.eml5577006791947779410")
 	f.writeFile(partialPath, []byte("Sub"))
 
 	f.SaveOriginals = false

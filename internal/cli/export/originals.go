@@ -2,12 +2,15 @@ package export
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
+	"regexp"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -37,12 +40,18 @@ type Originals struct {
 	MissingCount int64 `json:"missing_count"`
 }
 
-// downloader saves originals. A file's name starts with its row number and appears only once the file is whole, so
-// the directory itself records the progress.
+// originalNamePattern matches the name of an original, which starts with its row number.
+var originalNamePattern = regexp.MustCompile(`^\d{9,}-`)
+
+// downloader saves originals. It keeps a file of an earlier run only if the item list or a receipt has its hash.
 type downloader struct {
 	*exporter
 	infoByName map[string]api.SourceInfo
-	rowCount   int64
+	// searchedSources says which sources had originals when their rows were exported.
+	searchedSources []SearchedSource
+	rowCount        int64
+	// listedItems reads the verified item list of a finished export with originals. It is nil otherwise.
+	listedItems *json.Decoder
 
 	mutex     sync.Mutex
 	originals *Originals
@@ -53,9 +62,18 @@ func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*down
 	if err != nil {
 		return nil, err
 	}
-	manifest.Originals = &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix}
-	return &downloader{exporter: e, infoByName: infoByName, rowCount: manifest.RowCount, originals: manifest.Originals},
-		os.MkdirAll(e.OutputPath+originalsSuffix, directoryMode)
+	if e.state.Summary != nil {
+		// A source that had no originals lacks none once it is retired, or its grant is revoked.
+		for _, source := range e.state.Summary.Sources {
+			if _, isListed := infoByName[source.Source]; !isListed && source.Type != "" {
+				infoByName[source.Source] = api.SourceInfo{HasContent: source.HasContent}
+			}
+		}
+	}
+	return &downloader{
+		exporter: e, infoByName: infoByName, searchedSources: manifest.SourcesSearched, rowCount: manifest.RowCount,
+		originals: &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
+	}, os.MkdirAll(e.OutputPath+originalsSuffix, directoryMode)
 }
 
 func formatRowNumber(rowNumber int64) string { return fmt.Sprintf("%09d", rowNumber) }
@@ -63,16 +81,27 @@ func formatRowNumber(rowNumber int64) string { return fmt.Sprintf("%09d", rowNum
 // saveOriginals sets Original or OriginalError in items, which are the rows of one directory.
 func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 	directory := path.Join(d.originals.Directory, formatRowNumber(items[0].RowNumber))
-	savedNames, err := listSavedOriginals(d.resolvePath(directory))
+	savedOriginals, err := d.listSavedOriginals(d.resolvePath(directory))
 	if err != nil {
 		return err
+	}
+	listed := make([]*Item, len(items))
+	for index := 0; index < len(items) && d.listedItems != nil; index++ {
+		if err := d.listedItems.Decode(&listed[index]); err != nil {
+			return fmt.Errorf("read the item list: %w", err)
+		}
 	}
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(maxDownloadCount)
 	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
 		item := &items[index]
+		if earlier := listed[index]; earlier != nil && (earlier.Original != nil || earlier.OriginalError == "" && !d.infoByName[item.Source].HasContent) {
+			item.Original = earlier.Original
+			d.countItem(item)
+			continue
+		}
 		downloads.Go(func() error {
-			err := d.saveOriginal(ctx, item, directory, savedNames[formatRowNumber(item.RowNumber)])
+			err := d.saveOriginal(ctx, item, directory, savedOriginals[item.RowNumber])
 			if err == nil {
 				d.countItem(item)
 			}
@@ -82,41 +111,53 @@ func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 	return downloads.Wait()
 }
 
-// listSavedOriginals maps each row number in directory to its file, and removes the partial files of a crash.
-func listSavedOriginals(directory string) (map[string]string, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+// listSavedOriginals maps each row number in directory to its receipt, and removes the partial files of a crash.
+func (d *downloader) listSavedOriginals(directory string) (map[int64]*File, error) {
+	if err := d.checkOutputPath(); err != nil {
 		return nil, err
 	}
-	nameByRowNumber := map[string]string{}
-	for _, entry := range entries {
-		rowNumber, _, hasRowNumber := strings.Cut(entry.Name(), "-")
-		if !hasRowNumber || !strings.HasPrefix(rowNumber, ".") {
-			nameByRowNumber[rowNumber] = entry.Name()
-		} else if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil {
-			return nil, err
-		}
+	if err := removeTemporaryFiles(directory, originalNamePattern.MatchString); err != nil {
+		return nil, err
 	}
-	return nameByRowNumber, nil
+	return readReceipts(directory)
 }
 
-func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory, savedName string) (err error) {
-	original := &File{Name: path.Join(directory, savedName)}
-	if savedName != "" {
-		item.Original = original
-		original.Content, err = hashFile(d.resolvePath(original.Name))
+// writeOriginal writes the receipt before the file appears, so that no original is without one.
+func (d *downloader) writeOriginal(rowNumber int64, original *File, body io.Reader) error {
+	filePath := d.resolvePath(original.Name)
+	if err := os.MkdirAll(filepath.Dir(filePath), directoryMode); err != nil {
 		return err
 	}
-	if info, isListed := d.infoByName[item.Source]; isListed && !info.HasContent {
+	_, err := replaceFile(filePath, copyFrom(body), func(content Content) error {
+		original.Content = content
+		if err := d.checkReplaceable(filePath, content); err != nil {
+			return err
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return appendReceipt(filepath.Dir(filePath), receipt{RowNumber: rowNumber, File: *original})
+	})
+	return err
+}
+
+func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory string, saved *File) error {
+	if saved != nil && fileExists(d.resolvePath(saved.Name)) {
+		item.Original = saved
+		if err := d.verifyFile(saved); err != nil {
+			return fmt.Errorf("%w; move it, and a rerun downloads it again", err)
+		}
 		return nil
 	}
-	err = d.server.DownloadContent(ctx, item.RecordReference, func(content *client.Content) (err error) {
-		original.Name = path.Join(directory, formatRowNumber(item.RowNumber)+"-"+content.FileName)
-		err = os.MkdirAll(d.resolvePath(directory), directoryMode)
-		if err == nil {
-			original.Content, err = SaveFile(d.resolvePath(original.Name), content.Body)
+	if info, isListed := d.infoByName[item.Source]; isListed && !info.HasContent {
+		if slices.ContainsFunc(d.searchedSources, func(source SearchedSource) bool { return source.Source == item.Source && source.HasContent }) {
+			item.OriginalError = "the source no longer has has_content, which it had when the row was exported"
 		}
-		return err
+		return nil
+	}
+	original := new(File)
+	err := d.server.DownloadContent(ctx, item.RecordReference, func(content *client.Content) error {
+		original.Name = path.Join(directory, formatRowNumber(item.RowNumber)+"-"+content.FileName)
+		return d.writeOriginal(item.RowNumber, original, content.Body)
 	})
 	var code api.ErrorCode
 	if problem, ok := errors.AsType[*api.Problem](err); ok {

@@ -33,10 +33,10 @@ type storedRowDecoder interface {
 	decode(text []byte) (*storedRow, error)
 }
 
-func iterateStoredRows(output io.Reader, format string) iter.Seq2[*storedRow, error] {
+func iterateStoredRows(output io.Reader, manifest *Manifest) iter.Seq2[*storedRow, error] {
 	var decoder storedRowDecoder = new(jsonLineDecoder)
-	if format == formatCSV {
-		decoder = new(csvDecoder)
+	if manifest.Format == formatCSV {
+		decoder = &csvDecoder{escapesInnerFormulas: manifest.EscapesInnerFormulas}
 	}
 	return func(yield func(*storedRow, error) bool) {
 		scanner := bufio.NewScanner(output)
@@ -73,7 +73,8 @@ func iterateStoredRows(output io.Reader, format string) iter.Seq2[*storedRow, er
 
 // csvDecoder reads what csvEncoder wrote. encoding/csv would turn CRLF in an id into LF, and gives no row's bytes.
 type csvDecoder struct {
-	indexByColumn map[string]int
+	escapesInnerFormulas bool
+	indexByColumn        map[string]int
 	// cells holds the last row, with the quotes of each text cell.
 	cells  [][]byte
 	others record.Record
@@ -106,18 +107,18 @@ func (d *csvDecoder) decode(text []byte) (*storedRow, error) {
 	if d.indexByColumn == nil {
 		d.indexByColumn = map[string]int{}
 		for index, cell := range d.cells {
-			d.indexByColumn[decodeCell(cell)] = index
+			d.indexByColumn[d.decodeCell(cell)] = index
 		}
 		return nil, nil //nolint:nilnil // storedRowDecoder defines this result.
 	}
 	if len(d.cells) < max(len(d.indexByColumn), 3) {
 		return nil, fmt.Errorf("the row has %d cells, and the header %d", len(d.cells), len(d.indexByColumn))
 	}
-	if _, err := d.others.ParseFields([]byte(cmp.Or(decodeCell(text), "{}"))); err != nil {
+	if _, err := d.others.ParseFields([]byte(cmp.Or(d.decodeCell(text), "{}"))); err != nil {
 		return nil, err
 	}
 	return &storedRow{
-		RecordReference: api.RecordReference{Source: decodeCell(d.cells[0]), ID: decodeCell(d.cells[1])},
+		RecordReference: api.RecordReference{Source: d.decodeCell(d.cells[0]), ID: d.decodeCell(d.cells[1])},
 		mayRepeat:       string(d.getField(mayRepeatColumn)) == "true", getField: d.getField,
 	}, nil
 }
@@ -130,7 +131,7 @@ func (d *csvDecoder) getField(name string) []byte {
 	case d.cells[index][0] != '"':
 		return d.cells[index]
 	}
-	text := decodeCell(d.cells[index])
+	text := d.decodeCell(d.cells[index])
 	if length, err := record.SkipValue([]byte(text)); err == nil && length == len(text) && text[0] == '[' {
 		return []byte(text)
 	}
@@ -138,9 +139,13 @@ func (d *csvDecoder) getField(name string) []byte {
 }
 
 // decodeCell reverses appendTextCell.
-func decodeCell(cell []byte) string {
+func (d *csvDecoder) decodeCell(cell []byte) string {
 	if len(cell) < 2 || cell[0] != '"' {
 		return string(cell)
 	}
-	return strings.TrimPrefix(strings.ReplaceAll(string(cell[1:len(cell)-1]), `""`, `"`), "'")
+	text := strings.TrimPrefix(strings.ReplaceAll(string(cell[1:len(cell)-1]), `""`, `"`), "'")
+	if d.escapesInnerFormulas {
+		return unescapeInnerFormulas(text)
+	}
+	return text
 }

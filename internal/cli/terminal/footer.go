@@ -49,13 +49,7 @@ func FormatFooter(page *api.Page) string {
 	if len(page.DeferredSources) > 0 {
 		footer += "\nSources whose further rows come later: " + Sanitize(strings.Join(page.DeferredSources, ", "))
 	}
-	if names := page.UnverifiedSources; len(names) > 0 {
-		list := Sanitize(strings.Join(names, ", "))
-		if len(names) > maxListedUnverifiedCount {
-			list = fmt.Sprintf("%d sources (--json names them)", len(names))
-		}
-		footer += "\nPosition not verified, so a change in the source can skip or repeat a row: " + list
-	}
+	footer += formatUnverified(page.UnverifiedSources)
 	if page.PreviousPageToken != "" {
 		footer += "\nPrevious page: --previous-page-token " + Sanitize(page.PreviousPageToken)
 	} else if page.NoPreviousReason != "" {
@@ -65,6 +59,17 @@ func FormatFooter(page *api.Page) string {
 		footer += "\nNext page: --page-token " + Sanitize(page.NextPageToken)
 	}
 	return footer + "\n"
+}
+
+func formatUnverified(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	list := Sanitize(strings.Join(names, ", "))
+	if len(names) > maxListedUnverifiedCount {
+		list = fmt.Sprintf("%d sources (--json names them)", len(names))
+	}
+	return "\nPosition not verified, so a change in the source can skip or repeat a row: " + list
 }
 
 // FormatCoverage says how many of the selected sources were searched, and names the others with the reason.

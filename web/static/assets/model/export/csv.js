@@ -6,16 +6,19 @@ import { splitMembers } from "../json.js";
 const MAX_SAMPLED_FIELD_COUNT = 200;
 const RESERVED_NAME = /^(?:source|late|may_repeat|other_fields)$|^fields\./;
 /** The start of a formula, also after what a spreadsheet may trim, or a character that needs the same escape. */
-const NEEDS_APOSTROPHE = /^(?:'|[^ -\u{10ffff}]|[\p{White_Space}\p{C}]*[=+\-@＝＋－＠])/u;
+const NEEDS_APOSTROPHE = /^(?:'|\p{Cc}|[\p{White_Space}\p{C}]*[=+\-@＝＋－＠])/u;
+/** The start of a formula within a text, where a spreadsheet with another separator than the comma starts a cell. */
+const INNER_FORMULA = /([;|\t\r\n][\p{Z}\p{C}"]*)('*[=+\-@＝＋－＠])|( "*)('*=[^ ;|\t\r\n])/gu;
 
 /** @typedef {{row: Api.Row, json: string}} ExportedRow A row, and its text as the server wrote it. */
 
 /**
- * Always quotes. Removing one leading apostrophe from the cell restores text.
+ * Always quotes, and puts an apostrophe before each possible formula. docs/cli.md says how to restore text.
  * @param {string} text
  */
 function formatTextCell(text) {
-  return `"${NEEDS_APOSTROPHE.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
+  const escaped = text.replace(INNER_FORMULA, "$1$3'$2$4");
+  return `"${NEEDS_APOSTROPHE.test(escaped) ? "'" : ""}${escaped.replaceAll('"', '""')}"`;
 }
 
 /** @param {string} json A JSON value. */

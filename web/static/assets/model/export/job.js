@@ -125,7 +125,9 @@ export class ExportJob {
       );
     }
     if (!this.#endLine) throw new ProblemError({ code: "network_error", detail: "The export stream was cut." });
-    const { sources: explanations } = await this.#client.fetchExplanation(this.#buildRequest(), signal);
+    // The stream of an older node does not describe its sources.
+    const explanations =
+      this.#endLine.summary?.sources ?? (await this.#client.fetchExplanation(this.#buildRequest(), signal)).sources;
     const { settings, output, statistics } = this;
     this.result = buildManifest({
       settings,

@@ -8,7 +8,7 @@ import { OutputFile } from "./output-file.js";
  * @property {OutputFile} output
  * @property {import("./row-statistics.js").RowStatistics} statistics
  * @property {Date} startTime
- * @property {Api.SourceExplanation[]} explanations Those of the last checkpoint.
+ * @property {Api.ExportedSource[]} explanations The sources at the end of the walk.
  * @property {Api.ExportSummary} [summary]
  * @property {string[]} restartedNames
  * @property {Set<string>} unverifiedNames
@@ -22,25 +22,27 @@ function formatSeconds(time) {
 /** @param {ExportRecord} record */
 function describeSources({ settings, statistics, explanations, restartedNames, unverifiedNames }) {
   const infoByName = new Map(settings.sources.map((info) => [info.name, info]));
+  const described = explanations.map((entry) => (entry.type ? entry : { ...infoByName.get(entry.source), ...entry }));
   const isSelected = (/** @type {string} */ name) => settings.request.sources?.includes(name) ?? true;
-  const searched = explanations
+  const searched = described
     .filter((explanation) => explanation.searched)
-    .map(({ source, pushed_filter, engine_filter }) => ({
+    .map(({ source, type, scope, has_content, pushed_filter, engine_filter }) => ({
       source,
-      type: infoByName.get(source)?.type,
-      scope: infoByName.get(source)?.scope,
+      type,
+      scope,
+      has_content,
       row_count: statistics.rowCounts.get(source) ?? 0,
       pushed_filter,
       engine_filter,
       unverified: unverifiedNames.has(source) || undefined,
       restarted: restartedNames.includes(source) || undefined,
     }));
-  const leftOut = explanations
-    .filter((explanation) => !explanation.searched)
-    .map(({ source, status, detail }) => ({
+  const leftOut = described
+    .filter((entry) => !entry.searched && entry.status !== "no_access")
+    .map(({ source, status, detail, scope }) => ({
       source,
       ...(isSelected(source) ? { reason: status, detail } : { reason: "not_selected" }),
-      scope: infoByName.get(source)?.scope,
+      scope,
       partly_exported: statistics.rowCounts.has(source) || undefined,
       row_count: statistics.rowCounts.get(source),
     }));
@@ -49,6 +51,9 @@ function describeSources({ settings, statistics, explanations, restartedNames, u
     const names = missing.filter((entry) => entry.reason === reason).map(({ source }) => source);
     return `sources left out as ${reason}: ${names.join(", ")}`;
   });
+  const noAccessCount = described.filter(({ source, status }) => status === "no_access" && isSelected(source)).length;
+  if (noAccessCount) incompleteReasons.push(`sources left out as no_access: source count ${noAccessCount}`);
+  incompleteReasons.sort();
   for (const { source, row_count } of leftOut) {
     if (row_count) incompleteReasons.push(`source ${source} is only partly exported: row count ${row_count}`);
   }
@@ -60,6 +65,7 @@ function describeSources({ settings, statistics, explanations, restartedNames, u
     row_counts: Object.fromEntries([...searched.map(({ source }) => [source, 0]), ...statistics.rowCounts]),
     sources_searched: searched,
     sources_left_out: leftOut,
+    no_access_source_count: noAccessCount || undefined,
   };
 }
 
@@ -83,6 +89,7 @@ export function buildManifest(record) {
     order: settings.request.order ?? "interleave",
     selected_sources: settings.request.sources?.toSorted(),
     format: settings.format,
+    escapes_inner_formulas: settings.format === "csv" || undefined,
     started_at: formatSeconds(record.startTime),
     finished_at: formatSeconds(new Date()),
     run_by: [{ after_row: 0, ...settings.operator }],

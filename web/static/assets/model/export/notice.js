@@ -50,9 +50,11 @@ export function describeExport({ problem, result, statistics, output, totalCount
   }
   if (!result) return { id: "export", severity: "info", title: "Exporting", text: amount, actions: [] };
   const { complete, sources_left_out, unsearchable_row_count, unsearched_row_count } = result.manifest;
+  const { no_access_source_count } = result.manifest;
   const notes = [
     amount,
     ...describeOmissions(sources_left_out),
+    no_access_source_count ? `It lacks ${formatCount(no_access_source_count, "source")} that you may not read.` : "",
     unsearchable_row_count > 0 ? `Parts of ${formatCount(unsearchable_row_count, "row")} could not be searched.` : "",
     unsearched_row_count > 0
       ? `A source withheld the content of ${formatCount(unsearched_row_count, "row")}, which may not match. Export again later.`

@@ -1,0 +1,40 @@
+package export
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCSVHasNoFormulaUnderAnotherSeparator(t *testing.T) {
+	f, random := newFixture(t, "rows.csv", 3000), rand.New(rand.NewPCG(1, 0))
+	fragments := []string{";", "\t", "|", "\n", "\r", " ", `"`, "'", "=", "=A1", "+", "-", "@", "x"}
+	for index := range f.handler.Rows {
+		var text strings.Builder
+		for range 1 + random.IntN(6) {
+			text.WriteString(fragments[random.IntN(len(fragments))])
+		}
+		f.handler.Rows[index].ID = text.String()
+	}
+	f.runExport()
+	for index, item := range f.readItems() {
+		require.Equal(t, f.handler.Rows[index].ID, item.ID)
+	}
+	output := string(f.readFiles()[f.OutputPath])
+	for separator, formulaPattern := range map[rune]string{';': `^[\s"]*[-=+@]`, '\t': `^[\s"]*[-=+@]`, '|': `^[\s"]*[-=+@]`, ' ': `^"*=A1`} {
+		for cell := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == separator || character == '\r' || character == '\n' }) {
+			require.NotRegexp(t, formulaPattern, cell, "separator %q", separator)
+		}
+	}
+}
+
+func TestCSVKeepsBothMembersOfOneNameAndMarksEveryControlCharacter(t *testing.T) {
+	f := newFixture(t, "rows.csv", 1)
+	f.handler.Rows[0].Fields = json.RawMessage(`{"amount":1,"amount":2,"text":"\u0085a"}`)
+	f.runExport()
+	assert.Contains(t, string(f.readFiles()[f.OutputPath]), ",2,\"'\u0085a\","+`"{""amount"":1}"`)
+}

@@ -1,0 +1,12 @@
+# A CSV held formulas when it was opened with another separator
+
+Found by an independent test of exports. With only the semicolon set, LibreOffice evaluated `=1+1` from the text `x;=1+1;y`.
+A CSV also lost the first of two members with one name, and did not mark U+0085.
+
+Cause: quotes protect a text only from a reader that splits at the comma.
+
+Fix: an apostrophe also precedes a trigger after a semicolon, tab, `|` or line break, and `=` at the start of a word. The fix
+was tested by splitting the file, not in a spreadsheet. Cost: such texts differ from their source until they are restored as
+docs/cli.md describes. A resumed file keeps the rule with which it began, so the checkpoint has version 3.
+
+Tests: `TestCSVHasNoFormulaUnderAnotherSeparator`, `TestCSVKeepsBothMembersOfOneNameAndMarksEveryControlCharacter`.

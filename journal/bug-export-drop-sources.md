@@ -1,0 +1,12 @@
+# `--drop-sources` did not do what the errors advised
+
+Found by an independent test of exports. The flag was refused before the first checkpoint, never finished a time order with
+an unsortable source, and made a source that was read to its end "partly exported".
+
+Causes: it required a token, a token does not say who dropped a source, and a drop discards the state of a source.
+
+Fix: an export accepts the member with a query, and ends if its request names the unsortable source. Otherwise a last
+checkpoint precedes the error. The command does not drop an exhausted source. Cost: one explanation for a run with a new
+drop.
+
+Tests: `TestExportEndsOnceAnUnsortableSourceIsDropped`, `TestSourceThatWasReadToItsEndIsNotDropped`.

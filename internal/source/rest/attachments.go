@@ -48,7 +48,7 @@ func isSubstitute(response *http.Response, file extract.File, listedBytes int64)
 }
 
 func (c *connector) hasAttachments() bool {
-	return c.Response.Attachments != "" || slices.ContainsFunc(c.details, func(detail *detailOptions) bool { return detail.Attachments != "" })
+	return c.Response.Attachments != "" || slices.ContainsFunc(c.details, (*detailOptions).hasAttachments)
 }
 
 // listAttachments notes the attachments that parent lists at path.

@@ -29,15 +29,29 @@ type detailOptions struct {
 	// Select lists, in the shape of the source's own list, those of the rows {row.ids} that have this detail.
 	Select *resource `yaml:"select"`
 	// Embedded is a path in the row to a copy of the reply, which replaces the request if it is complete.
-	Embedded     string               `yaml:"embedded"`
-	Rows         string               `yaml:"rows"`
-	Total        string               `yaml:"total"`
-	Fields       map[string]valuePath `yaml:"fields"`
-	Attachments  string               `yaml:"attachments"`
-	Unsearchable map[string]string    `yaml:"unsearchable"`
+	Embedded string `yaml:"embedded"`
+	Rows     string `yaml:"rows"`
+	Total    string `yaml:"total"`
+	// TotalIsEstimate is true if Total also counts rows that the API does not list, such as the drafts of other users.
+	TotalIsEstimate bool                 `yaml:"total_is_estimate"`
+	Fields          map[string]valuePath `yaml:"fields"`
+	Attachments     string               `yaml:"attachments"`
+	Unsearchable    map[string]string    `yaml:"unsearchable"`
+	// AttachmentLists describes the attachments of the detail's rows, where each row's list takes a request.
+	AttachmentLists *attachmentListOptions `yaml:"attachment_lists"`
 
 	name    string
 	members []memberMapping
+	// values holds further placeholders of the request.
+	values bindings
+}
+
+// attachmentListOptions describes the request for the attachments of one row of a detail.
+type attachmentListOptions struct {
+	resource `yaml:",inline"`
+	// IDs is the path, in the detail's reply, of the values of {parent.id}.
+	IDs  string `yaml:"ids"`
+	Rows string `yaml:"rows"`
 }
 
 // listDetails returns the details that are not null, sorted by name.
@@ -67,11 +81,13 @@ func (d *detailOptions) listFields() []string {
 	if slices.ContainsFunc(d.members, func(member memberMapping) bool { return member.fieldType == query.Text }) {
 		names = append(names, renderedTextField)
 	}
-	if d.Attachments != "" {
+	if d.hasAttachments() {
 		names = append(names, email.FieldAttachments, email.FieldAttachmentText)
 	}
 	return names
 }
+
+func (d *detailOptions) hasAttachments() bool { return d.Attachments != "" || d.AttachmentLists != nil }
 
 func (d *detailOptions) isWorthSelecting(ids []string) bool {
 	return d.Select != nil && len(ids) >= minSelectedRowCount
@@ -120,7 +136,9 @@ func (r *rowReader) addDetails(ctx context.Context, draft *rowDraft) error {
 		rows := embedded.body.Get(detail.Rows)
 		switch {
 		case detail.Embedded != "" && rows.IsArray() && int64(len(rows.Array())) >= embedded.readTotal(detail.Total):
-			draft.addDetailReply(detail, embedded)
+			if err := r.addDetailReply(ctx, draft, detail, embedded); err != nil {
+				return err
+			}
 		case !r.listsAttachments && detail.Attachments != "" && len(detail.members) == 0:
 		case slices.Contains(draft.lackingDetails, detail), detail.If != "" && !isTruthy(draft.owner.getRowValue(draft.item, detail.If)):
 		default:
@@ -138,15 +156,16 @@ func (r *rowReader) addDetails(ctx context.Context, draft *rowDraft) error {
 
 // addDetail reads all pages of detail. What the API withholds of this row is noted in draft; a failure of the API is returned.
 func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *detailOptions) error {
-	if err := r.acquireSlot(ctx); err != nil {
-		return err
-	}
-	defer r.slots.Release(1)
 	values := draft.owner.bindRow(draft.id)
-	var rowCount int64
+	maps.Copy(values, detail.values)
+	pages := detailPages{detail: detail}
 	for pageIndex := range int64(maxDetailPageCount) {
-		values.bindPosition(rowCount, pageIndex+1)
+		values.bindPosition(pages.offset, pageIndex+1)
+		if err := r.acquireSlot(ctx); err != nil {
+			return err
+		}
 		received, err := draft.owner.fetchDetail(ctx, detail.resource, values, r.memory)
+		r.slots.Release(1)
 		if isPermanentRefusal(received, err) {
 			break
 		}
@@ -166,16 +185,17 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 			draft.noteWithheld(detail.listFields()...)
 			break
 		}
-		draft.addDetailReply(detail, received)
-		pageRowCount := int64(len(rows.Array()))
-		rowCount += pageRowCount
-		if rowCount >= received.readTotal(detail.Total) {
+		if err := r.addDetailReply(ctx, draft, detail, received); err != nil {
+			return err
+		}
+		state := pages.addPage(rows.Array(), received.readTotal(detail.Total))
+		if state == detailComplete {
 			return nil
 		}
-		if pageRowCount == 0 {
+		if state == detailBroken {
 			draft.noteWithheld(detail.listFields()...)
 		}
-		if pageRowCount == 0 || !detail.isPaged() {
+		if state != detailContinues || !detail.isPaged() {
 			break
 		}
 	}
@@ -183,12 +203,24 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 	return nil
 }
 
-func (d *rowDraft) addDetailReply(detail *detailOptions, received *reply) {
+func (r *rowReader) addDetailReply(ctx context.Context, draft *rowDraft, detail *detailOptions, received *reply) error {
 	for _, member := range detail.members {
-		d.collectValues(member, received.body)
+		draft.collectValues(member, received.body)
 	}
-	d.noteUnsearchableParts(detail.Unsearchable, received.body)
-	d.listAttachments(detail.Attachments, received.body)
+	draft.noteUnsearchableParts(detail.Unsearchable, received.body)
+	draft.listAttachments(detail.Attachments, received.body)
+	lists := detail.AttachmentLists
+	if lists == nil || !r.listsAttachments {
+		return nil
+	}
+	for _, id := range received.body.Get(lists.IDs).Array() {
+		rows := cmp.Or(lists.Rows, "@this")
+		values := bindings{placeholderParentID: draft.owner.newUntrustedValue(getScalarText(id))}
+		if err := r.addDetail(ctx, draft, &detailOptions{resource: lists.resource, Rows: rows, Attachments: rows, name: detail.name, values: values}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isRefusal reports whether the API refuses one resource, in a way that says nothing about its health or the

@@ -168,7 +168,7 @@ func TestValuesThatCannotBeRead(t *testing.T) {
 		"fields: {due: {type: time}, amount: {type: number}, title: {type: text}, owner: {type: keyword}}"), source.PageRequest{})
 	require.NoError(t, err)
 	assert.Equal(t, `{"id":"1","amount":"n/a","owner":{},"title":{"type": "doc"},"unsearchable_parts":["amount","due","title"]}`, rows[0].json)
-	assert.Equal(t, `{"id":"2","amount":[5,6],"due":["2024-03-01T08:00:00Z"],"title":["a", null],"unsearchable_parts":["due","owner"]}`, rows[1].json)
+	assert.Equal(t, `{"id":"2","amount":[5,6],"due":["2024-03-01T08:00:00Z","never"],"title":["a", null],"unsearchable_parts":["due","owner"]}`, rows[1].json)
 }
 
 func TestHTMLBecomesText(t *testing.T) {

@@ -99,7 +99,7 @@ func (c *connector) diagnoseSample(ctx context.Context, first *page) []source.Fi
 	// Other parts are named by row content, such as a file name.
 	var findings []source.Finding
 	for _, member := range c.members {
-		if count := countByPart[member.name]; count > 0 {
+		if count := countByPart[member.name]; count > 0 && !member.isImplied {
 			findings = append(findings, newWarning("field %q is withheld or not a %s in %d of the first %d rows, which unsearchable:true "+
 				"finds; check the account's rights, response.fields and response.time_format", member.name, member.fieldType, count, len(items)))
 		}

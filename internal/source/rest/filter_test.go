@@ -61,10 +61,10 @@ func TestTimeBoundsAreRoundedOutwards(t *testing.T) {
 	mock := startConstantAPI(t, http.StatusOK, emptyReply)
 	const dateEntry = "preset: redmine\nfilter: {time_format: 2006-01-02, time_margin: 14h}"
 	for _, testCase := range []struct{ entry, queryText, expected string }{
-		{presetEntries["redmine"], "time>2024-03-01T08:00:00.5+01:00", ">=2024-03-01T07:00:00Z"},
-		{presetEntries["redmine"], "time<=2024-03-01T08:00:00.5Z", "<=2024-03-01T08:00:01Z"},
-		{presetEntries["redmine"], "time:2024-03-01T08:00:00Z", "><2024-03-01T08:00:00Z|2024-03-01T08:00:01Z"},
-		{presetEntries["redmine"], "time>=2024-01-01 time:2024-03-01 time<2025-01-01", "><2024-03-01T00:00:00Z|2024-03-02T00:00:01Z"},
+		{presetEntries["redmine"], "time>2024-03-01T08:00:00.5+01:00", ">=2024-03-01T06:00:00Z"},
+		{presetEntries["redmine"], "time<=2024-03-01T08:00:00.5Z", "<=2024-03-01T09:00:01Z"},
+		{presetEntries["redmine"], "time:2024-03-01T08:00:00Z", "><2024-03-01T07:00:00Z|2024-03-01T09:00:01Z"},
+		{presetEntries["redmine"], "time>=2024-01-01 time:2024-03-01 time<2025-01-01", "><2024-02-29T23:00:00Z|2024-03-02T01:00:01Z"},
 		{presetEntries["redmine"], "time>=1960-01-01 time<9999-01-01", ""},
 		{presetEntries["redmine"], "NOT time>=2024-03-01", ""},
 		{dateEntry, "time:2024-03-01T12:00:00Z", "><2024-02-29|2024-03-03"},

@@ -8,9 +8,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
-// gjson keeps its modifiers in a map without a lock, so they must be added before any path is evaluated.
-func init() { gjson.AddModifier("graph_parties", listGraphParties) }
-
 // listGraphParties implements the path "@graph_parties", which the preset graph_mail uses. It turns a message of Microsoft
 // Graph into an object with the member email.FieldOtherParties and its display names, as an IMAP source has them.
 func listGraphParties(message, _ string) string {

@@ -46,6 +46,8 @@ type memberMapping struct {
 	// fieldType is zero for a member that is shown but not searchable.
 	fieldType          query.FieldType
 	isHTML, isRequired bool
+	// isImplied is true for the default path of a field that a detail fills. The listed row may hold a count or a summary there.
+	isImplied bool
 }
 
 // buildMappings returns a mapping for each key of pathByName, sorted by name.
@@ -61,17 +63,28 @@ func (o *options) buildMappings(pathByName map[string]valuePath) []memberMapping
 	return members
 }
 
-// listMembers returns the mappings of the keys of response.fields, and of the declared fields that no detail fills.
+// listMembers returns the mappings of the keys of response.fields, and of the declared fields.
 func (o *options) listMembers() []memberMapping {
 	pathByName := map[string]valuePath{}
 	for _, field := range o.schema {
-		if !o.isDetailField(field.Name) {
-			pathByName[field.Name] = valuePath{paths: []string{gjson.Escape(field.Name)}}
-		}
+		pathByName[field.Name] = valuePath{paths: []string{gjson.Escape(field.Name)}}
 	}
 	maps.Copy(pathByName, o.Response.Fields)
 	delete(pathByName, source.IDField)
-	return o.buildMappings(pathByName)
+	members := o.buildMappings(pathByName)
+	for index, member := range members {
+		_, isMapped := o.Response.Fields[member.name]
+		members[index].isImplied = !isMapped && o.isDetailField(member.name)
+	}
+	return members
+}
+
+// suitsType reports whether found, or its first element, is a JSON value of the kind that the field of m holds.
+func (m memberMapping) suitsType(found gjson.Result) bool {
+	if found.IsArray() {
+		found = found.Get("0")
+	}
+	return found.Type == gjson.String || found.Type == gjson.Number && (m.fieldType == query.Number || m.fieldType == query.Time)
 }
 
 // getRowValue evaluates path on item, and unwraps the result by response.value_member.
@@ -108,9 +121,11 @@ func (c *connector) mapRow(item gjson.Result) (*rowDraft, error) {
 		return nil, newMissingIDError()
 	}
 	for _, member := range c.members {
-		if len(member.paths) == 1 && !member.isList {
+		switch {
+		case member.isImplied && !member.suitsType(c.getRowValue(item, member.paths[0])):
+		case len(member.paths) == 1 && !member.isList:
 			draft.copyValue(member, c.getRowValue(item, member.paths[0]))
-		} else {
+		default:
 			draft.collectValues(member, item)
 		}
 	}
@@ -169,7 +184,10 @@ func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string
 			return `"` + instant.Format(time.RFC3339Nano) + `"`
 		}
 		d.noteUnsearchable(member.name)
-		return ""
+		// The matcher keeps a row whose time it cannot read, but not one that has no time.
+		if _, _, err := record.ParseTimeValue([]byte(getScalarText(found))); err == nil {
+			return ""
+		}
 	case member.fieldType == query.Number && jsonNumberPattern.MatchString(found.Str):
 		return found.Str
 	case found.IsObject() && !isEmptyContainer(found), member.fieldType == query.Number && found.Type != gjson.Number:

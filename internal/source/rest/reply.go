@@ -3,6 +3,7 @@ package rest
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -38,8 +39,10 @@ type reply struct {
 	isEnd bool
 }
 
-// readReply returns the reply in response, and the failure that its status or its body reports.
-func (c *connector) readReply(response *http.Response, hasCursor bool, memory source.MemoryAccount) (*reply, error) {
+// readReply returns the reply in response, and the failure that its status or its body reports. values holds the
+// placeholders of a request for the list, and is nil for any other request.
+func (c *connector) readReply(response *http.Response, values bindings, memory source.MemoryAccount) (*reply, error) {
+	_, hasCursor := values[placeholderCursor]
 	received := &reply{status: response.StatusCode, header: response.Header, isEnd: response.StatusCode == http.StatusNoContent}
 	if received.isEnd || received.status == http.StatusPartialContent {
 		received.status = http.StatusOK
@@ -60,6 +63,7 @@ func (c *connector) readReply(response *http.Response, hasCursor bool, memory so
 		return received, nil
 	}
 	for index, rule := range c.Response.Errors {
+		rule.Contains = expandText(rule.Contains, values)
 		// Only a cursor that was sent can expire.
 		if !rule.matchesReply(received) || (rule.Code == api.SourceCursorExpired && !hasCursor) {
 			continue
@@ -92,9 +96,12 @@ func withoutExpiry(failure *source.Error) *source.Error {
 	return failure
 }
 
-// expandMessage replaces the placeholders of the configured variables, and leaves other braces unchanged.
 func (c *connector) expandMessage(message string) string {
-	values := c.bindVariables()
+	return expandText(message, c.bindVariables())
+}
+
+// expandText replaces the placeholders that values has, and leaves other braces unchanged.
+func expandText(message string, values bindings) string {
 	return placeholderPattern.ReplaceAllStringFunc(message, func(placeholder string) string {
 		return cmp.Or(values[trimBraces(placeholder)].text, placeholder)
 	})
@@ -195,11 +202,11 @@ func (r *reply) readFlag(path string) (flag, ok bool) {
 
 // readTotal returns the count at path, or -1 if there is none.
 func (r *reply) readTotal(path string) int64 {
-	total, err := strconv.ParseInt(getScalarText(r.getValue(path)), 10, 64)
-	if path == "" || err != nil {
+	total, err := strconv.ParseFloat(getScalarText(r.getValue(path)), 64)
+	if isCount := total >= 0 && total < math.MaxInt64; path == "" || err != nil || !isCount {
 		return -1
 	}
-	return max(total, -1)
+	return int64(total)
 }
 
 func newMissingTotalError() *source.Error {

@@ -57,8 +57,7 @@ func (c *connector) buildHeader() http.Header {
 	return header
 }
 
-func (c *connector) buildRequest(ctx context.Context, sent *call) (*http.Request, error) {
-	values := c.bindPlaceholders(sent)
+func (c *connector) buildRequest(ctx context.Context, values bindings) (*http.Request, error) {
 	if c.Request.Method != http.MethodPost {
 		return c.buildResourceRequest(ctx, c.Request.resource, values)
 	}
@@ -81,13 +80,13 @@ func (c *connector) buildRequest(ctx context.Context, sent *call) (*http.Request
 // sent.limit and asks again, since the same request would fail for ever.
 func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 	canLowerLimit := !c.capabilities.FixedPageSize && c.usesPlaceholder(placeholderLimit)
-	_, hasCursor := sent.values[placeholderCursor]
 	for {
-		request, err := c.buildRequest(ctx, sent)
+		values := c.bindPlaceholders(sent)
+		request, err := c.buildRequest(ctx, values)
 		if err != nil {
 			return nil, err
 		}
-		received, err := c.exchangeJSON(request, hasCursor, sent.memory)
+		received, err := c.exchangeJSON(request, values, sent.memory)
 		if !httpsource.HasCode(err, api.SourceOverlongPage) {
 			return received, err
 		}
@@ -98,13 +97,13 @@ func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 	}
 }
 
-func (c *connector) exchangeJSON(request *http.Request, hasCursor bool, memory source.MemoryAccount) (*reply, error) {
+func (c *connector) exchangeJSON(request *http.Request, values bindings, memory source.MemoryAccount) (*reply, error) {
 	response, err := c.admission.Send(c.client, request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	received, err := c.readReply(response, hasCursor, memory)
+	received, err := c.readReply(response, values, memory)
 	httpsource.RecordFailure(response, err)
 	return received, err
 }

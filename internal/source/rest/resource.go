@@ -114,7 +114,7 @@ func (c *connector) fetchResource(ctx context.Context, target resource, values b
 	if err != nil {
 		return nil, err
 	}
-	return c.exchangeJSON(request, false, memory)
+	return c.exchangeJSON(request, nil, memory)
 }
 
 // openResource returns the response for target, whose status is 200, with its body unread. It holds a slot of
@@ -130,7 +130,7 @@ func (c *connector) openResource(ctx context.Context, target resource, values bi
 		return response, nil, err
 	}
 	defer response.Body.Close()
-	received, _ := c.readReply(response, false, nil)
+	received, _ := c.readReply(response, nil, nil)
 	failure := httpsource.ClassifyStatus(response.StatusCode, response.Header)
 	httpsource.RecordFailure(response, failure)
 	return nil, received, withoutExpiry(failure)

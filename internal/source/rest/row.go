@@ -48,15 +48,44 @@ type draftArray struct {
 	elements []string
 }
 
-// appendElement adds json to the array called name, unless it repeats the last element.
+// appendElement adds json to the array called name, unless it repeats the last element. A member of that name starts the array.
 func (d *rowDraft) appendElement(name, json string) {
 	index := slices.IndexFunc(d.arrays, func(array draftArray) bool { return array.name == name })
 	if index < 0 {
 		index = len(d.arrays)
-		d.arrays = append(d.arrays, draftArray{name: name})
+		d.arrays = append(d.arrays, draftArray{name: name, elements: d.removeMember(name)})
 	}
 	if array := &d.arrays[index]; len(array.elements) == 0 || array.elements[len(array.elements)-1] != json {
 		array.elements = append(array.elements, json)
+	}
+}
+
+// removeMember removes the member called name, if there is one, and returns the JSON text of each of its values.
+func (d *rowDraft) removeMember(name string) (elements []string) {
+	index := slices.IndexFunc(d.members, func(member draftMember) bool { return member.name == name })
+	if index < 0 {
+		return nil
+	}
+	for _, element := range gjson.Get("["+d.members[index].json+"]", `@flatten:{"deep":true}`).Array() {
+		elements = append(elements, element.Raw)
+	}
+	d.members = slices.Delete(d.members, index, index+1)
+	return elements
+}
+
+// releaseLargeMembers turns each large member of text into an array, which fitTexts can shorten, and removes each that is not searched.
+func (d *rowDraft) releaseLargeMembers() {
+	capabilities := &d.owner.capabilities
+	maxMemberBytes := capabilities.MaxRowBytes / 2 / max(len(d.members), 1)
+	for _, member := range slices.Clone(d.members) {
+		switch field, isDeclared := capabilities.Schema.Find(member.name); {
+		case len(member.json) <= maxMemberBytes:
+		case field.Type == query.Text:
+			d.arrays = append(d.arrays, draftArray{name: member.name, elements: d.removeMember(member.name)})
+		case !isDeclared:
+			d.removeMember(member.name)
+			d.isTruncated = true
+		}
 	}
 }
 
@@ -123,11 +152,15 @@ func (d *rowDraft) countBytes() (byteCount int) {
 	return byteCount
 }
 
-// fitTexts shortens the arrays of text if the row exceeds max_row_bytes, which the engine would refuse. Every predicate
+// fitTexts shortens the text fields if the row exceeds max_row_bytes, which the engine would refuse. Every predicate
 // of residual keeps its value. Where that is impossible, the arrays are left out and noted.
 func (d *rowDraft) fitTexts(residual query.Filter) {
 	capabilities := &d.owner.capabilities
-	freeBytes := capabilities.MaxRowBytes - min(rowOverheadBytes, capabilities.MaxRowBytes/4) - d.countBytes()
+	maxBytes := capabilities.MaxRowBytes - min(rowOverheadBytes, capabilities.MaxRowBytes/4)
+	if d.countBytes() > maxBytes {
+		d.releaseLargeMembers()
+	}
+	freeBytes := maxBytes - d.countBytes()
 	if freeBytes >= 0 {
 		return
 	}

@@ -191,3 +191,39 @@ func TestGiteaCommentsAndRecords(t *testing.T) {
 	conformance.RequireFailure(t, openConnector(t, address, strings.Replace(entry, "records", "recrods", 1)), source.PageRequest{},
 		api.SourceInvalidResponse, "HTTP status 404: the Gitea repository reader/recrods does not exist")
 }
+
+func TestGiteaReviews(t *testing.T) {
+	t.Parallel()
+	gitea := testserver.StartGitea(t, nil)
+	owner, reviewer := newGiteaAPI(t, gitea), newGiteaAPI(t, gitea)
+	reviewer.secret = "Bearer " + gitea.CreateUser("dana")
+	owner.sendJSON(http.MethodPut, "/collaborators/dana", object{"permission": "write"})
+	owner.sendJSON(http.MethodPost, "/contents/a.txt", object{"content": "YQo=", "new_branch": "main"})
+	for index := range 5 {
+		branch := fmt.Sprint("change", index)
+		owner.sendJSON(http.MethodPost, "/contents/b.txt", object{"content": "Ygo=", "branch": "main", "new_branch": branch})
+		owner.sendJSON(http.MethodPost, "/pulls", object{"title": "change", "base": "main", "head": branch})
+	}
+	submitReview := func(number int) (reviewID, commentID string) {
+		review := reviewer.sendJSON(http.MethodPost, fmt.Sprintf("/pulls/%d/reviews", number), object{"event": "REQUEST_CHANGES", "body": "draft"})
+		for pageNumber := 1; commentID == "" && pageNumber < 5; pageNumber++ {
+			commentID = owner.sendJSON(http.MethodGet, fmt.Sprintf("/issues/%d/timeline?page=%d", number, pageNumber), nil).Get(`#(type=="review").id`).Raw
+		}
+		return review.Get("id").Raw, commentID
+	}
+	for range 55 {
+		gitea.CreateComment(1, "remark")
+	}
+	_, commentID := submitReview(1)
+	reviewer.sendJSON(http.MethodPatch, "/issues/comments/"+commentID, object{"body": "kickback"})
+	_, commentID = submitReview(2)
+	reviewer.attachToGitea("/issues/comments/"+commentID, "evidence.txt", "panama")
+	reviewID, _ := submitReview(3)
+	owner.sendJSON(http.MethodPost, "/pulls/3/reviews/"+reviewID+"/dismissals", object{"message": "bribery"})
+	reviewer.sendJSON(http.MethodPost, "/pulls/4/reviews", object{"event": "PENDING", "body": "unsubmitted"})
+	owner.sendJSON(http.MethodPost, "/pulls/5/requested_reviewers", object{"reviewers": []string{"dana"}})
+
+	checkQueries(t, openConnector(t, "http://"+gitea.Address(), formatGiteaEntry(gitea)), map[string]string{
+		"kickback": "1", "panama": "2", "bribery": "3", "comment_author:dana": "1 2 3", "comment_author:reader": "1 3", "unsearchable:true": "",
+	})
+}

@@ -26,6 +26,7 @@ const (
 	// These belong to the requests for details and attachments.
 	placeholderRowID        = "row.id"
 	placeholderRowIDs       = "row.ids"
+	placeholderParentID     = "parent.id"
 	placeholderAttachmentID = "attachment.id"
 )
 

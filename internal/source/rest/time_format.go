@@ -2,6 +2,8 @@ package rest
 
 import (
 	"errors"
+	"math/big"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -32,34 +34,52 @@ func (f *timeFormat) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// unixTimePattern accepts a decimal number whose exponent is small enough to expand.
+var unixTimePattern = regexp.MustCompile(`^[-+]?\d{1,40}(\.\d{0,40})?([eE][-+]?\d{1,3})?$`)
+
+// parseTime reads text in the format f, or else as the engine reads the time of any row.
 func (f timeFormat) parseTime(text string) (parsed time.Time, ok bool) {
 	switch f {
 	case formatRFC3339:
-		parsed, ok = record.ParseTime([]byte(text))
 	case formatUnixSeconds:
-		parsed, ok = parseUnixTime(text)
+		parsed, ok = parseUnixTime(text, time.Second)
 	case formatUnixMilliseconds:
-		milliseconds, err := strconv.ParseInt(text, 10, 64)
-		parsed, ok = time.UnixMilli(milliseconds), err == nil
+		parsed, ok = parseUnixTime(text, time.Millisecond)
 	default:
-		var err error
-		parsed, err = time.Parse(string(f), text)
-		ok = err == nil
+		parsed, ok = parseLayout(string(f), text)
 	}
-	parsed = parsed.UTC()
-	return parsed, ok && parsed.Year() >= 0 && parsed.Year() <= 9999
+	if !ok || !hasFourDigitYear(parsed) {
+		parsed, ok, _ = record.ParseTimeValue([]byte(text))
+	}
+	return parsed.UTC(), ok && hasFourDigitYear(parsed)
 }
 
-// parseUnixTime reads seconds with an optional fraction, which a float64 would round.
-func parseUnixTime(text string) (parsed time.Time, ok bool) {
-	whole, fraction, _ := strings.Cut(text, ".")
-	seconds, wholeErr := strconv.ParseInt(whole, 10, 64)
-	nanoseconds, fractionErr := strconv.ParseUint((fraction + "000000000")[:9], 10, 32)
-	remainder := time.Duration(nanoseconds)
-	if strings.HasPrefix(whole, "-") {
-		remainder = -remainder
+func hasFourDigitYear(instant time.Time) bool {
+	return instant.UTC().Year() >= 0 && instant.UTC().Year() <= 9999
+}
+
+// parseLayout rejects a zone abbreviation without an offset, such as CST, which several zones share.
+func parseLayout(layout, text string) (parsed time.Time, ok bool) {
+	parsed, err := time.ParseInLocation(layout, text, time.UTC)
+	zoneName, _ := parsed.Zone()
+	hasOffset := strings.Contains(layout, "-07") || strings.Contains(layout, "Z07")
+	return parsed, err == nil && (hasOffset || zoneName == "UTC" || zoneName == "GMT")
+}
+
+// parseUnixTime reads a count of unit with an optional fraction and exponent, which a float64 would round.
+func parseUnixTime(text string, unit time.Duration) (parsed time.Time, ok bool) {
+	if count, err := strconv.ParseInt(text, 10, 64); err == nil {
+		unitsPerSecond := int64(time.Second / unit)
+		return time.Unix(count/unitsPerSecond, count%unitsPerSecond*int64(unit)), true
 	}
-	return time.Unix(seconds, 0).Add(remainder), wholeErr == nil && fractionErr == nil
+	if !unixTimePattern.MatchString(text) {
+		return time.Time{}, false
+	}
+	count, _ := new(big.Rat).SetString(text) // unixTimePattern accepts only valid numbers.
+	nanoseconds := new(big.Int).Mul(count.Num(), big.NewInt(int64(unit)))
+	nanoseconds.Quo(nanoseconds, count.Denom())
+	seconds, fraction := new(big.Int).QuoRem(nanoseconds, big.NewInt(int64(time.Second)), new(big.Int))
+	return time.Unix(seconds.Int64(), fraction.Int64()), seconds.IsInt64()
 }
 
 // formatTime rounds instant down to the resolution of f.

@@ -181,6 +181,9 @@ func (v validator) listResources() map[string]resourceUse {
 	uses := map[string]resourceUse{}
 	for _, detail := range v.details {
 		uses["details."+detail.name] = resourceUse{detail.resource, []string{placeholderRowID, placeholderOffset, placeholderPage}}
+		if detail.AttachmentLists != nil {
+			uses["details."+detail.name+".attachment_lists"] = resourceUse{detail.AttachmentLists.resource, []string{placeholderParentID, placeholderRowID}}
+		}
 		if detail.Select != nil {
 			uses["details."+detail.name+".select"] = resourceUse{*detail.Select, []string{placeholderRowIDs}}
 		}
@@ -233,7 +236,8 @@ func (v validator) checkResources() error {
 		}
 	}
 	for _, detail := range v.details {
-		err = cmp.Or(err, v.requireThat(detail.Select == nil || !v.isPartitioned(), "details."+detail.name+".select", "cannot be used with partitions"))
+		err = cmp.Or(err, v.requireThat(detail.Select == nil || !v.isPartitioned(), "details."+detail.name+".select", "cannot be used with partitions"),
+			v.requireThat(detail.AttachmentLists == nil || detail.AttachmentLists.IDs != "", "details."+detail.name+".attachment_lists", "ids is required"))
 	}
 	for name, check := range v.Checks {
 		err = cmp.Or(err, v.requireThat(check == nil || check.Message != "", "checks."+name, "checks.%s.message is required", name))

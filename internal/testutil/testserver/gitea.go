@@ -40,7 +40,8 @@ LEVEL = Warn
 type Gitea struct {
 	*Instance
 	// Token is an access token of the user "reader".
-	Token string
+	Token   string
+	program string
 }
 
 // StartGitea starts Gitea on SQLite, with one issue for each document. Every third issue is closed.
@@ -51,11 +52,8 @@ func StartGitea(t testing.TB, documents []conformance.Document) *Gitea {
 	server.Environment = []string{"GITEA_WORK_DIR=" + server.Directory}
 	server.WriteFile("custom/conf/app.ini", fmt.Sprintf(giteaConfiguration, server.Port))
 	server.RunProgram(program, "migrate")
-	server.RunProgram(program, "admin", "user", "create", "--username", "reader", "--email", "reader@example.com",
-		"--random-password", "--must-change-password=false")
-	output := strings.Fields(server.RunProgram(program, "admin", "user", "generate-access-token", "--username", "reader",
-		"--scopes", "all", "--raw"))
-	server.Token = output[len(output)-1]
+	server.program = program
+	server.Token = server.CreateUser("reader")
 	server.StartServer(server.NewHTTPProbe("/api/healthz"), program, "web")
 
 	server.createResource("/user/repos", map[string]any{"name": "records", "private": true})
@@ -63,6 +61,14 @@ func StartGitea(t testing.TB, documents []conformance.Document) *Gitea {
 		server.CreateIssue(document)
 	}
 	return server
+}
+
+// CreateUser adds a user, and returns an access token of that user.
+func (g *Gitea) CreateUser(name string) string {
+	g.RunProgram(g.program, "admin", "user", "create", "--username", name, "--email", name+"@example.com",
+		"--random-password", "--must-change-password=false")
+	output := strings.Fields(g.RunProgram(g.program, "admin", "user", "generate-access-token", "--username", name, "--scopes", "all", "--raw"))
+	return output[len(output)-1]
 }
 
 // FormatEntry returns the source entry for the repository.

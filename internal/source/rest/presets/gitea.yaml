@@ -49,8 +49,18 @@ details:
     query: {limit: 50, page: "{page}"}
     if: pull_request
     total: header:X-Total-Count
-    fields: {comment_text: "#.body", comment_author: "#.user.login"}
+    # The total includes the reviews that other users have not submitted.
+    total_is_estimate: true
+    fields: {comment_text: "#.body", comment_author: '#(state!="REQUEST_REVIEW")#.user.login'}
     unsearchable: {comments on lines of code: "#(comments_count>0)"}
+  # The list of reviews keeps the first text of each. Without a page number, Gitea returns the whole timeline.
+  timeline:
+    path: /api/v1/repos/{owner}/{repository}/issues/{row.id}/timeline
+    if: pull_request
+    fields:
+      comment_text: ['#(type=="review")#.body', '#(type=="dismiss_review")#.body']
+      comment_author: '#(type=="dismiss_review")#|#(body!="")#.user.login'
+    attachment_lists: {path: "/api/v1/repos/{owner}/{repository}/issues/comments/{parent.id}/assets", ids: '#(type=="review")#.id'}
 attachments: {path: "/attachments/{attachment.id}", id: uuid, size: size}
 record: {path: "/api/v1/repos/{owner}/{repository}/issues/{row.id}"}
 participants: [author, assignee, comment_author]

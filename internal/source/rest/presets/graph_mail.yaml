@@ -65,8 +65,9 @@ details:
   attachments:
     path: /v1.0/users/{mailbox}/messages/{row.id}/attachments
     query: {$select: "id,name,contentType,size"}
-    embedded: '{"value":attachments}'
-    if: hasAttachments
+    # An expanded collection that has a next link is incomplete.
+    embedded: '[@this].#(attachments@odata\.nextLink==~null).{"value":attachments}'
+    if: '[attachments@odata\.nextLink,hasAttachments].#(!=~null)'
     rows: value
     attachments: value
     unsearchable: {further attachments: \@odata\.nextLink}

@@ -50,6 +50,12 @@ response:
     - {path: "header:X-Seraph-LoginReason", contains: denied, detail: "access denied; check the source's credentials"}
     - {path: warnings, detail: "Jira attached warnings, which can mean a truncated result"}
     - {path: errorMessages, detail: Jira reported an error}
+    - {status: 400, path: "header:X-Seraph-LoginReason", contains: failed, detail: "access denied; check the source's credentials"}
+    - {status: 400, path: "header:X-Seraph-LoginReason", contains: denied, detail: "access denied; check the source's credentials"}
+    # Jira refuses a value that the site lacks. Each rule names the pushed value, so such a value in the scope stays a failure.
+    - {status: 400, path: errorMessages.0, contains: "'{id.eq}' does not exist for the field 'id'", is_end: true}
+    - {status: 400, path: errorMessages.0, contains: "'{project.eq}' does not exist for the field 'project'", is_end: true}
+    - {status: 400, path: errorMessages.0, contains: "'{status.eq}' does not exist for the field 'status'", is_end: true}
     - {status: 400, path: errorMessages, contains: token, code: cursor_expired, detail: Jira refused the page token}
     - {status: 410, detail: Jira has removed this endpoint}
   fields:

@@ -30,7 +30,10 @@ orders:
   source: id
   oldest: created_on,id
   newest: created_on:desc,id:desc
-filter: {patterns: {id: "[1-9][0-9]{0,8}"}}
+filter:
+  patterns: {id: "[1-9][0-9]{0,8}"}
+  # Redmine stores and compares local times, of which one hour occurs twice when daylight saving time ends.
+  time_margin: 1h
 response:
   rows: issues
   omits_empty_rows: false
@@ -51,6 +54,8 @@ response:
     updated: updated_on
     closed: closed_on
     custom_text: [custom_fields.#.value]
+  # The API gives only an id for a key/value list, a file, a user or a version, and does not give the format of a field.
+  unsearchable: {custom fields that may hold ids: "custom_fields.#.value|@flatten|@positive_integers"}
 details:
   comments:
     path: /issues/{row.id}.json

@@ -3,7 +3,6 @@ package promises
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -42,7 +41,7 @@ func fetchMetrics(ctx context.Context, processURL string) ([]byte, error) {
 }
 
 // checkSourceRequests checks the requests that a source has received.
-func (c *checker) checkSourceRequests(s *source, ownerChanges []interval, partitions []partition) {
+func (c *checker) checkSourceRequests(s *source) {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
 	for _, message := range s.protocolErrors {
@@ -51,22 +50,20 @@ func (c *checker) checkSourceRequests(s *source, ownerChanges []interval, partit
 	slices.SortFunc(s.requests, func(a, b sourceRequest) int { return a.start.Compare(b.start) })
 	c.addEvidence(promiseLimits, "requests", len(s.requests))
 	if s.limits.RequestsPerSecond > 0 {
-		c.checkRate(s, partitions)
+		c.checkRate(s)
 	}
 	if s.limits.MaxConcurrency > 0 {
-		c.checkConcurrency(s, ownerChanges, partitions)
+		c.checkConcurrency(s)
 	}
 }
 
-// checkRate applies the limit as a source would: with a token bucket that holds the requests of one second. During a partition,
-// each owner has that limit.
-func (c *checker) checkRate(s *source, partitions []partition) {
+// checkRate applies the limit as a source would: with a token bucket that holds the requests of one second.
+func (c *checker) checkRate(s *source) {
 	rate := float64(s.limits.RequestsPerSecond)
 	var burst float64
 	var previous time.Time
 	for _, request := range s.requests {
-		ownerCount := countOwners(partitions, interval{request.start.Add(-faultGap / 2), request.start})
-		burst = max(burst-rate*request.start.Sub(previous).Seconds(), 0) + 1/float64(ownerCount)
+		burst = max(burst-rate*request.start.Sub(previous).Seconds(), 0) + 1
 		previous = request.start
 		c.recordMaximum(promiseLimits, "largest burst, in percent of requests_per_second", int(100*burst/rate))
 		if burst > rate {
@@ -76,9 +73,9 @@ func (c *checker) checkRate(s *source, partitions []partition) {
 	}
 }
 
-// checkConcurrency allows twice max_concurrency while an owner changes, for the requests that were already in flight. The source
-// notices a cancellation late, so a request counts for the first half of the latency, and only if it outlasted the second half.
-func (c *checker) checkConcurrency(s *source, ownerChanges []interval, partitions []partition) {
+// checkConcurrency applies max_concurrency during every fault. The source notices a cancellation late, so a request
+// counts for the first half of the latency, and only if it outlasted the second half.
+func (c *checker) checkConcurrency(s *source) {
 	var inFlight []sourceRequest
 	for _, request := range s.requests {
 		if request.isCanceled {
@@ -87,16 +84,7 @@ func (c *checker) checkConcurrency(s *source, ownerChanges []interval, partition
 		inFlight = slices.DeleteFunc(inFlight, func(earlier sourceRequest) bool { return request.start.Sub(earlier.start) > s.latency/2 })
 		inFlight = append(inFlight, request)
 		limit := s.limits.MaxConcurrency
-		kind := "most requests in flight"
-		period := interval{inFlight[0].start.Add(-faultGap / 2), request.start}
-		if ownerCount := countOwners(partitions, period); ownerCount > 1 {
-			limit *= ownerCount
-			kind += fmt.Sprintf(" during a partition with %d owners", ownerCount)
-		} else if slices.ContainsFunc(ownerChanges, period.overlaps) {
-			limit *= 2
-			kind += " while an owner changes"
-		}
-		c.recordMaximum(promiseLimits, kind, len(inFlight))
+		c.recordMaximum(promiseLimits, "most requests in flight", len(inFlight))
 		if len(inFlight) > limit {
 			c.addViolation(promiseLimits, "%s: %s: %d requests are in flight, expected at most %d", s.name, request.start.Format("15:04:05.000"), len(inFlight), limit)
 		}

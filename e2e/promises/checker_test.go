@@ -152,7 +152,7 @@ func TestCheckerDetectsExceededLimits(t *testing.T) {
 				limited.requests = append(limited.requests, sourceRequest{start: time.Unix(0, 0).Add(latency * time.Duration(index/requestsPerLatency))})
 			}
 			c := newChecker()
-			c.checkSourceRequests(limited, nil, nil)
+			c.checkSourceRequests(limited)
 			assert.Equal(t, isExceeded, len(c.violations[promiseLimits]) > 0, "%+v", declared)
 		}
 	}

@@ -30,7 +30,7 @@ type deployment struct {
 	gateways           []*gateway
 	nodes              *cluster.Cluster
 	peerProxies        []*peerProxy
-	partitions         []partition
+	partitions         []interval
 	// ownerChanges holds the periods in which a node was failing, starting or reloading.
 	ownerChanges []interval
 	// keyRotations holds the periods in which the nodes sealed tokens with different keys.
@@ -91,7 +91,6 @@ func (d *deployment) startNodes(t *testing.T, entries []map[string]any) {
 	}
 	// The proxies forwarded nothing while the nodes started.
 	time.Sleep(redialInterval)
-	d.partitions = append(d.partitions, partition{interval{end: time.Now()}, nodeCount})
 }
 
 func (d *deployment) startCluster(t *testing.T, engineCount int, config map[string]any) *cluster.Cluster {

@@ -130,9 +130,7 @@ func (d *deployment) injectProcessFaults(ctx context.Context, random *rand.Rand)
 		func() error {
 			return drawOne(random, d.gateways...).injectFault(ctx, drawOne(random, killProcess, pauseProcess, restartProcess))
 		},
-	}
-	if *rotatesKey {
-		faults = append(faults, func() error { return d.rotateKey(ctx) })
+		func() error { return d.rotateKey(ctx) },
 	}
 	for _, index := range random.Perm(len(faults)) {
 		time.Sleep(faultGap)

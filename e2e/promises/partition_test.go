@@ -19,12 +19,6 @@ const (
 	redialInterval = time.Second
 )
 
-// partition is a period in which up to ownerCount nodes may each act as the owner of a source.
-type partition struct {
-	interval
-	ownerCount int
-}
-
 // peerProxy forwards the links that other nodes open to one node. Clients and sources do not use it.
 type peerProxy struct {
 	listener net.Listener
@@ -82,17 +76,6 @@ func (d *deployment) partitionNodes(ctx context.Context, proxies ...*peerProxy) 
 		time.AfterFunc(partitionDuration, proxy.forwarding.Unlock)
 	}
 	err := sleep.For(ctx, partitionDuration+redialInterval)
-	d.partitions = append(d.partitions, partition{interval{start, time.Now()}, min(len(proxies)+1, nodeCount)})
+	d.partitions = append(d.partitions, interval{start, time.Now()})
 	return err
-}
-
-// countOwners returns the number of nodes that may each have used a source's whole limits in period.
-func countOwners(partitions []partition, period interval) int {
-	ownerCount := 1
-	for _, candidate := range partitions {
-		if candidate.overlaps(period) {
-			ownerCount = max(ownerCount, candidate.ownerCount)
-		}
-	}
-	return ownerCount
 }

@@ -28,8 +28,6 @@ var (
 	clientCount     = flag.Int("clients", 16, "number of clients that page; for every 16, one more exports and one counts")
 	changesPerBurst = flag.Int("changes", 200, "number of changes of sources in each burst")
 	traceDepth      = flag.Int("trace-depth", 4, "number of requests that are printed with a violation")
-	// rotatesKey is off until a rotation keeps max_concurrency (journal/promise-check.md).
-	rotatesKey = flag.Bool("rotate-key", false, "rotate the token key in each round")
 )
 
 func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
@@ -72,7 +70,7 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 		}
 	}
 	for _, checked := range d.sources {
-		c.checkSourceRequests(checked, d.ownerChanges, d.partitions)
+		c.checkSourceRequests(checked)
 	}
 	for _, process := range d.listProcesses() {
 		log, err := os.ReadFile(process.LogPath)
@@ -92,7 +90,7 @@ func (d *deployment) logNodeFaults(t *testing.T) {
 		t.Logf("owner change from %s to %s", change.start.Format(layout), change.end.Format(layout))
 	}
 	for _, logged := range d.partitions {
-		t.Logf("partition with %d owners from %s to %s", logged.ownerCount, logged.start.Format(layout), logged.end.Format(layout))
+		t.Logf("partition from %s to %s", logged.start.Format(layout), logged.end.Format(layout))
 	}
 }
 

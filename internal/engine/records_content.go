@@ -36,7 +36,6 @@ func (e *Engine) StreamContent(ctx context.Context, caller Caller, reference api
 func (l *recordLookup) streamContent(parent context.Context, emit func(*source.Content) error) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	l.call.Class = policy.ClassScan
 	content, err := policy.OpenContent(ctx, l.bound.Policy, l.call, l.reader, l.ID)
 	if err != nil {
 		return err
@@ -66,7 +65,7 @@ type contentReader struct {
 	cancel         context.CancelFunc
 }
 
-// Read returns io.EOF or a *source.Error.
+// Read returns io.EOF, a *source.Error, or limiter.ErrOverloaded if the source's owner has failed.
 func (r *contentReader) Read(buffer []byte) (int, error) {
 	timer := time.AfterFunc(contentReadTimeout, r.cancel)
 	length, err := r.body.Read(buffer)
@@ -78,6 +77,8 @@ func (r *contentReader) Read(buffer []byte) (int, error) {
 	switch isInTime := timer.Stop(); {
 	case !isInTime:
 		return 0, source.Errorf(api.SourceTimeout, "the original sent no byte for %v", contentReadTimeout)
+	case errors.Is(err, limiter.ErrOverloaded):
+		return 0, limiter.ErrOverloaded
 	case err != nil && !errors.Is(err, io.EOF):
 		if failure, ok := errors.AsType[*source.Error](err); ok {
 			return 0, failure

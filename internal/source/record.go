@@ -43,6 +43,8 @@ type Content struct {
 	FileName, MediaType string
 	// ByteCount is -1 if it is unknown.
 	ByteCount int64
+	// IsRequestInFlight is true if Body is that of a request to the source, which counts against max_concurrency until it is closed.
+	IsRequestInFlight bool
 }
 
 // maxContentBufferBytes is the most of an original that a connector holds at a time.

@@ -29,8 +29,8 @@ const (
 	// idleGracePeriod is how long a draining server keeps idle connections, on which a request may be in transit.
 	idleGracePeriod   = 500 * time.Millisecond
 	drainPollInterval = 5 * time.Millisecond
-	// drainTimeout is added to source_timeout to bound the wait for requests in flight.
-	drainTimeout = 30 * time.Second
+	// DrainTimeout is added to source_timeout to bound the wait for requests in flight.
+	DrainTimeout = 30 * time.Second
 )
 
 // HTTPServer serves HTTP/1.1 and HTTP/2, with or without TLS.
@@ -89,7 +89,7 @@ func (s *HTTPServer) Drain(listener net.Listener, drainDelay, sourceTimeout time
 	for deadline := time.Now().Add(idleGracePeriod); s.connections.countConnections() > 0 && time.Now().Before(deadline); {
 		time.Sleep(drainPollInterval)
 	}
-	timeout := drainTimeout + sourceTimeout
+	timeout := DrainTimeout + sourceTimeout
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if s.server.Shutdown(ctx) != nil && ctx.Err() != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
@@ -12,6 +13,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
+
+// downloadSilenceTimeout frees the slot and the memory of a download whose node is paused or cut off.
+const downloadSilenceTimeout = 10 * time.Second
 
 // OpenContent may stream the content through another node, which sends a chunk only when the reader asks for it. A slow
 // download therefore holds up nothing else on the link.
@@ -37,8 +41,10 @@ func (o contentOpener) OpenContent(ctx context.Context, id string) (content *sou
 			return err
 		}
 		opened.chunk = nil
-		body := &contentBody{hop: opened, receive: func() error { return opened.receive(ctx) }, closeHop: sync.OnceFunc(opened.close)}
-		content = &source.Content{Body: body, FileName: header.FileName, MediaType: header.MediaType, ByteCount: header.ByteCount}
+		body := &contentBody{hop: opened, receive: func() error { return receiveContent(ctx, opened) }, closeHop: sync.OnceFunc(opened.close)}
+		content = &source.Content{
+			Body: body, FileName: header.FileName, MediaType: header.MediaType, ByteCount: header.ByteCount, IsRequestInFlight: header.IsRequestInFlight,
+		}
 		return nil
 	}
 	callConnector := func() (err error) {
@@ -47,6 +53,15 @@ func (o contentOpener) OpenContent(ctx context.Context, id string) (content *sou
 	}
 	err = o.runAttempt(ctx, &operation{Kind: operationOpenContent, RecordID: id, IsRelayed: o.isRelayed}, readHop, callConnector)
 	return content, err
+}
+
+// receiveContent reports the failure of the other node as a refusal that the client can repeat, and not as a failure of the source.
+func receiveContent(ctx context.Context, opened *hop) error {
+	err := opened.receive(ctx)
+	if isHopFailure(err) {
+		return limiter.ErrOverloaded
+	}
+	return err
 }
 
 type contentBody struct {
@@ -93,13 +108,15 @@ func (s *Source) serveContent(ctx context.Context, exchange *link.Exchange, call
 		return limiter.ErrOverloaded
 	}
 	defer s.fleet.memory.downloads.Release(heldBytes)
-	exchange.Send(structcodec.Append(nil, &contentHeader{content.FileName, content.MediaType, content.ByteCount}), false)
+	exchange.Send(structcodec.Append(nil, &contentHeader{content.FileName, content.MediaType, content.ByteCount, content.IsRequestInFlight}), false)
 	buffer := make([]byte, chunkBytes)
+	clientContext, cancel := exchange.WatchClient(ctx, downloadSilenceTimeout)
+	defer cancel()
 	for {
 		select {
 		case <-exchange.Signals:
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-clientContext.Done():
+			return errDeclined
 		}
 		length, err := content.Body.Read(buffer)
 		if errors.Is(err, io.EOF) {

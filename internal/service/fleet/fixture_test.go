@@ -230,7 +230,12 @@ func (n *testNode) setSource(extraKeys string) {
 	}
 	settings, err := config.ParseSource("{name: " + sourceName + ", type: fake, " + extraKeys + "}")
 	require.NoError(n.t, err)
-	n.source, err = n.NewSource(settings, "", &n.connector, policy.New(settings, source.Environment{Timeout: n.sourceTimeout}, policy.NewMetrics(nil)))
+	sourcePolicy := policy.New(settings, source.Environment{Timeout: n.sourceTimeout}, policy.NewMetrics(nil))
+	if n.source != nil {
+		sourcePolicy.InheritQueue(n.source.policy)
+	}
+	sourcePolicy.ApplyLimits()
+	n.source, err = n.NewSource(settings, "", &n.connector, sourcePolicy)
 	require.NoError(n.t, err)
 	n.settings.Sources = []*Source{n.source}
 	n.Configure(n.settings)

@@ -1,6 +1,7 @@
 // Package fleet gives each source an owner among the nodes, and routes each read by a fixed rule (route.go): either this node's
 // policy schedules it, or the owner's does (hop.go, owner.go). A node whose connection to a source fails sends its attempts
 // through one other node (path.go), and a node that stands in for an owner draws on that owner's limits (permit.go).
+// Nodes that disagree about the owner divide the limits by leased votes (share.go).
 //
 // Ownership is soft state, computed by each node from the list of peers. Any node can serve any source, and yields the
 // same rows, so a disagreement or a failure costs connections and time but never changes a page.
@@ -60,7 +61,7 @@ type Fleet struct {
 	metrics  *metrics
 	memory   memoryBudget
 	view     atomic.Pointer[view]
-	// exchangeCount counts the requests of other nodes in flight, but for permits.
+	// exchangeCount counts the requests of other nodes in flight, but for permits and votes.
 	exchangeCount atomic.Int64
 	isDraining    atomic.Bool
 
@@ -74,7 +75,9 @@ type view struct {
 	addresses       []string
 	peerByAddress   map[string]*link.Peer
 	candidatesByKey map[string][]*link.Peer
-	sourceByDigest  map[settingsDigest]*Source
+	// votersByKey, unlike candidatesByKey, does not depend on the other sources, which nodes may disagree about.
+	votersByKey    map[string][]*link.Peer
+	sourceByDigest map[settingsDigest]*Source
 }
 
 // settingsDigest identifies a source's settings together with the layout of the messages.
@@ -101,6 +104,9 @@ func (f *Fleet) Configure(settings Settings) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.settings = settings
+	for _, served := range settings.Sources {
+		served.share.setSource(served)
+	}
 	f.updateView(f.listAddresses(context.Background()))
 }
 
@@ -143,7 +149,7 @@ func (f *Fleet) updateView(addresses []string) {
 	previous := f.view.Load()
 	next := &view{
 		addresses: addresses, peerByAddress: map[string]*link.Peer{},
-		candidatesByKey: map[string][]*link.Peer{}, sourceByDigest: map[settingsDigest]*Source{},
+		candidatesByKey: map[string][]*link.Peer{}, votersByKey: map[string][]*link.Peer{}, sourceByDigest: map[settingsDigest]*Source{},
 	}
 	for _, address := range addresses {
 		next.peerByAddress[address] = previous.peerByAddress[address]
@@ -160,6 +166,7 @@ func (f *Fleet) updateView(addresses []string) {
 	if len(addresses) > 0 {
 		for key, candidates := range assignOwners(keys, addresses) {
 			next.candidatesByKey[key] = next.listPeers(candidates)
+			next.votersByKey[key] = next.listPeers(rankAddresses(key, addresses))
 		}
 	}
 	f.view.Store(next)
@@ -186,6 +193,14 @@ func (f *Fleet) getCandidates(key string) []*link.Peer {
 		return candidates
 	}
 	return current.listPeers(rankAddresses(key, current.addresses))
+}
+
+// getVoters returns the nodes that divide the limits of the sources of key.
+func (f *Fleet) getVoters(key string) []*link.Peer {
+	if voters, isFound := f.view.Load().votersByKey[key]; isFound {
+		return voters
+	}
+	return f.getCandidates(key)
 }
 
 // WrapHandler returns a handler that accepts links while the node has sources to serve, and passes every other

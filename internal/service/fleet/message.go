@@ -39,6 +39,7 @@ const (
 	operationFetchHealth
 	operationAcquirePermit
 	operationRecordPage
+	operationRequestVote
 )
 
 type operation struct {
@@ -52,6 +53,7 @@ type operation struct {
 	Rank int
 	// FirstByteDelay is that of the page of operationRecordPage.
 	FirstByteDelay time.Duration
+	Vote           voteRequest
 }
 
 type status uint8
@@ -96,13 +98,15 @@ type result struct {
 	Health       api.SourceHealth
 	Profile      profile.Totals
 	// WindowBytes accompanies Health.
-	WindowBytes int
+	WindowBytes   int
+	IsVoteGranted bool
 }
 
 // contentHeader is the first chunk of the reply to operationOpenContent.
 type contentHeader struct {
 	FileName, MediaType string
 	ByteCount           int64
+	IsRequestInFlight   bool
 }
 
 // describeMessages is part of each digest, so that nodes of different releases never misread each other.

@@ -23,13 +23,18 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 			err = errInternal
 		}
 	}()
+	var received request
+	if _, err := structcodec.Decode(exchange.Request[len(s.digest):], &received); err != nil {
+		return err
+	}
+	// A vote never waits, so a node without free memory gives it too.
+	if received.Operation.Kind == operationRequestVote {
+		sendResult(exchange, nil, &result{IsVoteGranted: s.share.serveVote(received.Operation.Vote)})
+		return nil
+	}
 	memory := memoryAccount{budget: &s.fleet.memory}
 	defer memory.releaseAll()
 	if err := memory.Reserve(exchangeBytes + 4*len(exchange.Request)); err != nil {
-		return err
-	}
-	var received request
-	if _, err := structcodec.Decode(exchange.Request[len(s.digest):], &received); err != nil {
 		return err
 	}
 	call := received.Call
@@ -122,7 +127,7 @@ func (r *rowReply) serve(ctx context.Context, call policy.Call) error {
 		}
 	case senderErr != nil:
 		outcome = newErrorResult(senderErr)
-		if policy.IsTransient(senderErr) {
+		if policy.IsTransient(senderErr) && (call.IsLastAttempt || s.policy.WithdrawRetry()) {
 			outcome.Status = statusInterrupted
 		}
 	}

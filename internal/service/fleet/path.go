@@ -22,6 +22,8 @@ const (
 	// would open connections of its own, so the bound is higher where those are scarce.
 	minPathSilence       = 100 * time.Millisecond
 	minScarcePathSilence = time.Second
+	// relayDrainTimeout bounds the wait of a cancelled attempt for the reply of its relay.
+	relayDrainTimeout = 2 * time.Second
 )
 
 // networkPath is the state of this node's own path to a source. After a connection has failed or was silent, attempts go through
@@ -108,6 +110,11 @@ func (s *Source) probePath() {
 		return
 	}
 	defer release()
+	releasePermit, err := s.acquirePermit(context.Background(), call)
+	if err != nil {
+		return
+	}
+	defer releasePermit()
 	ctx, cancel := context.WithTimeout(context.Background(), max(2*s.policy.GetLatency(), minScarcePathSilence))
 	defer cancel()
 	_, err = s.inner.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true}, func(*source.Row) error { return nil })
@@ -120,6 +127,9 @@ func (s *Source) probePath() {
 func (s *Source) hasPathFailed(ctx context.Context, err error, startTime time.Time) bool {
 	if ctx.Err() == nil {
 		return isConnectionFailure(err)
+	}
+	if policy.IsAbandoned(ctx) {
+		return false
 	}
 	minSilence := minPathSilence
 	if s.hasScarceConnections {
@@ -139,7 +149,9 @@ func (s *Source) relay(ctx context.Context, asked *operation, readHop func(*hop)
 	}
 	startTime := time.Now()
 	relayIndex := int(s.path.relayIndex.Load())
-	opened, err := s.openHop(ctx, s.iterateRelays(&relayIndex), &call, &relayed)
+	hopContext, stop := s.delayCancellation(ctx)
+	defer stop()
+	opened, err := s.openHop(hopContext, s.iterateRelays(ctx, &relayIndex), &call, &relayed)
 	switch {
 	case err == nil:
 		err = readHop(opened)
@@ -155,14 +167,35 @@ func (s *Source) relay(ctx context.Context, asked *operation, readHop func(*hop)
 	return err
 }
 
-// iterateRelays yields the available candidates, from the one at *index, which follows the iteration.
-func (s *Source) iterateRelays(index *int) iter.Seq[*link.Peer] {
+// delayCancellation returns the context for opening a relay. Under max_concurrency it outlasts ctx: HTTP/1.1 cannot abort the relay's
+// request, so this node must keep its slot.
+func (s *Source) delayCancellation(ctx context.Context) (_ context.Context, stop func() bool) {
+	if s.policy.GetDeclaredLimits().MaxConcurrency == 0 {
+		return ctx, func() bool { return false }
+	}
+	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	return delayed, context.AfterFunc(ctx, func() { time.AfterFunc(relayDrainTimeout, cancel) })
+}
+
+// iterateRelays yields the candidates that answer, from the one at *index, which follows the iteration. The time that is lost with
+// the others is no silence of the source.
+func (s *Source) iterateRelays(ctx context.Context, index *int) iter.Seq[*link.Peer] {
+	monitor := source.GetMonitor(ctx)
+	isReachable := func(candidate *link.Peer) bool {
+		defer monitor.SuspendTimeout()()
+		return candidate.IsReachable(ctx, s.getSilenceTimeout())
+	}
 	return func(yield func(*link.Peer) bool) {
 		candidates := s.getCandidates()
 		for range candidates {
 			candidate := candidates[*index%len(candidates)]
-			if s.isAvailable(candidate) && !yield(candidate) {
-				return
+			if s.isAvailable(candidate) && isReachable(candidate) && ctx.Err() == nil {
+				if !yield(candidate) {
+					return
+				}
+				if !s.declines.contains(candidate) {
+					monitor.RecordProgress()
+				}
 			}
 			candidate.Ping(silenceTimeout)
 			*index++

@@ -193,3 +193,55 @@ func TestNoReadWaitsForTheProbeOfASilentPath(t *testing.T) {
 		return owner.connector.requestCount.Load() > 1
 	})
 }
+
+func TestRepeatsOfInterruptedRepliesStayWithinTheRetryBudget(t *testing.T) {
+	const readCount, retryBurst = 60, 20
+	nodes := startFleet(t, 2, fourSlots)
+	errCut := &source.Error{Code: api.SourceInvalidResponse, Transient: true}
+	for _, n := range nodes {
+		n.setHook(func(_ context.Context, index int) error {
+			if index*len(formatRow(0)) > 2*chunkBytes {
+				return errCut
+			}
+			return nil
+		})
+	}
+	for range readCount {
+		_, err := nodes[1].fetchRows(t.Context(), source.PageRequest{Limit: streamedRowCount})
+		require.Equal(t, errCut, err)
+	}
+	requestCount := sumRequestCounts(nodes)
+	assert.LessOrEqual(t, requestCount-readCount, requestCount/5+retryBurst, "retries")
+}
+
+func TestAbandonedReadDoesNotMarkThePathAsFailed(t *testing.T) {
+	n := startFleet(t, 1, oneSlot)[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	n.setHook(func(ctx context.Context, index int) error {
+		time.AfterFunc(2*minPathSilence, cancel)
+		return dropPackets(ctx, index)
+	})
+	_, err := n.fetchRows(ctx, source.PageRequest{Limit: 1})
+	require.ErrorIs(t, err, context.Canceled)
+	release, err := n.source.policy.Acquire(t.Context(), policy.Call{}) // It waits for the end of the attempt.
+	require.NoError(t, err)
+	release()
+	hasFailed, _ := n.source.path.checkFailure(time.Now())
+	assert.False(t, hasFailed)
+}
+
+func TestWaitForASilentRelayIsNoSilenceOfTheSource(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	for _, n := range nodes {
+		n.sourceTimeout = exclusiveSilenceTimeout
+		n.setSource(fourSlots)
+	}
+	connectNodes(t, nodes)
+	owner := nodes[0]
+	require.NoError(t, owner.fetchSmallPage())
+	nodes[1].listener.gate.Lock()
+	defer nodes[1].listener.gate.Unlock()
+	owner.source.path.setProbeTime(time.Now().Add(time.Hour))
+	require.NoError(t, owner.fetchSmallPage())
+}

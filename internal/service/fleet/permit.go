@@ -5,52 +5,53 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
-// maxPermitDuration frees the slot of a node that was paused or cut off while it held a permit.
-const maxPermitDuration = 10 * time.Second
-
 // acquirePermit makes one queue hold the source's limits while several nodes send requests: that of the first candidate that
 // answers, whatever its settings for the source. A successor that still has reads queued when the first owner returns, and the
-// owners of the old and the new settings during a reload, thus share one quota. The first owner itself waits for nothing.
+// owners of the old and the new settings during a reload, thus share one quota. If no earlier candidate answers, the permit comes
+// from this node's own share.
 func (s *Source) acquirePermit(ctx context.Context, call policy.Call) (release func(), err error) {
-	if call.IsLastAttempt {
-		return func() {}, nil // The node that asked for the relay holds the permit.
+	if call.IsLastAttempt && !call.IsContinuation || !s.hasLimits {
+		return func() {}, nil // The node that asked for a relay holds the permit.
 	}
 	for rank, candidate := range s.getCandidates() {
 		// A node that has just refused is dialed again, so that no request passes an owner that has restarted.
 		if !candidate.IsSelf() && !candidate.IsSilent(exclusiveSilenceTimeout) {
-			sent := &request{Call: call, Operation: operation{Kind: operationAcquirePermit, Rank: rank}}
-			permit := startHop(candidate, s.nameDigest, sent, exclusiveSilenceTimeout)
-			err := permit.receive(ctx)
-			if err == nil {
-				return permit.close, nil
-			}
-			permit.close()
+			release, err := s.requestPermit(ctx, candidate, &request{Call: call, Operation: operation{Kind: operationAcquirePermit, Rank: rank}})
 			if !isHopFailure(err) {
-				return nil, err
+				return release, err
 			}
 		}
 		if candidate.IsSelf() {
 			break
 		}
 	}
-	return s.acquireFromReplacement(ctx, call)
+	return s.share.acquire(ctx, call)
 }
 
-// acquireFromReplacement takes a slot of the source by which a reload has replaced s, if there is one.
-func (s *Source) acquireFromReplacement(ctx context.Context, call policy.Call) (release func(), err error) {
-	if current := s.fleet.view.Load().sourceByDigest[s.nameDigest]; current != nil && current != s {
-		return current.policy.Acquire(ctx, call)
+// requestPermit has a permit confirmed if it may be older than leaseDuration. Otherwise a node that was paused could use one
+// that the owner has revoked.
+func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, sent *request) (release func(), err error) {
+	sendTime := time.Now()
+	permit := startHop(owner, s.nameDigest, sent, exclusiveSilenceTimeout)
+	for {
+		if err := permit.receive(ctx); err != nil {
+			permit.close()
+			return nil, err
+		}
+		if time.Since(sendTime) < leaseDuration {
+			return permit.close, nil
+		}
+		sendTime = time.Now()
+		permit.call.Signal()
 	}
-	return func() {}, nil
 }
 
-// servePermit holds a slot of the source's queue until the client closes its call. assumedRank is this node's index among the
-// client's candidates. While lists of peers differ, a greater index could make two nodes wait for each other.
+// servePermit holds a slot of the source's queue until the client closes its call or is silent. assumedRank is this node's index
+// among the client's candidates. While lists of peers differ, a greater index could make two nodes wait for each other.
 func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call policy.Call, assumedRank int) error {
 	candidates := s.getCandidates()
 	if assumedRank >= len(candidates) || slices.IndexFunc(candidates, (*link.Peer).IsSelf) > assumedRank {
@@ -61,11 +62,19 @@ func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call 
 		return err
 	}
 	defer release()
-	releaseReplacement, err := s.acquireFromReplacement(ctx, call)
+	releaseShare, err := s.share.acquire(ctx, call)
 	if err != nil {
 		return err
 	}
-	defer releaseReplacement()
-	exchange.Send(nil, false)
-	return sleep.For(ctx, maxPermitDuration)
+	defer releaseShare()
+	ctx, cancel := exchange.WatchClient(ctx, s.getHoldDuration())
+	defer cancel()
+	for {
+		exchange.Send(nil, false)
+		select {
+		case <-exchange.Signals:
+		case <-ctx.Done():
+			return errDeclined
+		}
+	}
 }

@@ -81,10 +81,15 @@ func TestPermitThatWasQueuedBeforeAReloadWaitsForTheNewQueue(t *testing.T) {
 	})
 
 	nodes[0].setSource(oneSlot + ", max_page_size: 7")
+	var isOldSlotFree atomic.Bool
+	time.AfterFunc(50*time.Millisecond, func() {
+		isOldSlotFree.Store(true)
+		releaseOldSlot()
+	})
 	releaseNewSlot, err := nodes[0].source.policy.Acquire(t.Context(), policy.Call{})
 	require.NoError(t, err)
+	assert.True(t, isOldSlotFree.Load(), "the slot from before the reload is still held")
 	isNewSlotHeld.Store(true)
-	releaseOldSlot()
 	time.Sleep(50 * time.Millisecond)
 	isNewSlotHeld.Store(false)
 	releaseNewSlot()

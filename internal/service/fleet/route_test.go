@@ -198,3 +198,16 @@ func TestNodeAmongThoseOfAnotherProtocolServesAndNamesSources(t *testing.T) {
 	n.setHook(refuseConnection)
 	assert.Equal(t, errRefused, n.fetchSmallPage())
 }
+
+func TestPeerWithOnlyARetiredKeyReceivesNoRead(t *testing.T) {
+	nodes := startFleet(t, 2, oneSlot)
+	retiredKey := token.GenerateKey()
+	for _, n := range nodes {
+		n.setKeys(retiredKey)
+	}
+	waitUntilServedBy(nodes[1], nodes[0], nodes)
+	expectedCount := nodes[0].connector.requestCount.Load()
+	nodes[1].setKeys(token.GenerateKey(), retiredKey)
+	nodes[1].assertPage(10)
+	assert.Equal(t, expectedCount, nodes[0].connector.requestCount.Load())
+}

@@ -31,6 +31,7 @@ type Source struct {
 
 	inner          source.Connector
 	policy         *policy.Policy
+	share          *limitShare
 	positionFields []string
 	declines       declineTable
 	path           networkPath
@@ -60,6 +61,11 @@ func (f *Fleet) NewSource(settings *config.Source, inputs string, connector sour
 	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount {
 		s.placementKey = holder.GetAccountKey()
 		s.hasScarceConnections = true
+	}
+	if previous := f.view.Load().sourceByDigest[s.nameDigest]; previous != nil {
+		s.share = previous.share
+	} else {
+		s.share = newLimitShare(s)
 	}
 	sourcePolicy.Router = s
 	if s.hasLimits {

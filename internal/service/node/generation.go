@@ -118,7 +118,7 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 		settings := &g.config.Sources[index]
 		opened := previous.sourceByName[settings.Name]
 		if opened == nil || !opened.isCurrent(settings, environment) {
-			opened, err = n.newOpenSource(settings, environment, files)
+			opened, err = n.newOpenSource(settings, environment, opened, files)
 			if err != nil {
 				return err
 			}
@@ -143,6 +143,9 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 func (n *node) activate(g *generation) {
 	_ = n.logLevel.UnmarshalText([]byte(g.config.LogLevel)) // The configuration is validated.
 	n.current.Store(g)
+	for _, opened := range g.sourceByName {
+		opened.Policy.ApplyLimits()
+	}
 	n.fleet.Configure(g.fleet)
 	n.server.SetBackend(g.backend)
 

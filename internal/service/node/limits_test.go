@@ -96,7 +96,7 @@ func TestQuotaHoldsWhileTheOwnerChanges(t *testing.T) {
 	}
 }
 
-func TestPausedOwnerAtMostDoublesTheQuota(t *testing.T) {
+func TestQuotaHoldsWhileTheOwnerIsPaused(t *testing.T) {
 	t.Parallel()
 	mock := startMockSource(t, 1_000_000)
 	nodes := startPeers(t, 4, formatQuotaSettings(mock))
@@ -109,5 +109,5 @@ func TestPausedOwnerAtMostDoublesTheQuota(t *testing.T) {
 		owner.signal(syscall.SIGCONT)
 		time.Sleep(2 * time.Second)
 	})
-	assert.LessOrEqual(t, rate, 2.0*quotaRequestsPerSecond)
+	assert.LessOrEqual(t, rate, 1.1*quotaRequestsPerSecond)
 }

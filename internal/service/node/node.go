@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -54,6 +55,8 @@ type node struct {
 	keyInfo       *prometheus.GaugeVec
 	server        *server.Server
 	current       atomic.Pointer[generation]
+	// drainEndTime bounds the wait for the requests of other nodes. It is zero before the drain.
+	drainEndTime time.Time
 }
 
 // Run serves until ctx is done, then drains. It changes settings of the whole process: the garbage collector's
@@ -69,9 +72,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer func() {
-		last := n.current.Load()
-		n.fleet.Close(last.config.SourceTimeout)
-		last.close(nil)
+		n.fleet.Close(time.Until(n.drainEndTime))
+		n.current.Load().close(nil)
 	}()
 	n.limiter.TrackProcess(ctx)
 
@@ -167,5 +169,6 @@ func (n *node) serve(ctx context.Context, listener net.Listener, files fileSet) 
 	n.server.AdvancePhase(server.PhaseDraining)
 	n.fleet.StartDrain()
 	settings := &n.current.Load().config
+	n.drainEndTime = time.Now().Add(settings.DrainDelay + settings.SourceTimeout + daemon.DrainTimeout)
 	return httpServer.Drain(listener, settings.DrainDelay, settings.SourceTimeout)
 }

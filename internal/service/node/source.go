@@ -34,7 +34,8 @@ type openSource struct {
 }
 
 // newOpenSource records the connector's files in files even if it fails, so that repairing one causes a reload.
-func (n *node) newOpenSource(settings *config.Source, environment source.Environment, files fileSet) (*openSource, error) {
+// previous is the source of that name that it replaces, or nil.
+func (n *node) newOpenSource(settings *config.Source, environment source.Environment, previous *openSource, files fileSet) (*openSource, error) {
 	opened := &openSource{settingsDigest: settings.ComputeDigest(), environment: environment, files: fileSet{}}
 	connector, err := registry.Open(settings, environment)
 	for _, path := range settings.ListResolvedPaths() {
@@ -45,6 +46,9 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 		return nil, err
 	}
 	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: policy.New(settings, environment, n.policyMetrics)}
+	if previous != nil {
+		opened.Policy.InheritQueue(previous.Policy)
+	}
 	n.attachWatcher(opened, settings)
 	if environment.HasPeers {
 		opened.fleetSource, err = n.fleet.NewSource(settings, opened.describeInputs(settings), opened.Connector, opened.Policy)

@@ -55,7 +55,7 @@ func (c recordGatewayConnector) OpenContent(ctx context.Context, id string) (*so
 		_ = response.Body.Close()
 		return nil, newInvalidError("a gateway's reply to a request for an original must have the header " + GatewayByteCountHeader)
 	}
-	content := &source.Content{Body: response.Body, ByteCount: byteCount}
+	content := &source.Content{Body: response.Body, ByteCount: byteCount, IsRequestInFlight: true}
 	content.FileName, _ = url.PathUnescape(response.Header.Get(GatewayFileNameHeader)) // Either may be empty.
 	content.MediaType, _ = url.PathUnescape(response.Header.Get(GatewayMediaTypeHeader))
 	return content, nil

@@ -16,6 +16,8 @@ const (
 	ClassScan
 	// ClassBackground is an export or a count.
 	ClassBackground
+	// ClassDownload is the transfer of an original, which lasts for as long as its client takes.
+	ClassDownload
 	classCount
 )
 
@@ -42,6 +44,8 @@ type Call struct {
 	IsLocal bool
 	// IsLastAttempt forbids retries and hedges, because the read is one attempt of another node's read.
 	IsLastAttempt bool
+	// IsContinuation asks for the permit of a further request of an attempt in flight, which needs only the request rate.
+	IsContinuation bool
 }
 
 // IsBulk reports whether the read yields to pages.

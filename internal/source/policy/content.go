@@ -2,6 +2,7 @@ package policy
 
 import (
 	"context"
+	"io"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -12,8 +13,20 @@ type openedContent struct{ *source.Content }
 // Release closes content that is not returned.
 func (c openedContent) Release() { _ = c.Body.Close() }
 
+// downloadBody holds the slot of its request until it is closed.
+type downloadBody struct {
+	io.ReadCloser
+	release func()
+}
+
+func (b *downloadBody) Close() error {
+	defer b.release()
+	return b.ReadCloser.Close()
+}
+
 // OpenContent opens the content of a row under p. The timeout bounds the opening, and ctx the reads of the body.
 func OpenContent(ctx context.Context, p *Policy, call Call, reader source.RecordReader, id string) (*source.Content, error) {
+	call.Class = ClassDownload
 	opened, err := Execute(ctx, p, call, func(attemptContext context.Context) (openedContent, error) {
 		bodyContext, cancel := context.WithCancel(context.WithoutCancel(attemptContext))
 		context.AfterFunc(ctx, cancel)

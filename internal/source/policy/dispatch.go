@@ -26,22 +26,30 @@ func (q *queue) getEffectiveClass(class Class) Class {
 
 // getDelay returns the time until a request may be sent, or untilRelease. It is not positive if that is now.
 func (q *queue) getDelay(class Class, level urgency, now time.Time) time.Duration {
+	if q.isSuspended(now) {
+		return untilRelease
+	}
 	delay := q.quota.getDelay(q.getEffectiveClass(class), now)
 	if level == urgencyContinuation {
 		return delay
 	}
-	if q.activeCount >= q.slotCount || class != ClassPage && q.activeBulkCount >= q.getBulkSlotCount(now) {
+	if !q.hasFreeSlot(class, now) {
 		return untilRelease
 	}
 	return max(delay, q.idleEndTime.Sub(now), q.window.getDelay(class, now))
 }
 
-// getBulkSlotCount keeps a quarter of the slots, rounded up, for pages while there are any.
-func (q *queue) getBulkSlotCount(now time.Time) int {
-	if !q.window.background.hasReaders(now) {
-		return q.slotCount
+// hasFreeSlot keeps a quarter of the slots, rounded up, for pages while there are any. Downloads always leave that quarter,
+// because no page can wait for their end. Nor can other bulk work, so one such read may use it.
+func (q *queue) hasFreeSlot(class Class, now time.Time) bool {
+	bulkSlotCount := max(q.slotCount-(q.slotCount-1)/4-1, 1)
+	switch {
+	case q.activeCount >= q.slotCount || class == ClassDownload && q.activeDownloadCount >= bulkSlotCount:
+		return false
+	case class == ClassPage || !q.window.background.hasReaders(now) || class != ClassDownload && q.activeBulkCount == 0:
+		return true
 	}
-	return max(q.slotCount-(q.slotCount-1)/4-1, 1)
+	return q.activeBulkCount+q.activeDownloadCount < bulkSlotCount
 }
 
 // canAdmitAtOnce first serves the waiters that are due, so that a new request passes none of them.
@@ -64,7 +72,9 @@ func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
 		return admitted
 	}
 	q.activeCount++
-	if call.IsBulk() {
+	if call.Class == ClassDownload {
+		q.activeDownloadCount++
+	} else if call.IsBulk() {
 		q.window.add(call, &admitted)
 		q.activeBulkCount++
 	}
@@ -93,7 +103,7 @@ func (q *queue) dispatch(now time.Time) {
 // admitNext admits the first waiter that may be sent now and returns 0. Otherwise it returns the least delay of a waiter.
 func (q *queue) admitNext(now time.Time) time.Duration {
 	// A class that was passed maxSkipCount times goes first.
-	order := [classCount]Class{ClassPage, ClassScan, ClassBackground}
+	order := [classCount]Class{ClassPage, ClassScan, ClassBackground, ClassDownload}
 	slices.SortStableFunc(order[:], func(left, right Class) int {
 		return min(q.skipCounts[right]/maxSkipCount, 1) - min(q.skipCounts[left]/maxSkipCount, 1)
 	})

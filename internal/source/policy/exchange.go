@@ -2,6 +2,8 @@ package policy
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"runtime"
 	"time"
 
@@ -17,14 +19,23 @@ const (
 	minCheckCount = 8
 	// minBytesPerSecond is the slowest delivery that is not silence.
 	minBytesPerSecond = 1 << 10
+	// maxDurationFactor times the timeout bounds a read whose source keeps sending without ever finishing. A page that can go on without
+	// the source waits incompleteDurationFactor times the timeout, which by default is within the timeouts of the client and the balancer.
+	maxDurationFactor        = 100
+	incompleteDurationFactor = 20
 )
+
+var errAbandoned = fmt.Errorf("the caller has left: %w", context.Canceled)
+
+// IsAbandoned reports whether the attempt of ctx was cancelled because its caller has left, which says nothing about the source.
+func IsAbandoned(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errAbandoned) }
 
 // exchange is one attempt of a read and its hedge, from sending to a result or the timeout. One goroutine at a time uses it.
 type exchange struct {
 	*read
 	// ctx is the context of the requests. It does not end with the caller's, so that a probe can outlive the caller.
 	ctx     context.Context //nolint:containedctx // An exchange lives for one request.
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	results chan result
 
 	original, hedge *request
@@ -47,7 +58,7 @@ type exchange struct {
 func (r *read) runExchange(ctx context.Context, admitted grant) result {
 	p := r.policy
 	x := &exchange{read: r, results: make(chan result), plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
-	x.ctx, x.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	x.ctx, x.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	x.original = x.startRequest(admitted, false)
 	if x.plan.isEarly {
 		x.startHedge()
@@ -56,10 +67,13 @@ func (r *read) runExchange(ctx context.Context, admitted grant) result {
 	if hasExpired && x.silence < p.timeout {
 		x.isProbe = p.breaker.startProbe()
 	}
-	if x.isProbe {
+	switch {
+	case x.isProbe:
 		go x.runProbe()
-	} else {
-		x.cancel()
+	case ctx.Err() != nil:
+		x.cancel(errAbandoned)
+	default:
+		x.cancel(nil)
 	}
 	return outcome
 }
@@ -80,7 +94,7 @@ func (x *exchange) startRequest(admitted grant, isHedge bool) *request {
 
 // runProbe gives a request the whole timeout after its caller has left, to learn whether the source is merely slow.
 func (x *exchange) runProbe() {
-	defer x.cancel()
+	defer x.cancel(nil)
 	outcome, _ := x.wait(context.Background())
 	outcome.release()
 	x.policy.finishProbe(time.Since(x.original.grant.time), outcome.err)
@@ -117,12 +131,23 @@ func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
 				return result{err: source.Errorf(api.SourceTimeout, "the source was silent, or sent less than %d bytes/s, for %v",
 					minBytesPerSecond, x.silence.Round(time.Millisecond))}, true
 			}
+			if maxDuration := x.getMaxDuration(); x.duration >= maxDuration {
+				return result{err: source.Errorf(api.SourceTimeout, "the source did not finish one reply in %v, which is %d times source_timeout",
+					maxDuration, maxDuration/x.policy.timeout)}, false
+			}
 			x.hedgeIfDue(time.Since(dueTime))
 			interval = x.getInterval()
 			dueTime = time.Now().Add(interval)
 			timer.Reset(interval)
 		}
 	}
+}
+
+func (r *read) getMaxDuration() time.Duration {
+	if r.call.AllowIncomplete && r.call.Class != ClassBackground {
+		return incompleteDurationFactor * r.policy.timeout
+	}
+	return maxDurationFactor * r.policy.timeout
 }
 
 // getInterval returns the time until the next check. A request that is answered as usual needs none.
@@ -145,7 +170,8 @@ func (x *exchange) measureSilence(interval time.Duration) {
 	replies := x.policy.breaker.getReplyLog()
 
 	x.sourceSilence += interval
-	if replies.eventCount != x.seen.eventCount || current.queuedCount > 0 || current.suspensionCount > 0 {
+	hasStepped := current.stepCount > x.silentProgress.stepCount
+	if replies.eventCount != x.seen.eventCount || hasStepped || current.queuedCount > 0 || current.suspensionCount > 0 {
 		x.sourceSilence = 0
 		x.isCounted = false
 	}
@@ -160,10 +186,11 @@ func (x *exchange) measureSilence(interval time.Duration) {
 		x.silence += interval / queueTimeoutFactor
 	default:
 		x.silence += interval
+		x.duration += interval
 	}
 
 	byteCount := current.byteCount - x.silentProgress.byteCount
-	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || current.stepCount > x.silentProgress.stepCount || hasQueueAdvanced {
+	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || hasStepped || hasQueueAdvanced {
 		x.silence = 0
 		x.silentProgress = current
 	}

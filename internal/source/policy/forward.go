@@ -64,6 +64,15 @@ func forward[T any](ctx context.Context, p *Policy, call Call, attempt func(cont
 	}
 }
 
+// WithdrawRetry reports whether the retry budget allows another node to repeat a read that p has scheduled, and charges it.
+func (p *Policy) WithdrawRetry() bool {
+	hasToken := p.retryBudget.withdraw()
+	if hasToken {
+		p.metrics.retries.Inc()
+	}
+	return hasToken
+}
+
 // RecordPage makes background work yield to a page that another node has read.
 func (p *Policy) RecordPage(firstByteDelay time.Duration) {
 	p.queue.mutex.Lock()

@@ -23,16 +23,17 @@ import (
 
 // Policy holds what one node knows about one source. It is safe for concurrent use.
 type Policy struct {
-	// AcquirePermit, if set before the first call, is asked before each attempt that the queue has admitted. The timeout is
+	// AcquirePermit, if set before the first call, is asked before each request that the queue has admitted. The timeout is
 	// suspended while it waits.
 	AcquirePermit func(context.Context, Call) (release func(), err error)
 	// Router, if set before the first call, may send a read to another node.
 	Router Router
 
-	timeout time.Duration
-	hedging config.Hedging
-	limits  config.Limits
-	metrics *sourceMetrics
+	timeout   time.Duration
+	hedging   config.Hedging
+	limits    config.Limits
+	fleetSize int
+	metrics   *sourceMetrics
 
 	queue   *queue
 	breaker breaker
@@ -50,6 +51,7 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 		timeout:             environment.Timeout,
 		hedging:             settings.Hedging,
 		limits:              settings.Limits,
+		fleetSize:           environment.FleetSize,
 		metrics:             sourceMetrics,
 		queue:               newQueue(settings.Limits, environment, sourceMetrics.queued),
 		retryBudget:         newBudget(retryRatio, retryBurst),
@@ -86,11 +88,18 @@ func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(cont
 // Acquire waits until the queue admits one request that another node sends. The caller calls release once, when that
 // request has ended.
 func (p *Policy) Acquire(ctx context.Context, call Call) (release func(), err error) {
-	admitted, err := p.queue.acquire(ctx, &call, time.Now())
-	if err != nil {
-		return nil, err
-	}
-	return func() { p.queue.release(admitted, observation{}) }, nil
+	return p.queue.acquirePermit(ctx, call)
+}
+
+// InheritQueue makes p share the queue of the policy that it replaces at a reload, so that the reads of both stay within one set of
+// limits. It precedes the first call. The limits of previous apply until ApplyLimits.
+func (p *Policy) InheritQueue(previous *Policy) { p.queue = previous.queue }
+
+// ApplyLimits makes the queue enforce the limits of p.
+func (p *Policy) ApplyLimits() {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	p.queue.setLimits(p.limits, source.Environment{FleetSize: p.fleetSize, Timeout: p.timeout})
 }
 
 // GetLatency returns the median latency of recent requests, or 0 if none has succeeded.
@@ -103,6 +112,9 @@ func (p *Policy) GetLatency() time.Duration {
 
 // GetDeclaredLimits returns the source's configured limits, which are the same on every node.
 func (p *Policy) GetDeclaredLimits() config.Limits { return p.limits }
+
+// GetTimeout returns source_timeout.
+func (p *Policy) GetTimeout() time.Duration { return p.timeout }
 
 // RecordFailure counts a fault that was found outside Execute.
 func (p *Policy) RecordFailure(code api.SourceCode) {

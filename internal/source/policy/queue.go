@@ -21,6 +21,8 @@ const (
 	// queueTimeoutFactor times the timeout bounds the waits that are normal under load: that of a scan in the queue, and that of a
 	// connector for a connection.
 	queueTimeoutFactor = 6
+	// downloadQueueTimeoutFactor is greater, because a download waits for the end of a whole transfer.
+	downloadQueueTimeoutFactor = 20
 	// untilRelease is a delay that the end of a request ends, and time does not.
 	untilRelease = time.Duration(math.MaxInt64)
 )
@@ -38,23 +40,28 @@ const (
 
 // queue admits the requests to one source: by class, then by urgency, then callers in turn.
 type queue struct {
+	queuedGauge prometheus.Gauge
+
+	mutex sync.Mutex
+	// permits is the PermitQueue that the requests of this queue may wait for, or that has this queue. It is nil without peers.
+	permits *PermitQueue
+	// share is nil except in the queue of a PermitQueue.
+	share *Share
 	// slotCount is this node's share of max_concurrency, rounded down so that the fleet never exceeds the limit.
 	slotCount int
 	// idleFactor realizes a share below one slot as a duty cycle: after a request, the slot stays idle for
 	// idleFactor times its duration. The fleet then keeps the limit on average only.
-	idleFactor  float64
-	timeout     time.Duration
-	queuedGauge prometheus.Gauge
+	idleFactor float64
+	timeout    time.Duration
 
-	mutex                        sync.Mutex
-	quota                        quota
-	window                       window
-	activeCount, activeBulkCount int
-	idleEndTime                  time.Time
-	waiters                      [classCount][urgencyCount]fairqueue.Queue[*waiter]
-	waiterCount                  int
-	skipCounts                   [classCount]int
-	timer                        *time.Timer
+	quota                                             quota
+	window                                            window
+	activeCount, activeBulkCount, activeDownloadCount int
+	idleEndTime                                       time.Time
+	waiters                                           [classCount][urgencyCount]fairqueue.Queue[*waiter]
+	waiterCount                                       int
+	skipCounts                                        [classCount]int
+	timer                                             *time.Timer
 }
 
 // grant is the admission of one request.
@@ -87,16 +94,25 @@ type waiter struct {
 }
 
 func newQueue(limits config.Limits, environment source.Environment, queuedGauge prometheus.Gauge) *queue {
+	q := &queue{queuedGauge: queuedGauge, window: newWindow()}
+	q.setLimits(limits, environment)
+	return q
+}
+
+// setLimits applies to the requests that have not been admitted yet. The mutex is held.
+func (q *queue) setLimits(limits config.Limits, environment source.Environment) {
 	fleetSize := max(environment.FleetSize, 1)
-	q := &queue{
-		slotCount: math.MaxInt, timeout: environment.Timeout, queuedGauge: queuedGauge,
-		quota: newQuota(limits.RequestsPerSecond, fleetSize, environment.Timeout), window: newWindow(),
-	}
+	q.timeout = environment.Timeout
+	q.slotCount = math.MaxInt
+	q.idleFactor = 0
 	if limits.MaxConcurrency > 0 {
 		q.slotCount = max(limits.MaxConcurrency/fleetSize, 1)
 		q.idleFactor = max(float64(fleetSize)/float64(limits.MaxConcurrency)-1, 0)
 	}
-	return q
+	now := time.Now()
+	q.quota.setDeclaredRate(limits.RequestsPerSecond, fleetSize, now)
+	q.quota.timeout = environment.Timeout
+	q.dispatch(now)
 }
 
 // tryAcquire admits a request that must not wait or displace another.
@@ -112,10 +128,25 @@ func (q *queue) tryAcquire(call *Call) (grant, bool) {
 
 // acquire waits until a read that was first offered at offerTime may be sent. The caller passes the grant to release.
 func (q *queue) acquire(ctx context.Context, call *Call, offerTime time.Time) (grant, error) {
+	if call.IsContinuation {
+		return q.wait(ctx, call, urgencyContinuation, offerTime)
+	}
 	if call.Needed != nil {
 		return q.wait(ctx, call, urgencySpeculative, offerTime)
 	}
 	return q.wait(ctx, call, urgencyNeeded, offerTime)
+}
+
+// acquirePermit is acquire for a request from which this queue learns nothing.
+func (q *queue) acquirePermit(ctx context.Context, call Call) (release func(), err error) {
+	admitted, err := q.acquire(ctx, &call, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	if call.IsContinuation {
+		return func() {}, nil
+	}
+	return func() { q.release(admitted, observation{}) }, nil
 }
 
 func (q *queue) wait(ctx context.Context, call *Call, level urgency, offerTime time.Time) (grant, error) {
@@ -136,24 +167,26 @@ func (q *queue) wait(ctx context.Context, call *Call, level urgency, offerTime t
 	q.insert(pending, level)
 	q.waiterCount++
 	q.dispatch(now)
+	timeout, permits := q.timeout, q.permits
 	q.mutex.Unlock()
 
 	q.queuedGauge.Inc()
 	defer q.queuedGauge.Dec()
 	defer profile.FromContext(ctx).StartQueue().End()
-	q.waitUntilDone(ctx, pending, level)
+	q.waitUntilDone(ctx, pending, level, timeout, permits)
 	return pending.grant, pending.err
 }
 
-// waitUntilDone counts the time in ticks, so that a pause of this process does not count.
-func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgency) {
+// waitUntilDone counts the time in ticks, so that a pause of this process does not count. Nor does a change of the owner.
+func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgency, timeout time.Duration, permits *PermitQueue) {
 	var needed <-chan struct{}
 	if level == urgencySpeculative {
 		needed = pending.call.Needed
 	}
-	ticker := time.NewTicker(max(q.timeout/minCheckCount, 1))
+	ticker := time.NewTicker(max(timeout/minCheckCount, 1))
 	defer ticker.Stop()
 	maxTickCount := minCheckCount * getQueueTimeoutFactor(pending.call, level)
+	var timeoutErr error = &source.Error{Code: api.SourceRateLimited, Detail: "more requests are waiting than the source can serve in time"}
 	for tickCount := 0; ; {
 		select {
 		case <-pending.done:
@@ -165,9 +198,16 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 			q.abandon(pending, ctx.Err())
 			return
 		case <-ticker.C:
+			isReduced, isSuspended := permits.checkShare()
+			if isReduced {
+				timeoutErr = permits.reducedShareErr
+			}
+			if isSuspended {
+				continue
+			}
 			tickCount++
 			if tickCount == maxTickCount {
-				q.abandon(pending, source.Errorf(api.SourceRateLimited, "more requests are waiting than the source can serve in time"))
+				q.abandon(pending, timeoutErr)
 			}
 		}
 	}
@@ -181,6 +221,8 @@ func getQueueTimeoutFactor(call *Call, level urgency) int {
 		return 0
 	case call.Class == ClassScan:
 		return queueTimeoutFactor
+	case call.Class == ClassDownload:
+		return downloadQueueTimeoutFactor
 	}
 	return 1
 }
@@ -221,11 +263,15 @@ func (q *queue) release(admitted grant, observed observation) {
 	defer q.mutex.Unlock()
 	now := time.Now()
 	q.activeCount--
-	if admitted.class != ClassPage {
+	duration := now.Sub(admitted.time)
+	if admitted.class == ClassDownload {
+		q.activeDownloadCount--
+		duration = observed.firstByteDelay // A multiple of the transfer would refuse pages for minutes.
+	} else if admitted.class != ClassPage {
 		q.activeBulkCount--
 		q.window.remove(admitted, now)
 	}
-	q.idleEndTime = now.Add(scale(now.Sub(admitted.time), q.idleFactor))
+	q.idleEndTime = now.Add(scale(duration, q.idleFactor))
 	switch {
 	case observed.isSuccess:
 		q.quota.recordSuccess(observed.lastSendTime)

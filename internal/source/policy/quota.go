@@ -61,12 +61,20 @@ type quota struct {
 	firstRefusalTime time.Time
 }
 
-func newQuota(requestsPerSecond float64, fleetSize int, timeout time.Duration) quota {
-	if requestsPerSecond == 0 {
-		return quota{declaredRate: math.Inf(1), minBurst: 1, timeout: timeout}
+// setDeclaredRate takes 0 for no limit. The requests that were sent ahead of the previous rate are repaid at the new one.
+func (q *quota) setDeclaredRate(requestsPerSecond float64, fleetSize int, now time.Time) {
+	previousRate := q.getRate(now)
+	q.declaredRate = math.Inf(1)
+	q.minBurst = 1
+	if requestsPerSecond > 0 {
+		q.declaredRate = requestsPerSecond / float64(fleetSize)
+		q.minBurst = max(min(q.declaredRate, float64(fleetSize), maxFleetBurst), 1)
 	}
-	share := requestsPerSecond / float64(fleetSize)
-	return quota{declaredRate: share, minBurst: max(min(share, float64(fleetSize), maxFleetBurst), 1), timeout: timeout}
+	for _, spentTime := range []*time.Time{&q.spentTime, &q.pageSpentTime} {
+		if spentTime.After(now) && !math.IsInf(previousRate, 1) {
+			*spentTime = now.Add(scale(spentTime.Sub(now), previousRate/q.getRate(now)))
+		}
+	}
 }
 
 // getRate returns the requests per second that may be sent now, or +Inf.

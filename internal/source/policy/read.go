@@ -37,6 +37,8 @@ type read struct {
 	pausedDuration time.Duration
 	// silence is the part of the timeout that is spent. A retry does not renew it; only bytes of a reply do.
 	silence time.Duration
+	// duration is the time that all attempts have spent at the source. Nothing renews it.
+	duration time.Duration
 }
 
 // result is the outcome of an attempt or of a read.

@@ -16,6 +16,8 @@ type request struct {
 	read    *read
 	grant   grant
 	isHedge bool
+	// releasePermit is nil unless the request holds a permit.
+	releasePermit func()
 
 	mutex                                 sync.Mutex
 	sendTime, lastSendTime, firstByteTime time.Time
@@ -70,7 +72,17 @@ func (r *request) run(ctx context.Context) result {
 	if err == nil || ctx.Err() == nil && !hasCode(err, api.SourceTimeout) {
 		p.breaker.recordEvent(r.grant.time, err == nil)
 	}
-	p.queue.release(r.grant, observed)
+	release := func() {
+		if r.releasePermit != nil {
+			r.releasePermit()
+		}
+		p.queue.release(r.grant, observed)
+	}
+	if opened, isContent := value.(openedContent); isContent && err == nil && opened.IsRequestInFlight {
+		opened.Body = &downloadBody{ReadCloser: opened.Body, release: sync.OnceFunc(release)}
+	} else {
+		release()
+	}
 	return result{value: value, err: err, isHedge: r.isHedge}
 }
 
@@ -85,12 +97,11 @@ func (r *request) callAttempt(ctx context.Context) (value any, err error) {
 	p := r.read.policy
 	if p.AcquirePermit != nil {
 		r.updateQueuedCount(1)
-		release, err := p.AcquirePermit(ctx, r.read.call)
+		r.releasePermit, err = p.AcquirePermit(ctx, r.read.call)
 		r.updateQueuedCount(-1)
 		if err != nil {
 			return nil, err
 		}
-		defer release()
 	}
 	p.metrics.requests.Inc()
 	p.metrics.inFlight.Inc()
@@ -148,9 +159,17 @@ func (r *request) AdmitRequest(ctx context.Context) error {
 	}
 	r.updateQueuedCount(1)
 	defer r.updateQueuedCount(-1)
-	_, err := r.read.policy.queue.wait(ctx, &r.read.call, urgencyContinuation, r.read.offerTime)
-	r.RecordProgress()
-	return err
+	defer r.RecordProgress()
+	p, call := r.read.policy, r.read.call
+	call.IsContinuation = true
+	if _, err := p.queue.acquire(ctx, &call, r.read.offerTime); err != nil || p.AcquirePermit == nil || p.limits.RequestsPerSecond == 0 {
+		return err
+	}
+	// If the owner has no memory for the permit, this node's own pacing must do.
+	if release, err := p.AcquirePermit(ctx, call); err == nil {
+		release()
+	}
+	return ctx.Err()
 }
 
 // SuspendTimeout implements source.Monitor.

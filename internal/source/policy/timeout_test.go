@@ -175,3 +175,20 @@ func TestTrafficRecoversFromAnOutageOf429Replies(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestReplyThatNeverEndsTimesOut(t *testing.T) {
+	for call, expected := range map[Call]time.Duration{
+		{}:                       100 * testTimeout,
+		{Class: ClassBackground}: 100 * testTimeout,
+		{AllowIncomplete: true}:  20 * testTimeout,
+	} {
+		for _, step := range []func(context.Context, source.Monitor){deliverBytes(2 * minBytesPerSecond), admitRequest} {
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				_, err := Execute(t.Context(), newPolicy(config.Source{}, 1), call, repeatStep(10_000, step))
+				assert.True(t, hasCode(err, api.SourceTimeout), err)
+				assert.InDelta(t, expected, time.Since(startTime), float64(checkInterval))
+			})
+		}
+	}
+}

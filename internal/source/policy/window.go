@@ -66,7 +66,7 @@ type window struct {
 	background        backgroundLimit
 	// Before joinTime no read joins those in flight. lastDrainTime is when the window was last empty or began to drain.
 	joinTime, lastDrainTime, refillEndTime time.Time
-	isDraining                             bool
+	isDraining, isDisabled                 bool
 }
 
 func newWindow() window {
@@ -80,7 +80,7 @@ func (w *window) getBulkBytes() int {
 // getDelay returns the time until a read of class may be sent, or untilRelease. Each class may have one read in flight whatever its
 // size, and a scan does not wait for the bytes of background work.
 func (w *window) getDelay(class Class, now time.Time) time.Duration {
-	if class == ClassPage {
+	if class == ClassPage || class == ClassDownload || w.isDisabled {
 		return 0
 	}
 	var delay time.Duration
@@ -155,7 +155,7 @@ func (w *window) recordSuccess(admitted grant, observed observation, now time.Ti
 		w.recordPage(observed.firstByteDelay, now)
 		return
 	}
-	if admitted.isTrivial {
+	if admitted.isTrivial || admitted.class == ClassDownload {
 		return
 	}
 	previousBaseline := w.bulkTarget.baseline

@@ -136,7 +136,7 @@ func (c recordConnector) OpenContent(ctx context.Context, id string) (*source.Co
 	values[placeholderRowID] = newTrustedValue(id)
 	fileName, _ := c.Content.FileName.expandEscaped(values)
 	return &source.Content{
-		Body: response.Body, FileName: fileName, ByteCount: response.ContentLength,
+		Body: response.Body, FileName: fileName, ByteCount: response.ContentLength, IsRequestInFlight: true,
 		MediaType: cmp.Or(c.Content.MediaType, response.Header.Get("Content-Type")),
 	}, nil
 }

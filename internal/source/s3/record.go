@@ -44,7 +44,10 @@ func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content
 	case err != nil:
 		return nil, err
 	case refused == nil:
-		return &source.Content{Body: response.Body, FileName: path.Base(id), MediaType: response.Header.Get("Content-Type"), ByteCount: response.ContentLength}, nil
+		return &source.Content{
+			Body: response.Body, FileName: path.Base(id), MediaType: response.Header.Get("Content-Type"), ByteCount: response.ContentLength,
+			IsRequestInFlight: true,
+		}, nil
 	case refused.code == "NoSuchKey":
 		if _, err := c.findRecord(ctx, id); err != nil {
 			return nil, err

@@ -43,6 +43,9 @@ func (c *Call) Receive(ctx context.Context) (chunk []byte, isLast bool, err erro
 	for {
 		select {
 		case received := <-c.chunks:
+			if received.kind == frameRefused {
+				return nil, false, ErrDisconnected
+			}
 			c.current = received.payload
 			return received.payload.Bytes, received.kind == frameLastChunk, nil
 		case <-c.session.failed:
@@ -71,6 +74,7 @@ func (c *Call) Close() {
 	if wasInFlight {
 		c.session.send(frameCancel, c.id, nil)
 	}
+	c.session.closeIfUnused()
 }
 
 func (c *Call) releaseChunk() {
@@ -90,6 +94,8 @@ type clientSession struct {
 	lastID           uint64
 	callByID         map[uint64]*Call
 	watcherByTimeout map[time.Duration]*silenceWatcher
+	// closeRetired ends the connection. It is nil until the session is retired.
+	closeRetired func()
 }
 
 func newClientSession(send sendFunc) *clientSession {
@@ -122,8 +128,28 @@ func (s *clientSession) findCall(id uint64, shouldRemove bool) *Call {
 	return call
 }
 
+// retire calls closeConnection once the calls in flight have ended. No call may start afterwards.
+func (s *clientSession) retire(closeConnection func()) {
+	s.mutex.Lock()
+	s.closeRetired = closeConnection
+	s.mutex.Unlock()
+	s.closeIfUnused()
+}
+
+func (s *clientSession) closeIfUnused() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closeRetired != nil && len(s.callByID) == 0 {
+		s.closeRetired()
+	}
+}
+
 // receive blocks while the call's reader is behind.
 func (s *clientSession) receive(received frame) {
+	if received.kind == framePing {
+		s.send(framePong, 0, nil)
+		return
+	}
 	call := s.findCall(received.id, received.kind == frameLastChunk)
 	if call == nil {
 		received.payload.Release()

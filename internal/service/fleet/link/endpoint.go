@@ -33,8 +33,8 @@ type Endpoint struct {
 type openLink struct {
 	socket *tls.Conn
 	queue  *batchwriter.Writer
-	// verify is the check of the other end that the handshake has applied.
-	verify func(*Credentials, tls.ConnectionState) error
+	// retire makes the link take no new request, and end after those in flight. It may be called repeatedly.
+	retire func()
 }
 
 // NewEndpoint returns an endpoint whose incoming requests go to handler. SetCredentials must precede any link.
@@ -44,14 +44,14 @@ func NewEndpoint(handler Handler, logger *slog.Logger) *Endpoint {
 	return e
 }
 
-// SetCredentials applies credentials to new links, and ends the links that they would refuse.
+// SetCredentials applies credentials to new links, and retires the links that they would refuse.
 func (e *Endpoint) SetCredentials(credentials *Credentials) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.credentials.Store(credentials)
 	for opened := range e.links {
-		if opened.verify(credentials, opened.socket.ConnectionState()) != nil {
-			go opened.socket.Close() // Closing a TLS connection writes to it, which can block.
+		if credentials.verifyPeer(opened.socket.ConnectionState()) != nil {
+			opened.retire()
 		}
 	}
 }
@@ -68,7 +68,7 @@ func (e *Endpoint) Close() {
 
 // ServeHTTP serves a request for which IsUpgrade is true, until the link ends.
 func (e *Endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	socket, err := e.credentials.Load().accept(writer, e.id)
+	socket, err := e.credentials.Load().accept(writer, request.Header, e.id)
 	if err != nil {
 		e.logger.Debug("a link was refused", "remote_address", request.RemoteAddr, "error", err)
 		return
@@ -76,7 +76,7 @@ func (e *Endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	queue := batchwriter.New()
 	session := newServerSession(e.handler, newSocketSender(queue))
 	defer session.cancelAll()
-	opened := &openLink{socket: socket, queue: queue, verify: (*Credentials).verifyClient}
+	opened := &openLink{socket: socket, queue: queue, retire: session.retire}
 	_ = e.runSocket(opened, session.receive) // The client reports the failure of a link.
 }
 
@@ -86,7 +86,7 @@ func (e *Endpoint) runSocket(opened *openLink, receive func(frame)) error {
 	defer opened.queue.Close()
 	e.mutex.Lock()
 	// The credentials may have changed during the handshake.
-	err := opened.verify(e.credentials.Load(), opened.socket.ConnectionState())
+	err := e.credentials.Load().verifyPeer(opened.socket.ConnectionState())
 	if e.isClosed {
 		err = context.Canceled
 	}

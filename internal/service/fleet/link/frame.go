@@ -19,7 +19,7 @@ import (
 
 type frameKind uint8
 
-// The frames of a client, and then those of a server.
+// The frames of a client, and then those of a server. Either end may send framePing, and answers it with framePong.
 const (
 	frameRequest frameKind = iota
 	frameCancel
@@ -28,6 +28,9 @@ const (
 	frameChunk
 	frameLastChunk
 	framePong
+	// frameRetired asks the client to send its next requests over a new connection. frameRefused answers one that it had sent already.
+	frameRetired
+	frameRefused
 )
 
 const (

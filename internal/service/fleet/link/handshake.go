@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -24,9 +25,11 @@ const (
 	// SeedBytes is the size of a seed for NewCredentials.
 	SeedBytes = ed25519.SeedSize
 
-	// protocolName changes when a node could no longer read the other's refusal of a request. Nodes with different names
-	// pass over each other.
-	protocolName = "fedsearch-peer/2"
+	// protocolName changes with the handshake, or when a node could no longer read the other's refusal of a request. Nodes with
+	// different names pass over each other.
+	protocolName = "fedsearch-peer/3"
+	// keyHeader, in the upgrade's request and response, is the public key that the sender expects the other end to prove.
+	keyHeader = "Fedsearch-Peer-Key"
 	// handshakeTimeout also bounds the time from the end of a partition to the first new connection.
 	handshakeTimeout      = 2 * time.Second
 	maxUpgradeHeaderBytes = 4 << 10
@@ -38,12 +41,12 @@ var (
 	errNoUpgrade  = errors.New("expected a fedsearch node of a compatible release with the setting peers")
 )
 
-// Credentials proves and checks the possession of a token key. Both ends of a link prove the first key of the node that accepts it,
-// which the dialer may hold on any line. So links survive each step of a key rotation, and a retired key opens none.
+// Credentials proves and checks the possession of a token key. Each end of a link proves the other's first key, which it may hold
+// on any line. So nodes connect at each step of a key rotation, and a retired key neither sends nor receives a request.
 type Credentials struct {
-	// certificates and publicKeys have an element for each token key.
+	// certificates and publicKeys have an element for each token key. A public key is in hex.
 	certificates []tls.Certificate
-	publicKeys   []ed25519.PublicKey
+	publicKeys   []string
 	// hasOuterTLS is true if the listen ports speak HTTPS.
 	hasOuterTLS bool
 }
@@ -58,60 +61,39 @@ func NewCredentials(seeds [][]byte, hasOuterTLS bool) (*Credentials, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.publicKeys = append(c.publicKeys, publicKey)
+		c.publicKeys = append(c.publicKeys, hex.EncodeToString(publicKey))
 		c.certificates = append(c.certificates, tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey})
 	}
 	return c, nil
 }
 
-// findPeerKey returns the index of the key that the other end has presented, or -1. TLS checks that it holds the private key.
-func (c *Credentials) findPeerKey(state tls.ConnectionState) int {
-	return slices.IndexFunc(c.publicKeys, func(key ed25519.PublicKey) bool {
-		return len(state.PeerCertificates) > 0 && key.Equal(state.PeerCertificates[0].PublicKey)
-	})
-}
-
-func (c *Credentials) verifyServer(state tls.ConnectionState) error {
-	if c.findPeerKey(state) < 0 {
-		return errUnknownKey
+// verifyPeer checks that the other end has presented this node's first key. TLS checks that it holds the private key.
+func (c *Credentials) verifyPeer(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return errRetiredKey
 	}
-	return nil
-}
-
-func (c *Credentials) verifyClient(state tls.ConnectionState) error {
-	if c.findPeerKey(state) != 0 {
+	if publicKey, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); hex.EncodeToString(publicKey) != c.publicKeys[0] {
 		return errRetiredKey
 	}
 	return nil
 }
 
-// newTLSConfig returns a configuration in which verify pins a key, in place of the check of a chain, a name and a validity period.
-func newTLSConfig(verify func(tls.ConnectionState) error) *tls.Config {
+// buildTLSConfig returns the configuration of either end, which proves the key that peerHeader asks for. verifyPeer pins a key, in
+// place of the check of a chain, a name and a validity period.
+func (c *Credentials) buildTLSConfig(peerHeader http.Header) (*tls.Config, error) {
+	keyIndex := slices.Index(c.publicKeys, peerHeader.Get(keyHeader))
+	if keyIndex < 0 {
+		return nil, errUnknownKey
+	}
 	return &tls.Config{
+		Certificates:                c.certificates[keyIndex : keyIndex+1],
 		MinVersion:                  tls.VersionTLS13,
 		InsecureSkipVerify:          true,
 		ClientAuth:                  tls.RequireAnyClientCert,
-		VerifyConnection:            verify,
+		VerifyConnection:            c.verifyPeer,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}
-}
-
-// buildClientConfig returns the configuration of one dial. TLS 1.3 verifies the server before it asks for the client's certificate.
-func (c *Credentials) buildClientConfig() *tls.Config {
-	var keyIndex int
-	config := newTLSConfig(func(state tls.ConnectionState) error {
-		keyIndex = c.findPeerKey(state)
-		return c.verifyServer(state)
-	})
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.certificates[keyIndex], nil }
-	return config
-}
-
-func (c *Credentials) buildServerConfig() *tls.Config {
-	config := newTLSConfig(c.verifyClient)
-	config.Certificates = c.certificates[:1]
-	return config
+	}, nil
 }
 
 // instanceID identifies a process. A node finds its own address among the peers by receiving its own id.
@@ -131,8 +113,7 @@ func (c *Credentials) dial(ctx context.Context, address string) (*tls.Conn, inst
 		// The listener's certificate names the service and not this address. The inner handshake authenticates the node.
 		socket = tls.Client(socket, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
 	}
-	secured := tls.Client(socket, c.buildClientConfig())
-	err = requestUpgrade(socket, address)
+	secured, err := c.requestUpgrade(socket, address)
 	if err == nil {
 		_, err = io.ReadFull(secured, remoteID[:])
 	}
@@ -143,16 +124,30 @@ func (c *Credentials) dial(ctx context.Context, address string) (*tls.Conn, inst
 	return secured, remoteID, socket.SetDeadline(time.Time{})
 }
 
-func requestUpgrade(socket net.Conn, address string) error {
-	if _, err := fmt.Fprintf(socket, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", Path, address, protocolName); err != nil {
-		return err
+// requestUpgrade returns the client's end of the inner TLS connection, before its handshake.
+func (c *Credentials) requestUpgrade(socket net.Conn, address string) (*tls.Conn, error) {
+	if _, err := fmt.Fprintf(socket, "GET %s HTTP/1.1\r\nHost: %s\r\n%s", Path, address, c.formatUpgradeHeader()); err != nil {
+		return nil, err
 	}
 	// The server sends nothing after its header until the TLS handshake starts, so the reader cannot read too far.
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxUpgradeHeaderBytes)), nil) //nolint:bodyclose // The caller closes socket.
-	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
-		return fmt.Errorf("HTTP status %d; %w", response.StatusCode, errNoUpgrade)
+	switch {
+	case err != nil:
+		return nil, err
+	case response.StatusCode == http.StatusForbidden && response.Header.Get("Upgrade") == protocolName:
+		return nil, errRetiredKey
+	case response.StatusCode != http.StatusSwitchingProtocols:
+		return nil, fmt.Errorf("HTTP status %d; %w", response.StatusCode, errNoUpgrade)
 	}
-	return err
+	config, err := c.buildTLSConfig(response.Header)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Client(socket, config), nil
+}
+
+func (c *Credentials) formatUpgradeHeader() string {
+	return fmt.Sprintf("Connection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", protocolName, keyHeader, c.publicKeys[0])
 }
 
 // IsUpgrade reports whether request asks for a link.
@@ -161,14 +156,20 @@ func IsUpgrade(request *http.Request) bool {
 }
 
 // accept takes over the connection of writer, authenticates the client, and sends it localID.
-func (c *Credentials) accept(writer http.ResponseWriter, localID instanceID) (*tls.Conn, error) {
+func (c *Credentials) accept(writer http.ResponseWriter, requestHeader http.Header, localID instanceID) (*tls.Conn, error) {
+	config, err := c.buildTLSConfig(requestHeader)
+	if err != nil {
+		writer.Header().Set("Upgrade", protocolName)
+		writer.WriteHeader(http.StatusForbidden)
+		return nil, err
+	}
 	socket, _, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return nil, err
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // The next read or write fails too.
-	secured := tls.Server(socket, c.buildServerConfig())
-	_, err = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocolName)
+	secured := tls.Server(socket, config)
+	_, err = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\n%s", c.formatUpgradeHeader())
 	if err == nil {
 		_, err = secured.Write(localID[:])
 	}

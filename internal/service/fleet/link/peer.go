@@ -53,6 +53,9 @@ type Peer struct {
 // NewPeer returns the client of the node that listens on address.
 func (e *Endpoint) NewPeer(address string) *Peer { return &Peer{endpoint: e, address: address} }
 
+// GetAddress returns the argument of NewPeer.
+func (p *Peer) GetAddress() string { return p.address }
+
 // IsSelf reports whether a dial has shown that the address is that of this process. Calls to it fail.
 func (p *Peer) IsSelf() bool { return p.isSelf.Load() }
 
@@ -70,9 +73,8 @@ func (p *Peer) IsReachable(ctx context.Context, silenceTimeout time.Duration) bo
 // Start sends request, and copies it. The call fails if the node leaves a ping unanswered for silenceTimeout.
 func (p *Peer) Start(request []byte, silenceTimeout time.Duration) *Call {
 	p.mutex.Lock()
-	session := p.connect()
-	p.mutex.Unlock()
-	return session.startCall(p, request, silenceTimeout)
+	defer p.mutex.Unlock()
+	return p.connect().startCall(p, request, silenceTimeout)
 }
 
 // Preconnect keeps a connection ready for the first request. After a failed dial, the next one waits for a free slot of the endpoint.
@@ -205,7 +207,7 @@ func (p *Peer) connect() *clientSession {
 		defer cancel()
 		err := p.runSession(ctx, session, queue)
 		queue.Close()
-		p.recordFailure(err, ctx.Err() != nil)
+		p.recordFailure(session, err, ctx.Err() != nil)
 		close(session.failed)
 	}()
 	return session
@@ -224,10 +226,27 @@ func (p *Peer) runSession(ctx context.Context, session *clientSession, queue *ba
 	}
 	defer context.AfterFunc(ctx, func() { _ = socket.SetReadDeadline(time.Now()) })()
 	p.recordReceipt()
-	return p.endpoint.runSocket(&openLink{socket: socket, queue: queue, verify: (*Credentials).verifyServer}, func(received frame) {
+	retire := func() {
+		p.detachSession(session)
+		session.retire(queue.Close)
+	}
+	return p.endpoint.runSocket(&openLink{socket: socket, queue: queue, retire: retire}, func(received frame) {
 		p.recordReceipt()
-		session.receive(received)
+		if received.kind == frameRetired {
+			retire()
+		} else {
+			session.receive(received)
+		}
 	})
+}
+
+// detachSession makes the next call dial again.
+func (p *Peer) detachSession(session *clientSession) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.session == session {
+		p.session = nil
+	}
 }
 
 func (p *Peer) recordReceipt() {
@@ -250,16 +269,19 @@ func (p *Peer) recordReceipt() {
 }
 
 // recordFailure leaves a silent node silent until it answers. Trying one that refuses costs a request no time.
-func (p *Peer) recordFailure(err error, wasDisconnected bool) {
+func (p *Peer) recordFailure(session *clientSession, err error, wasDisconnected bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.session != session {
+		return // It was retired.
+	}
 	p.session = nil
 	networkError, isNetworkError := errors.AsType[net.Error](err)
 	isSilent := wasDisconnected || isNetworkError && networkError.Timeout()
 	if !isSilent {
 		p.pingTime = time.Time{}
 	}
-	// A connection that worked may have ended for a reason of its own, such as a retired key.
+	// A connection that worked may have ended for a reason of its own.
 	if p.receiveTime.After(p.connectTime) || p.IsSelf() {
 		return
 	}

@@ -3,7 +3,13 @@ package link
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 )
+
+const clientCheckInterval = 250 * time.Millisecond
 
 // Handler answers one request, on a goroutine of its own. ctx ends when the client cancels or the link fails.
 type Handler func(ctx context.Context, exchange *Exchange)
@@ -17,7 +23,7 @@ type Exchange struct {
 	// hasSignal belongs to the link's reader.
 	hasSignal bool
 	id        uint64
-	send      sendFunc
+	session   *serverSession
 	cancel    context.CancelFunc
 }
 
@@ -27,24 +33,55 @@ func (x *Exchange) Send(data []byte, isLast bool) {
 	if isLast {
 		kind = frameLastChunk
 	}
-	x.send(kind, x.id, data)
+	x.session.send(kind, x.id, data)
+}
+
+// WatchClient returns a context that also ends when the client has left pings unanswered for silenceTimeout. It counts checks and
+// not time, so a pause of this process does not count against the client.
+func (x *Exchange) WatchClient(ctx context.Context, silenceTimeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		seenCount := int64(-1)
+		for silence := time.Duration(0); silence < silenceTimeout && sleep.For(ctx, clientCheckInterval) == nil; {
+			silence += clientCheckInterval
+			if frameCount := x.session.frameCount.Load(); frameCount != seenCount {
+				seenCount = frameCount
+				silence = 0
+			}
+			x.session.send(framePing, 0, nil)
+		}
+	}()
+	return ctx, cancel
 }
 
 // serverSession holds the requests in flight of one client.
 type serverSession struct {
 	handler Handler
 	send    sendFunc
+	// frameCount counts the frames that have arrived.
+	frameCount atomic.Int64
 
 	mutex        sync.Mutex
 	exchangeByID map[uint64]*Exchange
+	isRetired    bool
 }
 
 func newServerSession(handler Handler, send sendFunc) *serverSession {
 	return &serverSession{handler: handler, send: send, exchangeByID: map[uint64]*Exchange{}}
 }
 
+// retire refuses all later requests. The client closes the connection after those in flight.
+func (s *serverSession) retire() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRetired = true
+	s.send(frameRetired, 0, nil)
+}
+
 // receive never blocks.
 func (s *serverSession) receive(received frame) {
+	s.frameCount.Add(1)
 	if received.kind == frameRequest {
 		s.startExchange(received)
 		return
@@ -75,13 +112,17 @@ func (x *Exchange) addSignal() {
 }
 
 func (s *serverSession) startExchange(received frame) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isRetired {
+		s.send(frameRefused, received.id, nil)
+		return
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	exchange := &Exchange{
-		Request: received.payload.Bytes, Signals: make(chan struct{}, 1), Signaled: make(chan struct{}), id: received.id, send: s.send, cancel: cancel,
+		Request: received.payload.Bytes, Signals: make(chan struct{}, 1), Signaled: make(chan struct{}), id: received.id, session: s, cancel: cancel,
 	}
-	s.mutex.Lock()
 	s.exchangeByID[exchange.id] = exchange
-	s.mutex.Unlock()
 	go func() {
 		s.handler(ctx, exchange)
 		cancel()

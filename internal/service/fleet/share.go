@@ -1,0 +1,278 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+)
+
+// limitShare keeps the nodes that each take themselves for the owner of a source within its limits together. It lasts across reloads.
+//
+// Each of the source's voters has one vote, which it uses itself or leases to one other node. A node may use the fraction of the
+// limits that it holds of the votes. It asks for all while it has requests to send, and returns them as those end. An owner
+// therefore has the whole limits unless a voter is silent, or another node has requests in flight.
+type limitShare struct {
+	id           uint64
+	creationTime time.Time
+	permits      *policy.PermitQueue
+
+	mutex sync.Mutex
+	// source has the current settings.
+	source                    *Source
+	waitingCount, activeCount int
+	// hasNewRequest is true if a request has come since the last renewal. isRenewing is true while another renewal is scheduled.
+	hasNewRequest, isRenewing   bool
+	lastSequence                uint64
+	voteByPeer                  map[*link.Peer]*remoteVote
+	ownVote                     localVote
+	needsOwnVote, needsAllVotes bool
+	// hasJoined is false while another node may still count this one as absent, and so have the whole limits in flight.
+	hasJoined bool
+	// shortageStartTime is since when the votes have been too few for one request, or zero.
+	shortageStartTime time.Time
+}
+
+func newLimitShare(s *Source) *limitShare {
+	return &limitShare{id: rand.Uint64(), creationTime: time.Now(), permits: s.policy.NewPermitQueue(limiter.ErrOverloaded), source: s}
+}
+
+func (l *limitShare) setSource(s *Source) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.source = s
+}
+
+// acquire waits until the share admits one request. The caller calls release once, when that request has ended.
+func (l *limitShare) acquire(ctx context.Context, call policy.Call) (release func(), err error) {
+	l.mutex.Lock()
+	l.waitingCount++
+	l.hasNewRequest = true
+	if !l.isRenewing {
+		l.renewVotes()
+	} else if !l.needsAllVotes {
+		l.adjustVotes()
+	}
+	l.mutex.Unlock()
+
+	releasePermit, err := l.permits.Acquire(ctx, call)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.waitingCount--
+	if err != nil {
+		return nil, err
+	}
+	l.activeCount++
+	return func() {
+		releasePermit()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.activeCount--
+	}, nil
+}
+
+// serveVote reports whether the request of another node for this one's vote is granted. It first returns the votes that
+// this node can spare.
+func (l *limitShare) serveVote(asked voteRequest) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.needsAllVotes && l.waitingCount == 0 && asked.HoldDuration > 0 {
+		l.hasNewRequest = false
+		if voterCount := len(l.voteByPeer); l.countNeededVotes(voterCount) < voterCount {
+			l.adjustVotes()
+		}
+	}
+	defer l.updateShare()
+	return l.ownVote.apply(asked, l.needsOwnVote, time.Now())
+}
+
+// countNeededVotes returns voterCount while requests are coming or their rate is not yet repaid, and otherwise the votes that
+// cover those in flight. The mutex is held.
+func (l *limitShare) countNeededVotes(voterCount int) int {
+	if l.hasNewRequest || l.waitingCount > 0 || l.permits.IsRateSpent() {
+		return voterCount
+	}
+	if slotCount := l.source.policy.GetDeclaredLimits().MaxConcurrency; slotCount > 0 {
+		return (l.activeCount*voterCount + slotCount - 1) / slotCount
+	}
+	return 0
+}
+
+// renewVotes calls adjustVotes now, and in each renewalInterval while the share is in use. The mutex is held.
+func (l *limitShare) renewVotes() {
+	l.adjustVotes()
+	l.isRenewing = l.needsOwnVote || l.waitingCount > 0
+	l.hasNewRequest = false
+	if l.isRenewing {
+		time.AfterFunc(renewalInterval, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.renewVotes()
+		})
+	}
+}
+
+// adjustVotes asks for the votes that are needed, and returns the others. The mutex is held.
+func (l *limitShare) adjustVotes() {
+	voters := l.source.fleet.getVoters(l.source.placementKey)
+	neededCount := l.countNeededVotes(len(voters))
+	l.needsOwnVote = neededCount > 0
+	l.needsAllVotes = neededCount >= len(voters)
+
+	previous := l.voteByPeer
+	l.voteByPeer = make(map[*link.Peer]*remoteVote, len(voters))
+	for _, voter := range voters {
+		l.voteByPeer[voter] = cmp.Or(previous[voter], new(remoteVote))
+		if voter.IsSelf() {
+			neededCount--
+		}
+	}
+	for _, voter := range voters {
+		vote := l.voteByPeer[voter]
+		switch {
+		case voter.IsSelf():
+		case neededCount > 0:
+			if vote.status == voteGranted {
+				neededCount--
+			}
+			l.requestVote(voter, vote)
+		case vote.isRequested:
+			*vote = remoteVote{}
+			defer func() { l.sendVoteRequest(voter, 0).close() }() // The share must shrink first.
+		}
+	}
+	l.updateShare()
+}
+
+// buildVoteRequest is called with the mutex held.
+func (l *limitShare) buildVoteRequest(holdDuration time.Duration) voteRequest {
+	asked := voteRequest{HolderID: l.id, Sequence: l.lastSequence, HoldDuration: holdDuration, DrainDuration: l.source.getDrainDuration()}
+	now := time.Now()
+	for voter, vote := range l.voteByPeer {
+		if voter.IsSelf() {
+			asked.Address = voter.GetAddress()
+		} else if vote.hasStatus(voteAbsent, now) {
+			asked.AbsentAddresses = append(asked.AbsentAddresses, voter.GetAddress())
+		}
+	}
+	return asked
+}
+
+// sendVoteRequest is called with the mutex held.
+func (l *limitShare) sendVoteRequest(voter *link.Peer, holdDuration time.Duration) *hop {
+	l.lastSequence++
+	asked := operation{Kind: operationRequestVote, Vote: l.buildVoteRequest(holdDuration)}
+	return startHop(voter, l.source.nameDigest, &request{Operation: asked}, exclusiveSilenceTimeout)
+}
+
+// requestVote does not wait for the answer. The mutex is held.
+func (l *limitShare) requestVote(voter *link.Peer, vote *remoteVote) {
+	if vote.pendingSequence != 0 {
+		return
+	}
+	endTime := time.Now().Add(leaseDuration)
+	sent := l.sendVoteRequest(voter, l.source.getHoldDuration())
+	sequence := l.lastSequence
+	vote.pendingSequence = sequence
+	vote.isRequested = true
+	go func() {
+		status := receiveVote(sent, voter)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if vote.pendingSequence == sequence {
+			*vote = remoteVote{status: status, endTime: endTime, isRequested: true}
+			l.updateShare()
+		}
+		if status == voteDenied {
+			time.AfterFunc(voteRetryDelay, func() { l.retryVote(voter, vote, endTime) })
+		}
+	}()
+}
+
+// retryVote asks again for a vote whose last answer is still the denial that is valid until endTime.
+func (l *limitShare) retryVote(voter *link.Peer, vote *remoteVote, endTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.waitingCount > 0 && vote.endTime.Equal(endTime) && l.voteByPeer[voter] == vote {
+		l.requestVote(voter, vote)
+	}
+}
+
+func receiveVote(sent *hop, voter *link.Peer) voteStatus {
+	defer sent.close()
+	switch err := sent.receive(context.Background()); {
+	case err == nil && sent.result.IsVoteGranted:
+		return voteGranted
+	case err == nil:
+		return voteDenied
+	case errors.Is(err, errDeclined) || voter.HasJustRefused():
+		return voteAbsent
+	}
+	return voteSilent
+}
+
+// countVotes returns the votes that this node holds until endTime, and the number of voters that are not absent. The mutex is held.
+func (l *limitShare) countVotes(now time.Time) (voteCount, voterCount int, endTime time.Time) {
+	endTime = now.Add(leaseDuration)
+	isVoter, isUncontested := false, true
+	for voter, vote := range l.voteByPeer {
+		if voter.IsSelf() {
+			isVoter = true
+			continue
+		}
+		isGranted, isAbsent := vote.hasStatus(voteGranted, now), vote.hasStatus(voteAbsent, now)
+		if isGranted {
+			voteCount++
+		}
+		if !isAbsent {
+			voterCount++
+		}
+		if (isGranted || isAbsent) && vote.endTime.Before(endTime) {
+			endTime = vote.endTime
+		}
+		isUncontested = isUncontested && vote.status != voteUnknown && vote.status != voteDenied
+	}
+	l.hasJoined = l.hasJoined || isUncontested || now.Sub(l.creationTime) > leaseDuration+l.source.policy.GetTimeout()
+	if isVoter || voterCount == 0 {
+		voterCount++
+		if l.hasJoined && !l.ownVote.isLent(now) {
+			voteCount++
+		}
+	}
+	return voteCount, voterCount, endTime
+}
+
+// updateShare applies the votes to the permits. The mutex is held.
+func (l *limitShare) updateShare() {
+	now := time.Now()
+	l.ownVote.shortenHold(l.buildVoteRequest(0), now)
+	voteCount, voterCount, endTime := l.countVotes(now)
+	declared := l.source.policy.GetDeclaredLimits()
+	slotCount := declared.MaxConcurrency * voteCount / voterCount
+	// Only one node can have a majority, so that may use the only slot.
+	isSufficient := slotCount > 0 || 2*voteCount > voterCount || declared.MaxConcurrency == 0 && voteCount > 0
+	if isSufficient {
+		l.shortageStartTime = time.Time{}
+	} else if l.shortageStartTime.IsZero() && l.waitingCount > 0 && l.hasJoined {
+		l.shortageStartTime = now
+	}
+	// A node cannot tell peers that are cut off from peers that are gone for good. So a shortage that outlasts a change of the owner
+	// gets the least share that serves a search, although the limits may then be exceeded.
+	isShortageLasting := !l.shortageStartTime.IsZero() && now.Sub(l.shortageStartTime) > leaseDuration+l.source.getHoldDuration()
+	if !isSufficient && !isShortageLasting {
+		endTime = time.Time{}
+	}
+	limits := config.Limits{
+		MaxConcurrency:    min(max(slotCount, 1), declared.MaxConcurrency),
+		RequestsPerSecond: declared.RequestsPerSecond * (float64(max(voteCount, 1)) / float64(voterCount)),
+	}
+	isReduced := limits.MaxConcurrency < declared.MaxConcurrency
+	l.permits.SetShare(policy.Share{Limits: limits, IsReduced: isReduced, EndTime: endTime}, l.source.policy.GetTimeout())
+}

@@ -1,0 +1,222 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+const fourSlots = "limits: {max_concurrency: 4}"
+
+// blockingLoad is reads whose requests stay at the source until finishReads. It fails the test if too many are in flight.
+type blockingLoad struct {
+	reads       sync.WaitGroup
+	activeCount atomic.Int64
+	unblocked   chan struct{}
+}
+
+func newBlockingLoad(t *testing.T, nodes []*testNode, maxConcurrency int64) *blockingLoad {
+	load := &blockingLoad{unblocked: make(chan struct{})}
+	for _, n := range nodes {
+		n.setHook(func(context.Context, int) error {
+			assert.LessOrEqual(t, load.activeCount.Add(1), maxConcurrency, "requests in flight")
+			defer load.activeCount.Add(-1)
+			<-load.unblocked
+			return nil
+		})
+	}
+	return load
+}
+
+func (l *blockingLoad) startReads(n *testNode, readCount int) {
+	for range readCount {
+		l.reads.Go(func() { assert.NoError(n.t, n.fetchSmallPage()) })
+	}
+}
+
+// finishReads first leaves the reads time to exceed the limit.
+func (l *blockingLoad) finishReads() {
+	time.Sleep(leaseDuration)
+	close(l.unblocked)
+	l.reads.Wait()
+}
+
+// connectNodes waits until each node has a link to each other one, and knows its own address.
+func connectNodes(t *testing.T, nodes []*testNode) {
+	t.Helper()
+	for _, n := range nodes {
+		for _, candidate := range n.source.getCandidates() {
+			waitUntil(t, func() bool { return candidate.IsReachable(t.Context(), testTimeout) || candidate.IsSelf() })
+		}
+	}
+}
+
+func TestOwnerThatReturnsLeavesSlotsForTheRequestsOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 3, fourSlots)
+	connectNodes(t, nodes)
+	load := newBlockingLoad(t, nodes, 4)
+	nodes[0].listener.gate.Lock()
+	load.startReads(nodes[1], 4)
+	waitUntil(t, func() bool { return load.activeCount.Load() >= 2 })
+	nodes[0].listener.gate.Unlock()
+	load.startReads(nodes[0], 4)
+	load.finishReads()
+}
+
+func TestPartitionedNodesDivideTheLimitAndKeepReading(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 3, fourSlots)
+	connectNodes(t, nodes)
+	load := newBlockingLoad(t, nodes, 4)
+	for _, n := range nodes {
+		n.listener.gate.Lock()
+		defer n.listener.gate.Unlock()
+	}
+	for _, n := range nodes {
+		load.startReads(n, 4)
+	}
+	waitUntil(t, func() bool { return slices.Min(listRequestCounts(nodes)) > 0 })
+	load.finishReads()
+}
+
+func TestIsolatedNodeReadsASourceWithOneSlot(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 3, oneSlot)
+	for _, n := range nodes {
+		n.listener.gate.Lock()
+		defer n.listener.gate.Unlock()
+	}
+	require.NoError(t, nodes[2].fetchSmallPage())
+}
+
+func TestOwnerHasTheWholeLimitWhileNoPeerIsSilent(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 3, fourSlots)
+	for _, owner := range nodes {
+		load := newBlockingLoad(t, nodes, 4)
+		load.startReads(nodes[2], 8)
+		waitUntil(t, func() bool { return load.activeCount.Load() == 4 })
+		load.finishReads()
+		owner.kill()
+	}
+}
+
+func TestOwnersForDifferentSetsOfSourcesShareOneLimit(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	connectNodes(t, nodes)
+	reloaded := nodes[1]
+	for index := 0; !reloaded.source.getCandidates()[0].IsSelf(); index++ {
+		settings, err := config.ParseSource(fmt.Sprintf("{name: archive-%d, type: fake}", index))
+		require.NoError(t, err)
+		added, err := reloaded.NewSource(settings, "", new(fakeConnector), policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
+		require.NoError(t, err)
+		reloaded.settings.Sources = []*Source{reloaded.source, added}
+		reloaded.Configure(reloaded.settings)
+	}
+	var activeCount atomic.Int64
+	var reads sync.WaitGroup
+	for _, n := range nodes {
+		n.setHook(func(context.Context, int) error {
+			assert.LessOrEqual(t, activeCount.Add(1), int64(4))
+			defer activeCount.Add(-1)
+			time.Sleep(20 * time.Millisecond)
+			return nil
+		})
+		for range 100 {
+			reads.Go(func() { assert.NoError(t, n.fetchSmallPage()) })
+		}
+	}
+	reads.Wait()
+}
+
+func TestRequestsThatWaitedForALostOwnerKeepTheRate(t *testing.T) {
+	t.Parallel()
+	const readCount, burstCount = 40, 4
+	nodes := startFleet(t, 2, "limits: {requests_per_second: 40}")
+	connectNodes(t, nodes)
+	nodes[0].listener.gate.Lock()
+	defer nodes[0].listener.gate.Unlock()
+	startTime := time.Now()
+	var reads sync.WaitGroup
+	for range readCount {
+		reads.Go(func() {
+			_, err := readRows(t.Context(), nodes[1].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+			assert.NoError(t, err)
+		})
+	}
+	reads.Wait()
+	assert.Greater(t, time.Since(startTime), exclusiveSilenceTimeout+(readCount-burstCount)*time.Second/40)
+}
+
+func TestFurtherRequestsOfReadsOnTwoNodesShareOneRate(t *testing.T) {
+	t.Parallel()
+	const requestCount, burstCount = 20, 2
+	nodes := startFleet(t, 2, "limits: {requests_per_second: 20}")
+	connectNodes(t, nodes)
+	startTime := time.Now()
+	var reads, firstRequests sync.WaitGroup
+	firstRequests.Add(len(nodes))
+	for _, n := range nodes {
+		n.setHook(func(ctx context.Context, index int) error {
+			if index == 0 {
+				firstRequests.Done()
+				firstRequests.Wait()
+			}
+			return source.GetMonitor(ctx).AdmitRequest(ctx)
+		})
+		reads.Go(func() {
+			_, err := readRows(t.Context(), n.source, policy.Call{IsLocal: true}, source.PageRequest{Limit: requestCount})
+			assert.NoError(t, err)
+		})
+	}
+	reads.Wait()
+	assert.Greater(t, time.Since(startTime), 2*(requestCount-burstCount)*time.Second/20)
+}
+
+func TestPermitOfASilentNodeIsRevokedBeforePagesTimeOut(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, oneSlot)
+	owner := nodes[0]
+	owner.sourceTimeout = 8 * time.Second
+	owner.setSource(oneSlot)
+	connectNodes(t, nodes)
+	release, err := nodes[1].source.acquirePermit(t.Context(), policy.Call{})
+	require.NoError(t, err)
+	defer release()
+	owner.listener.gate.Lock()
+	defer owner.listener.gate.Unlock()
+	require.NoError(t, owner.fetchSmallPage())
+}
+
+func TestPartitionKeepsALimitBelowTheNodeCount(t *testing.T) {
+	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) {
+		nodes := startFleet(t, 2, oneSlot)
+		connectNodes(t, nodes)
+		load := newBlockingLoad(t, nodes, 1)
+		for _, n := range nodes {
+			n.listener.gate.Lock()
+			defer n.listener.gate.Unlock()
+		}
+		for _, n := range nodes {
+			load.startReads(n, 1)
+		}
+		for deadline := time.Now().Add(testTimeout * 3 / 4); load.activeCount.Load() < 2 && time.Now().Before(deadline); {
+			time.Sleep(renewalInterval)
+		}
+		load.finishReads()
+	})
+}

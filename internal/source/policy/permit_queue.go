@@ -1,0 +1,78 @@
+package policy
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// Share is the part of a source's limits that one node may use. The zero value admits nothing.
+type Share struct {
+	Limits config.Limits
+	// IsReduced is true if Limits.MaxConcurrency is less than the source allows.
+	IsReduced bool
+	// No request is admitted from EndTime on, so a process that was paused does not use a share that it has lost meanwhile.
+	EndTime time.Time
+}
+
+// PermitQueue admits requests within a Share that changes, in the order of the scheduler's queue. It is safe for concurrent use.
+type PermitQueue struct {
+	queue           *queue
+	reducedShareErr error
+}
+
+// NewPermitQueue returns a queue without a share. A read of p that times out in either queue while the share is reduced fails with
+// reducedShareErr, because the source is not at fault.
+func (p *Policy) NewPermitQueue(reducedShareErr error) *PermitQueue {
+	q := newQueue(p.limits, source.Environment{Timeout: p.timeout}, p.metrics.queued)
+	q.window.isDisabled = true
+	q.share = new(Share)
+	q.permits = &PermitQueue{queue: q, reducedShareErr: reducedShareErr}
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	p.queue.permits = q.permits
+	return q.permits
+}
+
+// SetShare replaces the share, and the timeout of the waiters that follow.
+func (p *PermitQueue) SetShare(share Share, timeout time.Duration) {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	*p.queue.share = share
+	p.queue.setLimits(share.Limits, source.Environment{Timeout: timeout})
+}
+
+// Acquire is Policy.Acquire within the share.
+func (p *PermitQueue) Acquire(ctx context.Context, call Call) (release func(), err error) {
+	if call.Class == ClassPage {
+		p.queue.mutex.Lock()
+		p.queue.window.background.lastPageTime = time.Now()
+		p.queue.mutex.Unlock()
+	}
+	return p.queue.acquirePermit(ctx, call)
+}
+
+// IsRateSpent reports whether the requests so far have used the share's rate beyond the present.
+func (p *PermitQueue) IsRateSpent() bool {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	return p.queue.quota.spentTime.After(time.Now())
+}
+
+// checkShare reports whether requests are waiting for a share that is reduced, or for one that admits nothing. p may be nil.
+func (p *PermitQueue) checkShare() (isReduced, isSuspended bool) {
+	if p == nil {
+		return false, false
+	}
+	q := p.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.waiterCount > 0 && q.share.IsReduced, q.waiterCount > 0 && q.isSuspended(time.Now())
+}
+
+// isSuspended is called with the mutex held.
+func (q *queue) isSuspended(now time.Time) bool {
+	return q.share != nil && !now.Before(q.share.EndTime)
+}

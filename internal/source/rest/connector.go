@@ -77,7 +77,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
-	c.capabilities.HasContent = c.Record != nil || c.usesPlaceholder(placeholderIDEqual)
+	c.capabilities.HasContent = c.Content != nil || c.Record != nil || c.usesPlaceholder(placeholderIDEqual)
 	switch {
 	case c.isPartitioned():
 		return newPartitionedConnector(c), nil

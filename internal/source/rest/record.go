@@ -32,7 +32,7 @@ type contentOptions struct {
 	FileName  template `yaml:"file_name"`
 }
 
-// recordConnector is a connector whose description can fetch one row. Only such a source announces originals.
+// recordConnector is a connector whose description can fetch one row or its original. Only such a source announces originals.
 type recordConnector struct{ *connector }
 
 func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
@@ -117,7 +117,7 @@ func classifyMissingRecord(received *reply, err error) error {
 // OpenContent returns the resource of the option content or, without one, the row as the API gives it.
 func (c recordConnector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	// The credentials may reach rows that the source excludes.
-	item, err := c.findItem(ctx, id)
+	item, err := c.findItemForContent(ctx, id)
 	if err != nil {
 		return nil, c.confirmMissingRecord(ctx, err)
 	}

@@ -147,6 +147,11 @@ func (f Filter) AssumeValues(isPartial func(fieldName string) bool, isBestCase b
 	return combine(f.Kind, operands...)
 }
 
+// ReadsUnparsedValues reports whether p compares the values in UnparsedValuesMember too.
+func (p *Predicate) ReadsUnparsedValues() bool {
+	return (p.Type == Number || p.Type == Time) && p.IsLenient && !p.IsRangeBound
+}
+
 // ListFields returns the sorted names of the fields that f reads.
 func (f Filter) ListFields() []string {
 	names := f.appendFields(nil)

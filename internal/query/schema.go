@@ -65,6 +65,9 @@ const (
 	// UnsearchedFieldsMember is an array of the names of the fields whose values the source has withheld, wholly or in part. A later
 	// search may get them, and then cannot tell that this one did not. So the row matches whatever those values could make it match.
 	UnsearchedFieldsMember = "unsearched_fields"
+	// UnparsedValuesMember is an object that holds, by field, the times and numbers that the source could not parse. Comparisons
+	// read them beside the field's own value. The source does not sort by them, so the bounds of a range ignore them.
+	UnparsedValuesMember = "unparsed_values"
 )
 
 // isDefaultText reports whether a term without a field name reads f as text.

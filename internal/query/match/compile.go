@@ -54,7 +54,7 @@ func (c *compiler) compileFilter(filter query.Filter) node {
 	case query.KindTrue:
 		return constantNode(truthTrue)
 	case query.KindNot:
-		return notNode{c.compileFilter(filter.Children[0])}
+		return notNode{c.compileFilter(getNegatedOperand(filter))}
 	case query.KindAnd:
 		return c.compileAnd(filter.Children)
 	case query.KindOr:
@@ -64,6 +64,18 @@ func (c *compiler) compileFilter(filter query.Filter) node {
 	default:
 		return constantNode(truthFalse)
 	}
+}
+
+// getNegatedOperand returns the operand of negation. NOT time>=0000-01-01 is the range of the rows that a source sorts as having
+// no time, which a source's protocol cannot mark as a range bound.
+func getNegatedOperand(negation query.Filter) query.Filter {
+	operand := negation.Children[0]
+	if predicate := operand.Predicate; predicate != nil && predicate.Type == query.Time && predicate.Operator == query.OpGreaterOrEqual && predicate.Time.Year() == 0 {
+		bound := *predicate
+		bound.IsRangeBound = true
+		return query.NewFilter(bound)
+	}
+	return operand
 }
 
 // compileAnd turns the negated operands into one NOT of an OR, so that a list of exclusions is merged too.
@@ -77,7 +89,7 @@ func (c *compiler) compileAnd(operands []query.Filter) node {
 		case operand.Children[0].Kind == query.KindOr:
 			excluded = append(excluded, operand.Children[0].Children...)
 		default:
-			excluded = append(excluded, operand.Children[0])
+			excluded = append(excluded, getNegatedOperand(operand))
 		}
 	}
 	if len(excluded) > 0 {
@@ -185,7 +197,7 @@ func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 	default:
 		test = newTimeTest(first)
 	}
-	comparison := &scalarNode{field: first.Field, test: test}
+	comparison := &scalarNode{field: first.Field, test: test, readsUnparsedValues: first.ReadsUnparsedValues()}
 	c.comparisons = append(c.comparisons, comparison)
 	return comparison
 }

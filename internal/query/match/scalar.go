@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"encoding/json"
 	"regexp"
 	"slices"
 
@@ -15,13 +16,33 @@ type scalarTest func(text []byte, buffers *normalizer) truthValue
 
 // scalarNode is true if test accepts the field's value, or any element of it.
 type scalarNode struct {
-	field string
-	test  scalarTest
+	field               string
+	test                scalarTest
+	readsUnparsedValues bool
 }
 
 func (n *scalarNode) evaluate(state *evaluation) truthValue {
+	result := n.testValue(state.getValue(n.field), state)
+	if n.readsUnparsedValues && result != truthTrue {
+		result = max(result, n.testValue(GetUnparsedValues(&state.row)[n.field], state))
+	}
+	return result
+}
+
+// GetUnparsedValues returns the member query.UnparsedValuesMember of row, or nil.
+func GetUnparsedValues(row *record.Record) map[string]json.RawMessage {
+	value := row.GetValue(query.UnparsedValuesMember)
+	if value == nil {
+		return nil
+	}
+	var valueByField map[string]json.RawMessage
+	_ = json.Unmarshal(value, &valueByField) // A value of another shape is the source's own member.
+	return valueByField
+}
+
+func (n *scalarNode) testValue(value []byte, state *evaluation) truthValue {
 	result := truthFalse
-	for scalar := range record.IterateScalars(state.getValue(n.field)) {
+	for scalar := range record.IterateScalars(value) {
 		result = max(result, n.test(state.normalizer.unquoteScalar(scalar), &state.normalizer))
 		if result == truthTrue {
 			break

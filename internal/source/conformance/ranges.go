@@ -17,7 +17,7 @@ import (
 
 func newTimeFilter(operator query.Operator, bound time.Time) query.Filter {
 	return query.Filter{Kind: query.KindPredicate, Predicate: &query.Predicate{
-		Field: source.TimeField, Type: query.Time, Operator: operator, Value: bound.Format(time.RFC3339Nano), Time: bound,
+		Field: source.TimeField, Type: query.Time, Operator: operator, Value: bound.Format(time.RFC3339Nano), Time: bound, IsLenient: true,
 	}}
 }
 

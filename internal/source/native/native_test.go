@@ -170,7 +170,7 @@ func TestProjectionKeepsThePositionOfEveryRow(t *testing.T) {
 	for _, omitsContent := range []bool{false, true} {
 		opened := openSource(t, func(writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body)
-			assert.Contains(t, string(body), `"fields":["custodian","serial","time"]`)
+			assert.Contains(t, string(body), `"fields":["custodian","serial","time","unsearched_fields"]`)
 			_, _ = io.WriteString(writer, emptyReply)
 		}, "fields: {custodian: {type: keyword}, serial: {type: number}}\nordered_by: serial\nmax_page_size: 1000\nprojection: true")
 		request := source.PageRequest{Order: source.OrderSource, Limit: 1000, Residual: bindFilter(t, opened, "custodian:alice"), OmitsContent: omitsContent}

@@ -89,6 +89,9 @@ func (c projectingConnector) selectFields(request source.PageRequest) []string {
 // listScanFields returns the members besides the id that filter and position a row.
 func (c projectingConnector) listScanFields(request source.PageRequest) []string {
 	fields := append(request.ListRequiredFields(), c.capabilities.OrderedBy.ListPositionFields()...)
+	if request.Residual.Kind != query.KindTrue {
+		fields = append(fields, query.UnsearchedFieldsMember)
+	}
 	return slices.Compact(slices.Sorted(slices.Values(fields)))
 }
 

@@ -3,6 +3,7 @@ package opensearch
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"math"
 	"strconv"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/keyset"
 	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
@@ -22,6 +24,15 @@ const (
 	boundLayout = "2006-01-02T15:04:05.000000000Z"
 	// subMillisecondScript gives the nanoseconds that a sort by milliseconds drops from the earliest value.
 	subMillisecondScript = "doc.containsKey(params.path) && doc[params.path].size() > 0 ? doc[params.path].value.nano % 1000000 : 0"
+)
+
+// With date_nanos alone, a missing time sorts as the epoch, and a second sort puts it first. These are the keys of the two. The key 0 stands
+// for both in the order of their ids, in which a stored cursor may rest.
+const (
+	missingNanosKey = -2
+	epochNanosKey   = -1
+	// missingTieBreaker is the second sort value of a missing time.
+	missingTieBreaker = 1
 )
 
 // The times that RFC 3339 can express, and those that the type date_nanos accepts.
@@ -67,6 +78,11 @@ func (m *mapping) getDate(member member) *dateField {
 }
 
 func (d *dateField) isMixed() bool { return d != nil && d.hasMilliseconds && d.hasNanoseconds }
+
+// hasTieBreaker reports whether the search that resumes after a key, or nil, has the second sort of date_nanos.
+func (d *dateField) hasTieBreaker(after *keyset.Key) bool {
+	return d != nil && d.hasNanoseconds && !d.isMixed() && (after == nil || after.Time != 0)
+}
 
 func (d *dateField) isSearchable() bool { return d != nil && !d.lacksIndex && !d.hasOtherNestedPath }
 
@@ -128,7 +144,7 @@ func (d *dateField) buildClause(predicate *query.Predicate) object {
 
 // buildSort orders by the earliest time, with documents without one as the oldest. It names the unit, since the cluster
 // would compare the milliseconds of one index with the nanoseconds of another.
-func (d *dateField) buildSort(direction string) []object {
+func (d *dateField) buildSort(direction string, after *keyset.Key) []object {
 	sort := object{"order": direction, "mode": "min", "missing": "_first", "numeric_type": "date", "unmapped_type": "date"}
 	if direction == "desc" {
 		sort["missing"] = "_last"
@@ -147,13 +163,19 @@ func (d *dateField) buildSort(direction string) []object {
 		// This type has no negative values, and OpenSearch never answers a search that resumes from one.
 		sort["missing"], sort["numeric_type"], sort["unmapped_type"] = 0, "date_nanos", "date_nanos"
 	}
+	if d.hasTieBreaker(after) {
+		tieBreaker := maps.Clone(sort)
+		tieBreaker["missing"] = missingTieBreaker
+		tieBreaker["order"] = map[string]string{"asc": "desc", "desc": "asc"}[direction]
+		return []object{{d.path: sort}, {d.path: tieBreaker}}
+	}
 	return []object{{d.path: sort}}
 }
 
 // parseSortValues returns the time of a key: the sort value of the type or, where both types occur, nanoseconds within
 // the years of date_nanos and one for each millisecond outside them.
 func (d *dateField) parseSortValues(values []json.RawMessage) (int64, error) {
-	if len(values) == 0 || (len(values) == 2) != d.isMixed() {
+	if len(values) == 0 || len(values) == 1 && d.isMixed() || len(values) > 1 && !d.hasNanoseconds {
 		return 0, errMalformedReply
 	}
 	value, err := strconv.ParseInt(string(values[0]), 10, 64)
@@ -161,6 +183,10 @@ func (d *dateField) parseSortValues(values []json.RawMessage) (int64, error) {
 	switch {
 	case err != nil || restErr != nil:
 		return 0, errMalformedReply
+	case !d.isMixed() && len(values) == 2 && value == 0 && rest == missingTieBreaker:
+		return missingNanosKey, nil
+	case !d.isMixed() && len(values) == 2 && value == 0:
+		return epochNanosKey, nil
 	case !d.isMixed() || value < 0:
 		return value, nil
 	case value >= maxNanosMilliseconds:
@@ -178,9 +204,15 @@ func (d *dateField) formatSortValues(key int64) ([]any, error) {
 	if !d.hasNanoseconds {
 		otherUnitKey /= nanosecondsPerMillisecond
 	}
-	switch {
-	case otherUnitKey > minMilliseconds && otherUnitKey < maxMilliseconds:
+	switch hasTieBreaker := d.hasTieBreaker(&keyset.Key{Time: key}); {
+	case otherUnitKey > minMilliseconds && otherUnitKey < maxMilliseconds, hasTieBreaker && key < missingNanosKey:
 		return nil, source.Errorf(api.SourceChanged, "the type of %q has changed between date and date_nanos", d.path)
+	case hasTieBreaker && key == missingNanosKey:
+		return []any{0, missingTieBreaker}, nil
+	case hasTieBreaker && key == epochNanosKey:
+		return []any{0, 0}, nil
+	case hasTieBreaker:
+		return []any{key, key}, nil
 	case !d.isMixed():
 		return []any{key}, nil
 	case key < 0:

@@ -93,6 +93,10 @@ type mapping struct {
 	computedPaths map[string]bool
 	// constants holds the value of each constant_keyword, by index name and path.
 	constants map[[2]string]json.RawMessage
+	// mayBeMappedLate holds the paths that some index may have accepted in documents before it mapped them.
+	mayBeMappedLate map[string]bool
+	// indexNames lists the indexes that had a mapping.
+	indexNames []string
 	// topLevelNames lists the mapped members of a document.
 	topLevelNames []string
 	// maxResultWindow is the greatest size of a search that every index allows.
@@ -159,6 +163,8 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 		fieldByPath: map[string]indexedField{}, dateByPath: map[string]*dateField{}, computedPaths: map[string]bool{},
 		constants: map[[2]string]json.RawMessage{}, sortPath: c.options.IDField, compareIDs: strings.Compare, loadTime: time.Now(),
 	}
+	m.mayBeMappedLate = map[string]bool{}
+	m.indexNames = slices.DeleteFunc(slices.Sorted(maps.Keys(indexByName)), func(name string) bool { return indexByName[name].isEmpty() })
 	m.maxResultWindow = maxResultWindow
 	for _, index := range indexes {
 		m.maxResultWindow = min(m.maxResultWindow, cmp.Or(index.Settings.Index.MaxResultWindow, maxResultWindow))
@@ -177,6 +183,7 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 			continue
 		}
 		m.fieldByPath[member.path] = describeCommonField(indexes, member.path)
+		m.mayBeMappedLate[member.path] = slices.ContainsFunc(indexes, func(index indexDescription) bool { return index.hasDynamicSetting(member.path) })
 		if member.fieldType == query.Time {
 			m.dateByPath[member.path] = describeDate(indexes, member.path)
 		}

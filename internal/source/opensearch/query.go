@@ -37,7 +37,7 @@ type queryBuilder struct {
 }
 
 func (c *connector) buildQuery(m *mapping, filter query.Filter, isFormat1 bool) object {
-	if clause := (&queryBuilder{connector: c, mapping: m, isFormat1: isFormat1}).buildClause(filter); clause != nil {
+	if clause := (&queryBuilder{connector: c, mapping: m, isFormat1: isFormat1}).buildWithUnindexed(filter); clause != nil {
 		return clause
 	}
 	return object{"match_all": object{}}
@@ -130,6 +130,9 @@ func (b *queryBuilder) buildPredicates(predicates []*query.Predicate) object {
 			clauses = append(clauses, buildNumberClause(path, field, predicate))
 		}
 	default:
+		if slices.ContainsFunc(predicates, (*query.Predicate).ReadsUnparsedValues) {
+			clauses = append(clauses, object{"term": object{"_ignored": path}})
+		}
 		for _, predicate := range predicates {
 			clauses = append(clauses, b.mapping.dateByPath[path].buildClause(predicate))
 		}
@@ -156,8 +159,11 @@ func (m *mapping) buildIDClause(predicates []*query.Predicate) object {
 	ids := []string{}
 	for _, predicate := range predicates {
 		if _, err := strconv.ParseInt(predicate.Value, 10, m.integerIDBits); predicate.Value != "" && (err == nil || !m.hasIntegerID()) {
-			ids = append(ids, predicate.Value)
+			ids = store.AppendKeys(ids, predicate.Value)
 		}
+	}
+	if m.sortPath == "_id" {
+		ids = slices.DeleteFunc(ids, func(id string) bool { return id == "" })
 	}
 	return object{"terms": object{m.sortPath: ids}}
 }

@@ -34,7 +34,7 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 		if !date.isSortable() {
 			return nil, newUnsortableError(path)
 		}
-		sort = append(date.buildSort(direction), sort...)
+		sort = append(date.buildSort(direction, after), sort...)
 		if after != nil {
 			var err error
 			searchAfter, err = date.formatSortValues(after.Time)

@@ -25,6 +25,7 @@ func (r *hitReader) addMember(member member, current *hit) {
 		// The cluster has not parsed a value that ignore_malformed dropped, or one in an index that does not map the path.
 		if (len(values) == 0 || slices.Contains(current.Ignored, member.path)) && !isBlank(stored) {
 			r.builder.AddUnreadableValue(member.name, member.fieldType, stored)
+			r.builder.AddUnparsedValue(member.name, stored)
 		}
 	} else {
 		if computed := current.Fields[member.path]; computed != nil && r.mapping.computedPaths[member.path] {

@@ -94,7 +94,7 @@ fields: {invoice: {type: keyword}, total: {type: number}, origin: {type: keyword
 	connector := subject.OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{
 		"invoice:4711.10": "1", "total:12345678901234567.89": "1", "parity:odd": "1 3", "origin:berlin": "1 2 3", "count>5": "1 3",
-		"time:2024-03-01": "2",
+		"time:2024-03-01": "1 2",
 	})
 	assert.Equal(t, map[string][]string{
 		"1": {`time: "yesterday" cannot be read as a time`},

@@ -173,6 +173,7 @@ func (c *connector) extendRows(yield func(*source.Row) error) func(*source.Row) 
 			extended.SetMember([]byte(alias), value)
 		}
 		c.addUnsearchedAliases(&extended.Record)
+		c.addUnparsedAliases(&extended.Record)
 		return yield(&extended)
 	}
 }
@@ -189,5 +190,20 @@ func (c *connector) addUnsearchedAliases(row *record.Record) {
 	if len(names) > innerCount {
 		value, _ := json.Marshal(names) // Strings are always valid.
 		row.SetMember([]byte(query.UnsearchedFieldsMember), value)
+	}
+}
+
+// addUnparsedAliases does the same for query.UnparsedValuesMember.
+func (c *connector) addUnparsedAliases(row *record.Record) {
+	valueByField := match.GetUnparsedValues(row)
+	innerCount := len(valueByField)
+	for _, alias := range c.aliases {
+		if value, isUnparsed := valueByField[c.targetByAlias[alias]]; isUnparsed {
+			valueByField[alias] = value
+		}
+	}
+	if len(valueByField) > innerCount {
+		value, _ := json.Marshal(valueByField) // The values were parsed before.
+		row.SetMember([]byte(query.UnparsedValuesMember), value)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -18,12 +19,17 @@ const maxExactCount = 100_000
 type sample struct {
 	RowCount, MatchCount int64
 	IsCut                bool
+	// HasUnparsed is true if a row was counted with a value that the server cannot compare.
+	HasUnparsed bool
 }
 
 // CountRows examines up to maxExactCount rows, within maxScanWork. If more remain, it applies the share of matches among
 // them to the planner's estimate of the rows.
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
 	return connpool.Use(ctx, c.pool, func(ctx context.Context, s *session) (api.HitCount, error) {
+		if err := s.refreshTable(ctx); err != nil {
+			return api.HitCount{}, err
+		}
 		indexes, err := s.loadIndexes(ctx)
 		if err != nil {
 			return api.HitCount{}, err
@@ -32,7 +38,7 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 		err = s.execute(ctx, func(values [][]byte) error {
 			results = append(results, append([]byte(nil), values[0]...))
 			return nil
-		}, s.table.buildCountStatements(indexes, filter)...)
+		}, append(s.table.buildCountStatements(indexes, filter), s.table.verification)...)
 		if err != nil {
 			return api.HitCount{}, err
 		}
@@ -41,7 +47,7 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 			return api.HitCount{}, source.Errorf(api.SourceInvalidResponse, "the count is malformed")
 		}
 		if examined.RowCount <= maxExactCount && !examined.IsCut {
-			return api.HitCount{Count: examined.MatchCount, Exact: true}, nil
+			return api.HitCount{Count: examined.MatchCount, Exact: !examined.HasUnparsed}, nil
 		}
 		plan, err := parsePlan(results[1])
 		return api.HitCount{Count: int64(float64(examined.MatchCount) * max(1, plan.RowCount/float64(max(1, examined.RowCount))))}, err
@@ -57,9 +63,13 @@ func (t *table) buildCountStatements(indexes *indexSet, filter query.Filter) []s
 	if condition.work != "" {
 		isCut = fmt.Sprintf("sum(%s) OVER (ROWS UNBOUNDED PRECEDING) > %d", condition.work, maxScanWork)
 	}
-	s.text = fmt.Sprintf(`SELECT json_build_object('RowCount', count(*) FILTER (WHERE NOT %[1]s), 'IsCut', bool_or(%[1]s),
+	unparsedConditions := []string{"FALSE"}
+	for _, field := range t.listUnparsedFields(filter) {
+		unparsedConditions = append(unparsedConditions, field.formatUnreadableValue()+" IS NOT NULL")
+	}
+	s.text = fmt.Sprintf(`SELECT json_build_object('HasUnparsed', bool_or(%[7]s), 'RowCount', count(*) FILTER (WHERE NOT %[1]s), 'IsCut', bool_or(%[1]s),
 'MatchCount', count(*) FILTER (WHERE CASE WHEN NOT %[1]s THEN %[2]s END)) FROM (SELECT %s, %s AS %[1]s %[5]s LIMIT %d) AS t`,
-		isLastColumn, condition.scanned, t.formatColumnList(), isCut, from, maxExactCount+1)
+		isLastColumn, condition.scanned, t.formatColumnList(), isCut, from, maxExactCount+1, strings.Join(unparsedConditions, " OR "))
 	// The output list gives each parameter of the scanned condition a type.
 	return []statement{s, {text: fmt.Sprintf("EXPLAIN (FORMAT JSON) SELECT %s %s", condition.scanned, from), parameters: s.parameters}}
 }

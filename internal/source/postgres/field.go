@@ -20,7 +20,7 @@ type field struct {
 	locale locale
 }
 
-func (f field) isJSON() bool { return f.column.hasType("json", "jsonb") && !f.column.IsArray }
+func (f field) isJSON() bool { return f.column.hasType("json", "jsonb") }
 
 // isPlain is true if a condition reads the column as it is, so that an index on the column can serve it.
 func (f field) isPlain() bool { return !f.column.IsArray && !f.isJSON() && !f.isParsed() }
@@ -30,7 +30,7 @@ func (f field) isPlain() bool { return !f.column.IsArray && !f.isJSON() && !f.is
 func (f field) formatElements() string {
 	name := "t." + f.column.quoteName()
 	switch {
-	case f.column.IsArray:
+	case f.column.IsArray && !f.isJSON():
 		return fmt.Sprintf("(SELECT unnest(%s)) AS elements(element)", name)
 	case f.isJSON():
 		return fmt.Sprintf("(SELECT jsonb_path_query(%s, '%s') #>> '{}') AS elements(element)", f.formatJSONB(), scalarsPath)

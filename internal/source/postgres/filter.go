@@ -75,6 +75,8 @@ type filterFormatter struct {
 	isFormat1 bool
 	// hasOmittedSearch is true if a search was written as TRUE.
 	hasOmittedSearch bool
+	// isNegated is true under an odd number of NOTs.
+	isNegated bool
 }
 
 func (t *table) newFormatter(s *statement) *filterFormatter {
@@ -113,7 +115,31 @@ func (f *filterFormatter) formatNegation(operand query.Filter) string {
 			return "(t." + field.column.quoteName() + " IS NULL)"
 		}
 	}
+	f.isNegated = !f.isNegated
+	defer func() { f.isNegated = !f.isNegated }()
 	return "(" + f.formatFilter(operand) + " IS NOT TRUE)"
+}
+
+// formatUnparsedAlternative extends a comparison to the rows with a value that the server cannot cast, which rowReader
+// tests. Its negation accepts them as it is.
+func (f *filterFormatter) formatUnparsedAlternative(predicate *query.Predicate) string {
+	if f.isNegated || !f.table.readsUnparsedValues(predicate) {
+		return ""
+	}
+	return " OR " + f.table.findField(predicate.Field).formatUnreadableValue() + " IS NOT NULL"
+}
+
+func (t *table) readsUnparsedValues(predicate *query.Predicate) bool {
+	return predicate.ReadsUnparsedValues() && t.findField(predicate.Field).isParsed()
+}
+
+// listUnparsedFields returns the fields of which filter compares the values that the server cannot cast.
+func (t *table) listUnparsedFields(filter query.Filter) []field {
+	return slices.DeleteFunc(slices.Clone(t.fields), func(candidate field) bool {
+		return !candidate.isParsed() || !t.hasPredicate(filter, func(predicate *query.Predicate) bool {
+			return predicate.Field == candidate.name && predicate.ReadsUnparsedValues()
+		})
+	})
 }
 
 // formatDisjunction merges the keywords and terms of each field, so that a list of 100 names reads a value once.
@@ -125,11 +151,11 @@ func (f *filterFormatter) formatDisjunction(operands []query.Filter) string {
 		case operand.Kind != query.KindPredicate:
 			conditions = append(conditions, f.formatFilter(operand))
 		case store.IsRowID(f.table.schema, predicate):
-			ids = append(ids, predicate.Value)
+			ids = store.AppendKeys(ids, predicate.Value)
 		case predicate.Type == query.Number:
-			conditions = append(conditions, f.formatNumberComparison(predicate))
+			conditions = append(conditions, f.formatNumberComparison(predicate)+f.formatUnparsedAlternative(predicate))
 		case predicate.Type == query.Time:
-			conditions = append(conditions, f.formatTimeComparison(predicate))
+			conditions = append(conditions, f.formatTimeComparison(predicate)+f.formatUnparsedAlternative(predicate))
 		case isSearch(predicate):
 			searchesByField[predicate.Field] = append(searchesByField[predicate.Field], predicate)
 		default:

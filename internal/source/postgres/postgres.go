@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/connpool"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
@@ -57,11 +58,13 @@ type connector struct {
 	members      []member
 	capabilities source.Capabilities
 	// timeout is the statement_timeout, which ends a query even if the request to cancel it is lost.
-	timeout    time.Duration
-	pool       *connpool.Pool[*session]
-	indexes    atomic.Pointer[indexSet]
-	accountKey string
-	scope      string
+	timeout time.Duration
+	pool    *connpool.Pool[*session]
+	indexes atomic.Pointer[indexSet]
+	// changeCount counts the statements that have found the table changed.
+	changeCount atomic.Int64
+	accountKey  string
+	scope       string
 }
 
 // Open returns the connector of a source of type postgres.
@@ -176,6 +179,9 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		return yield(row)
 	}
 	return connpool.FetchPage(ctx, c.pool, chargeAndYield, func(ctx context.Context, s *session, emit func(*source.Row)) (source.Cursor, error) {
+		if err := s.refreshTable(ctx); err != nil {
+			return source.Cursor{}, err
+		}
 		var selection statement
 		if ids != nil {
 			selection = s.table.buildLocatorStatement(request, slices.Clone(ids))
@@ -187,7 +193,10 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 			selection = s.table.buildPageStatement(indexes, request, after)
 		}
 		reader := rowReader{table: s.table, fields: s.table.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, s.table.compareIDs), emit: emit}
-		if err := s.execute(ctx, reader.readRow, selection); err != nil {
+		if len(s.table.listUnparsedFields(request.Filter)) > 0 {
+			reader.matcher = match.Compile(request.Filter)
+		}
+		if err := s.execute(ctx, reader.readRow, selection, s.table.verification); err != nil {
 			return source.Cursor{}, err
 		}
 		return reader.page.GetNextCursor(), nil

@@ -7,6 +7,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
 	"github.com/fedsearch/fedsearch/internal/source/store"
@@ -14,9 +17,11 @@ import (
 
 // rowReader turns the result of a page statement into rows.
 type rowReader struct {
-	table   *table
-	fields  []field
-	page    *keyset.Page
+	table  *table
+	fields []field
+	page   *keyset.Page
+	// matcher, if set, decides on the rows with a value that the server could not compare.
+	matcher *match.Matcher
 	emit    func(*source.Row)
 	builder store.RowBuilder
 	row     source.Row
@@ -47,6 +52,9 @@ func (r *rowReader) readRow(values [][]byte) error {
 	if err := r.builder.BuildRow(key.ID, &r.row.Record); err != nil {
 		return source.Errorf(api.SourceInvalidResponse, "a row cannot be written as JSON: %v", err)
 	}
+	if r.matcher != nil && r.row.GetValue(query.UnparsedValuesMember) != nil && !r.matcher.Match(&r.row.Record) {
+		return nil
+	}
 	r.row.Cursor = cursor
 	r.row.Locator = r.row.Locator[:0]
 	if r.table.canLocate(key.ID) {
@@ -65,7 +73,12 @@ func (r *rowReader) addField(field field, value, unreadableValue []byte) {
 		r.builder.AddUnsearchablePart(field.name, "some bytes are not UTF-8")
 	}
 	if unreadableValue != nil {
-		r.builder.AddUnreadableValue(field.name, field.fieldType, unreadableValue)
+		unreadableValue = bytes.ToValidUTF8(unreadableValue, []byte(string(utf8.RuneError)))
+		r.builder.AddUnparsedValue(field.name, unreadableValue)
+		for first := range record.IterateScalars(unreadableValue) {
+			r.builder.AddUnreadableValue(field.name, field.fieldType, first)
+			break
+		}
 	}
 	r.builder.AddMember(field.name, value)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
 	"github.com/fedsearch/fedsearch/internal/source/store"
@@ -107,6 +108,9 @@ func (q *pageQuery) buildStatement(request source.PageRequest, rows, order strin
 }
 
 func (t *table) selectFields(request source.PageRequest) []field {
+	if len(t.listUnparsedFields(request.Filter)) > 0 { // rowReader applies the filter again.
+		request.Residual = query.And(request.Residual, request.Filter)
+	}
 	return store.SelectFields(request, t.fields, func(f field) string { return f.name })
 }
 

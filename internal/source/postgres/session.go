@@ -43,8 +43,7 @@ func (s *statement) bind(value string) string {
 	return "$" + strconv.Itoa(len(s.parameters))
 }
 
-// session is a connection, with the table as it was at the last Ping. A statement that fails after a change of the
-// table closes the session, so the next one sees the change.
+// session is a connection, with the table as it last described it.
 type session struct {
 	connection *pgconn.PgConn
 	connector  *connector
@@ -76,6 +75,14 @@ func (s *session) Ping(ctx context.Context) (err error) {
 		return nil
 	}
 	return s.probeIndexes(ctx)
+}
+
+// refreshTable describes the table again if another session has found it changed.
+func (s *session) refreshTable(ctx context.Context) error {
+	if s.table.changeCount == s.connector.changeCount.Load() {
+		return nil
+	}
+	return s.Ping(ctx)
 }
 
 // getClientEncoding returns the encoding in which the server sends text. A database in SQL_ASCII may hold any bytes,
@@ -118,6 +125,11 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 		for rows.NextRow() {
 			if len(rows.Values()) == 0 {
 				continue
+			}
+			if rows.FieldDescriptions()[0].Name == tableChangedColumn {
+				s.connector.changeCount.Add(1)
+				s.connector.indexes.Store(nil)
+				return source.Errorf(api.SourceUnreachable, "the columns of the table have changed, and will be read again")
 			}
 			byteCount := 0
 			for _, value := range rows.Values() {

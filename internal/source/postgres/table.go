@@ -17,22 +17,33 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// describeColumns returns one column a row, as JSON. A domain is described by its base type.
+// describeColumns returns one column a row, as JSON. Domains and arrays are resolved, at any depth, to their base type.
 const describeColumns = `
 SELECT json_build_object(
   'Table', a.attrelid::regclass::text,
   'Name', a.attname,
   'IsNullable', NOT a.attnotnull,
-  'IsArray', base.typcategory = 'A',
-  'TypeName', coalesce(element.typname, base.typname),
+  'IsArray', base.is_array,
+  'TypeName', base.typname,
+  'DateStyle', current_setting('DateStyle'),
   'IsDeterministic', coalesce(c.collisdeterministic, true),
   'HasUnicodeTrigrams', (SELECT datctype NOT IN ('C', 'POSIX') FROM pg_database WHERE datname = current_database()))
 FROM pg_attribute a
-JOIN pg_type declared ON declared.oid = a.atttypid
-JOIN pg_type base ON base.oid = coalesce(nullif(declared.typbasetype, 0), declared.oid)
-LEFT JOIN pg_type element ON element.oid = base.typelem AND base.typcategory = 'A'
+CROSS JOIN LATERAL (
+  WITH RECURSIVE chain AS (
+    SELECT NULL::name AS typname, FALSE AS is_array, a.atttypid AS next_type
+    UNION ALL
+    SELECT t.typname, is_array OR t.typcategory = 'A', CASE WHEN t.typtype = 'd' THEN t.typbasetype WHEN t.typcategory = 'A' THEN t.typelem END
+    FROM chain JOIN pg_type t ON t.oid = next_type)
+  SELECT * FROM chain WHERE next_type IS NULL) AS base
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
 WHERE a.attrelid = coalesce(to_regclass($1), to_regclass($2)) AND a.attnum > 0 AND NOT a.attisdropped`
+
+// tableChangedColumn names the column of a row that verifyColumns returns only if the description differs from $3.
+const (
+	tableChangedColumn = "fedsearch_table_changed"
+	verifyColumns      = `SELECT TRUE AS ` + tableChangedColumn + ` WHERE NOT ARRAY(SELECT description::text FROM (` + describeColumns + `) AS c(description)) @> $3::text[]`
+)
 
 // column is one row of describeColumns.
 type column struct {
@@ -67,6 +78,10 @@ type table struct {
 	// compareIDs is nil unless the ids have a known order.
 	compareIDs func(left, right string) int
 	locale     locale
+	// verification follows each statement that relies on this description, whose locks keep the table from changing meanwhile.
+	verification statement
+	// changeCount is that of the connector before the table was described.
+	changeCount int64
 }
 
 // locale holds the settings of the database that decide how text is converted.
@@ -74,6 +89,8 @@ type locale struct {
 	serverEncoding, clientEncoding string
 	// isDayFirst is true if 01/03/2024 is the first of March.
 	isDayFirst bool
+	// isYearFirst is true if the server refuses that text.
+	isYearFirst bool
 }
 
 func (l locale) isUTF8() bool { return l.serverEncoding == "UTF8" }
@@ -89,12 +106,15 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 	describe.bind(exactName.Sanitize())
 	describe.bind(foldedName.Sanitize())
 	columns := columnSet{}
+	changeCount := s.connector.changeCount.Load()
+	var descriptions []string
 	err := s.execute(ctx, func(values [][]byte) error {
 		var described column
 		if json.Unmarshal(values[0], &described) != nil {
 			return source.Errorf(api.SourceInvalidResponse, "the description of a column is malformed")
 		}
 		columns[described.Name] = described
+		descriptions = append(descriptions, string(values[0]))
 		return nil
 	}, describe)
 	if err != nil {
@@ -106,8 +126,12 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 
 	t := &table{schema: s.connector.capabilities.Schema, locale: locale{
 		serverEncoding: s.connection.ParameterStatus("server_encoding"), clientEncoding: s.getClientEncoding(),
-		isDayFirst: strings.Contains(s.connection.ParameterStatus("DateStyle"), "DMY"),
+		isDayFirst:  strings.Contains(s.connection.ParameterStatus("DateStyle"), "DMY"),
+		isYearFirst: strings.Contains(s.connection.ParameterStatus("DateStyle"), "YMD"),
 	}}
+	t.changeCount = changeCount
+	t.verification = statement{text: verifyColumns, parameters: describe.parameters}
+	t.verification.bindArray(descriptions)
 	t.id, err = columns.findColumn(options.IDColumn)
 	if err != nil {
 		return nil, err

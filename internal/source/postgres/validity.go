@@ -12,10 +12,14 @@ import (
 
 const numberExpression = `[+-]?(([0-9]{1,255}(\.[0-9]{0,255})?|\.[0-9]{1,255})(e[+-]?[0-9]{1,3})?|infinity)|nan`
 
-// timeExpressionByDayFirst is keyed by locale.isDayFirst.
-var timeExpressionByDayFirst = map[bool]string{false: buildTimeExpression(false), true: buildTimeExpression(true)}
+var (
+	// timeExpressionByDayFirst is keyed by locale.isDayFirst.
+	timeExpressionByDayFirst = map[bool]string{false: buildTimeExpression(`|M-D-Y|M/D/Y|M\.D\.Y`), true: buildTimeExpression(`|D-M-Y|D/M/Y|D\.M\.Y`)}
+	yearFirstTimeExpression  = buildTimeExpression("")
+)
 
-func buildTimeExpression(isDayFirst bool) string {
+// buildTimeExpression accepts localLayout, a list of further alternatives, beside the layouts of every DateStyle.
+func buildTimeExpression(localLayout string) string {
 	const (
 		anyYear  = `(?!0000)[0-9]{4}`
 		leapYear = `[0-9]{2}(0[48]|[2468][048]|[13579][26])|(0[48]|[2468][048]|[13579][26])00`
@@ -31,16 +35,12 @@ func buildTimeExpression(isDayFirst bool) string {
 		{anyYear, `0?2`, february, `0?[1-9]|1[0-9]|2[0-8]`},
 		{leapYear, `0?2`, february, `29`},
 	}
-	localLayout := `M-D-Y|M/D/Y|M\.D\.Y`
-	if isDayFirst {
-		localLayout = `D-M-Y|D/M/Y|D\.M\.Y`
-	}
 	clockAndZone := `(` + clock + zone + `|(0?[1-9]|1[0-2])` + minutes + ` ?[ap]m((?= )` + zone + `)?)`
 	var isoDates, otherDates []string
 	for _, dates := range calendar {
 		replacer := strings.NewReplacer("Y", "("+dates.year+")", "M", "("+dates.month+")", "N", "("+dates.monthName+")", "D", "("+dates.day+")")
 		isoDates = append(isoDates, replacer.Replace(`Y-M-D`), strings.ReplaceAll(replacer.Replace(`YMD`), "0?", "0"))
-		otherDates = append(otherDates, replacer.Replace(`Y/M/D|D N Y|D-N-Y|N D,? Y|`+localLayout))
+		otherDates = append(otherDates, replacer.Replace(`Y/M/D|D N Y|D-N-Y|N D,? Y`+localLayout))
 	}
 	return fmt.Sprintf(`((%s)([ t]%[3]s)?|((mon|tue|wed|thu|fri|sat|sun),? )?(%[2]s)( %[3]s)?|-?infinity)`,
 		strings.Join(isoDates, "|"), strings.Join(otherDates, "|"), clockAndZone)
@@ -57,11 +57,15 @@ func (f field) formatValidity(value string) string {
 	expression := numberExpression
 	if f.fieldType == query.Time {
 		expression = timeExpressionByDayFirst[f.locale.isDayFirst]
+		if f.locale.isYearFirst {
+			expression = yearFirstTimeExpression
+		}
 	}
 	return fmt.Sprintf(`%s::text COLLATE "C" ~* $re$^\s*(%s)\s*$$re$`, value, expression)
 }
 
-// formatUnreadableValue returns, as JSON, the first value of the field that is neither blank nor valid, or null.
+// formatUnreadableValue returns, as a JSON array, the values of the field that are neither blank nor valid, or null.
+// A long one is cut, and marked so that it cannot be taken for another value.
 func (f field) formatUnreadableValue() string {
 	if !f.isParsed() {
 		return "NULL"
@@ -71,7 +75,8 @@ func (f field) formatUnreadableValue() string {
 		value = "element"
 		from = " FROM " + elements
 	}
-	return fmt.Sprintf(`(SELECT to_json(left(%[1]s::text, 200))%s WHERE btrim(%[1]s::text) <> '' AND NOT %[3]s LIMIT 1)`,
+	return fmt.Sprintf(`to_json(nullif(ARRAY(SELECT left(%[1]s::text, 200) || CASE WHEN length(%[1]s::text) > 200 THEN '...' ELSE '' END%s `+
+		`WHERE btrim(%[1]s::text) <> '' AND NOT %[3]s), '{}'))`,
 		value, from, f.formatValidity(value))
 }
 
@@ -87,6 +92,9 @@ const (
 // too, and quotes a huge number.
 func (f field) formatJSONB() string {
 	name := "t." + f.column.quoteName()
+	if f.column.IsArray {
+		name = fmt.Sprintf("to_%s(%s)", f.column.TypeName, name)
+	}
 	if f.column.hasType("jsonb") {
 		return name
 	}

@@ -72,7 +72,7 @@ func (f fixture) testParsedColumns(t *testing.T) {
 	subject := f.newSubject(t, "table: parsed\nid_column: id\nfields: {amount: {type: number}, time: {type: time}, prices: {type: number}}")
 	connector := subject.OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{
-		"amount>0": "1", "NOT amount<100": "2 3 4 6", "time:2024-03-01T08:00:00Z": "1 5", "prices>=2": "1 2",
+		"amount>0": "1 4", "NOT amount<100": "2 3 4 6", "time:2024-03-01T08:00:00Z": "1 4 5 6", "prices>=2": "1 2",
 	})
 	assert.Equal(t, map[string][]string{
 		"2": {`amount: "n/a" cannot be read as a number`, `prices: "free" cannot be read as a number`, `time: "0000-00-00" cannot be read as a time`},
@@ -96,10 +96,10 @@ func (f fixture) testTimeExpression(t *testing.T) {
 			pick("", "", "Z", " UTC", "+0000", " -05:00", "+15:59", "+16", " CEST", "-08")
 	}
 	connection := f.Connect(t, "postgres")
-	for isDayFirst, dateStyle := range map[bool]string{false: "MDY", true: "DMY"} {
+	for dateStyle, settings := range map[string]locale{"MDY": {}, "DMY": {isDayFirst: true}, "YMD": {isYearFirst: true}} {
 		_, err := connection.Exec(t.Context(), "SET DateStyle = "+dateStyle)
 		require.NoError(t, err)
-		parsed := field{member: member{fieldType: query.Time}, locale: locale{isDayFirst: isDayFirst}}
+		parsed := field{member: member{fieldType: query.Time}, locale: settings}
 		var castCount int
 		require.NoError(t, connection.QueryRow(t.Context(),
 			"SELECT count("+parsed.formatCast("value")+") FROM unnest($1::text[]) AS value", texts).Scan(&castCount))

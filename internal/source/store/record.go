@@ -13,6 +13,17 @@ import (
 // called id with another type. No declared field has this name.
 const recordKeyField = ""
 
+// emptyID is the id of the row whose key is the empty string, since an id cannot be empty.
+const emptyID = "(empty)"
+
+// AppendKeys appends the keys of the store that stand for the row id.
+func AppendKeys(keys []string, id string) []string {
+	if id == emptyID {
+		keys = append(keys, "")
+	}
+	return append(keys, id)
+}
+
 // addImplicitFields returns schema with the fields that every store has without declaring them.
 func addImplicitFields(schema query.Schema) query.Schema {
 	for _, field := range []query.Field{

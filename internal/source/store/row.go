@@ -3,7 +3,10 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,6 +27,7 @@ type RowBuilder struct {
 	builder           record.Builder
 	members           []member
 	unsearchableParts []string
+	unparsedValues    map[string]json.RawMessage
 }
 
 // AddMember adds a member to the next row. value is JSON, and must not change before BuildRow.
@@ -43,11 +47,21 @@ func (b *RowBuilder) AddUnreadableValue(name string, fieldType query.FieldType, 
 	b.AddUnsearchablePart(name, fmt.Sprintf("%.*q cannot be read as a %s", maxQuotedCharacters, text, fieldType))
 }
 
+// AddUnparsedValue adds value, which is JSON, to the next row's query.UnparsedValuesMember.
+func (b *RowBuilder) AddUnparsedValue(name string, value []byte) {
+	if b.unparsedValues == nil {
+		b.unparsedValues = map[string]json.RawMessage{}
+	}
+	// Only the scalars are compared, and they cannot exceed the nesting limit of a row.
+	b.unparsedValues[name] = slices.Concat([]byte("["), bytes.Join(slices.Collect(record.IterateScalars(value)), []byte(",")), []byte("]"))
+}
+
 // BuildRow parses the members added since its last call into target, which is valid until its next call.
 func (b *RowBuilder) BuildRow(id string, target *record.Record) error {
 	defer func() {
 		b.members = b.members[:0]
 		b.unsearchableParts = b.unsearchableParts[:0]
+		clear(b.unparsedValues)
 	}()
 	if b.joinMembers(id, b.members, target) == nil {
 		return nil
@@ -63,12 +77,19 @@ func (b *RowBuilder) BuildRow(id string, target *record.Record) error {
 }
 
 func (b *RowBuilder) joinMembers(id string, members []member, target *record.Record) error {
-	b.builder.Reset(id)
+	b.builder.Reset(cmp.Or(id, emptyID))
 	for _, current := range members {
 		b.builder.AddJSON(current.name, current.value)
 	}
 	if len(b.unsearchableParts) > 0 {
 		b.builder.AddStrings(query.UnsearchablePartsField, b.unsearchableParts)
+	}
+	if len(b.unparsedValues) > 0 {
+		value, err := json.Marshal(b.unparsedValues)
+		if err != nil {
+			return errors.New("an unparsed value is not JSON")
+		}
+		b.builder.AddJSON(query.UnparsedValuesMember, value)
 	}
 	return b.builder.Finish(target)
 }

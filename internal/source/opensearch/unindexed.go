@@ -1,0 +1,82 @@
+package opensearch
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source/store"
+)
+
+// A mapping says how the cluster indexes new documents. It does not describe a document that is older than the mapping of a field,
+// or an index that is newer than the connector's copy of the mappings. The engine must test those documents itself.
+
+// buildWithUnindexed is buildClause, widened by those documents.
+func (b *queryBuilder) buildWithUnindexed(filter query.Filter) object {
+	if b.isFormat1 {
+		return b.buildClause(filter)
+	}
+	bounds, terms := filter.SplitRangeBounds()
+	conjuncts := []query.Filter{terms}
+	if terms.Kind == query.KindAnd {
+		conjuncts = terms.Children
+	}
+	required := []object{b.buildClause(bounds)}
+	// Conjuncts on the same fields share one alternative, since the cluster limits the clauses of a query.
+	clausesByFields := map[string][]object{}
+	for _, conjunct := range conjuncts {
+		if conjunct.Kind == query.KindPredicate && store.IsRowID(b.connector.capabilities.Schema, conjunct.Predicate) {
+			required = append(required, b.buildClause(conjunct))
+			continue
+		}
+		key := strings.Join(conjunct.ListFields(), "\x00")
+		clausesByFields[key] = append(clausesByFields[key], b.buildClause(conjunct))
+	}
+	var widened []object
+	for _, key := range slices.Sorted(maps.Keys(clausesByFields)) {
+		alternatives := []object{buildAnd(clausesByFields[key])}
+		for name := range strings.SplitSeq(key, "\x00") {
+			alternatives = b.appendUnindexedClause(alternatives, name)
+		}
+		widened = append(widened, buildOr(alternatives...))
+	}
+	isInNewIndex := object{"bool": object{"must_not": object{"terms": object{"_index": b.mapping.indexNames}}}}
+	return buildAnd(append(required, buildOr(buildAnd(widened), isInNewIndex)))
+}
+
+// appendUnindexedClause appends a clause for the documents that may hold the field name without having it indexed, if there can be any.
+func (b *queryBuilder) appendUnindexedClause(clauses []object, name string) []object {
+	declared, _ := b.connector.capabilities.Schema.Find(name)
+	path := b.connector.findPath(name)
+	indexedPath := path
+	switch field := b.mapping.fieldByPath[path]; {
+	case !b.mapping.isSearchable(path, declared.Type):
+		return clauses
+	case declared.Type == query.Keyword:
+		indexedPath = field.keywordPath
+	case declared.Type == query.Text:
+		indexedPath = field.textPath
+	}
+	conditions := object{"must_not": object{"exists": object{"field": indexedPath}}}
+	switch {
+	case b.mapping.mayBeMappedLate[path]:
+	case indexedPath != path: // A multi-field can be added at any time.
+		conditions["filter"] = object{"exists": object{"field": path}}
+	default:
+		return clauses
+	}
+	return append(clauses, object{"bool": conditions})
+}
+
+// hasDynamicSetting reports whether an object that holds path sets "dynamic". Whatever its value, it may once have been false.
+func (d indexDescription) hasDynamicSetting(path string) bool {
+	current := d.Mappings
+	for name := range strings.SplitSeq(path, ".") {
+		if current.Dynamic != nil {
+			return true
+		}
+		current = current.Properties[name]
+	}
+	return false
+}

@@ -23,6 +23,9 @@ type Monitor interface {
 	// that can send several requests in one call calls it before each of them. The first returns at once. The only
 	// error is that of ctx.
 	AdmitRequest(ctx context.Context) error
+	// AcquireSlot waits until max_concurrency allows one more request in flight. A connector that can have several in flight in one
+	// call holds a slot for each. The call owns one slot, so its requests can always proceed in sequence. The only error is that of ctx.
+	AcquireSlot(ctx context.Context) (release func(), err error)
 	// RecordOutcome reports how the source answered a request that AdmitRequest admitted at sendTime. failure is nil if the source
 	// served it. A rate limit then slows the remaining requests of the call.
 	RecordOutcome(sendTime time.Time, failure *Error)
@@ -66,6 +69,8 @@ func (nopMonitor) RecordBytes(int) {}
 func (nopMonitor) RecordProgress() {}
 
 func (nopMonitor) AdmitRequest(ctx context.Context) error { return ctx.Err() }
+
+func (nopMonitor) AcquireSlot(context.Context) (func(), error) { return func() {}, nil }
 
 func (nopMonitor) RecordOutcome(time.Time, *Error) {}
 

@@ -21,3 +21,19 @@ func TestSleepEndsAtItsTimeOrWithItsContext(t *testing.T) {
 		require.Equal(t, 3*time.Second, time.Since(startTime))
 	})
 }
+
+func TestRunningTimeoutEndsLikeADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		expiring, cancel := WithRunningTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, For(expiring, time.Hour), context.DeadlineExceeded)
+		require.Equal(t, time.Second, time.Since(startTime))
+
+		parent, cancelParent := WithRunningTimeout(t.Context(), time.Second)
+		child, cancelChild := WithRunningTimeout(parent, time.Second)
+		defer cancelChild()
+		cancelParent()
+		require.ErrorIs(t, For(child, time.Hour), context.Canceled)
+	})
+}

@@ -34,6 +34,8 @@ type connectionTable struct {
 type idleConnection struct {
 	net.Conn
 	since time.Time
+	// isNew is true until the first request.
+	isNew bool
 }
 
 // newConnectionTable derives the limits from those of the process. TuneGarbageCollector must have run.
@@ -53,7 +55,23 @@ func (t *connectionTable) countConnections() int {
 
 // updateState implements http.Server.ConnState. The accept loop calls it with StateNew before it accepts again.
 func (t *connectionTable) updateState(connection net.Conn, state http.ConnState) {
-	for _, evicted := range t.recordState(connection, state) {
+	closeConnections(t.recordState(connection, state))
+}
+
+// listNewConnections returns the connections that have not sent a request yet.
+func (t *connectionTable) listNewConnections() (connections []net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for element := t.idle.Front(); element != nil; element = element.Next() {
+		if idle := element.Value.(idleConnection); idle.isNew {
+			connections = append(connections, idle.Conn)
+		}
+	}
+	return connections
+}
+
+func closeConnections(connections []net.Conn) {
+	for _, evicted := range connections {
 		if secured, isTLS := evicted.(*tls.Conn); isTLS {
 			evicted = secured.NetConn() // Closing the TLS layer would wait for a client that does not read.
 		}
@@ -71,7 +89,7 @@ func (t *connectionTable) recordState(connection net.Conn, state http.ConnState)
 	switch {
 	case !isKnown && state != http.StateNew: // It was evicted.
 	case state == http.StateNew, state == http.StateIdle:
-		t.elementByConnection[connection] = t.idle.PushBack(idleConnection{connection, time.Now()})
+		t.elementByConnection[connection] = t.idle.PushBack(idleConnection{connection, time.Now(), state == http.StateNew})
 	case state == http.StateActive:
 		t.elementByConnection[connection] = nil
 	default:

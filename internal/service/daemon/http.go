@@ -89,6 +89,8 @@ func (s *HTTPServer) Drain(listener net.Listener, drainDelay, sourceTimeout time
 	for deadline := time.Now().Add(idleGracePeriod); s.connections.countConnections() > 0 && time.Now().Before(deadline); {
 		time.Sleep(drainPollInterval)
 	}
+	// Shutdown would keep these for up to 5 s, and close each without a reply when its first request arrives.
+	closeConnections(s.connections.listNewConnections())
 	timeout := DrainTimeout + sourceTimeout
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()

@@ -14,7 +14,7 @@ import (
 // owners of the old and the new settings during a reload, thus share one quota. If no earlier candidate answers, the permit comes
 // from this node's own share.
 func (s *Source) acquirePermit(ctx context.Context, call policy.Call) (release func(), err error) {
-	if call.IsLastAttempt && !call.IsContinuation || !s.hasLimits {
+	if call.IsLastAttempt && !call.IsContinuation && !call.IsExtraSlot || !s.hasLimits {
 		return func() {}, nil // The node that asked for a relay holds the permit.
 	}
 	for rank, candidate := range s.getCandidates() {

@@ -3,6 +3,8 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,9 +13,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
@@ -219,4 +223,41 @@ func TestPartitionKeepsALimitBelowTheNodeCount(t *testing.T) {
 		}
 		load.finishReads()
 	})
+}
+
+func TestParallelRequestsOfReadsOnTwoNodesShareOneLimit(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	connectNodes(t, nodes)
+	load := newBlockingLoad(t, nodes, 4)
+	blockRequest := *nodes[0].connector.beforeRow.Load()
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _ = blockRequest(request.Context(), 0) }))
+	defer server.Close()
+	var firstRequests sync.WaitGroup
+	firstRequests.Add(len(nodes))
+	for _, n := range nodes {
+		admission := httpsource.NewAdmission(config.Limits{MaxConcurrency: 4}, 4, source.Environment{})
+		n.setHook(func(ctx context.Context, _ int) error {
+			firstRequests.Done()
+			firstRequests.Wait()
+			var requests errgroup.Group
+			for range 8 {
+				requests.Go(func() error {
+					request, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+					response, err := admission.Send(server.Client(), request)
+					if err != nil {
+						return err
+					}
+					return response.Body.Close()
+				})
+			}
+			return requests.Wait()
+		})
+		load.reads.Go(func() {
+			_, err := readRows(t.Context(), n.source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+			assert.NoError(t, err)
+		})
+	}
+	waitUntil(t, func() bool { return load.activeCount.Load() >= 4 })
+	load.finishReads()
 }

@@ -21,10 +21,13 @@ const (
 	MaxReplyDuration = time.Minute
 )
 
-// heartbeat sends whitespace ahead of a slow reply for as long as the source keeps delivering. The client's timeout then
-// measures the silence of the source, as it does without a gateway, and not the duration of a scan.
+// heartbeat sends whitespace ahead of a slow reply for as long as the source keeps delivering, or the request waits
+// for the source's limits. The client's timeout then measures the silence of the source, as it does without a gateway,
+// and not the duration of a scan.
 type heartbeat struct {
 	hasProgress atomic.Bool
+	// callCount counts the calls of the connector in flight, and queuedCount their waits for the request rate.
+	callCount, queuedCount atomic.Int64
 
 	mutex  sync.Mutex
 	writer http.ResponseWriter
@@ -51,7 +54,7 @@ func (h *heartbeat) sendWhitespace() {
 	defer h.timer.Reset(heartbeatInterval)
 	h.intervalCount++
 	hadProgress := h.hasProgress.Swap(false)
-	if !hadProgress {
+	if !hadProgress && h.callCount.Load() > 0 && h.queuedCount.Load() == 0 {
 		return
 	}
 	if !h.isSent { // Compression would remove the whitespace.
@@ -73,8 +76,11 @@ func (h *heartbeat) stop() {
 	h.isStopped = true
 }
 
-// monitorProgress returns the context for a call of a connector, whose received bytes then count as progress.
+// monitorProgress returns the context for a call of a connector, whose received bytes then count as progress. ctx is that
+// of the scheduler's attempt, and ends with it.
 func (h *heartbeat) monitorProgress(ctx context.Context) context.Context {
+	h.callCount.Add(1)
+	context.AfterFunc(ctx, func() { h.callCount.Add(-1) })
 	return source.WithMonitor(ctx, progressMonitor{Monitor: source.GetMonitor(ctx), heartbeat: h})
 }
 
@@ -91,4 +97,10 @@ func (m progressMonitor) RecordBytes(byteCount int) {
 func (m progressMonitor) RecordProgress() {
 	m.heartbeat.hasProgress.Store(true)
 	m.Monitor.RecordProgress()
+}
+
+func (m progressMonitor) AdmitRequest(ctx context.Context) error {
+	m.heartbeat.queuedCount.Add(1)
+	defer m.heartbeat.queuedCount.Add(-1)
+	return m.Monitor.AdmitRequest(ctx)
 }

@@ -71,3 +71,38 @@ func TestFailureAfterAHeartbeatKeepsItsCode(t *testing.T) {
 	assert.Equal(t, api.SourceRateLimited, failure.Code)
 	assert.Greater(t, failure.RetryAfter, time.Second)
 }
+
+// signalingMonitor calls signal when a byte of the reply arrives.
+type signalingMonitor struct {
+	source.Monitor
+	signal func()
+}
+
+func (m signalingMonitor) RecordBytes(int) { m.signal() }
+
+func TestRequestThatWaitsForTheLimitsHasAHeartbeat(t *testing.T) {
+	t.Parallel()
+	simulator := newSimulator(t, federation.Settings{"row_count": 3})
+	slotTaken, signalSlotTaken := context.WithCancel(t.Context())
+	defer signalSlotTaken()
+	heartbeat, signalHeartbeat := context.WithTimeout(t.Context(), 30*time.Second)
+	defer signalHeartbeat()
+	remote := startGateway(t, "source_timeout: 1m", serveLocalSource(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		signalSlotTaken()
+		<-heartbeat.Done()
+		simulator.ServeHTTP(writer, request)
+	}), "limits: {max_concurrency: 1}\n"+mailFields))
+	connector := openConnector(t, remote.entry)
+	firstErr := make(chan error, 1)
+	go func() {
+		_, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{})
+		firstErr <- err
+	}()
+	<-slotTaken.Done()
+	monitor := signalingMonitor{Monitor: source.GetMonitor(t.Context()), signal: signalHeartbeat}
+	rows, _, err := conformance.FetchRows(source.WithMonitor(t.Context(), monitor), connector, source.PageRequest{})
+	require.NoError(t, err)
+	assert.Len(t, rows, 3)
+	require.ErrorIs(t, heartbeat.Err(), context.Canceled, "a byte arrives while the first request holds the only slot")
+	require.NoError(t, <-firstErr)
+}

@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,7 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
+	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
 // startPeers starts nodes with one key that list each other as peers. settings holds the other keys.
@@ -180,4 +185,57 @@ func TestOwnerWithOtherNodeSettingsIsPassedOver(t *testing.T) {
 		assert.Len(t, client.mustFetchPage(api.SearchRequest{Query: "*"}).Rows, 10)
 		assert.Contains(t, strings.Split(string(client.mustSend("/metrics", nil).body), "\n"), "fedsearch_fleet_requests_total 0", setting)
 	}
+}
+
+func TestNodeThatIsPausedDuringADialDoesNotBlameTheSource(t *testing.T) {
+	t.Parallel()
+	const sourceTimeout = 3 * time.Second
+	var handshakes sync.RWMutex
+	server := httptest.NewUnstartedServer(&mockSource{rowCount: 10})
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		handshakes.RLock()
+		defer handshakes.RUnlock()
+		return nil, nil
+	}}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	n := newProcess(t, fmt.Sprintf("%ssource_timeout: %v\nsources: [{name: a, type: native, url: %q, tls: {ca_file: ca.pem}}]", authNone, sourceTimeout, server.URL))
+	n.writeFile("ca.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	n.start().waitForHealth("a", api.HealthOK)
+	handshakes.Lock()
+	server.CloseClientConnections()
+	result := make(chan error)
+	go func() {
+		_, err := n.fetchPage(api.SearchRequest{Query: "*"})
+		result <- err
+	}()
+	time.Sleep(300 * time.Millisecond)
+	n.signal(syscall.SIGSTOP)
+	time.Sleep(sourceTimeout + time.Second)
+	n.signal(syscall.SIGCONT)
+	time.Sleep(100 * time.Millisecond)
+	handshakes.Unlock()
+	assert.NoError(t, <-result)
+}
+
+func TestNodesWithDifferentMemoryLimitsGiveOnePageForOneToken(t *testing.T) {
+	knownbug.Run(t, `(?s)Not equal.*c-large\.txt`, func(t *testing.T) {
+		bucket := s3mock.Start(t)
+		bucket.Put("a.txt", []byte("invoice"))
+		bucket.Put("b.txt", []byte("invoice"))
+		bucket.Put("c-large.txt", []byte(strings.Repeat("lorem ipsum\n", 1<<20)+"invoice"))
+		settings := fmt.Sprintf("%ssource_timeout: 1m\nsources: [{name: a, type: s3, url: %q}]", authNone, bucket.URL)
+		large, small := newProcess(t, settings).start(), newProcess(t, settings)
+		small.writeFile("token.keys", large.readFile("token.keys"))
+		small.writeFile("fedsearch.yaml", strings.Replace(small.readFile("fedsearch.yaml"), "256MiB", "64MiB", 1))
+		first := large.mustFetchPage(api.SearchRequest{Query: "invoice", PageSize: new(1)})
+		request := api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(50)}
+		page, err := small.start().fetchPage(request)
+		if err != nil {
+			require.ErrorContains(t, err, "memory_limit")
+			return
+		}
+		assert.Equal(t, "c-large.txt", large.mustFetchPage(request).Rows[1].ID)
+		assert.Equal(t, "c-large.txt", page.Rows[len(page.Rows)-1].ID)
+	})
 }

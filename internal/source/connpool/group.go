@@ -39,7 +39,7 @@ func NewGroup[C Connection](size Size, connect func(ctx context.Context, login s
 	return &Group[C]{&group{
 		account: joinAccount(size.AccountKey), size: size, cancelDials: cancel, memberByLogin: map[string]*member{}, keepsIdle: !size.IsStandby,
 		connect: func(login string) (Connection, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			ctx, cancel := sleep.WithRunningTimeout(ctx, connectTimeout)
 			defer cancel()
 			return connect(ctx, login)
 		},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/rawconn"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/source/network"
 )
 
@@ -27,7 +28,7 @@ var (
 
 // dial opens a connection and, for https, completes the handshake. It fails unless the server accepts protocol.
 func (o *Options) dial(ctx context.Context, protocol string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.DialTimeout, defaultDialTimeout))
+	ctx, cancel := sleep.WithRunningTimeout(ctx, cmp.Or(o.DialTimeout, defaultDialTimeout))
 	defer cancel()
 	endDial := network.TrackDial()
 	defer endDial()

@@ -40,18 +40,27 @@ func NewAdmission(limits config.Limits, pipelineDepth int, environment source.En
 }
 
 // acquire waits until a request may be sent. After a nil error the caller must call release.
-func (a *Admission) acquire(ctx context.Context) error {
+func (a *Admission) acquire(ctx context.Context) (release func(), err error) {
+	monitor := source.GetMonitor(ctx)
+	releaseSlot, err := monitor.AcquireSlot(ctx)
+	if err != nil {
+		return nil, NewTimeoutError()
+	}
+	// slots also counts the requests that belong to no call of the scheduler.
 	if err := source.AcquireLocally(ctx, a.slots, 1); err != nil {
-		return err
+		releaseSlot()
+		return nil, err
 	}
-	if source.GetMonitor(ctx).AdmitRequest(ctx) != nil {
-		a.release()
-		return NewTimeoutError()
+	release = func() {
+		a.slots.Release(1)
+		releaseSlot()
 	}
-	return nil
+	if monitor.AdmitRequest(ctx) != nil {
+		release()
+		return nil, NewTimeoutError()
+	}
+	return release, nil
 }
-
-func (a *Admission) release() { a.slots.Release(1) }
 
 // NewTimeoutError returns the failure of a call whose context has ended.
 func NewTimeoutError() *source.Error { return source.Errorf(api.SourceTimeout, "no reply in time") }
@@ -71,20 +80,21 @@ func (b admittedBody) Close() error {
 
 // Send sends request within the source's limits. The caller closes the body of the response.
 func (a *Admission) Send(client *http.Client, request *http.Request) (*http.Response, error) {
-	if err := a.acquire(request.Context()); err != nil {
+	release, err := a.acquire(request.Context())
+	if err != nil {
 		return nil, err
 	}
 	sendTime := time.Now()
 	response, err := client.Do(request)
 	if err != nil {
-		a.release()
+		release()
 		return nil, ClassifyTransportError(err)
 	}
 	recordOutcome := func(failure *source.Error) { source.GetMonitor(request.Context()).RecordOutcome(sendTime, failure) }
 	if response.StatusCode == http.StatusOK {
 		recordOutcome(nil)
 	}
-	response.Body = admittedBody{ReadCloser: response.Body, release: sync.OnceFunc(a.release), recordOutcome: recordOutcome}
+	response.Body = admittedBody{ReadCloser: response.Body, release: sync.OnceFunc(release), recordOutcome: recordOutcome}
 	return response, nil
 }
 

@@ -46,6 +46,8 @@ type Call struct {
 	IsLastAttempt bool
 	// IsContinuation asks for the permit of a further request of an attempt in flight, which needs only the request rate.
 	IsContinuation bool
+	// IsExtraSlot asks for a further slot of max_concurrency for an attempt in flight, and for none of the request rate.
+	IsExtraSlot bool
 }
 
 // IsBulk reports whether the read yields to pages.

@@ -36,6 +36,9 @@ func (q *queue) getDelay(class Class, level urgency, now time.Time) time.Duratio
 	if !q.hasFreeSlot(class, now) {
 		return untilRelease
 	}
+	if level == urgencyExtraSlot {
+		return 0
+	}
 	return max(delay, q.idleEndTime.Sub(now), q.window.getDelay(class, now))
 }
 
@@ -60,14 +63,16 @@ func (q *queue) canAdmitAtOnce(class Class, level urgency, now time.Time) bool {
 
 // admit accounts for a request that is sent now.
 func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
-	q.quota.charge(q.getEffectiveClass(call.Class), q.window.background.hasReaders(now), now)
+	if level != urgencyExtraSlot {
+		q.quota.charge(q.getEffectiveClass(call.Class), q.window.background.hasReaders(now), now)
+	}
 	q.skipCounts[call.Class] = 0
 	for lower := call.Class + 1; lower < classCount && q.waiterCount > 0; lower++ {
 		if q.hasWaiters(lower) && q.window.getDelay(lower, now) <= 0 {
 			q.skipCounts[lower]++
 		}
 	}
-	admitted := grant{time: now, class: call.Class}
+	admitted := grant{time: now, class: call.Class, isExtraSlot: level == urgencyExtraSlot}
 	if level == urgencyContinuation {
 		return admitted
 	}
@@ -75,8 +80,10 @@ func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
 	if call.Class == ClassDownload {
 		q.activeDownloadCount++
 	} else if call.IsBulk() {
-		q.window.add(call, &admitted)
 		q.activeBulkCount++
+		if !admitted.isExtraSlot {
+			q.window.add(call, &admitted)
+		}
 	}
 	return admitted
 }

@@ -80,6 +80,9 @@ func (r *read) runExchange(ctx context.Context, admitted grant) result {
 
 func (x *exchange) startRequest(admitted grant, isHedge bool) *request {
 	started := &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time}
+	if x.policy.limits.MaxConcurrency > 0 {
+		started.ownSlot = make(chan struct{}, 1)
+	}
 	x.runningCount++
 	go func() {
 		outcome := started.run(x.ctx)

@@ -35,6 +35,8 @@ const (
 	urgencyContinuation urgency = iota
 	urgencyNeeded
 	urgencySpeculative
+	// urgencyExtraSlot only speeds up an attempt that has a slot already.
+	urgencyExtraSlot
 	urgencyCount
 )
 
@@ -70,7 +72,7 @@ type grant struct {
 	class Class
 	// byteCount is the part of the window that it holds. precedingBytes were in flight before it.
 	byteCount, precedingBytes int
-	isTrivial                 bool
+	isTrivial, isExtraSlot    bool
 }
 
 // observation is what a request revealed about the source. The zero value is nothing.
@@ -130,6 +132,9 @@ func (q *queue) tryAcquire(call *Call) (grant, bool) {
 func (q *queue) acquire(ctx context.Context, call *Call, offerTime time.Time) (grant, error) {
 	if call.IsContinuation {
 		return q.wait(ctx, call, urgencyContinuation, offerTime)
+	}
+	if call.IsExtraSlot {
+		return q.wait(ctx, call, urgencyExtraSlot, offerTime)
 	}
 	if call.Needed != nil {
 		return q.wait(ctx, call, urgencySpeculative, offerTime)
@@ -217,7 +222,9 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 // read of a page. What follows a read that was admitted is served, and nobody waits for background work.
 func getQueueTimeoutFactor(call *Call, level urgency) int {
 	switch {
-	case level == urgencyContinuation || call.Sequence > 0 || call.Class == ClassBackground || call.Class == ClassScan && call.IsFollowUp:
+	case level == urgencyContinuation || level == urgencyExtraSlot:
+		return 0
+	case call.Sequence > 0 || call.Class == ClassBackground || call.Class == ClassScan && call.IsFollowUp:
 		return 0
 	case call.Class == ClassScan:
 		return queueTimeoutFactor
@@ -269,7 +276,9 @@ func (q *queue) release(admitted grant, observed observation) {
 		duration = observed.firstByteDelay // A multiple of the transfer would refuse pages for minutes.
 	} else if admitted.class != ClassPage {
 		q.activeBulkCount--
-		q.window.remove(admitted, now)
+		if !admitted.isExtraSlot {
+			q.window.remove(admitted, now)
+		}
 	}
 	q.idleEndTime = now.Add(scale(duration, q.idleFactor))
 	switch {

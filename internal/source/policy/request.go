@@ -18,6 +18,8 @@ type request struct {
 	isHedge bool
 	// releasePermit is nil unless the request holds a permit.
 	releasePermit func()
+	// ownSlot holds a value while a request of the connector uses the slot of grant. It is nil without max_concurrency.
+	ownSlot chan struct{}
 
 	mutex                                 sync.Mutex
 	sendTime, lastSendTime, firstByteTime time.Time

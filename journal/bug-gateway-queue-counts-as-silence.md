@@ -1,0 +1,8 @@
+# Time in a gateway's queue counted as silence of the source
+
+- **Found by:** an independent test of a cluster under faults.
+- **Symptom:** Counts behind a gateway with `requests_per_second: 2` failed with `timeout`, although the source answered in 20 ms.
+- **Cause:** The heartbeat needed progress of the request's own reads.
+- **Fix:** It is also sent while the request has no call at the source, or waits for the request rate.
+- **Cost:** Such a reply is not compressed.
+- **Test:** `TestRequestThatWaitsForTheLimitsHasAHeartbeat`.

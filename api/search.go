@@ -116,7 +116,7 @@ type ExportLine struct {
 	UnverifiedSources []string `json:"unverified_sources,omitempty"`
 	End               bool     `json:"end,omitempty"`
 	Error             *Problem `json:"error,omitempty"`
-	// Summary accompanies End if the walk skipped a source, or if the request's URL has summary=true.
+	// Summary accompanies End if a source was skipped or unverified, or if the request's URL has summary=true.
 	Summary *ExportSummary `json:"summary,omitempty"`
 }
 

@@ -107,5 +107,5 @@ func TestHTTP2WithoutTLS(t *testing.T) {
 	node.client.Transport = &http.Transport{Protocols: &protocols}
 	result := node.start().mustSend("/v1/export", firstPage)
 	assert.Equal(t, "HTTP/2.0", result.protocol)
-	assert.Contains(t, string(result.body), `{"end":true}`)
+	assert.Contains(t, string(result.body), `{"end":true,"summary":{"skipped_sources":[],"unverified_sources":["mail"],"source_count":1,"rows_scanned":10}}`)
 }

@@ -99,7 +99,7 @@ func TestCommandSignsInRenewsAndSignsOut(t *testing.T) {
 	node.writeFile(name, expired)
 	output := node.runClientCommand("export", "--output", filepath.Join(node.directory, "rows.csv"), "*")
 	assert.Contains(t, output, "holds 3 rows")
-	assert.Contains(t, output, "incomplete: sources left out as no_access: board")
+	assert.Contains(t, output, "incomplete: sources left out as no_access: source count 1")
 	assert.Regexp(t, `(?s)"complete": false.*"user": "alice@example.com"`, node.readFile("rows.csv.manifest.json"))
 	assert.NotEqual(t, expired, node.readFile(name))
 

@@ -26,7 +26,7 @@ func handleExport(x *exchange) error {
 		if !isSummaryRequested {
 			s.summary.Sources = nil
 		}
-		if len(s.summary.SkippedSources) > 0 || isSummaryRequested {
+		if len(s.summary.SkippedSources)+len(s.summary.UnverifiedSources) > 0 || isSummaryRequested {
 			lastLine.Summary = &s.summary
 		}
 		return s.writeLine(lastLine)

@@ -151,3 +151,13 @@ func TestSlowPageSendsHeartbeatsOnRequest(t *testing.T) {
 		assert.Equal(t, failure, refusal.Error)
 	})
 }
+
+func TestEndLineNamesTheUnverifiedSourcesOfTheLastRows(t *testing.T) {
+	f := newFixture()
+	f.engine.changePage = func(page *engine.Page) {
+		if page.NextPageToken == "" {
+			page.UnverifiedSources = []string{"mail"}
+		}
+	}
+	assert.Contains(t, f.sendQuery("/v1/export").Body.String(), `"unverified_sources":["mail"]`)
+}

@@ -40,6 +40,7 @@ const (
 	operationAcquirePermit
 	operationRecordPage
 	operationRequestVote
+	operationMeasureSilence
 )
 
 type operation struct {
@@ -54,6 +55,8 @@ type operation struct {
 	// FirstByteDelay is that of the page of operationRecordPage.
 	FirstByteDelay time.Duration
 	Vote           voteRequest
+	// RequestAge is the argument of operationMeasureSilence.
+	RequestAge time.Duration
 }
 
 type status uint8
@@ -100,6 +103,7 @@ type result struct {
 	// WindowBytes accompanies Health.
 	WindowBytes   int
 	IsVoteGranted bool
+	Silence       time.Duration
 }
 
 // contentHeader is the first chunk of the reply to operationOpenContent.

@@ -49,6 +49,9 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 	case operationRecordPage:
 		s.policy.RecordPage(asked.FirstByteDelay)
 		return nil
+	case operationMeasureSilence:
+		sendResult(exchange, nil, &result{Silence: s.policy.MeasureSilence(asked.RequestAge)})
+		return nil
 	case operationFetchHealth:
 		sendResult(exchange, nil, &result{Health: s.ServeHealth(ctx), WindowBytes: s.policy.GetWindowBytes()})
 		return nil

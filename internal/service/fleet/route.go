@@ -91,6 +91,17 @@ func (s *Source) ReportPage(firstByteDelay time.Duration) {
 	}()
 }
 
+// FetchOwnerSilence implements policy.Router.
+func (s *Source) FetchOwnerSilence(ctx context.Context, requestAge time.Duration) (silence time.Duration, isKnown bool) {
+	for owner := range s.iterateOwners(0) {
+		asked := startHop(owner, s.digest, &request{Operation: operation{Kind: operationMeasureSilence, RequestAge: requestAge}}, silenceTimeout)
+		err := asked.receive(ctx)
+		asked.close()
+		return asked.result.Silence, err == nil
+	}
+	return 0, false
+}
+
 // getCandidates returns the source's first owner and its successors.
 func (s *Source) getCandidates() []*link.Peer { return s.fleet.getCandidates(s.placementKey) }
 

@@ -211,3 +211,20 @@ func TestPeerWithOnlyARetiredKeyReceivesNoRead(t *testing.T) {
 	nodes[1].assertPage(10)
 	assert.Equal(t, expectedCount, nodes[0].connector.requestCount.Load())
 }
+
+func TestNodeLearnsOfDeliveriesToTheOwner(t *testing.T) {
+	nodes := startFleet(t, 2, "")
+	nodes[0].setHook(func(ctx context.Context, _ int) error {
+		const requestAge = time.Second
+		time.Sleep(requestAge)
+		waitUntil(t, func() bool {
+			source.GetMonitor(ctx).RecordBytes(1 << 20)
+			silence, isKnown := nodes[1].source.FetchOwnerSilence(ctx, requestAge)
+			return isKnown && silence < requestAge/2
+		})
+		return nil
+	})
+	_, err := readRows(t.Context(), nodes[0].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+	require.NoError(t, err)
+	assert.Equal(t, time.Hour, nodes[0].source.policy.MeasureSilence(time.Hour), "the reply to a later request excuses no silence")
+}

@@ -28,7 +28,7 @@ type replyLog struct {
 	// A delivery is a successful reply, or a part of a reply that is too large for a trickle. An event is a delivery or an error.
 	eventCount, deliveryCount int64
 	// lastSendTime is when the request of the last delivery was sent.
-	lastSendTime time.Time
+	lastSendTime, lastDeliveryTime time.Time
 }
 
 // outage describes the time since the source last sent anything.
@@ -46,6 +46,7 @@ func (b *breaker) recordEvent(sendTime time.Time, isDelivery bool) {
 	if isDelivery {
 		b.replies.deliveryCount++
 		b.replies.lastSendTime = sendTime
+		b.replies.lastDeliveryTime = time.Now()
 	}
 	b.outage = outage{}
 }

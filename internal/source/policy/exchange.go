@@ -130,6 +130,7 @@ func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
 			// Yielding puts this goroutine behind any reply that has arrived, and makes the lag include the run queue.
 			runtime.Gosched()
 			x.measureSilence(interval)
+			x.adoptOwnerSilence(ctx)
 			if x.hasExpired() {
 				return result{err: source.Errorf(api.SourceTimeout, "the source was silent, or sent less than %d bytes/s, for %v",
 					minBytesPerSecond, x.silence.Round(time.Millisecond))}, true
@@ -196,6 +197,17 @@ func (x *exchange) measureSilence(interval time.Duration) {
 	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || hasStepped || hasQueueAdvanced {
 		x.silence = 0
 		x.silentProgress = current
+	}
+}
+
+// adoptOwnerSilence, at the timeout, deducts the time that the reply may have spent behind the replies to the source's owner.
+func (x *exchange) adoptOwnerSilence(ctx context.Context) {
+	if x.silence < x.policy.timeout || x.policy.Router == nil {
+		return
+	}
+	if silence, isKnown := x.policy.Router.FetchOwnerSilence(ctx, time.Since(x.original.grant.time)); isKnown {
+		x.silence = min(x.silence, silence)
+		x.sourceSilence = min(x.sourceSilence, silence)
 	}
 }
 

@@ -21,6 +21,8 @@ type Router interface {
 	// ReportPage receives the time to the first byte of each page that this node has read itself, for RecordPage on the node that
 	// schedules background work. It must not block.
 	ReportPage(firstByteDelay time.Duration)
+	// FetchOwnerSilence returns the result of MeasureSilence on the node that schedules bulk work, or false if that is this node.
+	FetchOwnerSilence(ctx context.Context, requestAge time.Duration) (silence time.Duration, isKnown bool)
 }
 
 // ErrNotForwarded is the error of a forwarded attempt that this node must schedule itself.
@@ -78,6 +80,16 @@ func (p *Policy) RecordPage(firstByteDelay time.Duration) {
 	p.queue.mutex.Lock()
 	defer p.queue.mutex.Unlock()
 	p.queue.window.recordPage(firstByteDelay, time.Now())
+}
+
+// MeasureSilence returns the silence of the source for a request that another node has sent requestAge ago. That request may wait
+// on the source's link behind the replies to earlier requests of this node, so the silence begins with their last delivery.
+func (p *Policy) MeasureSilence(requestAge time.Duration) time.Duration {
+	replies := p.breaker.getReplyLog()
+	if requestAge-time.Since(replies.lastSendTime) >= minOverdueDelay {
+		return requestAge
+	}
+	return min(time.Since(replies.lastDeliveryTime), requestAge)
 }
 
 // GetWindowBytes returns the bytes of bulk replies that may be in flight.

@@ -22,6 +22,10 @@ func (forwardingRouter) AttributeFailure(_ context.Context, failure *source.Erro
 	return failure
 }
 
+func (forwardingRouter) FetchOwnerSilence(context.Context, time.Duration) (time.Duration, bool) {
+	return 0, false
+}
+
 // reportingRouter is that of a node that reads pages directly.
 type reportingRouter struct {
 	forwardingRouter
@@ -31,6 +35,10 @@ type reportingRouter struct {
 func (reportingRouter) ShouldForward(Call) bool { return false }
 
 func (r reportingRouter) ReportPage(firstByteDelay time.Duration) { r.owner.RecordPage(firstByteDelay) }
+
+func (r reportingRouter) FetchOwnerSilence(_ context.Context, requestAge time.Duration) (time.Duration, bool) {
+	return r.owner.MeasureSilence(requestAge), true
+}
 
 func TestForwardedReadIsRepeatedOrScheduledOnlyOnRequest(t *testing.T) {
 	failure := source.Errorf(api.SourceUnreachable, "connection refused")

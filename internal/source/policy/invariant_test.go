@@ -16,6 +16,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 var seedCount = flag.Uint64("seed-count", 60, "the number of seeds of each random test")
@@ -257,4 +258,22 @@ func TestBulkWorkFindsAQuotaOfOneRequestASecond(t *testing.T) {
 	for _, retryAfter := range []time.Duration{0, time.Second, 2 * time.Second} {
 		checkProgress(t, conditions{roundTrip: roundTrip, maxPageSize: 100, rowBytes: 500, requestsPerSecond: 1, retryAfter: retryAfter}, ClassScan)
 	}
+}
+
+func TestPagesOfAnotherNodeDoNotTimeOutBehindTheFirstScanOnASlowLink(t *testing.T) {
+	for _, megabitsPerSecond := range []float64{5, 2} {
+		drawn := conditions{roundTrip: 100 * time.Millisecond, maxPageSize: 1000, rowBytes: 500, megabitsPerSecond: megabitsPerSecond}
+		m := runLoad(t, drawn, load{hasReader: true, isReaderRemote: true, class: ClassScan, streamCount: 1, streamDepth: 32})
+		assert.NotEmpty(t, m.pageLatencies)
+	}
+}
+
+func TestFindingAQuotaWithALongRetryAfterDoesNotDelayThePagesOfAnotherNode(t *testing.T) {
+	knownbug.Run(t, "median latency of the first pages", func(t *testing.T) {
+		const ms = time.Millisecond
+		drawn := conditions{roundTrip: 100 * ms, maxPageSize: 100, rowBytes: 500, requestsPerSecond: 2, retryAfter: 3 * time.Second, jitter: 100 * ms}
+		alone := runLoad(t, drawn, load{hasReader: true})
+		shared := runLoad(t, drawn, load{hasReader: true, isReaderRemote: true, class: ClassBackground, streamCount: 10, streamDepth: 4, isOnset: true})
+		assert.LessOrEqual(t, shared.getPageLatency(50), scale(alone.getPageLatency(50), 1.5), "median latency of the first pages")
+	})
 }

@@ -188,7 +188,7 @@ func TestMaxSourceCounts(t *testing.T) {
 		interleave, timeOrder maxSourceCounts
 	}{
 		{"seekable", makeSeekable(24), maxSourceCounts{122, 137, 279}, maxSourceCounts{122, 126, 126}},
-		{"seekable, 1,000-byte cursors", makeSeekable(1000), maxSourceCounts{122, 122, 182}, maxSourceCounts{122, 122, 122}},
+		{"seekable, 1,000-byte cursors", makeSeekable(1000), maxSourceCounts{122, 122, 181}, maxSourceCounts{122, 122, 122}},
 		{"postgres", copyCapabilities(t, postgresEntry), maxSourceCounts{131, 131, 278}, maxSourceCounts{123, 123, 123}},
 		{"keyed gateway", copyCapabilities(t, gatewayEntry), maxSourceCounts{61, 61, 243}, maxSourceCounts{57, 57, 57}},
 		{"ordered", func(created *testSource) { created.setOrderedByID(true) }, maxSourceCounts{66, 75, 278}, maxSourceCounts{57, 68, 68}},

@@ -83,6 +83,7 @@ func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWal
 // rewindCount returns the start of a count over the sources that the walk has not dropped.
 func (w *openedWalk) rewindCount() count.Progress {
 	w.token = w.token.Rewind()
+	w.resetFormatPins()
 	return count.Progress{State: w.token.State, Tally: count.NewTally(len(w.sources))}
 }
 
@@ -105,6 +106,9 @@ func (w *openedWalk) reportCount(progress count.Progress, isEnd bool, emit func(
 		Query:     walkPlan.QueryText, Order: walkPlan.Order, SourceNames: walkPlan.ListSourceNames(), SourceRequestCount: progress.RequestCount,
 	}
 	if !isEnd {
+		for index := range w.formatPins {
+			progress.State.Sources[index].StreamFormat = w.formatPins[index].Load()
+		}
 		report.PageToken, err = w.engine.keys.SealCheckpoint(w.token, progress.State, progress.Tally)
 		if err != nil {
 			return err

@@ -29,6 +29,8 @@ type openedWalk struct {
 	sources []*boundSource
 	// sourceNames is parallel to them too, and is shared by the pages of the request.
 	sourceNames []string
+	// formatPins is parallel to them too.
+	formatPins []plan.FormatPin
 }
 
 // openWalk validates request and authorizes caller. A page is always computed from a token that was opened, also a
@@ -235,7 +237,7 @@ func (w *openedWalk) restartSource(index int) error {
 		state.Restart(index)
 	}
 	state.IsIncomplete = true
-	return nil
+	return w.renewPlan(index)
 }
 
 // findSources returns the indexes in the plan of names, which the request gives in the member memberName.
@@ -261,6 +263,7 @@ func (w *openedWalk) open() (err error) {
 		return newInvalidTokenProblem(err)
 	}
 	w.sourceNames = w.token.Plan.ListSourceNames()
+	w.resetFormatPins()
 	if w.token.Bookmark != nil {
 		w.text = w.token.Bookmark.StartText
 	}

@@ -25,6 +25,7 @@ type walkRun struct {
 	turn *turnReader
 	// recorder is nil in an export.
 	recorder *bookmark.Recorder
+	formats  *formatRecorder
 	// lastMerged is the page that was read last.
 	lastMerged merge.Page
 	// state, pageToken and rowOffset belong to the next page.
@@ -74,6 +75,8 @@ func (r *profiledReader) Next(index int) (batch *position.Batch, err error) {
 }
 
 func (r *walkRun) startMerge(reader merge.Reader, options merge.Options) {
+	r.formats = &formatRecorder{Reader: reader, pins: r.formatPins, isRead: make([]bool, len(r.sources))}
+	reader = r.formats
 	if options.ReadAhead == 0 {
 		r.recorder = bookmark.NewRecorder(reader, len(r.sources))
 		reader = r.recorder
@@ -107,12 +110,19 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	definition := w.token.Plan.Define(index, bound.Connector)
+	if definition.Capabilities.ReportsStreamFormat {
+		definition.Connector = w.token.Plan.PinStreamFormat(index, definition.Connector, &state.Position, &w.formatPins[index])
+	}
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
 	if w.token.State.IsBackward { // Rows that end both orders do not precede the first page.
 		definition.Capabilities.MaySortNullsLast = false
 	}
+	start := state.Position
+	if definition.Class == position.Keyset { // Token format 1 stores detectors for a keyset, which its stream does not update.
+		start.Detectors = position.Detectors{}
+	}
 	return prefetch.Source{
-		Definition: definition, Position: definition.SkipTo(state.Position, w.token.State.GetResumeKey(index)), Earliest: state.Bound,
+		Definition: definition, Position: definition.SkipTo(start, w.token.State.GetResumeKey(index)), Earliest: state.Bound,
 		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,
 		Footprint: prefetch.Footprint{RowSize: &bound.rowSize, RowsPerMatch: state.EstimateRowsPerMatch(&w.token.Plan.Sources[index].Source)},
 	}, nil
@@ -144,6 +154,7 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 	if err != nil {
 		return nil, r.describeError(err)
 	}
+	r.formats.storeFormats(merged.Next)
 	if r.turn != nil {
 		merged.Next.IsIncomplete = merged.Next.IsIncomplete || len(merged.Failures) > 0
 		merged.Next.HasUnorderedTies = merged.Next.HasUnorderedTies || r.turn.hasUnorderedTies

@@ -48,6 +48,10 @@ type Capabilities struct {
 	// CursorFormat names the settings that give a cursor its meaning, such as the connector type and the key
 	// column, but not the address or the credentials. A change voids the source's position in every token.
 	CursorFormat string
+	// SettingHashes covers the other settings that positions depend on. It may be nil.
+	SettingHashes *SettingHashes
+	// ReportsStreamFormat is true if FetchPage may set PageRequest.ReplyStreamFormat.
+	ReportsStreamFormat bool
 
 	// OrderedBy is the order of OrderSource, if the configuration declares one.
 	OrderedBy Ordering

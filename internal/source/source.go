@@ -93,6 +93,12 @@ type PageRequest struct {
 	HashesMarkerIDs bool
 	// MaxCursorBytes, if positive, makes a gateway leave out as much of a position as its cursors need to stay within this size.
 	MaxCursorBytes int
+	// StreamFormat, unless it is zero, is the format that the reply must have. A gateway also selects its method by it, or else by
+	// MethodRule.
+	StreamFormat StreamFormat
+	MethodRule   MethodRule
+	// ReplyStreamFormat, if set, receives the format of the reply.
+	ReplyStreamFormat *StreamFormat
 	// Memory, if set, is charged by a connector that buffers a reply. The charge ends when FetchPage returns.
 	Memory MemoryAccount
 	// IsRecovering, if set, receives true if the reply is empty because a gateway is seeking an expired cursor again.

@@ -107,7 +107,9 @@ func (s *State) Reverse(reversedPlan *Plan, inRun *position.Position, estimates 
 			current.Position = position.StartAt(key, isDescending)
 		}
 		current.Bound = current.Position.Key
+		current.StreamFormat = s.Sources[index].StreamFormat
 		if estimate.HasRemainingRows() {
+			current.StreamFormat = estimate.StreamFormat
 			current.RowsPerMatch = estimate.RowsPerMatch
 			current.RowsPerDelivery = estimate.RowsPerDelivery
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // Plan is what the merge needs of a walk's plan.
@@ -86,6 +87,8 @@ type State struct {
 type SourceState struct {
 	Status   Status
 	Position position.Position
+	// StreamFormat is that of the replies that led to Position. The merge's caller sets it.
+	StreamFormat source.StreamFormat
 	// HasTimedOut is true if the source's last request in this walk timed out.
 	HasTimedOut bool
 	// IsRecovering is true while the position is being sought again.

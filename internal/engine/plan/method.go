@@ -84,12 +84,23 @@ func getSampleKey(fieldType query.FieldType, ordering source.Ordering) position.
 // classifyRange returns how connector applies the bound that starts a range of ordering, or the one that ends it. That is
 // unknown for a gateway whose entry does not describe its source.
 func classifyRange(connector source.Connector, capabilities *source.Capabilities, ordering source.Ordering, isEnd bool) query.Pushdown {
+	field, _ := findKeyField(capabilities, ordering)
+	return classifyBound(connector, capabilities, ordering, getSampleKey(field.Type, ordering), isEnd)
+}
+
+// IsFormat2Method reports whether the release of token format 2 had method. Its sample key was in 1970, which a REST source does not send.
+func IsFormat2Method(connector source.Connector, method scan.Method) bool {
+	sampleKey := getSampleKey(query.Number, method.Ordering)
+	return method.Class != position.Seekable || classifyBound(connector, new(connector.Capabilities()), method.Ordering, sampleKey, false) != query.PushdownNone
+}
+
+func classifyBound(connector source.Connector, capabilities *source.Capabilities, ordering source.Ordering, key position.Key, isEnd bool) query.Pushdown {
 	field, isKey := findKeyField(capabilities, ordering)
 	if !isKey || capabilities.ProgressMarkers && !capabilities.AppliesWholeFilter {
 		return query.PushdownNone
 	}
 	if classifier, hasClassifier := source.As[source.PredicateClassifier](connector); hasClassifier && field.Pushdown != query.PushdownNone {
-		predicate, _ := scan.BuildBound(ordering, field.Type, getSampleKey(field.Type, ordering), isEnd)
+		predicate, _ := scan.BuildBound(ordering, field.Type, key, isEnd)
 		return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
 	}
 	return field.Pushdown
@@ -147,7 +158,19 @@ func define(connector source.Connector, method scan.Method) scan.Definition {
 
 // DefineStream returns the stream of the rows of connector that match filter, outside any walk.
 func DefineStream(connector source.Connector, filter query.Filter, method scan.Method) scan.Definition {
-	definition := define(selectGuard(connector, method), method)
+	return defineFiltered(selectGuard(connector, method), filter, method)
+}
+
+// DefineStreamOfOtherGuard is DefineStream for a stream of opaque cursors that began before loop_guard was changed.
+func DefineStreamOfOtherGuard(connector source.Connector, filter query.Filter, method scan.Method) scan.Definition {
+	if !connector.Capabilities().RequestsRunAhead {
+		connector = runahead.Guard(connector)
+	}
+	return defineFiltered(connector, filter, method)
+}
+
+func defineFiltered(connector source.Connector, filter query.Filter, method scan.Method) scan.Definition {
+	definition := define(connector, method)
 	definition.Pushed, definition.Residual = SplitFilter(filter, definition.Capabilities.Schema, connector)
 	definition.GetMatcher, definition.Window = CompileOnce(definition.Residual), selectWindow(&definition.Capabilities, method)
 	return definition

@@ -31,6 +31,8 @@ type Plan struct {
 	HasAllSources bool
 	// IsFormat1 is true if the walk began with token format 1, whose grammar and row order it keeps.
 	IsFormat1 bool
+	// IsFormat2 is true if the walk is known to have had a token of format 2.
+	IsFormat2 bool
 	// Sources is sorted by name.
 	Sources []Source
 	// SlotBudget is the number of token bits that the sources' cursors share, or zero if all of them fit.
@@ -50,6 +52,8 @@ type Source struct {
 	// MaxCursorBytes is zero unless the token reserves space for a cursor, and MaxIDBytes unless it does for an id.
 	MaxCursorBytes, MaxIDBytes int
 	FormatHash                 uint32
+	// PinsSettings is true if FormatHash covers source.Capabilities.SettingHashes, as it does from token format 4 on.
+	PinsSettings bool
 	// PushesWholeFilter is source.Capabilities.AppliesWholeFilter as it was on the first page.
 	PushesWholeFilter bool
 	// MaxConcurrency is set by SetLimits.
@@ -87,6 +91,7 @@ func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
 func (p *Plan) buildSource(input Input) Source {
 	capabilities := input.Connector.Capabilities()
 	common := Source{Name: input.Name, Schema: p.Query.SelectFields(capabilities.Schema), PushesWholeFilter: capabilities.AppliesWholeFilter}
+	common.PinsSettings = !p.IsFormat1
 	common.Schema.AllowAnyNameOrder()
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
@@ -103,7 +108,8 @@ func (p *Plan) buildSource(input Input) Source {
 	var candidates []Source
 	for _, method := range ListMethods(input.Connector, p.GetSourceOrder()) {
 		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
-		candidate.Method, candidate.Window, candidate.FormatHash = method, selectWindow(&used, method), p.hashFormat(&used)
+		candidate.Method, candidate.Window = method, selectWindow(&used, method)
+		candidate.FormatHash = p.hashFormat(&candidate, &used)
 		if method.Class != position.Seekable {
 			candidate.FixedPageSize = used.FixedPageSize
 			if !method.IsAddressable() {
@@ -119,12 +125,19 @@ func (p *Plan) buildSource(input Input) Source {
 	return candidates[0]
 }
 
-func (p *Plan) hashFormat(capabilities *source.Capabilities) uint32 {
+func (p *Plan) hashFormat(planned *Source, capabilities *source.Capabilities) uint32 {
 	width := FormatHashWidth
 	if p.IsFormat1 {
 		width = format1FormatHashWidth
 	}
-	return uint32(xxh3.HashString(capabilities.CursorFormat)) & (1<<width - 1)
+	hash := xxh3.HashString(capabilities.CursorFormat)
+	if planned.PinsSettings {
+		hash += capabilities.SettingHashes.HashStream(planned.Method.Order, planned.Method.Ordering)
+		for _, field := range planned.Schema {
+			hash += capabilities.SettingHashes.HashField(field.Name, field.Pushdown != query.PushdownNone && planned.Method.CursorType != source.CursorKeyset)
+		}
+	}
+	return uint32(hash) & (1<<width - 1)
 }
 
 // requiresText reports whether every row that passes filter contains one of its words.
@@ -194,10 +207,10 @@ func (p *Plan) GetMethod(index int, capabilities *source.Capabilities) scan.Meth
 // selectConnector returns connector with the cursors of the walk, which may have begun with another loop_guard.
 func (p *Plan) selectConnector(index int, connector source.Connector) source.Connector {
 	planned := &p.Sources[index]
-	if planned.Method.CursorType != source.CursorOpaque || p.hashFormat(new(connector.Capabilities())) == planned.FormatHash {
+	if planned.Method.CursorType != source.CursorOpaque || p.hashFormat(planned, new(connector.Capabilities())) == planned.FormatHash {
 		return connector
 	}
-	if guarded := runahead.Guard(connector); p.hashFormat(new(guarded.Capabilities())) == planned.FormatHash {
+	if guarded := runahead.Guard(connector); p.hashFormat(planned, new(guarded.Capabilities())) == planned.FormatHash {
 		return guarded
 	}
 	return connector
@@ -208,9 +221,13 @@ func (p *Plan) selectConnector(index int, connector source.Connector) source.Con
 func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *source.Capabilities) *source.Error {
 	planned := &p.Sources[index]
 	method := &planned.Method
+	if failure := checkFields(planned.Schema, capabilities); failure != nil {
+		return failure
+	}
 	switch {
-	case p.hashFormat(capabilities) != planned.FormatHash && p.hashFormat(new(p.selectConnector(index, connector).Capabilities())) != planned.FormatHash:
-		return source.Errorf(api.SourceReconfigured, "its type or the settings that define its cursors changed")
+	case p.hashFormat(planned, capabilities) != planned.FormatHash &&
+		p.hashFormat(planned, new(p.selectConnector(index, connector).Capabilities())) != planned.FormatHash:
+		return source.Errorf(api.SourceReconfigured, "its type, the settings that define its cursors, or those of a field that the search reads changed")
 	case capabilities.CursorType != method.CursorType && method.CursorType != source.CursorOpaque:
 		return source.Errorf(api.SourceReconfigured, "its cursor_type changed")
 	case method.CursorType == source.CursorPageNumber && planned.FixedPageSize && capabilities.MaxPageSize != planned.Window:
@@ -222,11 +239,20 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 	case planned.PushesWholeFilter && !capabilities.AppliesWholeFilter:
 		return source.Errorf(api.SourceReconfigured, "its entry no longer has the key upstream")
 	}
-	for _, pinned := range planned.Schema {
-		if pinned.Pushdown == query.PushdownNone {
+	return nil
+}
+
+// checkFields returns a source_reconfigured error unless a source with capabilities still provides the fields of pinnedSchema.
+func checkFields(pinnedSchema query.Schema, capabilities *source.Capabilities) *source.Error {
+	for _, pinned := range pinnedSchema {
+		current, exists := capabilities.Schema.Find(pinned.Name)
+		if !exists {
+			return source.Errorf(api.SourceReconfigured, "it no longer has the field %q, which the query reads", pinned.Name)
+		}
+		// The engine matches by the pinned type, and a connector converts only the values of a time.
+		if pinned.Pushdown == query.PushdownNone && (pinned.Type == query.Time) == (current.Type == query.Time) {
 			continue
 		}
-		current, _ := capabilities.Schema.Find(pinned.Name)
 		if current.Type != pinned.Type || current.Pushdown < pinned.Pushdown && !capabilities.AppliesWholeFilter {
 			return source.Errorf(api.SourceReconfigured, "its field %q is no longer of type %s with pushdown %s", pinned.Name, pinned.Type, pinned.Pushdown)
 		}

@@ -47,6 +47,8 @@ type fitting struct {
 	details []position.Detail
 	payload []byte
 	version byte
+	// hasStreamFormats is true if the payload holds the stream formats. The size bound does not count them.
+	hasStreamFormats bool
 	// excessWidth is the number of bits by which the last attempt was too long.
 	excessWidth int
 }
@@ -55,6 +57,11 @@ type fitting struct {
 // saves requests, bits of the hashes and the source names, cursors, and guards. That costs later pages time, but no row.
 func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, error) {
 	f := &fitting{token: t, state: state, details: make([]position.Detail, len(state.Sources)), payload: buffer, version: version}
+	for index := range state.Sources {
+		if current := &state.Sources[index]; current.StreamFormat != 0 && current.HasRemainingRows() && version > 3 {
+			f.hasStreamFormats = true
+		}
+	}
 	isSlotless := merge.ListSlotless(t.Plan.GetMergePlan(), state)
 	// A token is usually as full as the one before it.
 	for levelIndex := max(t.levelIndex-1, 0); levelIndex < len(levels); levelIndex++ {
@@ -72,6 +79,10 @@ func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, 
 	for index := range f.details {
 		f.details[index] = position.DetailMinimal
 	}
+	if f.write(floorLevel, nil) {
+		return f, nil
+	}
+	f.hasStreamFormats = false
 	if !f.write(floorLevel, nil) {
 		return nil, ErrTooLarge
 	}
@@ -145,6 +156,7 @@ func (f *fitting) write(levelIndex int, widths []int) bool {
 	encoder := newStateCodec(&bitstream.Codec{Writer: writer}, header.Plan, selected)
 	header.codeHeader(encoder.bits, new(header.Plan.SlotBudget))
 	encoder.widths = widths
+	encoder.hasStreamFormats = f.hasStreamFormats
 	encoder.IsFormat3 = f.version == 3
 	encoder.codeState(f.state, f.details)
 

@@ -9,7 +9,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -53,6 +52,13 @@ var sourceColumns = []sourceColumn{
 
 const format1ColumnCount = 5
 
+func selectColumns(walkPlan *plan.Plan) []sourceColumn {
+	if walkPlan.IsFormat1 {
+		return sourceColumns[:format1ColumnCount]
+	}
+	return sourceColumns
+}
+
 func newFormatHashColumn(shift int) sourceColumn {
 	return sourceColumn{
 		func(s *plan.Source) int { return int(uint8(s.FormatHash >> shift)) },
@@ -63,17 +69,22 @@ func newFormatHashColumn(shift int) sourceColumn {
 // sourceOrders lists the orders of a source by the value that a token stores.
 var sourceOrders = []source.Order{source.OrderSource, source.OrderNewest, source.OrderOldest}
 
-// appendMethod appends the method of a source but for its cursor type. The field of a time order is implied.
-func appendMethod(buffer []byte, method *scan.Method) []byte {
-	buffer = appendInteger(buffer, slices.Index(sourceOrders, method.Order)<<4|int(method.Class)<<2|packFlags(method.HasKey, method.Ordering.IsDescending))
+// appendMethod appends the method of a source but for its cursor type, and PinsSettings. The field of a time order is implied.
+func appendMethod(buffer []byte, planned *plan.Source) []byte {
+	method := &planned.Method
+	packed := slices.Index(sourceOrders, method.Order)<<4 | int(method.Class)<<2 | packFlags(method.HasKey, method.Ordering.IsDescending)
+	buffer = appendInteger(buffer, packFlags(planned.PinsSettings)*len(sourceOrders)<<4+packed)
 	if method.Order != source.OrderSource {
 		return buffer
 	}
 	return appendSection(buffer, []byte(method.Ordering.Field))
 }
 
-func (r *textReader) readMethod(method *scan.Method) {
-	packed := r.readInteger(len(sourceOrders) << 4)
+func (r *textReader) readMethod(planned *plan.Source) {
+	method, methodCount := &planned.Method, len(sourceOrders)<<4
+	packed := r.readInteger(2 * methodCount)
+	planned.PinsSettings = packed >= methodCount
+	packed %= methodCount
 	method.Order, method.Class, method.HasKey = sourceOrders[packed>>4], position.Class(packed>>2&3), packed&1 != 0
 	method.Ordering = plan.GetTimeOrdering(method.Order)
 	if method.Order == source.OrderSource {
@@ -117,13 +128,15 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 	for _, schemaIndex := range schemaIndexes {
 		buffer = appendInteger(buffer, schemaIndex)
 	}
-	for _, column := range sourceColumns {
+	for _, column := range selectColumns(walkPlan) {
 		for index := range walkPlan.Sources {
 			buffer = appendInteger(buffer, column.get(&walkPlan.Sources[index]))
 		}
 	}
 	for index := range walkPlan.Sources {
-		buffer = appendMethod(buffer, &walkPlan.Sources[index].Method)
+		if !walkPlan.IsFormat1 {
+			buffer = appendMethod(buffer, &walkPlan.Sources[index])
+		}
 	}
 	return compress(buffer)
 }
@@ -190,12 +203,11 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	for index := range walkPlan.Sources {
 		walkPlan.Sources[index].Schema = schemas[reader.readInteger(len(schemas))]
 	}
-	columns, grammar := sourceColumns, query.Grammar2
+	grammar := query.Grammar2
 	if isFormat1 {
-		columns = columns[:format1ColumnCount]
 		grammar = query.Grammar1
 	}
-	for _, column := range columns {
+	for _, column := range selectColumns(walkPlan) {
 		for index := range walkPlan.Sources {
 			column.set(&walkPlan.Sources[index], reader.readInteger(maxSetting))
 		}
@@ -204,7 +216,7 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 		if planned := &walkPlan.Sources[index]; isFormat1 {
 			assignFormat1Method(planned, walkPlan.GetSourceOrder())
 		} else {
-			reader.readMethod(&planned.Method)
+			reader.readMethod(planned)
 		}
 	}
 	if reader.hasFailed {

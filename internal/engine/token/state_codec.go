@@ -8,6 +8,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // The widths of the fields of the state, in bits.
@@ -32,6 +33,10 @@ type stateCodec struct {
 	level level
 	// isFormat2 is true for a reader of that format, which differs in its positions.
 	isFormat2 bool
+	// hasStreamFormats is true if the state holds merge.SourceState.StreamFormat.
+	hasStreamFormats bool
+	// previousFormat is the stream format of the last source that has one stored.
+	previousFormat source.StreamFormat
 	// rowCountWidth is the width of the greatest row count.
 	rowCountWidth int
 	// boundBase is the time from which the bounds are measured.
@@ -88,6 +93,12 @@ func (c *stateCodec) codeState(state *merge.State, details []position.Detail) {
 		c.codeNavigation(&state.Navigation)
 	}
 	c.codeWalk(state)
+	if !c.IsFormat3 {
+		if isFormat2 := c.CodeFlag(c.plan.IsFormat2); c.Reader != nil {
+			c.plan.IsFormat2 = isFormat2
+		}
+		c.CodeBool(&c.hasStreamFormats)
+	}
 	if c.Reader != nil {
 		for index := range state.Sources {
 			c.codeSource(&c.plan.Sources[index], &state.Sources[index], 0)
@@ -136,6 +147,9 @@ func (c *stateCodec) codeSource(planned *plan.Source, state *merge.SourceState, 
 		c.CodeBool(&state.IsRestarted)
 		c.CodeBool(&state.IsRecovering)
 	}
+	if c.hasStreamFormats {
+		c.codeStreamFormat(&state.StreamFormat)
+	}
 	if c.isFormat2 {
 		c.ReadFormat2(planned.Method.Layout, &state.Position)
 	} else {
@@ -149,6 +163,17 @@ func (c *stateCodec) codeSource(planned *plan.Source, state *merge.SourceState, 
 	default:
 		state.Bound, state.RowsPerDelivery = state.Position.Key, merge.GuessRowsPerDelivery(len(c.plan.Sources))
 	}
+}
+
+func (c *stateCodec) codeStreamFormat(format *source.StreamFormat) {
+	if !c.CodeFlag(*format != 0) {
+		return
+	}
+	if c.CodeFlag(*format != c.previousFormat) {
+		c.previousFormat = *format
+		bitstream.CodeBits(c.bits, &c.previousFormat, source.StreamFormatWidth)
+	}
+	*format = c.previousFormat
 }
 
 // getHistoryLength returns how much of the history of the source at index can be stored.

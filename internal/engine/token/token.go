@@ -126,6 +126,7 @@ func decode(sealed envelope, directory *Directory) (*Token, error) {
 	case sealed.version > 1 && opened.levelIndex < len(levels):
 		decoder := newStateCodec(codec, walkPlan, levels[opened.levelIndex])
 		decoder.isFormat2 = sealed.version == 2
+		walkPlan.IsFormat2 = decoder.isFormat2
 		decoder.IsFormat3 = sealed.version <= 3
 		decoder.codeState(opened.State, nil)
 		decoder.codeHistories(opened.State, nil, 0)

@@ -97,6 +97,7 @@ type result struct {
 	Next         source.Cursor
 	IsRecovering bool
 	IsUnverified bool
+	StreamFormat source.StreamFormat
 	Hits         api.HitCount
 	Health       api.SourceHealth
 	Profile      profile.Totals

@@ -168,9 +168,11 @@ func (a *attempt) fetchRows(ctx context.Context) (err error) {
 	asked.Page.Memory = &a.memory
 	asked.Page.IsRecovering = &isRecovering
 	asked.Page.IsUnverified = &isUnverified
+	asked.Page.ReplyStreamFormat = new(source.StreamFormat)
 	err = a.reply.source.fetchRows(ctx, &asked, &a.result, a.addRow)
 	a.result.IsRecovering = a.result.IsRecovering || isRecovering
 	a.result.IsUnverified = a.result.IsUnverified || isUnverified
+	a.result.StreamFormat |= *asked.Page.ReplyStreamFormat // Either a further hop or the connector has set it.
 	if byteCount := a.memory.reservedBytes.Load(); err == nil || byteCount > a.reply.footprint.bytes.Load() {
 		a.reply.footprint.add(byteCount)
 	}

@@ -96,6 +96,9 @@ func (s *Source) Close() error {
 func (s *Source) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	var outcome result
 	err := s.fetchRows(ctx, &operation{Kind: operationFetchPage, Page: request}, &outcome, yield)
+	if outcome.StreamFormat != 0 && request.ReplyStreamFormat != nil {
+		*request.ReplyStreamFormat = outcome.StreamFormat
+	}
 	if outcome.IsUnverified && request.IsUnverified != nil {
 		*request.IsUnverified = true
 	}

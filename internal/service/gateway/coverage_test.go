@@ -31,13 +31,15 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
-				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors",
+				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat",
 		},
 		reflect.TypeFor[source.PageRequest](): {
-			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified", local: "Memory",
+			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
+				"StreamFormat MethodRule ReplyStreamFormat",
+			local: "Memory RetainedFields",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
-		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount"},
+		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount", local: "IsRequestInFlight"},
 		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},
 		reflect.TypeFor[query.Field]():    {carried: "Name Type Pushdown Traits"},
@@ -69,6 +71,6 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 	}
 	coverage{
 		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber",
-		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor",
+		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor DatasetNamer",
 	}.check(t, "package source", names)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"iter"
 
 	"github.com/zeebo/xxh3"
 
@@ -56,6 +57,9 @@ func (l cursorLayout) hashDefinition(definition *scan.Definition) (formatValue u
 	if l.version > 2 {
 		format = fmt.Appendf(format, " format %d", l.version)
 	}
+	if l.version > 3 {
+		format = fmt.Appendf(format, " settings %d", hashSettings(definition, true))
+	}
 	if l.hasFormat1Markers {
 		format = append(format, " format 1 markers"...)
 	}
@@ -65,6 +69,7 @@ func (l cursorLayout) hashDefinition(definition *scan.Definition) (formatValue u
 // cursorCodec converts between a position of one stream and the cursor that the gateway gives out for it.
 type cursorCodec struct {
 	definition scan.Definition
+	layout     cursorLayout
 	// formatValue starts the cursors that the codec writes.
 	formatValue uint64
 	maxBytes    int
@@ -81,6 +86,7 @@ func newCursorCodec(definition scan.Definition, maxBytes int, hasFormat1Markers 
 	if layout.hasFormat1Markers {
 		codec.markerWindow = computeFormat1Window(definition.Connector)
 	}
+	codec.layout = layout
 	codec.formatValue, _ = layout.hashDefinition(&definition)
 	return codec
 }
@@ -96,25 +102,44 @@ func hashFormat(format []byte, definition *scan.Definition) uint64 {
 	return xxh3.Hash(format) >> (64 - formatWidth)
 }
 
-// openCursor returns the stream that asked reads, and its position there. A new stream takes the source's best method.
+// openCursor returns the stream that asked reads, and its position there.
 func (u *upstream) openCursor(filter query.Filter, asked *request) (*cursorCodec, position.Position, error) {
 	maxBytes := cmp.Or(max(asked.MaxCursorBytes, 0), computeFormat1CursorBytes(u.connector))
-	var data []byte
-	if asked.Cursor != nil {
-		data, _ = base64.RawURLEncoding.DecodeString(*asked.Cursor)
-	}
-	for _, method := range plan.ListMethods(u.connector, asked.Order) {
+	if asked.Cursor == nil {
+		method, hasFormat1Markers, exists := u.selectMethod(asked)
+		if !exists {
+			return nil, position.Position{}, source.Errorf(api.SourceReconfigured, "the source's cursor type, ordered_by or pushdown changed since the search began")
+		}
 		definition := plan.DefineStream(u.connector, filter, method)
 		definition.KeepsSourceOrder = !asked.AnyOrder
-		if asked.Cursor == nil && (asked.AnyOrder || method.Order == asked.Order) {
-			return newCursorCodec(definition, maxBytes, !asked.AnyOrder), position.Position{}, nil
-		}
+		return newCursorCodec(definition, maxBytes, hasFormat1Markers), position.Position{}, nil
+	}
+	data, _ := base64.RawURLEncoding.DecodeString(*asked.Cursor)
+	for definition := range u.listDefinitions(filter, asked.Order) {
+		definition.KeepsSourceOrder = !asked.AnyOrder
 		if codec, start := decodeCursor(data, definition, maxBytes); codec != nil {
 			return codec, start, nil
 		}
 	}
 	return nil, position.Position{}, source.Errorf(api.SourceReconfigured,
 		"the cursor is malformed, or the source's type, cursor settings or pushdown changed since it was issued")
+}
+
+// listDefinitions yields the streams that a cursor may belong to: one for each method, and then those of the other loop_guard.
+func (u *upstream) listDefinitions(filter query.Filter, order source.Order) iter.Seq[scan.Definition] {
+	return func(yield func(scan.Definition) bool) {
+		methods := plan.ListMethods(u.connector, order)
+		for _, method := range methods {
+			if !yield(plan.DefineStream(u.connector, filter, method)) {
+				return
+			}
+		}
+		for _, method := range methods {
+			if method.CursorType == source.CursorOpaque && method.Class != position.Seekable && !yield(plan.DefineStreamOfOtherGuard(u.connector, filter, method)) {
+				return
+			}
+		}
+	}
 }
 
 // decodeCursor returns the position that data holds, and a nil codec unless data is a cursor of definition.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"sync"
@@ -37,6 +38,9 @@ type request struct {
 	ProgressMarkers bool            `json:"progress_markers"`
 	// AnyOrder lets a new stream in the order "source" take any order that the source can seek in.
 	AnyOrder bool `json:"any_order"`
+	// StreamFormat, if present, asks for that of the reply. Unless it is zero, the reply must have this one.
+	StreamFormat *source.StreamFormat `json:"stream_format"`
+	MethodRule   source.MethodRule    `json:"method_rule"`
 	// MaxCursorBytes bounds the cursors of the reply. If it is zero, they fit an entry that the first release printed.
 	MaxCursorBytes int `json:"max_cursor_bytes"`
 	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
@@ -65,7 +69,18 @@ func decodeRequest(writer http.ResponseWriter, httpRequest *http.Request) (*requ
 		return nil, api.NewProblem(api.CodeInvalidRequest,
 			"the body is not a JSON object with the members filter, order (a string), cursor (a string or null) and limit (an integer)")
 	}
+	// A node that names no rule may resume without a cursor. It uses this path if a release up to token format 2 printed its entry.
+	if decoded.MethodRule == "" && path.Base(httpRequest.URL.Path) == "search" {
+		decoded.MethodRule = source.MethodRuleFormat2
+	}
 	return decoded, nil
+}
+
+func (r *request) getStreamFormat() source.StreamFormat {
+	if r.StreamFormat == nil {
+		return 0
+	}
+	return *r.StreamFormat
 }
 
 func (r *request) validateSearch(capabilities *source.Capabilities) error {
@@ -93,6 +108,7 @@ type reply struct {
 	isRecovering bool
 	// isUnverified is true if a batch had position.Batch.IsUnverified.
 	isUnverified bool
+	streamFormat source.StreamFormat
 	// scannedRowCount and matchCount count what was read from the source, which may extend beyond rows.
 	scannedRowCount, matchCount int64
 }
@@ -140,6 +156,9 @@ func (r *reply) write(output io.Writer, asked *request) error {
 	}
 	if r.isUnverified {
 		_, _ = writer.WriteString(`"unverified":true,`)
+	}
+	if asked.StreamFormat != nil {
+		_, _ = writer.WriteString(`"stream_format":` + strconv.Itoa(int(r.streamFormat)) + ",")
 	}
 	nextCursor := "null"
 	if r.nextCursor != "" {

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -26,6 +28,8 @@ type requestConnector struct {
 	// namedMarkers selects the rows that are stored in markerByHash, as a replyRow.
 	namedMarkers markerSelector
 	markerByHash sync.Map
+	// formatPin holds the stream format that the source has reported, also with a failure.
+	formatPin plan.FormatPin
 }
 
 func (c *requestConnector) Unwrap() source.Connector { return c.Connector }
@@ -33,7 +37,11 @@ func (c *requestConnector) Unwrap() source.Connector { return c.Connector }
 func (c *requestConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	request.Residual = query.And(request.Residual, c.clientResidual)
 	request.OmitsContent = c.omitsContent
+	request.ReplyStreamFormat = new(source.StreamFormat)
 	next, err := c.Connector.FetchPage(c.heartbeat.monitorProgress(ctx), request, c.wrapYield(yield))
+	if actual := *request.ReplyStreamFormat; actual != 0 {
+		err = cmp.Or(c.formatPin.AddReply(actual), err)
+	}
 	if err == nil {
 		c.heartbeat.hasProgress.Store(true)
 	}

@@ -26,6 +26,9 @@ func (x *exchange) defineStream() error {
 	if err != nil {
 		return source.Errorf(api.SourceReconfigured, "%v; the engine's entry must have the fields that --print-sources prints", err)
 	}
+	if asked.ProgressMarkers && !asked.AnyOrder { // The client's walk began with token format 1, and keeps its grammar.
+		filter = applyGrammar1(filter)
+	}
 	x.codec, x.start, err = target.openCursor(filter, asked)
 	if err != nil {
 		return err
@@ -44,6 +47,15 @@ func (x *exchange) defineStream() error {
 		x.connector.namedMarkers = x.markers
 	}
 	return nil
+}
+
+// applyGrammar1 returns filter as query.Grammar1 binds it. The protocol does not say whether a predicate is lenient.
+func applyGrammar1(filter query.Filter) query.Filter {
+	return filter.MapPredicates(func(leaf query.Filter) query.Filter {
+		strict := *leaf.Predicate
+		strict.IsLenient = false
+		return query.NewFilter(strict)
+	})
 }
 
 // applyRange pushes as much of bounds as the source applies. The rest must not become a residual filter: the client takes a marker
@@ -73,7 +85,13 @@ func (x *exchange) search(ctx context.Context, maxRequestCount int) (*reply, err
 	}
 	s := &scanner{exchange: x, position: x.start, limit: min(x.request.Limit, native.GatewayPageSize)}
 	s.stream = scan.NewStream(x.definition, x, x.start, position.FirstKey)
-	return s.readReply(ctx, maxRequestCount)
+	result, err := s.readReply(ctx, maxRequestCount)
+	format, err := x.checkStreamFormat(err)
+	if err != nil {
+		return nil, err
+	}
+	result.streamFormat = format
+	return result, nil
 }
 
 // isEmpty reports whether the filter rejects every row, so that the source need not be asked.

@@ -50,6 +50,7 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	capabilities.MaxPageSize = min(cmp.Or(settings.MaxPageSize, GatewayPageSize), GatewayPageSize)
 	capabilities.CursorFormat = "gateway"
 	capabilities.ProgressMarkers = true
+	capabilities.ReportsStreamFormat = true
 	capabilities.OpaqueRowCursors = !o.Keyed
 	capabilities.OrdersTiesByID = false
 	capabilities.Schema = slices.Clone(capabilities.Schema)
@@ -91,6 +92,12 @@ func (c *gatewayConnector) FetchPage(ctx context.Context, request source.PageReq
 func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds query.Filter) []byte {
 	maxCursorBytes := min(cmp.Or(request.MaxCursorBytes, math.MaxInt), c.capabilities.MaxCursorBytes)
 	members := fmt.Appendf(nil, `,"progress_markers":true,"any_order":%t,"max_cursor_bytes":%d`, !request.KeepsSourceOrder, maxCursorBytes)
+	if request.ReplyStreamFormat != nil || request.StreamFormat != 0 {
+		members = fmt.Appendf(members, `,"stream_format":%d`, request.StreamFormat)
+	}
+	if request.StreamFormat == 0 {
+		members = fmt.Appendf(members, `,"method_rule":%q`, cmp.Or(request.MethodRule, source.MethodRuleBest))
+	}
 	if bounds.Kind != query.KindTrue {
 		members = bounds.AppendJSON(append(members, `,"range":`...))
 	}

@@ -21,9 +21,10 @@ const (
 )
 
 const (
-	maxProblemBytes = 4 << 10
-	markersDetail   = `a gateway's reply must have one array "markers" of row indexes, between "cursors" and "rows"`
-	locatorsDetail  = `the "locators" of a gateway's reply must be an array with one base64url string for each row`
+	maxProblemBytes    = 4 << 10
+	markersDetail      = `a gateway's reply must have one array "markers" of row indexes, between "cursors" and "rows"`
+	streamFormatDetail = `the "stream_format" of a gateway's reply must be an integer of 20 bits`
+	locatorsDetail     = `the "locators" of a gateway's reply must be an array with one base64url string for each row`
 )
 
 // errUnknownEndpoint is part of the failure of a request that the gateway's release does not know.
@@ -95,6 +96,19 @@ func (p *replyParser) parseLateProblem() error {
 		return reported
 	}
 	return newInvalidError("the gateway abandoned its reply")
+}
+
+func (p *replyParser) parseStreamFormat() error {
+	literal, err := p.stream.readOverhead()
+	if err != nil {
+		return err
+	}
+	format, err := strconv.ParseUint(string(literal), 10, source.StreamFormatWidth)
+	if err != nil {
+		return newInvalidError(streamFormatDetail)
+	}
+	p.streamFormat = source.StreamFormat(format)
+	return nil
 }
 
 func (p *replyParser) parseLocator() error {

@@ -194,6 +194,9 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 	if err == nil && reply.rowCount > 0 && request.fields == nil {
 		c.meanRowBytes.Store((7*c.meanRowBytes.Load() + int64(reply.rowBytes/reply.rowCount)) / 8)
 	}
+	if c.capabilities.ReportsStreamFormat && request.ReplyStreamFormat != nil {
+		*request.ReplyStreamFormat = reply.streamFormat
+	}
 	if reply.isUnverified && request.IsUnverified != nil {
 		*request.IsUnverified = true
 	}

@@ -49,6 +49,7 @@ type searchReply struct {
 	rowCount, rowBytes int
 	isRecovering       bool
 	isUnverified       bool
+	streamFormat       source.StreamFormat
 }
 
 // replyParser parses the reply of POST /search while it streams.
@@ -164,6 +165,8 @@ func (p *replyParser) parseMember() error {
 		return p.parseRowIndexes(&p.mayRepeat, new(bool))
 	case string(name) == "locators" && p.hasLocators:
 		return p.parseArray(new(bool), locatorsDetail, p.parseLocator)
+	case string(name) == "stream_format" && p.isFromGateway:
+		return p.parseStreamFormat()
 	case string(name) == "problem" && p.isFromGateway:
 		return p.parseLateProblem()
 	case string(name) == "next_cursor":

@@ -13,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/native"
 	"github.com/fedsearch/fedsearch/internal/source/opensearch"
 	"github.com/fedsearch/fedsearch/internal/source/overlay"
+	"github.com/fedsearch/fedsearch/internal/source/pinning"
 	"github.com/fedsearch/fedsearch/internal/source/postgres"
 	"github.com/fedsearch/fedsearch/internal/source/rest"
 	"github.com/fedsearch/fedsearch/internal/source/runahead"
@@ -30,11 +31,14 @@ var openerByType = map[string]func(*config.Source, source.Environment) (source.C
 	"s3":         s3.Open,
 }
 
+// ListTypes returns the values of `type`, in ascending order.
+func ListTypes() []string { return slices.Sorted(maps.Keys(openerByType)) }
+
 // Open validates the type-specific settings and returns the connector. It performs no I/O with the source.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
 	open, ok := openerByType[settings.Type]
 	if !ok {
-		hint := suggest.FormatHint(settings.Type, slices.Sorted(maps.Keys(openerByType)))
+		hint := suggest.FormatHint(settings.Type, ListTypes())
 		return nil, settings.Errorf("type", "unknown type %q%s", settings.Type, hint)
 	}
 	opened, err := open(settings, environment)
@@ -51,8 +55,12 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 // wrapConnector applies the settings that every type of source has.
 func wrapConnector(settings *config.Source, opened source.Connector) (source.Connector, error) {
 	connector, err := overlay.Wrap(settings, opened)
-	if err != nil || settings.LoopGuard != config.LoopGuardRunAhead {
-		return connector, err
+	if err != nil {
+		return nil, err
+	}
+	connector = pinning.Wrap(settings, connector)
+	if settings.LoopGuard != config.LoopGuardRunAhead {
+		return connector, nil
 	}
 	guarded, err := runahead.Wrap(connector)
 	if err != nil {

@@ -1,0 +1,20 @@
+package engine
+
+import "github.com/fedsearch/fedsearch/api"
+
+// renewPlan plans the restarted source at index again if its configuration no longer fits the token's plan.
+func (w *openedWalk) renewPlan(index int) error {
+	walkPlan := w.token.Plan
+	bound := w.engine.sourcesByName[walkPlan.Sources[index].Name]
+	if bound == nil || !w.caller.canRead(bound.Name) || walkPlan.CheckSource(index, bound.Connector, &bound.capabilities) == nil {
+		return nil
+	}
+	candidates, err := walkPlan.ListRenewals(index, bound.Connector, w.token.State.IsRepositioned)
+	if err != nil {
+		return api.NewProblem(api.CodeInvalidRequest, "restart_sources names %q, but %v; continue with drop_sources, or start a new search", bound.Name, err)
+	}
+	if err := w.token.RenewSource(index, candidates); err != nil {
+		return api.NewProblem(api.CodeTokenBudgetExceeded, "%v", err)
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package engine
+
+import (
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+)
+
+// resetFormatPins gives each source the stream format of its position in the token.
+func (w *openedWalk) resetFormatPins() {
+	w.formatPins = make([]plan.FormatPin, len(w.token.State.Sources))
+	for index := range w.formatPins {
+		w.formatPins[index].Store(w.token.State.Sources[index].StreamFormat)
+	}
+}
+
+// formatRecorder is a merge.Reader that stores the stream formats of the sources that the merge has read. Whether a reply of any
+// other source has arrived depends on timing, and a token must not.
+type formatRecorder struct {
+	merge.Reader
+	pins   []plan.FormatPin
+	isRead []bool
+}
+
+// Next implements merge.Reader.
+func (r *formatRecorder) Next(index int) (*position.Batch, error) {
+	batch, err := r.Reader.Next(index)
+	r.isRead[index] = r.isRead[index] || batch != nil
+	return batch, err
+}
+
+func (r *formatRecorder) storeFormats(state *merge.State) {
+	for index, isRead := range r.isRead {
+		if isRead {
+			state.Sources[index].StreamFormat = r.pins[index].Load()
+		}
+	}
+}

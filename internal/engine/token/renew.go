@@ -1,0 +1,24 @@
+package token
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+)
+
+// RenewSource replaces the plan of the source at index, which starts again, by the first of candidates with which every position fits
+// at once, or else by the first that keeps the size bound. It returns a *BudgetError, and leaves t unusable, if none does.
+func (t *Token) RenewSource(index int, candidates []plan.Source) error {
+	for _, needsAllSlots := range []bool{true, false} {
+		fits := slices.ContainsFunc(candidates, func(candidate plan.Source) bool {
+			t.Plan.Sources[index] = candidate
+			tightExcess, worstExcess := t.measureExcess()
+			return worstExcess <= 0 && (tightExcess <= 0 || !needsAllSlots)
+		})
+		if fits {
+			assignSlotWidths(t.Plan)
+			return nil
+		}
+	}
+	return &BudgetError{Usage: t.GetUsage(), Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
+}

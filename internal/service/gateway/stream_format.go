@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// The source.StreamFormat of a gateway holds the position.Class of its method, these flags, and a hash of the rest.
+const (
+	classMask          source.StreamFormat = 3
+	format1MarkersFlag source.StreamFormat = 4
+	// innerFormatFlag is set if the hash covers a format that the source has reported.
+	innerFormatFlag source.StreamFormat = 8
+)
+
+const streamHashShift = 4
+
+// selectMethod returns how a request without a cursor is read, and reports whether the source still has that method.
+func (u *upstream) selectMethod(asked *request) (_ scan.Method, hasFormat1Markers, exists bool) {
+	methods, pinned := plan.ListMethods(u.connector, asked.Order), asked.getStreamFormat()
+	isSelected := func(scan.Method) bool { return true }
+	switch {
+	case pinned != 0:
+		hasFormat1Markers = pinned&format1MarkersFlag != 0
+		isSelected = func(method scan.Method) bool { return method.Class == position.Class(pinned&classMask) }
+	case !asked.AnyOrder || asked.MethodRule == source.MethodRuleFormat1:
+		hasFormat1Markers = true
+		isSelected = func(method scan.Method) bool { return method.Order == asked.Order }
+	case asked.MethodRule == source.MethodRuleFormat2:
+		isSelected = func(method scan.Method) bool { return plan.IsFormat2Method(u.connector, method) }
+	case asked.MethodRule == source.MethodRuleNoRanges:
+		isSelected = func(method scan.Method) bool { return method.Class != position.Seekable }
+	}
+	index := slices.IndexFunc(methods, isSelected)
+	if index < 0 {
+		return scan.Method{}, false, false
+	}
+	return methods[index], hasFormat1Markers, true
+}
+
+// hashSettings returns the hash of the settings that the rows of definition depend on, and with includesCursors also its cursors.
+func hashSettings(definition *scan.Definition, includesCursors bool) uint64 {
+	hashes := definition.Capabilities.SettingHashes
+	if hashes == nil {
+		return 0
+	}
+	sum, pushedNames := hashes.HashStream(definition.Order, definition.Ordering), definition.Pushed.ListFields()
+	for _, name := range query.And(definition.Pushed, definition.Residual).ListFields() {
+		sum += hashes.HashField(name, includesCursors && definition.CursorType != source.CursorKeyset && slices.Contains(pushedNames, name))
+	}
+	return sum
+}
+
+// computeStreamFormat returns the format of the stream that x has read.
+func (x *exchange) computeStreamFormat() source.StreamFormat {
+	definition, pinned := &x.codec.definition, x.request.getStreamFormat()
+	format, orderName := source.StreamFormat(definition.Class), "time"
+	if x.codec.layout.hasFormat1Markers {
+		format |= format1MarkersFlag
+	}
+	if definition.Order == source.OrderSource {
+		orderName = "source " + definition.Ordering.String()
+	}
+	description := fmt.Appendf(nil, "%q %d %q %d", x.upstream.capabilities.CursorFormat, definition.CursorType, orderName, hashSettings(definition, false))
+	// The source may be a gateway that has been upgraded since the stream began.
+	if inner := x.connector.formatPin.Load(); inner != 0 && (pinned == 0 || pinned&innerFormatFlag != 0) {
+		format |= innerFormatFlag
+		description = fmt.Appendf(description, " %d", inner)
+	}
+	hash := source.StreamFormat(xxh3.Hash(description) >> (64 - source.StreamFormatWidth + streamHashShift))
+	return format | max(hash, 1)<<streamHashShift
+}
+
+// checkStreamFormat returns the format of the reply, or an error. readErr is the result of the scan, which a changed format explains.
+func (x *exchange) checkStreamFormat(readErr error) (source.StreamFormat, error) {
+	pinned := x.request.getStreamFormat()
+	if pinned&innerFormatFlag != 0 && x.connector.formatPin.Load() == 0 && (readErr != nil || x.start.AtEnd) {
+		return pinned, readErr
+	}
+	actual := x.computeStreamFormat()
+	if err := pinned.CheckReply(actual); err != nil {
+		return 0, err
+	}
+	return actual, readErr
+}

@@ -1,0 +1,133 @@
+package pinning
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+// rule adds a setting to the hashes of the streams that depend on it. Tokens store the result, so a rule must not change for a
+// setting that a release has.
+type rule func(*hasher, setting)
+
+// ignoreHarmless is the rule of a setting that decides no order, key or match.
+func ignoreHarmless(*hasher, setting) {}
+
+// ignorePinnedByPlan is the rule of a setting that source.Capabilities.CursorFormat holds, or that plan.Plan.CheckSource compares.
+func ignorePinnedByPlan(*hasher, setting) {}
+
+func pinForAllStreams(h *hasher, s setting) { h.Common += s.computeHash() }
+
+func pinForTimeOrders(h *hasher, s setting) { h.TimeOrders += s.computeHash() }
+
+// pinUnlessDefault returns pinForAllStreams for a setting that has defaultText unless a preset gives it another.
+func pinUnlessDefault(defaultText string) rule {
+	return func(h *hasher, s setting) {
+		hasPreset := slices.ContainsFunc(h.values, func(value config.Value) bool { return value.Keys[0] == "preset" })
+		if hasPreset || s.Text != defaultText {
+			pinForAllStreams(h, s)
+		}
+	}
+}
+
+// pinForFieldInKey is the rule of a mapping whose keys are the names of fields.
+func pinForFieldInKey(h *hasher, s setting) { h.ValueByField[s.subkeys[0]] += s.computeHash() }
+
+// pinFieldPath is pinForFieldInKey for a value whose default is the name of its field.
+func pinFieldPath(h *hasher, s setting) {
+	if s.Text != s.subkeys[0] && s.Text != "" {
+		pinForFieldInKey(h, s)
+	}
+}
+
+// pinForFieldInValue is the rule of a list of the names of fields.
+func pinForFieldInValue(h *hasher, s setting) {
+	s.Index = 0
+	h.ValueByField[s.Text] += s.computeHash()
+}
+
+// pinForFields returns the rule of a setting that fills the fields with these names.
+func pinForFields(names ...string) rule {
+	return func(h *hasher, s setting) {
+		for _, name := range names {
+			h.ValueByField[name] += s.computeHash()
+		}
+	}
+}
+
+func (h *hasher) addToTimeFields(hashByField map[string]uint64, s setting) {
+	for _, field := range h.capabilities.Schema {
+		if field.Type == query.Time && field.Traits&query.TraitAlias == 0 {
+			hashByField[field.Name] += s.computeHash()
+		}
+	}
+}
+
+func pinForTimeValues(h *hasher, s setting) { h.addToTimeFields(h.ValueByField, s) }
+
+func pinForTimePushdown(h *hasher, s setting) { h.addToTimeFields(h.PushdownByField, s) }
+
+func pinForPushdownInKey(h *hasher, s setting) { h.PushdownByField[s.subkeys[0]] += s.computeHash() }
+
+func pinForAnyPushdown(h *hasher, s setting) {
+	for _, field := range h.capabilities.Schema {
+		h.PushdownByField[field.Name] += s.computeHash()
+	}
+}
+
+// pinDetail pins a setting under details.NAME for the fields that this detail fills.
+func pinDetail(h *hasher, s setting) {
+	const fieldsIndex, nameIndex = 2, 3
+	isFieldPath := func(keys []string) bool {
+		return len(keys) > nameIndex && slices.Equal(keys[:fieldsIndex], s.Keys[:fieldsIndex]) && keys[fieldsIndex] == "fields"
+	}
+	if isFieldPath(s.Keys) {
+		h.ValueByField[s.Keys[nameIndex]] += s.computeHash()
+		return
+	}
+	for _, value := range h.values {
+		if isFieldPath(value.Keys) {
+			h.ValueByField[value.Keys[nameIndex]] += s.computeHash()
+		}
+	}
+}
+
+var (
+	// predicatePlaceholderPattern matches a placeholder such as {owner.eq}, and captures the field.
+	predicatePlaceholderPattern = regexp.MustCompile(`\{([A-Za-z_][\w.-]*)\.\w+\}`)
+	solePlaceholderPattern      = regexp.MustCompile(`^\{[\w-]+\}$`)
+
+	// sortNamePattern and harmlessNamePattern classify a constant parameter of a REST request by its name. A harmless one is a
+	// credential, a page size, or a list of the members of a row.
+	sortNamePattern     = regexp.MustCompile(`(?i)sort|order|direction`)
+	harmlessNamePattern = regexp.MustCompile(`(?i)(key|token|secret|password|signature|credentials?|authorization|limit|page_?size|per_?page|` +
+		`max_?results|fields|select|expand)$|^(auth|sig|pass|pwd|jwt|size|\$top|client_?id)$`)
+)
+
+// pinPredicates pins a template for the fields whose predicates fill it, and reports whether it has any. It is sent only with those.
+func pinPredicates(h *hasher, s setting) bool {
+	matches := predicatePlaceholderPattern.FindAllStringSubmatch(s.Text, -1)
+	for _, match := range matches {
+		h.PushdownByField[match[1]] += s.computeHash()
+	}
+	return len(matches) > 0
+}
+
+// pinParameter is the rule of a template in the query, the body or the filter clauses of a REST request.
+func pinParameter(h *hasher, s setting) {
+	s.Index = 0
+	isHarmless := !sortNamePattern.MatchString(strings.Join(s.subkeys, ".")) && harmlessNamePattern.MatchString(s.Keys[len(s.Keys)-1])
+	if !pinPredicates(h, s) && !isHarmless && !solePlaceholderPattern.MatchString(s.Text) {
+		pinForAllStreams(h, s)
+	}
+}
+
+// pinHeader takes a constant header for a credential, unless it sorts or is Prefer, by which some APIs select the form of their ids.
+func pinHeader(h *hasher, s setting) {
+	if name := s.subkeys[0]; !pinPredicates(h, s) && (strings.EqualFold(name, "Prefer") || sortNamePattern.MatchString(name)) {
+		pinParameter(h, s)
+	}
+}

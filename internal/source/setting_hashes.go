@@ -1,0 +1,40 @@
+package source
+
+// SettingHashes holds hashes of the settings, besides Capabilities.CursorFormat, that decide the order, the keys and the matches of
+// a source's streams. They are divided by the streams that depend on them, so that a new field or order voids no position. A hash
+// is zero if all its settings have their defaults. Tokens store sums of these values.
+type SettingHashes struct {
+	// Common applies to every stream, and TimeOrders to those in a time order.
+	Common, TimeOrders uint64
+	// ValueByField covers where a field's value comes from, and PushdownByField how a predicate on it is sent to the source.
+	ValueByField, PushdownByField map[string]uint64
+}
+
+// HashStream returns the hash of the settings of a stream in order and ordering, without a filter. h may be nil.
+func (h *SettingHashes) HashStream(order Order, ordering Ordering) uint64 {
+	switch {
+	case h == nil:
+		return 0
+	case order == OrderSource:
+		return h.Common + h.ValueByField[ordering.Field]
+	}
+	return h.Common + h.TimeOrders + h.ValueByField[TimeField]
+}
+
+// HashField returns what a filter on the field with this name adds to HashStream. definesCursors is true if the predicate is pushed,
+// and a cursor is valid only with the request that produced it. h may be nil.
+func (h *SettingHashes) HashField(name string, definesCursors bool) uint64 {
+	switch {
+	case h == nil:
+		return 0
+	case definesCursors:
+		return h.ValueByField[name] + h.PushdownByField[name]
+	}
+	return h.ValueByField[name]
+}
+
+// DatasetNamer is implemented by a connector whose address or credentials also select its rows.
+type DatasetNamer interface {
+	// GetDatasetName returns that part of them, such as the bucket. A change voids the source's position in every token.
+	GetDatasetName() string
+}

@@ -1,0 +1,55 @@
+package source
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// StreamFormat identifies what decides the order, the keys and the matches of a stream and is not in the node's configuration: the
+// type of a server's id column, or the settings and the method of a gateway. It is equal for both time orders. A position is valid
+// only in the format of the replies that produced it. Zero is an unknown format. Tokens store these values.
+type StreamFormat uint32
+
+// StreamFormatWidth is the number of bits of a StreamFormat.
+const StreamFormatWidth = 20
+
+// NewStreamFormat returns the format with this description, which is not zero.
+func NewStreamFormat(description string) StreamFormat {
+	return StreamFormat(max(xxh3.HashString(description)>>(64-StreamFormatWidth), 1))
+}
+
+// CheckReply returns a source_reconfigured error unless f is unknown or equals actual, the format of a reply.
+func (f StreamFormat) CheckReply(actual StreamFormat) error {
+	switch {
+	case f == 0 || f == actual:
+		return nil
+	case actual == 0:
+		return Errorf(api.SourceReconfigured, "a later release of its gateway wrote the position; upgrade the gateway")
+	}
+	return Errorf(api.SourceReconfigured, "the order or the fields of its rows changed: "+
+		"its id has another type or collation on the server, or a gateway has other settings for it")
+}
+
+// ReportStreamFormat stores actual in ReplyStreamFormat, and returns an error if the request's position has another format.
+func (r *PageRequest) ReportStreamFormat(actual StreamFormat) error {
+	if r.ReplyStreamFormat != nil {
+		*r.ReplyStreamFormat = actual
+	}
+	return r.StreamFormat.CheckReply(actual)
+}
+
+// MethodRule says how a gateway selects the method of a request that has neither a cursor nor a StreamFormat. The gateway's protocol
+// holds these values.
+type MethodRule string
+
+// The rules.
+const (
+	// MethodRuleBest is that of a new stream.
+	MethodRuleBest MethodRule = "best"
+	// MethodRuleNoRanges selects the method that was the best before the source applied ranges.
+	MethodRuleNoRanges MethodRule = "no_ranges"
+	// MethodRuleFormat2 and MethodRuleFormat1 are the rules of the releases that wrote those token formats.
+	MethodRuleFormat2 MethodRule = "format2"
+	MethodRuleFormat1 MethodRule = "format1"
+)

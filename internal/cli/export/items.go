@@ -41,6 +41,9 @@ type Item struct {
 	Original     *File `json:"original,omitempty"`
 	// OriginalError says why the original was not saved.
 	OriginalError string `json:"original_error,omitempty"`
+
+	// identity is set only while originals are saved.
+	identity messageIdentity
 }
 
 // Copies describes the list of copies, which has a client.CopyGroup on each line.
@@ -205,6 +208,9 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 	if item.UnsearchablePartCount > 0 {
 		l.manifest.UnsearchableRowCount++
 		l.manifest.UnsearchablePartCount += item.UnsearchablePartCount
+	}
+	if l.downloader != nil {
+		item.identity = readMessageIdentity(row.getField)
 	}
 	if l.copies != nil {
 		l.copies.AddReference(row.RecordReference, record.FormatValue(row.getField(client.MessageIDField)))

@@ -1,11 +1,11 @@
 package export
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -123,19 +123,31 @@ func (d *downloader) listSavedOriginals(directory string) (map[int64]*File, erro
 }
 
 // writeOriginal writes the receipt before the file appears, so that no original is without one.
-func (d *downloader) writeOriginal(rowNumber int64, original *File, body io.Reader) error {
+func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *File, download *client.Content) (err error) {
+	body, isIdentified := bufio.NewReaderSize(download.Body, maxComparedHeaderBytes), true
+	if download.MediaType == "message/rfc822" {
+		isIdentified, err = hasMessageID(body, item.identity)
+		if err != nil {
+			return err
+		}
+	}
 	filePath := d.resolvePath(original.Name)
 	if err := os.MkdirAll(filepath.Dir(filePath), directoryMode); err != nil {
 		return err
 	}
-	_, err := replaceFile(filePath, copyFrom(body), func(content Content) error {
+	_, err = replaceFile(filePath, copyFrom(body), func(content Content) error {
 		original.Content = content
+		if !isIdentified {
+			if err := d.verifyMessageIdentity(ctx, item); err != nil {
+				return err
+			}
+		}
 		if err := d.checkReplaceable(filePath, content); err != nil {
 			return err
 		}
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		return appendReceipt(filepath.Dir(filePath), receipt{RowNumber: rowNumber, File: *original})
+		return appendReceipt(filepath.Dir(filePath), receipt{RowNumber: item.RowNumber, File: *original})
 	})
 	return err
 }
@@ -157,7 +169,7 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory str
 	original := new(File)
 	err := d.server.DownloadContent(ctx, item.RecordReference, func(content *client.Content) error {
 		original.Name = path.Join(directory, formatRowNumber(item.RowNumber)+"-"+content.FileName)
-		return d.writeOriginal(item.RowNumber, original, content.Body)
+		return d.writeOriginal(ctx, item, original, content)
 	})
 	var code api.ErrorCode
 	if problem, ok := errors.AsType[*api.Problem](err); ok {

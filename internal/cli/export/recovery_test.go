@@ -2,6 +2,9 @@ package export
 
 import (
 	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -182,4 +185,31 @@ func TestRerunRestartsASourceWhosePositionWasLostBetweenRuns(t *testing.T) {
 	f.runExport()
 	requests := f.handler.ListRequests()
 	assert.Equal(t, [][]string{nil, {"mail"}}, [][]string{requests[2].RestartSources, requests[3].RestartSources})
+}
+
+func TestAnotherMessageUnderTheIDOfARowIsNotItsOriginal(t *testing.T) {
+	for _, scenario := range []struct {
+		exportedFields, presentFields, header string
+		isSameMessage                         bool
+	}{
+		{`{"message_id":"a@x"}`, `{"message_id":"a@x"}`, "Message-ID: <a@x>", true},
+		{`{"message_id":"a@x"}`, `{"message_id":"a@x"}`, "Message-ID: <a@x> (comment)", true},
+		{`{"message_id":"a@x"}`, `{"message_id":"b@x"}`, "Message-ID: <b@x>\r\nIn-Reply-To: <a@x>", false},
+		{`{"message_id":null,"time":"2024-03-01","subject":"[1]"}`, `{"message_id":null,"time":"2024-03-01","subject":"[1]"}`, "Subject: [1]", true},
+		{`{"time":"2024-03-01"}`, `{"time":"2024-03-02"}`, "Subject: a", false},
+	} {
+		for _, fileName := range []string{"rows.jsonl", "rows.csv"} {
+			f := newFixture(t, fileName, 1)
+			f.handler.Rows[0].Fields = json.RawMessage(scenario.exportedFields)
+			f.runExport()
+			f.SaveOriginals, f.handler.Rows[0].Fields = true, json.RawMessage(scenario.presentFields)
+			f.handler.Intercept(func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set("Content-Disposition", "attachment")
+				writer.Header().Set("Content-Type", "message/rfc822")
+				_, _ = io.WriteString(writer, scenario.header+"\r\n\r\n")
+			})
+			assert.Equal(t, scenario.isSameMessage, f.runExport().Complete, scenario)
+			assert.Equal(t, scenario.isSameMessage, f.readItems()[0].Original != nil, scenario)
+		}
+	}
 }

@@ -10,3 +10,6 @@ checkpoint precedes the error. The command does not drop an exhausted source. Co
 drop.
 
 Tests: `TestExportEndsOnceAnUnsortableSourceIsDropped`, `TestSourceThatWasReadToItsEndIsNotDropped`.
+
+Open: an exhausted source whose grant is revoked must be dropped, and a token does not keep that it had ended. The manifest then calls
+it partly exported. A flag in the token was not tried. Test: `TestExportKeepsASourceThatEndedBeforeItsGrantWasRevoked`.

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestSlowExportSavesItsPositionAsTimePasses(t *testing.T) {
@@ -103,4 +104,15 @@ func TestExportEndsOnceAnUnsortableSourceIsDropped(t *testing.T) {
 	assert.Equal(t, []api.SourceStatus{api.StatusDropped, api.StatusExhausted}, []api.SourceStatus{last.ExportedSources[0].Status, last.ExportedSources[1].Status})
 
 	require.ErrorContains(t, runExport(api.SearchRequest{Query: "*", Order: api.OrderOldest, DropSources: []string{"mail"}}), "invalid_request")
+}
+
+func TestExportKeepsASourceThatEndedBeforeItsGrantWasRevoked(t *testing.T) {
+	node := newTestEngine(t, []*testSource{newTestSource("chat", 3, matchAll), newTestSource("mail", 200, matchAll)})
+	request := &api.SearchRequest{PageToken: requirePage(t, node, api.SearchRequest{Query: "*"}).NextPageToken, DropSources: []string{"chat"}}
+	var described []api.ExportedSource
+	require.NoError(t, node.Export(t.Context(), Caller{CanRead: func(name string) bool { return name == "mail" }}, request, func(page *Page) error {
+		described = page.ExportedSources
+		return nil
+	}))
+	knownbug.Run(t, `actual +: "dropped"`, func(t *testing.T) { assert.Equal(t, api.StatusExhausted, described[0].Status) })
 }

@@ -71,6 +71,9 @@ type State struct {
 	TurnMatches, TurnRows int
 	// Watermark is the greatest key that a time order delivered.
 	Watermark Head
+	// FirstWatermark is the key of the Watermark after the first page that had one, if HasFirstWatermark.
+	FirstWatermark    position.Key
+	HasFirstWatermark bool
 	Navigation
 	// Burstiness is how often a time order takes several rows of a page from one source, relative to sources
 	// that are mixed at random, in units of 1/burstinessScale.

@@ -60,6 +60,10 @@ func (w *Walk) mergeByTime() error {
 		}
 	}
 	merge.updateEstimates()
+	if !w.state.HasFirstWatermark && w.state.Watermark.Key != position.FirstKey {
+		w.state.FirstWatermark = w.state.Watermark.Key
+		w.state.HasFirstWatermark = true
+	}
 	return nil
 }
 
@@ -135,12 +139,21 @@ func (m *timeMerge) seekMatch(index int) {
 }
 
 // hasArrivedBehind reports whether the next buffered row of the source at index has arrived behind the position. A source that
-// has consumed no row stands where the walk does, and had no row before its bound when it was last read.
+// has consumed no row stands at getIdleHead, and had no row before its bound when it was last read.
 func (m *timeMerge) hasArrivedBehind(index int) bool {
 	current := &m.inputs[index]
 	head := Head{Key: current.batch.Keys[current.offset], SourceRank: m.heads[index].SourceRank}
 	return m.start.Sources[index].Position.RowCount == 0 && head.Key.HasValue() &&
-		head.Key.Compare(m.state.Sources[index].Bound) < 0 && head.compare(m.state.Watermark) < 0
+		head.Key.Compare(m.state.Sources[index].Bound) < 0 && head.compare(m.state.getIdleHead()) < 0
+}
+
+// getIdleHead returns the position of a source that has consumed no row. Later pages need not read that source, so a row that
+// follows the first page may have arrived ahead of the reader.
+func (s *State) getIdleHead() Head {
+	if s.HasFirstWatermark {
+		return Head{Key: s.FirstWatermark}
+	}
+	return s.Watermark
 }
 
 // GetResumeKey returns a key before which the source at index has only rows that are consumed or have arrived behind the position.
@@ -149,8 +162,8 @@ func (s *State) GetResumeKey(index int) position.Key {
 	switch current := &s.Sources[index]; {
 	case current.Position.RowCount > 0:
 		return position.FirstKey
-	case current.Bound.Compare(s.Watermark.Key) < 0:
+	case current.Bound.Compare(s.getIdleHead().Key) < 0:
 		return current.Bound
 	}
-	return s.Watermark.Key
+	return s.getIdleHead().Key
 }

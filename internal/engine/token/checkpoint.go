@@ -10,6 +10,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/engine/count"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
 // A checkpoint of a count is a page token with the positions, checkpointSeparator, and the tally at those positions. The
@@ -30,20 +31,38 @@ func IsCheckpoint(text string) bool {
 
 // SealCheckpoint returns the checkpoint of a count over the walk of t.
 func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tally) (string, error) {
-	pageToken, err := r.Seal(t, state)
-	if err != nil {
-		return "", err
-	}
 	writer := bitstream.NewWriter(nil)
 	codeTally(&bitstream.Codec{Writer: writer}, tally)
 	for _, isUnverified := range tally.IsUnverified {
 		writer.WriteBool(isUnverified)
 	}
-	ciphertext, err := r.keys[0].cipher.EncryptDeterministically(writer.Finish(), []byte(pageToken))
+	payload := writer.Finish()
+	pageToken, err := r.Seal(t.reserveTally(state, len(payload)), state)
+	if err != nil {
+		return "", err
+	}
+	ciphertext, err := r.keys[0].cipher.EncryptDeterministically(payload, []byte(pageToken))
 	if err != nil {
 		return "", fmt.Errorf("encrypt tally: %w", err)
 	}
 	return pageToken + checkpointSeparator + encoding.EncodeToString(ciphertext), nil
+}
+
+// reserveTally returns t with space for a tally of byteCount bytes, or t itself if a source would lose its cursor or guards for that.
+func (t *Token) reserveTally(state *merge.State, byteCount int) *Token {
+	reserved := *t
+	reserved.reservedWidth = 8 * (byteCount + sivSize + len(checkpointSeparator) + 1) // Each part is rounded up to whole characters.
+	full, fullErr := t.fit(nil, state, formatVersion)
+	reduced, err := reserved.fit(nil, state, formatVersion)
+	if fullErr != nil || err != nil || reduced.hasStreamFormats != full.hasStreamFormats {
+		return t
+	}
+	for index, detail := range reduced.details {
+		if detail < min(full.details[index], position.DetailHinted) {
+			return t
+		}
+	}
+	return &reserved
 }
 
 // OpenTally authenticates and decodes the parts of a checkpoint over sourceCount sources. Its error is like that of Open.

@@ -167,7 +167,7 @@ func (f *fitting) write(levelIndex int, widths []int) bool {
 			fullLength = max(fullLength, lengths[len(lengths)-1])
 		}
 	}
-	freeWidth := maxPayloadWidth - writer.GetWidth()
+	freeWidth := maxPayloadWidth - f.token.reservedWidth - writer.GetWidth()
 	f.excessWidth = -freeWidth
 	if min(fullLength, selected.minHistoryLength) > 0 {
 		f.excessWidth += measureHistories(lengths, min(fullLength, selected.minHistoryLength))

@@ -71,6 +71,7 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 		c.codeIndex(&state.TurnRows, maxSetting)
 	} else {
 		c.codeWatermark(state)
+		c.codeFirstWatermark(state)
 	}
 	if !c.isFormat2 && c.level.keepsPace {
 		c.codeLastPage(state)

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -63,6 +64,25 @@ func (c *stateCodec) codeWatermark(state *merge.State) {
 		}
 	}
 	bitstream.CodeBits(c.bits, &c.boundBase, 64)
+}
+
+// codeFirstWatermark writes or reads merge.State.FirstWatermark, which matters only while a source has consumed no row. The last
+// level leaves out its value, so that such a source delivers every row that has arrived.
+func (c *stateCodec) codeFirstWatermark(state *merge.State) {
+	isIdle := func(current merge.SourceState) bool {
+		return current.HasRemainingRows() && current.Position.RowCount == 0
+	}
+	if c.IsFormat3 || !c.CodeFlag(state.HasFirstWatermark && slices.ContainsFunc(state.Sources, isIdle)) {
+		return
+	}
+	key := state.FirstWatermark
+	if c.level.keepsEstimates {
+		c.CodeKey(&key)
+	}
+	if c.Reader != nil {
+		state.FirstWatermark = key
+		state.HasFirstWatermark = true
+	}
 }
 
 // codeBound writes or reads the bound, rounded down on the finest grid that reaches it from boundBase. The grids are

@@ -42,6 +42,8 @@ type Token struct {
 	names       sourceNameTable
 	// levelIndex is the level at which the token was sealed.
 	levelIndex int
+	// reservedWidth is the number of bits by which the payload stays below its maximum.
+	reservedWidth int
 }
 
 // New returns the token of a walk's first page, and settles the methods and the slots of walkPlan. It returns a

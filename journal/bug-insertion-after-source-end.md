@@ -1,0 +1,8 @@
+# Open: a row is not delivered if its source was already read past it, although the reader is not there yet
+
+- **Found by:** an independent test of the paging core.
+- **How it showed:** In `oldest`, a source whose last row was delivered gains a row ahead of the reader. It never comes.
+- **Cause:** A position belongs to each source. That of a finished source is its end, and that of a filtered source may lie far ahead of the page.
+- **Fix:** None. Holding every source at the watermark would scan a source without matches again on every page, and a finished source would have to be asked on every page.
+- **Cost:** None.
+- **Test:** `TestRowInsertedAheadInAFinishedSourceAppears`, expected to fail

@@ -22,6 +22,9 @@ var (
 	markedPattern = regexp.MustCompile(`(\$?)\$` + referenceStart + `(\w+)` + referenceEnd)
 	// userInfoPattern matches a URL up to the end of its user name and password.
 	userInfoPattern = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://[^/?#\s]*@`)
+	// shellExpansionPattern captures the "$" that escapes an expansion such as ${NAME:-default}, and the expansion.
+	shellExpansionPattern = regexp.MustCompile(`(\$?)(\$\{[A-Za-z_]\w*:?[-=?+][^}]*\})`)
+	dsnEscaper            = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 )
 
 func markReferences(text []byte) []byte {
@@ -36,11 +39,17 @@ func expandScalar(e element) (string, error) {
 	if e.Style == 0 && (strings.HasPrefix(e.Value, "“") || strings.HasPrefix(e.Value, "‘")) {
 		return "", e.errorf(`the value starts with a curly quote; use straight quotes (")`)
 	}
+	for _, match := range shellExpansionPattern.FindAllStringSubmatch(e.Value, -1) {
+		if match[1] == "" {
+			return "", e.errorf("only ${NAME} is replaced, not a shell's forms such as ${NAME:-default}; write $${ for the text ${")
+		}
+	}
+	text := shellExpansionPattern.ReplaceAllString(e.Value, "$2")
 	var expanded strings.Builder
-	userInfoLength := len(userInfoPattern.FindString(e.Value))
+	userInfoLength := len(userInfoPattern.FindString(text))
 	offset := 0
-	for _, match := range markedPattern.FindAllStringSubmatchIndex(e.Value, -1) {
-		name := e.Value[match[4]:match[5]]
+	for _, match := range markedPattern.FindAllStringSubmatchIndex(text, -1) {
+		name := text[match[4]:match[5]]
 		value, isSet := os.LookupEnv(name)
 		switch isEscaped := match[3] > match[2]; {
 		case isEscaped:
@@ -49,11 +58,13 @@ func expandScalar(e element) (string, error) {
 			return "", e.errorf("the environment variable %s is not set", name)
 		case match[1] < userInfoLength:
 			value = escapeUserInfo(value)
+		case strings.HasSuffix(e.keyPath, "dsn") && strings.HasSuffix(" "+text[:match[0]], " password=") && strings.HasPrefix(text[match[1]:]+" ", " "):
+			value = "'" + dsnEscaper.Replace(value) + "'"
 		}
-		expanded.WriteString(e.Value[offset:match[0]] + value)
+		expanded.WriteString(text[offset:match[0]] + value)
 		offset = match[1]
 	}
-	return expanded.String() + e.Value[offset:], nil
+	return expanded.String() + text[offset:], nil
 }
 
 // escapeUserInfo keeps the first colon, so that one variable can hold both the user name and the password.

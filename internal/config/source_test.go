@@ -82,3 +82,24 @@ func TestDigestDependsOnValuesOnly(t *testing.T) {
 	assert.Equal(t, original, computeDigest("# comment\nname: a\ntype: native\nurl: 'u'\n"))
 	assert.NotEqual(t, original, computeDigest("{name: a, type: native, url: v}"))
 }
+
+func TestShellExpansionsAreRefused(t *testing.T) {
+	for _, text := range []string{"${NAME:-dana}", "${NAME-dana}", "${NAME:?}"} {
+		_, err := ParseSource("name: mail\ntype: native\nurl: " + text)
+		require.ErrorContains(t, err, "only ${NAME} is replaced", text)
+		options, err := decodeTestOptions(t, "url: $"+text)
+		require.NoError(t, err)
+		assert.Equal(t, text, options.URL)
+	}
+}
+
+func TestPasswordInAKeywordDSNIsQuoted(t *testing.T) {
+	t.Setenv("SECRET", `a b'c\d`)
+	source, err := ParseSource("name: tickets\ntype: postgres\ndsn: host=db password=${SECRET} user=reader")
+	require.NoError(t, err)
+	var options struct {
+		DSN string `yaml:"dsn"`
+	}
+	require.NoError(t, source.DecodeOptions(&options))
+	assert.Equal(t, `host=db password='a b\'c\\d' user=reader`, options.DSN)
+}

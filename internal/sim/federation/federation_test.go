@@ -157,3 +157,12 @@ func TestRandomPresetDrawsEachConstraint(t *testing.T) {
 		assert.True(t, slices.ContainsFunc(federation.Sources, hasConstraint), name)
 	}
 }
+
+func TestRecordFilesThatDifferInCaseGetDistinctNames(t *testing.T) {
+	directory := t.TempDir()
+	writeFile(t, directory, "Mail.jsonl", "{}")
+	writeFile(t, directory, "mail.ndjson", "{}")
+	spec, err := BuildRecordsSpec(directory)
+	require.NoError(t, err)
+	assert.Equal(t, "mail-2", spec.Sources[1]["name"])
+}

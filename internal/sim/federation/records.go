@@ -43,7 +43,7 @@ func BuildRecordsSpec(recordsPath string) (*Spec, error) {
 			maxRowBytes = max(maxRowBytes, len(rows[rowIndex].JSON))
 		}
 		name := buildSourceName(path, usedNames)
-		usedNames[name] = true
+		usedNames[strings.ToLower(name)] = true
 		spec.Sources = append(spec.Sources, Settings{
 			"name": name, "records_file": path, "engine": map[string]any{"max_row_bytes": maxRowBytes, "count": true},
 		})
@@ -90,7 +90,7 @@ func buildSourceName(path string, usedNames map[string]bool) string {
 		stem = "records"
 	}
 	name := stem
-	for suffix := 2; usedNames[name]; suffix++ {
+	for suffix := 2; usedNames[strings.ToLower(name)]; suffix++ {
 		name = fmt.Sprintf("%s-%d", stem, suffix)
 	}
 	return name

@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	fieldNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+	fieldNamePattern = regexp.MustCompile(`^[\pL_][\pL\pM\p{Nd}_]*$`)
 	// proseFields are text even if every value is one word.
 	proseFields = []string{"body", "content", "description", "subject", "text", "title"}
 )

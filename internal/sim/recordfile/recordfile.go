@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -33,6 +35,7 @@ func Read(path string) ([]Row, error) {
 	}
 	var rows []Row
 	lineNumbersByID := map[string]int{}
+	namesByLowerCase := map[string]string{}
 	lineNumber := 0
 	for line := range bytes.Lines(text) {
 		lineNumber++
@@ -48,6 +51,13 @@ func Read(path string) ([]Row, error) {
 		if firstLineNumber, ok := lineNumbersByID[string(row.ID)]; ok {
 			return nil, fmt.Errorf("%s:%d: the id equals the id of line %d", path, lineNumber, firstLineNumber)
 		}
+		for _, member := range row.Members {
+			name := string(member.Name)
+			if other, isKnown := namesByLowerCase[strings.ToLower(name)]; isKnown && other != name {
+				return nil, fmt.Errorf("%s:%d: the members %q and %q differ only in letter case, which a query ignores", path, lineNumber, name, other)
+			}
+			namesByLowerCase[strings.ToLower(name)] = name
+		}
 		lineNumbersByID[string(row.ID)] = lineNumber
 		rows = append(rows, row)
 	}
@@ -55,6 +65,9 @@ func Read(path string) ([]Row, error) {
 }
 
 func (r *Row) parseLine(line []byte, lineNumber int) error {
+	if !utf8.Valid(line) {
+		return errors.New("the line is not UTF-8; save the file as UTF-8")
+	}
 	length, err := r.Parse(line)
 	if errors.Is(err, record.ErrMissingID) {
 		line, err = replaceID(line, lineNumber)
@@ -68,6 +81,9 @@ func (r *Row) parseLine(line []byte, lineNumber int) error {
 	}
 	if length < len(line) {
 		return fmt.Errorf("expected one JSON object a line: text follows the object at byte %d", length+1)
+	}
+	if len(r.ID) == 0 {
+		return errors.New(`member "id" is empty`)
 	}
 	r.Time, r.HasTime, err = r.GetTime()
 	return err

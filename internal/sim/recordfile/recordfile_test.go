@@ -28,13 +28,16 @@ func TestReadAcceptsFilesAsPeopleSaveThem(t *testing.T) {
 
 func TestReadErrorsNameTheLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"{}\n\n{\"id\":\n":             "rows.jsonl:3: expected one JSON object a line",
-		"[{}]":                         "rows.jsonl:1: expected one JSON object a line",
-		`{"id":"a"},`:                  "rows.jsonl:1: expected one JSON object a line: text follows the object at byte 11",
-		"{\"id\":\"7\"}\n{\"id\":7}":   "rows.jsonl:2: the id equals the id of line 1",
-		`{"id":[1]}`:                   `rows.jsonl:1: member "id" is neither`,
-		`{"id":"a","time":"3/1/2024"}`: `rows.jsonl:1: member "time" is not an RFC 3339`,
-		"\xff\xfe{\x00":                "UTF-16",
+		"{}\n\n{\"id\":\n":                 "rows.jsonl:3: expected one JSON object a line",
+		"[{}]":                             "rows.jsonl:1: expected one JSON object a line",
+		`{"id":"a"},`:                      "rows.jsonl:1: expected one JSON object a line: text follows the object at byte 11",
+		"{\"id\":\"7\"}\n{\"id\":7}":       "rows.jsonl:2: the id equals the id of line 1",
+		`{"id":[1]}`:                       `rows.jsonl:1: member "id" is neither`,
+		`{"id":"a","time":"3/1/2024"}`:     `rows.jsonl:1: member "time" is not an RFC 3339`,
+		"{}\n{\"text\":\"M\xfcller\"}":     "rows.jsonl:2: the line is not UTF-8",
+		`{"id":""}`:                        `rows.jsonl:1: member "id" is empty`,
+		"{\"subject\":1}\n{\"Subject\":1}": `rows.jsonl:2: the members "Subject" and "subject" differ only in letter case`,
+		"\xff\xfe{\x00":                    "UTF-16",
 	} {
 		_, err := readText(t, text)
 		assert.ErrorContains(t, err, expected)
@@ -50,4 +53,10 @@ func TestFieldTypesSuitAllValues(t *testing.T) {
 	assert.Equal(t, FieldTypes{
 		"time": "time", "n": "number", "code": "keyword", "note": "text", "to": "keyword", "title": "text", "flag": "keyword",
 	}, types)
+}
+
+func TestMemberNameWithAnAccentIsSearchable(t *testing.T) {
+	rows, err := readText(t, `{"résumé":"wire transfer"}`)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"résumé"}, FieldTypes{}.AddRows(rows))
 }

@@ -43,14 +43,14 @@ type property struct {
 	Value       json.RawMessage `json:"value"`
 	DocValues   *bool           `json:"doc_values"`
 	// Derived and Runtime are what OpenSearch and Elasticsearch call the fields that a script computes.
-	Derived    map[string]property `json:"derived"`
-	Runtime    map[string]property `json:"runtime"`
-	Enabled    *bool               `json:"enabled"`
-	Dynamic    any                 `json:"dynamic"`
-	CopyTo     []string            `json:"copy_to"`
-	Source     sourceFilter        `json:"_source"`
-	Properties map[string]property `json:"properties"`
-	Fields     map[string]property `json:"fields"`
+	Derived    map[string]json.RawMessage `json:"derived"`
+	Runtime    map[string]json.RawMessage `json:"runtime"`
+	Enabled    *bool                      `json:"enabled"`
+	Dynamic    any                        `json:"dynamic"`
+	CopyTo     []string                   `json:"copy_to"`
+	Source     sourceFilter               `json:"_source"`
+	Properties map[string]property        `json:"properties"`
+	Fields     map[string]property        `json:"fields"`
 }
 
 type indexDescription struct {

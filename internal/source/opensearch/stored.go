@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"encoding/json"
 	"path"
 	"slices"
 	"strings"
@@ -43,7 +44,7 @@ func (d indexDescription) isComputed(fieldPath string) bool {
 	if found, _ := d.findProperty(fieldPath); found.Type == "constant_keyword" {
 		return true
 	}
-	for _, scripted := range []map[string]property{d.Mappings.Derived, d.Mappings.Runtime} {
+	for _, scripted := range []map[string]json.RawMessage{d.Mappings.Derived, d.Mappings.Runtime} {
 		for name := range scripted {
 			if strings.HasPrefix(fieldPath+".", name+".") {
 				return true

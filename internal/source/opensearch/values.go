@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // addMember adds the values of member in current to the row, and lists those that no query can match.
@@ -19,6 +20,10 @@ func (r *hitReader) addMember(member member, current *hit) {
 	stored := joinValues(values)
 	if r.mapping.getDate(member) != nil {
 		values = current.Fields[member.path]
+		// The cluster indexes a null as the mapping's null_value. Only the time by which it sorts must show that.
+		if string(stored) == "null" && member.name != source.TimeField {
+			values = nil
+		}
 		for index, value := range values {
 			values[index] = clampTime(value)
 		}

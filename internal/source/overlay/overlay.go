@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -44,7 +45,7 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 	var builder record.Builder
 	builder.Reset("")
 	for _, name := range slices.Sorted(maps.Keys(settings.Constants)) {
-		builder.AddString(name, settings.Constants[name])
+		builder.AddString(name, strings.TrimSpace(settings.Constants[name]))
 	}
 	if err := builder.Finish(&c.constants); err != nil {
 		return nil, err

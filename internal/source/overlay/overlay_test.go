@@ -174,3 +174,10 @@ func TestAliasOfAnUnsearchedFieldMayMatch(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []string{"1", "3"}, listMatchingIDs(t, wrapped, "author:dana@north.example"))
 }
+
+func TestConstantLosesItsLineEnd(t *testing.T) {
+	t.Setenv("CUSTODIAN", "dana\r")
+	wrapped, err := wrapConnector(t, &stubConnector{}, "constants:\n  custodian: ${CUSTODIAN}\n  unit: >\n    legal\n")
+	require.NoError(t, err)
+	assert.Len(t, listMatchingIDs(t, wrapped, "custodian:dana unit:legal"), len(testRows))
+}

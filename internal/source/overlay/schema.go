@@ -20,7 +20,7 @@ type schemaBuilder struct {
 func extendSchema(settings *config.Source, inner query.Schema) (query.Schema, error) {
 	b := schemaBuilder{settings: settings, schema: slices.Clone(inner)}
 	for _, name := range slices.Sorted(maps.Keys(settings.Constants)) {
-		if settings.Constants[name] == "" {
+		if strings.TrimSpace(settings.Constants[name]) == "" {
 			return nil, settings.Errorf("constants."+name, "the value is empty")
 		}
 		if strings.EqualFold(name, source.TimeField) {

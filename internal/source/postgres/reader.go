@@ -67,6 +67,8 @@ func (r *rowReader) readRow(values [][]byte) error {
 func (r *rowReader) addField(field field, value, unreadableValue []byte) {
 	if value == nil {
 		value = []byte("null")
+	} else if field.fieldType == query.Text && field.column.hasType("bytea") {
+		r.builder.AddUnsearchablePart(field.name, "binary data is not decoded; convert it to text in a view")
 	}
 	if !field.locale.isUTF8() && !utf8.Valid(value) {
 		value = bytes.ToValidUTF8(value, []byte(string(utf8.RuneError)))

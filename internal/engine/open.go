@@ -193,7 +193,7 @@ func (w *openedWalk) resume(request *api.SearchRequest) (isChanged bool, err err
 		return false, err
 	}
 	opened := w.token
-	isChanged = !opened.IsKeyCurrent && opened.Bookmark == nil // Opening a bookmark seals it again.
+	isChanged = w.adoptPageSizes() || !opened.IsKeyCurrent && opened.Bookmark == nil // Opening a bookmark seals it again.
 	if request.PageSize != nil && *request.PageSize != opened.PageSize {
 		opened.PageSize = *request.PageSize
 		isChanged = true

@@ -25,10 +25,12 @@ func newProblemWithSources(code api.ErrorCode, failures []api.SourceFailure, adv
 	return problem
 }
 
+const retiredDetail = "it is no longer configured"
+
 func newSourceProblem(failures []api.SourceFailure) *api.Problem {
 	advice := "the position is kept: retry, or use allow_incomplete or drop_sources"
 	if slices.ContainsFunc(failures, func(failure api.SourceFailure) bool {
-		return failure.Code == api.SourceChanged || failure.Code == api.SourceCursorExpired || failure.Code == api.SourceCursorLoop
+		return failure.Code.IsPositionLost() && failure.Detail != retiredDetail || failure.Code == api.SourceCursorLoop
 	}) {
 		advice += "; restart_sources reads a source again from its start"
 	}

@@ -95,7 +95,7 @@ func (w *openedWalk) checkSource(index int) *source.Error {
 	case !w.token.State.Sources[index].HasRemainingRows():
 		return nil
 	case w.sources[index] == nil:
-		return source.Errorf(api.SourceReconfigured, "it is no longer configured")
+		return source.Errorf(api.SourceReconfigured, retiredDetail)
 	}
 	return w.token.Plan.CheckSource(index, w.sources[index].Connector, &w.sources[index].capabilities)
 }

@@ -4,13 +4,11 @@ package check
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"slices"
 	"sync"
 
 	"github.com/fedsearch/fedsearch/internal/config"
-	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/registry"
@@ -24,14 +22,7 @@ func ProbeEngine(ctx context.Context, path string) *Report {
 		report.Findings.addFault("", "", "%v", err)
 		return report
 	}
-	if _, err := token.LoadKeyRing(settings.TokenKeyFile); err != nil {
-		report.Findings.addFault("", "token_key_file: a file from `fedsearch keygen`", "%v", err)
-	}
-	if settings.TLS.CertFile != "" {
-		if _, err := tls.LoadX509KeyPair(settings.TLS.CertFile, settings.TLS.KeyFile); err != nil {
-			report.Findings.addFault("", "tls.cert_file and tls.key_file", "%v", err)
-		}
-	}
+	report.checkNode(settings)
 	probers := probeSources(ctx, settings.Sources, source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout})
 	for _, p := range probers {
 		p.checkLimits(settings.FleetSize)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -47,6 +48,12 @@ func (p *prober) checkFields(records []record.Record) {
 
 func isBlank(value []byte) bool { return record.FormatValue(value) == "" || string(value) == "[]" }
 
+// isUnreadable reports whether row has a value for field, and none of its type. A connector may drop such a value, and name its field instead.
+func isUnreadable(row *record.Record, field query.Field) bool {
+	value, isDropped := row.GetValue(field.Name), bytes.Contains(row.GetValue(query.UnsearchablePartsField), record.AppendString(nil, field.Name))
+	return !hasValueOfType(value, field.Type) && (!isBlank(value) || isDropped)
+}
+
 // hasValueOfType reports whether a predicate of fieldType can be true for value.
 func hasValueOfType(value []byte, fieldType query.FieldType) bool {
 	for scalar := range record.IterateScalars(value) {
@@ -91,7 +98,8 @@ func (p *prober) checkPushdown(ctx context.Context, records []record.Record) {
 			continue
 		}
 		if value, ok := selectValue(field, records); ok {
-			p.checkPredicate(ctx, field, value, records)
+			// checkFields has reported the unreadable values, which neither match nor fail a predicate.
+			p.checkPredicate(ctx, field, value, slices.DeleteFunc(slices.Clone(records), func(row record.Record) bool { return isUnreadable(&row, field) }))
 		}
 	}
 }
@@ -117,6 +125,7 @@ func (p *prober) checkPredicate(ctx context.Context, field query.Field, value st
 		p.addFault(change+"none", "a filter on field %q omits rows that match it", field.Name)
 	case extraCount > 0 && residual.Kind == query.KindTrue:
 		p.addFault(change+"inexact", "a filter on field %q returned %d rows, of which %d do not match it", field.Name, start.rowCount, extraCount)
+	case p.checkOmissions(ctx, field, filter, records):
 	case len(start.matchingIDs) > 0 && (field.Type == query.Keyword || field.Type == query.Text):
 		p.checkLetterCase(ctx, field, value)
 	}
@@ -142,17 +151,21 @@ func (p *prober) checkLetterCase(ctx context.Context, field query.Field, value s
 func selectValue(field query.Field, records []record.Record) (value string, ok bool) {
 	for index := range records {
 		for scalar := range record.IterateScalars(records[index].GetValue(field.Name)) {
-			value = record.FormatValue(scalar)
-			if field.Type == query.Text {
-				// The longest word is unlikely to be a stop word.
-				value = slices.MaxFunc(append(match.SplitWords(value), ""), func(left, right string) int { return len(left) - len(right) })
-			}
-			if value != "" && len(value) <= maxPredicateBytes && hasValueOfType(scalar, field.Type) {
+			if value, ok = formatOperand(field, scalar); ok {
 				return value, true
 			}
 		}
 	}
 	return "", false
+}
+
+func formatOperand(field query.Field, scalar []byte) (value string, isUsable bool) {
+	value = record.FormatValue(scalar)
+	if field.Type == query.Text {
+		// The longest word is unlikely to be a stop word.
+		value = slices.MaxFunc(append(match.SplitWords(value), ""), func(left, right string) int { return len(left) - len(right) })
+	}
+	return value, value != "" && len(value) <= maxPredicateBytes && hasValueOfType(scalar, field.Type)
 }
 
 func buildPredicate(field query.Field, value string) (query.Filter, error) {

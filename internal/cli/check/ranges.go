@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -102,10 +101,10 @@ func (c *rangeCheck) compareRanges(ctx context.Context, isPreferred bool) (err e
 	if c.isLoose {
 		c.addAdvice("", "a range of %s returns rows before its bound, so searches follow the source's cursors, which take space in a token", c.Ordering)
 	}
-	if isPreferred && !c.isComplete && c.Order == source.OrderOldest {
+	if isPreferred && !c.isComplete && c.Order != source.OrderNewest {
 		c.compareCounts(ctx)
 	}
-	return nil
+	return c.checkRangeEnd(ctx)
 }
 
 // selectRows returns the indexes of the rows to look for: a few with a key, and the first and the last of each kind without one.
@@ -168,25 +167,26 @@ func (c *rangeCheck) reportOmission(index int) (isFault bool) {
 	return true
 }
 
-// compareCounts finds omitted rows beyond the sample, if the source counts exactly. It counts all rows twice, since they may change.
-func (c *rangeCheck) compareCounts(ctx context.Context) {
-	counter, canCount := source.As[source.Counter](c.connector)
-	first := slices.IndexFunc(c.sample, keyedRow.hasKey)
-	if !canCount || first < 0 {
-		return
+// checkRangeEnd reports a range that leaves out a row just before the bound that ends it. A scan is divided at such bounds.
+func (c *rangeCheck) checkRangeEnd(ctx context.Context) error {
+	if _, hasEnd := plan.DescribeRange(c.connector, c.Ordering); !hasEnd {
+		return nil
 	}
-	var counts []int64
-	for _, filter := range []query.Filter{{}, c.buildRange(c.sample[first].key), {}} {
-		hits, err := policy.Execute(ctx, c.policy, policy.Call{}, func(ctx context.Context) (api.HitCount, error) { return counter.CountRows(ctx, filter) })
-		if err != nil || !hits.Exact && filter.Kind == query.KindTrue {
-			return
+	for index := min(len(c.sample), rangeRowCount) - 1; index > 0; index-- {
+		last, following := c.sample[index-1], c.sample[index]
+		end, hasLiteral := scan.BuildBound(c.Ordering, c.field.Type, following.key, true)
+		if !last.hasKey() || !following.hasKey() || last.key.Compare(following.key) >= 0 || !hasLiteral {
+			continue
 		}
-		counts = append(counts, hits.Count)
+		hasLast := func(rows []keyedRow) bool { return slices.Contains(rows, last) }
+		request := source.PageRequest{Filter: query.And(c.buildRange(last.key), query.NewFilter(*end)), Limit: c.getRangeLimit()}
+		rows, isComplete, err := c.readKeys(ctx, request, hasLast)
+		if isComplete && !hasLast(rows) {
+			c.addFault(c.suggestChange(), "a range that ends after the %s of row %d leaves that row out, so searches would lose rows", c.field.Name, index)
+		}
+		return err
 	}
-	if omittedCount := min(counts[0], counts[2]) - counts[1] - int64(first); omittedCount > 0 {
-		c.addFault(c.suggestChange(), "the source's count of all rows exceeds that of the widest range of %s by %d, so searches would lose rows",
-			c.field.Name, omittedCount)
-	}
+	return nil
 }
 
 func (c *rangeCheck) buildRange(start position.Key) query.Filter {
@@ -241,13 +241,11 @@ func (c *rangeCheck) fetchKeys(ctx context.Context, request source.PageRequest) 
 
 func (c *rangeCheck) readKey(row *record.Record) keyedRow {
 	result := keyedRow{id: string(row.ID), state: keyMissing}
-	// A connector may drop a value that it cannot read, and name its field instead.
-	isDropped := bytes.Contains(row.GetValue(query.UnsearchablePartsField), record.AppendString(nil, c.field.Name))
-	switch value := row.GetValue(c.field.Name); {
-	case hasValueOfType(value, c.field.Type):
+	switch {
+	case hasValueOfType(row.GetValue(c.field.Name), c.field.Type):
 		result.state = keyReadable
 		result.key = scan.ReadKey(row, c.Ordering, c.field.Type)
-	case !isBlank(value) || isDropped:
+	case isUnreadable(row, c.field):
 		result.state = keyUnreadable
 	}
 	return result

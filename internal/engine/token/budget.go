@@ -126,7 +126,7 @@ func (t *Token) GetUsage() Usage {
 // measureExcess encodes the plan, and returns the bits by which a token is too small for every position at once, and for the
 // worst state. In that state all sources are minimal but the one whose turn it is, which is a form that any state can take.
 func (t *Token) measureExcess() (tightExcess, worstExcess int) {
-	t.encodedPlan = encodePlan(t.Plan)
+	t.EncodePlan()
 	usage := t.GetUsage()
 	minimalWidth, _, maxSlotWidth := worstSizing.measure(t.Plan)
 	return 8*usage.PositionBytes - usage.getFreeWidth(), globalWidth + minimalWidth + maxSlotWidth - usage.getFreeWidth() - 8*usualGlobalBytes

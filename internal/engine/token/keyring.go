@@ -13,10 +13,9 @@ import (
 	"sync"
 
 	"github.com/tink-crypto/tink-go/v2/daead/subtle"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/linefile"
 )
 
 const (
@@ -36,9 +35,6 @@ const (
 )
 
 var encoding = base64.RawURLEncoding.Strict()
-
-// keyFileNormalizer also removes byte order marks, which remain inside a file that was concatenated for a key rotation.
-var keyFileNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "")
 
 var scratchPool = sync.Pool{New: func() any { return new([api.MaxTokenLength + 1]byte) }}
 
@@ -81,12 +77,12 @@ func LoadKeyRing(path string) (*KeyRing, error) {
 
 // ParseKeyRing parses one key a line. Blank lines and comments, which start with '#', are ignored.
 func ParseKeyRing(text []byte) (*KeyRing, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	lines, err := linefile.SplitLines(text)
 	if err != nil {
-		return nil, fmt.Errorf("decode text: %w", err)
+		return nil, err
 	}
 	ring := &KeyRing{}
-	for index, line := range strings.Split(keyFileNormalizer.Replace(string(text)), "\n") {
+	for index, line := range lines {
 		line, _, _ = strings.Cut(line, "#")
 		line = strings.TrimSpace(line)
 		if line == "" {

@@ -22,3 +22,6 @@ func (t *Token) RenewSource(index int, candidates []plan.Source) error {
 	}
 	return &BudgetError{Usage: t.GetUsage(), Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
 }
+
+// EncodePlan makes the tokens that are sealed from t hold the changes of t.Plan.
+func (t *Token) EncodePlan() { t.encodedPlan = encodePlan(t.Plan) }

@@ -9,10 +9,12 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/linefile"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
 )
@@ -21,6 +23,9 @@ const (
 	minTokenLength = 16
 	byteOrderMark  = "\uFEFF"
 )
+
+// commentPattern leaves a "#" inside a token alone.
+var commentPattern = regexp.MustCompile(`(^|\s)#.*`)
 
 // access decides which requests are served.
 type access struct {
@@ -61,9 +66,14 @@ func (a *access) loadTokens(settings *config.GatewayAuth) error {
 		if err != nil {
 			return fmt.Errorf("auth.token_file: %w", err)
 		}
-		lines := slices.DeleteFunc(strings.Split(strings.TrimPrefix(string(content), byteOrderMark), "\n"), func(line string) bool {
-			return strings.TrimSpace(line) == "" || strings.HasPrefix(strings.TrimSpace(line), "#")
-		})
+		lines, err := linefile.SplitLines(content)
+		if err != nil {
+			return fmt.Errorf("auth.token_file: %w", err)
+		}
+		for index, line := range lines {
+			lines[index] = strings.TrimSpace(commentPattern.ReplaceAllString(line, ""))
+		}
+		lines = slices.DeleteFunc(lines, func(line string) bool { return line == "" })
 		if len(lines) == 0 {
 			return fmt.Errorf("auth.token_file: %s holds no token", settings.TokenFile)
 		}

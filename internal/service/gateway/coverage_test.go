@@ -71,6 +71,6 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 	}
 	coverage{
 		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber",
-		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor DatasetNamer",
+		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor DatasetNamer CursorShortener",
 	}.check(t, "package source", names)
 }

@@ -105,6 +105,9 @@ func hashFormat(format []byte, definition *scan.Definition) uint64 {
 // openCursor returns the stream that asked reads, and its position there.
 func (u *upstream) openCursor(filter query.Filter, asked *request) (*cursorCodec, position.Position, error) {
 	maxBytes := cmp.Or(max(asked.MaxCursorBytes, 0), computeFormat1CursorBytes(u.connector))
+	if asked.MaxCursorBytes <= 0 && u.capabilities.CursorType == source.CursorKeyset && !u.capabilities.OpaqueRowCursors {
+		maxBytes = 0 // A keyset of the first release may be shorter than the connector's bound.
+	}
 	if asked.Cursor == nil {
 		method, hasFormat1Markers, exists := u.selectMethod(asked)
 		if !exists {
@@ -159,6 +162,9 @@ func decodeCursor(data []byte, definition scan.Definition, maxBytes int) (*curso
 		default:
 			start = readFormat1Position(reader, &definition)
 		}
+		if shortener, canShorten := source.As[source.CursorShortener](definition.Connector); canShorten && definition.Class == position.Keyset {
+			start.Hint.Cursor.Value = shortener.ExpandCursor(definition.Order, start.Hint.Cursor.Value)
+		}
 		if reader.Err() == nil {
 			return codec, start
 		}
@@ -168,7 +174,9 @@ func decodeCursor(data []byte, definition scan.Definition, maxBytes int) (*curso
 
 // encode returns the cursor of current with as much detail as fits, and reports whether that includes its hint.
 func (c *cursorCodec) encode(current position.Position) (_ string, hasHint bool) {
-	var storage [96]byte
+	if c.definition.Class == position.Keyset {
+		return c.encodeKeyset(current)
+	}
 	for _, attempt := range []struct {
 		detail        position.Detail
 		historyLength int
@@ -176,14 +184,30 @@ func (c *cursorCodec) encode(current position.Position) (_ string, hasHint bool)
 		{position.DetailFull, historyLength}, {position.DetailHinted, historyLength}, {position.DetailHinted, 0}, {position.DetailGuarded, 0},
 		{position.DetailMinimal, 0},
 	} {
-		writer := bitstream.NewWriter(storage[:0])
-		writer.WriteBits(c.formatValue, formatWidth)
-		c.code(&position.Codec{Codec: &bitstream.Codec{Writer: writer}}, new(current), attempt.detail, attempt.historyLength)
-		if data := writer.Finish(); len(data) <= c.maxBytes || attempt.detail == position.DetailMinimal || c.definition.Class == position.Keyset {
+		if data := c.writePosition(current, attempt.detail, attempt.historyLength); len(data) <= c.maxBytes || attempt.detail == position.DetailMinimal {
 			return base64.RawURLEncoding.EncodeToString(data), attempt.detail >= position.DetailHinted
 		}
 	}
 	panic("unreachable: the last attempt returns")
+}
+
+// encodeKeyset is encode for a connector's own cursor. It exceeds maxBytes if the connector has no shorter form.
+func (c *cursorCodec) encodeKeyset(current position.Position) (_ string, isWhole bool) {
+	data, whole := c.writePosition(current, 0, 0), current.Hint.Cursor.Value
+	if len(data) > c.maxBytes {
+		if shortener, canShorten := source.As[source.CursorShortener](c.definition.Connector); canShorten {
+			current.Hint.Cursor.Value = shortener.ShortenCursor(c.definition.Order, whole)
+			data = c.writePosition(current, 0, 0)
+		}
+	}
+	return base64.RawURLEncoding.EncodeToString(data), current.Hint.Cursor.Value == whole
+}
+
+func (c *cursorCodec) writePosition(current position.Position, detail position.Detail, maxHistoryLength int) []byte {
+	writer := bitstream.NewWriter(make([]byte, 0, 96))
+	writer.WriteBits(c.formatValue, formatWidth)
+	c.code(&position.Codec{Codec: &bitstream.Codec{Writer: writer}}, &current, detail, maxHistoryLength)
+	return writer.Finish()
 }
 
 func (c *cursorCodec) code(codec *position.Codec, current *position.Position, detail position.Detail, maxHistoryLength int) {

@@ -109,5 +109,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	g.isDraining.Store(true)
-	return server.Drain(listener, g.settings.DrainDelay, g.settings.SourceTimeout)
+	return server.Drain(listener, g.settings.DrainDelay, g.getMaxReplyDuration())
+}
+
+func (g *Gateway) getMaxReplyDuration() time.Duration {
+	return max(MaxReplyDuration, g.settings.SourceTimeout)
 }

@@ -34,7 +34,7 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 	for endpoint, handler := range map[string]http.Handler{
 		"search": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.search, g.settings.SourceTimeout))),
 		// A client that needs protocol 2 uses this path, so that an older gateway refuses it.
-		"search/v2": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.searchWithHeartbeat, max(MaxReplyDuration, g.settings.SourceTimeout)))),
+		"search/v2": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.searchWithHeartbeat, g.getMaxReplyDuration()))),
 		"count":     g.buildHandler(limitDuration(countMatches, g.settings.SourceTimeout)),
 		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
 		"content":   g.buildHandler(openContent),

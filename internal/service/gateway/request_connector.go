@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -28,7 +29,7 @@ type requestConnector struct {
 	// namedMarkers selects the rows that are stored in markerByHash, as a replyRow.
 	namedMarkers markerSelector
 	markerByHash sync.Map
-	// formatPin holds the stream format that the source has reported, also with a failure.
+	// formatPin holds the stream format that the source has reported, also with a failure that no retry repairs.
 	formatPin plan.FormatPin
 }
 
@@ -39,7 +40,8 @@ func (c *requestConnector) FetchPage(ctx context.Context, request source.PageReq
 	request.OmitsContent = c.omitsContent
 	request.ReplyStreamFormat = new(source.StreamFormat)
 	next, err := c.Connector.FetchPage(c.heartbeat.monitorProgress(ctx), request, c.wrapYield(yield))
-	if actual := *request.ReplyStreamFormat; actual != 0 {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	if actual := *request.ReplyStreamFormat; actual != 0 && (err == nil || isFailure && !failure.IsRetryable()) {
 		err = cmp.Or(c.formatPin.AddReply(actual), err)
 	}
 	if err == nil {

@@ -69,7 +69,8 @@ func (x *exchange) computeStreamFormat() source.StreamFormat {
 	if definition.Order == source.OrderSource {
 		orderName = "source " + definition.Ordering.String()
 	}
-	description := fmt.Appendf(nil, "%q %d %q %d", x.upstream.capabilities.CursorFormat, definition.CursorType, orderName, hashSettings(definition, false))
+	description := fmt.Appendf(nil, "%q %d %q %d", plan.GetPositionFormat(&x.upstream.capabilities, definition.Method),
+		definition.CursorType, orderName, hashSettings(definition, false))
 	// The source may be a gateway that has been upgraded since the stream began.
 	if inner := x.connector.formatPin.Load(); inner != 0 && (pinned == 0 || pinned&innerFormatFlag != 0) {
 		format |= innerFormatFlag

@@ -22,12 +22,9 @@ func (n *node) buildTLSConfig() *tls.Config {
 
 // startDebugServer serves pprof profiles if debug_listen is set. Profiles hold stack traces and no row data.
 func (n *node) startDebugServer() (stop func(), err error) {
-	if n.initialConfig.DebugListen == "" {
-		return func() {}, nil
-	}
-	address, err := net.ResolveTCPAddr("tcp", n.initialConfig.DebugListen)
-	if err != nil || !address.IP.IsLoopback() {
-		return nil, fmt.Errorf("debug_listen is %q; expected a loopback address such as 127.0.0.1:6060", n.initialConfig.DebugListen)
+	address, err := n.initialConfig.ResolveDebugAddress()
+	if address == nil {
+		return func() {}, err
 	}
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {

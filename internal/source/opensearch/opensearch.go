@@ -107,6 +107,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, err
 	}
 	c.capabilities.HasLocators = true
+	c.capabilities.ReportsStreamFormat = true
 	c.options.Pool.WarmCount = warmConnectionCount
 	c.client, err = c.options.BuildClient(settings, environment)
 	if err != nil {
@@ -151,7 +152,19 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	return c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request.Filter, request.NeedsFormat1Rows()), yield)
+	if err := request.ReportStreamFormat(source.NewStreamFormat(mapping.getIDType())); err != nil {
+		return source.Cursor{}, cmp.Or(c.verifyIDType(ctx, mapping), err)
+	}
+	hasRows := false
+	next, err := c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request.Filter, request.NeedsFormat1Rows()), func(row *source.Row) error {
+		hasRows = true
+		return yield(row)
+	})
+	// Only the sort values of a hit show the type by which the cluster has compared the cursor.
+	if errors.Is(err, errMalformedReply) || err == nil && !hasRows && request.Cursor.Valid {
+		err = cmp.Or(c.verifyIDType(ctx, mapping), err)
+	}
+	return next, err
 }
 
 // searchRows yields the documents that match clause, which stands for the filter of request.

@@ -34,6 +34,7 @@ func TestServer(t *testing.T) {
 	t.Run("TermLists", f.testTermLists)
 	t.Run("ExtremeIDs", f.testExtremeIDs)
 	t.Run("ResultWindow", f.testResultWindow)
+	t.Run("MovedAlias", f.testMovedAlias)
 	t.Run("Failures", f.testFailures)
 }
 

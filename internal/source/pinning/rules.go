@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 // rule adds a setting to the hashes of the streams that depend on it. Tokens store the result, so a rule must not change for a
@@ -58,6 +59,8 @@ func pinForFields(names ...string) rule {
 	}
 }
 
+var pinForAttachments = pinForFields(email.FieldAttachments, email.FieldAttachmentText)
+
 func (h *hasher) addToTimeFields(hashByField map[string]uint64, s setting) {
 	for _, field := range h.capabilities.Schema {
 		if field.Type == query.Time && field.Traits&query.TraitAlias == 0 {
@@ -84,13 +87,19 @@ func pinDetail(h *hasher, s setting) {
 	isFieldPath := func(keys []string) bool {
 		return len(keys) > nameIndex && slices.Equal(keys[:fieldsIndex], s.Keys[:fieldsIndex]) && keys[fieldsIndex] == "fields"
 	}
-	if isFieldPath(s.Keys) {
+	switch s.Keys[min(fieldsIndex, len(s.Keys)-1)] {
+	case "total", "total_is_estimate":
+	case "attachments", "attachment_lists":
+		pinForAttachments(h, s)
+	case "unsearchable":
+		pinForFields(query.UnsearchablePartsField)(h, s)
+	case "fields":
 		h.ValueByField[s.Keys[nameIndex]] += s.computeHash()
-		return
-	}
-	for _, value := range h.values {
-		if isFieldPath(value.Keys) {
-			h.ValueByField[value.Keys[nameIndex]] += s.computeHash()
+	default:
+		for _, value := range h.values {
+			if isFieldPath(value.Keys) {
+				h.ValueByField[value.Keys[nameIndex]] += s.computeHash()
+			}
 		}
 	}
 }

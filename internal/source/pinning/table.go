@@ -1,9 +1,6 @@
 package pinning
 
-import (
-	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/source/email"
-)
+import "github.com/fedsearch/fedsearch/internal/query"
 
 // The tables list the pinned settings, and then the harmless ones. A rule also applies to the settings under its path.
 
@@ -112,8 +109,8 @@ var ruleByPathByType = map[string]map[string]rule{
 		"response.html_fields":  pinForFieldInValue,
 		"response.time_format":  pinForTimeValues,
 		"details":               pinDetail,
-		"attachments":           pinForFields(email.FieldAttachments, email.FieldAttachmentText),
-		"response.attachments":  pinForFields(email.FieldAttachments, email.FieldAttachmentText),
+		"attachments":           pinForAttachments,
+		"response.attachments":  pinForAttachments,
 		"response.unsearchable": pinForFields(query.UnsearchablePartsField),
 		"filter.syntax":         pinForAnyPushdown,
 		"filter.separator":      pinForAnyPushdown,

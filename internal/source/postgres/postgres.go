@@ -65,6 +65,7 @@ type connector struct {
 	changeCount atomic.Int64
 	accountKey  string
 	scope       string
+	datasetName string
 }
 
 // Open returns the connector of a source of type postgres.
@@ -74,7 +75,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err := cmp.Or(settings.DecodeOptions(&c.options), c.options.validate(settings)); err != nil {
 		return nil, err
 	}
-	connectionConfig, err := parseDSN(c.options.DSN)
+	connectionConfig, err := parseDSN(resolveFiles(c.options.DSN, settings))
 	if err != nil {
 		// The text of err repeats the connection string, and cannot mask a password that it could not parse.
 		return nil, settings.Errorf("dsn", "expected postgres://user:password@host:port/database, with special "+
@@ -85,6 +86,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c.scope = fmt.Sprintf("the table %s of the database %s on %s", c.options.Table,
 		cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.Host)
+	c.datasetName = fmt.Sprintf("%q %q", cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.RuntimeParams["search_path"])
 	if c.options.RowSecurity {
 		c.scope += ", without the rows that row-level security hides"
 	}
@@ -99,6 +101,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, err
 	}
 	c.capabilities.HasLocators = true
+	c.capabilities.ReportsStreamFormat = true
 	c.accountKey = fmt.Sprintf("postgres %s %d", connectionConfig.Host, connectionConfig.Port)
 	size := defaultPoolSize
 	// A source with its own limit has been given those connections.
@@ -145,6 +148,8 @@ func (o *options) listMembers(fields query.Schema) []member {
 
 func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
 
+func (c *connector) GetDatasetName() string { return c.datasetName }
+
 func (c *connector) GetAccountKey() string { return c.accountKey }
 
 func (c *connector) KeepWarm(ctx context.Context) { c.pool.KeepWarm(ctx) }
@@ -182,6 +187,9 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		if err := s.refreshTable(ctx); err != nil {
 			return source.Cursor{}, err
 		}
+		if err := s.reportStreamFormat(ctx, &request); err != nil {
+			return source.Cursor{}, err
+		}
 		var selection statement
 		if ids != nil {
 			selection = s.table.buildLocatorStatement(request, slices.Clone(ids))
@@ -196,7 +204,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		if len(s.table.listUnparsedFields(request.Filter)) > 0 {
 			reader.matcher = match.Compile(request.Filter)
 		}
-		if err := s.execute(ctx, reader.readRow, selection, s.table.verification); err != nil {
+		if err := s.readPage(ctx, &reader, selection); err != nil {
 			return source.Cursor{}, err
 		}
 		return reader.page.GetNextCursor(), nil

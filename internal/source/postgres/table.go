@@ -25,6 +25,7 @@ SELECT json_build_object(
   'IsNullable', NOT a.attnotnull,
   'IsArray', base.is_array,
   'TypeName', base.typname,
+  'Collation', ` + describeCollation + `,
   'DateStyle', current_setting('DateStyle'),
   'IsDeterministic', coalesce(c.collisdeterministic, true),
   'HasUnicodeTrigrams', (SELECT datctype NOT IN ('C', 'POSIX') FROM pg_database WHERE datname = current_database()))
@@ -53,6 +54,8 @@ type column struct {
 	// TypeName is the type of the column, or of its elements.
 	TypeName                             string
 	IsNullable, IsArray, IsDeterministic bool
+	// Collation is the result of describeCollation.
+	Collation string
 	// HasUnicodeTrigrams is false if pg_trgm takes only ASCII for letters.
 	HasUnicodeTrigrams bool
 }

@@ -18,3 +18,19 @@ func (w *openedWalk) renewPlan(index int) error {
 	}
 	return nil
 }
+
+// adoptPageSizes drops the cursors of the seekable sources whose fixed page size has changed, and reports whether there are any.
+func (w *openedWalk) adoptPageSizes() (isChanged bool) {
+	walkPlan := w.token.Plan
+	for index := range walkPlan.Sources {
+		planned, state := &walkPlan.Sources[index], &w.token.State.Sources[index]
+		if bound := w.engine.sourcesByName[planned.Name]; bound != nil && walkPlan.AdoptPageSize(index, &bound.capabilities) {
+			state.Position = state.Position.Rewind(planned.Method.Layout)
+			isChanged = true
+		}
+	}
+	if isChanged {
+		w.token.EncodePlan()
+	}
+	return isChanged
+}

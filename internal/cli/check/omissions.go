@@ -1,0 +1,81 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// checkOmissions looks for the sampled matches of filters on field in the source's replies to them: for first, which is a predicate,
+// for a value that ends a list, and for the negation of first. It reports whether it has added a finding.
+func (p *prober) checkOmissions(ctx context.Context, field query.Field, first query.Filter, records []record.Record) bool {
+	filters := []query.Filter{first}
+	if last, exists := buildLastElementPredicate(field, records); exists {
+		filters = append(filters, last)
+	}
+	for _, filter := range append(filters, query.Filter{Kind: query.KindNot, Children: []query.Filter{first}}) {
+		subject, change := fmt.Sprintf("a filter on field %q", field.Name), fmt.Sprintf("fields.%s.pushdown: none", field.Name)
+		if filter.Kind == query.KindNot {
+			subject, change = "the negation of "+subject, fmt.Sprintf("fields.%s.pushdown: inexact", field.Name)
+		}
+		switch isMissing, isCertain, err := p.findOmission(ctx, filter, records); {
+		case err != nil:
+			p.addFailure("reading with "+subject, change, err)
+		case !isMissing:
+			continue
+		case isCertain:
+			p.addFault(change, "%s omits rows that match it", subject)
+		default:
+			p.addAdvice(change, "%s either changes the order of the rows, or omits rows that match it", subject)
+		}
+		return true
+	}
+	return false
+}
+
+func buildLastElementPredicate(field query.Field, records []record.Record) (_ query.Filter, exists bool) {
+	for index := range records {
+		if scalars := slices.Collect(record.IterateScalars(records[index].GetValue(field.Name))); len(scalars) > 1 {
+			if value, isUsable := formatOperand(field, scalars[len(scalars)-1]); isUsable {
+				filter, err := buildPredicate(field, value)
+				return filter, err == nil
+			}
+		}
+	}
+	return query.Filter{}, false
+}
+
+// findOmission reports whether a match of filter among records, the first rows of the source, is missing from the first replies to filter.
+// That is certain to be an omission if these replies end the stream, or keep the order of records.
+func (p *prober) findOmission(ctx context.Context, filter query.Filter, records []record.Record) (isMissing, isCertain bool, _ error) {
+	pushed, residual := plan.SplitFilter(filter, p.capabilities.Schema, p.connector)
+	matcher, rankByID, missingIDs := match.Compile(filter), map[string]int{}, map[string]bool{}
+	for index := range records {
+		id := string(records[index].ID)
+		rankByID[id] = index - len(records) // A row beyond the sample has the greatest rank, zero.
+		if matcher.Match(&records[index]) {
+			missingIDs[id] = true
+		}
+	}
+	if len(missingIDs) == 0 || pushed.Kind == query.KindTrue || pushed.Kind == query.KindFalse {
+		return false, false, nil
+	}
+	reader := rangeCheck{prober: p, Method: scan.Method{Order: source.OrderSource}}
+	var ranks []int
+	_, isComplete, err := reader.readKeys(ctx, source.PageRequest{Filter: pushed, Residual: residual, Limit: p.capabilities.MaxPageSize}, func(rows []keyedRow) bool {
+		for _, row := range rows[len(ranks):] {
+			delete(missingIDs, row.id)
+			ranks = append(ranks, rankByID[row.id])
+		}
+		return len(missingIDs) == 0
+	})
+	hasPassedSample := slices.Contains(ranks, 0) && (p.capabilities.OrderedBy.Field != "" || ranks[0] < 0 && slices.IsSorted(ranks))
+	return len(missingIDs) > 0, isComplete || hasPassedSample, err
+}

@@ -1,0 +1,18 @@
+package config
+
+import (
+	"fmt"
+	"net"
+)
+
+// ResolveDebugAddress returns the loopback address of debug_listen, or nil if that is not set.
+func (c *Config) ResolveDebugAddress() (*net.TCPAddr, error) {
+	if c.DebugListen == "" {
+		return nil, nil
+	}
+	address, err := net.ResolveTCPAddr("tcp", c.DebugListen)
+	if err != nil || !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("debug_listen is %q; expected a loopback address such as 127.0.0.1:6060", c.DebugListen)
+	}
+	return address, nil
+}

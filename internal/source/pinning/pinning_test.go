@@ -1,0 +1,140 @@
+package pinning_test
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/pinning"
+	"github.com/fedsearch/fedsearch/internal/source/registry"
+)
+
+const fields = "fields: {subject: {type: text}, owner: {type: keyword}, time: {type: time}}\n"
+
+var entryByType = map[string]string{
+	"gateway":    fields + "url: http://127.0.0.1:1/mail\nmax_cursor_bytes: 20\nsortable: true",
+	"imap":       "url: imap://127.0.0.1:1/INBOX\nusername: dana\npassword: first\nsortable: true",
+	"native":     fields + "url: http://127.0.0.1:1\nsortable: true\nconstants: {site: paris}",
+	"opensearch": fields + "url: http://127.0.0.1:1\nindex: cases\nid_field: id\npaths: {}",
+	"postgres":   fields + "dsn: postgres://reader:first@127.0.0.1:1/cases\ntable: tickets\nid_column: id\ncolumns: {}",
+	"rest": `fields: {subject: {type: text}, owner: {type: keyword, pushdown: inexact}, time: {type: time}}
+url: http://127.0.0.1:1
+request: {path: /rows, headers: {X-Tenant-Secret: first}, query: {page: "{page}", sort: "{order}", owner: "{owner.eq}", apiKey: first}}
+orders: {source: id, oldest: asc, newest: desc}
+paging: {type: page}
+response: {rows: rows}`,
+	"s3": "url: http://127.0.0.1:1/cases\ncredentials: {access_key_id: id, secret_access_key: first}",
+}
+
+func openEntry(t *testing.T, sourceType, entry string) source.Connector {
+	t.Helper()
+	settings, err := config.ParseSource("name: a\ntype: " + sourceType + "\n" + entry)
+	require.NoError(t, err)
+	connector, err := registry.Open(settings, source.Environment{FleetSize: 1, Timeout: time.Second})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, connector.Close()) })
+	return connector
+}
+
+// listSettings returns the paths of the settings that structType declares under keys.
+func listSettings(structType reflect.Type, keys []string) (paths [][]string) {
+	if structType.Kind() == reflect.Pointer {
+		structType = structType.Elem()
+	}
+	if structType.Kind() != reflect.Struct {
+		return [][]string{keys}
+	}
+	for field := range structType.Fields() {
+		switch name, flag, _ := strings.Cut(field.Tag.Get("yaml"), ","); {
+		case flag == "inline":
+			paths = append(paths, listSettings(field.Type, keys)...)
+		case name != "" && name != "-":
+			paths = append(paths, listSettings(field.Type, append(slices.Clip(keys), name))...)
+		}
+	}
+	if paths == nil {
+		return [][]string{keys}
+	}
+	return paths
+}
+
+func TestEverySettingIsPinnedOrHarmless(t *testing.T) {
+	for _, sourceType := range registry.ListTypes() {
+		require.Contains(t, entryByType, sourceType)
+		connector := openEntry(t, sourceType, entryByType[sourceType])
+		for {
+			wrapper, isWrapper := connector.(interface{ Unwrap() source.Connector })
+			if !isWrapper {
+				break
+			}
+			connector = wrapper.Unwrap()
+		}
+		options, exists := reflect.Indirect(reflect.ValueOf(connector)).Type().FieldByName("options")
+		require.True(t, exists, "%T has no field options", connector)
+		for _, keys := range append(listSettings(options.Type, nil), listSettings(reflect.TypeFor[config.Source](), nil)...) {
+			assert.True(t, pinning.IsClassified(sourceType, keys), "table.go does not list the setting %s of type %s", strings.Join(keys, "."), sourceType)
+		}
+	}
+	assert.False(t, pinning.IsClassified("rest", []string{"paging", "new_setting"}))
+}
+
+func TestChangeVoidsOnlyThePositionsThatDependOnIt(t *testing.T) {
+	const interleave, newest = api.OrderInterleave, api.OrderNewest
+	for _, test := range []struct {
+		sourceType, before, after, query string
+		order                            api.Order
+		isRefused                        bool
+	}{
+		{"imap", "dana", "lee", "*", interleave, true},
+		{"imap", "dana", "dana*master", "*", interleave, false},
+		{"native", "paris", "lyon", "site:paris", interleave, true},
+		{"native", "paris", "lyon", "owner:ann", interleave, false},
+		{"native", "owner: {type: keyword}, ", "", "owner:ann", interleave, true},
+		{"opensearch", "paths: {}", "paths: {owner: author}", "owner:ann", interleave, true},
+		{"opensearch", "paths: {}", "paths: {owner: author}", "zebra", interleave, false},
+		{"postgres", "columns: {}", "columns: {subject: title}", "zebra", interleave, true},
+		{"postgres", "columns: {}", "columns: {subject: subject, note: remark}", "zebra", interleave, false},
+		{"postgres", "/cases", "/archive", "*", interleave, true},
+		{"rest", "type: page", "type: page, first_page: 0", "*", interleave, true},
+		{"rest", "type: page", "type: page, first_page: 1", "*", interleave, false},
+		{"rest", "type: page", "type: page, key_type: string", "*", interleave, true},
+		{"rest", "newest: desc", "newest: updated", "*", newest, true},
+		{"rest", "newest: desc", "newest: updated", "*", interleave, false},
+		{"rest", "apiKey", `like: "{owner.prefix}", apiKey`, "owner:an*", interleave, true},
+		{"rest", "apiKey", `like: "{owner.prefix}", apiKey`, "zebra", interleave, false},
+		{"rest", "apiKey", "sort_key: updated, apiKey", "*", interleave, true},
+		{"rest", "rows: rows", "rows: rows, html_fields: [subject]", "zebra", interleave, true},
+		{"s3", "/cases", "/files", "*", interleave, true},
+		{"s3", "http://127.0.0.1:1/cases", "https://cases.s3.eu-west-1.example", "*", interleave, false},
+	} {
+		entry := entryByType[test.sourceType]
+		require.Contains(t, entry, test.before)
+		failure := checkChange(t, test.sourceType, strings.Replace(entry, test.before, test.after, 1), test.query, test.order)
+		assert.Equal(t, test.isRefused, failure != nil, "%+v", test)
+	}
+}
+
+func TestPasswordsAddressesAndLimitsVoidNoPosition(t *testing.T) {
+	for sourceType, entry := range entryByType {
+		changed := strings.NewReplacer("first", "second", "127.0.0.1:1", "localhost:2").Replace(entry) + "\nlimits: {max_concurrency: 3}\nmax_row_bytes: 2MiB"
+		assert.Nil(t, checkChange(t, sourceType, changed, "zebra", api.OrderInterleave), sourceType)
+	}
+}
+
+// checkChange plans a search of the entry of sourceType, and returns the failure of its resumption with changedEntry.
+func checkChange(t *testing.T, sourceType, changedEntry, queryText string, order api.Order) *source.Error {
+	t.Helper()
+	built, err := plan.Build(queryText, order, []plan.Input{{Name: "a", Connector: openEntry(t, sourceType, entryByType[sourceType])}})
+	require.NoError(t, err)
+	changed := openEntry(t, sourceType, changedEntry)
+	return built.CheckSource(0, changed, new(changed.Capabilities()))
+}

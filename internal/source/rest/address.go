@@ -34,6 +34,9 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 	if err == nil {
 		err = c.checkContinuity(ctx, read)
 	}
+	if err == nil && read.isLast {
+		err = c.checkLastPage(ctx, request, read)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,11 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
@@ -80,4 +84,26 @@ func TestJiraValueThatTheSiteLacksMatchesNoIssue(t *testing.T) {
 	}
 	anonymous := openConnector(t, mock.url, presetEntries["jira"]+"credentials: {bearer: {token: expired}}")
 	conformance.RequireFailure(t, anonymous, conformance.NewRequest(t, anonymous, "id:10017"), api.SourceInvalidResponse, "credentials")
+}
+
+func TestDetailThatIsRefusedForEveryRowRefusesThePage(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for _, refusedCount := range []int{150, 130} {
+			mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+				var id int
+				if _, err := fmt.Sscanf(request.URL.Path, "/rows/%d/comments", &id); err == nil && id <= refusedCount {
+					writer.WriteHeader(http.StatusForbidden)
+				}
+				return object{"rows": sliceWindow(listRange(1, 150), readInteger(request, "after_id"), readInteger(request, "limit")), "total": 0}
+			})
+			node := openEngine(openConnector(t, mock.url, strings.Replace(detailEntry, "if: comment_count", "", 1)))
+			assert.Equal(t, walk{ids: formatIDs(listRange(1, 150))}, walkEngine(t, node, api.SearchRequest{Query: "NOT title:kickback"}, nil))
+			if result := walkEngine(t, node, api.SearchRequest{Query: "kickback"}, nil); refusedCount == 150 {
+				require.ErrorContains(t, result.err, "details.comments is refused for every row")
+			} else {
+				assert.Equal(t, walk{ids: formatIDs(listRange(1, refusedCount))}, result)
+			}
+		}
+	})
 }

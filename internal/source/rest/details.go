@@ -172,6 +172,9 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 		isWithheld := isRefusal(received, err) || r.damaged.AcceptError(err)
 		if isWithheld {
 			draft.noteWithheld(detail.listFields()...)
+			if pageIndex == 0 {
+				draft.refusedDetails = append(draft.refusedDetails, detail)
+			}
 			break
 		}
 		if err == nil {
@@ -204,6 +207,7 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 }
 
 func (r *rowReader) addDetailReply(ctx context.Context, draft *rowDraft, detail *detailOptions, received *reply) error {
+	draft.servedDetails = append(draft.servedDetails, detail)
 	for _, member := range detail.members {
 		draft.collectValues(member, received.body)
 	}

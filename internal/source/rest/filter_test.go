@@ -70,9 +70,10 @@ func TestTimeBoundsAreRoundedOutwards(t *testing.T) {
 		{dateEntry, "time:2024-03-01T12:00:00Z", "><2024-02-29|2024-03-03"},
 	} {
 		opened := openConnector(t, mock.url, testCase.entry)
+		mock.requests = nil
 		_, _, err := fetchRows(t, opened, source.PageRequest{Filter: buildPushedFilter(t, opened, testCase.queryText)})
 		require.NoError(t, err)
-		assert.Equal(t, testCase.expected, mock.getLastParameter("created_on"), testCase.queryText)
+		assert.Equal(t, testCase.expected, mock.requests[0].URL.Query().Get("created_on"), testCase.queryText)
 	}
 }
 

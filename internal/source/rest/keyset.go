@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 // encodeKeyCursor returns the position after key. The format ends with a count, which readers ignore.
@@ -54,6 +55,9 @@ func (c *connector) readByKey(ctx context.Context, request source.PageRequest) (
 		return nil, newForeignCursorError()
 	}
 	read, err := c.readNonEmptyPage(ctx, sent)
+	if err == nil && len(read.items) == 0 {
+		err = c.checkRangeConditions(ctx, sent)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +68,14 @@ func (c *connector) readByKey(ctx context.Context, request source.PageRequest) (
 			return nil, err
 		}
 		entries[index] = entry{item: item, cursor: encodeKeyCursor(key)}
+	}
+	if read.isLast && len(entries) >= minResultCap { // A hidden result cap does not apply to the next query.
+		c.bindKey(sent.values, key)
+		following, err := c.readPage(ctx, sent)
+		if err != nil && (!httpsource.HasCode(err, api.SourceInvalidResponse) || source.IsAuthenticationFailure(err)) {
+			return nil, err
+		}
+		read.isLast = err != nil || len(following.items) == 0 // Some APIs refuse a request beyond the end.
 	}
 	return newKeysetBatch(entries, read.isLast, request.Limit), nil
 }

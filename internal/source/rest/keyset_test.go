@@ -85,7 +85,7 @@ func TestTimeKeysetResumesAfterEveryRowOfLargeTies(t *testing.T) {
 	}
 }
 
-func TestTimeKeysetIsExactOrRefusesAfterDeletions(t *testing.T) {
+func TestTimeKeysetIsExactOrMarksRepeatsAfterDeletions(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	var documents []document
@@ -101,12 +101,11 @@ func TestTimeKeysetIsExactOrRefusesAfterDeletions(t *testing.T) {
 		documents = append(documents, document{Number: 99, Time: time.Unix(1_800_000_000, 0)})
 
 		remaining, err := walkRows(t, opened, source.PageRequest{Order: source.OrderNewest, Cursor: rows[index].cursor})
-		if err != nil {
-			requireFailure(t, err, api.SourceChanged, "")
-			continue
+		require.NoError(t, err)
+		expected := slices.DeleteFunc(listIDs(rows[index+1:]), func(id string) bool { return !slices.Contains(surviving, id) })
+		if requireUnreadRows(t, expected, remaining) {
+			exactCount++
 		}
-		exactCount++
-		require.Equal(t, slices.DeleteFunc(listIDs(rows[index+1:]), func(id string) bool { return !slices.Contains(surviving, id) }), listIDs(remaining))
 	}
 	assert.Greater(t, exactCount, 75)
 }

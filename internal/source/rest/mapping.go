@@ -106,8 +106,12 @@ func newMissingIDError() *source.Error {
 
 // readTime returns the value of item by which the time orders sort.
 func (c *connector) readTime(item gjson.Result) (instant time.Time, ok bool) {
+	return c.readTimeField(item, source.TimeField)
+}
+
+func (c *connector) readTimeField(item gjson.Result, name string) (instant time.Time, ok bool) {
 	for _, member := range c.members {
-		if member.name == source.TimeField && len(member.paths) > 0 {
+		if member.name == name && len(member.paths) > 0 {
 			return c.Response.TimeFormat.parseTime(getScalarText(c.getRowValue(item, member.paths[0])))
 		}
 	}

@@ -109,15 +109,16 @@ func buildPushedFilter(t testing.TB, opened source.Connector, queryText string) 
 
 // fetchedRow is a copy of a yielded row.
 type fetchedRow struct {
-	id, json string
-	cursor   source.Cursor
+	id, json  string
+	cursor    source.Cursor
+	mayRepeat bool
 }
 
 func fetchRows(t testing.TB, opened source.Connector, request source.PageRequest) ([]fetchedRow, source.Cursor, error) {
 	request.Order, request.Limit = cmp.Or(request.Order, source.OrderSource), cmp.Or(request.Limit, opened.Capabilities().MaxPageSize)
 	var rows []fetchedRow
 	next, err := opened.FetchPage(t.Context(), request, func(row *source.Row) error {
-		rows = append(rows, fetchedRow{id: string(row.ID), json: string(row.JSON), cursor: source.NewCursor(string(row.Cursor))})
+		rows = append(rows, fetchedRow{id: string(row.ID), json: string(row.JSON), cursor: source.NewCursor(string(row.Cursor)), mayRepeat: row.MayRepeat})
 		return nil
 	})
 	return rows, next, err

@@ -185,7 +185,8 @@ func (c *connector) checkResultCap(read *page) error {
 	case c.capabilities.CursorType == source.CursorKeyset && len(read.items) > 0:
 		read.isLast = !isAtCap && !isShort
 		return nil
-	case isAtCap, isShort && c.isAddressable(), maxResults > 0 && read.total > maxResults && c.capabilities.CursorType != source.CursorKeyset:
+	case isAtCap, isShort && (c.isAddressable() || read.sent.offset > 0),
+		maxResults > 0 && read.total > maxResults && c.capabilities.CursorType != source.CursorKeyset:
 		return newResultCapError()
 	default:
 		return nil

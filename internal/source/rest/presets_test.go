@@ -220,7 +220,7 @@ func TestGraphMail(t *testing.T) {
 	assert.Equal(t, api.HitCount{Count: 130}, hits)
 }
 
-func TestGraphMailIsExactOrRefusesAfterChanges(t *testing.T) {
+func TestGraphMailIsExactOrMarksRepeatsAfterChanges(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(5, 6))
 	var documents []document
@@ -240,12 +240,10 @@ func TestGraphMailIsExactOrRefusesAfterChanges(t *testing.T) {
 		expected := slices.DeleteFunc(listIDs(original[rowCount:]), func(id string) bool { return !slices.Contains(listIDs(surviving), id) })
 		request.Cursor = original[rowCount-1].cursor
 		remaining, err := walkRows(t, opened, request)
-		if err != nil {
-			requireFailure(t, err, api.SourceChanged, "")
-			continue
+		require.NoError(t, err)
+		if requireUnreadRows(t, expected, remaining) {
+			exactCount++
 		}
-		exactCount++
-		require.Equal(t, expected, listIDs(remaining))
 	}
 	assert.Greater(t, exactCount, 15)
 }

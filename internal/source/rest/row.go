@@ -38,6 +38,8 @@ type rowDraft struct {
 	detailMask uint
 	// lackingDetails are known to be empty for this row.
 	lackingDetails []*detailOptions
+	// servedDetails gave a reply for this row, and refusedDetails refused their first request.
+	servedDetails, refusedDetails []*detailOptions
 }
 
 type draftMember struct{ name, json string }

@@ -89,7 +89,10 @@ func (c *connector) completeRows(ctx context.Context, request source.PageRequest
 		return err
 	}
 	reader := c.newRowReader(request)
-	return runConcurrently(ctx, c.admission.PipelineDepth, candidates, reader.completeRow)
+	if err := runConcurrently(ctx, c.admission.PipelineDepth, candidates, reader.completeRow); err != nil {
+		return err
+	}
+	return c.checkDetailsAreServed(ctx, request, candidates)
 }
 
 // runConcurrently calls run for each of inputs, for up to limit at once, and returns the first error.

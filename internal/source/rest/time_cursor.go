@@ -14,6 +14,11 @@ const (
 	// A cursor has minTimeCursorBytes unless other rows share its time.
 	minTimeCursorBytes = (secondsWidth + nanosecondsWidth + idHashWidth + offsetWidth) / 8
 	maxTimeCursorBytes = minTimeCursorBytes + (1+tieSetWidth)/8
+	// The cursor of a restarted run has a length of its own, which a release that would not mark its rows refuses.
+	restartCountWidth, restartedSuccessorWidth = 3, 22
+	restartedTimeCursorBytes                   = minTimeCursorBytes + (restartCountWidth+1+2*restartedSuccessorWidth)/8
+	// maxRestartCount ends a walk through an API that reorders a run for every request.
+	maxRestartCount = 3
 	// secondsBias makes the Unix time of the year 0 positive.
 	secondsBias = 1 << 36
 
@@ -40,6 +45,18 @@ type timeCursor struct {
 	successorHashes [2]uint32
 	// isSecondPass is true while the run is searched from its start, after a search from offset has failed.
 	isSecondPass bool
+	// restartCount is the number of times that the position was lost in this run, which was then delivered again from its start.
+	restartCount int
+}
+
+// isAtRestart reports whether t precedes the first row of a run that is delivered again.
+func (t timeCursor) isAtRestart() bool { return t.restartCount > 0 && t.successorHashes == [2]uint32{} }
+
+func getSuccessorWidth(restartCount int) int {
+	if restartCount > 0 {
+		return restartedSuccessorWidth
+	}
+	return successorWidth
 }
 
 // newCursorBefore returns the position before the first row that has the time instant.
@@ -59,7 +76,7 @@ func (t timeCursor) getRowTime(direction int) time.Time {
 }
 
 func (t timeCursor) isAnchorOnly() bool {
-	return !t.hasTieSet && t.successorHashes == [2]uint32{} && !t.isSecondPass
+	return !t.hasTieSet && t.successorHashes == [2]uint32{} && !t.isSecondPass && t.restartCount == 0
 }
 
 func (t timeCursor) encode() []byte {
@@ -71,20 +88,24 @@ func (t timeCursor) encode() []byte {
 	if t.isAnchorOnly() {
 		return writer.Finish()
 	}
-	writer.WriteBool(t.hasTieSet)
+	if t.restartCount > 0 {
+		writer.WriteBits(uint64(t.restartCount), restartCountWidth)
+	} else {
+		writer.WriteBool(t.hasTieSet)
+	}
 	if t.hasTieSet {
 		writer.WriteBits(uint64(t.consumed), tieSetWidth)
 		return writer.Finish()
 	}
 	writer.WriteBool(t.isSecondPass)
 	for _, hash := range t.successorHashes {
-		writer.WriteBits(uint64(hash), successorWidth)
+		writer.WriteBits(uint64(hash), getSuccessorWidth(t.restartCount))
 	}
 	return writer.Finish()
 }
 
 func isTimeCursorLength(byteCount int) bool {
-	return byteCount == minTimeCursorBytes || byteCount == maxTimeCursorBytes
+	return byteCount == minTimeCursorBytes || byteCount == maxTimeCursorBytes || byteCount == restartedTimeCursorBytes
 }
 
 func decodeTimeCursor(text string) (timeCursor, error) {
@@ -100,14 +121,18 @@ func decodeTimeCursor(text string) (timeCursor, error) {
 	if len(text) == minTimeCursorBytes {
 		return decoded, nil
 	}
-	decoded.hasTieSet = reader.ReadBool()
+	if len(text) == restartedTimeCursorBytes {
+		decoded.restartCount = int(reader.ReadBits(restartCountWidth))
+	} else {
+		decoded.hasTieSet = reader.ReadBool()
+	}
 	if decoded.hasTieSet {
 		decoded.consumed = tieSet(reader.ReadBits(tieSetWidth))
 		return decoded, nil
 	}
 	decoded.isSecondPass = reader.ReadBool()
 	for index := range decoded.successorHashes {
-		decoded.successorHashes[index] = uint32(reader.ReadBits(successorWidth))
+		decoded.successorHashes[index] = uint32(reader.ReadBits(getSuccessorWidth(decoded.restartCount)))
 	}
 	return decoded, nil
 }

@@ -2,7 +2,6 @@ package rest
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -42,9 +41,15 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 	}
 	sent := c.newSeekCall(request, window.position)
 	read, err := c.readNonEmptyPage(ctx, sent)
+	if err == nil && len(read.items) == 0 && sent.offset == 0 && window.position.anchorHash != 0 {
+		err = c.checkRangeConditions(ctx, sent)
+	}
 	for repeatedPageCount := 0; err == nil; {
 		rowCount := len(window.rows)
 		err = c.appendRows(window, read, request.Order)
+		if err == nil && read.isLast {
+			err = c.checkLastPage(ctx, request, read)
+		}
 		if err != nil {
 			break
 		}
@@ -121,12 +126,15 @@ func (c *connector) appendRows(window *timeWindow, read *page, order source.Orde
 		if isKnown {
 			continue
 		}
-		var hasTime bool
-		row.time, hasTime = c.readTime(item)
-		if !hasTime {
-			row.time = c.inferTime(window, read, index)
+		row.time, row.hasStatedTime = c.readTime(item)
+		if !row.hasStatedTime {
+			row.time = window.inferTime()
+		} else if window.compareTimes(row.time, window.position.time) < 0 {
+			for earlierIndex := window.findStatedTime(len(window.rows)) + 1; earlierIndex < len(window.rows); earlierIndex++ {
+				window.rows[earlierIndex].time = row.time
+			}
 		}
-		if len(window.rows) > 0 && window.compareTimes(row.time, window.rows[len(window.rows)-1].time) < 0 {
+		if previous := window.findStatedTime(len(window.rows)); previous >= 0 && window.compareTimes(row.time, window.rows[previous].time) < 0 {
 			return newInvalidReplyError("the rows are not sorted by time; check orders.%s", order)
 		}
 		indexByHash[row.idHash] = len(window.rows)
@@ -136,16 +144,11 @@ func (c *connector) appendRows(window *timeWindow, read *page, order source.Orde
 	return nil
 }
 
-// inferTime returns the time under which the row at index of read, whose own cannot be read, keeps its rank: that of
-// the row before it.
-func (c *connector) inferTime(window *timeWindow, read *page, index int) time.Time {
-	if len(window.rows) > 0 {
-		return window.rows[len(window.rows)-1].time
+// inferTime returns the time under which the next row, whose own cannot be read, keeps its rank: that of the row before it. Only the
+// stated time of a later row can show that it precedes the position.
+func (w *timeWindow) inferTime() time.Time {
+	if len(w.rows) > 0 && w.compareTimes(w.rows[len(w.rows)-1].time, w.position.time) > 0 {
+		return w.rows[len(w.rows)-1].time
 	}
-	for _, item := range read.items[index:] {
-		if instant, hasTime := c.readTime(item); hasTime {
-			return slices.MinFunc([]time.Time{instant, window.position.time}, window.compareTimes)
-		}
-	}
-	return window.position.time
+	return w.position.time
 }

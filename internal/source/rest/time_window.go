@@ -21,6 +21,8 @@ type timedRow struct {
 	item   gjson.Result
 	time   time.Time
 	idHash uint64
+	// hasStatedTime is false if the row's own time cannot be read, and time comes from inferTime.
+	hasStatedTime bool
 }
 
 // timeWindow holds consecutive rows of the request that seeks to position. Its methods perform no I/O.
@@ -52,6 +54,23 @@ func (w *timeWindow) findRun(instant time.Time) (start, end int) {
 
 func (w *timeWindow) endsRun(end int) bool { return end < len(w.rows) || w.isLast }
 
+// findStatedTime returns the index of the last row before end that has a stated time, or -1.
+func (w *timeWindow) findStatedTime(end int) int {
+	index := end - 1
+	for index >= 0 && !w.rows[index].hasStatedTime {
+		index--
+	}
+	return index
+}
+
+// getRestartCount returns timeCursor.restartCount for the run of the row at index.
+func (w *timeWindow) getRestartCount(index int) int {
+	if w.rows[index].time.Equal(w.position.time) {
+		return w.position.restartCount
+	}
+	return 0
+}
+
 // selection is what a window can deliver.
 type selection struct {
 	entries []entry
@@ -70,36 +89,61 @@ func (w *timeWindow) selectEntries() (selection, error) {
 	// Only an earlier row proves that deletions have not moved rows of the run to before the offset.
 	hasRunStart := start > 0 || position.offset == 0
 	isLong := end-start > w.maxShortRun
+	needsRunStart := position.hasTieSet || position.isAtRestart()
 	var entries []entry
 	switch {
-	case position.hasTieSet && !hasRunStart:
+	case needsRunStart && start < end && !w.endsRun(end) && w.findStatedTime(end) < start && hasFourDigitYear(position.time):
+		return selection{}, nil // Only a stated time shows whether these rows precede the position.
+	case needsRunStart && !hasRunStart:
 		return w.retryAt(0), nil
-	case position.hasTieSet && !isLong && !w.endsRun(end):
+	case needsRunStart && !isLong && !w.endsRun(end):
 		return w.skipRows(start - 1), nil
+	case position.isAtRestart():
+		entries = w.buildLongRunEntries(start, start, end)
+	case position.hasTieSet && w.hasAmbiguousRows(start, end):
+		return selection{retry: &timeCursor{time: position.time, restartCount: 1}}, nil
 	case position.hasTieSet && (!isLong || position.consumed == 0):
 		entries = w.buildRunEntries(start, end, position.consumed)
 	case hasRunStart && start == end && w.endsRun(end):
 	default:
-		next := w.findSuccessor(start, end)
-		switch {
-		case next >= 0:
-			entries = w.buildLongRunEntries(next, start, end)
-		case !w.endsRun(end):
-			w.position.hasTieSet = false
-			return w.skipRows(len(w.rows) - tieOverlap), nil
-		case !hasRunStart && !position.isSecondPass:
-			position.offset = 0
-			position.isSecondPass = true
-			return selection{retry: &position}, nil
-		default:
-			return selection{}, source.Errorf(api.SourceChanged, "the position is not found among more than %d rows of equal "+
-				"time: the rows around it were deleted, or the API reorders ties; add the id to orders", w.maxShortRun)
-		}
-		if len(entries) == 0 && !w.endsRun(end) {
-			return w.skipRows(next - 1 - tieOverlap), nil
-		}
+		return w.selectAfterAnchor(start, end, hasRunStart)
 	}
 	return w.appendLaterRuns(entries, end), nil
+}
+
+// selectAfterAnchor is selectEntries for a position that the rows around it identify, in the run from start to end.
+func (w *timeWindow) selectAfterAnchor(start, end int, hasRunStart bool) (selection, error) {
+	position := w.position
+	var entries []entry
+	w.position.hasTieSet = false // A retry goes on by the anchor, since a tieSet leads back to the start of the run.
+	next := w.findSuccessor(start, end)
+	switch {
+	case next >= 0:
+		entries = w.buildLongRunEntries(next, start, end)
+	case !w.endsRun(end):
+		return w.skipRows(len(w.rows) - tieOverlap), nil
+	case !hasRunStart && !position.isSecondPass:
+		position.offset = 0
+		position.isSecondPass = true
+		return selection{retry: &position}, nil
+	case position.restartCount < maxRestartCount:
+		return selection{retry: &timeCursor{time: position.time, restartCount: position.restartCount + 1}}, nil
+	default:
+		return selection{}, source.Errorf(api.SourceChanged, "the position was lost %d times among more than %d rows of equal "+
+			"time: the rows around it were deleted, or the API reorders ties; add the id to orders", maxRestartCount+1, w.maxShortRun)
+	}
+	if len(entries) == 0 && !w.endsRun(end) {
+		return w.skipRows(next - 1 - tieOverlap), nil
+	}
+	return w.appendLaterRuns(entries, end), nil
+}
+
+// hasAmbiguousRows reports whether the run of a position with a tieSet has rows without a stated time that may lie on either side of it.
+func (w *timeWindow) hasAmbiguousRows(start, end int) bool {
+	if w.position.consumed == 0 {
+		return start < end && !w.rows[start].hasStatedTime && hasFourDigitYear(w.position.time)
+	}
+	return w.findAnchor(start, end) < 0 && slices.ContainsFunc(w.rows[start:end], func(row timedRow) bool { return !row.hasStatedTime })
 }
 
 // appendLaterRuns adds the runs from the index start on to the entries of the position's own run.
@@ -111,7 +155,8 @@ func (w *timeWindow) appendLaterRuns(entries []entry, start int) selection {
 		}
 		entries, start = append(entries, w.buildRunEntries(start, end, 0)...), end
 	}
-	if len(entries) == 0 && start > 0 && start < len(w.rows) {
+	// A request from the next run's time could return the rows before it again if their times are not stated.
+	if len(entries) == 0 && start > 0 && start < len(w.rows) && w.rows[start-1].hasStatedTime {
 		return selection{retry: new(newCursorBefore(w.rows[start].time))}
 	}
 	return selection{entries: entries, isLast: w.isLast}
@@ -130,29 +175,37 @@ func (w *timeWindow) skipRows(rowCount int) selection {
 	return w.retryAt(w.offset + int64(rowCount))
 }
 
-// buildRunEntries returns the rows of a run that are not in consumed. The window holds the start of the run.
+// buildRunEntries returns the rows of a run that are not in consumed. The window holds the start of the run. The rows without a
+// stated time just before it may have its time, and then lead the next reply, so its cursors name them as consumed.
 func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
-	run := w.rows[start:end]
-	if len(run) == 1 && consumed == 0 {
-		return []entry{run[0].buildEntry(timeCursor{})}
+	setStart := w.findStatedTime(start) + 1
+	if setStart == start && end-start == 1 && consumed == 0 {
+		return []entry{w.buildEntry(start, timeCursor{})}
 	}
 	var basis []tieSet
-	if len(run) <= w.maxShortRun {
-		basis = buildTieBasis(run)
+	if end-setStart <= w.maxShortRun && (setStart > 0 || w.position.offset == 0) {
+		basis = buildTieBasis(w.rows[setStart:end])
 	}
-	if basis == nil {
-		firstIndex := slices.IndexFunc(run, func(row timedRow) bool { return !consumed.contains(row.idHash) })
-		if firstIndex < 0 {
-			return nil
-		}
-		return w.buildLongRunEntries(start+firstIndex, start, end)
+	// A row without a stated time joins this run, with an arbitrary membership, if the first rows of its own are deleted.
+	anchorIndex := w.findAnchor(start, end)
+	isConsumed := func(index int) bool {
+		return consumed.contains(w.rows[index].idHash) && (w.rows[index].hasStatedTime || index <= anchorIndex)
 	}
 	var entries []entry
 	cursor := timeCursor{hasTieSet: true, consumed: consumed}
-	for index, row := range run {
-		if !consumed.contains(row.idHash) {
-			cursor.consumed ^= basis[index]
-			entries = append(entries, row.buildEntry(cursor))
+	for index := setStart; index < end; index++ {
+		switch isMember := consumed.contains(w.rows[index].idHash); {
+		case isConsumed(index), basis == nil && index < start:
+		case basis == nil:
+			return w.buildLongRunEntries(index, start, end)
+		case index < start:
+			cursor.consumed ^= basis[index-setStart]
+		case isMember:
+			entries = append(entries, w.buildEntry(index, cursor))
+			entries[len(entries)-1].mayRepeat = true
+		default:
+			cursor.consumed ^= basis[index-setStart]
+			entries = append(entries, w.buildEntry(index, cursor))
 		}
 	}
 	return entries
@@ -171,8 +224,8 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 			offset:          max(precedingRowCount-tieOverlap, 0),
 			successorHashes: [2]uint32{w.getSuccessorHash(index+1, end), w.getSuccessorHash(index+2, end)},
 		}
-		added := row.buildEntry(cursor)
-		if index == end-1 {
+		added := w.buildEntry(index, cursor)
+		if index == end-1 && row.hasStatedTime {
 			afterRun := newCursorAfter(row.time, w.direction)
 			afterRun.offset = cursor.offset
 			added.cursor = afterRun.encode()
@@ -182,10 +235,16 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 	return entries
 }
 
-func (r timedRow) buildEntry(cursor timeCursor) entry {
-	cursor.time = r.time
-	cursor.anchorHash = uint32(r.idHash)
-	return entry{item: r.item, time: r.time, cursor: cursor.encode()}
+// buildEntry completes cursor by the row at index, and returns that row's entry.
+func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
+	row := w.rows[index]
+	cursor.time = row.time
+	cursor.anchorHash = uint32(row.idHash)
+	cursor.restartCount = w.getRestartCount(index)
+	// No row before it in its run states the time, so it may belong to an earlier run.
+	previous := w.findStatedTime(index + 1)
+	hasUnknownRun := hasFourDigitYear(row.time) && (previous < 0 && w.position.offset == 0 || previous >= 0 && !w.rows[previous].time.Equal(row.time))
+	return entry{item: row.item, time: row.time, cursor: cursor.encode(), mayRepeat: cursor.restartCount > 0 || hasUnknownRun}
 }
 
 // getSuccessorHash returns what timeCursor.successorHashes holds for the row at index, in a run that ends at end.
@@ -193,7 +252,7 @@ func (r timedRow) buildEntry(cursor timeCursor) entry {
 func (w *timeWindow) getSuccessorHash(index, end int) uint32 {
 	switch {
 	case index < end:
-		return max(uint32(w.rows[index].idHash>>(64-successorWidth)), endOfRunHash+1)
+		return max(uint32(w.rows[index].idHash>>(64-getSuccessorWidth(w.getRestartCount(index)))), endOfRunHash+1)
 	case w.endsRun(end):
 		return endOfRunHash
 	default:
@@ -201,21 +260,27 @@ func (w *timeWindow) getSuccessorHash(index, end int) uint32 {
 	}
 }
 
+// findAnchor returns the index of the last consumed row if that is between start and end, and otherwise -1.
+func (w *timeWindow) findAnchor(start, end int) int {
+	index := slices.IndexFunc(w.rows[start:end], func(row timedRow) bool { return uint32(row.idHash) == w.position.anchorHash })
+	if index < 0 {
+		return -1
+	}
+	return start + index
+}
+
 // findSuccessor returns the index of the first row after the position, or -1. Two of the three rows that the cursor
 // records must still be adjacent: one row alone may have moved.
 func (w *timeWindow) findSuccessor(start, end int) int {
 	position := &w.position
-	findAnchor := func(from int) int {
-		return slices.IndexFunc(w.rows[from:end], func(row timedRow) bool { return uint32(row.idHash) == position.anchorHash })
-	}
-	if index := findAnchor(start); index >= 0 {
-		next := start + index + 1
+	if index := w.findAnchor(start, end); index >= 0 {
+		next := index + 1
 		if hash := w.getSuccessorHash(next, end); position.successorHashes[0] == 0 || slices.Contains(position.successorHashes[:], hash) {
 			return next
 		}
 	}
 	for next := start; next < end; next++ {
-		if position.successorHashes == [2]uint32{w.getSuccessorHash(next, end), w.getSuccessorHash(next+1, end)} && findAnchor(next) < 0 {
+		if position.successorHashes == [2]uint32{w.getSuccessorHash(next, end), w.getSuccessorHash(next+1, end)} && w.findAnchor(next, end) < 0 {
 			return next
 		}
 	}

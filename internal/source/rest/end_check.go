@@ -1,0 +1,132 @@
+package rest
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// This file holds the requests that test whether a list has ended where a reply says so.
+
+// minResultCap is the least number of rows after which the end of a list is tested for a hidden result cap.
+const minResultCap = 100
+
+// checkRangeConditions fails if the API applies the key or a time bound of sent, whose reply was empty, so that it matches no row. It
+// repeats sent without them, and then with values that one of those rows satisfies.
+func (c *connector) checkRangeConditions(ctx context.Context, sent call) error {
+	isTimeBound := func(predicate *query.Predicate) bool { return predicate.Type == query.Time }
+	_, hasKey := sent.values[placeholderKey]
+	if !hasKey && !slices.ContainsFunc(sent.predicates, isTimeBound) {
+		return nil
+	}
+	probe := call{
+		predicates: slices.DeleteFunc(slices.Clone(sent.predicates), isTimeBound), limit: min(sampleRowCount, c.maxPageSize),
+		values: maps.Clone(sent.values), memory: sent.memory,
+	}
+	if !c.usesPlaceholder(placeholderLimit) {
+		probe.limit = c.maxPageSize
+	}
+	delete(probe.values, placeholderKey)
+	delete(probe.values, placeholderNextKey)
+	sample, err := c.readNonEmptyPage(ctx, probe)
+	if err != nil || len(sample.items) == 0 {
+		return err
+	}
+	if hasKey && len(sample.items) > 1 {
+		key, err := c.readKey(sample.items[0], "")
+		if err != nil {
+			return err
+		}
+		c.bindKey(probe.values, key)
+	}
+	for _, predicate := range sent.predicates {
+		if instant, hasTime := c.readTimeField(sample.items[len(sample.items)-1], predicate.Field); hasTime && isTimeBound(predicate) {
+			probe.predicates = append(probe.predicates, &query.Predicate{Field: predicate.Field, Type: query.Time, Operator: predicate.Operator, Time: instant})
+		}
+	}
+	matched, err := c.readNonEmptyPage(ctx, probe)
+	if err != nil || len(matched.items) > 0 {
+		return err
+	}
+	failure := newInvalidReplyError("a condition on the key or a time matches no row, although a row satisfies it; check that the account may query ranges")
+	failure.Transient = true // That row may have been deleted between the two requests.
+	return failure
+}
+
+// checkHiddenCap fails if the opposite of the time order of request starts with a row that follows those of pages, with which
+// the list has ended. It reads pages again, because that row may have been inserted since.
+func (c *connector) checkHiddenCap(ctx context.Context, request source.PageRequest, pages []*page) error {
+	items := pages[len(pages)-1].items
+	var lastTime time.Time
+	hasTime := false
+	for index := len(items) - 1; index >= 0 && !hasTime; index-- {
+		lastTime, hasTime = c.readTime(items[index])
+	}
+	if !hasTime {
+		return nil
+	}
+	id, err := c.findRowBeyond(ctx, request, lastTime)
+	if id == "" {
+		return err
+	}
+	if isSame, err := c.hasSameRows(ctx, pages); !isSame {
+		return err
+	}
+	if confirmedID, err := c.findRowBeyond(ctx, request, lastTime); confirmedID == "" {
+		return err
+	}
+	failure := newResultCapError()
+	failure.Transient = true
+	return failure
+}
+
+// findRowBeyond returns the id of the last row in the time order of request if that follows instant, and otherwise "".
+func (c *connector) findRowBeyond(ctx context.Context, request source.PageRequest, instant time.Time) (string, error) {
+	window := c.newTimeWindow(request.Order)
+	reversed := source.PageRequest{Filter: request.Filter, Order: source.OrderNewest, Limit: 1, Memory: request.Memory}
+	if request.Order == source.OrderNewest {
+		reversed.Order = source.OrderOldest
+	}
+	read, err := c.readPage(ctx, c.newCall(reversed))
+	if err != nil || len(read.items) == 0 {
+		return "", err
+	}
+	if lastTime, hasTime := c.readTime(read.items[0]); !hasTime || window.compareTimes(lastTime, instant) <= 0 {
+		return "", nil
+	}
+	return c.readID(read.items[0]), nil
+}
+
+// hasSameRows reports whether the request of each of pages still gives its rows, in any order, and its end.
+func (c *connector) hasSameRows(ctx context.Context, pages []*page) (bool, error) {
+	sortIDs := func(read *page) []string { return slices.Sorted(slices.Values(c.listIDs(read))) }
+	for _, expected := range pages {
+		actual, err := c.readPage(ctx, expected.sent)
+		if err != nil || actual.isFull && expected.isLast && !actual.isLast || !slices.Equal(sortIDs(actual), sortIDs(expected)) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// checkLastPage applies checkHiddenCap to last, which ends a list that is read by offsets or page numbers.
+func (c *connector) checkLastPage(ctx context.Context, request source.PageRequest, last *page) error {
+	if request.Order == source.OrderSource || last.endOffset < minResultCap {
+		return nil
+	}
+	pages := []*page{last}
+	if len(last.items) == 0 {
+		sent := last.sent
+		sent.offset = max(sent.offset-int64(sent.limit), 0)
+		previous, err := c.readPage(ctx, sent)
+		if err != nil {
+			return err
+		}
+		pages = append(pages, previous)
+	}
+	return c.checkHiddenCap(ctx, request, pages)
+}

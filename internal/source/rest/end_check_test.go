@@ -1,0 +1,116 @@
+package rest
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+// startCappedAPI serves only the first resultCap rows of each query. With capsTotal, it counts only those too.
+func startCappedAPI(t *testing.T, mock *timeAPI, resultCap int, capsTotal bool) *mockAPI {
+	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		reply, offset := mock.serve(writer, request).(object), readInteger(request, "offset")
+		if rows := reply["rows"].([]object); offset+len(rows) >= resultCap {
+			reply["rows"] = rows[:max(resultCap-offset, 0)]
+			delete(reply, "next")
+		}
+		if capsTotal {
+			reply["total"] = min(reply["total"].(int), resultCap)
+		}
+		return reply
+	})
+}
+
+func TestResultCapAmongTiesIsRefused(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		mock := &timeAPI{end: endNoNext, maxLimit: 100, documents: generateRuns(rand.New(rand.NewPCG(1, 1)), 70)}
+		node := openEngine(openConnector(t, startCappedAPI(t, mock, 50, false).url, mock.formatEntry(20)))
+		for _, order := range engineOrders {
+			require.ErrorContains(t, walkEngine(t, node, api.SearchRequest{Query: "*", Order: order}, nil).err, "result cap", order)
+		}
+	})
+}
+
+func TestHiddenResultCapOfASortableSourceLosesNoRow(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for pagingType, lengths := range map[string][]int{pagingTime: {1, 130, 1}, pagingOffset: slices.Repeat([]int{1}, 130)} {
+			for _, end := range []string{endEmptyPage, endNoNext, endTotal} {
+				mock := &timeAPI{end: end, maxLimit: 100, documents: generateRuns(rand.New(rand.NewPCG(1, 1)), lengths...)}
+				entry := strings.NewReplacer("type: time, next", "type: "+pagingType+", next", ", pushdown: inexact", "").Replace(mock.formatEntry(50))
+				node := openEngine(openConnector(t, startCappedAPI(t, mock, 100, true).url, entry))
+				for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
+					err := walkEngine(t, node, api.SearchRequest{Query: "*", Order: order}, nil).err
+					require.ErrorContains(t, err, "result cap", "%s, %s, %s", pagingType, end, order)
+				}
+			}
+		}
+	})
+}
+
+func TestHiddenResultCapOfAnUnsortableSourceLosesNoRow(t *testing.T) {
+	knownbug.Run(t, "skipped rows", func(t *testing.T) {
+		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+			mock := &listAPI{rows: listRange(1, 170), getNext: func(offset int) int { return map[bool]int{true: 170, false: offset}[offset == 100] }}
+			node := openEngine(openConnector(t, startAPI(t, mock.serve).url, cursorPaging+plainResponse+listEntry))
+			walkEngine(t, node, api.SearchRequest{Query: "*"}, nil).requireNoSilentFault(t, formatIDs(mock.rows))
+		})
+	})
+}
+
+func TestFalsePushdownDeclarationLosesNoRow(t *testing.T) {
+	knownbug.Run(t, "skipped rows", func(t *testing.T) {
+		mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+			rows := []object{{"id": 1, "owner": "dana"}, {"id": 2, "owner": "Dana"}}
+			return object{"rows": slices.DeleteFunc(rows, func(row object) bool {
+				return request.URL.Query().Has("owner") && row["owner"] != request.FormValue("owner")
+			})}
+		})
+		entry := `request: {query: {cursor: "{cursor}", owner: "{owner.eq}"}}` + "\npaging: {type: cursor, next: next}\n" + plainResponse +
+			"fields: {owner: {type: keyword, pushdown: inexact}}"
+		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+			result := walkEngine(t, openEngine(openConnector(t, mock.url, entry)), api.SearchRequest{Query: "owner:dana"}, nil)
+			result.requireNoSilentFault(t, []string{"1", "2"})
+		})
+	})
+}
+
+func TestRangeConditionThatMatchesNothingIsRefused(t *testing.T) {
+	t.Parallel()
+	mock := &timeAPI{end: endNoNext, maxLimit: 100, documents: generateRuns(rand.New(rand.NewPCG(1, 1)), slices.Repeat([]int{1}, 70)...)}
+	for index := range mock.documents {
+		mock.documents[index].Number = index + 1
+	}
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		if slices.ContainsFunc([]string{"after_id", "from", "to"}, request.URL.Query().Has) {
+			return `{"rows": [], "total": 0}`
+		}
+		return mock.serve(writer, request)
+	})
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for _, request := range []api.SearchRequest{{Query: "*"}, {Query: "time>2020-01-01"}, {Query: "*", Order: api.OrderNewest}} {
+			node := openEngine(openConnector(t, server.url, timeKeysetEntry))
+			assert.ErrorContains(t, walkEngine(t, node, request, nil).err, "may query ranges", request)
+		}
+	})
+}
+
+func TestKeysetPassesAHiddenResultCap(t *testing.T) {
+	t.Parallel()
+	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		matches := sliceWindow(listRange(1, 130), readInteger(request, "after_id"), 100)
+		return object{"rows": sliceWindow(matches, 0, readInteger(request, "limit")), "total": len(matches)}
+	})
+	opened := openConnector(t, mock.url, keysetPaging+totalResponse+titleEntry)
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "*"}, formatIDs(listRange(1, 130)))
+}

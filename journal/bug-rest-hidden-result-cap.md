@@ -1,0 +1,15 @@
+# A hidden result cap ended a REST walk as complete
+
+- **Found:** A review of the manual.
+- **Cause:** Only an exact total or `response.max_results` showed a cap.
+- **Fix:** At the end of a list of at least 100 rows, a keyset asks for the next key. A time order by time, offset or page asks for the
+  first row of the opposite order, and refuses the page if that lies beyond an end that is reproducible.
+- **Cost:** One or two requests at the end of such a list.
+- **Test:** `TestHiddenResultCapOfASortableSourceLosesNoRow`, `TestKeysetPassesAHiddenResultCap`.
+
+## Still open
+- Without a key or a second order, no fix exists. An API with 100 rows, and one with 170 that serves and counts only the first 100, answer every request of the description
+  alike. `TestHiddenResultCapOfAnUnsortableSourceLosesNoRow` is expected to fail. The same holds for an API that answers wrong credentials with its public rows, unless the entry has
+  `request.credentials_check`.
+- The probe is not used with opaque cursors. A cursor may read a snapshot, and a row that was inserted later would then refuse its bookmark for good.
+- The probe compares times, so it misses a cap inside the last run of ties.

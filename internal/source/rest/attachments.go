@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"mime"
 	"net/http"
 	"path"
 	"regexp"
@@ -176,11 +177,32 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	if isSubstitute(response, file, attachment.Get(options.Size).Int()) {
 		return extract.Result{}, errAttachmentWithheld
 	}
-	file.MediaType = cmp.Or(file.MediaType, response.Header.Get("Content-Type"))
 	defer source.GetMonitor(ctx).SuspendTimeout()()
-	result, err := r.extractor.ReadFile(ctx, file)
+	result, err := r.readDownload(ctx, file, response.Header.Get("Content-Type"))
 	if err != nil && ctx.Err() != nil {
 		return result, httpsource.NewTimeoutError()
+	}
+	return result, err
+}
+
+// readDownload extracts file, by the contentType of its download if the list gives no media type. A server such as Gitea guesses
+// the charset in it, so a legacy charset is only one of two readings.
+func (r *rowReader) readDownload(ctx context.Context, file extract.File, contentType string) (extract.Result, error) {
+	mediaType, parameters, _ := mime.ParseMediaType(contentType) // A malformed type has no charset.
+	charset := strings.ToLower(parameters["charset"])
+	mayBeGuessed := file.MediaType == "" && charset != "" && !strings.HasPrefix(charset, "utf")
+	file.MediaType = cmp.Or(file.MediaType, contentType)
+	result, err := r.extractor.ReadFile(ctx, file)
+	if err != nil || !mayBeGuessed {
+		return result, err
+	}
+	file.MediaType = mediaType
+	undeclared, err := r.extractor.ReadFile(ctx, file)
+	result.UnsearchableParts = append(result.UnsearchableParts, undeclared.UnsearchableParts...)
+	for _, added := range undeclared.Texts {
+		if len(undeclared.UnsearchableParts) == 0 && !slices.ContainsFunc(result.Texts, func(text extract.Text) bool { return text.Text == added.Text }) {
+			result.Texts = append(result.Texts, added)
+		}
 	}
 	return result, err
 }

@@ -83,7 +83,7 @@ type requestOptions struct {
 	resource `yaml:",inline"`
 	Method   string            `yaml:"method"`
 	Headers  map[string]string `yaml:"headers"`
-	Body     map[string]any    `yaml:"body"`
+	Body     requestBody       `yaml:"body"`
 	// CredentialsCheck is the path of a resource that only an authenticated user can read.
 	CredentialsCheck template `yaml:"credentials_check"`
 	// PipelineDepth bounds the requests for details that one page has in flight.

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
@@ -152,5 +154,20 @@ func TestMailboxThatIsRefusedDuringOneRangeHasARow(t *testing.T) {
 				assert.Contains(t, slices.Concat(result.ids, result.markedIDs), "licensed:unsearchable")
 			}
 		})
+	})
+}
+
+func TestBookmarkSurvivesAListThatShrinksToOneMailbox(t *testing.T) {
+	knownbug.Run(t, string(api.SourceReconfigured), func(t *testing.T) {
+		tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "bob": {}})
+		key := token.GenerateKey()
+		node := newEngine(t, key, sourceEntry{tenant.url, "preset: graph_mail\nvariables: {mailbox: 'alice@example.com, bob@example.com'}\n"})
+		first, err := node.Search(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "*", PageSize: new(5)})
+		require.NoError(t, err)
+		defer first.Release()
+		node = newEngine(t, key, sourceEntry{tenant.url, presetEntries["graph_mail"]})
+		result := walkEngine(t, node, api.SearchRequest{PageToken: first.NextPageToken}, nil)
+		require.NoError(t, result.err)
+		assert.Len(t, result.ids, 7)
 	})
 }

@@ -188,7 +188,7 @@ func (o *options) indexPlaceholders() map[string]placeholderUse {
 			addTemplate("request.query."+name, candidate, false)
 		}
 	}
-	mapStrings(o.Request.Body, func(text template) (any, bool) {
+	mapStrings(map[string]any(o.Request.Body), func(text template) (any, bool) {
 		addTemplate("request.body", text, false)
 		return nil, false
 	})

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -121,4 +122,44 @@ func TestRedmineCustomFieldThatMayHoldAnIDIsListed(t *testing.T) {
 		return object{"issues": sliceWindow(issues, firstID-1, readInteger(request, "limit")), "total_count": len(issues) + 1 - firstID}
 	})
 	checkQueries(t, openConnector(t, mock.url, presetEntries["redmine"]+"details: {comments: null}"), map[string]string{"unsearchable:true": "1 2"})
+}
+
+func TestRequestBodyIsSentAsWritten(t *testing.T) {
+	t.Parallel()
+	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		body, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		assert.Contains(t, string(body), `{"scope":[1.10,123456789012345678901,null,true,"0123",{"from":"2024-03-01"}]}`)
+		return `{"rows": [{"id": 1}]}`
+	})
+	entry := `request: {method: POST, body: {cursor: "{cursor}", scope: [1.10, 123456789012345678901, null, true, "0123", {from: 2024-03-01}]}}` +
+		"\npaging: {type: cursor, next: next}\n" + plainResponse + titleEntry
+	checkQueries(t, openConnector(t, mock.url, entry), map[string]string{"*": "1"})
+	_, err := Open(parseSettings(t, mock.url, strings.Replace(entry, `"0123"`, "0123", 1)), source.Environment{})
+	require.ErrorContains(t, err, "leading zero")
+}
+
+func TestGuessedCharsetOfADownloadHidesNoText(t *testing.T) {
+	t.Parallel()
+	mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		switch request.URL.Path {
+		case "/files/cyrillic":
+			writer.Header().Set("Content-Type", "text/plain; charset=iso-8859-1")
+			return "paid to \xc8\xe2\xe0\xed\xee\xe2"
+		case "/files/western":
+			writer.Header().Set("Content-Type", "text/plain; charset=iso-8859-2")
+			return "paid to S\xf8ren"
+		default:
+			return `{"rows": [{"id": 1, "files": [{"id": "cyrillic", "name": "a.txt"}]}, {"id": 2, "files": [{"id": "western", "name": "b.txt"}]}]}`
+		}
+	})
+	opened := openConnector(t, mock.url, cursorPaging+"response: {rows: rows, attachments: files}\nattachments: {path: '/files/{attachment.id}'}\n"+titleEntry)
+	checkQueries(t, opened, map[string]string{"unsearchable:true": "1", "søren": "2", "paid": "1 2"})
+}
+
+func TestRedmineAttachmentDescriptionIsSearched(t *testing.T) {
+	t.Parallel()
+	mock := startConstantAPI(t, http.StatusOK,
+		`{"total_count": 1, "issues": [{"id": 1, "attachments": [{"id": 1, "content_type": "image/png", "description": "kickback"}]}]}`)
+	checkQueries(t, openConnector(t, mock.url, presetEntries["redmine"]+"details: {comments: null}"), map[string]string{"kickback": "1"})
 }

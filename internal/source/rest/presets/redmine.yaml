@@ -53,6 +53,7 @@ response:
     time: created_on
     updated: updated_on
     closed: closed_on
+    attachment_description: [attachments.#.description]
     custom_text: [custom_fields.#.value]
   # The API gives only an id for a key/value list, a file, a user or a version, and does not give the format of a field.
   unsearchable: {custom fields that may hold ids: "custom_fields.#.value|@flatten|@positive_integers"}
@@ -74,8 +75,8 @@ content:
 checks:
   archived_projects:
     message: >-
-      Redmine's API hides archived projects and their issues from every account, so they are not searched;
-      unarchive and close those that must be
+      Redmine's API hides archived projects, and the issues of a project whose issue tracking is off, from every account,
+      so they are not searched; unarchive and close those that must be
   rights:
     request: {path: /users/current.json}
     when: {path: user.admin, equals: "false"}
@@ -85,6 +86,7 @@ participants: [author, assignee, comment_author]
 fields:
   comment_text: {type: text}
   comment_author: {type: keyword}
+  attachment_description: {type: text}
   custom_text: {type: text}
   subject: {type: text}
   text: {type: text}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,4 +39,15 @@ func TestCountCheckpointOfSixtySourcesFitsInAToken(t *testing.T) { checkCheckpoi
 
 func TestCountCheckpointOfCenturiesFitsInAToken(t *testing.T) {
 	knownbug.Run(t, "checkpoint length", func(t *testing.T) { checkCheckpointSizes(t, 2400) })
+}
+
+func TestCutCheckpointIsNoPageToken(t *testing.T) {
+	node := newTestEngine(t, newSeekableSources(1, 1000))
+	lines, err := runCount(t, node, api.SearchRequest{Query: "*"}, 0)
+	require.NoError(t, err)
+	cut, _, _ := strings.Cut(lines[0].PageToken, ".")
+	for _, request := range []api.SearchRequest{{PageToken: cut}, {PageToken: cut, PageSize: new(10)}} {
+		_, err = search(t, node, request)
+		requireProblem(t, err, api.CodeInvalidToken, "checkpoint of a count")
+	}
 }

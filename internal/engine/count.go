@@ -59,7 +59,7 @@ func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWal
 		request.PageToken = pageToken
 	}
 	request.StartTime = ""
-	current, err := e.openWalk(caller, &request)
+	current, err := e.openRequest(caller, &request, true)
 	if err != nil {
 		return nil, count.Progress{}, err
 	}

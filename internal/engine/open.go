@@ -36,6 +36,11 @@ type openedWalk struct {
 // openWalk validates request and authorizes caller. A page is always computed from a token that was opened, also a
 // first page, so that its page_token reproduces it byte for byte.
 func (e *Engine) openWalk(caller Caller, request *api.SearchRequest) (*openedWalk, error) {
+	return e.openRequest(caller, request, false)
+}
+
+// openRequest is openWalk. With acceptsCheckpoint, the token may also be the first part of a checkpoint.
+func (e *Engine) openRequest(caller Caller, request *api.SearchRequest, acceptsCheckpoint bool) (*openedWalk, error) {
 	if err := validateRequest(request); err != nil {
 		return nil, err
 	}
@@ -48,7 +53,7 @@ func (e *Engine) openWalk(caller Caller, request *api.SearchRequest) (*openedWal
 			err = current.moveToStartTime(request)
 		}
 	} else {
-		isChanged, err = current.resume(request)
+		isChanged, err = current.resume(request, acceptsCheckpoint)
 		if err == nil {
 			err = e.checkQueue(caller, current.sourceNames)
 		}
@@ -91,7 +96,7 @@ func validateRequest(request *api.SearchRequest) error {
 	case hasToken && request.StartTime != "":
 		return api.NewProblem(api.CodeInvalidRequest, "start_time requires query; page_token holds its own position")
 	case token.IsCheckpoint(request.PageToken):
-		return api.NewProblem(api.CodeInvalidToken, "page_token is a checkpoint of a count, which only /v1/count accepts")
+		return newCheckpointProblem()
 	case !hasToken && len(request.DropSources) > 0:
 		return api.NewProblem(api.CodeInvalidRequest, "drop_sources requires page_token; with query, select the sources with sources")
 	case !hasToken && len(request.RestartSources) > 0:
@@ -188,11 +193,14 @@ func (e *Engine) listReadableNames(caller Caller) []string {
 }
 
 // resume opens the request's token and applies its changes. It reports whether the token must be sealed again.
-func (w *openedWalk) resume(request *api.SearchRequest) (isChanged bool, err error) {
+func (w *openedWalk) resume(request *api.SearchRequest, acceptsCheckpoint bool) (isChanged bool, err error) {
 	if err := w.open(); err != nil {
 		return false, err
 	}
 	opened := w.token
+	if opened.IsCheckpoint() && !acceptsCheckpoint {
+		return false, newCheckpointProblem()
+	}
 	isChanged = w.adoptPageSizes() || !opened.IsKeyCurrent && opened.Bookmark == nil // Opening a bookmark seals it again.
 	if request.PageSize != nil && *request.PageSize != opened.PageSize {
 		opened.PageSize = *request.PageSize
@@ -268,6 +276,10 @@ func (w *openedWalk) open() (err error) {
 		w.text = w.token.Bookmark.StartText
 	}
 	return nil
+}
+
+func newCheckpointProblem() *api.Problem {
+	return api.NewProblem(api.CodeInvalidToken, "page_token is a checkpoint of a count, which only /v1/count accepts")
 }
 
 func newInvalidTokenProblem(err error) *api.Problem {

@@ -17,6 +17,12 @@ import (
 // tally is encrypted with the page token as associated data. It grows with the months, so it has no bound of its own.
 const checkpointSeparator = "."
 
+// checkpointPageSize exceeds api.MaxPageSize. It marks the page token of a checkpoint, whose positions follow rows that were never delivered.
+const checkpointPageSize = 1<<pageSizeWidth - 1
+
+// IsCheckpoint reports whether t is the first part of a checkpoint.
+func (t *Token) IsCheckpoint() bool { return t.PageSize == checkpointPageSize }
+
 // CutCheckpoint returns the parts of text. sealedTally is empty unless text is a checkpoint.
 func CutCheckpoint(text string) (pageToken, sealedTally string) {
 	pageToken, sealedTally, _ = strings.Cut(text, checkpointSeparator)
@@ -37,7 +43,9 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 		writer.WriteBool(isUnverified)
 	}
 	payload := writer.Finish()
-	pageToken, err := r.Seal(t.reserveTally(state, len(payload)), state)
+	marked := *t
+	marked.PageSize = checkpointPageSize
+	pageToken, err := r.Seal(marked.reserveTally(state, len(payload)), state)
 	if err != nil {
 		return "", err
 	}

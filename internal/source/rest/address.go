@@ -27,12 +27,9 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 		}
 		sent.offset = address * rowsPerAddress
 	}
-	read, err := c.readPage(ctx, sent)
+	read, err := c.readContinuousPage(ctx, sent)
 	if httpsource.HasCode(err, api.SourceInvalidResponse) && c.isBeyondTotal(ctx, sent) {
 		return &batch{}, nil
-	}
-	if err == nil {
-		err = c.checkContinuity(ctx, read)
 	}
 	if err == nil && read.isLast {
 		err = c.checkLastPage(ctx, request, read)
@@ -41,6 +38,21 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 		return nil, err
 	}
 	return read.buildBatch(strconv.FormatInt(read.endOffset/rowsPerAddress, 10)), nil
+}
+
+// readContinuousPage returns the page of sent that passes checkContinuity. Rows that arrive between a page and the probe after it
+// can fail that check, so only a failure that repeats counts.
+func (c *connector) readContinuousPage(ctx context.Context, sent call) (*page, error) {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		read, err := c.readPage(ctx, sent)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.checkContinuity(ctx, read); attemptCount == maxAttemptCount || !httpsource.HasCode(err, api.SourceInvalidResponse) {
+			return read, err
+		}
+	}
 }
 
 // isBeyondTotal reports whether sent, which the API refused, asks for a page after the last. Many APIs answer that with

@@ -114,3 +114,19 @@ func TestKeysetPassesAHiddenResultCap(t *testing.T) {
 	opened := openConnector(t, mock.url, keysetPaging+totalResponse+titleEntry)
 	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "*"}, formatIDs(listRange(1, 130)))
 }
+
+func TestRowsThatArriveAfterAShortLastPageAreRead(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		mock := &listAPI{rows: listRange(1, 19)}
+		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			reply := mock.serve(writer, request)
+			if request.FormValue("page") == "1" {
+				mock.rows = listRange(1, 21)
+			}
+			return reply
+		})
+		node := openEngine(openConnector(t, server.url, pagePaging+plainResponse+listEntry))
+		assert.Equal(t, walk{ids: formatIDs(listRange(1, 21))}, walkEngine(t, node, api.SearchRequest{Query: "*"}, nil))
+	})
+}

@@ -17,6 +17,8 @@ var (
 	addressTokenPattern = regexp.MustCompile(`=\?[^?\s]+\?[BbQq]\?[^?]*\?=|"(?:[^"\\]|\\.)*"|\((?:[^()\\]|\\.|\([^()]*\))*\)|` +
 		`<(?:"(?:[^"\\]|\\.)*"|[^<>])*>|(?:\[[\w:.]*\]|[^\s"()<>,;:])+|\s+|.`)
 	plainAddressPattern = regexp.MustCompile(`[^\s<>(),;:"'@\[\]][^\s<>(),;:"@\[\]]*@[^\s<>(),;:"'@\[\]]+`)
+	// enclosedMailboxPattern matches the end of a mailbox that an unbalanced quote or parenthesis has made part of the next one's name.
+	enclosedMailboxPattern = regexp.MustCompile(`<([^<>@]+@[^<>]+)>\s*[,;]`)
 )
 
 // addField adds the mailboxes of a field. It accepts any text, because a mail client also displays a malformed
@@ -50,10 +52,18 @@ func isCommaInName(before, after []string) bool {
 func (p *People) addMailbox(tokens []string) {
 	addressCount, hasAngleAddress := len(p.Addresses), slices.ContainsFunc(tokens, isAngleAddress)
 	var name, word strings.Builder
-	isWordAnAddress := false
+	isWordAnAddress, hasQuotedLocalPart := false, strings.Contains(strings.Join(tokens, ""), `"@`)
+	addAddress := func(encoded string) {
+		address := DecodeWords(encoded)
+		p.Addresses = append(p.Addresses, address)
+		// A quoted local part may hold any character.
+		if strings.ContainsAny(address, " \t<>(),;:\"'[]") && !hasQuotedLocalPart {
+			p.Addresses = append(p.Addresses, listEnclosedAddresses(address)...)
+		}
+	}
 	endWord := func() {
 		if isWordAnAddress && !hasAngleAddress {
-			p.Addresses = append(p.Addresses, DecodeWords(word.String()))
+			addAddress(word.String())
 		} else {
 			name.WriteString(word.String())
 		}
@@ -64,7 +74,11 @@ func (p *People) addMailbox(tokens []string) {
 		switch {
 		case isAngleAddress(token):
 			endWord()
-			p.Addresses = append(p.Addresses, DecodeWords(parseAngleAddress(token)))
+			address := parseAngleAddress(token)
+			addAddress(address)
+			for _, comment := range commentPattern.FindAllString(address, -1) {
+				name.WriteString(" " + strings.Trim(comment, "()"))
+			}
 		case len(token) > 1 && token[0] == '"':
 			word.WriteString(quotedPairReplacer.Replace(token[1 : len(token)-1]))
 		case strings.ContainsAny(token[:1], "()<>\" \t"):
@@ -81,8 +95,17 @@ func (p *People) addMailbox(tokens []string) {
 		if len(p.Addresses) == addressCount {
 			// The sender has quoted or encoded the address together with the name.
 			p.Addresses = append(p.Addresses, plainAddressPattern.FindAllString(text, -1)...)
+			return
+		}
+		for _, groups := range enclosedMailboxPattern.FindAllStringSubmatch(text, -1) {
+			addAddress(groups[1])
 		}
 	}
+}
+
+// listEnclosedAddresses returns the addresses without the delimiters that text has, as in 'a@x', [a@x] and mailto:a@x.
+func listEnclosedAddresses(text string) []string {
+	return slices.DeleteFunc(plainAddressPattern.FindAllString(text, -1), func(address string) bool { return address == text })
 }
 
 func isAngleAddress(token string) bool { return token[0] == '<' && strings.Contains(token, "@") }

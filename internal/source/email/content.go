@@ -10,8 +10,9 @@ import (
 
 // The reasons in UnsearchableParts that several kinds of part share.
 const (
-	reasonEncrypted = "encrypted"
-	reasonTooLarge  = "too large"
+	reasonEncrypted      = "encrypted"
+	reasonTooLarge       = "too large"
+	reasonUnknownCharset = "unknown charset"
 )
 
 // maxPartCount bounds the memory of one message, in which a part may take a few bytes.
@@ -21,13 +22,15 @@ const maxPartCount = 10_000
 type Content struct {
 	// Text holds the text parts, with the messages that are forwarded inline.
 	Text string
-	// Links holds the link targets and the alternative texts of images in the HTML parts of Text.
+	// Links holds the link targets and the alternative texts of images in the HTML parts of Text, and the text outside the parts.
 	Links []string
 	// AttachmentNames holds the file names of the parts, outside attachments.
 	AttachmentNames []string
 	Attachments     []Attachment
 	// UnsearchableParts holds "NAME: REASON" for each part that was not read, or not all of it.
 	UnsearchableParts []string
+	// EnclosedParties holds the people in the headers of enclosed messages. Only ExtractWithHeader sets it.
+	EnclosedParties People
 }
 
 // Attachment is the text of an attached file, or of a file inside one.
@@ -56,7 +59,7 @@ func (e *extractor) extractContent(message *Part) (Content, error) {
 // ExtractWithHeader is Extract for a message that is itself a file: Text starts with the main header fields, and
 // includes what lies outside the parts.
 func (p *Part) ExtractWithHeader(readFile FileReader) (Content, error) {
-	e := extractor{readFile: readFile, readsUndisplayed: true}
+	e := extractor{readFile: readFile, isFile: true}
 	return e.extractContent(&Part{MediaType: "message/rfc822", Children: []*Part{p}})
 }
 
@@ -68,7 +71,10 @@ func (p *Part) Render() (text string, links, reasons []string) {
 func (p *Part) renderContent(content []byte) (text string, links, reasons []string) {
 	text, links, isCharsetKnown := p.renderText(content)
 	if !isCharsetKnown {
-		reasons = append(reasons, "unknown charset")
+		reasons = append(reasons, reasonUnknownCharset)
+	}
+	if !p.hasKnownEncoding() && findEmbeddedReason(text) == "" {
+		reasons = append(reasons, "unsupported format")
 	}
 	if reason := findEmbeddedReason(text); reason != "" {
 		reasons = append(reasons, reason)
@@ -81,8 +87,8 @@ type extractor struct {
 	content   Content
 	partCount int
 	err       error
-	// readsUndisplayed is false for a message on a server, which sends only the parts of a large one.
-	readsUndisplayed bool
+	// isFile is true for ExtractWithHeader.
+	isFile bool
 }
 
 // textCollector receives the text of the body, or of one attachment.
@@ -125,11 +131,19 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 		return
 	}
 	switch {
-	case fileName == "" || part.isMultipart():
+	case fileName == "" || part.IsMultipart():
 	case collector.path == "":
 		e.content.AttachmentNames = append(e.content.AttachmentNames, fileName)
 	default:
 		collector.addText(fileName)
+	}
+	if part.hasUnknownHeaderCharset() {
+		e.addUnsearchable(collector.path+"header", reasonUnknownCharset)
+	}
+	nonFieldLines, undisplayedValues := classifyHeaderLines(part.rawHeader)
+	part, leading := part.recoverBody(nonFieldLines)
+	if leading != nil {
+		e.addUndisplayedPart(leading, collector, depth)
 	}
 	switch role := part.GetRole(); {
 	case role == RoleUnread:
@@ -141,8 +155,9 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	case e.readFile != nil:
 		e.addAttachment(part, name, depth)
 	}
-	if e.readsUndisplayed {
-		e.addUndisplayed(findUnreadLines(part.rawHeader), collector, depth)
+	// The fields of the outermost header are members of the row.
+	if depth > 0 || len(nonFieldLines) > 0 {
+		e.addUndisplayed(undisplayedValues, collector, depth)
 	}
 }
 
@@ -160,7 +175,12 @@ func (e *extractor) addAttachment(part *Part, name string, depth int) {
 		e.addUnsearchable(name, reasonTooLarge)
 		return
 	}
-	e.addFile(name, part.formatMediaType(), part.decodeBody(), "")
+	if !part.hasKnownEncoding() {
+		e.addUnsearchable(name, "unsupported format")
+	}
+	if content := part.decodeBody(); !part.isDetachedSignature(content) {
+		e.addFile(name, part.formatMediaType(), content, "")
+	}
 }
 
 // addContent adds a part that is text, or that encloses other parts.
@@ -172,7 +192,7 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 	var preamble, epilogue []byte
 	switch {
 	case children != nil:
-	case part.isMultipart():
+	case part.IsMultipart():
 		preamble, children, epilogue = part.splitBody()
 		// If the boundary never occurs, the body is all there is to search.
 		if children == nil {
@@ -191,6 +211,9 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 	for _, child := range children {
 		if part.IsMessage() {
 			collector.addText(child.formatForwardedHeader())
+		}
+		if part.IsMessage() && e.isFile && depth > 0 {
+			e.content.EnclosedParties.Add(child.ListAllParties(""))
 		}
 		e.addPart(child, collector, depth+1)
 	}

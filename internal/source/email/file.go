@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"mime"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -34,11 +33,12 @@ func hasFileSignature(content []byte) bool {
 // mayHoldEncodedText reports whether a FileReader may find words in a part of the body that a mail client does not
 // display. content is the body of the part, and text is what the client displays.
 func (p *Part) mayHoldEncodedText(content []byte, text string) bool {
-	isProse := slices.Contains([]string{"text/plain", "text/html", "text/enriched", "text/rfc822-headers"}, p.MediaType)
+	isProse := slices.Contains([]string{"text/plain", "text/html", "text/enriched"}, p.MediaType)
 	return p.GetFileName() != "" || p.MediaType == "message/partial" || (strings.HasPrefix(p.MediaType, "text/") && !isProse) ||
 		IsBinary([]byte(text[:min(len(text), SniffBytes)])) ||
-		// A data URL, a URL with an escaped space or slash, and the source of another message, as in a delivery report.
-		bytes.Contains(content, []byte(";base64,")) || strings.Contains(text, "%2") || strings.Contains(text, "\nContent-Transfer-Encoding:")
+		// A data URL, a URL with an escape, an encoded word, and the source of another message, as in a delivery report.
+		bytes.Contains(content, []byte(";base64,")) || percentPattern.MatchString(text) || encodedWordPattern.MatchString(text) ||
+		strings.Contains(text, "\nContent-Transfer-Encoding:")
 }
 
 // formatMediaType returns the media type with the parameters that say how to read a text.
@@ -75,49 +75,3 @@ func (e *extractor) addFile(name, mediaType string, content []byte, displayedTex
 		}
 	}
 }
-
-// transportFieldPattern matches the names of the header fields that only programs write and read.
-var transportFieldPattern = regexp.MustCompile(`(?i)^(content-(type|transfer-encoding|disposition|id|language|length|class)|mime-version|` +
-	`received.*|arc-.*|.*signature|authentication-results.*|accept-language|thread-index|user-agent|importance|precedence|status|` +
-	`x-(ms|microsoft|forefront|google|gm-|received|spam|virus|mailer|mimeole|priority|mozilla|status).*)$`)
-
-// findUnreadLines returns the values of a header that a mail client does not show, apart from transport fields. That
-// includes lines that belong to no field, which are the body if the empty line before it is missing.
-func findUnreadLines(rawHeader []byte) []byte {
-	// No mail program writes a longer header.
-	const maxHeaderBytes = 256 << 10
-	if len(rawHeader) > maxHeaderBytes {
-		return rawHeader
-	}
-	var unread []byte
-	isUnread := true
-	for line := range bytes.Lines(rawHeader) {
-		if line[0] != ' ' && line[0] != '\t' {
-			name, value, hasColon := bytes.Cut(line, []byte(":"))
-			isField := hasColon && isFieldName(name)
-			if isField {
-				line = value
-			}
-			isShown := slices.ContainsFunc(ForwardedFieldNames, func(shown string) bool { return strings.EqualFold(shown, string(name)) })
-			isUnread = !isField || (!isShown && !transportFieldPattern.Match(name))
-		}
-		if isUnread {
-			unread = append(unread, line...)
-		}
-	}
-	return []byte(DecodeWords(string(unread)))
-}
-
-// addUndisplayed adds bytes of a stored message that lie outside all of its parts. They may be a whole message, if its
-// file has no recognizable separator.
-func (e *extractor) addUndisplayed(raw []byte, collector *textCollector, depth int) {
-	const maxNoticeBytes = 400
-	raw = bytes.TrimSpace(raw)
-	isMIMENotice := len(raw) <= maxNoticeBytes && mimeNoticePattern.Match(raw)
-	if e.readsUndisplayed && len(raw) > 0 && !isMIMENotice {
-		e.addPart(&Part{MediaType: "text/plain", Body: raw}, collector, depth+1)
-	}
-}
-
-// mimeNoticePattern matches the preamble that mail programs write for readers without MIME.
-var mimeNoticePattern = regexp.MustCompile(`^(> )?This (is an?|message is) .*MIME`)

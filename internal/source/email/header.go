@@ -7,8 +7,10 @@ import (
 	"encoding/hex"
 	"net/textproto"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -67,9 +69,16 @@ var (
 // DecodeWords decodes the encoded words of RFC 2047. Unlike mime.WordDecoder it joins the bytes of adjacent words
 // before it converts them, because senders split a word inside a character.
 func DecodeWords(value string) string {
+	text, _ := decodeWords(value)
+	return text
+}
+
+// decodeWords is DecodeWords with the result isKnown of DecodeCharset for all words.
+func decodeWords(value string) (_ string, isKnown bool) {
 	if !strings.Contains(value, "=?") {
-		return repairUTF8(value)
+		return repairUTF8(value), true
 	}
+	isKnown = true
 	var (
 		decoded strings.Builder
 		label   string
@@ -77,7 +86,8 @@ func DecodeWords(value string) string {
 		end     int
 	)
 	flushPending := func() {
-		text, _ := DecodeCharset(label, pending)
+		text, isWordKnown := DecodeCharset(label, pending)
+		isKnown = isKnown && isWordKnown
 		decoded.WriteString(text)
 		pending = pending[:0]
 	}
@@ -100,7 +110,7 @@ func DecodeWords(value string) string {
 		}
 	}
 	flushPending()
-	return decoded.String() + repairUTF8(value[end:])
+	return decoded.String() + repairUTF8(value[end:]), isKnown
 }
 
 // decodeEscapes replaces each match of pattern, an escape character and two hexadecimal digits, with its byte.
@@ -113,11 +123,33 @@ func decodeEscapes(pattern *regexp.Regexp, text string) string {
 
 // transcodeValue converts a field with unencoded 8-bit text from the charset of the body, as mail clients do.
 func (p *Part) transcodeValue(value string) string {
-	if utf8.ValidString(value) && !strings.Contains(value, "\x1b") {
+	if !NeedsBodyCharset(value) {
 		return value
 	}
 	text, _ := DecodeCharset(p.findCharset(), []byte(value))
 	return text
+}
+
+// hasUnknownHeaderCharset reports whether a name, the subject or the file name of the part is probably decoded wrongly.
+func (p *Part) hasUnknownHeaderCharset() bool {
+	getCharset := sync.OnceValue(p.findCharset)
+	isUnknown := func(value string) bool {
+		_, isKnown := decodeWords(value)
+		if isKnown && NeedsBodyCharset(value) {
+			text, isBodyCharsetKnown := DecodeCharset(getCharset(), []byte(value))
+			defaultText, isDefaultKnown := DecodeCharset("", []byte(value))
+			isKnown = isBodyCharsetKnown || (isDefaultKnown && text == defaultText)
+		}
+		return !isKnown
+	}
+	isFieldUnknown := func(name string) bool { return name != "Date" && slices.ContainsFunc(p.Header.Values(name), isUnknown) }
+	_, isNameKnown := p.decodeFileName()
+	return !isNameKnown || slices.ContainsFunc(ForwardedFieldNames, isFieldUnknown) || slices.ContainsFunc(RoutingFieldNames, isFieldUnknown)
+}
+
+// NeedsBodyCharset reports whether value, which is text of a header, is decoded with the charset of the body.
+func NeedsBodyCharset(value string) bool {
+	return !utf8.ValidString(value) || strings.Contains(value, "\x1b")
 }
 
 // parameterPattern also reads the fields that mime.ParseMediaType refuses.
@@ -153,10 +185,16 @@ var quotedPairReplacer = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
 
 // decodeParameter returns a MIME parameter, which RFC 2231 may have split and percent-encoded.
 func decodeParameter(parameters map[string]string, name string) string {
+	label, joined := joinParameter(parameters, name)
+	text, _ := DecodeCharset(label, []byte(joined))
+	return cmp.Or(text, parameters[name])
+}
+
+// joinParameter returns the charset and the bytes of a parameter in the form of RFC 2231, or empty strings.
+func joinParameter(parameters map[string]string, name string) (label, joined string) {
 	if len(parameters) == 0 {
-		return ""
+		return "", ""
 	}
-	var label, joined string
 	for index := -1; ; index++ {
 		key := name + "*" + strconv.Itoa(index)
 		value, isEncoded := parameters[key+"*"]
@@ -177,8 +215,7 @@ func decodeParameter(parameters map[string]string, name string) string {
 		}
 		joined += value
 	}
-	text, _ := DecodeCharset(label, []byte(joined))
-	return cmp.Or(text, parameters[name])
+	return label, joined
 }
 
 // ParseMessageID removes the angle brackets, and any comment after them.

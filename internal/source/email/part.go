@@ -7,7 +7,10 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 
 	gomessage "github.com/emersion/go-message"
 )
@@ -32,7 +35,7 @@ type Part struct {
 	// from Body.
 	Children []*Part
 
-	// rawHeader is set only by Parse.
+	// rawHeader is set only by Parse and SetRawHeader.
 	rawHeader []byte
 }
 
@@ -40,7 +43,8 @@ type Part struct {
 func Parse(raw []byte) *Part {
 	raw = bytes.TrimPrefix(raw, []byte("\ufeff"))
 	part := NewPart(ParseHeader(raw))
-	part.rawHeader = raw[:len(raw)-len(part.Body)]
+	end := part.findHeaderEnd(raw[:len(raw)-len(part.Body)])
+	part.rawHeader, part.Body = raw[:end], raw[end:]
 	return part
 }
 
@@ -57,7 +61,20 @@ func NewPart(header Header, body []byte) *Part {
 
 // GetFileName returns the decoded name of the part, or "".
 func (p *Part) GetFileName() string {
-	return DecodeWords(cmp.Or(decodeParameter(p.DispositionParameters, "filename"), decodeParameter(p.Parameters, "name")))
+	name, _ := p.decodeFileName()
+	return name
+}
+
+// decodeFileName is GetFileName with the result isKnown of DecodeCharset.
+func (p *Part) decodeFileName() (name string, isKnown bool) {
+	label, name := joinParameter(p.DispositionParameters, "filename")
+	name = cmp.Or(name, p.DispositionParameters["filename"])
+	if name == "" {
+		label, name = joinParameter(p.Parameters, "name")
+	}
+	name, isKnown = DecodeCharset(label, []byte(cmp.Or(name, p.Parameters["name"])))
+	name, areWordsKnown := decodeWords(name)
+	return name, isKnown && areWordsKnown
 }
 
 // Role says what the content of a part is used for.
@@ -65,7 +82,7 @@ type Role uint8
 
 // The roles.
 const (
-	// RoleUnread is content that holds no text, such as an image or a signature.
+	// RoleUnread is content that holds no text, such as an image.
 	RoleUnread Role = iota
 	// RoleAttachment is content that is read only if the text of attachments is requested.
 	RoleAttachment
@@ -76,9 +93,9 @@ const (
 // GetRole returns the role of the part, apart from those that enclose it.
 func (p *Part) GetRole() Role {
 	switch {
-	case p.getUnreadReason() != "" || p.isMetadata():
+	case p.getUnreadReason() != "" || p.MediaType == "application/applefile":
 		return RoleUnread
-	case p.isMultipart() || p.isOpaqueSMIME():
+	case p.IsMultipart() || p.isOpaqueSMIME():
 		return RoleBody
 	case p.Disposition != "attachment" && (strings.HasPrefix(p.MediaType, "text/") || p.IsMessage()):
 		return RoleBody
@@ -92,17 +109,25 @@ func (p *Part) IsMessage() bool {
 	return p.MediaType == "message/rfc822" || p.MediaType == "message/global"
 }
 
-func (p *Part) isMultipart() bool { return strings.HasPrefix(p.MediaType, "multipart/") }
+// IsMultipart reports whether the part consists of other parts.
+func (p *Part) IsMultipart() bool { return strings.HasPrefix(p.MediaType, "multipart/") }
 
 func (p *Part) isOpaqueSMIME() bool {
 	return strings.HasSuffix(p.MediaType, "pkcs7-mime") ||
 		(p.MediaType == "application/octet-stream" && strings.EqualFold(p.GetFileName(), "smime.p7m"))
 }
 
-// isMetadata is true of the parts that hold nothing that a person wrote.
-func (p *Part) isMetadata() bool {
-	return strings.HasSuffix(p.MediaType, "pkcs7-signature") || p.MediaType == "application/pgp-signature" ||
-		p.MediaType == "application/applefile"
+// pgpSignaturePattern matches a file that consists of an armored signature (RFC 9580, section 6.2).
+var pgpSignaturePattern = regexp.MustCompile(`^\s*-----BEGIN PGP SIGNATURE-----\s*\n([^-].*\n)*-----END PGP SIGNATURE-----\s*$`)
+
+// isDetachedSignature reports whether content, the decoded body, is a signature without the bytes that it signs. Mail programs
+// derive the media type from the extension, which signed and encrypted files share with signatures.
+func (p *Part) isDetachedSignature(content []byte) bool {
+	if strings.HasSuffix(p.MediaType, "pkcs7-signature") && IsCMS(content) {
+		signed, reason := ReadSignedContent(content)
+		return len(signed) == 0 && reason == ""
+	}
+	return p.MediaType == "application/pgp-signature" && pgpSignaturePattern.Match(content)
 }
 
 // getUnreadReason returns why the type alone rules out reading the part, or "".
@@ -128,7 +153,7 @@ func (p *Part) splitMultipart() []*Part {
 
 // splitBody is splitMultipart that also returns the bytes before the first boundary and after the closing one.
 func (p *Part) splitBody() (preamble []byte, children []*Part, epilogue []byte) {
-	body, delimiter := p.Body, []byte("--"+decodeParameter(p.Parameters, "boundary"))
+	body, delimiter := p.Body, p.getDelimiter()
 	addChild := func(raw []byte) {
 		child := Parse(raw)
 		if p.MediaType == "multipart/digest" && child.Header.Get("Content-Type") == "" {
@@ -139,9 +164,8 @@ func (p *Part) splitBody() (preamble []byte, children []*Part, epilogue []byte) 
 	start, offset := -1, 0
 	for line := range bytes.Lines(body) {
 		offset += len(line)
-		suffix, hasDelimiter := bytes.CutPrefix(line, delimiter)
-		isClosing := bytes.HasPrefix(suffix, []byte("--"))
-		if !hasDelimiter || len(delimiter) == 2 || len(bytes.TrimSpace(bytes.TrimPrefix(suffix, []byte("--")))) > 0 {
+		isDelimiter, isClosing := parseDelimiterLine(line, delimiter)
+		if !isDelimiter {
 			continue
 		}
 		if start >= 0 {
@@ -161,10 +185,38 @@ func (p *Part) splitBody() (preamble []byte, children []*Part, epilogue []byte) 
 	return preamble, children, nil
 }
 
+func (p *Part) getDelimiter() []byte { return []byte("--" + decodeParameter(p.Parameters, "boundary")) }
+
+func parseDelimiterLine(line, delimiter []byte) (isDelimiter, isClosing bool) {
+	suffix, hasDelimiter := bytes.CutPrefix(line, delimiter)
+	suffix, isClosing = bytes.CutPrefix(suffix, []byte("--"))
+	return hasDelimiter && len(delimiter) > len("--") && len(bytes.TrimSpace(suffix)) == 0, isClosing
+}
+
+// getEncodingName returns the first word of TransferEncoding in lower case, without comments and quotes.
+func (p *Part) getEncodingName() string {
+	name := p.TransferEncoding
+	if strings.Contains(name, "(") {
+		name = commentPattern.ReplaceAllString(name, " ")
+	}
+	const delimiters = " \t;,\"'("
+	name = strings.TrimLeft(name, delimiters)
+	return strings.ToLower(name[:strings.IndexAny(name+";", delimiters)])
+}
+
+// hasKnownEncoding reports whether decodeBody returns the content. Senders also write "8 bits", a charset or "none" for no encoding.
+func (p *Part) hasKnownEncoding() bool {
+	name := p.getEncodingName()
+	return slices.Contains([]string{"", "base64", "quoted-printable", "binary", "none", "plain", "text"}, name) ||
+		unicode.IsDigit(rune(name[0])) || findEncoding(name) != nil
+}
+
+var softBreakPattern = regexp.MustCompile(`=[ \t]*\r?\n$`)
+
 // decodeBody removes the transfer encoding. It keeps a malformed line undecoded, such as the footer that a list server
 // appends to base64.
 func (p *Part) decodeBody() []byte {
-	name := strings.ToLower(strings.Trim(p.TransferEncoding, " \t;\""))
+	name := p.getEncodingName()
 	if name != "base64" && name != "quoted-printable" {
 		return p.Body
 	}
@@ -194,7 +246,7 @@ func (p *Part) decodeBody() []byte {
 				content.WriteByte('\n')
 				content.Write(line)
 			} else {
-				content.WriteString(decodeEscapes(hexEscapePattern, strings.TrimSuffix(string(line), "=\r\n")))
+				content.WriteString(decodeEscapes(hexEscapePattern, softBreakPattern.ReplaceAllString(string(line), "")))
 			}
 		}
 	}

@@ -57,7 +57,7 @@ func (p *Part) ListHeaderMembers() []rowfit.Member {
 
 // findCharset returns the charset of the message, or of its first part.
 func (p *Part) findCharset() string {
-	for depth := 0; p.isMultipart() && depth < maxNestingDepth; depth++ {
+	for depth := 0; p.IsMultipart() && depth < maxNestingDepth; depth++ {
 		children := p.Children
 		if children == nil {
 			children = p.splitMultipart()

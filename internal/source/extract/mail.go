@@ -108,6 +108,7 @@ func (x *extraction) readMessage(raw []byte) error {
 		return err
 	}
 	x.result.Parties.Add(message.ListAllParties(content.Text))
+	x.result.Parties.Add(content.EnclosedParties)
 	for _, unsearchable := range content.UnsearchableParts {
 		x.result.UnsearchableParts = append(x.result.UnsearchableParts, prefix+unsearchable)
 	}

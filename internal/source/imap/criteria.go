@@ -56,7 +56,11 @@ var headersByField = func() map[string][]string {
 
 // readsJournalReports reports whether predicate may match a journal report by its text, whatever its header.
 func readsJournalReports(predicate *query.Predicate) bool {
-	return strings.TrimSuffix(predicate.Field, email.NameSuffix) == email.FieldOtherParties
+	return isOtherPartiesField(predicate.Field)
+}
+
+func isOtherPartiesField(name string) bool {
+	return strings.TrimSuffix(name, email.NameSuffix) == email.FieldOtherParties
 }
 
 func isTimePredicate(predicate *query.Predicate) bool { return predicate.Type == query.Time }

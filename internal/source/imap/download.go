@@ -100,15 +100,17 @@ func (d *download) waitForParsers(pipelineErr error) error {
 
 // newStartStep returns the first FETCH of group.
 //
-// A search that reads text fetches the start of each body. Any other fetches only the first part, and so no attachment.
+// A search that reads the body fetches its start, and the whole header, which holds text if no empty line ends it.
+// Any other fetches only the first part, and so no attachment.
 // With SEARCHRES it adds the second part where that is an alternative, which would otherwise cost a round trip. The
 // server could also select by size, but Dovecot then rewrites the file list of a Maildir for every page.
 func (d *download) newStartStep(target *folder, group messageGroup, isIsolated bool) step {
 	body := section{name: firstPartSection, maxBytes: smallMessageBytes}
-	if d.readsText {
-		body.name = textSection
-	}
 	commonItems := "BODYSTRUCTURE " + formatHeaderItems(rowFieldNames) + " "
+	if d.readsBody {
+		body.name = textSection
+		commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "
+	}
 	var (
 		uids            []uint32
 		locatedCommands []*wire.Command
@@ -121,14 +123,15 @@ func (d *download) newStartStep(target *folder, group messageGroup, isIsolated b
 		}
 	}
 	commands := d.listFetchCommands(uids, commonItems+formatSectionItems([]section{body}), isIsolated)
-	addsAlternatives := !d.readsText && len(commands) == 1 && d.canSave()
+	addsAlternatives := !d.readsBody && len(commands) == 1 && d.canSave()
 	if addsAlternatives {
 		commands = append(commands, wire.NewCommand("UID SEARCH RETURN (SAVE) UID "+wire.NewSet(uids).String()+` HEADER Content-Type "alternative"`),
 			newFetchCommand("$", formatSectionItem(secondPartSection, smallMessageBytes+1)))
 	}
 	isComplete := func(items *fetchedItems) bool {
 		needsAlternative := addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
-		return items.hasHeader() && items.structure.IsList && items.sections[body.name] != nil && !needsAlternative
+		return items.hasHeader() && items.structure.IsList && items.sections[body.name] != nil && !needsAlternative &&
+			(!d.readsBody || items.sections[rawHeaderSection] != nil)
 	}
 	consume := func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) }
 	return newFetchStep(target, append(commands, locatedCommands...), isComplete, consume)
@@ -141,7 +144,7 @@ func (d *download) formatLocatedItems(body section, names []string) string {
 		sections = append(sections, body)
 	}
 	for _, name := range names {
-		sections = append(sections, section{name: name, maxBytes: max(d.getMaxTextBytes(), int(d.options.MaxAttachmentBytes))})
+		sections = append(sections, section{name: name, maxBytes: d.getMaxTextBytes() + int(d.options.MaxAttachmentBytes) + smallMessageBytes})
 	}
 	return formatSectionItems(sections)
 }
@@ -196,8 +199,8 @@ func (d *download) parseStart(fetched *message, items *fetchedItems) error {
 		items.fillParts(parsed.missing)
 		return d.finishMessage(fetched, parsed)
 	}
-	for _, content := range items.sections {
-		if len(content) <= smallMessageBytes {
+	for name, content := range items.sections {
+		if len(content) <= smallMessageBytes || name == rawHeaderSection {
 			parsed.reservedBytes += len(content)
 		}
 	}
@@ -216,6 +219,7 @@ func (d *download) parseSections(fetched *message, items *fetchedItems) error {
 
 func (d *download) finishMessage(fetched *message, parsed *draft) error {
 	defer d.memory.Release(parsed.reservedBytes)
+	parsed.root.SetRawHeader(parsed.rawHeader)
 	row, err := d.buildRow(fetched, parsed)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ const (
 
 	// The keys of fetchedItems.sections.
 	headerSection     = "HEADER.FIELDS"
+	rawHeaderSection  = "HEADER"
 	textSection       = "TEXT"
 	firstPartSection  = "1"
 	secondPartSection = "2"

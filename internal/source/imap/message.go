@@ -3,6 +3,7 @@ package imap
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -56,6 +57,10 @@ func listFolderKeys(messages []*message) (keys []uint32) {
 // draft is the content of a message that has no row yet.
 type draft struct {
 	root *email.Part
+	// rawHeader is nil unless the request reads the body.
+	rawHeader []byte
+	// usesStructure is true if root follows the server's BODYSTRUCTURE although the request depends on the body.
+	usesStructure bool
 	// time is zero for a message that the server does not send.
 	time time.Time
 	// missing lists the sections that root lacks.
@@ -81,10 +86,10 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 	if !items.hasHeader() {
 		return nil
 	}
-	parsed := &draft{root: items.parseHeader()}
+	parsed := &draft{root: items.parseHeader(), rawHeader: items.sections[rawHeaderSection]}
 	header := parsed.root.Header
 	parsed.time = time.Unix(r.getUnixTime(header, items.arrival), 0)
-	if len(items.sections[headerSection]) >= maxHeaderBytes {
+	if max(len(items.sections[headerSection]), len(parsed.rawHeader)) >= maxHeaderBytes {
 		parsed.unsearchableParts = append(parsed.unsearchableParts, "header: too large")
 	}
 	body := items.sections[textSection]
@@ -105,11 +110,24 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 	if !items.structure.IsList {
 		return nil
 	}
+	if r.dependsOnBody(parsed.root, items) {
+		if whole, fits := planWholeBody(parsed.root, items.structure, r.getMaxTextBytes(), int(r.options.MaxAttachmentBytes)); fits {
+			parsed.missing = []section{whole}
+			return parsed
+		}
+		parsed.usesStructure = true
+	}
 	planner := sectionPlanner{readsAttachments: r.readsAttachments, fetched: items.sections}
 	parsed.root = planner.buildMessage(items.structure, "", scope{})
 	setHeader(parsed.root, header)
 	parsed.missing = planner.selectSections(r.getMaxTextBytes(), int(r.options.MaxAttachmentBytes))
 	return parsed
+}
+
+// dependsOnBody reports whether the body of root can decide whether it passes the residual filter.
+func (r *request) dependsOnBody(root *email.Part, items *fetchedItems) bool {
+	return r.readsBody || (r.readsJournalReports && root.IsJournalReport()) ||
+		(r.residual != nil && email.NeedsBodyCharset(string(items.sections[headerSection])))
 }
 
 // getMaxTextBytes bounds the text that is searched of one message, which may be far longer than its row.
@@ -129,6 +147,10 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 		return row, err
 	}
 	content.UnsearchableParts = append(content.UnsearchableParts, parsed.unsearchableParts...)
+	isCut := slices.ContainsFunc(content.UnsearchableParts, func(part string) bool { return strings.HasSuffix(part, ": too large") })
+	if parsed.usesStructure && o.readsAttachments && !isCut {
+		content.UnsearchableParts = append(content.UnsearchableParts, "message: too large")
+	}
 	document := rowfit.Document{ID: o.layout.formatID(built.owner, built.folderKey, built.uid), Time: parsed.time}
 	if !built.keyTime.IsZero() {
 		// The two differ only if the server has sent the message once and not the other time.

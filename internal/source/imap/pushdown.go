@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
@@ -136,7 +135,7 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 	fetching := newFetchStep(current.folder, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
 		defer o.releaseItems(items)
 		// The charset of an 8-bit header follows from the body.
-		if raw := items.sections[headerSection]; !items.hasHeader() || !utf8.Valid(raw) || len(raw) >= maxHeaderBytes {
+		if raw := items.sections[headerSection]; !items.hasHeader() || email.NeedsBodyCharset(string(raw)) || len(raw) >= maxHeaderBytes {
 			return nil
 		}
 		root := items.parseHeader()

@@ -31,7 +31,7 @@ func (r *request) findMailbox(ctx context.Context, target location) (mailbox, er
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
 	r := c.newRequest(source.PageRequest{})
-	r.readsText = true
+	r.readsBody = true
 	r.readsAttachments = true
 	target := c.layout.parseID(id)
 	owner, err := r.findMailbox(ctx, target)

@@ -24,8 +24,8 @@ type request struct {
 	memory *extract.Memory
 	// residual is nil if every row passes.
 	residual *match.Matcher
-	// readsText and readsAttachments say what the residual filter depends on.
-	readsText, readsAttachments bool
+	// readsBody, readsAttachments and readsJournalReports say what the residual filter depends on.
+	readsBody, readsAttachments, readsJournalReports bool
 }
 
 func (c *connector) newRequest(pageRequest source.PageRequest) *request {
@@ -33,7 +33,9 @@ func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 		connector: c, PageRequest: pageRequest, account: &detachableAccount{account: pageRequest.Memory},
 		readsAttachments: email.ReadsAttachments(pageRequest.Residual),
 	}
-	r.readsText = r.readsAttachments || slices.Contains(pageRequest.Residual.ListFields(), email.FieldText)
+	fields := pageRequest.Residual.ListFields()
+	r.readsBody = r.readsAttachments || slices.ContainsFunc(fields, func(name string) bool { return slices.Contains(bodyFields, name) })
+	r.readsJournalReports = slices.ContainsFunc(fields, isOtherPartiesField)
 	r.extractor = extract.New(r.account)
 	r.extractor.MaxFileMemoryBytes = c.maxFileMemoryBytes
 	r.memory = r.extractor.Memory

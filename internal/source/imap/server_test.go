@@ -39,6 +39,7 @@ var commonTests = map[string]func(fixture, *testing.T){
 	"Changes": fixture.testChanges, "NewMail": fixture.testNewMail, "Records": fixture.testRecords, "Attachments": fixture.testAttachments,
 	"AllFolders": fixture.testAllFolders, "FolderChanges": fixture.testFolderChanges, "LiveWalks": fixture.testLiveWalks,
 	"Diagnose": fixture.testDiagnose, "Participants": fixture.testParticipants, "Locators": fixture.testLocators,
+	"IrregularParts": fixture.testIrregularParts, "RowsDoNotDependOnSize": fixture.testRowsDoNotDependOnSize,
 }
 
 func TestDovecot(t *testing.T) {

@@ -137,6 +137,11 @@ func openConnector(t testing.TB, entry string) source.Connector {
 	return conformance.NewSubject(t, registry.Open, entry).OpenConnector(t)
 }
 
+// formatSourceName returns a, b and so on, and after z then za, zb and so on.
+func formatSourceName(index int) string {
+	return strings.Repeat("z", index/26) + string(rune('a'+index%26))
+}
+
 // newEngine returns an engine over the entries, whose sources it names a, b and so on.
 func newEngine(t testing.TB, entries ...string) *engine.Engine {
 	t.Helper()
@@ -147,7 +152,7 @@ func newEngine(t testing.TB, entries ...string) *engine.Engine {
 	for index, entry := range entries {
 		subject := conformance.NewSubject(t, registry.Open, entry+"\nhedging: off")
 		options.Sources = append(options.Sources, &engine.Source{
-			Name: string(rune('a' + index)), Connector: subject.OpenConnector(t),
+			Name: formatSourceName(index), Connector: subject.OpenConnector(t),
 			Policy: policy.New(subject.Settings, source.Environment{FleetSize: 1, Timeout: time.Minute}, policyMetrics),
 		})
 	}

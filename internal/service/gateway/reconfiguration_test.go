@@ -18,6 +18,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
 )
 
 const caseCount = 100
@@ -35,7 +37,8 @@ func serveCases(t *testing.T) string {
 				"id": fmt.Sprintf("%03d", index), "created": formatTime((index*37 + 50) % caseCount), "updated": formatTime(index * 13 % caseCount),
 				"owner": []string{"ann", "bob"}[index%2], "author": []string{"ann", "bob", "lee"}[index%3],
 			}
-			if to := request.FormValue("to"); row["created"] >= request.FormValue("from") && (to == "" || row["created"] <= to) {
+			to := request.FormValue("to")
+			if row["id"] > request.FormValue("after") && row["created"] >= request.FormValue("from") && (to == "" || row["created"] <= to) {
 				rows = append(rows, row)
 			}
 		}
@@ -85,10 +88,14 @@ func (w *walk) dropCursor(t *testing.T, edit func(*merge.SourceState)) {
 	require.NoError(t, err)
 	state := &opened.State.Sources[0]
 	state.Position = state.Position.Rewind(opened.Plan.Sources[0].Method.Layout)
-	edit(state)
+	if edit != nil {
+		edit(state)
+	}
 	w.request.PageToken, err = keys.Seal(opened, opened.State)
 	require.NoError(t, err)
 }
+
+func dropStreamFormat(state *merge.SourceState) { state.StreamFormat = 0 }
 
 func TestReconfiguredSourceKeepsItsRowsOrIsRefused(t *testing.T) {
 	entry := serveCases(t)
@@ -117,7 +124,7 @@ func TestReconfiguredSourceKeepsItsRowsOrIsRefused(t *testing.T) {
 				expected := newWalk(w.node, test.query, test.order, 30).readRows(t, caseCount)
 				w.readRows(t, 30)
 				if !route.hasCursor {
-					w.dropCursor(t, func(*merge.SourceState) {})
+					w.dropCursor(t, nil)
 				}
 				w.node = newRoutedEngine(t, test.change.Replace(entry), route.hasGateway)
 				if test.isRefused {
@@ -152,7 +159,7 @@ func TestPositionWithoutFormatAndCursorIsFoundInItsOwnOrder(t *testing.T) {
 			w := newWalk(newNode(first), "owner:ann", api.OrderInterleave, 20)
 			expected := newWalk(w.node, "owner:ann", api.OrderInterleave, 20).readRows(t, caseCount)
 			w.readRows(t, 20)
-			w.dropCursor(t, func(state *merge.SourceState) { state.StreamFormat = 0 })
+			w.dropCursor(t, dropStreamFormat)
 			w.node = newNode(seekable)
 			assert.Equal(t, expected, w.readRows(t, 2*caseCount))
 		}
@@ -210,4 +217,16 @@ func TestTimeCursorsFitAnEntryOfTheFirstRelease(t *testing.T) {
 		node := newEngine(t, "name: a\ntype: gateway\nwarm_connections: 0\nmax_cursor_bytes: 21\nurl: "+startGateway(t, "", entry).url+"/tickets")
 		assert.Equal(t, expected, newWalk(node, "*", api.OrderInterleave, 5).readRows(t, 2*ticketCount))
 	}
+}
+
+// A walk reads the rows without a time by adding such a predicate to its filter.
+func TestPredicateOnTheKeyKeepsTheStreamFormat(t *testing.T) {
+	connector := openConnector(t, startGateway(t, "", serveCases(t)).entry)
+	request := source.PageRequest{Order: source.OrderNewest, ReplyStreamFormat: new(source.StreamFormat)}
+	_, _, err := conformance.FetchRows(t.Context(), connector, request)
+	require.NoError(t, err)
+	require.NotZero(t, *request.ReplyStreamFormat)
+	request.StreamFormat, request.Filter = *request.ReplyStreamFormat, conformance.BindQuery(t, "-time>=1900-01-01", connector.Capabilities().Schema)
+	_, _, err = conformance.FetchRows(t.Context(), connector, request)
+	require.NoError(t, err)
 }

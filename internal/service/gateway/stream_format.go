@@ -52,9 +52,16 @@ func hashSettings(definition *scan.Definition, includesCursors bool) uint64 {
 	if hashes == nil {
 		return 0
 	}
-	sum, pushedNames := hashes.HashStream(definition.Order, definition.Ordering), definition.Pushed.ListFields()
+	sum := hashes.HashStream(definition.Order, definition.Ordering)
 	for _, name := range query.And(definition.Pushed, definition.Residual).ListFields() {
-		sum += hashes.HashField(name, includesCursors && definition.CursorType != source.CursorKeyset && slices.Contains(pushedNames, name))
+		if name != definition.Ordering.Field { // sum covers the key, on which only some requests of a walk have a predicate.
+			sum += hashes.ValueByField[name]
+		}
+	}
+	if includesCursors && definition.CursorType != source.CursorKeyset {
+		for _, name := range definition.Pushed.ListFields() {
+			sum += hashes.PushdownByField[name]
+		}
 	}
 	return sum
 }

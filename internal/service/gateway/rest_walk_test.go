@@ -4,8 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -19,18 +19,7 @@ import (
 var (
 	firstRESTSeed = flag.Uint64("rest.seed", 1, "the first seed of the walks over a REST model")
 	restSeedCount = flag.Uint64("rest.count", 20, "the number of seeds of the walks over a REST model")
-	restTrace     = flag.Bool("rest.trace", false, "")
 )
-
-func traceReply(request *http.Request, rows []restRow) {
-	if *restTrace {
-		text := ""
-		for _, row := range rows {
-			text += fmt.Sprintf(" %d@%d", row.id, row.second)
-		}
-		fmt.Println("   ", request.Host[10:], request.URL.Query(), text)
-	}
-}
 
 // unverifiedPage is a page that lists sourceName as unverified, with the bounds of its rows in restFederation.rows.
 type unverifiedPage struct {
@@ -50,27 +39,38 @@ type restFederation struct {
 	isBackward, isDescending bool
 }
 
-func runRESTCases(t *testing.T, check func(*testing.T, *restFederation)) {
-	for seed := *firstRESTSeed; seed < *firstRESTSeed+*restSeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+// runRESTSeeds runs check for the seeds of the flags, and for furtherSeeds.
+func runRESTSeeds(t *testing.T, furtherSeeds []uint64, check func(*testing.T, *rand.Rand)) {
+	seeds := furtherSeeds
+	for index := range *restSeedCount {
+		seeds = append(seeds, *firstRESTSeed+index)
+	}
+	for _, seed := range seeds {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			f := &restFederation{random: rand.New(rand.NewPCG(seed, 0))}
-			var entries []string
-			for range pickValue(f.random, 1, 1, 2) {
-				model := newRESTModel(f.random, drawRESTTraits(f.random))
-				entry := model.serve(t)
-				hasGateway := f.random.IntN(2) == 0
-				if hasGateway {
-					entry = startGateway(t, "source_timeout: 1m", entry).entry
-				}
-				t.Logf("gateway %t, %+v", hasGateway, model.restTraits)
-				f.models = append(f.models, model)
-				entries = append(entries, entry)
-			}
-			f.node = newEngine(t, entries...)
-			check(t, f)
+			check(t, rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
+}
+
+func runRESTCases(t *testing.T, check func(*testing.T, *restFederation), furtherSeeds ...uint64) {
+	runRESTSeeds(t, furtherSeeds, func(t *testing.T, random *rand.Rand) {
+		f := &restFederation{random: random}
+		var entries []string
+		for range pickValue(f.random, 1, 1, 2) {
+			model := newRESTModel(f.random, drawRESTTraits(f.random))
+			entry := model.serve(t)
+			hasGateway := f.random.IntN(2) == 0
+			if hasGateway {
+				entry = startGateway(t, "source_timeout: 1m", entry).entry
+			}
+			t.Logf("gateway %t, %+v", hasGateway, model.restTraits)
+			f.models = append(f.models, model)
+			entries = append(entries, entry)
+		}
+		f.node = newEngine(t, entries...)
+		check(t, f)
+	})
 }
 
 func (f *restFederation) enableChanges() {
@@ -105,9 +105,6 @@ func (f *restFederation) retryCall(t *testing.T, call func() error) {
 		if err == nil {
 			return
 		}
-		if *restTrace {
-			fmt.Println("ERROR", err)
-		}
 		require.ErrorContains(t, err, string(api.SourceChanged))
 		require.Less(t, f.applyChanges(0), changesBefore, "refused without a change: %v", err)
 	}
@@ -122,13 +119,6 @@ func (f *restFederation) addPage(page *engine.Page) {
 	f.isDescending = f.isBackward != (page.Order == api.OrderNewest)
 	for _, name := range page.UnverifiedSources {
 		f.unverifiedPages = append(f.unverifiedPages, unverifiedPage{sourceName: name, start: start, end: len(f.rows)})
-	}
-	if *restTrace {
-		fmt.Print("PAGE ", page.Order, page.UnverifiedSources, page.StopReason, page.NoPreviousReason)
-		for _, row := range page.Rows {
-			fmt.Printf(" %s/%s%s", row.Source, row.ID, map[bool]string{true: "*"}[row.MayRepeat])
-		}
-		fmt.Println()
 	}
 }
 
@@ -269,7 +259,7 @@ func TestRESTCountAcrossChanges(t *testing.T) {
 		for name, matchCount := range counts.CountsBySource {
 			require.True(t, matchCount == expected[name] || slices.Contains(counts.UnverifiedSources, name), "count of %s is %d, expected %d", name, matchCount, expected[name])
 		}
-	})
+	}, 5477)
 }
 
 func TestRESTPageIsReproduced(t *testing.T) {

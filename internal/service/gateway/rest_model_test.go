@@ -47,7 +47,6 @@ type restModel struct {
 	// Each request is preceded by one of changesLeft changes with the probability changeChance.
 	changesLeft  int
 	changeChance float64
-	requestCount int
 }
 
 func pickValue[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -79,8 +78,11 @@ func newRESTModel(random *rand.Rand, traits restTraits) *restModel {
 }
 
 // serve starts the API, and returns its source entry.
-func (m *restModel) serve(t testing.TB) string {
-	server := httptest.NewServer(m)
+func (m *restModel) serve(t testing.TB) string { return m.serveHandler(t, m) }
+
+// serveHandler is serve with a handler that wraps m.
+func (m *restModel) serveHandler(t testing.TB, handler http.Handler) string {
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	paging, bounds, pushdown := "", "", "none"
 	if m.paging == "cursor" {
@@ -139,7 +141,6 @@ func (r restRow) formatTime() string {
 func (m *restModel) selectRows(parameters url.Values) []restRow {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.requestCount++
 	from, to := parameters.Get("from"), cmp.Or(parameters.Get("to"), "9999")
 	return slices.DeleteFunc(slices.Clone(m.rows), func(row restRow) bool {
 		text := row.formatTime()
@@ -148,7 +149,10 @@ func (m *restModel) selectRows(parameters url.Values) []restRow {
 }
 
 func (m *restModel) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	m.applyChange(m.changeChance)
+	m.mutex.Lock()
+	chance := m.changeChance
+	m.mutex.Unlock()
+	m.applyChange(chance)
 	parameters := request.URL.Query()
 	rows, direction := m.selectRows(parameters), 1
 	if parameters.Get("order") == "desc" {
@@ -173,7 +177,6 @@ func (m *restModel) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	for _, row := range rows[min(start, end):end] {
 		encodedRows = append(encodedRows, map[string]any{"id": row.id, "time": row.formatTime(), "tag": strconv.FormatBool(row.isMatch)})
 	}
-	traceReply(request, rows[min(start, end):end])
 	reply := map[string]any{"rows": encodedRows, "more": end < len(rows)}
 	if end < len(rows) {
 		reply["next"] = fmt.Sprintf("%d-%d-%d", end, rows[end-1].second, rows[end-1].rank)

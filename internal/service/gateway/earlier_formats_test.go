@@ -1,0 +1,61 @@
+package gateway_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+// searchIDs returns the ids of the reply to body on path, as a JSON array.
+func (g *runningGateway) searchIDs(t *testing.T, path, body string) string {
+	recorder := httptest.NewRecorder()
+	g.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, g.url+path, strings.NewReader(body)))
+	require.Equal(t, http.StatusOK, recorder.Code, recorder.Body.String())
+	return gjson.Get(recorder.Body.String(), "rows.#.id").Raw
+}
+
+func TestWalkOfFormat1KeepsItsMatchingRules(t *testing.T) {
+	remote := startGateway(t, "", serveLocalSource(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, `{"rows":[{"id":"1","from":"dana@example.com"},{"id":"2","from":"Dana <dana@example.com>"}],"next_cursor":null}`)
+	}), "fields: {from: {type: keyword}}"))
+	const body = `{"filter":{"field":"from","op":"eq","value":"dana@example.com"},"limit":9,"progress_markers":true,"any_order":%t}`
+	assert.JSONEq(t, `["1"]`, remote.searchIDs(t, "/mail/search", fmt.Sprintf(body, false)))
+	assert.JSONEq(t, `["1","2"]`, remote.searchIDs(t, "/mail/search", fmt.Sprintf(body, true)))
+}
+
+// earlierNodeRequest resumes a position without a cursor. Nodes of token formats 2 and 3 send the same bytes.
+const earlierNodeRequest = `{"limit":2,"progress_markers":true,"any_order":true}`
+
+func TestEarlierNodeGetsTheOrderOfTheGatewayThatPrintedItsEntry(t *testing.T) {
+	remote := startGateway(t, "", addTimePushdown.Replace(serveCases(t)))
+	assert.JSONEq(t, `["000","001"]`, remote.searchIDs(t, "/cases/search", earlierNodeRequest))
+	assert.JSONEq(t, `["050","023"]`, remote.searchIDs(t, "/cases/search/v2", earlierNodeRequest))
+}
+
+func TestEarlierNodeWithAnOlderEntryGetsTheOrderOfAFormat3Gateway(t *testing.T) {
+	knownbug.Run(t, "the order of the stream changed", func(t *testing.T) {
+		remote := startGateway(t, "", addTimePushdown.Replace(serveCases(t)))
+		assert.JSONEq(t, `["050","023"]`, remote.searchIDs(t, "/cases/search", earlierNodeRequest), "the order of the stream changed")
+	})
+}
+
+func TestTokenBeforeFormat4IsRefusedAfterAChangeOfItsTime(t *testing.T) {
+	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) {
+		entry := serveCases(t)
+		w := newWalk(newRoutedEngine(t, entry, true), "*", api.OrderOldest, 30)
+		w.readRows(t, 30)
+		w.dropCursor(t, dropStreamFormat)
+		w.node = newRoutedEngine(t, strings.ReplaceAll(entry, "created", "updated"), true)
+		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
+	})
+}

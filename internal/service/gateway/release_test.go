@@ -1,0 +1,215 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/sim/balancer"
+	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
+)
+
+// markerWindowSeed gives a source with cursors, ranges and ordered_by, whose progress markers depend on the method of its gateway.
+const markerWindowSeed = 1630
+
+var (
+	nameLinePattern = regexp.MustCompile(`(?m)^name: .*`)
+	// laterSettingPattern matches the settings that the first release lacks.
+	laterSettingPattern = regexp.MustCompile(`(?m)^(aliases|loop_guard|orders_ties_by_id|ordered_by).*\n`)
+)
+
+// release is an earlier executable, which scripts/test-upgrade provides.
+type release struct {
+	path    string
+	isFirst bool
+}
+
+func getRelease(t *testing.T) release {
+	path := os.Getenv("FEDSEARCH_RELEASED_BINARY")
+	if path == "" {
+		t.Skip("FEDSEARCH_RELEASED_BINARY is not set")
+	}
+	return release{path: path, isFirst: strings.Contains(path, "474762e")}
+}
+
+// adaptEntry returns entry without the settings that r lacks.
+func (r release) adaptEntry(entry string) string {
+	if r.isFirst {
+		return laterSettingPattern.ReplaceAllString(entry, "")
+	}
+	return entry
+}
+
+// formatSources returns the setting `sources` with entries, under the names that newEngine gives them.
+func formatSources(entries []string) string {
+	lines := []string{"sources:"}
+	for index, entry := range entries {
+		entry = nameLinePattern.ReplaceAllString(strings.TrimSpace(entry), "name: "+formatSourceName(index))
+		lines = append(lines, strings.ReplaceAll(entry, "\n", "\n    "))
+	}
+	return strings.Join(lines, "\n  - ")
+}
+
+func (r release) startServer(t *testing.T, command, configPath string) (url string) {
+	address := loopback.ReserveAddress(t)
+	server := exec.CommandContext(t.Context(), r.path, command, "--config", configPath, "--listen", address)
+	server.Env = append(os.Environ(), "GOMAXPROCS=2")
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
+	url = "http://" + address
+	require.Eventually(t, func() bool { return balancer.IsReady(t.Context(), http.DefaultTransport, url+"/readyz") }, time.Minute, 10*time.Millisecond)
+	return url
+}
+
+// startGateway returns the URL of a gateway over entries, and the entries that it prints.
+func (r release) startGateway(t *testing.T, entries ...string) (url string, printed []string) {
+	path := writeFile(t, "gateway.yaml", "source_timeout: 1m\n"+formatSources(entries))
+	url = r.startServer(t, "gateway", path)
+	output, err := exec.CommandContext(t.Context(), r.path, "gateway", "--config", path, "--print-sources", url).Output()
+	require.NoError(t, err)
+	var document struct{ Sources []yaml.Node }
+	require.NoError(t, yaml.Unmarshal(output, &document))
+	for index := range document.Sources {
+		encoded, err := yaml.Marshal(&document.Sources[index])
+		require.NoError(t, err)
+		printed = append(printed, string(encoded)+"warm_connections: 0\n")
+	}
+	return url, printed
+}
+
+// upgradeCase holds the node's entries with the earlier release, after the upgrade, and after the gateways' entries are replaced.
+type upgradeCase struct{ earlier, kept, reprinted []string }
+
+func (c *upgradeCase) addSource(earlier, kept, reprinted string) {
+	c.earlier, c.kept, c.reprinted = append(c.earlier, earlier), append(c.kept, kept), append(c.reprinted, reprinted)
+}
+
+// startGateways puts entry behind a gateway of each release, and returns the arguments of upgradeCase.addSource.
+func (r release) startGateways(t *testing.T, entry string) (earlier, kept, reprinted string) {
+	entry = r.adaptEntry(entry)
+	url, printed := r.startGateway(t, entry)
+	upgraded := startGateway(t, "source_timeout: 1m", nameLinePattern.ReplaceAllString(entry, "name: a"))
+	return printed[0], strings.Replace(printed[0], url, upgraded.url, 1), upgraded.entry
+}
+
+// readPages returns the pages of request from a node of r, up to the end or to the first one that this node refuses.
+func (r release) readPages(t *testing.T, entries []string, request api.SearchRequest) (pages []api.Page) {
+	settings := fmt.Sprintf("token_key_file: %s\nauth: {mode: none}\nsource_timeout: 1m\n", writeFile(t, "token.keys", tokenKey))
+	url := r.startServer(t, "serve", writeFile(t, "node.yaml", settings+formatSources(entries)))
+	for request.Query != "" || request.PageToken != "" {
+		response, err := apiclient.PostJSON(t.Context(), http.DefaultClient, url+"/v1/search", request)
+		require.NoError(t, err)
+		var page api.Page
+		err = json.NewDecoder(response.Body).Decode(&page)
+		require.NoError(t, response.Body.Close())
+		if response.StatusCode != http.StatusOK {
+			t.Logf("the earlier release answers page %d with status %d", len(pages)+1, response.StatusCode)
+			break
+		}
+		require.NoError(t, err)
+		pages, request = append(pages, page), api.SearchRequest{PageToken: page.NextPageToken}
+	}
+	return pages
+}
+
+// requireRowsOfPages requires that the bookmark of the first of pages leads through the rows of all of them.
+func requireRowsOfPages(t *testing.T, node *engine.Engine, pages []api.Page, pageSize int) {
+	var expected, actual []string
+	for _, page := range pages {
+		expected = append(expected, formatRows(page.Rows)...)
+	}
+	for token := pages[0].PageToken; token != ""; {
+		page, err := node.Search(t.Context(), engine.Caller{}, &api.SearchRequest{PageToken: token, PageSize: &pageSize})
+		require.NoError(t, err)
+		page.Release()
+		actual, token = append(actual, formatRows(page.Rows)...), page.NextPageToken
+	}
+	if pages[len(pages)-1].NextPageToken != "" {
+		actual = actual[:min(len(actual), len(expected))]
+	}
+	require.Equal(t, strings.Join(expected, " "), strings.Join(actual, " "), "from row %d", pages[0].RowOffset)
+}
+
+func TestRESTBookmarksOfAnEarlierReleaseKeepTheirRows(t *testing.T) {
+	r := getRelease(t)
+	runRESTSeeds(t, []uint64{markerWindowSeed}, func(t *testing.T, random *rand.Rand) {
+		resumedPageSize := pickValue(random, 2, 40)
+		var c upgradeCase
+		for range 1 + random.IntN(3) {
+			model := newRESTModel(random, drawRESTTraits(random))
+			entry, hasGateway := r.adaptEntry(model.serve(t)), random.IntN(3) == 0
+			t.Logf("gateway %t, %+v", hasGateway, model.restTraits)
+			if hasGateway {
+				c.addSource(r.startGateways(t, entry))
+			} else {
+				c.addSource(entry, entry, entry)
+			}
+		}
+		pages := r.readPages(t, c.earlier, api.SearchRequest{
+			Query:    pickValue(random, "tag:true", "*"),
+			Order:    pickValue(random, api.OrderInterleave, api.OrderInterleave, api.OrderNewest, api.OrderOldest),
+			PageSize: new(pickValue(random, 3, 7, 20)),
+		})
+		for _, node := range []*engine.Engine{newEngine(t, c.kept...), newEngine(t, c.reprinted...)} {
+			for _, index := range random.Perm(len(pages))[:min(len(pages), 6)] {
+				requireRowsOfPages(t, node, pages[index:], resumedPageSize)
+			}
+		}
+	})
+}
+
+// The token of 60 such sources has no space for every cursor.
+func TestFullTokensOfAnEarlierReleaseKeepTheirRows(t *testing.T) {
+	r := getRelease(t)
+	entry := addTimePushdown.Replace(serveCases(t))
+	t.Run("opaque", func(t *testing.T) { r.checkFullTokens(t, entry) })
+	useKeysets := strings.NewReplacer("type: cursor, next: next}", "type: keyset, key_type: string}\nmax_cursor_bytes: 40", `cursor: "{cursor}"`, `after: "{key}"`,
+		", oldest: created, newest: -created", "")
+	t.Run("keyset", func(t *testing.T) { r.checkFullTokens(t, useKeysets.Replace(entry)) })
+}
+
+func (r release) checkFullTokens(t *testing.T, entry string) {
+	earlier, kept, reprinted := r.startGateways(t, entry)
+	var c upgradeCase
+	for range 60 {
+		c.addSource(earlier, kept, reprinted)
+	}
+	pages := r.readPages(t, c.earlier, api.SearchRequest{Query: "*"})
+	require.NotEmpty(t, pages)
+	last := pages[len(pages)-1]
+	require.Equal(t, 60*caseCount, int(last.RowOffset)+len(last.Rows))
+	for _, node := range []*engine.Engine{newEngine(t, c.kept...), newEngine(t, c.reprinted...)} {
+		for _, index := range []int{0, 4, 40} {
+			requireRowsOfPages(t, node, pages[index:], api.MaxPageSize)
+		}
+	}
+}
+
+func TestRollbackOfAGatewayToAnEarlierReleaseIsRefused(t *testing.T) {
+	earlier, kept, _ := getRelease(t).startGateways(t, addTimePushdown.Replace(serveCases(t)))
+	for _, hasCursor := range []bool{true, false} {
+		w := newWalk(newEngine(t, kept), "*", api.OrderInterleave, 30)
+		w.readRows(t, 30)
+		if !hasCursor {
+			w.dropCursor(t, nil)
+		}
+		w.node = newEngine(t, earlier)
+		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
+		w.node = newEngine(t, kept)
+		require.Len(t, w.readRows(t, math.MaxInt), caseCount)
+	}
+}

@@ -67,6 +67,8 @@ func isWesternSequence(previous, current, next rune) bool {
 	switch {
 	case current == utf8.RuneError:
 		return false
+	case strings.ContainsRune("†‡ƒˆ‰˜", current) && max(previous, next) >= utf8.RuneSelf: // These bytes are common in Shift JIS.
+		return false
 	case isAccentedLetter(current):
 		return isWesternLetterSequence(previous, current, next)
 	case unicode.IsLetter(previous) && unicode.IsLetter(next):

@@ -146,15 +146,19 @@ func TestGuessedCharsetOfADownloadHidesNoText(t *testing.T) {
 		case "/files/cyrillic":
 			writer.Header().Set("Content-Type", "text/plain; charset=iso-8859-1")
 			return "paid to \xc8\xe2\xe0\xed\xee\xe2"
+		case "/files/japanese":
+			writer.Header().Set("Content-Type", "text/plain; charset=windows-1252")
+			return "paid to \x93\x63\x92\x86"
 		case "/files/western":
 			writer.Header().Set("Content-Type", "text/plain; charset=iso-8859-2")
 			return "paid to S\xf8ren"
 		default:
-			return `{"rows": [{"id": 1, "files": [{"id": "cyrillic", "name": "a.txt"}]}, {"id": 2, "files": [{"id": "western", "name": "b.txt"}]}]}`
+			return `{"rows": [{"id": 1, "files": [{"id": "cyrillic", "name": "a.txt"}]}, {"id": 2, "files": [{"id": "western", "name": "b.txt"}]},
+				{"id": 3, "files": [{"id": "japanese", "name": "c.txt"}]}]}`
 		}
 	})
 	opened := openConnector(t, mock.url, cursorPaging+"response: {rows: rows, attachments: files}\nattachments: {path: '/files/{attachment.id}'}\n"+titleEntry)
-	checkQueries(t, opened, map[string]string{"unsearchable:true": "1", "søren": "2", "paid": "1 2"})
+	checkQueries(t, opened, map[string]string{"unsearchable:true": "1 3", "søren": "2", "paid": "1 2 3"})
 }
 
 func TestRedmineAttachmentDescriptionIsSearched(t *testing.T) {

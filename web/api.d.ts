@@ -119,6 +119,7 @@ declare namespace Api {
     count_without_time: number;
     pending_sources: { source: string; rows_scanned: number; rows_to_scan?: number }[];
     complete: boolean;
+    unverified_sources?: string[];
     source_count: number;
   }
 

@@ -19,7 +19,7 @@ import (
 
 const liveMailbox = "Live"
 
-// liveSource is a source whose rows the browser tests add and delete. Row number n has the time n hours after 2024 began.
+// liveSource is a source whose rows the browser tests add and delete. Row number n has the time n days after 2024 began.
 type liveSource struct {
 	entry string
 	// addRows and deleteRows take the numbers of the first and the last row.
@@ -49,7 +49,7 @@ func createLiveTable(t *testing.T, postgres *testserver.Postgres) *liveSource {
 			postgres.FormatDSN("postgres")),
 		addRows: func(first, last int) {
 			postgres.Execute(t, fmt.Sprintf(
-				"INSERT INTO live SELECT n, 'row ' || n, timestamptz '2024-01-01Z' + n * interval '1 hour' FROM generate_series(%d, %d) AS n", first, last))
+				"INSERT INTO live SELECT n, 'row ' || n, timestamptz '2024-01-01Z' + n * interval '24 hours' FROM generate_series(%d, %d) AS n", first, last))
 		},
 		deleteRows: func(first, last int) {
 			postgres.Execute(t, fmt.Sprintf("DELETE FROM live WHERE id BETWEEN %d AND %d", first, last))
@@ -64,7 +64,7 @@ func createLiveMailbox(t *testing.T, server testserver.MailServer) *liveSource {
 		addRows: func(first, last int) {
 			var messages []string
 			for number := first; number <= last; number++ {
-				date := time.Date(2024, time.January, 1, number, 0, 0, 0, time.UTC).Format(time.RFC1123Z)
+				date := time.Date(2024, time.January, 1+number, 0, 0, 0, 0, time.UTC).Format(time.RFC1123Z)
 				messages = append(messages, fmt.Sprintf("From: dana@north.example\r\nSubject: row %d\r\nDate: %s\r\n\r\ntext\r\n", number, date))
 			}
 			server.CreateMailbox(t, liveMailbox, messages)

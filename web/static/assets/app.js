@@ -63,10 +63,7 @@ class App {
     onProblem: (problem) => this.#signIn.handleProblem(problem),
   });
   #noticeList = new NoticeList("notices", (action) => this.#runAction(action));
-  #sourcePanel = new SourcePanel(
-    (problem) => this.#signIn.handleProblem(problem),
-    () => this.#count.counts,
-  );
+  #sourcePanel = new SourcePanel((problem) => this.#signIn.handleProblem(problem), this.#count);
   #bookmarkMenu = new BookmarkMenu(
     localStore && new BookmarkStore(localStore),
     () => this.#buildBookmark(),
@@ -168,6 +165,8 @@ class App {
     this.#scanProgress.update(screen, walkId);
     this.#render();
     if (screen?.status === "done" && screen !== this.#finishedScreen) this.#finishScreen(screen);
+    // The pager does not report the screens that quick presses skip, so those cost no request.
+    if (!this.#pager.revalidation?.replacement) this.#pager.revalidation?.start();
   }
 
   /** @param {Screen | undefined} screen */
@@ -221,7 +220,7 @@ class App {
   /** Renders the parts that depend on the count: the timeline and the notices. */
   #renderCount() {
     const { screen } = this.#pager;
-    const notices = listNotices(this.#pager, this.#sources, this.#scanProgress.listSources(), this.#count.totalCount);
+    const notices = listNotices(this.#pager, this.#sources, this.#scanProgress.listSources(), this.#count.rowSurplus);
     if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
     this.#noticeList.render(notices);
     this.#timeline.render(screen, this.#count);
@@ -238,6 +237,7 @@ class App {
         screen?.stop();
         this.#count.pause();
       },
+      revalidate: () => this.#pager.revalidation?.start(),
       go_back: () => history.back(),
       pass_over: () => screen?.passOverFailures(),
       drop: () => screen?.dropSources(sourceNames),

@@ -81,6 +81,16 @@ export class Demo {
   }
 
   /**
+   * Makes a source fail until the test ends or the fault is cleared.
+   * @param {import("node:test").TestContext} context
+   * @param {string} sourceName
+   */
+  async startOutage(context, sourceName) {
+    await this.setFault(sourceName, "malformed_body");
+    context.after(() => this.setFault(sourceName, "none"));
+  }
+
+  /**
    * @param {string} sourceName
    * @param {string[]} change The kind and the flags of "fedsearch sim change".
    */

@@ -13,7 +13,7 @@ import { test } from "node:test";
  */
 
 export const INITIAL_ROW_COUNT = 184;
-export const SCENARIO_COUNT = 5;
+export const SCENARIO_COUNT = 9;
 
 /**
  * Presses Next until the page shows the last of ranges.
@@ -118,5 +118,69 @@ export function defineLiveTests(label, openPage, createSource) {
     await user.pressKeys("p");
     await user.waitForText("Rows -20 to -1");
     await readScreens(user, "Rows 1 to 50");
+  });
+
+  test(`${label}: Previous, the count and a month of a bookmark agree with the pages that were read`, async (context) => {
+    const { user } = await startReview(context, "oldest");
+    await user.movePages(-2);
+    const expectedTexts = [];
+    for (const step of [0, 1, 1, 1]) {
+      await user.movePages(step);
+      expectedTexts.push(...(await user.rows.allTextContents()));
+    }
+    const colleague = await openPage(context, user.page.url());
+    await colleague.waitForText("184 rows in total");
+    for (const rowOffset of [100, 50, 0]) {
+      await colleague.movePages(-1);
+      await colleague.waitForText(`Rows ${rowOffset + 1} to ${rowOffset + 50}`);
+      assert.deepEqual(await colleague.rows.allTextContents(), expectedTexts.slice(rowOffset, rowOffset + 50));
+    }
+    const getMonth = (text = "") => text.slice(-"2024-01-01 08:00".length).slice(0, 7);
+    const lastMonth = getMonth(expectedTexts.at(-1));
+    const monthTexts = expectedTexts.filter((text) => getMonth(text) === lastMonth);
+    const bar = colleague.page.locator("#periods > button").last();
+    assert.match((await bar.getAttribute("title")) ?? "", new RegExp(`: ${monthTexts.length} rows?$`));
+    await bar.click();
+    await colleague.waitForText(new RegExp(`^Rows? 1 .*from ${lastMonth}-01$`));
+    assert.deepEqual(await colleague.rows.allTextContents(), monthTexts);
+    await colleague.movePages(-1);
+    assert.deepEqual(await colleague.rows.allTextContents(), expectedTexts.slice(0, -monthTexts.length).slice(-50));
+    assert.deepEqual(await colleague.listNoticeTitles(), []);
+  });
+
+  test(`${label}: Next does not leave a prefetched row on screen that was deleted`, async (context) => {
+    const source = await createSource();
+    const user = await openPage(context);
+    const prefetch = user.page.waitForEvent(
+      "requestfinished",
+      (request) => request.url().includes("/v1/search") && Boolean(request.postDataJSON().page_token),
+    );
+    await user.submitRequest({ sources: [source.name], order: "oldest" });
+    await prefetch;
+    await source.deleteOldestRows(60);
+    await user.movePages(1);
+    const actualTexts = await user.rows.allTextContents();
+    await user.search("*");
+    await user.waitForText("124 rows in total");
+    assert.deepEqual(actualTexts, await user.rows.allTextContents());
+  });
+
+  test(`${label}: row numbers that exceed the count after retention are explained`, async (context) => {
+    const { source, user } = await startReview(context, "oldest");
+    await source.deleteOldestRows(30);
+    await user.page.reload();
+    await readScreens(user, "Rows 151 to 184 of 184");
+    await user.waitForText("154 rows in total");
+    assert.deepEqual(await user.listNoticeTitles(), ["These pages have 30 more rows than the count"]);
+  });
+
+  test(`${label}: a month that has fewer rows than were counted marks the total as outdated`, async (context) => {
+    const { source, user } = await startReview(context, "oldest");
+    await source.deleteOldestRows(150);
+    await user.page.locator("#periods > button").first().click();
+    await user.waitForText("End of results");
+    assert.equal(await user.rows.count(), 34);
+    assert.equal(await user.page.locator("#total").textContent(), "184 rows when counted");
+    assert.deepEqual(await user.listNoticeTitles(), ["The count has 150 more rows than these pages"]);
   });
 }

@@ -103,6 +103,34 @@ export class SearchPage {
     return this.page.getByText(text, { exact: true }).filter({ visible: true }).first().waitFor();
   }
 
+  /** Waits until the current page has no request in flight. */
+  waitUntilLoaded() {
+    return this.page.locator("body:not(.loading)").waitFor();
+  }
+
+  /**
+   * Presses Next (or Previous, if pageCount is negative) once for each page, and lets each page load.
+   * @param {number} pageCount
+   */
+  async movePages(pageCount) {
+    for (let index = 0; index < Math.abs(pageCount); index++) {
+      await this.waitUntilLoaded();
+      await this.pressKeys(pageCount > 0 ? "n" : "p");
+    }
+    await this.waitUntilLoaded();
+  }
+
+  listNoticeTitles() {
+    return this.page.locator("#notices > * > p > strong").allTextContents();
+  }
+
+  /** @param {Api.SearchRequest} request */
+  async submitRequest({ query = "*", sources, order = "interleave" }) {
+    if (sources) await this.selectSources(...sources);
+    await this.page.getByLabel("Order", { exact: true }).selectOption(order);
+    await this.search(query);
+  }
+
   /** @param {string[]} sourceNames */
   async selectSources(...sourceNames) {
     await this.clickButton("All sources");

@@ -183,7 +183,8 @@ test("a named bookmark holds no row, and opens after every node was killed", asy
     stored.local.map(([key, value]) => [key, Object.keys(JSON.parse(value))]),
     [["fedsearch.bookmark.Case 17", ["position", "query", "rowNumber", "savedAt"]]],
   );
-  for (const text of stored.session) assert.match(text, /^fedsearch\.read\.\w+$|^{"digest":"[\w-]+","outages":\[\]}$/);
+  for (const text of stored.session)
+    assert.match(text, /^fedsearch\.read\.\w+$|^{"digest":"[\w-]+","outages":\[\]}$|^\[("[\da-f]{16}",?)+\]$/);
   assert.deepEqual(stored.other, [["walkId"], "", []]);
 
   await user.page.goto(demo.url);

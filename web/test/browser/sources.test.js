@@ -37,11 +37,13 @@ test("Previous does not pass over a failing source, also in a search that contin
   await user.clickButton("Previous page");
   await user.assertRows("Rows 51 to 100", rows.slice(50));
 
-  // The address of this page also reads backward.
+  // No forward token leads to the first page, so its address also reads backward.
+  await user.clickButton("Previous page");
+  await user.assertRows("Rows 1 to 50", rows.slice(0, 50));
   await demo.setFault("tickets", "malformed_body");
   await user.page.reload();
   await user.waitForText("tickets could not be searched");
-  assert.deepEqual(await user.page.locator("#notices button").allTextContents(), ["Retry"]);
+  assert.deepEqual(await user.page.locator("#notices button").allTextContents(), ["Retry", "Go to the first page"]);
 });
 
 test("a failed source is not counted as searched, and a new search has a dropped source again", async (context) => {

@@ -15,7 +15,10 @@ import { FakeServer, listIds, waitUntilIdle } from "./fakes.js";
 function createReversibleServer(rowLimits) {
   const server = new FakeServer(1000);
   return async ({ page_token = "", page_size = 50 }, signal) => {
-    if (!page_token.startsWith("<")) return server.fetchPage({ page_token, page_size }, signal);
+    if (!page_token.startsWith("<")) {
+      const page = await server.fetchPage({ page_token, page_size }, signal);
+      return { ...page, previous_page_token: page.row_offset > 0 ? `<${page.row_offset}` : undefined };
+    }
     const [end, rowLimit] = [Number(page_token.slice(1)), rowLimits.shift() ?? Infinity];
     const rowCount = rowLimit === "recovering" ? 0 : Math.min(end, page_size, rowLimit);
     const page = {

@@ -4,6 +4,7 @@
  * @typedef {object} ViewState
  * @property {string} [digest] Identifies the rows that the screen showed when it was last read.
  * @property {string[]} [outages] The sources that failed before the screen and had not answered since.
+ * @property {import("./change-tracker.js").OffsetRange} [changedRange] The rows that were read and have changed since.
  * @property {string} [openRow] The key of the row in the detail pane.
  * @property {RecordReference} [record] Shows this one row instead of a search.
  * @property {boolean} [isDamaged] The fragment names neither a token nor a record.
@@ -13,6 +14,9 @@
  */
 
 const DIGEST = /^\d+-[\da-f]{16}$/;
+const OFFSET_RANGE = /^(-?\d+)_(-?\d+)$/;
+/** A truncated value of these parameters looks valid, so it counts only if another parameter follows. */
+const UNTERMINATED_PARAMETER = /&(?:outage|drop|changed)=[^&]*$/;
 /** Sentence punctuation and brackets that a mail client or a chat takes for the end of a link. */
 const TRAILING_PUNCTUATION = /[^\w-]+$/;
 
@@ -21,15 +25,28 @@ const TRAILING_PUNCTUATION = /[^\w-]+$/;
  * it would be readable in the browser's history; a token is encrypted.
  * @param {Position} position
  */
-export function formatFragment({ page_token, allow_incomplete, digest, outages = [], openRow, record }) {
+export function formatFragment(position) {
+  const {
+    page_token,
+    allow_incomplete,
+    drop_sources = [],
+    digest,
+    outages = [],
+    changedRange,
+    openRow,
+    record,
+  } = position;
   // The last parameter proves that the id before it is whole.
   if (record) return `#${new URLSearchParams({ source: record.source, id: record.id, view: "record" })}`;
   if (!page_token) return "";
   const parameters = new URLSearchParams({ page_token });
   if (allow_incomplete) parameters.set("allow_incomplete", "true");
   for (const name of outages) parameters.append("outage", name);
+  for (const name of drop_sources) parameters.append("drop", name);
+  if (changedRange) parameters.set("changed", `${changedRange.start}_${changedRange.end}`);
   if (digest) parameters.set("read", digest);
   if (openRow) parameters.set("row", openRow);
+  if (UNTERMINATED_PARAMETER.test(String(parameters))) parameters.set("end", "1");
   return `#${parameters}`;
 }
 
@@ -41,16 +58,21 @@ export function formatFragment({ page_token, allow_incomplete, digest, outages =
 export function parseFragment(fragment) {
   const text = fragment.replace(/^#/, "").replaceAll("&amp;", "&");
   if (!text) return undefined;
-  const parameters = new URLSearchParams(text);
+  const parameters = new URLSearchParams(text.replace(UNTERMINATED_PARAMETER, ""));
   /** @param {string} name */
   const readParameter = (name) => (parameters.get(name) ?? "").replace(/\s/g, "").replace(TRAILING_PUNCTUATION, "");
   const [source, id] = [parameters.get("source"), parameters.get("id")];
   if (source && id !== null && readParameter("view") === "record") return { record: { source, id } };
   if (!readParameter("page_token")) return { isDamaged: true };
+  /** @param {string} name */
+  const readSourceNames = (name) => parameters.getAll(name).map((value) => value.replace(/\s/g, ""));
+  const range = OFFSET_RANGE.exec(readParameter("changed"));
   return {
     page_token: readParameter("page_token"),
     allow_incomplete: readParameter("allow_incomplete") === "true",
-    outages: parameters.getAll("outage"),
+    outages: readSourceNames("outage"),
+    ...(parameters.has("drop") && { drop_sources: readSourceNames("drop") }),
+    ...(range && { changedRange: { start: Number(range[1]), end: Number(range[2]) } }),
     digest: DIGEST.exec(readParameter("read"))?.[0],
     openRow: readParameter("row") || undefined,
   };

@@ -1,6 +1,7 @@
 // A walk only moves forward, so it never delivers a row that arrives behind its position. These functions say so.
 
-import { formatCount, formatNumber } from "./format.js";
+import { formatCount, formatNames, formatNumber } from "./format.js";
+import { listSourceNames } from "./source-failures.js";
 
 /**
  * @typedef {import("./screen.js").Screen} Screen
@@ -12,35 +13,61 @@ import { formatCount, formatNumber } from "./format.js";
  * @param {Pick<import("./pager.js").Pager, "screen" | "isFirstScreen">} pager
  */
 export function needsArrivalReminder({ screen, isFirstScreen }) {
-  return screen?.hasEarlierRows === true && !screen.initialRequest.query && (isFirstScreen || screen.isLast);
+  return Boolean(screen?.lastPage && screen.initialRequest.page_token && (isFirstScreen || screen.isLast));
 }
 
 /**
  * Describes the evidence that rows before screen were added or deleted after the walk had passed them.
  * @param {Screen} screen
- * @param {number | undefined} totalCount The result of the search's count.
  * @returns {Notice | undefined}
  */
-export function describeArrivals(screen, totalCount = 0) {
+export function describeArrivals(screen) {
   const { rowOffset, previousToken, lastPage } = screen;
   if (!lastPage || lastPage.start_time) return undefined;
   if (rowOffset < 0 || (rowOffset === 0 && previousToken)) {
     const text = "They were not there when the search began. Their numbers count down from -1.";
     return { id: "arrivals", severity: "warning", title: "Rows have arrived before row 1", text, actions: [] };
   }
-  const deliveredCount = rowOffset + screen.rows.length;
-  if (screen.isLast && totalCount > deliveredCount) {
-    return {
-      id: "arrivals",
-      severity: "warning",
-      title: `The count has ${formatCount(totalCount - deliveredCount, "more row")} than these pages`,
-      text: "Rows have arrived behind your position, or were deleted after they were counted.",
-      actions: [{ kind: "first_page", label: "Search again" }],
-    };
-  }
   if (screen.isAtStart && rowOffset > 0) {
     const text = `The results now start at row ${formatNumber(rowOffset + 1)}. Earlier rows were deleted or no longer match.`;
     return { id: "arrivals", severity: "info", title: "This is the first page", text, actions: [] };
   }
   return undefined;
+}
+
+/**
+ * Describes a difference between the count and the row numbers at either end of the results.
+ * @param {Screen} screen
+ * @param {number} rowSurplus The result of computeRowSurplus.
+ * @returns {Notice | undefined}
+ */
+export function describeCountMismatch(screen, rowSurplus) {
+  if (rowSurplus === 0 || !(screen.isLast || (screen.isAtStart && screen.lastPage?.start_time))) return undefined;
+  const difference = formatCount(Math.abs(rowSurplus), "more row");
+  const droppedNames = listSourceNames(screen.listUnavailableSources().filter(({ code }) => code === "dropped"));
+  const surplusText =
+    droppedNames.length > 0
+      ? `The count leaves out ${formatNames(droppedNames)}, whose rows before the drop have row numbers.`
+      : "Rows have arrived since the count, or the row numbers include rows that were deleted or came twice.";
+  const deficitText = "Rows have arrived behind your position, or were deleted after they were counted.";
+  return {
+    id: "count",
+    severity: "warning",
+    title:
+      rowSurplus > 0 ? `These pages have ${difference} than the count` : `The count has ${difference} than these pages`,
+    text: rowSurplus > 0 ? surplusText : deficitText,
+    actions: [{ kind: "first_page", label: "Search again" }],
+  };
+}
+
+/**
+ * Explains why Previous shows rows of the screen that it has left. A source that was passed over is another cause of that.
+ * @param {Screen} screen
+ * @param {number} overlapRowCount
+ * @returns {Notice | undefined}
+ */
+export function describeOverlap({ isAtStart, allowIncomplete }, overlapRowCount) {
+  if (overlapRowCount === 0 || isAtStart || allowIncomplete) return undefined;
+  const text = `They were deleted or no longer match, so this page repeats ${formatCount(overlapRowCount, "row")} of the page that you left.`;
+  return { id: "overlap", severity: "warning", title: "Earlier rows are gone", text, actions: [] };
 }

@@ -1,4 +1,4 @@
-import { describeArrivals } from "./arrivals.js";
+import { describeArrivals, describeCountMismatch, describeOverlap } from "./arrivals.js";
 import { formatCount, formatNames, formatNumber } from "./format.js";
 import {
   buildSourceActions,
@@ -12,7 +12,7 @@ import {
  * @typedef {import("./screen.js").Screen} Screen
  *
  * @typedef {"retry" | "stop" | "pass_over" | "drop" | "restart" | "search_without" | "search_only" | "first_page"
- *   | "search_from" | "sign_in" | "go_back"} ActionKind
+ *   | "search_from" | "sign_in" | "go_back" | "revalidate"} ActionKind
  *
  * @typedef {object} Action
  * @property {ActionKind} kind
@@ -21,7 +21,7 @@ import {
  *
  * @typedef {object} Notice
  * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred" | "changed" | "previous" | "export"
- *   | "arrivals" | "limits"} id
+ *   | "arrivals" | "limits" | "count" | "overlap" | "stale"} id
  * @property {"error" | "warning" | "info"} severity
  * @property {string} title
  * @property {string} text
@@ -62,19 +62,24 @@ const CONTINUE = { kind: "retry", label: "Continue" };
 
 /**
  * Lists what the user must know about the current screen besides its rows, most urgent first.
- * @param {Partial<Pick<import("./pager.js").Pager, "screen" | "reviewRow" | "isPreviousUnknown">>} pager
+ * @param {Partial<Pick<import("./pager.js").Pager, "screen" | "reviewRow" | "isPreviousUnknown"
+ *   | "isFirstScreen" | "revalidation" | "overlapRowCount">>} pager
  * @param {{name: string}[]} sources The sources that the user may read.
  * @param {import("./scan-progress.js").SourceProgress[]} [progress]
- * @param {number} [totalCount] The result of the search's count.
+ * @param {number} [rowSurplus] By how many rows the row numbers exceed the search's count.
  * @returns {Notice[]}
  */
-export function listNotices({ screen, reviewRow, isPreviousUnknown }, sources = [], progress = [], totalCount) {
+export function listNotices(pager, sources = [], progress = [], rowSurplus = 0) {
+  const { screen, reviewRow, isPreviousUnknown, isFirstScreen = false, revalidation, overlapRowCount = 0 } = pager;
   if (!screen) return [];
   return [
-    describeUnseekable(screen) ?? describeRefusal(screen, sources),
+    describeUnseekable(screen) ?? describeBackwardRefusal(screen, isFirstScreen) ?? describeRefusal(screen, sources),
     describeBlock(screen, sources),
     reviewRow ? describeChange(reviewRow) : undefined,
-    describeArrivals(screen, totalCount),
+    describeOverlap(screen, overlapRowCount),
+    describeArrivals(screen),
+    describeCountMismatch(screen, rowSurplus),
+    revalidation?.buildNotice(),
     describeProgress(screen, progress),
     describeIncompleteness(screen, sources),
     describeLimits(screen),
@@ -168,6 +173,27 @@ function describeRefusal(screen, sources) {
     text: `The page was refused so that no row is skipped.${positionText}`,
     failures,
     actions: [RETRY, ...buildSourceActions("restart", restartable), ...listContinueActions(screen, failures)],
+  };
+}
+
+/**
+ * Describes the refusal of a bookmark whose token reads backward. An unmarked one reveals itself by a refusal in spite of
+ * allow_incomplete.
+ * @param {Screen} screen
+ * @param {boolean} isFirstScreen
+ * @returns {Notice | undefined}
+ */
+function describeBackwardRefusal({ problem, bookmark, isBackward, allowIncomplete }, isFirstScreen) {
+  const failures = problem?.sources ?? [];
+  if (problem?.code !== "source_failed" || failures.some(isPermanentFailure)) return undefined;
+  if (!isFirstScreen || !bookmark || !(isBackward || allowIncomplete)) return undefined;
+  return {
+    id: "problem",
+    severity: "error",
+    title: `${formatNames(listSourceNames(failures))} could not be searched`,
+    text: "This bookmark reads backward, which needs every source. The first page can continue without a source.",
+    failures,
+    actions: [RETRY, { kind: "first_page", label: "Go to the first page" }],
   };
 }
 

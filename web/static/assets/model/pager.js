@@ -1,5 +1,6 @@
 import { ChangeTracker } from "./change-tracker.js";
 import { getRowNumber } from "./format.js";
+import { Revalidation } from "./revalidation.js";
 import { ScreenCache } from "./screen-cache.js";
 
 /**
@@ -39,18 +40,31 @@ export class Pager {
   pendingStepCount = 0;
   /** True after an attempt to go back from a screen whose predecessor is unknown. */
   isPreviousUnknown = false;
+  /** @type {Revalidation | undefined} Set while screen has rows that were received before it became current. */
+  revalidation;
 
+  /** @type {Api.Row[]} The rows of the screen that Previous has just left. */
+  #laterRows = [];
   /** @type {import("./previous-token-store.js").PreviousPage | undefined} From where this browser came to screen. */
   #storedPrevious;
   #isLoadingPrevious = false;
-  #changeTracker = new ChangeTracker();
+  #changeTracker;
   #cache;
   #options;
 
   /** @param {PagerOptions} options */
   constructor(options) {
     this.#options = options;
-    this.#cache = new ScreenCache(options.fetchPage, (screen) => screen === this.screen && this.#publish());
+    this.#changeTracker = new ChangeTracker(options.readPages);
+    this.#cache = new ScreenCache(options.fetchPage, (screen) => this.#handleScreenChange(screen));
+  }
+
+  /** The number of rows that screen shares with the screen that Previous has just left. */
+  get overlapRowCount() {
+    const rows = this.screen?.rows ?? [];
+    return this.#laterRows.filter(
+      ({ source, id, may_repeat }) => !may_repeat && rows.some((row) => row.source === source && row.id === id),
+    ).length;
   }
 
   /**
@@ -127,7 +141,7 @@ export class Pager {
     }
     if (pendingStepCount < 0 && previousToken) {
       this.pendingStepCount++;
-      this.#showAdjacentScreen({ page_token: previousToken }, this.#storedPrevious?.digest);
+      this.#showPrevious(previousToken);
       return true;
     }
     const isWaiting =
@@ -149,26 +163,51 @@ export class Pager {
       this.#options.previousTokens.setPrevious(nextToken, previous);
     }
     const outages = screen.listOutages().map(({ source }) => source);
-    this.#showAdjacentScreen({ page_token: nextToken, outages, ...overrides });
+    this.#showAdjacentScreen({ ...this.#buildNextPosition(screen, nextToken), outages, ...overrides });
+  }
+
+  /** @param {string} previousToken */
+  #showPrevious(previousToken) {
+    this.#showAdjacentScreen({ page_token: previousToken }, this.#storedPrevious?.digest, this.screen?.rows);
+  }
+
+  /**
+   * Repeats the drops that the user has made on the next screen, which nextToken does not record.
+   * @param {Screen} screen
+   * @param {string} nextToken
+   */
+  #buildNextPosition({ rowOffset, rows, lastPage, allowIncomplete }, nextToken) {
+    const names = this.#options.readPages
+      .listDroppedNames(this.walkId, rowOffset + rows.length)
+      .filter(
+        (name) => !lastPage?.unavailable_sources.some(({ source, code }) => source === name && code === "dropped"),
+      );
+    return {
+      page_token: nextToken,
+      allow_incomplete: allowIncomplete,
+      ...(names.length > 0 && { drop_sources: names }),
+    };
   }
 
   /**
    * @param {Position & {page_token: string}} target
    * @param {string} [digest] The rows that were read there, unless this tab has read the token since.
+   * @param {Api.Row[]} [laterRows]
    */
-  #showAdjacentScreen(target, digest) {
+  #showAdjacentScreen(target, digest, laterRows) {
     const { address, readPages } = this.#options;
     const readPage = target.restart_sources ? {} : readPages.getPage(target.page_token);
     const position = { digest, ...readPage, allow_incomplete: this.screen?.allowIncomplete, ...target };
     address.pushPosition({ ...position, walkId: this.walkId });
-    this.#showScreen(position, this.walkId);
+    this.#showScreen(position, this.walkId, laterRows);
   }
 
   /**
    * @param {Position | undefined} position
    * @param {number} walkId
+   * @param {Api.Row[]} laterRows The rows of the current screen, if position is that of the screen before it.
    */
-  #showScreen(position, walkId) {
+  #showScreen(position, walkId, laterRows = []) {
     const shownScreen = this.screen;
     const isNewWalk = walkId !== this.walkId;
     // Nothing is current while screens stop and start, so that they do not write to the new address.
@@ -178,6 +217,10 @@ export class Pager {
       this.unverifiedNames.clear();
     }
     const screen = position && this.#cache.activateScreen(position, shownScreen);
+    if (screen !== shownScreen) {
+      this.#laterRows = laterRows;
+      this.#resetRevalidation(screen, position?.page_token);
+    }
     if (screen) {
       screen.earlierOutages = position.outages ?? [];
       if (position.allow_incomplete) screen.passOverFailures();
@@ -190,8 +233,38 @@ export class Pager {
     this.openRow = position?.openRow;
     this.reviewRow = undefined;
     this.isPreviousUnknown = false;
-    this.#changeTracker.startScreen(this.walkId, position?.digest);
+    this.#changeTracker.startScreen(this.walkId, position);
     void this.#findPreviousToken(position?.page_token);
+    this.#publish();
+  }
+
+  /**
+   * @param {Screen | undefined} screen The screen that becomes current.
+   * @param {string | undefined} token The token by which it was found.
+   */
+  #resetRevalidation(screen, token) {
+    const obsolete = this.revalidation;
+    this.revalidation = undefined;
+    obsolete?.stop();
+    if (!screen?.lastPage) return;
+    this.revalidation = new Revalidation(screen, () => {
+      const names = this.#options.readPages.listDroppedNames(this.walkId, screen.rowOffset);
+      return this.#cache.createScreen({
+        page_token: screen.hasRestart || screen.isBackward ? screen.bookmark : token,
+        allow_incomplete: screen.allowIncomplete,
+        ...(names.length > 0 && { drop_sources: names }),
+      });
+    });
+  }
+
+  /** @param {Screen} screen */
+  #handleScreenChange(screen) {
+    const isReplacement = screen === this.revalidation?.replacement;
+    if (!this.screen || (screen !== this.screen && !isReplacement)) return;
+    if (isReplacement && this.revalidation?.isSuccessful) {
+      this.#cache.replaceScreen(this.screen, screen);
+      [this.screen, this.revalidation] = [screen, undefined];
+    }
     this.#publish();
   }
 
@@ -215,7 +288,7 @@ export class Pager {
     for (const name of screen?.lastPage?.unverified_sources ?? []) this.unverifiedNames.add(name);
     if (screen?.bookmark) this.#savePosition(screen, screen.bookmark);
     if (this.#takePendingStep()) return;
-    if (screen?.nextToken) this.#prefetch({ page_token: screen.nextToken, allow_incomplete: screen.allowIncomplete });
+    if (screen?.nextToken) this.#prefetch(this.#buildNextPosition(screen, screen.nextToken));
     this.#options.onChange();
   }
 
@@ -225,13 +298,17 @@ export class Pager {
    */
   #savePosition(screen, token) {
     const { address, previousTokens, readPages } = this.#options;
-    const { digest, reviewRow } = this.#changeTracker.checkScreen(screen);
+    const { digest, changedRange, reviewRow } = this.#changeTracker.checkScreen(screen);
     // Pending steps must not pass the screen at which a review has to start.
     if (!this.reviewRow && reviewRow === getRowNumber(screen.rowOffset))
       this.pendingStepCount = Math.min(0, this.pendingStepCount);
     this.reviewRow = reviewRow;
     const outages = screen.earlierOutages;
-    this.position = { page_token: token, allow_incomplete: screen.allowIncomplete, digest, outages };
+    this.position = { page_token: token, allow_incomplete: screen.allowIncomplete, digest, outages, changedRange };
+    if (screen.droppedNames.length > 0) this.position.drop_sources = screen.droppedNames;
+    for (const { source, code } of screen.lastPage?.unavailable_sources ?? []) {
+      if (code === "dropped") readPages.addDrop(this.walkId, { source, rowOffset: screen.rowOffset });
+    }
     address.replacePosition({ ...this.position, openRow: this.openRow, walkId: this.walkId });
     readPages.setPage(token, this.position);
     if (this.#storedPrevious) previousTokens.setPrevious(token, this.#storedPrevious);

@@ -1,12 +1,25 @@
 import { hashValue } from "./sha256.js";
 
 const KEY_PREFIX = "fedsearch.read.";
+/** The number of consecutive row offsets whose row keys share one entry. */
+const BLOCK_ROW_COUNT = 50;
 
-/** @typedef {Pick<import("./address.js").Position, "digest" | "outages">} ReadPage */
+/**
+ * @typedef {Pick<import("./address.js").Position, "digest" | "outages">} ReadPage
+ * @typedef {{source: string, rowOffset: number}} Drop rowOffset is that of the screen on which source was dropped.
+ */
 
-/** Remembers, by token, what each screen showed in this tab. An entry takes about 70 characters. */
+/**
+ * @param {number} walkId
+ * @param {string | number} part
+ */
+function formatWalkKey(walkId, part) {
+  return `${walkId}_${part}`.replace(/\W/g, "_");
+}
+
+/** Remembers what this tab has shown: a digest for each token, and the row keys and the drops of each walk. */
 export class ReadPageStore {
-  /** @type {Map<string, string>} The entries of this page load, also those that storage refused. */
+  /** @type {Map<string, any>} The entries of this page load, also those that storage refused. */
   #entries = new Map();
   #storage;
 
@@ -20,8 +33,7 @@ export class ReadPageStore {
    * @returns {ReadPage}
    */
   getPage(token) {
-    const key = KEY_PREFIX + hashValue(token);
-    return JSON.parse(this.#entries.get(key) ?? this.#storage?.getItem(key) ?? "{}");
+    return this.#getEntry(hashValue(token)) ?? {};
   }
 
   /**
@@ -29,13 +41,98 @@ export class ReadPageStore {
    * @param {ReadPage} page
    */
   setPage(token, { digest, outages }) {
-    if (!digest) return;
-    const [key, value] = [KEY_PREFIX + hashValue(token), JSON.stringify({ digest, outages })];
-    this.#entries.set(key, value);
+    if (digest) this.#setEntry(hashValue(token), { digest, outages });
+  }
+
+  /**
+   * Stores rowKeys at the offsets from rowOffset on, and reports whether any of them replaces a different key.
+   * @param {number} walkId
+   * @param {number} rowOffset
+   * @param {string[]} rowKeys
+   */
+  replaceRowKeys(walkId, rowOffset, rowKeys) {
+    const modifiedBlocks = new Map();
+    let hasReplacedKey = false;
+    rowKeys.forEach((rowKey, rowIndex) => {
+      const { name, block, index } = this.#locateRow(walkId, rowOffset + rowIndex);
+      if (block[index] === rowKey) return;
+      hasReplacedKey ||= Boolean(block[index]);
+      block[index] = rowKey;
+      this.#entries.set(name, block);
+      modifiedBlocks.set(name, block);
+    });
+    for (const [name, block] of modifiedBlocks) this.#setEntry(name, block);
+    return hasReplacedKey;
+  }
+
+  /**
+   * Returns the first offset from rowOffset on that has no row key.
+   * @param {number} walkId
+   * @param {number} rowOffset
+   */
+  findUnreadOffset(walkId, rowOffset) {
+    for (let offset = rowOffset; ; offset++) {
+      const { block, index } = this.#locateRow(walkId, offset);
+      if (!block[index]) return offset;
+    }
+  }
+
+  /**
+   * Lists the sources that were dropped on the screens up to the one at rowOffset.
+   * @param {number} walkId
+   * @param {number} rowOffset
+   */
+  listDroppedNames(walkId, rowOffset) {
+    return this.#getDrops(walkId).flatMap((drop) => (drop.rowOffset <= rowOffset ? drop.source : []));
+  }
+
+  /**
+   * @param {number} walkId
+   * @param {Drop} drop
+   */
+  addDrop(walkId, drop) {
+    if (this.listDroppedNames(walkId, drop.rowOffset).includes(drop.source)) return;
+    this.#setEntry(formatWalkKey(walkId, "drops"), [...this.#getDrops(walkId), drop]);
+  }
+
+  /**
+   * @param {number} walkId
+   * @returns {Drop[]}
+   */
+  #getDrops(walkId) {
+    return this.#getEntry(formatWalkKey(walkId, "drops")) ?? [];
+  }
+
+  /**
+   * @param {number} walkId
+   * @param {number} rowOffset
+   */
+  #locateRow(walkId, rowOffset) {
+    const blockIndex = Math.floor(rowOffset / BLOCK_ROW_COUNT);
+    const name = formatWalkKey(walkId, blockIndex);
+    /** @type {(string | null)[]} */
+    const block = this.#getEntry(name) ?? [];
+    return { name, block, index: rowOffset - blockIndex * BLOCK_ROW_COUNT };
+  }
+
+  /** @param {string} name */
+  #getEntry(name) {
+    if (!this.#entries.has(name)) {
+      this.#entries.set(name, JSON.parse(this.#storage?.getItem(KEY_PREFIX + name) ?? "null"));
+    }
+    return this.#entries.get(name);
+  }
+
+  /**
+   * @param {string} name
+   * @param {unknown} value
+   */
+  #setEntry(name, value) {
+    this.#entries.set(name, value);
     try {
-      this.#storage?.setItem(key, value);
+      this.#storage?.setItem(KEY_PREFIX + name, JSON.stringify(value));
     } catch {
-      // The quota is exhausted. The entry stays in memory and in the address.
+      // The quota is exhausted. The entry stays in memory, and the current screen's digest in the address.
     }
   }
 }

@@ -107,7 +107,8 @@ function getScanToken({ status, responseCount, lastPage }) {
 
 /**
  * Marks the sources of an earlier outage that have advanced during screen without giving it a row. It compares the
- * screen's two tokens, which costs the sources nothing.
+ * screen's two tokens, which costs the sources nothing. In a time order a source can answer without advancing. There, a
+ * row that is not late proves that every source has either answered or been named by the page.
  * @param {Screen} screen A screen that is full.
  * @param {FetchExplanation} fetchExplanation
  */
@@ -117,8 +118,10 @@ export async function detectRecoveredSources(screen, fetchExplanation) {
   );
   if ("code" in before || "code" in after) return;
   const earlierCounts = new Map(before.sources.map(({ source, rows_scanned }) => [source, rows_scanned]));
+  const hasMergedAllSources = after.order !== "interleave" && screen.rows.some(({ late }) => !late);
   const advanced = after.sources.filter(
-    ({ source, status, rows_scanned }) => status === "exhausted" || rows_scanned > (earlierCounts.get(source) ?? 0),
+    ({ source, status, rows_scanned }) =>
+      hasMergedAllSources || status === "exhausted" || rows_scanned > (earlierCounts.get(source) ?? 0),
   );
   screen.markRecovered(advanced.map(({ source }) => source));
 }

@@ -2,7 +2,7 @@ import { Screen } from "./screen.js";
 
 /** The number of screens kept in memory, the current and the prefetched one included. */
 export const CACHED_SCREEN_COUNT = 12;
-/** An older screen is requested again. This is longer than a user reads one page, so that Next stays instant. */
+/** An older screen is not shown during its revalidation. This is longer than a user reads one page. */
 export const MAX_SCREEN_AGE_MILLISECONDS = 10 * 60 * 1000;
 /** The limit for a prefetched screen that reports an outage or the end of the results, since either may have passed. */
 export const MAX_VOLATILE_AGE_MILLISECONDS = 2000;
@@ -35,11 +35,33 @@ export class ScreenCache {
   }
 
   /**
+   * Returns a screen that is not in the cache.
+   * @param {import("./address.js").Position} position
+   */
+  createScreen(position) {
+    return new Screen(position, this.#fetchPage, this.#onChange);
+  }
+
+  /**
+   * @param {Screen} shownScreen
+   * @param {Screen} replacement The result of its revalidation.
+   */
+  replaceScreen(shownScreen, replacement) {
+    replacement.initialToken = shownScreen.initialToken;
+    replacement.hasRestart = shownScreen.hasRestart;
+    // The views keep their scroll position and their selection for an identical array.
+    if (JSON.stringify(replacement.rows) === JSON.stringify(shownScreen.rows)) replacement.rows = shownScreen.rows;
+    this.deleteScreen(shownScreen);
+    this.#screens.add(replacement);
+    this.#shownScreens.add(replacement);
+  }
+
+  /**
    * Returns the cached screen for position, or a new one.
    * @param {import("./address.js").Position} position
    */
   getScreen(position) {
-    const screen = this.findScreen(position.page_token) ?? new Screen(position, this.#fetchPage, this.#onChange);
+    const screen = this.findScreen(position.page_token) ?? this.createScreen(position);
     this.#screens.delete(screen);
     this.#screens.add(screen);
     if (this.#screens.size > CACHED_SCREEN_COUNT) this.deleteScreen([...this.#screens][0]);
@@ -64,6 +86,7 @@ export class ScreenCache {
   hasFreshScreen(token) {
     const screen = this.findScreen(token);
     if (!screen?.lastPage) return screen !== undefined;
+    if (screen.status !== "done") return false;
     const age = Date.now() - screen.responseTime;
     if (this.#shownScreens.has(screen)) return !screen.isLast && age <= MAX_SCREEN_AGE_MILLISECONDS;
     const isVolatile = screen.isLast || screen.listOutages().length > 0;

@@ -52,6 +52,10 @@ export class Screen {
   profile;
   /** True if reading backward has reached the first row, whose offset need not be 0 once rows have changed. */
   isAtStart = false;
+  /** @type {string[]} The sources that were dropped on this screen, and that bookmark does not record as dropped. */
+  droppedNames;
+  /** True if a source was restarted on this screen, which initialToken does not record. */
+  hasRestart = false;
 
   /** @type {Map<string, Api.SourceFailure | undefined>} What is last known of a source: undefined if it answered. */
   #lastFailures = new Map();
@@ -64,17 +68,20 @@ export class Screen {
   #isBackward;
   /** True if the screen has all its rows, although fewer than SCREEN_ROW_COUNT. */
   #isShort = false;
+  /** True once a source has failed, which shows that the server accepts the query for every selected source. */
+  #isQueryAccepted = false;
 
   /**
    * @param {import("./address.js").Position} position
    * @param {FetchPage} fetchPage
    * @param {(screen: Screen) => void} onChange
    */
-  constructor({ digest, outages, openRow, walkId, ...request }, fetchPage, onChange) {
+  constructor({ digest, outages, changedRange, openRow, walkId, ...request }, fetchPage, onChange) {
     this.initialToken = this.bookmark = request.page_token;
     this.#isBackward = request.page_token?.startsWith(BACKWARD_PREFIX) === true;
     if (this.#isBackward) request.page_token = request.page_token?.slice(BACKWARD_PREFIX.length);
     this.initialRequest = this.#request = request;
+    this.droppedNames = request.drop_sources ?? [];
     this.#fetchPage = fetchPage;
     this.#onChange = onChange;
   }
@@ -135,6 +142,11 @@ export class Screen {
     return this.listUnavailableSources().filter(isOutage);
   }
 
+  /** @param {string} sourceName */
+  hasAnswered(sourceName) {
+    return this.#lastFailures.has(sourceName) && !this.#lastFailures.get(sourceName);
+  }
+
   /**
    * Records that sources of earlierOutages have answered, although without a matching row.
    * @param {string[]} sourceNames
@@ -179,6 +191,7 @@ export class Screen {
   dropSources(sourceNames) {
     const names = new Set([...(this.#request.drop_sources ?? []), ...sourceNames]);
     this.#request = { ...this.#request, drop_sources: [...names] };
+    this.droppedNames = [...new Set([...this.droppedNames, ...names])];
     this.load();
   }
 
@@ -195,20 +208,49 @@ export class Screen {
   /** @param {AbortSignal} signal */
   async #fill(signal) {
     while (this.status === "loading" && !signal.aborted) {
-      const request = { ...this.#request, page_size: SCREEN_ROW_COUNT - this.rows.length };
-      if (this.#isBackward) request.allow_incomplete = false;
       this.#requestBudget--;
-      const result = await this.#fetchPage(request, signal).catch(getProblem);
+      const result = await this.#fetchNextPage(signal);
+      const forwardToken = "rows" in result && this.#isBackward && (await this.#fetchForwardToken(result, signal));
       if (signal.aborted) return;
       if ((result.profile?.duration_ms ?? 0) > (this.profile?.duration_ms ?? 0)) this.profile = result.profile;
       if ("rows" in result) {
         this.#addPage(result);
+        if (forwardToken) this.bookmark = forwardToken;
         this.#setStatus(this.#deriveStatus(this.lastPage ?? result));
       } else {
         this.problem = result;
         this.#setStatus("refused");
       }
     }
+  }
+
+  /**
+   * With a query, allow_incomplete also drops every source that cannot serve the order or the start time. The user has
+   * only agreed to pass over failures, so a query is first sent without it.
+   * @param {AbortSignal} signal
+   * @returns {Promise<Api.Page | Api.Problem>}
+   */
+  async #fetchNextPage(signal) {
+    const request = { ...this.#request, page_size: SCREEN_ROW_COUNT - this.rows.length };
+    const isUncheckedQuery = Boolean(request.query) && !this.#isQueryAccepted;
+    if (this.#isBackward || isUncheckedQuery) request.allow_incomplete = false;
+    const result = await this.#fetchPage(request, signal).catch(getProblem);
+    if (!isUncheckedQuery || "rows" in result || result.code !== "source_failed") return result;
+    this.#isQueryAccepted = true;
+    return this.allowIncomplete ? this.#fetchNextPage(signal) : result;
+  }
+
+  /**
+   * Returns a token that reads forward from the first row of page, if page completes the screen. That makes the better
+   * bookmark, because a backward token cannot pass over a source. Only the preceding page has such a token.
+   * @param {Api.Page} page A page that was read backward.
+   * @param {AbortSignal} signal
+   */
+  async #fetchForwardToken({ rows, previous_page_token }, signal) {
+    if (signal.aborted || !previous_page_token || this.rows.length + rows.length < SCREEN_ROW_COUNT) return undefined;
+    const request = { page_token: previous_page_token, page_size: SCREEN_ROW_COUNT };
+    const result = await this.#fetchPage(request, signal).catch(getProblem);
+    return "rows" in result && result.stop_reason !== "recovering" ? result.next_page_token : undefined;
   }
 
   /** @param {string | undefined} token */
@@ -237,6 +279,7 @@ export class Screen {
   #setBookmark(page, rowCount) {
     const isWhole = rowCount === SCREEN_ROW_COUNT && (page.row_offset === 0 || page.previous_page_token);
     this.bookmark = isWhole ? page.page_token : this.#markDirection(page.page_token);
+    this.droppedNames = [];
   }
 
   /**
@@ -267,6 +310,7 @@ export class Screen {
   #recordResponse(rows, page) {
     this.responseCount++;
     this.responseTime = Date.now();
+    this.hasRestart ||= this.#request.restart_sources !== undefined;
     for (const source of this.#request.restart_sources ?? []) this.#lastFailures.set(source, undefined);
     for (const { source } of rows) this.#lastFailures.set(source, undefined);
     for (const failure of page.unavailable_sources) this.#lastFailures.set(failure.source, failure);

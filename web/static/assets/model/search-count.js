@@ -1,4 +1,5 @@
 import { getProblem, ProblemError, waitBeforeRetry } from "./client.js";
+import { computeRowSurplus } from "./count-comparison.js";
 import { formatCount, formatNames, formatNumber, formatTime } from "./format.js";
 import { isOutage, listSourceNames } from "./source-failures.js";
 
@@ -19,16 +20,30 @@ export class SearchCount {
   problem;
   /** False while the search of the current screen is unknown. */
   isCurrent = false;
+  /** True if a page or a source's own count contradicts the result, and was read after the count had started. */
+  isOutdated = false;
+  /** @type {Api.SourceFailure[]} The sources that the count failed on, and that no later screen has heard from. */
+  failures = [];
   /** The number of rows that the screens shown so far prove. */
   #seenCount = 0;
-  #seenCountAtEnd = 0;
+  /** @type {Screen | undefined} */
+  #screen;
+  /** @type {Api.SearchRequest | undefined} The search of #screen. */
+  #request;
+  /** The row numbers on screen when the count started. The count is newer than they are, so they cannot outdate it. */
+  #extentAtStart = "";
+  /** @type {Api.PageInfo | undefined} The last page that was received before the count ended. */
+  #pageAtEnd;
+  /** @type {string[]} The sources that the walk has dropped, and that are therefore not counted. */
+  #droppedNames = [];
   /** Identifies the rows that are counted. */
   #key = "";
   /** A token of the search, with which a count starts. */
   #searchToken = "";
   /** The last checkpoint, or before that #searchToken. */
   #token = "";
-  /** When the count ended, in RFC 3339. */
+  /** When the count started and ended, in RFC 3339. */
+  #startTime = "";
   #endTime = "";
   /** True until the count has run. */
   #mayStartAutomatically = true;
@@ -55,13 +70,12 @@ export class SearchCount {
     const search = screen?.isSearch && request ? JSON.stringify([request.query, request.sources]) : "";
     // The server has yet to say which search a token belongs to. It is often the same, as after the browser's Back.
     this.isCurrent = Boolean(search);
+    [this.#screen, this.#request] = [screen, request];
     if (screen?.isSearch && !request) return;
     if (!search || !this.#key.startsWith(search)) this.reset();
     if (!search || !screen?.lastPage) return;
-    const dropped = screen.lastPage.unavailable_sources.filter(
-      (failure) => !isOutage(failure) || failure.code === "unsupported_order",
-    );
-    const key = search + JSON.stringify(listSourceNames(dropped));
+    this.#droppedNames = listSourceNames(screen.lastPage.unavailable_sources.filter((failure) => !isOutage(failure)));
+    const key = search + JSON.stringify(this.#droppedNames);
     if (key !== this.#key) {
       this.reset();
       this.#key = key;
@@ -70,17 +84,38 @@ export class SearchCount {
     }
     if (needsTotal(screen) && this.#mayStartAutomatically) void this.#run(AUTOMATIC_COUNT_MILLISECONDS);
     this.#seenCount = Math.max(this.#seenCount, countSeenRows(screen));
+    this.#compareWithScreen();
   }
 
-  /** The result, unless later screens have gone past it. Earlier ones may have, since row numbers include deleted rows. */
-  get totalCount() {
-    const count = this.status === "done" && this.isCurrent ? this.counts?.count : undefined;
-    return count !== undefined && this.#seenCount <= Math.max(count, this.#seenCountAtEnd) ? count : undefined;
+  /** By how many rows the row numbers of the current screen exceed the result. It is 0 without a result. */
+  get rowSurplus() {
+    const hasResult = this.status === "done" && this.isCurrent;
+    return hasResult && this.#screen && this.counts
+      ? computeRowSurplus(this.#screen, this.counts, this.#request?.order)
+      : 0;
   }
 
-  /** Pauses a running count, repeats a finished one, and continues any other to its end. */
+  /** Returns when the sources were counted. A count that was paused has numbers from both ends of the period. */
+  formatPeriod() {
+    const [start, end] = [this.#startTime, this.#endTime || new Date().toISOString()].map((time) => formatTime(time));
+    return `${start === end ? start : `${start} to ${end}`} UTC`;
+  }
+
+  /**
+   * Compares the result with the hit counts that sources have just given.
+   * @param {Api.SourceExplanation[]} explanations
+   */
+  compareWithHits(explanations) {
+    if (this.status !== "done") return;
+    this.isOutdated ||= explanations.some(
+      ({ source, hits }) => hits?.exact && hits.count !== (this.counts?.counts_by_source[source] ?? hits.count),
+    );
+    this.#onChange();
+  }
+
+  /** Pauses a running count, continues a paused one to its end, and repeats any other from its start. */
   toggle() {
-    if (this.status === "done") {
+    if (this.status === "done" || this.status === "failed") {
       this.#token = this.#searchToken;
       this.counts = undefined;
     }
@@ -93,8 +128,11 @@ export class SearchCount {
     const { status, counts, problem } = this;
     if (status === "idle" || !this.isCurrent) return { total: "", remark: "", action: "" };
     if (status === "done" && counts) {
-      const total = formatCount(counts.count, "row") + (this.totalCount === undefined ? " when counted" : " in total");
-      return { total, remark: describeResult(counts, this.#endTime), action: "Recount" };
+      return {
+        total: this.#formatTotal(counts),
+        remark: describeResult(counts, this.formatPeriod()),
+        action: "Recount",
+      };
     }
     const lowerBound = Math.max(counts?.count ?? 0, this.#seenCount);
     const total = lowerBound > 0 ? `At least ${formatCount(lowerBound, "row")}` : "No row counted yet";
@@ -113,6 +151,7 @@ export class SearchCount {
     this.status = "idle";
     this.counts = undefined;
     this.problem = undefined;
+    this.failures = [];
     this.#seenCount = 0;
     this.#mayStartAutomatically = true;
   }
@@ -127,7 +166,23 @@ export class SearchCount {
   #finish() {
     this.status = "done";
     this.#endTime = new Date().toISOString();
-    this.#seenCountAtEnd = this.#seenCount;
+    this.#compareWithScreen();
+  }
+
+  /** @param {Api.Counts} counts */
+  #formatTotal({ count }) {
+    const scope = this.#droppedNames.length > 0 ? ` without ${formatNames(this.#droppedNames)}` : "";
+    return formatCount(count, "row") + (this.isOutdated ? `${scope} when counted` : scope || " in total");
+  }
+
+  #compareWithScreen() {
+    const screen = this.#screen;
+    if (!screen) return;
+    if (screen.lastPage !== this.#pageAtEnd)
+      this.failures = this.failures.filter(({ source }) => !screen.hasAnswered(source));
+    if (formatExtent(screen) === this.#extentAtStart) return;
+    // Row numbers include the rows that a source delivered before it was dropped.
+    this.isOutdated ||= this.#droppedNames.length > 0 ? this.rowSurplus < 0 : this.rowSurplus !== 0;
   }
 
   /** @param {number} maxMilliseconds */
@@ -135,6 +190,8 @@ export class SearchCount {
     const { signal } = (this.#abortController = new AbortController());
     const timer = Number.isFinite(maxMilliseconds) && setTimeout(() => signal.aborted || this.pause(), maxMilliseconds);
     this.#mayStartAutomatically = false;
+    if (!this.counts) [this.#startTime, this.#extentAtStart] = [new Date().toISOString(), formatExtent(this.#screen)];
+    [this.#endTime, this.isOutdated, this.failures] = ["", false, []];
     this.status = "running";
     this.problem = undefined;
     this.#onChange();
@@ -143,9 +200,10 @@ export class SearchCount {
       if (signal.aborted || !problem) break;
       if (TRANSIENT_CODES.has(problem.code) && attemptCount < MAX_ATTEMPT_COUNT)
         await waitBeforeRetry(problem, attemptCount, signal);
-      else [this.status, this.problem] = ["failed", problem];
+      else [this.status, this.problem, this.failures] = ["failed", problem, problem.sources ?? []];
     }
     if (timer) clearTimeout(timer);
+    this.#pageAtEnd = this.#screen?.lastPage;
     this.#onChange();
   }
 
@@ -173,15 +231,23 @@ export class SearchCount {
   }
 }
 
+/** @param {Screen | undefined} screen */
+function formatExtent(screen) {
+  return screen
+    ? JSON.stringify([screen.lastPage?.start_time, screen.rowOffset, screen.rows.length, screen.isLast])
+    : "";
+}
+
 /**
  * @param {Api.Counts} counts
- * @param {string} endTime
+ * @param {string} period
  */
-function describeResult({ count_without_time: undatedCount, complete }, endTime) {
+function describeResult({ count_without_time: undatedCount, complete, unverified_sources = [] }, period) {
   const remarks = [
-    `Counted ${formatTime(endTime, " UTC")}`,
+    `Counted ${period}`,
     undatedCount > 0 && `${formatNumber(undatedCount)} without a time`,
     !complete && "Some sources are left out",
+    unverified_sources.length > 0 && `${formatCount(unverified_sources.length, "source")} unverified`,
   ];
   return remarks.filter(Boolean).join(". ");
 }
@@ -213,6 +279,6 @@ function countSeenRows({ rows, rowOffset, lastPage, noPreviousReason }) {
  * where it reveals the rows that have arrived behind the position.
  * @param {Screen} screen
  */
-function needsTotal({ initialRequest, isLast, hasEarlierRows }) {
-  return Boolean(initialRequest.query) || (isLast && hasEarlierRows);
+function needsTotal({ initialRequest, isLast }) {
+  return Boolean(initialRequest.query) || isLast;
 }

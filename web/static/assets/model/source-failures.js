@@ -77,5 +77,5 @@ export function listRestartable(failures, sources) {
  * @param {Api.SourceFailure} failure
  */
 export function isOutage(failure) {
-  return failure.code !== "dropped";
+  return failure.code !== "dropped" && failure.code !== "unsupported_order";
 }

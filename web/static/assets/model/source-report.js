@@ -1,5 +1,6 @@
 import { replaceApiNames } from "./api-names.js";
 import { formatCount, formatNumber } from "./format.js";
+import { recoverRequest } from "./search-request.js";
 import { getFailureLabel } from "./source-failures.js";
 
 /**
@@ -10,6 +11,7 @@ import { getFailureLabel } from "./source-failures.js";
  * @property {"success" | "warning" | "error" | "neutral"} severity
  * @property {string} detail
  * @property {string} hits The hit count with its precision, or "" if the source gave none.
+ * @property {string} [countPeriod] When the search's count was made, if hits comes from it.
  */
 
 /** @type {Record<string, [label: string, severity: SourceReport["severity"]]>} */
@@ -35,26 +37,63 @@ export function getStatusLabel(status) {
  * Combines the explanation of each source with what screen saw of it. Failing sources come first.
  * @param {Api.Explanation} explanation
  * @param {Pick<import("./screen.js").Screen, "problem" | "listUnavailableSources" | "isLast" | "rows">} screen
- * @param {Api.Counts} [counts] The count of the search, for the sources that give no exact count of their own.
+ * @param {import("./search-count.js").SearchCount} [count] It serves the sources that give no exact count of their own.
  * @returns {SourceReport[]}
  */
-export function buildSourceReports({ sources }, screen, counts) {
+export function buildSourceReports({ sources }, screen, count) {
   const failures = [...(screen.problem?.sources ?? []), ...screen.listUnavailableSources()];
   return sources
     .map((explanation) => {
-      const count = counts?.counts_by_source[explanation.source];
-      const isCounted =
-        count !== undefined && !counts?.pending_sources.some(({ source }) => source === explanation.source);
-      return isCounted && !explanation.hits?.exact ? { ...explanation, hits: { count, exact: true } } : explanation;
+      const failure = failures.find(({ source }) => source === explanation.source);
+      const report = buildReport(explanation, failure ?? findCountFailure(explanation, screen.isLast, count), screen);
+      return count && !explanation.hits?.exact
+        ? { ...report, ...describeCountedHits(explanation.source, count) }
+        : report;
     })
-    .map((explanation) =>
-      buildReport(
-        explanation,
-        failures.find(({ source }) => source === explanation.source),
-        screen,
-      ),
-    )
     .sort((left, right) => Number(right.severity === "error") - Number(left.severity === "error"));
+}
+
+/**
+ * Returns why a source with unread rows could not be counted. A page names such a source only when its turn comes.
+ * @param {Api.SourceExplanation} explanation
+ * @param {boolean} isLast
+ * @param {import("./search-count.js").SearchCount} [count]
+ */
+function findCountFailure({ source: name, status, failure, hits }, isLast, count) {
+  if (isLast || status === "exhausted" || hits) return undefined;
+  const found = failure ?? count?.failures.find(({ source }) => source === name);
+  return found && { ...found, detail: `The count failed: ${found.detail}` };
+}
+
+/**
+ * @param {string} sourceName
+ * @param {import("./search-count.js").SearchCount} count
+ */
+function describeCountedHits(sourceName, count) {
+  const hitCount = count.counts?.counts_by_source[sourceName];
+  if (hitCount === undefined || count.counts?.pending_sources.some(({ source }) => source === sourceName)) return {};
+  return {
+    hits: `${formatNumber(hitCount)} (${count.isOutdated ? "when counted" : "exact"})`,
+    countPeriod: count.formatPeriod(),
+  };
+}
+
+/**
+ * Returns explanation with the hit counts that its sources give now. It asks with the query, because a token answers for
+ * a finished source with the number of rows that the walk has read.
+ * @param {Api.Explanation} explanation
+ * @param {(request: Api.SearchRequest & {count: boolean}) => Promise<Api.Explanation>} fetchExplanation
+ * @returns {Promise<Api.Explanation>}
+ */
+export async function fetchCurrentHits(explanation, fetchExplanation) {
+  const names = explanation.sources.filter(({ searched }) => searched).map(({ source }) => source);
+  if (names.length === 0) return explanation;
+  const counted = await fetchExplanation({ query: recoverRequest(explanation).query, sources: names, count: true });
+  const sources = explanation.sources.map((entry) => {
+    const { hits, failure } = counted.sources.find(({ source }) => source === entry.source) ?? {};
+    return { ...entry, hits, failure };
+  });
+  return { ...explanation, sources };
 }
 
 /**

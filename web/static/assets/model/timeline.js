@@ -60,13 +60,17 @@ export function buildStartRequest(request, { from, to }) {
 }
 
 /**
- * Returns the search whose date range begins where request starts. Its order is the mixed one if a source cannot sort.
+ * Returns the search whose date range begins where request starts, unless it is narrower already.
+ * Its order is the mixed one if a source cannot sort.
  * @param {Api.SearchRequest} request
  * @param {Api.Problem | undefined} refusal
  * @param {Api.SourceInfo[]} sources
  */
 export function convertStartToRange(request, refusal, sources) {
-  const values = { ...buildFormValues(request), [request.order === "newest" ? "to" : "from"]: request.start_time };
+  const values = buildFormValues(request);
+  const { start_time: startDay = "" } = request;
+  if (request.order !== "newest") values.from = startDay > values.from ? startDay : values.from;
+  else if (!values.to || startDay < values.to) values.to = startDay;
   const isRefused = (/** @type {string} */ name) => refusal?.sources?.some(({ source }) => source === name);
   const canSort = sources.every(({ name, sortable }) => sortable || !isRefused(name));
   return buildRequest({ ...values, order: canSort ? values.order : "interleave" });

@@ -67,6 +67,30 @@ export class BookmarkMenu {
   }
 
   /**
+   * Another tab may have used the name since the deletion.
+   * @param {Bookmark} bookmark
+   */
+  #restoreBookmark(bookmark) {
+    if (!this.#store?.findBookmark(bookmark.name)) return this.#saveBookmark(bookmark);
+    let { name } = bookmark;
+    while (this.#store.findBookmark(name)) name += " (restored)";
+    if (this.#saveBookmark({ ...bookmark, name })) this.#render(`“${bookmark.name}” exists. Restored as “${name}”.`);
+    return false;
+  }
+
+  /**
+   * Another tab may have replaced bookmark since the list was rendered, and Undo could not restore that one.
+   * @param {Bookmark} bookmark
+   */
+  #deleteBookmark(bookmark) {
+    const isUnchanged =
+      JSON.stringify(this.#store?.findBookmark(bookmark.name) ?? bookmark) === JSON.stringify(bookmark);
+    if (isUnchanged) this.#store?.deleteBookmark(bookmark.name);
+    else this.#render(`Another tab has replaced “${bookmark.name}”, so it was not deleted.`);
+    return isUnchanged;
+  }
+
+  /**
    * A click with a modifier key is left to the browser, which opens another tab or window.
    * @param {MouseEvent} event
    * @param {Bookmark} bookmark
@@ -109,9 +133,7 @@ export class BookmarkMenu {
       button.ariaLabel = `${isDeleted ? "Undo deleting" : "Delete"} ${bookmark.name}`;
     };
     button.onclick = ignoreDoubleClick(() => {
-      if (!link.inert) this.#store?.deleteBookmark(bookmark.name);
-      else if (!this.#saveBookmark(bookmark)) return;
-      setDeleted(!link.inert);
+      if (link.inert ? this.#restoreBookmark(bookmark) : this.#deleteBookmark(bookmark)) setDeleted(!link.inert);
     });
     setDeleted(false);
     return createElement("li", {}, link, button);

@@ -85,6 +85,11 @@ function renderPagingButtons({ screen, previousToken }) {
   setVisible("paging", screen?.isSearch === true);
 }
 
+/** @param {import("../model/pager.js").Pager} pager */
+function isWaitingForRows({ screen, revalidation }) {
+  return screen?.status === "loading" || revalidation?.isPending === true;
+}
+
 /**
  * Renders the row range, the paging buttons, and what replaces the rows or follows them.
  * @param {import("../model/pager.js").Pager} pager
@@ -100,7 +105,7 @@ export function renderPageStatus(pager, order) {
   // A screen reader announces every write to a live region.
   if (range.textContent !== description) range.textContent = description;
   document.title = hasRows && description ? `${description} · fedsearch` : "fedsearch";
-  document.body.classList.toggle("loading", isLoading);
+  document.body.classList.toggle("loading", isWaitingForRows(pager));
 
   renderCoverage(pager);
   renderPagingButtons(pager);

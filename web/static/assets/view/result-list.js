@@ -7,6 +7,15 @@ import { createBadge, listBadges } from "./row-badges.js";
 
 /** @typedef {import("../model/copies.js").RowGroup} RowGroup */
 
+/**
+ * @param {RowGroup} left
+ * @param {RowGroup} right
+ */
+function isSameGroup(left, right) {
+  const hasSameRows = left.rows[0] === right.rows[0] && left.rows.length === right.rows.length;
+  return hasSameRows && left.earlierRowNumber === right.earlierRowNumber;
+}
+
 /** The rows of the current screen, the selection among them and its detail pane. */
 export class ResultList {
   #listbox = getElement("rows", HTMLElement);
@@ -30,7 +39,7 @@ export class ResultList {
   }
 
   /**
-   * Shows the groups of rows. If rows is the array of the last call, only the groups that have grown are rendered.
+   * Shows the groups of rows. If rows is the array of the last call, only the groups that have changed are rendered.
    * @param {{rows: Api.Row[], groups: RowGroup[], highlighter: Highlighter, openRow?: string}} content
    */
   render({ rows, groups, highlighter, openRow }) {
@@ -41,8 +50,11 @@ export class ResultList {
     groups.forEach((group, index) => {
       const option = this.#listbox.children[index];
       if (!option) this.#listbox.append(this.#createOption(index));
-      else if (group.rows.length !== previousGroups[index].rows.length) option.replaceWith(this.#createOption(index));
+      else if (!isSameGroup(group, previousGroups[index])) option.replaceWith(this.#createOption(index));
     });
+    // A screen that fills backward moves its rows to higher indexes.
+    const selectedRow = previousGroups[this.#selectedIndex]?.rows[0];
+    this.#selectedIndex = groups.findIndex((group) => group.rows.includes(selectedRow));
     this.#listbox.hidden = rows.length === 0;
     if (isNewList) {
       this.#selectedIndex = -1;

@@ -1,7 +1,7 @@
 import { fetchExplanation, getProblem } from "../model/client.js";
 import { formatNumber } from "../model/format.js";
 import { describeSourceTime, describeSourceTraffic } from "../model/profile.js";
-import { buildSourceReports, summarizeReports } from "../model/source-report.js";
+import { buildSourceReports, fetchCurrentHits, summarizeReports } from "../model/source-report.js";
 import { createDefinition, createElement, createSourceLabel, getElement } from "./dom.js";
 import { createProfileSection } from "./profile-view.js";
 
@@ -28,7 +28,7 @@ function createFilter(filter, fallback) {
  * @param {Set<string>} unverifiedNames
  */
 function createReport(
-  { explanation, statusLabel, severity, detail, hits },
+  { explanation, statusLabel, severity, detail, hits, countPeriod },
   isCounting,
   { isLast, profile },
   unverifiedNames,
@@ -52,6 +52,7 @@ function createReport(
         createDefinition("Pushed to source", createFilter(explanation.pushed_filter, "nothing")),
         createDefinition("Filtered in engine", createFilter(explanation.engine_filter, "nothing")),
         createDefinition("Hits", hits || missingHits),
+        countPeriod && createDefinition("Counted", countPeriod),
         unverifiedNames.has(explanation.source) && createDefinition("Unverified", UNVERIFIED_NOTE),
         // The last page has no next token, so its scan is not part of the explanation.
         !isLast && createDefinition("Rows scanned", formatNumber(explanation.rows_scanned)),
@@ -70,14 +71,14 @@ export class SourcePanel {
   /** @type {Set<string>} */
   #unverifiedNames = new Set();
   #onProblem;
-  #getCounts;
+  #count;
 
   /**
    * @param {(problem: Api.Problem) => void} onProblem
-   * @param {() => Api.Counts | undefined} getCounts
+   * @param {import("../model/search-count.js").SearchCount} count
    */
-  constructor(onProblem, getCounts) {
-    this.#getCounts = getCounts;
+  constructor(onProblem, count) {
+    this.#count = count;
     this.#onProblem = onProblem;
     this.#dialog.addEventListener("close", () => this.#abortController.abort());
   }
@@ -92,7 +93,7 @@ export class SourcePanel {
    * @param {Set<string>} unverifiedNames
    */
   async open(screen, unverifiedNames) {
-    this.#unverifiedNames = unverifiedNames;
+    this.#unverifiedNames = new Set([...unverifiedNames, ...(this.#count.counts?.unverified_sources ?? [])]);
     this.#abortController = new AbortController();
     const { signal } = this.#abortController;
     const token = screen.lastPage?.next_page_token ?? screen.lastPage?.page_token;
@@ -100,16 +101,24 @@ export class SourcePanel {
     this.#summary.textContent = "Loading…";
     this.#content.replaceChildren();
     this.#dialog.showModal();
-    for (const count of [false, true]) {
-      const result = await fetchExplanation({ ...request, count }, signal).catch(getProblem);
-      if (signal.aborted) return;
-      if ("code" in result) {
-        this.#summary.textContent = `The ${count ? "hit counts" : "details"} could not be loaded: ${result.detail}`;
-        this.#onProblem(result);
-        return;
-      }
-      this.#render(buildSourceReports(result, screen, this.#getCounts()), !count, screen);
-    }
+    const plan = await fetchExplanation(request, signal).catch(getProblem);
+    if (signal.aborted) return;
+    if ("code" in plan) return this.#showProblem("details", plan);
+    this.#render(buildSourceReports(plan, screen, this.#count), true, screen);
+    const counted = await fetchCurrentHits(plan, (body) => fetchExplanation(body, signal)).catch(getProblem);
+    if (signal.aborted) return;
+    if ("code" in counted) return this.#showProblem("hit counts", counted);
+    this.#count.compareWithHits(counted.sources);
+    this.#render(buildSourceReports(counted, screen, this.#count), false, screen);
+  }
+
+  /**
+   * @param {string} subject
+   * @param {Api.Problem} problem
+   */
+  #showProblem(subject, problem) {
+    this.#summary.textContent = `The ${subject} could not be loaded: ${problem.detail}`;
+    this.#onProblem(problem);
   }
 
   /**
@@ -119,6 +128,7 @@ export class SourcePanel {
    */
   #render(reports, isCounting, screen) {
     this.#summary.textContent = summarizeReports(reports);
+    this.#content.ariaBusy = String(isCounting);
     /** @param {SourceReport["group"]} title */
     const createGroup = (title) => {
       const items = reports

@@ -50,6 +50,9 @@ type Source struct {
 	// Participants lists the fields that name people, besides those that do so by their name.
 	Participants []string `yaml:"participants"`
 
+	// BeforeFileRead, if set, receives each result of ResolvePath before the connector reads that file.
+	BeforeFileRead func(path string) `yaml:"-"`
+
 	entry element
 	// resolvedPaths is the set of the arguments of ResolvePath.
 	resolvedPaths *sync.Map
@@ -178,6 +181,9 @@ func (s *Source) ResolvePath(path string) string {
 	resolved := resolvePath(s.entry.file, path)
 	if s.resolvedPaths != nil && resolved != "" {
 		s.resolvedPaths.Store(path, nil)
+	}
+	if s.BeforeFileRead != nil && resolved != "" {
+		s.BeforeFileRead(resolved)
 	}
 	return resolved
 }

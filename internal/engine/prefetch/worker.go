@@ -3,7 +3,9 @@ package prefetch
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
@@ -37,6 +39,10 @@ type worker struct {
 	failure                error
 	isRunning, isWaitedFor bool
 	wasWaitedFor           bool
+	// waitDuration is the time for which the merge has waited for this source.
+	waitDuration time.Duration
+	// hasAdvanced is true if the last batch of the merge has moved the position that a token can store.
+	hasAdvanced bool
 	// isInactive is true if the source had ended, or took no turns, at an export's last checkpoint.
 	isInactive bool
 	// class is that of the step in progress. finished counts the rows of the steps before it, and lastBatch those of the last one.
@@ -171,6 +177,24 @@ func (w *worker) readBatch(demand position.Demand) (batch *position.Batch, err e
 	return batch, err
 }
 
+// checkWaitDuration fails a source that has held back a page with allow_incomplete for too long, over any number of replies. It never
+// interrupts a wait, so each page consumes a batch, and the walk advances. The caller holds the mutex.
+func (w *worker) checkWaitDuration() error {
+	options := &w.prefetcher.options
+	if !options.AllowIncomplete || options.IsExport || w.failure != nil || len(w.batches) > 0 {
+		return nil
+	}
+	if !w.hasAdvanced || w.waitDuration < w.policy.GetMaxIncompleteWait() {
+		return nil
+	}
+	if w.start(); !w.isRunning {
+		return nil
+	}
+	w.failure = source.Errorf(api.SourceTimeout, "the page has waited over %v for the replies of this source", w.policy.GetMaxIncompleteWait())
+	w.policy.RecordFailure(api.SourceTimeout)
+	return w.failure
+}
+
 // waitForBatch returns the next batch, or nil if every demand is served.
 func (w *worker) waitForBatch() (*position.Batch, error) {
 	prefetcher := w.prefetcher
@@ -180,19 +204,25 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 		w.wasWaitedFor = true
 		close(w.needed)
 	}
+	if err := w.checkWaitDuration(); err != nil {
+		return nil, err
+	}
 	w.isWaitedFor = true
+	startTime := time.Now()
 	for w.start(); len(w.batches) == 0 && w.isRunning; w.start() {
 		prefetcher.mutex.Unlock()
 		<-w.updated // A running stream returns promptly once the context is done.
 		prefetcher.mutex.Lock()
 	}
 	w.isWaitedFor = false
+	w.waitDuration += time.Since(startTime)
 	if len(w.batches) == 0 {
 		return nil, w.failure
 	}
 	batch := w.batches[0]
 	w.batches[0], w.batches = nil, w.batches[1:]
 	w.releaseCurrentBatch()
+	w.hasAdvanced = !batch.IsSearching && !batch.End.IsStalled()
 	w.currentBytes = batch.ByteCount
 	w.currentMatches = batch.Matches
 	w.undeliveredCount += len(batch.Matches)

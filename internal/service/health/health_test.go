@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
@@ -43,7 +44,10 @@ func (*fakeConnector) Capabilities() source.Capabilities {
 
 func (*fakeConnector) Close() error { return nil }
 
-func (c *fakeConnector) FetchPage(ctx context.Context, _ source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+func (c *fakeConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if request.Filter.Kind == query.KindFalse {
+		return source.Cursor{}, nil
+	}
 	c.requestCount.Add(1)
 	if c.isPanicking.Load() {
 		panic("parser failure")
@@ -197,4 +201,18 @@ func TestConnectorPanicLeavesHealthUnknown(t *testing.T) {
 	connector := &fakeConnector{}
 	connector.isPanicking.Store(true)
 	assert.Equal(t, api.HealthUnknown, newTestWatcher(connector, Options{}).Check(t.Context()).Status)
+}
+
+func TestSearchesThatExcludeTheSourceDoNotHideItsOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connector := &fakeConnector{}
+		connector.isSilent.Store(true)
+		watcher := newTestWatcher(connector, Options{})
+		poller := startPoller(t, watcher, nil)
+		for startTime := time.Now(); time.Since(startTime) < detectionTime; time.Sleep(time.Second) {
+			_, err := watcher.WrapConnector().FetchPage(t.Context(), source.PageRequest{Filter: query.NewConstant(false)}, nil)
+			require.NoError(t, err)
+		}
+		assert.Equal(t, api.HealthFailing, poller.GetHealth().Status)
+	})
 }

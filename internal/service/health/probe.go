@@ -68,8 +68,13 @@ func (c *observedConnector) Unwrap() source.Connector { return c.Connector }
 
 func (c *observedConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	startTime := time.Now()
-	next, err := c.Connector.FetchPage(ctx, request, yield)
-	if ctx.Err() == nil {
+	hasRows := false
+	next, err := c.Connector.FetchPage(ctx, request, func(row *source.Row) error {
+		hasRows = true
+		return yield(row)
+	})
+	// A connector or a gateway gives an empty reply without asking the source if the filter excludes it.
+	if ctx.Err() == nil && (err != nil || hasRows) {
 		c.watcher.recordRequest(time.Since(startTime), err)
 	}
 	return next, err

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"net"
 	"os"
 	"slices"
@@ -123,7 +122,7 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 				return err
 			}
 		}
-		maps.Copy(files, opened.files)
+		files.merge(opened.files)
 		g.sourceByName[settings.Name] = opened
 		options.Sources = append(options.Sources, &opened.Source)
 		if opened.fleetSource != nil {

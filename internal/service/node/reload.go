@@ -22,13 +22,25 @@ const pollInterval = 500 * time.Millisecond
 type fileSet map[string][sha256.Size]byte
 
 // add records the present content of a regular file, and returns path. A pipe, such as /dev/stdin, is skipped
-// because it can be read only once.
+// because it can be read only once. The first record of a path stays, so that a later reader hides no change.
 func (f fileSet) add(path string) string {
+	if _, isRecorded := f[path]; isRecorded {
+		return path
+	}
 	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
 		content, _ := os.ReadFile(path)
 		f[path] = sha256.Sum256(content)
 	}
 	return path
+}
+
+// merge adds the records of later whose paths f lacks.
+func (f fileSet) merge(later fileSet) {
+	for path, hash := range later {
+		if _, isRecorded := f[path]; !isRecorded {
+			f[path] = hash
+		}
+	}
 }
 
 func (f fileSet) reread() fileSet {

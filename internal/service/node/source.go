@@ -37,11 +37,11 @@ type openSource struct {
 // previous is the source of that name that it replaces, or nil.
 func (n *node) newOpenSource(settings *config.Source, environment source.Environment, previous *openSource, files fileSet) (*openSource, error) {
 	opened := &openSource{settingsDigest: settings.ComputeDigest(), environment: environment, files: fileSet{}}
+	// A file is hashed before the connector reads it, so that one that is replaced meanwhile differs at the next poll.
+	settings.BeforeFileRead = func(path string) { opened.files.add(path) }
 	connector, err := registry.Open(settings, environment)
-	for _, path := range settings.ListResolvedPaths() {
-		opened.files.add(path)
-	}
-	maps.Copy(files, opened.files)
+	settings.BeforeFileRead = nil
+	files.merge(opened.files)
 	if err != nil {
 		return nil, err
 	}
@@ -66,8 +66,10 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 // entry names, and the scope, which a driver may have completed from environment variables.
 func (s *openSource) describeInputs(settings *config.Source) string {
 	inputs := fmt.Appendf(nil, "%+v", s.environment)
+	// The connector may hold either version of a file that was replaced while it was opened.
+	filesAfterOpen := s.files.reread()
 	for _, path := range settings.ListResolvedPaths() {
-		inputs = fmt.Appendf(inputs, " %x", s.files[path])
+		inputs = fmt.Appendf(inputs, " %x %x", s.files[path], filesAfterOpen[path])
 	}
 	if describer, hasScope := source.As[source.ScopeDescriber](s.Connector); hasScope {
 		inputs = fmt.Appendf(inputs, " %q", describer.DescribeScope())

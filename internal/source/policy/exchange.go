@@ -147,9 +147,12 @@ func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
 	}
 }
 
+// GetMaxIncompleteWait returns how long a page with allow_incomplete waits for a source that is not silent.
+func (p *Policy) GetMaxIncompleteWait() time.Duration { return incompleteDurationFactor * p.timeout }
+
 func (r *read) getMaxDuration() time.Duration {
 	if r.call.AllowIncomplete && r.call.Class != ClassBackground {
-		return incompleteDurationFactor * r.policy.timeout
+		return r.policy.GetMaxIncompleteWait()
 	}
 	return maxDurationFactor * r.policy.timeout
 }

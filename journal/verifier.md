@@ -162,7 +162,8 @@ detectors of unordered sources.
 ## Open faults behind a gateway
 
 A model of a REST API, read directly and through a gateway, found two faults that are not diagnosed. It is
-`internal/service/gateway/rest_model_test.go`. bug-gateway-order-without-cursor.md has the cause of the first.
+`internal/service/gateway/rest_model_test.go`. bug-gateway-order-without-cursor.md has the cause of the first,
+and bug-gateway-marker-of-moved-row.md one of the second.
 
 - With seed 1630, one of 1,400, an interleave token of `4153d1c` gives the same rows in another order. The source has cursors and
   `ordered_by`. One row fewer is scanned, which suggests that the progress markers differ.

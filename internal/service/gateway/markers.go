@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -31,6 +32,19 @@ func (interval markerSelector) selectsRow(idHash uint64) bool {
 	return interval != 0 && idHash>>32%uint64(interval) == 0
 }
 
+// rowVersion identifies a row with one value of its key. The row may have another in a different request of the same reply.
+type rowVersion struct {
+	idHash uint64
+	key    position.Key
+}
+
+func newRowVersion(idHash uint64, key position.Key) rowVersion {
+	if !verify.IsReadableValue(key) {
+		key = position.FirstKey
+	}
+	return rowVersion{idHash: idHash, key: key}
+}
+
 // buildMarker returns the marker of the row at index, which does not match, if that row has one. Unless the client needs the id
 // to order rows with equal keys, the marker holds only its hash, so that not even the id of such a row leaves the site.
 func (x *exchange) buildMarker(batch *position.Batch, index int) (marker replyRow, hasMarker bool) {
@@ -38,8 +52,13 @@ func (x *exchange) buildMarker(batch *position.Batch, index int) (marker replyRo
 	if !x.markers.selectsRow(hash) {
 		return replyRow{}, false
 	}
-	if named, isNamed := x.connector.markerByHash.Load(hash); isNamed {
-		return named.(replyRow), true
+	if x.connector.namedMarkers != 0 {
+		// A row without a readable value has the key of a neighbor in batch.
+		for _, key := range []position.Key{batch.Keys[index], position.FirstKey} {
+			if named, isNamed := x.connector.markerByVersion.Load(newRowVersion(hash, key)); isNamed {
+				return named.(replyRow), true
+			}
+		}
 	}
 	marker = replyRow{id: "~" + strconv.FormatUint(hash, 36), fields: []byte("{}"), isMarker: true}
 	if x.definition.Order == source.OrderSource {

@@ -67,6 +67,7 @@ func formatSources(entries []string) string {
 func (r release) startServer(t *testing.T, command, configPath string) (url string) {
 	address := loopback.ReserveAddress(t)
 	server := exec.CommandContext(t.Context(), r.path, command, "--config", configPath, "--listen", address)
+	server.Stderr = t.Output()
 	server.Env = append(os.Environ(), "GOMAXPROCS=2")
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -26,9 +27,12 @@ type requestConnector struct {
 	omitsContent   bool
 	getMatcher     func() *match.Matcher
 	positionFields []string
-	// namedMarkers selects the rows that are stored in markerByHash, as a replyRow.
-	namedMarkers markerSelector
-	markerByHash sync.Map
+	// namedMarkers selects the rows that are stored in markerByVersion, as a replyRow.
+	namedMarkers    markerSelector
+	markerByVersion sync.Map
+	// ordering and keyType define the key of a row.
+	ordering source.Ordering
+	keyType  query.FieldType
 	// formatPin holds the stream format that the source has reported, also with a failure that no retry repairs.
 	formatPin plan.FormatPin
 }
@@ -62,7 +66,8 @@ func (c *requestConnector) wrapYield(yield func(*source.Row) error) func(*source
 			return err
 		}
 		if isMarker {
-			c.markerByHash.Store(hash, replyRow{id: string(row.ID), fields: reduced.AppendFields(nil), isMarker: true})
+			version := newRowVersion(hash, scan.ReadKey(&row.Record, c.ordering, c.keyType))
+			c.markerByVersion.Store(version, replyRow{id: string(row.ID), fields: reduced.AppendFields(nil), isMarker: true})
 		}
 		if !c.omitsContent {
 			return yield(row)

@@ -259,7 +259,7 @@ func TestRESTCountAcrossChanges(t *testing.T) {
 		for name, matchCount := range counts.CountsBySource {
 			require.True(t, matchCount == expected[name] || slices.Contains(counts.UnverifiedSources, name), "count of %s is %d, expected %d", name, matchCount, expected[name])
 		}
-	}, 5477)
+	}, 334, 5477)
 }
 
 func TestRESTPageIsReproduced(t *testing.T) {

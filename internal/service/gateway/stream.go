@@ -37,7 +37,10 @@ func (x *exchange) defineStream() error {
 	x.applyRange(bounds)
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,
-		getMatcher: x.definition.GetMatcher, positionFields: x.definition.Ordering.ListPositionFields(),
+		getMatcher: x.definition.GetMatcher, positionFields: x.definition.Ordering.ListPositionFields(), ordering: x.definition.Ordering, keyType: query.Time,
+	}
+	if field, isDeclared := target.capabilities.Schema.Find(x.definition.Ordering.Field); isDeclared && x.definition.Order == source.OrderSource {
+		x.connector.keyType = field.Type
 	}
 	x.definition.Connector = x.connector
 	if asked.ProgressMarkers {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // emptyReplySource sends empty replies before the first reply and after the last reply of each range. Its cursors are opaque.
@@ -88,48 +90,133 @@ func TestWalkDoesNotTurnAfterAnUnreadableTime(t *testing.T) {
 	require.Equal(t, api.NoPreviousUnorderedTies, second.NoPreviousReason)
 }
 
-func TestUnreadableTimeAtAStartTimeIsUnverified(t *testing.T) {
+func TestUnreadableTimeAtAStartTimeIsDelivered(t *testing.T) {
 	node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
 	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
 		for second := 1; second <= 5; second++ {
 			page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, StartTime: formatSecond(second)})
-			isAhead := second != 3 && second < 3 == (order == api.OrderOldest)
-			require.Equal(t, second == 3 || isAhead, len(page.UnverifiedSources) > 0, "%s from second %d", order, second)
+			isAhead := second == 3 || second < 3 == (order == api.OrderOldest)
+			require.Equal(t, isAhead, len(page.UnverifiedSources) > 0, "%s from second %d", order, second)
 			require.Equal(t, isAhead, slices.Contains(listRowNames(page.Rows), "000/3"), "%s from second %d", order, second)
 		}
 	}
 }
 
-// TestChangesAroundUnreadableTimes requires that a walk from any time loses an unchanged row only if it lists the source.
+func TestOmittedTimeAtTheStartOfAParallelRange(t *testing.T) {
+	for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownInexact} {
+		for hiddenID := 1; hiddenID <= 60; hiddenID++ {
+			model := newUnreadableTimeSource(60, func(id int) bool { return id == hiddenID })
+			model.omitsHiddenTimes, model.capabilities.MaxPageSize, model.capabilities.Schema[0].Pushdown = true, 10, pushdown
+			requireModelOrder(t, model, api.OrderOldest, 100)
+		}
+	}
+}
+
+// The longest run exceeds what a stream without ranges reads ahead, so it is first taken for the end of the stream.
+func TestLongRunOfOmittedTimesEndsNoWalk(t *testing.T) {
+	for _, runLength := range []int{150, 1300} {
+		for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownInexact, query.PushdownNone} {
+			for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber} {
+				runOnFakeClock(t, fmt.Sprintf("%d rows, pushdown %s, cursor type %d", runLength, pushdown, cursorType), func(t *testing.T) {
+					model := newUnreadableTimeSource(runLength+400, func(id int) bool { return id > 200 && id <= 200+runLength })
+					for index := range model.rows {
+						model.rows[index].second = 1 + index/2
+					}
+					model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, pushdown
+					model.capabilities.CursorType, model.capabilities.FixedPageSize = cursorType, cursorType == source.CursorPageNumber
+					requireModelOrder(t, model, api.OrderOldest, 50)
+					requireModelOrder(t, model, api.OrderNewest, 500)
+				})
+			}
+		}
+	}
+}
+
+// requireModelOrder requires that a walk gives the rows of model once, unmarked and in order.
+func requireModelOrder(t *testing.T, model *modelSource, order api.Order, pageSize int) {
+	t.Helper()
+	var expected []string
+	for _, row := range model.rows {
+		expected = append(expected, fmt.Sprint("000/", row.id))
+	}
+	if order == api.OrderNewest {
+		slices.Reverse(expected)
+	}
+	rows := requireRows(t, newModelFederation(t, []*modelSource{model}).node, api.SearchRequest{Query: "*", Order: order, PageSize: &pageSize})
+	require.Equal(t, expected, listRowNames(rows))
+	require.Empty(t, selectRows(rows, isMarked))
+}
+
+// TestChangesAroundUnreadableTimes requires that a walk from any time gives every unchanged row, and marks every repeat.
 func TestChangesAroundUnreadableTimes(t *testing.T) {
 	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
 		model := newModelSource(random, 40, true)
 		for range pick(random, 1, 1, 2, 5) {
 			model.rows[random.IntN(len(model.rows))].hidesTime = true
 		}
-		model.changesLeft = pick(random, 0, 3, 30)
-		request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest)}
-		if start := 1 + random.IntN(model.secondCount); model.capabilities.Schema[1].Pushdown != query.PushdownNone && start%2 == 0 {
-			request.StartTime = formatSecond(start)
-			maps.DeleteFunc(model.isUnchanged, func(id string, _ bool) bool {
-				second := model.rowsByID[id].second
-				return second != start && second < start == (request.Order == api.OrderOldest)
-			})
+		checkHiddenTimes(t, random, model)
+	}, 71000529, 71000637, 72009003, 74007896)
+}
+
+// TestChangesAroundRunsOfHiddenTimes is the same for runs of any length, whose times the source may also leave out.
+func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
+		model := newModelSource(random, pick(random, 40, 40, 400), true)
+		model.omitsHiddenTimes = random.IntN(3) > 0
+		model.capabilities.MaySortNullsLast = model.omitsHiddenTimes && model.timelessShare > 0 || random.IntN(3) == 0
+		for range pick(random, 1, 1, 2, 5) {
+			run := model.rows[random.IntN(len(model.rows)):]
+			for index := range min(pick(random, 1, 1, 3, len(model.rows)/2), len(run)) {
+				run[index].hidesTime = true
+			}
 		}
-		federation := newModelFederation(t, []*modelSource{model})
-		var delivered deliveries
-		for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
-			require.Less(t, pageCount, maxTestPages/10, "walk did not end")
-			request.PageSize = new(pick(random, 1, 2, 7, 10))
-			page := federation.readPage(t, request)
-			delivered.addPage(page)
-			federation.applyRandomChanges(random, page)
-			request = api.SearchRequest{PageToken: page.NextPageToken}
+		checkHiddenTimes(t, random, model)
+	}, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350)
+}
+
+func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
+	model.changesLeft = pick(random, 0, 3, 30)
+	request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest)}
+	if start := 1 + random.IntN(model.secondCount); model.capabilities.Schema[1].Pushdown != query.PushdownNone && start%2 == 0 {
+		request.StartTime = formatSecond(start)
+		maps.DeleteFunc(model.isUnchanged, func(id string, _ bool) bool {
+			second := model.rowsByID[id].second
+			return second != start && second < start == (request.Order == api.OrderOldest)
+		})
+		model.forgetLeadingRows(request.Order)
+	}
+	t.Logf("%s from %q, %+v", request.Order, request.StartTime, model.capabilities)
+	federation, hasStartTime := newModelFederation(t, []*modelSource{model}), request.StartTime != ""
+	var delivered deliveries
+	for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
+		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
+		request.PageSize = new(pick(random, 1, 2, 7, 10))
+		page := federation.readPage(t, request)
+		delivered.addPage(page)
+		federation.applyRandomChanges(random, page)
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+	}
+	for _, row := range model.rows { // TestUnreadableTimeAmongReorderedTies shows this open bug.
+		if id := fmt.Sprint(row.id); row.hidesTime && delivered.isUnverified && !model.ranksByID && model.hasChangedTies[row.second] {
+			delete(model.isUnchanged, id)
+			delivered.unmarkedRepeats = slices.DeleteFunc(delivered.unmarkedRepeats, func(repeated string) bool { return repeated == id })
 		}
-		if len(federation.unverifiedNames) == 0 {
-			delivered.requireAll(t, model.listUnchangedMatchIDs())
-		}
-	}, 71000529, 71000637, 72009003)
+	}
+	delivered.requireAll(t, model.listUnchangedMatchIDs())
+	if len(model.hasChangedTies) == 0 && !hasStartTime {
+		require.Empty(t, delivered.markedIDs, "marks without a change")
+	}
+}
+
+// forgetLeadingRows removes from isUnchanged the rows that lead order and are sent without a time. They precede every start time.
+func (s *modelSource) forgetLeadingRows(order api.Order) {
+	rows := slices.Clone(s.rows)
+	if order == api.OrderNewest {
+		slices.Reverse(rows)
+	}
+	for index := 0; s.omitsHiddenTimes && index < len(rows) && (rows[index].hidesTime || rows[index].getTime().IsZero()); index++ {
+		delete(s.isUnchanged, fmt.Sprint(rows[index].id))
+	}
 }
 
 // Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that they end it. It does
@@ -164,7 +251,7 @@ func TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers(t *testing.T) {
 }
 
 // Row 3 has an unreadable time, so its key changes with the row before it.
-func TestUnreadableTimeWhosePredecessorChangesIsUnverified(t *testing.T) {
+func TestUnreadableTimeWhosePredecessorChanges(t *testing.T) {
 	resumeAfter := func(consumedCount int, change func([]modelRow) []modelRow, lastSecond int) []api.Row {
 		model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
 		model.rows[2].second, model.rows[3].second = min(3, lastSecond), lastSecond
@@ -177,9 +264,9 @@ func TestUnreadableTimeWhosePredecessorChangesIsUnverified(t *testing.T) {
 		return page.Rows
 	}
 	deleteRow := func(rows []modelRow) []modelRow { return slices.Delete(rows, 1, 2) }
-	require.Equal(t, []string{"000/4"}, listRowNames(resumeAfter(2, deleteRow, 2)))
+	require.Equal(t, []string{"000/3", "000/4"}, listRowNames(resumeAfter(2, deleteRow, 2)))
 	insertRow := func(rows []modelRow) []modelRow { return slices.Insert(rows, 2, modelRow{second: 3}) }
-	require.Equal(t, []string{"000/0", "000/3", "000/4"}, listRowNames(resumeAfter(3, insertRow, 4)))
+	requireEachRowOnce(t, []string{"000/4"}, resumeAfter(3, insertRow, 4), "000/1", "000/2", "000/3")
 }
 
 // The unread tie 0 moves before the consumed ones. Every reply keeps the declared order, so that looks like an insertion.
@@ -196,4 +283,39 @@ func TestFalselyDeclaredOrderOfTiesHidesARow(t *testing.T) {
 	delivered.requireAll(t, ids[1:])
 	require.Zero(t, delivered.counts["0"])
 	require.False(t, delivered.isUnverified)
+}
+
+// Row 3 ties with row 2 in the source, which declares no order of ties. Once it precedes that row, it seems to follow row 1.
+func TestUnreadableTimeAmongReorderedTies(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) {
+		model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
+		model.capabilities.OrdersTiesByID, model.rows[2].second = false, 2
+		node := newModelFederation(t, []*modelSource{model}).node
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)}, 1)
+		model.update(func() { model.rows[1], model.rows[2] = model.rows[2], model.rows[1]; model.rows[1].rank = 0 })
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, model.listUnchangedMatchIDs())
+	})
+}
+
+// A row whose content the source withholds has no time, and passes any condition on it.
+func TestPossibleMatchWithoutATimeFollowsABoundedQuery(t *testing.T) {
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
+	listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2)}
+	node := newEngineOf(t, []*Source{newEngineSource("a", withholdingSource{listed}, false)}, 512<<20)
+	request := api.SearchRequest{Query: "time>=2024-01-01", Order: api.OrderNewest, StartTime: formatSecond(9)}
+	require.Equal(t, []string{"a/2", "a/1", "a/withheld"}, requireWalk(t, node, request))
+}
+
+// withholdingSource adds a row without a time, as the oldest, to every reply of a source that has one reply.
+type withholdingSource struct{ *listSource }
+
+func (s withholdingSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	withheld := source.Row{IsMatch: true}
+	_, err := withheld.Parse([]byte(`{"id":"withheld"}`))
+	if request.Order == source.OrderNewest && err == nil {
+		_, err = s.listSource.FetchPage(ctx, request, yield)
+	}
+	return source.Cursor{}, cmp.Or(err, yield(&withheld))
 }

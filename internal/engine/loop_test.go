@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -46,7 +47,23 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 	}
 }
 
-func checkRandomCycle(t *testing.T, seed uint64) {
+// TestRandomCycleWithEmptyRepliesIsRefused puts empty replies into the cycle, in sources of every class.
+func TestRandomCycleWithEmptyRepliesIsRefused(t *testing.T) {
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
+		checkRandomCycleOf(t, random.Uint64(), cycleTraits{
+			timePushdown: pick(random, query.PushdownNone, query.PushdownNone, query.PushdownExact), emptyReplyCount: pick(random, 0, 1, 1, 2, 3, 9, 20),
+		})
+	})
+}
+
+type cycleTraits struct {
+	timePushdown    query.Pushdown
+	emptyReplyCount int
+}
+
+func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }
+
+func checkRandomCycleOf(t *testing.T, seed uint64, traits cycleTraits) {
 	random := newRandom(seed)
 	rowCount := pick(random, 60, 60, 300, 300, 1200)
 	sources := newTestSources(2+random.IntN(2), rowCount, func(index int, created *testSource) {
@@ -57,6 +74,9 @@ func checkRandomCycle(t *testing.T, seed uint64) {
 			capabilities.CursorType, capabilities.OpaqueRowCursors = source.CursorKeyset, true
 		}
 		created.setOrderedByID(random.IntN(5) == 0)
+		if traits.timePushdown != query.PushdownNone {
+			created.setTimePushdown(traits.timePushdown)
+		}
 		created.mintsCursors = random.IntN(2) == 0
 		created.setPushdown(pick(random, query.PushdownExact, query.PushdownNone))
 		matchRate, step := pick(random, 1, 0.5, 0.1), pick(random, 0, time.Second)
@@ -78,7 +98,9 @@ func checkRandomCycle(t *testing.T, seed uint64) {
 		// A replay may be needed, and that fails if the position lies behind the row at which the source leads back.
 		fault = goBackAt(end-distance, end)
 	}
-	faulty.update(func() { faulty.intercept = fault })
+	faulty.update(func() {
+		faulty.intercept, faulty.emptyReplies = fault, map[int]int{end - distance: traits.emptyReplyCount}
+	})
 	pageSizes := pick(random, mixedPageSizes, []int{7}, []int{50})
 	request.AllowIncomplete = random.IntN(4) == 0
 	// Half of the sources are repaired before the walk has been refused, perhaps with the bad cursor in its token.
@@ -302,4 +324,25 @@ func TestCursorTwoRepliesBackIsRepairedWithShortHashes(t *testing.T) {
 	requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
 	sources[1].update(func() { sources[1].intercept = nil })
 	require.Equal(t, expected, append(names, requireWalk(t, node, request)...))
+}
+
+// Each lap has one reply with a row, and empty replies whose cursors are new.
+func TestCycleWithEmptyRepliesIsRefused(t *testing.T) {
+	for _, pushdown := range []query.Pushdown{query.PushdownNone, query.PushdownExact} {
+		for emptyReplyCount := 1; emptyReplyCount <= 6; emptyReplyCount++ {
+			runOnFakeClock(t, fmt.Sprintf("pushdown %s, %d empty replies", pushdown, emptyReplyCount), func(t *testing.T) {
+				faulty := newTestSource(faultyName, 30, matchAll)
+				faulty.setTimePushdown(pushdown)
+				faulty.mintsCursors, faulty.emptyReplies = true, map[int]int{}
+				faulty.intercept = func(reply *testReply) error {
+					faulty.emptyReplies[1] = emptyReplyCount
+					reply.start, reply.end, reply.next = 0, 1, 1
+					return nil
+				}
+				names, _, err := walkUntilError(t, newTestEngine(t, []*testSource{faulty}), api.SearchRequest{Query: "*", PageSize: new(1)})
+				requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
+				require.Equal(t, faulty.listRowNames()[:1], names)
+			})
+		}
+	}
 }

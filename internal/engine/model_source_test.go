@@ -47,6 +47,8 @@ type modelSource struct {
 	capabilities source.Capabilities
 	// hidesOffsets makes an opaque cursor hold an offset, and not the sort key of a row.
 	hidesOffsets, sendsShortReplies, sendsEmptyReplies, endsWithEmptyReply bool
+	// omitsHiddenTimes leaves out the time of a row that hidesTime, instead of sending one that cannot be parsed.
+	omitsHiddenTimes bool
 	// ranksByID is true if ids order the ties, whatever the capabilities declare.
 	ranksByID bool
 	// rangeMargin widens each bound on the time. A source that ignoresRanges also returns the rows without a time.
@@ -275,7 +277,9 @@ func (s *modelSource) FetchPage(ctx context.Context, request source.PageRequest,
 	var parsed source.Row
 	for _, row := range rows {
 		text := testRow{isMatch: row.isMatch, time: row.getTime(), padding: row.padding}.appendJSON(nil, strconv.Itoa(row.id))
-		if row.hidesTime {
+		if row.hidesTime && s.omitsHiddenTimes {
+			text = bytes.Replace(text, []byte(`"time":`), []byte(`"hidden":`), 1)
+		} else if row.hidesTime {
 			text = bytes.Replace(text, []byte(`"time":"`), []byte(`"time":"n/a `), 1)
 		}
 		if _, err := parsed.Parse(text); err != nil {

@@ -116,6 +116,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
 	if w.token.State.IsBackward { // Rows that end both orders do not precede the first page.
 		definition.Capabilities.MaySortNullsLast = false
+		definition.SkipsLeadingTies = !w.token.State.HasStartTime()
 	}
 	start := state.Position
 	if definition.Class == position.Keyset { // Token format 1 stores detectors for a keyset, which its stream does not update.

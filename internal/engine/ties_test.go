@@ -341,3 +341,24 @@ func TestLongRunThatReordersAroundItsAnchorIsNoCursorLoop(t *testing.T) {
 	delivered.readPages(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest}, maxTestPages)
 	delivered.requireAll(t, ids)
 }
+
+// An edit moves a row behind its ties in a source that does not keep its declared order of ids.
+func TestConsumedTiesThatMoveBehindAnUnreadOneHideNone(t *testing.T) {
+	for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownNone} {
+		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+			for _, consumedCount := range []int{1, 2, 7, 8, 40, 250} {
+				t.Logf("pushdown %s, cursor type %d, %d ties consumed", pushdown, cursorType, consumedCount)
+				tied := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pushdown})
+				tied.capabilities.OrdersTiesByID, tied.capabilities.CursorType = true, cursorType
+				ids := slices.Sorted(slices.Values(newRandom(0).Perm(consumedCount + 1)))
+				tied.setTies(ids)
+				node := newListEngine(t, tied)
+				var delivered deliveries
+				request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &consumedCount}, 1)
+				tied.setTies(slices.Concat(ids[consumedCount:], ids[:consumedCount]))
+				delivered.readPages(t, node, request, maxTestPages)
+				delivered.requireAll(t, ids)
+			}
+		}
+	}
+}

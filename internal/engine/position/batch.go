@@ -120,12 +120,16 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 		return position
 	}
 	position.RowCount += int64(rowCount - start)
+	position.Inference.HasConsumedRows = position.Inference.HasConsumedRows || b.Rules.HasKey && b.HasInferredKey(start, rowCount)
 	if b.Rules.HasKey && b.Keys[last] != position.Key {
 		start = last
 		for start > 0 && b.Keys[start-1] == b.Keys[last] {
 			start--
 		}
-		position.Proof = Proof{BrokenTrends: position.BrokenTrends, Tail: position.Tail}
+		if start > 0 {
+			position.Key, position.TieCount = b.Keys[start-1], 1
+		}
+		position.Proof = position.resetTies(b.Keys[last])
 		position.Detectors = Detectors{}
 	}
 	ties := b.Hashes[start:rowCount]

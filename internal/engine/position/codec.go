@@ -89,7 +89,11 @@ func (c *Codec) codeKeyedProof(layout Layout, position *Position, detail Detail)
 	c.CodeKey(&position.Key)
 	bitstream.CodeBits(c.Codec, &position.Tail, tailWidth)
 	c.codeTieCount(&position.TieCount)
-	if repeats := &position.Repeats; c.CodeFlag(*repeats != Repeats{}) {
+	if position.Key == LastKey && detail > DetailMinimal && !c.IsFormat3 {
+		c.CodeKey(&position.UnreadKey)
+	}
+	if repeats := &position.Repeats; c.CodeFlag(*repeats != Repeats{} || position.Inference != Inference{} && !c.IsFormat3) {
+		c.codeInference(&position.Inference)
 		c.CodeCount(&repeats.RestartCount, MaxRestartCount)
 		// Marks end with the key, so they need no count. Without the earlier anchor, all remaining ties are marked.
 		if detail == DetailMinimal || c.CodeFlag(repeats.RowCount > 0) {
@@ -123,6 +127,14 @@ func (c *Codec) codeKeyedProof(layout Layout, position *Position, detail Detail)
 	}
 	if detail > DetailMinimal && position.TieCount > firstEpochLength && c.CodeFlag(position.Detectors.Extreme != 0) {
 		c.codeExtreme(&position.Detectors.Extreme)
+	}
+}
+
+func (c *Codec) codeInference(inference *Inference) {
+	if !c.IsFormat3 {
+		c.CodeBool(&inference.HasConsumedRows)
+		c.CodeBool(&inference.MarksRows)
+		c.CodeBool(&inference.HasLeadingTies)
 	}
 }
 

@@ -39,6 +39,14 @@ func (k Key) GetValue() int64 { return int64(k.Major ^ keyBias) }
 // HasValue reports whether k is neither FirstKey nor LastKey.
 func (k Key) HasValue() bool { return k != FirstKey && k != LastKey }
 
+// GetSuccessor returns the least key after k, which has a value.
+func (k Key) GetSuccessor() Key {
+	if k.Minor == minorScale-1 {
+		return Key{Major: k.Major + 1}
+	}
+	return Key{Major: k.Major, Minor: k.Minor + 1}
+}
+
 // Compare returns -1, 0 or 1 if k comes before, with or after other.
 func (k Key) Compare(other Key) int {
 	if k.Major != other.Major {

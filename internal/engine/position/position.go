@@ -128,7 +128,7 @@ func (p Position) Rewind(layout Layout) Position {
 
 // SkipTo returns the position of a seekable stream before the rows with key. The caller knows that no unread row precedes them.
 func (p *Position) SkipTo(key Key) Position {
-	return Position{RowCount: p.RowCount, Proof: Proof{Key: key, BrokenTrends: p.BrokenTrends, Tail: p.Tail}, Hint: Hint{Origin: key}, Estimates: p.Estimates}
+	return Position{RowCount: p.RowCount, Proof: p.resetTies(key), Hint: Hint{Origin: key}, Estimates: p.Estimates}
 }
 
 // IsStalled reports whether the cursors hold progress that the proof does not.

@@ -22,6 +22,40 @@ type Proof struct {
 	BrokenTrends Trends
 	Tail         Tail
 	Repeats      Repeats
+	Inference    Inference
+	// UnreadKey, if Key is LastKey, is the least key of which no row was consumed. It is FirstKey if that is unknown.
+	UnreadKey Key
+}
+
+// Inference is the state of the rows whose key is inferred from a neighbor. Such a key changes when that neighbor does.
+type Inference struct {
+	// HasConsumedRows is true once the stream has consumed such a row.
+	HasConsumedRows bool
+	// MarksRows is true once their keys may have changed. Every later row without a readable value is then marked.
+	MarksRows bool
+	// HasLeadingTies is true if those that directly precede the ties count as ties too. A new key resets it.
+	HasLeadingTies bool
+}
+
+// resetTies returns the proof before the rows with key, which is greater than that of p.
+func (p *Proof) resetTies(key Key) Proof {
+	next := Proof{Key: key, BrokenTrends: p.BrokenTrends, Tail: p.Tail, Inference: p.Inference}
+	next.Inference.HasLeadingTies = false
+	if key == LastKey {
+		next.UnreadKey = p.GetUnreadKey()
+	}
+	return next
+}
+
+// GetUnreadKey returns the least key with a value of which no row was consumed, or FirstKey.
+func (p *Proof) GetUnreadKey() Key {
+	switch {
+	case p.Key == LastKey:
+		return p.UnreadKey
+	case p.Key.HasValue() && p.TieCount > 0:
+		return p.Key.GetSuccessor()
+	}
+	return p.Key
 }
 
 const (

@@ -43,8 +43,6 @@ func StartAfter(key Key, isDescending bool) Position {
 		return Position{AtEnd: true}
 	case key.Compare(first) < 0:
 		return StartAt(first, isDescending)
-	case key.Minor == minorScale-1:
-		return StartAt(Key{Major: key.Major + 1}, isDescending)
 	}
-	return StartAt(Key{Major: key.Major, Minor: key.Minor + 1}, isDescending)
+	return StartAt(key.GetSuccessor(), isDescending)
 }

@@ -9,6 +9,8 @@ const (
 	maxRereadOrderedTies = 32
 	// maxRereadUnorderedTies is the same for ties in no order, which only a second read of all of them can verify.
 	maxRereadUnorderedTies = 1000
+	// maxRereadReplies bounds the replies of that read.
+	maxRereadReplies = 10
 )
 
 // Rules holds what moving a position depends on besides the rows.
@@ -33,6 +35,11 @@ func (r *Rules) getMaxRereadTies(proof *Proof) int64 {
 		return int64(min(maxRereadOrderedTies, r.MaxPageSize/2))
 	}
 	return int64(min(maxRereadUnorderedTies, r.MaxPageSize-1))
+}
+
+// CanRereadTies reports whether the consumed ties of proof are few enough to be read again for a page.
+func (r *Rules) CanRereadTies(proof *Proof) bool {
+	return proof.TieCount <= int64(min(maxRereadUnorderedTies, maxRereadReplies*r.MaxPageSize))
 }
 
 // CountOverlapRows returns the number of consumed rows that a reply to a cursor must start with to verify proof.

@@ -47,6 +47,10 @@ func (r *reader) resolveAddress() {
 		s.moveHintTo(hint, hint.Index)
 		return
 	}
+	if r.isHintStored && !s.rules.HasFixedTies && s.rules.CanReopen(current) {
+		s.moveHintTo(hint, 0) // Only the whole run shows a tie that has passed the consumed ones.
+		return
+	}
 	s.moveHintTo(hint, hint.Index+hint.Skip-s.rules.CountOverlapRows(&current.Proof))
 }
 
@@ -123,8 +127,8 @@ func (r *reader) probeRow(ctx context.Context, index int64) (isBefore bool, err 
 		}
 		reply.Keys[0] = r.position.Key
 	}
-	if r.stream.HasKey && reply.Keys[0] == r.position.Key && r.position.TieCount < position.MinOrderedTies {
-		return false, nil // So few ties are compared as a set, from the first one on.
+	if (!r.stream.HasKey || reply.Keys[0] == r.position.Key) && r.stream.rules.CanRereadTies(&r.position.Proof) {
+		return false, nil // These ties are compared from the first one on.
 	}
 	return verify.CanReplayFrom(&r.stream.rules, &r.position.Proof, &reply.Rows), nil
 }

@@ -128,19 +128,24 @@ func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *R
 // checkRowsAfterAnchor shows the verifier a reply that sorts before the window, if it does follow the anchor: no shift explains it.
 func (r *reader) checkRowsAfterAnchor(ctx context.Context, read *pendingRead, reply *Reply) error {
 	current := &r.position
-	if current.TieCount == 0 || !r.window.endsWith(current.Anchor) {
+	if rowCount := r.window.CountRows(); current.TieCount == 0 || !r.window.endsWith(current.Anchor) || r.window.HasInferredKey(rowCount-1, rowCount) {
 		return nil
 	}
-	last := r.window.checkpoints.List[len(r.window.checkpoints.List)-1]
-	rowCount := r.window.CountRows() - int(last.Offset)
-	hashes, err := r.readAgain(ctx, nil, last, rowCount)
-	if err != nil || current.Anchor.FindID(hashes) != rowCount-1 {
+	if isUnmoved, err := r.isWindowEndUnmoved(ctx); !isUnmoved {
 		return err
 	}
 	if isCurrent, err := r.isReplyCurrent(ctx, read, reply); !isCurrent {
 		return err
 	}
 	return verify.CheckLeadBack(&r.stream.rules, current, &reply.Rows)
+}
+
+// isWindowEndUnmoved reports whether a second read of the last reply of the window ends with the same row.
+func (r *reader) isWindowEndUnmoved(ctx context.Context) (bool, error) {
+	last := r.window.checkpoints.List[len(r.window.checkpoints.List)-1]
+	rowCount := r.window.CountRows() - int(last.Offset)
+	hashes, err := r.readAgain(ctx, nil, last, rowCount)
+	return err == nil && slices.Index(hashes, r.window.Hashes[r.window.CountRows()-1]) == rowCount-1, err
 }
 
 // readAgain returns the hashes of up to rowCount rows after start. getPlanned, if set, may have read them already.

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,6 +20,8 @@ const (
 	cycleRepeatCount = 3
 	// maxRecordedReplies bounds the requests of confirmLoop.
 	maxRecordedReplies = 32
+	// maxLeadBackCount bounds the replies that lead back between two new rows.
+	maxLeadBackCount = 2 * maxRetries
 )
 
 // errRowsMoved means that rows have seemed to repeat while the source was changing.
@@ -28,15 +31,33 @@ type recordedReply struct {
 	request  request
 	rowCount int
 	digest   uint64
+	// leadsBack is true if the reply started before the end of the window.
+	leadsBack bool
 }
 
 func (r *reader) recordReply(reply *Reply) {
+	if r.emptyReplyCount > 0 && reply.CountRows() == 0 { // A long run of them would displace the replies with rows.
+		return
+	}
 	if len(r.recorded) == maxRecordedReplies {
 		r.recorded = r.recorded[maxRecordedReplies/2:]
-		r.hasLedBack = false // The dropped replies may have shown a change that explains it.
+		// The dropped replies may have shown a change that explains it, unless the reply before it is kept too.
+		r.hasLedBack = r.hasLedBack && slices.ContainsFunc(r.recorded[2:], func(kept recordedReply) bool { return kept.leadsBack })
 	}
 	recorded := recordedReply{request: reply.request, rowCount: reply.CountRows(), digest: hashSequence(reply.Hashes)}
 	r.recorded = append(r.recorded, recorded)
+}
+
+// recordLeadBack records that the last reply started before the end of the window. Stall misses a cycle whose other replies are
+// empty and have new cursors in each lap, so the number of such replies is bounded too.
+func (r *reader) recordLeadBack() error {
+	r.hasLedBack = true
+	r.recorded[len(r.recorded)-1].leadsBack = true
+	r.leadBackCount++
+	if r.leadBackCount > maxLeadBackCount && !r.stream.IsAddressable() {
+		return newLeadBackError()
+	}
+	return nil
 }
 
 func hashSequence(hashes []uint64) (digest uint64) {

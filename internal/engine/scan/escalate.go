@@ -18,6 +18,8 @@ import (
 const (
 	// maxRetries and maxReplays bound the attempts between two new rows, for a source that keeps changing meanwhile.
 	maxRetries, maxReplays = 8, 6
+	// maxLoopSteps bounds the steps without a new row that one batch takes after a cursor has led back.
+	maxLoopSteps = 512
 	// maxRebuildReplies bounds the replay that replaces the cursors of a run-ahead guard.
 	maxRebuildReplies = 128
 )
@@ -58,7 +60,7 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 	switch {
 	case read.isPipelined && !replay.IsActive: // That reply may be older than the hint.
 		return r.retry()
-	case r.hasStoredReplay && !replay.IsActive: // The next tokens could go round without an end.
+	case r.hasStoredReplay && (!replay.IsActive || r.hasLedBack && r.isDeep()): // The next tokens could go round without an end.
 		return nil, cmp.Or(r.checkNoCycle(ctx, reply, maxCycleReplies), r.newMovingRowsError())
 	case verify.CanVerify(&r.stream.rules, &current.Proof), replay.IsActive && !replay.IsWhole:
 		return r.startReplay(ctx)
@@ -73,6 +75,11 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 	}
 	return nil, source.Errorf(api.SourceChanged,
 		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by", current.RowCount)
+}
+
+// isDeep reports whether a replay by opaque cursors may take more steps than one batch has.
+func (r *reader) isDeep() bool {
+	return !r.stream.IsAddressable() && r.position.RowCount > int64(maxLoopSteps/maxReplays/2*r.stream.Capabilities.MaxPageSize)
 }
 
 // startReplay returns the batch after which the position is sought from before its ties.
@@ -172,12 +179,13 @@ func (r *reader) recoverFrom(ctx context.Context, cause error) (*position.Batch,
 		return r.rebuildGuard(ctx, cause)
 	case r.canChangeRepeatRows() && !r.hasStoredReplay && r.replayCount < maxReplays/2:
 		return r.startReplay(ctx)
-	case !r.isHintStored || s.Class == position.Keyset || current.Replay.IsActive:
-	case current.Hint.SkipsEmptyReplies && current.Hint.Stall.Length >= maxEmptyRepliesInWindow:
+	case !r.hasStoredCursors || s.Class == position.Keyset:
 	case current.Hint.Next.Valid:
-		r.closeWindow()
+		r.hasStoredCursors, r.hasLedBack = false, true
+		r.forgetReplies()
 		return r.newEmptyBatch(), nil
-	case current.HasDirectCursor():
+	case current.HasDirectCursor() && !r.hasStoredReplay:
+		r.hasStoredCursors, r.hasLedBack = false, true
 		return r.startReplay(ctx)
 	}
 	return nil, cause

@@ -15,9 +15,6 @@ import (
 // maxProbeRows bounds the rows and the replies that are read to learn where a source puts its rows without a time.
 const maxProbeRows = 1000
 
-// minTailRows is the number of consecutive rows without a value that are taken for the end of a stream before it has ended.
-const minTailRows = 100
-
 // ReadKey returns the key of row in the field of ordering, a number or a time. That is position.FirstKey if it has no value.
 func ReadKey(row *record.Record, ordering source.Ordering, fieldType query.FieldType) position.Key {
 	if fieldType == query.Number {
@@ -58,22 +55,27 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	if len(reply.Keys) == 0 || !s.hasDeclaredKeys() {
 		return nil
 	}
+	if err := r.checkTailPosition(ctx, reply); err != nil {
+		return err
+	}
 	previous, err := r.findPreviousKey(ctx, reply)
 	if err != nil {
 		return err
-	}
-	if previous == position.FirstKey && reply.Keys[0] == position.FirstKey && r.isAtRangeStart() && reply.request.origin == position.FirstKey {
-		r.position.Tail = position.TailAbsent // The rows without a value lead this stream.
 	}
 	tailStart, err := r.findTailStart(ctx, reply, previous)
 	if err != nil {
 		return err
 	}
-	reply.endsWithUnreadableKey = tailStart > 0 && !verify.IsReadableValue(reply.Keys[tailStart-1]) ||
-		tailStart < len(reply.Keys) && r.position.Tail != position.TailPresent
+	reply.endsWithUnreadableKey = !verify.IsReadableValue(reply.Keys[len(reply.Keys)-1])
 	if index := verify.AssignKeys(&reply.Rows, previous, tailStart); index >= 0 {
 		return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
 			index+1, r.position.RowCount, s.Order, s.Ordering)
+	}
+	if err := r.classifyFirstRows(ctx, reply); err != nil {
+		return err
+	}
+	if err := r.addLeadingTies(ctx, reply); err != nil {
+		return err
 	}
 	r.applyRange(reply)
 	return nil
@@ -95,7 +97,6 @@ func (r *reader) findPreviousKey(ctx context.Context, reply *Reply) (position.Ke
 	} else {
 		firstValue = reply.Keys[leadingCount]
 	}
-	startsLater := !firstValue.HasValue() || firstValue.Compare(current.Key) > 0
 	previous := current.Key
 	switch {
 	case leadingCount == 0:
@@ -105,16 +106,7 @@ func (r *reader) findPreviousKey(ctx context.Context, reply *Reply) (position.Ke
 	case sent.origin == position.LastKey && !firstValue.HasValue():
 	case !r.isAtRangeStart():
 		previous = r.findKeyBeforeCursor(reply, leadingCount, firstValue)
-	case sent.origin.HasValue():
-		// A source that cannot read a value either returns that row in every range, and first in those that start after it. But
-		// if the ties of the position are gone, it may be an unread row that tied with them.
-		if current.TieCount == 0 || !startsLater || reply.Keys[0] != verify.UnreadableKey || !firstValue.HasValue() && reply.next.Valid {
-			return position.FirstKey, nil
-		}
-		for index := range reply.matches {
-			reply.matches[index].MayRepeat = reply.matches[index].MayRepeat || reply.matches[index].Index < leadingCount
-		}
-	case firstValue.HasValue() || slices.Contains(reply.Keys, verify.UnreadableKey):
+	case sent.origin.HasValue() || firstValue.HasValue() || slices.Contains(reply.Keys, verify.UnreadableKey):
 		return position.FirstKey, nil
 	default:
 		return r.findKeyOfFirstRows(ctx, reply)
@@ -130,21 +122,36 @@ func (r *reader) findKeyBeforeCursor(reply *Reply, leadingCount int, firstValue 
 		anchorIndex = current.Anchor.FindID(reply.Hashes)
 	}
 	knownIndex := slices.Index(r.retriedRows.Hashes, reply.Hashes[0])
-	switch {
-	case !r.stream.HasKey || !current.Key.HasValue() || current.HasDirectCursor() || current.Replay.TieCount > 0 || current.Replay.MustMeetAnchor:
+	switch replay := &current.Replay; {
+	case !r.stream.HasKey || current.Key == position.FirstKey || current.HasDirectCursor() || replay.TieCount > 0 || replay.MustMeetAnchor:
 		return current.Key
+	case current.Key == position.LastKey:
+		return findKeyBeforeTailCursor(replay, reply)
 	case knownIndex >= 0:
 		return r.retriedRows.Keys[knownIndex]
 	case anchorIndex >= 0 && anchorIndex < leadingCount:
 		return current.Key
-	case current.Replay.IsWhole && !current.Replay.HasPassedValue:
+	case replay.IsWhole && !replay.HasPassedValue:
 		return position.FirstKey
-	case current.Replay.IsWhole && (!firstValue.HasValue() || firstValue.Compare(current.Key) <= 0):
-		return position.Key{Major: current.Key.Major - 1} // Unlike FirstKey, it lets rows without a value end the stream.
+	case replay.IsWhole && (!firstValue.HasValue() || firstValue.Compare(current.Key) <= 0):
+		return passedKey
 	case int64(anchorIndex+1-leadingCount) == current.TieCount: // All the ties follow them.
 		return position.FirstKey
+	case !firstValue.HasValue() && int64(leadingCount) < current.Hint.Skip && current.Hint.Skip <= current.TieCount:
+		return current.Key
 	}
 	return firstValue
+}
+
+// findKeyBeforeTailCursor is findKeyBeforeCursor for a position in the tail, whose replay has passed no tie.
+func findKeyBeforeTailCursor(replay *position.Replay, reply *Reply) position.Key {
+	switch {
+	case replay.IsWhole && !replay.HasPassedValue:
+		return position.FirstKey
+	case replay.HasPassedValue || slices.Contains(reply.Keys, verify.UnreadableKey):
+		return passedKey
+	}
+	return position.LastKey
 }
 
 // findKeyOfFirstRows returns the key of the rows of reply, which starts the stream and has no value. They lead the stream if a row with a
@@ -153,16 +160,24 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 	s, current := r.stream, &r.position
 	isLeading := current.Tail == position.TailAbsent || !s.HasKey
 	var err error
-	switch startsWalk := current.Key == position.FirstKey && current.TieCount == 0; {
+	startsWalk := current.Key == position.FirstKey && current.TieCount == 0
+	switch {
 	case startsWalk && s.Order == source.OrderNewest && !reply.next.Valid:
-		return position.LastKey, nil
+		isLeading = false
 	case startsWalk && s.Order == source.OrderNewest: // If any row has a time, the opposite order usually starts with one.
 		isLeading, _, err = s.readTimes(ctx, request{isReversed: true}, 1)
+	case current.Key == position.LastKey && s.HasKey && (current.TieCount == 0 || current.Anchor.FindID(reply.Hashes) < 0):
+		isLeading = false
 	case !current.Key.HasValue():
 		return current.Key, nil
 	}
 	if !isLeading && err == nil {
-		isLeading, err = r.isValueAhead(ctx, reply, position.FirstKey, maxProbeRows)
+		isLeading, err = r.isValueAhead(ctx, reply, position.FirstKey)
+	}
+	if !isLeading && err == nil && startsWalk && s.rules.CanSeekTail {
+		var tailStart int
+		tailStart, err = s.findTailRow(ctx, reply.Hashes)
+		isLeading = tailStart > 0
 	}
 	if isLeading {
 		return position.FirstKey, err
@@ -171,28 +186,4 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 		current.Tail = position.TailAmbiguous
 	}
 	return position.LastKey, err
-}
-
-// findTailStart returns the index of the first row of reply that has no value and ends the stream, or the number of its rows. A
-// connector may leave out a value that it cannot read, so such rows end the stream only if no value follows them.
-func (r *reader) findTailStart(ctx context.Context, reply *Reply, previous position.Key) (int, error) {
-	rowCount := len(reply.Keys)
-	tailStart, lastValue := rowCount, previous
-	for index, key := range slices.Backward(reply.Keys) {
-		if verify.IsReadableValue(key) {
-			lastValue = key
-			break
-		}
-		if key == position.FirstKey {
-			tailStart = index
-		}
-	}
-	if tailStart == rowCount || !lastValue.HasValue() {
-		return rowCount, nil
-	}
-	isValueAhead, err := r.isValueAhead(ctx, reply, lastValue, minTailRows-(rowCount-tailStart))
-	if isValueAhead {
-		return rowCount, err
-	}
-	return tailStart, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -15,30 +16,77 @@ import (
 // errReplyMoved means that a reply must be read again, because its rows moved before the rows after it were read.
 var errReplyMoved = errors.New("the rows of the reply have moved")
 
-// isValueAhead reports whether one of the rowCount rows after reply has a value. Insertions before an offset bring earlier rows
-// back, so it ignores those that were read or that sort before lastValue. Any other may be an inserted row itself, and counts only
-// if reply still ends with the same row afterwards.
-func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue position.Key, rowCount int) (bool, error) {
-	if !reply.next.Valid {
+// probeResult is the result of findRow.
+type probeResult struct {
+	// key and hash belong to the row that was sought, if isFound.
+	key     position.Key
+	hash    uint64
+	isFound bool
+	// isEnded is true if the stream has ended without that row, and isEmpty if it had no row at all.
+	isEnded, isEmpty bool
+}
+
+func hasAnyValue(key position.Key) bool { return key != position.FirstKey }
+
+// isValueAhead reports whether a row after reply has a value. lastValue is the last one up to there. After its position, a stream
+// without ranges is read for maxProbeRows only, and checkTailPosition corrects a wrong result.
+func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue position.Key) (bool, error) {
+	s, current := r.stream, &r.position
+	origin, rowCount := lastValue.GetSuccessor(), int64(maxProbeRows)
+	if s.Class == position.Ordered && (origin.Compare(current.GetUnreadKey()) < 0 || current.Inference.HasLeadingTies) {
+		rowCount = position.MaxCount
+	}
+	next, err := r.findKeyAfter(ctx, reply, lastValue, rowCount, hasAnyValue)
+	if next.isFound || next.isEnded || err != nil {
+		return next.isFound, err
+	}
+	// A range omits the rows that end the stream, however many they are.
+	if !s.canSeek(origin) {
+		origin = current.GetUnreadKey()
+	}
+	if !s.canSeek(origin) && s.keyType == query.Time {
+		origin = position.StartAfter(position.FirstKey, s.Ordering.IsDescending).Key
+	}
+	if !s.canSeek(origin) {
 		return false, nil
 	}
-	sent := request{origin: reply.request.origin, bound: reply.request.bound, cursor: reply.next}
-	hasValue, _, err := r.stream.findRow(ctx, sent, rowCount, func(key position.Key, hash uint64) bool {
-		isEarlier := verify.IsReadableValue(key) && key.Compare(lastValue) < 0
-		return key != position.FirstKey && !isEarlier && !slices.Contains(reply.Hashes, hash) && !slices.Contains(r.window.Hashes, hash)
+	next, err = s.findRow(ctx, request{origin: origin}, position.MaxCount, func(key position.Key, _ uint64) bool {
+		return verify.IsReadableValue(key) && key.Compare(origin) >= 0
 	})
-	if !hasValue || r.stream.HasStableCursors() {
-		return hasValue, err
+	if err != nil || !next.isFound {
+		return !next.isEnded && s.rules.CanSeekTail, err // The filter of the tail would never show a later value.
+	}
+	return true, r.checkReplyEnd(ctx, reply)
+}
+
+// findKeyAfter seeks a key that isSought accepts in the rowCount rows after reply. Insertions before an offset bring earlier rows
+// back, so it ignores those that were read or that sort before lastValue. Any other may be an inserted row itself, and counts only
+// if reply still ends with the same row afterwards.
+func (r *reader) findKeyAfter(ctx context.Context, reply *Reply, lastValue position.Key, rowCount int64, isSought func(position.Key) bool) (probeResult, error) {
+	if !reply.next.Valid {
+		return probeResult{isEnded: true}, nil
+	}
+	sent := request{origin: reply.request.origin, bound: reply.request.bound, cursor: reply.next}
+	result, err := r.stream.findRow(ctx, sent, rowCount, func(key position.Key, hash uint64) bool {
+		isEarlier := verify.IsReadableValue(key) && key.Compare(lastValue) < 0
+		return isSought(key) && !isEarlier && !slices.Contains(reply.Hashes, hash) && !slices.Contains(r.window.Hashes, hash)
+	})
+	if !result.isFound {
+		return result, err
+	}
+	return result, r.checkReplyEnd(ctx, reply)
+}
+
+// checkReplyEnd returns errReplyMoved unless a second read of reply ends with the same row.
+func (r *reader) checkReplyEnd(ctx context.Context, reply *Reply) error {
+	if r.stream.HasStableCursors() {
+		return nil
 	}
 	hashes, err := r.readAgain(ctx, nil, position.Checkpoint{Cursor: reply.request.cursor, Limit: reply.request.limit}, reply.CountRows())
-	if err != nil {
-		return false, err
+	if lastIndex := reply.CountRows() - 1; err == nil && (len(hashes) <= lastIndex || hashes[lastIndex] != reply.Hashes[lastIndex]) {
+		return errReplyMoved
 	}
-	lastIndex := reply.CountRows() - 1
-	if len(hashes) <= lastIndex || hashes[lastIndex] != reply.Hashes[lastIndex] {
-		return false, errReplyMoved
-	}
-	return true, nil
+	return err
 }
 
 // probeTail learns whether rows without a time end the stream. They then start the opposite order, and do not lead "oldest".
@@ -63,29 +111,37 @@ func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 }
 
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.
-func (s *Stream) readTimes(ctx context.Context, sent request, rowCount int) (hasTime, hasRows bool, err error) {
-	return s.findRow(ctx, sent, rowCount, func(key position.Key, _ uint64) bool { return key != position.FirstKey })
+func (s *Stream) readTimes(ctx context.Context, sent request, rowCount int64) (hasTime, hasRows bool, err error) {
+	result, err := s.findRow(ctx, sent, rowCount, func(key position.Key, _ uint64) bool { return hasAnyValue(key) })
+	return result.isFound, err == nil && !result.isEmpty, err
 }
 
-// findRow is readTimes for a row that isSought accepts.
-func (s *Stream) findRow(ctx context.Context, sent request, rowCount int, isSought func(position.Key, uint64) bool) (isFound, hasRows bool, err error) {
+// readFirstHash returns the hash of the first row at sent, or zero.
+func (s *Stream) readFirstHash(ctx context.Context, sent request) (uint64, error) {
+	result, err := s.findRow(ctx, sent, 1, func(position.Key, uint64) bool { return true })
+	return result.hash, err
+}
+
+// findRow seeks a row that isSought accepts in the rowCount rows at sent.
+func (s *Stream) findRow(ctx context.Context, sent request, rowCount int64, isSought func(position.Key, uint64) bool) (probeResult, error) {
+	isEmpty := true
 	for replyCount := 0; rowCount > 0 && replyCount < maxProbeRows; replyCount++ {
-		sent.limit = s.clampLimit(int64(rowCount))
+		sent.limit = s.clampLimit(min(rowCount, maxProbeRows))
 		reply, err := s.fetchKeys(ctx, sent)
 		if err != nil {
-			return false, false, err
+			return probeResult{}, err
 		}
-		for index, key := range reply.Keys[:min(reply.CountRows(), rowCount)] {
+		for index, key := range reply.Keys[:min(int64(reply.CountRows()), rowCount)] {
 			if isSought(key, reply.Hashes[index]) {
-				return true, true, nil
+				return probeResult{key: key, hash: reply.Hashes[index], isFound: true}, nil
 			}
 		}
-		hasRows = hasRows || reply.CountRows() > 0
+		isEmpty = isEmpty && reply.CountRows() == 0
 		if !reply.next.Valid {
-			return false, hasRows, nil
+			return probeResult{isEnded: true, isEmpty: isEmpty}, nil
 		}
 		sent.cursor = reply.next
-		rowCount -= reply.CountRows()
+		rowCount -= int64(reply.CountRows())
 	}
-	return false, true, nil
+	return probeResult{}, nil
 }

@@ -65,10 +65,20 @@ func (d *Definition) BuildFilter(origin, bound position.Key) query.Filter {
 	return query.And(operands...)
 }
 
-// requiresField reports whether filter rejects every row without a value in field.
-func requiresField(filter query.Filter, field string) bool {
-	return filter.Kind == query.KindPredicate && filter.Predicate.Field == field ||
-		filter.Kind == query.KindAnd && slices.ContainsFunc(filter.Children, func(child query.Filter) bool { return requiresField(child, field) })
+// hasConjunct reports whether isSought accepts a predicate that every row of filter must pass.
+func hasConjunct(filter query.Filter, isSought func(*query.Predicate) bool) bool {
+	return filter.Kind == query.KindPredicate && isSought(filter.Predicate) ||
+		filter.Kind == query.KindAnd && slices.ContainsFunc(filter.Children, func(child query.Filter) bool { return hasConjunct(child, isSought) })
+}
+
+func (d *Definition) isKeyPredicate(predicate *query.Predicate) bool {
+	return predicate.Field == d.Ordering.Field
+}
+
+// requiresKey reports whether the source rejects every row without a key by predicate. If the pushdown is inexact, it may return
+// a row whose content it withholds, which is a possible match.
+func (d *Definition) requiresKey(predicate *query.Predicate) bool {
+	return d.isKeyPredicate(predicate) && (predicate.IsRangeBound || d.RangePushdown != query.PushdownInexact || d.Order == source.OrderSource)
 }
 
 // canSeek reports whether a range can start at key.
@@ -128,6 +138,9 @@ func (r *reader) applyRange(reply *Reply) {
 	}
 	if end := sort.Search(len(reply.Keys), func(index int) bool { return reply.Keys[index].Compare(bound) >= 0 }); end < len(reply.Keys) {
 		reply.endsWithUnreadableKey = reply.endsWithUnreadableKey && reply.Keys[end] == position.LastKey
+		if r.bound == position.FirstKey && end+r.window.CountRows() > 0 {
+			r.position.Tail = position.TailPresent
+		}
 		reply.Rows = reply.Slice(0, end)
 		reply.retainedEnd = min(reply.retainedEnd, end)
 		reply.firstRetained = min(reply.firstRetained, end)

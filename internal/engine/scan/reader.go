@@ -39,6 +39,8 @@ type reader struct {
 	retryCount, replayCount int
 	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
 	hasLedBack bool
+	// leadBackCount counts such replies, also if a change of the source may explain them.
+	leadBackCount int
 	// recorded holds the reply with the last new row and those after it.
 	recorded []recordedReply
 	// overlappedSkip is the Skip of the last hint that overlapNextReply has changed since the last new row, or zero.
@@ -47,6 +49,8 @@ type reader struct {
 	emptyReplyCount int
 	// isHintStored is true until a reply has rows. hasStoredReplay is true if a token held a replay, until a new row follows it.
 	isHintStored, hasStoredReplay bool
+	// hasStoredCursors is true until the cursors of a token have led to a new row, or were replaced after a loop.
+	hasStoredCursors bool
 }
 
 // need is the part of a demand that one batch is read for.
@@ -60,6 +64,23 @@ type need struct {
 
 // readBatch returns the next batch of the range. After an error the reader is unchanged.
 func (r *reader) readBatch(ctx context.Context, needed need) (*position.Batch, error) {
+	next, mayLoop := *r, false
+	for stepCount := 0; ; stepCount++ {
+		batch, err := next.readStep(ctx, needed)
+		if err != nil {
+			return nil, err
+		}
+		// A page can end at an empty batch, and would forget the attempts that bound a loop.
+		mayLoop = mayLoop || next.hasLedBack && !r.stream.IsAddressable()
+		if batch.CountRows() > 0 || next.isFinished || !mayLoop || stepCount == maxLoopSteps {
+			*r = next
+			return batch, nil
+		}
+	}
+}
+
+// readStep returns the batch of advance, or that of the recovery from its error.
+func (r *reader) readStep(ctx context.Context, needed need) (*position.Batch, error) {
 	next := *r
 	batch, err := next.advance(ctx, needed)
 	if err != nil {
@@ -149,7 +170,9 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 		return r.retry()
 	}
 	if r.repeatsAnchor(reply) {
-		r.hasLedBack = true
+		if err := r.recordLeadBack(); err != nil {
+			return nil, err
+		}
 		return r.retry()
 	}
 	if err := r.appendReply(ctx, read, reply); err != nil {
@@ -261,14 +284,15 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 	// In the opposite order, a row without a readable value ties with its other neighbor.
 	batch.BreaksTieOrder = result.BreaksTieOrder ||
 		slices.ContainsFunc(batch.Matches, func(match position.Match) bool { return batch.HasInferredKey(match.Index, match.Index+1) })
-	verify.MarkRepeats(batch)
 	r.position = batch.ConsumeRows(r.position, batch.CountRows())
 	batch.Start.Hint.Stall = position.Stall{}
 	if batch.CountRows() > 0 {
 		r.retryCount = 0
 		r.replayCount = 0
 		r.hasStoredReplay = false
+		r.hasStoredCursors = false
 		r.hasLedBack = false
+		r.leadBackCount = 0
 		r.overlappedSkip = 0
 		r.recorded = r.recorded[len(r.recorded)-1:]
 	}

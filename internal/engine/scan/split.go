@@ -208,8 +208,10 @@ func (s *Stream) canSplit(whole *keyRange) bool {
 	current := &whole.position
 	knowsSpacing := s.position.Estimates.Spacing > 1 // Rows that all tie give the least value.
 	isBeforeFirstRow := current.TieCount == 0 && current.Hint.Next.Valid
+	// The bound of a range would hide a consumed tie whose key is inferred.
+	mayHaveInferredTies := current.Inference.HasLeadingTies || current.Inference.HasConsumedRows && current.TieCount > 1
 	return knowsSpacing && !s.splitter.isDisabled && current.Key.HasValue() && !current.Estimates.IsRangeLoose && !current.IsStalled() &&
-		!isBeforeFirstRow && len(whole.readAhead) == 0
+		!isBeforeFirstRow && !mayHaveInferredTies && len(whole.readAhead) == 0
 }
 
 // addRange adds whole to the round, in parts if the demand needs more than one batch of it.

@@ -73,13 +73,14 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	if s.Capabilities.ProgressMarkers && s.Class == position.Unordered { // A marker's id is a hash, and the gateway follows the trends itself.
 		s.position.BrokenTrends |= position.IDTrends
 	}
-	if s.position.Tail == position.TailUnknown && requiresField(s.Pushed, s.Ordering.Field) {
+	if s.position.Tail == position.TailUnknown && hasConjunct(s.Pushed, s.requiresKey) {
 		s.position.Tail = position.TailAbsent
 	}
+	s.Capabilities.MaySortNullsLast = s.Capabilities.MaySortNullsLast && !hasConjunct(s.Pushed, s.isKeyPredicate)
 	if !s.isRangeOf(&s.position) {
 		s.position = s.position.Rewind(s.Layout)
 	}
-	first := reader{stream: s, position: s.position, bound: s.position.Hint.Bound, isHintStored: true, hasStoredReplay: start.Replay.IsActive}
+	first := reader{stream: s, position: s.position, bound: s.position.Hint.Bound, isHintStored: true, hasStoredCursors: true, hasStoredReplay: start.Replay.IsActive}
 	s.ranges = []*keyRange{{reader: first, isJoined: true}}
 	if first.bound != position.FirstKey {
 		s.ranges = append(s.ranges, s.newRange(first.bound, position.FirstKey))
@@ -207,8 +208,11 @@ func (s *Stream) joinBatch(head *keyRange, batch *position.Batch, endsRange bool
 		if s.HasKey {
 			joined.BrokenTrends |= s.position.BrokenTrends
 			joined.Tail = cmp.Or(joined.Tail, s.position.Tail)
+			joined.Inference.HasConsumedRows = joined.Inference.HasConsumedRows || s.position.Inference.HasConsumedRows
+			joined.Inference.MarksRows = joined.Inference.MarksRows || s.position.Inference.MarksRows
 		}
 	}
+	verify.MarkRepeats(batch)
 	batch.End.RowCount += int64(batch.CountRows())
 }
 
@@ -258,6 +262,8 @@ func (s *Stream) passRangeEnd(batch *position.Batch) {
 	case isBounded: // Each resume could pass the same empty replies again. A stalled range is not split, so its cursors make progress.
 		batch.End = batch.End.Rewind(s.Layout)
 		batch.End.Hint.Stall = stall
+	case s.Capabilities.MaySortNullsLast && batch.End.Tail == position.TailAbsent && batch.Checkpoints.Origin.HasValue() && batch.End.RowCount > 0:
+		abandonRanges(&batch.End) // Rows without a time lead the stream, as blank values do, and null values may still end it.
 	case verify.IsStreamEnd(&batch.End.Proof, batch.Checkpoints.Origin):
 		batch.End = position.Position{RowCount: batch.End.RowCount, AtEnd: true}
 	case s.rules.CanSeekTail:

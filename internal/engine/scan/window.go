@@ -121,6 +121,7 @@ func (r *reader) restoreWindow(ctx context.Context) error {
 // getSegment returns the first rowCount rows of the window with what the hint says of their start.
 func (r *reader) getSegment(rowCount int) verify.Segment {
 	segment := verify.Segment{Rows: r.window.Slice(0, rowCount), RepeatedCount: r.window.countMissingOffsets()}
+	segment.HasLedBack = r.hasLedBack && !r.stream.IsAddressable()
 	segment.ExpectedCut = r.position.Hint.Skip - segment.RepeatedCount
 	switch {
 	case !r.position.Hint.Cursor.Valid:
@@ -155,7 +156,9 @@ func (r *reader) appendReply(ctx context.Context, read *pendingRead, reply *Repl
 	}
 	checkpoint := r.newCheckpoint(reply.request.cursor, r.window.CountRows())
 	if read.leadsBack {
-		r.hasLedBack = true
+		if err := r.recordLeadBack(); err != nil {
+			return err
+		}
 		if err := r.addStalledReply(ctx, reply, hashReply(reply)); err != nil {
 			return err
 		}

@@ -10,15 +10,16 @@ import (
 
 // MarkRepeats sets MayRepeat on the rows of batch that may have been consumed before its start was moved back.
 func MarkRepeats(batch *position.Batch) {
-	repeats := &batch.Start.Repeats
-	if *repeats == (position.Repeats{}) {
+	repeats, marksInferredRows := &batch.Start.Repeats, batch.Start.Inference.MarksRows
+	if *repeats == (position.Repeats{}) && !marksInferredRows {
 		return
 	}
 	_, tieCount := findTies(batch.Rules, batch.Start.Key, &batch.Rows)
 	markedCount := repeats.CountMarkedRows(batch.Hashes[:tieCount])
 	batch.MayRepeat = make([]bool, batch.CountRows())
-	for index, hash := range batch.Hashes[:tieCount] {
-		batch.MayRepeat[index] = int64(index) < markedCount || repeats.IsEarlierAnchor(hash)
+	for index, hash := range batch.Hashes {
+		batch.MayRepeat[index] = index < tieCount && (int64(index) < markedCount || repeats.IsEarlierAnchor(hash)) ||
+			marksInferredRows && (batch.HasInferredKey(index, index+1) || batch.Keys[index] == position.LastKey && batch.Start.Inference.HasConsumedRows)
 	}
 	for index := range batch.Matches {
 		match := &batch.Matches[index]

@@ -129,22 +129,54 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 		tieCount++
 		digest = position.AddToDigest(digest, current.Anchor.Bits)
 	}
+	hasUnreadTie := current.TieDigest != position.UnknownDigest && tieCount >= current.TieCount && digest != current.TieDigest
 	switch {
 	case cut == 0 && r.segment.Start != StartOfRange:
 		return Result{Outcome: Missed}, nil
 	case current.Replay.MustMeetAnchor && !hasAnchor:
 		breakTieOrder(current) // Ties with smaller ids follow the anchor.
 		return Result{Outcome: Missed}, nil
-	case r.rules.HasFixedTies || current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest:
-	case !r.isWhole && !hasAnchor: // The earlier ties may show that the order is not kept.
+	case !hasAnchor && (r.followsInferredKey(cut) || current.Inference.HasLeadingTies): // The source does not order these rows by id.
+		return r.restartRun(position.Repeats{RowCount: position.MaxCount})
+	case r.rules.HasFixedTies:
+	case r.needsEarlierTies(cut, !hasAnchor || hasUnreadTie):
 		return Result{Outcome: Missed}, nil
-	case tieCount >= current.TieCount && digest != current.TieDigest:
+	case current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest:
+	case hasUnreadTie:
 		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
 		return r.restartRun(r.boundRepeats(cut))
 	case r.rules.HasKey && !hasAnchor && cut < r.end && current.Repeats == (position.Repeats{}):
 		current.Repeats.AnchorDigest = position.AddToDigest(0, current.Anchor.Bits) // It was deleted only if the order is kept.
 	}
+	if !hasAnchor {
+		r.markInferredRows()
+	}
 	return r.accept(cut), nil
+}
+
+// needsEarlierTies reports whether the run has changed or shifted, and must be read from its start. The ties before the segment
+// may show that the declared order is not kept.
+func (r *tieRun) needsEarlierTies(cut int, hasChanged bool) bool {
+	shift := int64(cut) - r.segment.ExpectedCut
+	switch {
+	case r.isWhole || !r.rules.CanRereadTies(&r.current.Proof):
+		return false
+	case !r.rules.HasKey:
+		return shift > 0 && r.rules.IsAddressable()
+	}
+	return hasChanged || shift != 0 && !r.segment.HasLedBack
+}
+
+// followsInferredKey reports whether the row before cut has an inferred key. Only a consumed row after it shows that it was consumed.
+func (r *tieRun) followsInferredKey(cut int) bool {
+	return r.segment.HasInferredKey(max(cut-1, 0), cut)
+}
+
+// markInferredRows is called when the ties have changed. A consumed row without a value may then have a greater key.
+func (r *tieRun) markInferredRows() {
+	inference := &r.current.Inference
+	mayHaveConsumedRows := inference.HasConsumedRows || r.current.Key == position.FirstKey || r.segment.HasInferredKey(r.start, r.end)
+	inference.MarksRows = inference.MarksRows || r.rules.HasKey && mayHaveConsumedRows
 }
 
 // boundRepeats returns the Repeats that cover the ordered ties before cut. The segment may lack rows between two replies, so they
@@ -180,6 +212,7 @@ func (r *tieRun) restartAt(cut int) (Result, error) {
 	if current.TieCount == 1 {
 		return r.restartRun(position.Repeats{})
 	}
+	r.markInferredRows()
 	err := addRepeats(current, position.Repeats{AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)})
 	current.Detectors = position.Detectors{} // They would take that anchor for a cycle when it comes again.
 	current.TieCount--
@@ -194,10 +227,11 @@ func (r *tieRun) restartRun(repeats position.Repeats) (Result, error) {
 	if current.TieCount == 1 {
 		repeats = position.Repeats{AnchorDigest: current.TieDigest}
 	}
+	r.markInferredRows()
 	err := addRepeats(current, repeats)
-	current.Proof = position.Proof{Key: current.Key, BrokenTrends: current.BrokenTrends, Tail: current.Tail, Repeats: current.Repeats}
+	current.TieCount, current.TieDigest, current.Anchor, current.LastID = 0, 0, position.Signature{}, ""
 	current.Detectors = position.Detectors{}
-	if !r.hasStart {
+	if !r.hasStart || r.followsInferredKey(r.start) && current.Key.HasValue() { // In the next reply, such a row is a leading tie.
 		return Result{Outcome: Missed}, err
 	}
 	return NewFound(r.start), err

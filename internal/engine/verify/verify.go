@@ -40,6 +40,8 @@ type Segment struct {
 	ExpectedCut int64
 	// RepeatedCount is the number of rows that two replies held. ExpectedCut counts them twice, as the source's offsets do.
 	RepeatedCount int64
+	// HasLedBack is true if an opaque cursor has given rows again, which explains a cut other than ExpectedCut.
+	HasLedBack bool
 }
 
 // Outcome says where a position lies in relation to a segment.

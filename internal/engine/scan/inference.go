@@ -1,0 +1,184 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+// A row without a readable value takes the key of the row before it, which is only a lower bound of the value that the source sorts
+// it by. This file keeps such a key from putting an unread row before the position or outside a range.
+
+// tailProbeRows is the number of the first rows of the tail among which a row of a reply is sought.
+const tailProbeRows = 64
+
+// passedKey stands for the unknown value of the last row that a replay has passed. It precedes every other value. Unlike
+// position.FirstKey, it lets rows without a value end the stream.
+var passedKey = position.Key{Minor: 2}
+
+// classifyFirstRows decides whether the rows without a value that no key precedes lead the stream, or have an inferred key.
+func (r *reader) classifyFirstRows(ctx context.Context, reply *Reply) error {
+	rowCount, windowCount := 0, r.window.CountRows()
+	isInferred := r.window.HasInferredKey(max(windowCount-1, 0), windowCount)
+	for ; rowCount < reply.CountRows() && reply.Keys[rowCount] == position.FirstKey; rowCount++ {
+		isInferred = isInferred || reply.IsKeyInferred[rowCount]
+		reply.IsKeyInferred[rowCount] = isInferred
+	}
+	if !slices.Contains(reply.IsKeyInferred[:rowCount], false) {
+		return nil
+	}
+	leadsStream, err := r.leadsStream(ctx, reply, rowCount)
+	switch {
+	case err != nil:
+	case !leadsStream:
+		for index := range rowCount {
+			reply.IsKeyInferred[index] = true
+		}
+	case !reply.IsKeyInferred[0] && r.isAtRangeStart() && reply.request.origin == position.FirstKey && r.position.Tail != position.TailPresent:
+		r.position.Tail = position.TailAbsent
+	}
+	return err
+}
+
+// leadsStream reports whether the first rowCount rows of reply, which have no value, precede every key of the stream.
+func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (bool, error) {
+	s, current, sent := r.stream, &r.position, &reply.request
+	switch {
+	case !s.HasKey || !current.Key.HasValue() || rowCount < reply.CountRows() && reply.Keys[rowCount].Compare(current.Key) < 0:
+		return true, nil
+	case s.StartsAtFirstRow && current.RowCount > 0 && current.Tail != position.TailAbsent: // The walk began with a value.
+		return false, nil
+	case !sent.origin.HasValue():
+		return true, nil
+	case r.startsAtBound || s.RangePushdown == query.PushdownExact:
+		return false, nil
+	}
+	streamHash, err := s.readFirstHash(ctx, request{})
+	if err != nil {
+		return false, err
+	}
+	rangeHash, err := s.readFirstHash(ctx, request{origin: sent.origin, bound: sent.bound})
+	return streamHash == rangeHash, err
+}
+
+// addLeadingTies gives the key of the position to the rows with an inferred key that directly precede its ties, unless a
+// consumed tie shows that they were consumed too.
+func (r *reader) addLeadingTies(ctx context.Context, reply *Reply) error {
+	s, current := r.stream, &r.position
+	isBeforeTies := current.TieCount == 0 && (!s.SkipsLeadingTies || current.RowCount > 0)
+	if !s.HasKey || !current.Key.HasValue() || !isBeforeTies && !current.Inference.HasLeadingTies {
+		return nil
+	}
+	end, _ := slices.BinarySearchFunc(reply.Keys, current.Key, position.Key.Compare)
+	start := end
+	for start > 0 && reply.IsKeyInferred[start-1] {
+		start--
+	}
+	if start == end {
+		return nil
+	}
+	if end == reply.CountRows() {
+		next, err := r.findKeyAfter(ctx, reply, reply.Keys[end-1], position.MaxCount, verify.IsReadableValue)
+		if err != nil || next.isFound && next.key.Compare(current.Key) < 0 {
+			return err
+		}
+	}
+	for index := start; index < end; index++ {
+		reply.Keys[index] = current.Key
+	}
+	current.Inference.HasLeadingTies = true
+	current.Inference.MarksRows = current.Inference.MarksRows || current.Repeats.RestartCount > 0
+	return nil
+}
+
+// findTailStart returns the index of the first row of reply that has no value and ends the stream, or the number of its rows. A
+// connector may leave out a value that it cannot read, so such rows end the stream only if no value follows them.
+func (r *reader) findTailStart(ctx context.Context, reply *Reply, previous position.Key) (int, error) {
+	rowCount := len(reply.Keys)
+	tailStart, lastValue := rowCount, previous
+	for index, key := range slices.Backward(reply.Keys) {
+		if verify.IsReadableValue(key) {
+			lastValue = key
+			break
+		}
+		if key == position.FirstKey {
+			tailStart = index
+		}
+	}
+	if tailStart == rowCount || !lastValue.HasValue() {
+		return rowCount, nil
+	}
+	if isValueAhead, err := r.isValueAhead(ctx, reply, lastValue); isValueAhead || err != nil {
+		return rowCount, err
+	}
+	if !r.stream.rules.CanSeekTail {
+		return tailStart, nil
+	}
+	index, err := r.stream.findTailRow(ctx, reply.Hashes[tailStart:])
+	if index > 0 && err == nil {
+		err = r.checkReplyEnd(ctx, reply)
+	}
+	return tailStart + index, err
+}
+
+// findTailRow returns the index of the first of hashes that the filter of the tail selects, or their number. That filter omits a
+// row whose value only the source knows.
+func (s *Stream) findTailRow(ctx context.Context, hashes []uint64) (int, error) {
+	first, err := s.findRow(ctx, request{origin: position.LastKey}, tailProbeRows, func(_ position.Key, hash uint64) bool {
+		return slices.Contains(hashes, hash)
+	})
+	if !first.isFound {
+		return len(hashes), err
+	}
+	return slices.Index(hashes, first.hash), nil
+}
+
+// checkTailPosition moves a position in the tail back if reply, whose keys are yet to be assigned, shows that an unread value
+// follows rows that were taken for the tail. The result is then errReplyMoved.
+func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
+	current, windowCount := &r.position, r.window.CountRows()
+	if !r.stream.HasKey || current.Key != position.LastKey {
+		return nil
+	}
+	lacksValue := windowCount > 0 && (r.window.Keys[windowCount-1] == position.LastKey || r.window.HasInferredKey(windowCount-1, windowCount))
+	hasAnchor := lacksValue && current.TieCount > 0 && r.window.endsWith(current.Anchor)
+	for index, key := range reply.Keys {
+		if !verify.IsReadableValue(key) {
+			lacksValue = true
+			hasAnchor = hasAnchor || current.TieCount > 0 && current.Anchor.FindID(reply.Hashes[index:index+1]) == 0
+			continue
+		}
+		isUnread := current.UnreadKey.HasValue() && key.Compare(current.UnreadKey) >= 0
+		followsAnchor := hasAnchor && key.GetSuccessor().Compare(current.UnreadKey) >= 0
+		if !lacksValue || !isUnread && !followsAnchor {
+			lacksValue, hasAnchor = false, false
+			continue
+		}
+		if index == 0 { // Insertions before an offset also bring a value after the window.
+			if isUnmoved, err := r.isWindowEndUnmoved(ctx); !isUnmoved {
+				return err
+			}
+		}
+		leaveTail(current, key)
+		r.closeWindow()
+		return errReplyMoved
+	}
+	return nil
+}
+
+// leaveTail turns the ties of current, which were taken for the tail, into leading ties. A row with nextKey follows them.
+func leaveTail(current *position.Position, nextKey position.Key) {
+	if nextKey.Compare(current.UnreadKey) < 0 { // The consumed rows with that key come again.
+		current.Repeats.RowCount = position.MaxCount
+	} else if current.UnreadKey.HasValue() {
+		nextKey = current.UnreadKey
+	}
+	current.Key, current.UnreadKey = nextKey, position.FirstKey
+	current.Inference.HasConsumedRows, current.Inference.HasLeadingTies = true, true
+	if current.Replay.IsActive {
+		abandonRanges(current)
+	}
+}

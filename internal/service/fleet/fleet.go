@@ -75,9 +75,7 @@ type view struct {
 	addresses       []string
 	peerByAddress   map[string]*link.Peer
 	candidatesByKey map[string][]*link.Peer
-	// votersByKey, unlike candidatesByKey, does not depend on the other sources, which nodes may disagree about.
-	votersByKey    map[string][]*link.Peer
-	sourceByDigest map[settingsDigest]*Source
+	sourceByDigest  map[settingsDigest]*Source
 }
 
 // settingsDigest identifies a source's settings together with the layout of the messages.
@@ -149,7 +147,7 @@ func (f *Fleet) updateView(addresses []string) {
 	previous := f.view.Load()
 	next := &view{
 		addresses: addresses, peerByAddress: map[string]*link.Peer{},
-		candidatesByKey: map[string][]*link.Peer{}, votersByKey: map[string][]*link.Peer{}, sourceByDigest: map[settingsDigest]*Source{},
+		candidatesByKey: map[string][]*link.Peer{}, sourceByDigest: map[settingsDigest]*Source{},
 	}
 	for _, address := range addresses {
 		next.peerByAddress[address] = previous.peerByAddress[address]
@@ -166,7 +164,12 @@ func (f *Fleet) updateView(addresses []string) {
 	if len(addresses) > 0 {
 		for key, candidates := range assignOwners(keys, addresses) {
 			next.candidatesByKey[key] = next.listPeers(candidates)
-			next.votersByKey[key] = next.listPeers(rankAddresses(key, addresses))
+		}
+		// The owner of a source with limits must not depend on the other sources, which differ between nodes during a reload.
+		for _, served := range f.settings.Sources {
+			if served.hasLimits {
+				next.candidatesByKey[served.placementKey] = next.listPeers(rankAddresses(served.placementKey, addresses))
+			}
 		}
 	}
 	f.view.Store(next)
@@ -193,14 +196,6 @@ func (f *Fleet) getCandidates(key string) []*link.Peer {
 		return candidates
 	}
 	return current.listPeers(rankAddresses(key, current.addresses))
-}
-
-// getVoters returns the nodes that divide the limits of the sources of key.
-func (f *Fleet) getVoters(key string) []*link.Peer {
-	if voters, isFound := f.view.Load().votersByKey[key]; isFound {
-		return voters
-	}
-	return f.getCandidates(key)
 }
 
 // WrapHandler returns a handler that accepts links while the node has sources to serve, and passes every other

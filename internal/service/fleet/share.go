@@ -16,7 +16,7 @@ import (
 
 // limitShare keeps the nodes that each take themselves for the owner of a source within its limits together. It lasts across reloads.
 //
-// Each of the source's voters has one vote, which it uses itself or leases to one other node. A node may use the fraction of the
+// Each of the source's candidates has one vote, which it uses itself or leases to one other node. A node may use the fraction of the
 // limits that it holds of the votes. It asks for all while it has requests to send, and returns them as those end. An owner
 // therefore has the whole limits unless a voter is silent, or another node has requests in flight.
 type limitShare struct {
@@ -56,6 +56,7 @@ func (l *limitShare) acquire(ctx context.Context, call policy.Call) (release fun
 	l.waitingCount++
 	l.hasNewRequest = true
 	if !l.isRenewing {
+		l.resetEndedShortage()
 		l.renewVotes()
 	} else if !l.needsAllVotes {
 		l.adjustVotes()
@@ -76,6 +77,17 @@ func (l *limitShare) acquire(ctx context.Context, call policy.Call) (release fun
 		defer l.mutex.Unlock()
 		l.activeCount--
 	}, nil
+}
+
+// resetEndedShortage keeps a shortage from before an idle period only while the outage that caused it lasts. The mutex is held.
+func (l *limitShare) resetEndedShortage() {
+	for voter := range l.voteByPeer {
+		outageStartTime := voter.GetOutageStartTime()
+		if !voter.IsSelf() && !outageStartTime.IsZero() && outageStartTime.Sub(l.shortageStartTime) < leaseDuration {
+			return
+		}
+	}
+	l.shortageStartTime = time.Time{}
 }
 
 // serveVote reports whether the request of another node for this one's vote is granted. It first returns the votes that
@@ -121,7 +133,7 @@ func (l *limitShare) renewVotes() {
 
 // adjustVotes asks for the votes that are needed, and returns the others. The mutex is held.
 func (l *limitShare) adjustVotes() {
-	voters := l.source.fleet.getVoters(l.source.placementKey)
+	voters := l.source.getCandidates()
 	neededCount := l.countNeededVotes(len(voters))
 	l.needsOwnVote = neededCount > 0
 	l.needsAllVotes = neededCount >= len(voters)

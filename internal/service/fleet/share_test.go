@@ -118,33 +118,18 @@ func TestOwnerHasTheWholeLimitWhileNoPeerIsSilent(t *testing.T) {
 	}
 }
 
-func TestOwnersForDifferentSetsOfSourcesShareOneLimit(t *testing.T) {
-	t.Parallel()
-	nodes := startFleet(t, 2, fourSlots)
-	connectNodes(t, nodes)
-	reloaded := nodes[1]
-	for index := 0; !reloaded.source.getCandidates()[0].IsSelf(); index++ {
+func TestAddedSourceDoesNotMoveTheOwnerOfASourceWithLimits(t *testing.T) {
+	reloaded := startFleet(t, 2, oneSlot)[1]
+	owner := reloaded.source.getCandidates()[0]
+	for index := range 40 {
 		settings, err := config.ParseSource(fmt.Sprintf("{name: archive-%d, type: fake}", index))
 		require.NoError(t, err)
 		added, err := reloaded.NewSource(settings, "", new(fakeConnector), policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
 		require.NoError(t, err)
 		reloaded.settings.Sources = []*Source{reloaded.source, added}
 		reloaded.Configure(reloaded.settings)
+		require.Same(t, owner, reloaded.source.getCandidates()[0])
 	}
-	var activeCount atomic.Int64
-	var reads sync.WaitGroup
-	for _, n := range nodes {
-		n.setHook(func(context.Context, int) error {
-			assert.LessOrEqual(t, activeCount.Add(1), int64(4))
-			defer activeCount.Add(-1)
-			time.Sleep(20 * time.Millisecond)
-			return nil
-		})
-		for range 100 {
-			reads.Go(func() { assert.NoError(t, n.fetchSmallPage()) })
-		}
-	}
-	reads.Wait()
 }
 
 func TestRequestsThatWaitedForALostOwnerKeepTheRate(t *testing.T) {

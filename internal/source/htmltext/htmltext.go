@@ -6,32 +6,40 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
-	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
 
 	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
 // separatorByElement holds the elements that end a word. Others, such as <b>, may stand inside one.
 var separatorByElement = func() map[atom.Atom]string {
 	separators := map[atom.Atom]string{}
-	for name := range strings.FieldsSeq(`address article aside blockquote body br caption center dd div dl dt fieldset
-		figcaption figure footer form h1 h2 h3 h4 h5 h6 header hr legend li main nav ol p pre section summary table title tr ul`) {
+	for name := range strings.FieldsSeq(`address article aside blockquote body br caption center dd details dialog dir div dl dt fieldset
+		figcaption figure footer form h1 h2 h3 h4 h5 h6 header hgroup hr legend li listing main marquee menu nav ol optgroup p plaintext pre
+		section summary table tbody tfoot thead title tr ul xmp`) {
 		separators[atom.Lookup([]byte(name))] = "\n"
 	}
 	for name := range strings.FieldsSeq("button img input option select td textarea th") {
 		separators[atom.Lookup([]byte(name))] = " "
 	}
 	// The zero atom stands for every unknown element, which a style sheet may display in either way.
-	for _, element := range []atom.Atom{0, atom.Sub, atom.Sup, atom.Rt, atom.Label} {
+	for _, element := range []atom.Atom{
+		0, atom.Sub, atom.Sup, atom.Rt, atom.Label, atom.Del, atom.Ins, atom.S, atom.Strike, atom.Q, atom.Audio, atom.Canvas, atom.Embed,
+		atom.Iframe, atom.Math, atom.Meter, atom.Noscript, atom.Object, atom.Progress, atom.Svg, atom.Template, atom.Video,
+	} {
 		separators[element] = wordbreak.Marker
 	}
 	return separators
 }()
 
-// textReplacer turns line ends into spaces, and removes the invisible characters that only hint where a word may break.
-var textReplacer = strings.NewReplacer("\n", " ", "\u00ad", "", "\u200b", "")
+// sourceLineEnd stands for a line end in the document's source, which does not end a block.
+const sourceLineEnd = "\r"
+
+// textReplacer also removes soft hyphens. A zero-width space may separate two words, or only hint where one may break.
+var textReplacer = strings.NewReplacer("\n", sourceLineEnd, "\u00ad", "", "\u200b", wordbreak.Marker)
 
 // Convert returns the text of a document or fragment, with one line for each block.
 func Convert(document string) string {
@@ -45,58 +53,26 @@ func ConvertWithLinks(document string) (text string, links []string) {
 	return convertDocument(document, convertNested)
 }
 
-func convertDocument(document string, convertInner func(string) string) (text string, links []string) {
-	var blocks strings.Builder
-	blocks.Grow(len(document))
-	tokenizer := html.NewTokenizer(strings.NewReader(document))
-	isInCode, isListed := false, map[string]bool{"": true}
-	addLink := func(link string) {
-		if !isListed[link] {
-			isListed[link] = true
-			links = append(links, link)
-		}
-	}
-	for tokenType := tokenizer.Next(); tokenType != html.ErrorToken; tokenType = tokenizer.Next() {
-		switch tokenType {
-		case html.TextToken:
-			if !isInCode {
-				blocks.WriteString(textReplacer.Replace(string(tokenizer.Text())))
-			}
-		case html.CommentToken:
-			addLink(convertInner(trimComment(string(tokenizer.Text()))))
-		case html.StartTagToken, html.EndTagToken, html.SelfClosingTagToken:
-			name, hasAttribute := tokenizer.TagName()
-			element := atom.Lookup(name)
-			isInCode = tokenType == html.StartTagToken && (element == atom.Script || element == atom.Style)
-			if !isInCode {
-				// The content of an element such as <noscript> or an unclosed <title> is still markup.
-				tokenizer.NextIsNotRawText()
-			}
-			blocks.WriteString(separatorByElement[element])
-			for hasAttribute {
-				var key, value []byte
-				key, value, hasAttribute = tokenizer.TagAttr()
-				addLink(readAttribute(element, key, value, convertInner))
-			}
-		}
-	}
-	text, splitLines := wordbreak.Resolve(blocks.String())
-	return collapseSpaces(text, splitLines), links
-}
-
-// collapseSpaces joins the lines of texts that have a word, with one space between words.
+// collapseSpaces joins the lines of texts that have a word, with one space between words. It keeps a sourceLineEnd between two
+// characters of scripts without spaces as a line break, across which a search matches.
 func collapseSpaces(texts ...string) string {
 	var collapsed strings.Builder
 	for _, text := range texts {
 		collapsed.Grow(len(text))
 		for line := range strings.Lines(text) {
 			separator := "\n"
-			for word := range strings.FieldsSeq(line) {
-				if collapsed.Len() > 0 {
-					collapsed.WriteString(separator)
+			for sourceLine := range strings.SplitSeq(line, sourceLineEnd) {
+				last, _ := utf8.DecodeLastRuneInString(collapsed.String())
+				if first, _ := utf8.DecodeRuneInString(strings.TrimSpace(sourceLine)); fold.IsUnspaced(last) && fold.IsUnspaced(first) {
+					separator = "\n"
 				}
-				collapsed.WriteString(word)
-				separator = " "
+				for word := range strings.FieldsSeq(sourceLine) {
+					if collapsed.Len() > 0 {
+						collapsed.WriteString(separator)
+					}
+					collapsed.WriteString(word)
+					separator = " "
+				}
 			}
 		}
 	}
@@ -139,10 +115,11 @@ func readAttribute(element atom.Atom, key, value []byte, convertInner func(strin
 	default:
 		return ""
 	}
-	text := strings.TrimSpace(string(value))
 	// A mail filter that rewrites links percent-encodes the original target.
-	if decoded, err := url.PathUnescape(text); err == nil {
+	return percentEscapePattern.ReplaceAllStringFunc(strings.TrimSpace(string(value)), func(escapes string) string {
+		decoded, _ := url.PathUnescape(escapes) // The pattern has checked the digits.
 		return strings.ToValidUTF8(decoded, "\ufffd")
-	}
-	return text
+	})
 }
+
+var percentEscapePattern = regexp.MustCompile(`(%[[:xdigit:]]{2})+`)

@@ -1,6 +1,7 @@
 package htmltext
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,4 +26,37 @@ func TestLinksAreSeparateFromText(t *testing.T) {
 	text, links := ConvertWithLinks(link + "wire</a> " + link + `transfer</a><img src=a.png alt="Logo"><input value=fee><a name=top><a href="100%">`)
 	assert.Equal(t, "wire transfer", text)
 	assert.Equal(t, []string{"https://filter.example/?url=https://bank.example&n=1", "Logo", "fee", "100%"}, links)
+}
+
+func TestWritesBothReadingsOfAnUncertainBoundary(t *testing.T) {
+	for document, expectedLines := range map[string][]string{
+		"the <del>kickback</del><ins>fee</ins> was":                            {"the kickback was", "the fee was"},
+		"<p>x<p>pay <s>5</s><ins>2</ins>0000<p>y":                              {"pay 50000", "pay 20000"},
+		`<span style="DISPLAY:block">kickback</span>fee`:                       {"kickback fee", "kickbackfee"},
+		`<b class=name>Dana</b><i>wrote</i>`:                                   {"Dana wrote", "Danawrote"},
+		`<style>span{display:block}</style><span>Dana</span><span>Bern</span>`: {"Dana Bern"},
+		`<div style="display:flex"><span>Dana</span><span>Bern</span></div>`:   {"Dana Bern"},
+		"one<details>two</details>three":                                       {"one", "two", "three"},
+		"wire\u200btransfer":                                                   {"wire transfer", "wiretransfer"},
+	} {
+		assert.Subset(t, strings.Split(Convert(document), "\n"), expectedLines, document)
+	}
+}
+
+func TestKeepsALineEndOnlyInsideUnspacedText(t *testing.T) {
+	for document, expected := range map[string]string{"東京\r\n  都": "東京\n都", "<b>สัญ</b>\nญา": "สัญ\nญา", "東京 都": "東京 都", "wire\ntransfer": "wire transfer"} {
+		assert.Equal(t, expected, Convert(document))
+	}
+}
+
+func TestDecodesALinkWithAStrayPercentSign(t *testing.T) {
+	_, links := ConvertWithLinks(`<a href="?u=https%3A%2F%2Fpanama.example&w=100%">`)
+	assert.Equal(t, []string{"?u=https://panama.example&w=100%"}, links)
+}
+
+func TestReadsTheTextAfterAnUnclosedStyleSheet(t *testing.T) {
+	for _, document := range []string{"<style><p>kick<b>back</b>", "<script><p>kickback", "<style><p>kickback<style></style>"} {
+		_, links := ConvertWithLinks(document)
+		assert.Equal(t, []string{"kickback"}, links, document)
+	}
 }

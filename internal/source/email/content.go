@@ -137,6 +137,10 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	default:
 		collector.addText(fileName)
 	}
+	// Content-Type may give another name than Content-Disposition.
+	if typeName := (&Part{Parameters: part.Parameters}).GetFileName(); typeName != "" && typeName != fileName {
+		collector.links = append(collector.links, typeName)
+	}
 	if part.hasUnknownHeaderCharset() {
 		e.addUnsearchable(collector.path+"header", reasonUnknownCharset)
 	}

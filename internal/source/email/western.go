@@ -122,7 +122,12 @@ func listOtherReadings(text string) (readings []string) {
 		}
 		isRead[word] = true
 		encoded, err := charmap.Windows1252.NewEncoder().String(word)
-		for _, codePage := range []*charmap.Charmap{charmap.Windows1250, charmap.Windows1257} {
+		codePages := []*charmap.Charmap{charmap.Windows1250, charmap.Windows1257}
+		// These are the letters of Windows-1252 at the codes of ä, å, é, ö, ú, û and ü in Mac Roman.
+		if strings.ContainsAny(word, "ŠŒŽšœžŸ") {
+			codePages = append(codePages, charmap.Macintosh)
+		}
+		for _, codePage := range codePages {
 			reading, _ := codePage.NewDecoder().String(encoded) // Every byte has a character.
 			if err == nil && reading != word && !slices.Contains(readings, reading) {
 				readings = append(readings, reading)

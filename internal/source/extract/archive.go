@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -50,22 +51,30 @@ func (x *extraction) readZIP(file File) error {
 	if hasUnlistedFirstEntry(content, archive.File) {
 		x.addReason(ReasonDamaged)
 	}
-	entries := slices.DeleteFunc(archive.File, func(entry *zip.File) bool { return strings.HasSuffix(entry.Name, "/") })
+	entries := slices.DeleteFunc(slices.Clone(archive.File), isDirectoryEntry)
 	switch {
 	case findEntry(entries, "[Content_Types].xml") != nil:
 		return x.readOfficeOpenXML(entries)
 	case findEntry(entries, "mimetype") != nil && (findEntry(entries, "content.xml") != nil || findEntry(entries, "encrypted-package") != nil):
 		return x.readOpenDocument(entries)
 	}
-	for _, entry := range entries {
-		if err := x.writeComment(entry.Comment); err != nil {
-			return err
-		}
-		if err := x.addArchiveEntry(x.decodeEntryName(entry), entry.UncompressedSize64, func() (io.Reader, error) { return openEntry(entry) }); err != nil {
+	for _, entry := range archive.File {
+		if err := cmp.Or(x.writeComment(entry.Comment), x.addZIPEntry(entry)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func isDirectoryEntry(entry *zip.File) bool {
+	return strings.HasSuffix(entry.Name, "/") && entry.UncompressedSize64 == 0
+}
+
+func (x *extraction) addZIPEntry(entry *zip.File) error {
+	if isDirectoryEntry(entry) {
+		return x.recordFailure(x.writeNote(x.decodeEntryName(entry)))
+	}
+	return x.addArchiveEntry(x.decodeEntryName(entry), entry.UncompressedSize64, func() (io.Reader, error) { return openEntry(entry) })
 }
 
 // hasUnlistedFirstEntry reports whether content starts with an entry that its directory lacks, as when two archives were concatenated.
@@ -206,6 +215,11 @@ func (x *extraction) readTar(file File) error {
 			return partError{ReasonDamaged}
 		case header.FileInfo().Mode().IsRegular():
 			if err := x.addArchiveEntry(x.decodeUndeclared(header.Name), uint64(header.Size), func() (io.Reader, error) { return archive, nil }); err != nil {
+				return err
+			}
+		default:
+			// A directory or a link has only names.
+			if err := cmp.Or(x.writeComment(header.Name), x.writeComment(header.Linkname)); err != nil {
 				return err
 			}
 		}

@@ -83,6 +83,50 @@ func (x *extraction) readBase64Runs(text string) error {
 	return nil
 }
 
+// readNarrowBase64 adds the base64 in text whose lines are shorter than minWrappedBytes. A list of identifiers has the same shape,
+// so a block is read only if it decodes to text or a known format, or uses the whole alphabet.
+func (x *extraction) readNarrowBase64(text string) error {
+	for len(text) > 0 {
+		width := countBase64Bytes(text)
+		block := text[:findNarrowBlockEnd(text, width)]
+		if len(block) == width {
+			text = text[max(width, 1):]
+			continue
+		}
+		// A shorter last line may be the first line of another block.
+		text = text[strings.LastIndexAny(block, " \t\r\n")+1:]
+		if len(block) <= minBase64Bytes || !hasMixedCase(block) {
+			continue
+		}
+		if isRecognized(decodeBase64(block[:min(len(block), email.SniffBytes)])) || (strings.Contains(block, "+") && strings.Contains(block, "/")) {
+			if err := x.recordFailure(x.readBase64(block)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findNarrowBlockEnd returns the length of the lines at the start of text that have width characters of base64, with a shorter
+// last line that completes them.
+func findNarrowBlockEnd(text string, width int) int {
+	const minWidth = 4
+	end, characterCount := width, width
+	for lineBytes := width; lineBytes == width && width >= minWidth && width < minWrappedBytes; {
+		if end == len(text) || (text[end] != '\r' && text[end] != '\n') {
+			break
+		}
+		next := strings.TrimLeft(text[end:], " \t\r\n")
+		lineBytes = countBase64Bytes(next)
+		characterCount += lineBytes
+		isComplete := characterCount%4 == 0 || strings.HasPrefix(next[lineBytes:], "=")
+		if lineBytes == width || (lineBytes > 0 && lineBytes < width && isComplete) {
+			end = len(text) - len(next) + lineBytes
+		}
+	}
+	return end
+}
+
 // isURLCharacter reports whether value is one of the two characters by which the URL alphabet of base64 differs.
 func isURLCharacter(value byte) bool { return value == '-' || value == '_' }
 

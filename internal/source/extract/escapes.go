@@ -41,6 +41,9 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) strin
 			}
 		}
 	}
+	if err := x.readNarrowBase64(text); err != nil {
+		return err
+	}
 	return x.readBase64Runs(text)
 }
 

@@ -53,6 +53,10 @@ func detectFormat(file File) fileReader {
 	// RTF and PostScript look like text, but escapes and operators split their words.
 	case hasPrefix("\xd0\xcf\x11\xe0"), bytes.HasPrefix(bytes.TrimLeft(getPrefix(content), "\ufeff \r\n"), []byte(`{\rtf`)), hasPrefix("%!PS"):
 		return (*extraction).reportUnsupported
+	case isAppleMail(content):
+		return (*extraction).readAppleMail
+	case isCarriageReturnMail(file):
+		return (*extraction).readCarriageReturnMail
 	case isMail(file):
 		return (*extraction).readMail
 	case isPDF(content):

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"html"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
@@ -24,7 +23,8 @@ var (
 	getPercentEscapePattern = compileLazily(`(%[[:xdigit:]]{2})+`)
 	getTerminalStylePattern = compileLazily(`\x1b\[[\d;]*[mK]`)
 	// getInlineMarkupPattern matches the HTML that interrupts a word or a phrase.
-	getInlineMarkupPattern = compileLazily(`<(?i:/(a|b|i|u|em|strong|span|font)>|br\s*/?>)`)
+	getInlineMarkupPattern       = compileLazily(`<(?i:/(a|b|i|u|em|strong|bold|italic|underline|span|font|sub|sup|del|ins|mark|div|p|li|td|th|h[1-6])>|(br|wbr|div|p)\s*/?>)`)
+	getCharacterReferencePattern = compileLazily(`&#?\w+;`)
 )
 
 // decodeEscapes undoes backslash escapes, as in a log, a database dump or YAML, and then those of decodeLetters.
@@ -59,31 +59,27 @@ func decodeLetters(line string) string {
 	if strings.Contains(line, "=?") {
 		line = email.DecodeWords(line)
 	}
-	switch {
-	case strings.IndexByte(line, '<') >= 0 && getInlineMarkupPattern().MatchString(line):
-		line = htmltext.Convert(line)
-	case hasLetterReference(line):
+	if !hasInlineMarkup(line) && hasCharacterReference(line) {
+		// The result may be markup, or have references that were escaped twice.
+		line = html.UnescapeString(line)
+	}
+	if hasInlineMarkup(line) {
+		text, links := htmltext.ConvertWithLinks(line)
+		line = strings.Join(append([]string{text}, links...), "\n")
+	}
+	if hasCharacterReference(line) {
 		line = html.UnescapeString(line)
 	}
 	return repairDoubleEncoding(removeControlSequences(decodePercentEscapes(line)))
 }
 
-// hasLetterReference reports whether line has a character reference of HTML that stands for part of a word, or for a space.
-func hasLetterReference(line string) bool {
-	const maxNameBytes = 10
-	for {
-		_, rest, isFound := strings.Cut(line, "&")
-		if !isFound {
-			return false
-		}
-		line = rest
-		if end := strings.IndexByte(rest[:min(len(rest), maxNameBytes)], ';'); end > 0 {
-			first, _ := utf8.DecodeRuneInString(html.UnescapeString("&" + rest[:end+1]))
-			if unicode.IsLetter(first) || unicode.IsSpace(first) {
-				return true
-			}
-		}
-	}
+// hasCharacterReference reports whether line has a character reference of HTML with its semicolon.
+func hasCharacterReference(line string) bool {
+	return strings.IndexByte(line, '&') >= 0 && getCharacterReferencePattern().MatchString(line)
+}
+
+func hasInlineMarkup(line string) bool {
+	return strings.IndexByte(line, '<') >= 0 && getInlineMarkupPattern().MatchString(line)
 }
 
 // repairDoubleEncoding decodes a line whose UTF-8 bytes were each taken for a Latin-1 character. The chat exports of

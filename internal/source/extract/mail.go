@@ -55,6 +55,52 @@ func isMail(file File) bool {
 		(isDeclared || slices.ContainsFunc([]string{"MIME-Version", "Message-ID", "Received"}, hasField))
 }
 
+// getByteCountPattern matches the first line of an .emlx file. The message and a property list follow it.
+var getByteCountPattern = compileLazily(`^ *\d{1,10} *\r?\n`)
+
+func isAppleMail(content []byte) bool {
+	line := getByteCountPattern().Find(getPrefix(content))
+	return line != nil && isMail(File{Name: ".eml", Content: content[len(line):]})
+}
+
+func (x *extraction) readAppleMail(file File) error {
+	line := getByteCountPattern().Find(getPrefix(file.Content))
+	message := file.Content[len(line):]
+	// The count is wrong if the line ends were converted.
+	end := bytes.LastIndex(message, []byte("<?xml"))
+	if end < 0 || len(message)-end > maxHeaderBytes || !bytes.HasSuffix(bytes.TrimSpace(message), []byte("</plist>")) {
+		end = len(message)
+	}
+	if err := x.readMail(File{Content: message[:end]}); err != nil {
+		return err
+	}
+	return cmp.Or(x.writeNote(string(line)), x.scanXML(bytes.NewReader(message[end:]), &markupHandler{x: x, rules: vocabulary{"key": {isSetting: true}}}))
+}
+
+// lineEndReplacer converts the line ends of classic Mac OS, and those of a file that was converted to CRLF twice.
+var lineEndReplacer = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
+
+// isCarriageReturnMail reports whether file is mail whose first line ends in a bare CR.
+func isCarriageReturnMail(file File) bool {
+	firstLine, _, _ := bytes.Cut(trimMailPrefix(getPrefix(file.Content)), []byte("\n"))
+	if !bytes.ContainsRune(bytes.TrimSuffix(firstLine, []byte("\r")), '\r') || isPDF(file.Content) {
+		return false
+	}
+	file.Content = []byte(lineEndReplacer.Replace(string(file.Content[:min(len(file.Content), maxHeaderBytes+1)])))
+	return isMail(file)
+}
+
+func (x *extraction) readCarriageReturnMail(file File) error {
+	// The input as a string, and the output.
+	if err := x.reserve(2 * len(file.Content)); err != nil {
+		return err
+	}
+	converted := bytes.NewBuffer(make([]byte, 0, len(file.Content)))
+	_, _ = lineEndReplacer.WriteString(converted, string(file.Content)) // No write to a buffer fails.
+	x.release(len(file.Content))
+	return x.readMail(File{Content: converted.Bytes()})
+}
+
 // splitMailbox returns the messages of an mbox file, or the one message that content is.
 func splitMailbox(content []byte) (messages [][]byte) {
 	if !startsWithSeparator(content) {

@@ -39,6 +39,13 @@ func (m *Memory) chargeAccount(byteCount int) error {
 	return nil
 }
 
+// GetPeakBytes returns what has been charged to the account.
+func (m *Memory) GetPeakBytes() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peakBytes
+}
+
 // Release makes byteCount reserved bytes available to later calls of Reserve.
 func (m *Memory) Release(byteCount int) {
 	m.mutex.Lock()

@@ -23,22 +23,22 @@ func (x *extraction) readOfficeOpenXML(entries []*zip.File) error {
 		return err
 	}
 	slices.SortStableFunc(entries, compareOfficeParts)
-	relationships := relationshipHandler{markupHandler: markupHandler{x: x}, isIncluded: map[string]bool{}}
+	previews := &previewIndex{targetsByPart: map[string]map[string]string{}, isPreview: map[string]bool{}}
+	relationships := relationshipHandler{markupHandler: markupHandler{x: x}, isIncluded: map[string]bool{}, previews: previews}
 	var media []*zip.File
-	embeddedCount := 0
 	for _, entry := range entries {
 		name := strings.ToLower(entry.Name)
 		switch extension := path.Ext(name); {
 		case extension == ".rels":
+			relationships.partName = name
 			err = x.scanEntry(entry, &relationships)
-		case relationships.isIncluded[path.Base(name)] || strings.Contains(name, "/embeddings/"):
-			embeddedCount++
+		case relationships.isIncluded[path.Base(name)] || isEmbeddedFile(name):
 			err = x.addPackageFile(entry)
 		case name == sharedStringsPart || getTextlessPartPattern().MatchString(name):
 		case strings.Contains("/"+name, "/media/") || ClassifyName(name) != "":
 			media = append(media, entry)
 		case extension == ".xml" || extension == ".vml" || extension == ".psmdcp":
-			err = x.scanEntry(entry, x.selectOfficeHandler(name, book))
+			err = x.scanEntry(entry, previews.wrapHandler(name, x.selectOfficeHandler(name, book)))
 		default:
 			err = x.addPackageFile(entry)
 		}
@@ -46,7 +46,7 @@ func (x *extraction) readOfficeOpenXML(entries []*zip.File) error {
 			return err
 		}
 	}
-	return cmp.Or(book.writeUnusedStrings(), x.addPackageMedia(media, embeddedCount, x.part.body.hasText))
+	return cmp.Or(book.writeUnusedStrings(), x.addPackageMedia(media, previews.isPreview, x.part.body.hasText))
 }
 
 func isOfficePart(name string) bool {
@@ -55,8 +55,8 @@ func isOfficePart(name string) bool {
 }
 
 // addPackageMedia reads or lists the media of a document. An enhanced metafile is mostly a pasted
-// table or diagram, unless it is the preview of one of the embeddedCount embedded files.
-func (x *extraction) addPackageMedia(media []*zip.File, embeddedCount int, hasText bool) error {
+// table or diagram, unless isPreview holds its base name.
+func (x *extraction) addPackageMedia(media []*zip.File, isPreview map[string]bool, hasText bool) error {
 	if len(media) > 0 && !hasText {
 		x.addReason(ReasonScanned)
 	}
@@ -69,8 +69,7 @@ func (x *extraction) addPackageMedia(media []*zip.File, embeddedCount int, hasTe
 			}
 		case extension == ".svg":
 			err = x.scanEntry(entry, &markupHandler{x: x, rules: vocabulary{"text": noteLineRule, "style": {isSetting: true}}})
-		case extension == ".emf" && embeddedCount > 0:
-			embeddedCount--
+		case extension == ".emf" && isPreview[strings.ToLower(path.Base(entry.Name))]:
 		case reason != "":
 			err = x.addPart(x.part.name+"/"+path.Base(x.decodeEntryName(entry)), func() error { return partError{reason} })
 		default:

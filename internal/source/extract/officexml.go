@@ -1,10 +1,13 @@
 package extract
 
 import (
+	"cmp"
 	"net/url"
 	"path"
 	"strconv"
 	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
 
 // officeRules covers WordprocessingML, PresentationML, DrawingML and the parts of SpreadsheetML other than cells.
@@ -14,7 +17,7 @@ var officeRules = vocabulary{
 	addRule(blockRule, "p br cr comment is si").
 	addRule(elementRule{separator: "\t"}, "tab ptab").
 	addRule(elementRule{hasText: true, isNote: true}, "deltext instrtext delinstrtext").
-	addRule(noteRule, "movefrom txbxcontent rt").
+	addRule(noteRule, "del movefrom txbxcontent rt").
 	addRule(noteLineRule, "oddheader oddfooter evenheader evenfooter firstheader firstfooter").
 	addRule(elementRule{isFormula: true}, "f formula formula1 formula2 calculatedcolumnformula totalsrowformula").
 	addRule(elementRule{isFormula: true, attributes: newNameSet("name")}, "definedname").
@@ -68,14 +71,30 @@ type officeHandler struct {
 	// isLayout is true in a slide layout or master, whose placeholders hold prompts that no slide shows.
 	isLayout                     bool
 	isInPlaceholder, isInPicture bool
+	// isAfterDropCap is true from the paragraph of a drop cap to the start of the next one, which continues its word.
+	isAfterDropCap bool
+	// The depths count the open tracked changes.
+	insertionDepth, deletionDepth int
+	isInFieldCode                 bool
+	original                      originalParagraph
 }
 
 func (h *officeHandler) startElement(element *xmlElement) error {
 	const unitsPerInch = 914_400
 	h.runs.startElement(element)
+	if err := h.trackChanges(element.name, 1); err != nil {
+		return err
+	}
 	switch string(element.name) {
+	case "framepr":
+		h.isAfterDropCap = cmp.Or(element.getAttribute("dropcap"), element.getAttribute("drop-cap"), "none") != "none"
+	case "p":
+		if h.isAfterDropCap {
+			h.isAfterDropCap = false
+			return h.x.writeOptionalBreak(h.getTarget())
+		}
 	case "n":
-		return h.x.writeNote(new(workbook).formatNumber(element.getAttribute("v"), 0))
+		return h.x.writeNote(new(workbook).formatNumber(element.getAttribute("v"), numberFormat{}))
 	case "sp":
 		h.isInPlaceholder = false
 	case "ph":
@@ -94,7 +113,39 @@ func (h *officeHandler) startElement(element *xmlElement) error {
 
 func (h *officeHandler) endElement(name []byte) error {
 	h.isInPicture = h.isInPicture && string(name) != "pic"
-	return h.markupHandler.endElement(name)
+	err := h.trackChanges(name, -1)
+	if string(name) == "p" {
+		if h.isAfterDropCap {
+			return err
+		}
+		// The end of a paragraph also ends a deletion.
+		err = cmp.Or(err, h.x.writeSeparator(&h.x.part.notes, "\n"), h.original.writeText(h.x))
+	}
+	return cmp.Or(err, h.markupHandler.endElement(name))
+}
+
+// trackChanges handles a start tag if step is 1, and an end tag if it is -1.
+func (h *officeHandler) trackChanges(name []byte, step int) error {
+	switch string(name) {
+	case "ins", "moveto":
+		h.insertionDepth = max(0, h.insertionDepth+step)
+	case "del", "movefrom", "deltext":
+		h.deletionDepth = max(0, h.deletionDepth+step)
+	case "instrtext", "delinstrtext":
+		h.isInFieldCode = step > 0
+	case "br", "cr", "tab", "ptab", "sym", "nobreakhyphen":
+		if step > 0 {
+			return h.addOriginalText([]byte(cmp.Or(h.rules[string(name)].literal, " ")))
+		}
+	}
+	return nil
+}
+
+func (h *officeHandler) addOriginalText(text []byte) error {
+	if h.isInFieldCode {
+		return nil
+	}
+	return h.original.addText(h.x, text, h.insertionDepth > 0, h.deletionDepth > 0)
 }
 
 func (h *officeHandler) addText(text []byte) error {
@@ -104,9 +155,12 @@ func (h *officeHandler) addText(text []byte) error {
 	if h.textDepth > 0 {
 		isBoundary := h.runs.startText()
 		if isBoundary {
-			if err := h.x.writeOptionalBreak(h.getTarget()); err != nil {
+			if err := cmp.Or(h.x.writeOptionalBreak(h.getTarget()), h.addOriginalText([]byte(wordbreak.Marker))); err != nil {
 				return err
 			}
+		}
+		if err := h.addOriginalText(text); err != nil {
+			return err
 		}
 	}
 	return h.markupHandler.addText(text)
@@ -117,6 +171,9 @@ type relationshipHandler struct {
 	markupHandler
 	// isIncluded holds the base names of the included files, in lower case.
 	isIncluded map[string]bool
+	previews   *previewIndex
+	// partName is the path of the open part, in lower case.
+	partName string
 }
 
 func (h *relationshipHandler) startElement(element *xmlElement) error {
@@ -127,10 +184,15 @@ func (h *relationshipHandler) startElement(element *xmlElement) error {
 	if strings.HasSuffix(strings.ToLower(element.getAttribute("type")), "/afchunk") {
 		h.isIncluded[strings.ToLower(path.Base(target))] = true
 	}
-	if element.getAttribute("targetmode") != "External" {
-		return nil
+	if element.getAttribute("targetmode") == "External" {
+		return h.x.writeNote(target)
 	}
-	return h.x.writeNote(target)
+	const entryBytes = 256
+	id := element.getAttribute("id")
+	if isKept := h.previews.addRelationship(h.partName, id, strings.ToLower(target)); isKept {
+		return h.x.reserve(entryBytes + len(id) + len(target))
+	}
+	return nil
 }
 
 // applicationHandler reads docProps/app.xml without its table of contents, which names fonts and themes.

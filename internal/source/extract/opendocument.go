@@ -2,6 +2,7 @@ package extract
 
 import (
 	"archive/zip"
+	"cmp"
 	"io"
 	"path"
 	"slices"
@@ -18,6 +19,8 @@ var openDocumentRules = vocabulary{
 }.
 	addRule(newAttributeRule("name"), "table named-range").
 	addRule(newAttributeRule("name value display-text"), "label list-item option user-field-decl data-pilot-member text textarea hidden").
+	addRule(newAttributeRule("value"), "param listbox combobox formatted-text radio checkbox").
+	addRule(newAttributeRule("string-value-if-true string-value-if-false"), "conditional-text").
 	addRule(newAttributeRule("href"), "a").
 	addRule(newAttributeRule("condition"), "content-validation").
 	addRule(elementRule{hasText: true, isNote: true, separator: "\n", attributes: newNameSet("name")}, "user-defined").
@@ -57,7 +60,7 @@ func (x *extraction) readOpenDocument(entries []*zip.File) error {
 			return err
 		}
 	}
-	return x.addPackageMedia(media, 0, hasText)
+	return x.addPackageMedia(media, nil, hasText)
 }
 
 // addPackageFile adds a file that is embedded in a document.
@@ -88,14 +91,26 @@ type openDocumentHandler struct {
 	spanDepth, boundaryDepth int
 	// frameArea is the size of the last frame, in square inches.
 	frameArea float64
+	// cellValue is the number or the date of the open cell, until its text.
+	cellValue string
+	changes   changeIndex
+	original  originalParagraph
 }
 
 func newOpenDocumentHandler(x *extraction, isBoundaryStyle map[string]bool) *openDocumentHandler {
-	return &openDocumentHandler{markupHandler: markupHandler{x: x, rules: openDocumentRules}, isBoundaryStyle: isBoundaryStyle}
+	return &openDocumentHandler{
+		markupHandler: markupHandler{x: x, rules: openDocumentRules}, isBoundaryStyle: isBoundaryStyle,
+		changes: changeIndex{deletedTextByID: map[string][]byte{}},
+	}
 }
 
 func (h *openDocumentHandler) startElement(element *xmlElement) error {
+	if err := h.trackChangeElement(element); err != nil {
+		return err
+	}
 	switch string(element.name) {
+	case "table-cell":
+		h.cellValue = cmp.Or(element.getAttribute("value"), strings.Replace(element.getAttribute("date-value"), "T", " ", 1))
 	case "style":
 		h.styleName = element.getAttribute("name")
 		if h.isBoundaryStyle[element.getAttribute("parent-style-name")] {
@@ -130,10 +145,37 @@ func (h *openDocumentHandler) addBoundaryStyle() error {
 	return h.x.reserve(entryBytes + len(h.styleName))
 }
 
-func (h *openDocumentHandler) endElement(name []byte) error {
-	if string(name) != "span" {
-		return h.markupHandler.endElement(name)
+func (h *openDocumentHandler) addText(text []byte) (err error) {
+	if h.textDepth > 0 {
+		if h.cellValue != string(text) {
+			err = h.x.writeNote(h.cellValue)
+		}
+		h.cellValue = ""
+		err = cmp.Or(err, h.trackChangeText(text))
 	}
+	return cmp.Or(err, h.markupHandler.addText(text))
+}
+
+func (h *openDocumentHandler) endElement(name []byte) (err error) {
+	switch string(name) {
+	case "span":
+		return h.endSpan()
+	case "change-info":
+		// Its author and its comment are no deleted text.
+		if h.changes.isInDeletion {
+			h.changes.deletedTextByID[h.changes.regionID] = nil
+		}
+	case "deletion":
+		h.changes.isInDeletion = false
+	case "p", "h":
+		if h.noteDepth == 0 {
+			err = h.original.writeText(h.x)
+		}
+	}
+	return cmp.Or(err, h.markupHandler.endElement(name))
+}
+
+func (h *openDocumentHandler) endSpan() error {
 	h.spanDepth--
 	if h.spanDepth >= h.boundaryDepth {
 		return nil

@@ -18,7 +18,7 @@ func TestInterpretsTextOperators(t *testing.T) {
 		`3 Tc (TOP SECRET) Tj`:                                              "TOP SECRET",
 		`[(plan) -280 (A) -280 (I) -280 (think)] TJ`:                        "plan A I think",
 		`(Z\374rich \(a\\b\) (c)) Tj <20 6> Tj`:                             "Zürich (a\\b) (c) `",
-		`12 TL (a well-) ' (known fact) '`:                                  "a wellknown fact\n\n\nwell-known",
+		`12 TL (a well-) ' (known fact) '`:                                  "a wellknown fact\n\n\na well-known fact",
 		`(b) Tj 0.2 0 Td (b) Tj (old) Tj`:                                   "bold",
 		`(a) Tj /Span <</ActualText (ffi)>> BDC (\001\002) Tj EMC (x) Tj`:   "affix",
 		"ET BI /W 1 ID \x00(EI \xff( EI BT 3 Tr (after) Tj % comment (\n":   "after",

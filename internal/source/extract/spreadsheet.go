@@ -30,17 +30,13 @@ type workbook struct {
 	reservedSharedBytes int
 }
 
-// numberFormat is the part of a cell's format that changes which words it shows.
-type numberFormat struct {
-	isDate, isPercent bool
-	// minDigitCount is the width that a format such as 00000 pads to.
-	minDigitCount int
-}
-
 func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {
-	book := &workbook{markupHandler: markupHandler{x: x}, formatByID: map[string]numberFormat{"9": {isPercent: true}, "10": {isPercent: true}}}
-	// These built-in formats are dates, the later ones in East Asian locales.
-	for _, ids := range [][2]int{{14, 22}, {27, 36}, {45, 47}, {50, 58}} {
+	book := &workbook{markupHandler: markupHandler{x: x}, formatByID: map[string]numberFormat{}}
+	for id, code := range builtInFormatCodes {
+		book.formatByID[id] = parseNumberFormat(code)
+	}
+	// These built-in formats are dates, the later ones in East Asian and Thai locales.
+	for _, ids := range [][2]int{{14, 22}, {27, 36}, {45, 47}, {50, 58}, {71, 81}} {
 		for id := ids[0]; id <= ids[1]; id++ {
 			book.formatByID[strconv.Itoa(id)] = numberFormat{isDate: true}
 		}
@@ -57,11 +53,17 @@ func (b *workbook) startElement(element *xmlElement) error {
 	b.runs.startElement(element)
 	switch string(element.name) {
 	case "workbookpr":
-		b.is1904, _ = strconv.ParseBool(element.getAttribute("date1904"))
+		// An extension has an element of the same name without this attribute.
+		is1904, _ := strconv.ParseBool(element.getAttribute("date1904"))
+		b.is1904 = b.is1904 || is1904
 	case "numfmt":
-		b.formatByID[element.getAttribute("numfmtid")] = parseNumberFormat(element.getAttribute("formatcode"))
+		code := element.getAttribute("formatcode")
+		if err := b.x.reserve(formatBytesPerCodeByte * len(code)); err != nil {
+			return err
+		}
+		b.formatByID[element.getAttribute("numfmtid")] = parseNumberFormat(code)
 		// A format such as 0 "units" adds its text to each cell.
-		return b.writeStringLiterals(element.getAttribute("formatcode"))
+		return b.writeStringLiterals(code)
 	case "cellxfs":
 		b.isInStyles = true
 	case "xf":
@@ -132,31 +134,36 @@ func (b *workbook) writeUnusedStrings() error {
 }
 
 var (
-	// getLiteralPattern matches the parts of a format code that are not placeholders.
-	getLiteralPattern = compileLazily(`"[^"]*"|\[[^]]*]|[\\_*].|General`)
 	// getEscapePattern matches how SpreadsheetML writes a character that XML lacks, such as a carriage return.
 	getEscapePattern = compileLazily(`_x[0-9A-Fa-f]{4}_`)
 	// getHeaderCodePattern matches the commands in a page header, such as &C and &"Arial,Bold".
 	getHeaderCodePattern = compileLazily(`&("[^"]*"|\d+|K\w{6}|[A-Z])`)
 )
 
-func parseNumberFormat(code string) numberFormat {
-	const maxDigitCount = 32
-	code = getLiteralPattern().ReplaceAllString(code, "")
-	format := numberFormat{isDate: strings.ContainsAny(code, "dyhDYH"), isPercent: strings.Contains(code, "%")}
-	if strings.Trim(code, "0") == "" {
-		format.minDigitCount = min(len(code), maxDigitCount)
+// readNumber returns the text of a numeric cell. It adds the value, and what the cell displays, to the notes if they differ from that.
+func (b *workbook) readNumber(text string, styleIndex int) (string, error) {
+	value := b.formatNumber(text, numberFormat{})
+	if styleIndex < 0 || styleIndex >= len(b.formats) {
+		return value, nil
 	}
-	return format
+	format := b.formats[styleIndex]
+	text = b.formatNumber(text, format)
+	for _, mask := range format.masks {
+		for _, reading := range []string{value, mask.formatValue(value)} {
+			if reading == text || "-"+reading == text {
+				continue
+			}
+			if err := b.x.writeNote(reading); err != nil {
+				return "", err
+			}
+		}
+	}
+	return text, nil
 }
 
 // formatNumber writes a date as in ISO 8601, and any other number with the 15 digits that a spreadsheet keeps.
-func (b *workbook) formatNumber(text string, styleIndex int) string {
-	var format numberFormat
-	if styleIndex >= 0 && styleIndex < len(b.formats) {
-		format = b.formats[styleIndex]
-	}
-	if format == (numberFormat{}) && len(text) <= 15 && !strings.ContainsAny(text, "eE") {
+func (b *workbook) formatNumber(text string, format numberFormat) string {
+	if !format.isDate && !format.isPercent && format.minDigitCount == 0 && len(text) <= 15 && !strings.ContainsAny(text, "eE") {
 		return text
 	}
 	value, err := strconv.ParseFloat(text, 64)
@@ -245,7 +252,8 @@ func (h *sheetHandler) addText(text []byte) error {
 		value = strings.ToUpper(strconv.FormatBool(value == "1"))
 	case cmp.Or(h.cellType, "n") == "n":
 		styleIndex, _ := strconv.Atoi(cmp.Or(h.cellStyle, "0"))
-		value = h.book.formatNumber(value, styleIndex)
+		number, err := h.book.readNumber(strings.TrimSpace(value), styleIndex)
+		return cmp.Or(err, h.x.write(&h.x.part.body, number))
 	}
 	return h.x.write(&h.x.part.body, unescapeCell(value))
 }

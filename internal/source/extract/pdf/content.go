@@ -251,7 +251,7 @@ func (p *interpreter) showString(operand token) {
 		if isWordSpace {
 			step += p.wordSpacing
 		}
-		placed.text, placed.width = shown.text, math.Abs(width)*unitLength
+		placed.text, placed.isUncertain, placed.width = shown.text, shown.isUncertain, math.Abs(width)*unitLength
 		placed.x = m[4] + float64(distance*unitX)
 		placed.y = m[5] + float64(distance*unitY)
 		// Ghostscript writes the kerning inside a word as a space that the word spacing cancels.

@@ -93,8 +93,8 @@ func decodeBaseCode(name string, code int) string {
 	}
 }
 
-// readSimpleEncoding returns the text of each code of a simple font (9.6.6), or "".
-func (r *reader) readSimpleEncoding(dictionary types.Dict, baseFont string) *[256]string {
+// readSimpleEncoding returns the text of each code of a simple font (9.6.6), or "". It sets isNamed for the codes of Differences.
+func (r *reader) readSimpleEncoding(dictionary types.Dict, baseFont string, isNamed *[256]bool) *[256]string {
 	var texts [256]string
 	description := r.getDictionary(dictionary["Encoding"])
 	name := r.getName(dictionary["Encoding"]) + r.getName(description["BaseEncoding"])
@@ -126,6 +126,7 @@ func (r *reader) readSimpleEncoding(dictionary types.Dict, baseFont string) *[25
 		}
 		if code >= 0 && code < len(texts) {
 			texts[code] = decodeNamedCode(r.getName(element), code)
+			isNamed[code] = true
 		}
 		code++
 	}

@@ -21,6 +21,8 @@ type character struct {
 	text string
 	// width is a fraction of the font size.
 	width float64
+	// isUncertain is true if text may not be what the glyph shows, as for a ligature that the font's mapping omits.
+	isUncertain bool
 }
 
 // font turns the codes of a string into characters (9.6, 9.7).
@@ -30,6 +32,11 @@ type font struct {
 	toUnicode  *characterMap
 	// simpleTexts is read only once a code has no entry in toUnicode.
 	simpleTexts *[256]string
+	// isNamed holds the codes that have a glyph name. If isRenumbered, toUnicode contradicts simpleTexts for the other codes.
+	isNamed      [256]bool
+	isRenumbered bool
+	// spaceWidth is the width of the last code that toUnicode maps to U+0020, or 0.
+	spaceWidth float64
 
 	isComposite, isVertical bool
 	// A composite font has an embedded codeMap, a predefined charset, or neither, for two bytes that are the identifier.
@@ -124,6 +131,11 @@ func (f *font) isStandard() bool {
 	return corefont.IsCoreFont(f.baseFont) && f.dictionary["FontDescriptor"] == nil && f.toUnicode == nil
 }
 
+// isSymbolic reports whether the name of f is that of a font without letters or ligatures.
+func (f *font) isSymbolic() bool {
+	return slices.ContainsFunc([]string{"Symbol", "Dingbats", "Wingdings", "CMSY", "CMEX"}, func(name string) bool { return strings.Contains(f.baseFont, name) })
+}
+
 func (f *font) getCodeLength(first byte) int {
 	switch {
 	case !f.isComposite:
@@ -157,19 +169,49 @@ func (r *reader) getCharacter(f *font, encoded []byte) *character {
 
 func (r *reader) decodeCharacter(f *font, encoded []byte) *character {
 	code := parseCode(encoded)
-	text := normalizeGlyphText(f.toUnicode.findText(code))
+	mapped := f.toUnicode.findText(code)
+	shown := &character{text: normalizeGlyphText(mapped)}
 	switch {
-	case text != "":
+	case shown.text != "":
+		shown.isUncertain = isFaultyMapping(mapped)
 	case f.charset != nil:
 		decoded, _ := f.charset.charset.NewDecoder().Bytes(encoded)
-		text = normalizeGlyphText(string(decoded))
+		shown.text = normalizeGlyphText(string(decoded))
 	case !f.isComposite:
 		if f.simpleTexts == nil {
-			f.simpleTexts = r.readSimpleEncoding(f.dictionary, f.baseFont)
+			r.loadSimpleEncoding(f)
 		}
-		text = normalizeGlyphText(f.simpleTexts[code])
+		shown.text = normalizeGlyphText(f.simpleTexts[code])
+		shown.isUncertain = !f.isNamed[code] && (f.isRenumbered || (mapped != "" && utf8.RuneCountInString(shown.text) == 1))
+		if shown.isUncertain && code < ' ' {
+			shown.text = ""
+		}
 	}
-	return &character{text: text, width: f.widthScale * r.findWidth(f, code, text)}
+	shown.width = f.widthScale * r.findWidth(f, code, shown.text)
+	if mapped == " " && shown.width > 0 {
+		// A font has one space, so a much wider second one is a ligature.
+		if f.spaceWidth > 0 && max(f.spaceWidth, shown.width) > 1.5*min(f.spaceWidth, shown.width) {
+			r.addFault(FaultUnmapped)
+		}
+		f.spaceWidth = shown.width
+	}
+	return shown
+}
+
+func (r *reader) loadSimpleEncoding(f *font) {
+	f.simpleTexts = r.readSimpleEncoding(f.dictionary, f.baseFont, &f.isNamed)
+	for code, text := range f.simpleTexts {
+		mapped := f.toUnicode.findText(uint32(code))
+		f.isRenumbered = f.isRenumbered || (!f.isNamed[code] && len(mapped) == 1 && unicode.IsLetter(rune(mapped[0])) && mapped != text)
+	}
+}
+
+// isFaultyMapping reports whether the text that toUnicode gives for one glyph is what some writers give for a Latin ligature: a
+// text with a private or a replacement character, U+019F for "ti", or several characters that start with an ideograph.
+func isFaultyMapping(mapped string) bool {
+	isUndefined := func(value rune) bool { return value == utf8.RuneError || unicode.Is(unicode.Co, value) }
+	return strings.ContainsFunc(mapped, isUndefined) || mapped == "\u019f" ||
+		(unicode.Is(unicode.Han, getFirstRune(mapped)) && utf8.RuneCountInString(mapped) > 1 && unicode.IsLetter(getLastRune(mapped)))
 }
 
 func (r *reader) findWidth(f *font, code uint32, text string) float64 {

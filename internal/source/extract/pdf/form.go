@@ -63,7 +63,7 @@ func (p *interpreter) runAppearance(annotation types.Dict) {
 	}
 	drawn := newInterpreter(p.reader, nil)
 	drawn.runForm(appearance)
-	p.layout.endPage()
+	p.layout.endText(false)
 	if box := p.getNumbers(annotation["Rect"]); drawn.images.hasImage && len(box) == 4 {
 		p.images.addImage(matrix{box[2] - box[0], 0, 0, box[3] - box[1], box[0], box[1]})
 	}

@@ -30,12 +30,15 @@ type glyph struct {
 	font                   *font
 	x, y, width, size      float64
 	directionX, directionY float64
+	// isUncertain is that of the character.
+	isUncertain bool
 }
 
 // lineGlyph is a glyph with its distance from the previous one.
 type lineGlyph struct {
-	text string
-	gap  float64
+	text   string
+	gap    float64
+	placed glyph
 	// isWordStart is true after a space, or after a change of the baseline.
 	isWordStart bool
 	// isScriptEdge is true if only a change of the baseline separates the glyph from the previous one.
@@ -56,8 +59,16 @@ type layout struct {
 	// replacement is the ActualText that stands for the glyphs being drawn (14.9.4).
 	replacement       string
 	isReplacementUsed bool
-	// pendingLine is the previous line, if it ends in a hyphen.
-	pendingLine string
+	// pendingLine is the previous line, whose separator depends on the open one.
+	pendingLine textLine
+	// previousEnds holds the lines that end the last paragraphs of the previous page.
+	pageLines, previousEnds []textLine
+	columns                 []column
+	segmentCount            int
+	// markedText is the text whose second readings have not been written.
+	markedText []byte
+	// visualOrderScore is the sum of scoreVisualOrder over the lines of the file.
+	visualOrderScore int
 }
 
 // markByAccent holds the spacing accents that TeX draws over a letter.
@@ -80,9 +91,9 @@ func (l *layout) endReplacement() {
 
 func (l *layout) addGlyph(next glyph) {
 	if l.replacement != "" {
-		next.text = l.replacement
+		next.text, next.isUncertain = l.replacement, false
 		if l.isReplacementUsed {
-			l.previous = next
+			l.extendPrevious(next)
 			return
 		}
 		l.isReplacementUsed = true
@@ -97,6 +108,16 @@ func (l *layout) addGlyph(next glyph) {
 	}
 }
 
+// extendPrevious makes next, a further glyph of one ActualText, part of the previous glyph.
+func (l *layout) extendPrevious(next glyph) {
+	along, above := l.previous.measureOffset(next)
+	if along < -maxOverlap*next.size || math.Abs(above) > minLineShift*next.size {
+		l.previous = next
+	} else {
+		l.previous.width = max(l.previous.width, along+next.width)
+	}
+}
+
 // placeGlyph relates next to the previous glyph, and ends the line if next starts another. isSeparate is false if next
 // has become part of the previous glyph.
 func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
@@ -104,7 +125,7 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 	size, deltaX, deltaY := max(previous.size, next.size), next.x-previous.x, next.y-previous.y
 	offset := dot(deltaX, deltaY, previous.directionX, previous.directionY) / size
 	shift := math.Abs(dot(deltaY, -deltaX, previous.directionX, previous.directionY)) / size
-	added = lineGlyph{text: next.text, gap: offset - previous.width/size, isWordStart: l.hasSpace}
+	added = lineGlyph{text: next.text, placed: next, gap: offset - previous.width/size, isWordStart: l.hasSpace}
 	isParallel := dot(previous.directionX, previous.directionY, next.directionX, next.directionY) > 0.9
 	switch {
 	case len(l.line) == 0:
@@ -119,6 +140,7 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		return added, false
 	case unicode.IsMark(getFirstRune(next.text)) && added.gap < minWordGap && offset > -1:
 		l.line[len(l.line)-1].text += next.text
+		previous.width = max(previous.width, previous.measureWidth(next))
 		return added, false
 	case offset < 0 && isRightToLeft(next.text) && -offset-next.width/size < minColumnGap:
 		added.gap = -offset - next.width/size
@@ -158,12 +180,11 @@ func (l *layout) combineAccent(next glyph) bool {
 // checkMapping reports glyphs without a text that may be a word, or part of one. A single one, such as a bullet, is not.
 func (l *layout) checkMapping(next glyph, isInWord bool) {
 	const minWordGlyphCount = 3
-	isInWord = isInWord && next.font == l.previous.font
 	l.unmappedCount++
 	if next.text != "" {
 		l.unmappedCount = 0
 		var previous rune
-		if isInWord {
+		if isInWord && next.font == l.previous.font {
 			previous = getFirstRune(l.previous.text)
 		}
 		next.font.legibility.addCharacter(previous, getFirstRune(next.text))
@@ -171,8 +192,11 @@ func (l *layout) checkMapping(next glyph, isInWord bool) {
 	if l.unmappedCount == minWordGlyphCount {
 		l.reader.addFault(FaultUnmapped)
 	}
-	if isInWord && (next.text == "") != (l.previous.text == "") &&
-		unicode.IsLetter(getFirstRune(next.text+l.previous.text)) {
+	isUnknown := func(drawn glyph) bool {
+		return (drawn.text == "" || drawn.isUncertain) && (next.font == l.previous.font || !drawn.font.isSymbolic())
+	}
+	isLetter := func(drawn glyph) bool { return unicode.IsLetter(getFirstRune(drawn.text)) }
+	if isInWord && ((isUnknown(next) && isLetter(l.previous)) || (isUnknown(l.previous) && isLetter(next))) {
 		l.reader.addFault(FaultUnmapped)
 	}
 }
@@ -180,11 +204,6 @@ func (l *layout) checkMapping(next glyph, isInWord bool) {
 func getFirstRune(text string) rune {
 	first, _ := utf8.DecodeRuneInString(text)
 	return first
-}
-
-func isRightToLeft(text string) bool {
-	first := getFirstRune(text)
-	return first >= 0x590 && first < 0x900 && !unicode.IsDigit(first)
 }
 
 // isUnspaced reports whether text is in a script whose justification widens the gaps between all characters.
@@ -217,52 +236,23 @@ func markWordStarts(line []lineGlyph) {
 	}
 }
 
-// reverseRightToLeft puts Arabic and Hebrew that were drawn from the left into reading order.
-func reverseRightToLeft(texts []string) {
-	isLetter := func(text string) bool { return unicode.IsLetter(getFirstRune(text)) }
-	isDigit := func(text string) bool { return unicode.IsDigit(getFirstRune(text)) }
-	for start := 0; start < len(texts); start++ {
-		if !isRightToLeft(texts[start]) {
-			continue
+// listTexts returns the texts of the glyphs of line, and the separators between them.
+func listTexts(line []lineGlyph) (texts []string, isLeftward bool) {
+	texts = make([]string, 0, len(line)*5/4)
+	for index, drawn := range line {
+		if drawn.isScriptEdge && drawn.text != "" {
+			texts = append(texts, markerScript)
+		} else if drawn.text == "" || (drawn.isWordStart && index > 0) {
+			texts = append(texts, " ")
 		}
-		end := start + 1
-		for index := end; index < len(texts) && (isRightToLeft(texts[index]) || !isLetter(texts[index])); index++ {
-			if isRightToLeft(texts[index]) {
-				end = index + 1
-			}
+		softHyphen := markerOptionalHyphen
+		if drawn.text == "\u00ad" && index+1 < len(line) && drawn.placed.measureWidth(line[index+1].placed)-line[index+1].placed.width > minWordGap*drawn.placed.size {
+			softHyphen = markerSoftHyphen
 		}
-		slices.Reverse(texts[start:end])
-		// A number inside reads from the left.
-		for ; start < end; start++ {
-			length := 0
-			for index := start; index < end && (isDigit(texts[index]) || (length > 0 && strings.ContainsAny(texts[index], ".,/:-"))); index++ {
-				if isDigit(texts[index]) {
-					length = index + 1 - start
-				}
-			}
-			slices.Reverse(texts[start : start+length])
-			start += length
-		}
-		start = end - 1
+		texts = append(texts, strings.ReplaceAll(drawn.text, "\u00ad", softHyphen))
+		isLeftward = isLeftward || drawn.isLeftward
 	}
-}
-
-// writeScriptWords adds each word that has a superscript or a subscript, such as 1st or CO2, to the notes in one piece.
-func (l *layout) writeScriptWords() {
-	for start, end := 0, 1; start < len(l.line); start, end = end, end+1 {
-		hasScript := false
-		for ; end < len(l.line) && (!l.line[end].isWordStart || l.line[end].isScriptEdge); end++ {
-			hasScript = hasScript || l.line[end].isScriptEdge
-		}
-		if !hasScript {
-			continue
-		}
-		var word strings.Builder
-		for _, drawn := range l.line[start:end] {
-			word.WriteString(drawn.text)
-		}
-		l.reader.writeNote(word.String())
-	}
+	return texts, isLeftward
 }
 
 func (l *layout) endLine() {
@@ -270,54 +260,38 @@ func (l *layout) endLine() {
 		return
 	}
 	markWordStarts(l.line)
-	l.writeScriptWords()
-	texts, isLeftward := make([]string, 0, len(l.line)*5/4), false
-	for index, drawn := range l.line {
-		if drawn.text == "" || (drawn.isWordStart && index > 0) {
-			texts = append(texts, " ")
+	l.addColumnSegments()
+	ended := textLine{text: strings.TrimSpace(l.orderLine(listTexts(l.line))), first: l.line[0].placed, last: l.previous}
+	wordCount := 0
+	for index := range l.line {
+		drawn := &l.line[index]
+		if index == 0 || drawn.gap >= minColumnGap {
+			ended.cellStart, ended.cellWordCount = drawn.placed, 0
 		}
-		texts = append(texts, drawn.text)
-		isLeftward = isLeftward || drawn.isLeftward
+		if drawn.isWordStart {
+			wordCount++
+			ended.cellWordCount++
+		}
+		if wordCount == 1 {
+			ended.firstWordWidth = ended.first.measureWidth(drawn.placed)
+		}
 	}
-	if !isLeftward {
-		reverseRightToLeft(texts)
-	}
+	ended.cellWidth = ended.cellStart.measureWidth(ended.last)
 	l.line = l.line[:0]
-	l.writeLine(strings.TrimSpace(strings.ReplaceAll(strings.Join(texts, ""), "\u00ad", "-")))
+	l.addLine(ended)
 }
 
-// writeLine joins a word that is split at the end of a line. The hyphen may also belong to the word, so the notes
-// get that form.
-func (l *layout) writeLine(line string) {
-	if pending := l.pendingLine; pending != "" {
-		l.pendingLine = ""
-		stem := strings.TrimRight(pending, "-‐")
-		last, _ := utf8.DecodeLastRuneInString(stem)
-		if first := getFirstRune(line); unicode.IsLower(first) || (unicode.IsUpper(first) && unicode.IsUpper(last)) {
-			rest, _, _ := strings.Cut(line, " ")
-			l.reader.writeNote(pending[strings.LastIndexByte(pending, ' ')+1:] + rest)
-			l.writeText(stem)
-		} else {
-			l.writeText(pending + "\n")
-		}
-	}
-	stem := strings.TrimRight(line, "-‐")
-	if last, _ := utf8.DecodeLastRuneInString(stem); stem != line && unicode.IsLetter(last) {
-		l.pendingLine = line
-	} else if line != "" {
-		l.writeText(line + "\n")
-	}
-}
-
-func (l *layout) writeText(text string) {
-	if l.reader.err == nil {
-		l.reader.err = l.reader.sink.WriteText(text)
-	}
-}
-
-func (l *layout) endPage() {
+// endText ends the text of a page or of an annotation.
+func (l *layout) endText(isPage bool) {
 	l.endLine()
-	l.writeLine("")
+	l.addLine(textLine{})
+	l.writeSecondReadings()
+	l.writeDropCaps()
+	l.writeColumns(len(l.columns))
+	if isPage {
+		l.writePageJoins()
+	}
+	l.pageLines = l.pageLines[:0]
 	l.replacement = ""
 	l.unmappedCount = 0
 }

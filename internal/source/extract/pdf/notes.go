@@ -15,7 +15,7 @@ import (
 var (
 	// textKeys holds the entries of annotations, fields, bookmarks, actions, signatures, file specifications and
 	// structure elements that a person writes.
-	textKeys = strings.Fields("Alt ContactInfo Contents DV Desc E Location Name Opt OverlayText Reason Subj T TU Title URI V")
+	textKeys = strings.Fields("Alt ContactInfo Contents DV Desc E F Location Name Opt OverlayText Reason Subj T TU Title UF URI V")
 	// skippedKeys holds the entries that lead only to what a page draws, or back to pages, which are read before.
 	skippedKeys = strings.Fields("AP D DR DSS Dest Dests IDTree JavaScript Nums P ParentTree Pg PieceInfo QuadPoints Rect Resources")
 	// generatedInfoKeys holds the document properties that a program sets.
@@ -70,7 +70,11 @@ func (r *reader) readDictionary(dictionary types.Dict, pending types.Array) type
 		case key == "RC" || key == "RV":
 			r.writeNote(htmltext.Convert(r.getText(dictionary[key])))
 		case key == "V":
+			// The value of a radio button is a name.
 			r.writeNote(r.getText(dictionary[key]))
+			if name := r.getName(dictionary[key]); name != "Off" {
+				r.writeNote(decodeText([]byte(name)))
+			}
 			fallthrough
 		case slices.Contains(textKeys, key):
 			r.writeStrings(dictionary[key], 0)

@@ -20,8 +20,17 @@ const (
 	maxObjectCount = 300_000
 	// maxDepth bounds the nesting of page trees, fields and forms.
 	maxDepth = 64
-	// objectBytes is the memory of an object of average size, once it is parsed.
+	// objectBytes is the work of parsing an object of average size, in the unit of Sink.Spend.
 	objectBytes = 1 << 10
+)
+
+// The memory that pdfcpu retains for the objects outside object streams, besides what is charged as work.
+const (
+	// readBufferBytes is the buffer that an object is read into. Its names and strings are slices of that buffer.
+	readBufferBytes = 1 << 10
+	// dictionaryBytes is a map with one group of slots. nameBytes is a further slot or a boxed name, and referenceBytes
+	// a boxed reference in an array.
+	dictionaryBytes, nameBytes, referenceBytes = 336, 16, 32
 )
 
 // Fault is why some text of a file was not read.
@@ -104,7 +113,7 @@ func (r *reader) open(content []byte) bool {
 		r.addFault(FaultTooLarge)
 		return false
 	}
-	if !r.charge(len(content) + objectCount*objectBytes/2) {
+	if !r.spend(len(content)+objectCount*objectBytes/2) || !r.reserve(len(content)+estimateObjectMemory(content)) {
 		return false
 	}
 	configuration := model.NewStatelessConfiguration()
@@ -130,6 +139,23 @@ func (r *reader) open(content []byte) bool {
 		return r.charge(len(r.table.Table) * objectBytes / 4)
 	}
 	return false
+}
+
+// estimateObjectMemory returns the heap that the parsed objects of content take, without the data of streams.
+func estimateObjectMemory(content []byte) (byteCount int) {
+	for object := range bytes.SplitSeq(content, []byte("endobj")) {
+		if bytes.HasSuffix(bytes.TrimSpace(object), []byte("endstream")) {
+			object, _, _ = bytes.Cut(object, []byte("stream"))
+			byteCount += dictionaryBytes
+		}
+		byteCount += readBufferBytes + dictionaryBytes*bytes.Count(object, []byte("<<")) +
+			nameBytes*bytes.Count(object, []byte("/")) + referenceBytes*bytes.Count(object, []byte(" R"))
+		if len(object) > readBufferBytes {
+			// The buffer doubles, and a long object is a large map or an array of boxed numbers.
+			byteCount += 8 * len(object)
+		}
+	}
+	return byteCount
 }
 
 func (r *reader) addFault(fault Fault) {
@@ -201,7 +227,7 @@ func (r *reader) readPage(page, attributes types.Dict) {
 		p.run(content)
 		r.sink.Release(len(content))
 	}
-	r.layout.endPage()
+	r.layout.endText(true)
 	for _, annotation := range r.getArray(page["Annots"]) {
 		p.runAppearance(r.getDictionary(annotation))
 	}

@@ -124,7 +124,7 @@ func TestReportsAPageThatIsMostlyImage(t *testing.T) {
 
 func TestWritesASuperscriptBothApartAndJoined(t *testing.T) {
 	sink := readSample(t, filesample.PDF{Content: "BT /F 10 Tf (the 1) Tj /F 6 Tf 4 Ts (st) Tj /F 10 Tf 0 Ts ( fee) Tj 4 Ts (2) Tj ET"})
-	assert.Equal(t, &recordingSink{text: "the 1 st fee 2\n", notes: []string{"1st", "fee2"}}, sink)
+	assert.Equal(t, &recordingSink{text: "the 1 st fee 2\n", notes: []string{"the 1st fee2", "the 1st fee 2", "1 st fee2"}}, sink)
 }
 
 func TestReadsTextAndFilesAnywhereBelowTheCatalog(t *testing.T) {

@@ -1,0 +1,127 @@
+package extract
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// maxSectionCount is the most sections that a format code may have.
+	maxSectionCount = 4
+	// formatBytesPerCodeByte bounds the memory of a numberFormat, and of parsing it.
+	formatBytesPerCodeByte = 64
+)
+
+var builtInFormatCodes = map[string]string{
+	"1": "0", "2": "0.00", "3": "0", "4": "0.00", "9": "0%", "10": "0.00%", "37": "0", "38": "0", "39": "0.00", "40": "0.00",
+}
+
+// getFormatTokenPattern matches one token of a format code. The zeros after seconds are part of that token.
+var getFormatTokenPattern = compileLazily(`(?is)"[^"]*"|\[[^]]*]|[\\_*].|General|s[.,]0+|.`)
+
+// numberFormat is the part of a cell's format that changes which words it shows.
+type numberFormat struct {
+	isDate, isPercent bool
+	// minDigitCount is the width that a format such as 00000 pads to.
+	minDigitCount int
+	// masks holds the sections that display a number. Their conditions are not evaluated, so each gives a reading.
+	masks []digitMask
+}
+
+// digitMask is a section of a format code, such as (###) ###-#### or "INV"0000.00.
+type digitMask struct {
+	// placeholders holds those of the integer part. literals holds the text before each of them, and then that after the number.
+	placeholders []byte
+	literals     []string
+	// fractionDigitCount is -1 for as many digits as the value has.
+	fractionDigitCount int
+	isPercent          bool
+}
+
+func isPlaceholder(token string) bool {
+	return token == "0" || token == "#" || token == "?" || strings.EqualFold(token, "General")
+}
+
+func parseNumberFormat(code string) (format numberFormat) {
+	const maxDigitCount = 32
+	isDateToken := func(token string) bool { return len(token) == 1 && strings.ContainsAny(token, "dyhDYH") }
+	tokens := append(getFormatTokenPattern().FindAllString(code, -1), ";")
+	for sectionCount := 0; len(tokens) > 0 && sectionCount < maxSectionCount; sectionCount++ {
+		section := tokens[:slices.Index(tokens, ";")]
+		tokens = tokens[len(section)+1:]
+		// Beside a digit placeholder, a letter belongs to a unit that lacks its quotes, such as CHF.
+		if slices.ContainsFunc(section, isPlaceholder) {
+			format.masks = append(format.masks, parseDigitMask(section))
+		} else if slices.ContainsFunc(section, isDateToken) {
+			format.isDate = true
+		}
+		format.isPercent = format.isPercent || slices.Contains(section, "%")
+	}
+	if len(format.masks) > 0 && format.masks[0].fractionDigitCount == 0 {
+		format.minDigitCount = min(strings.Count(string(format.masks[0].placeholders), "0"), maxDigitCount)
+	}
+	return format
+}
+
+func parseDigitMask(tokens []string) digitMask {
+	mask := digitMask{isPercent: slices.Contains(tokens, "%")}
+	var literal strings.Builder
+	// Several points separate groups of digits, as in 000.000.000.
+	pointIndex := slices.Index(tokens, ".")
+	if pointIndex < 0 || slices.Contains(tokens[pointIndex+1:], ".") {
+		pointIndex = len(tokens)
+	}
+	for index, token := range tokens {
+		switch {
+		case isPlaceholder(token) && index > pointIndex:
+			mask.fractionDigitCount++
+		case isPlaceholder(token):
+			mask.placeholders = append(mask.placeholders, token[0])
+			mask.literals = append(mask.literals, literal.String())
+			literal.Reset()
+			if len(token) > 1 {
+				mask.fractionDigitCount = -1
+			}
+		case index == pointIndex || token == "," || token[0] == '[':
+		case token[0] == '_' || token[0] == '*':
+			literal.WriteByte(' ')
+		default:
+			literal.WriteString(strings.Trim(token, `"\`))
+		}
+	}
+	mask.literals = append(mask.literals, literal.String())
+	return mask
+}
+
+// formatValue returns what m displays for the decimal number text, without its sign and its grouping, or "".
+func (m digitMask) formatValue(text string) string {
+	value, err := strconv.ParseFloat(strings.TrimPrefix(text, "-"), 64)
+	if err != nil || value > 1e30 {
+		return ""
+	}
+	if m.isPercent {
+		value *= 100
+	}
+	if m.fractionDigitCount >= 0 && value != math.Trunc(value) {
+		// A spreadsheet rounds a decimal half up, although its binary value may be less.
+		value *= 1 + 0x1p-51
+	}
+	digits, fraction, hasFraction := strings.Cut(strconv.FormatFloat(value, 'f', m.fractionDigitCount, 64), ".")
+	var shown strings.Builder
+	for index, placeholder := range m.placeholders {
+		shown.WriteString(m.literals[index])
+		if digitCount := len(digits) - (len(m.placeholders) - 1 - index); digitCount > 0 {
+			shown.WriteString(digits[:digitCount])
+			digits = digits[digitCount:]
+		} else if placeholder == '0' {
+			shown.WriteByte('0')
+		}
+	}
+	shown.WriteString(digits)
+	if hasFraction {
+		shown.WriteString("." + fraction)
+	}
+	return strings.TrimSpace(shown.String() + m.literals[len(m.placeholders)])
+}

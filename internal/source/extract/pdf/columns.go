@@ -1,0 +1,74 @@
+package pdf
+
+import (
+	"math"
+	"slices"
+	"strings"
+)
+
+const (
+	// minGutter is the least gap between two columns, as a multiple of the font size.
+	minGutter = 1.2
+	// maxColumnCount and maxColumnBytes bound the open columns, and the text of each.
+	maxColumnCount, maxColumnBytes = 32, 4 << 10
+)
+
+// column is text whose lines start at one position. isInterrupted is true if other text was drawn between them.
+type column struct {
+	text string
+	// start is the first glyph of the last line.
+	start glyph
+	// serial is the value of layout.segmentCount at the last line.
+	serial        int
+	isInterrupted bool
+}
+
+// addColumnSegments adds each part of the open line between two gutters to its column.
+func (l *layout) addColumnSegments() {
+	for rest := l.line; len(rest) > 0; {
+		end := 1 + slices.IndexFunc(rest[1:], func(drawn lineGlyph) bool { return drawn.gap >= minGutter })
+		if end == 0 {
+			end = len(rest)
+		}
+		texts, _ := listTexts(rest[:end])
+		l.addColumnSegment(rest[0].placed, strings.Join(texts, ""))
+		rest = rest[end:]
+	}
+}
+
+func (l *layout) addColumnSegment(start glyph, text string) {
+	l.segmentCount++
+	for index := range l.columns {
+		open := &l.columns[index]
+		along, above := open.start.measureOffset(start)
+		leading := math.Abs(above) / start.size
+		if leading < minLineShift || leading > maxLeading || math.Abs(along) > start.size/2 || !hasSameSize(open.start, start) || len(open.text) > maxColumnBytes {
+			continue
+		}
+		stem, hasHyphen := cutFinalHyphen(open.text)
+		separator := " "
+		if hasHyphen {
+			separator = markerOptionalHyphen
+		}
+		*open = column{text: stem + separator + text, start: start, serial: l.segmentCount, isInterrupted: open.isInterrupted || open.serial+1 < l.segmentCount}
+		return
+	}
+	// A single word or number starts no running text.
+	if strings.Contains(text, " ") {
+		l.writeColumns(len(l.columns) + 1 - maxColumnCount)
+		l.columns = append(l.columns, column{text: text, start: start, serial: l.segmentCount})
+	}
+}
+
+// writeColumns closes the columnCount oldest columns, and adds those that were interrupted to the notes.
+func (l *layout) writeColumns(columnCount int) {
+	if columnCount <= 0 {
+		return
+	}
+	for _, closed := range l.columns[:columnCount] {
+		if closed.isInterrupted {
+			l.reader.writeNote(firstReading.Replace(closed.text))
+		}
+	}
+	l.columns = slices.Delete(l.columns, 0, columnCount)
+}

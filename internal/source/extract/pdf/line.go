@@ -1,0 +1,186 @@
+package pdf
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	// maxLeading is the greatest distance between the lines of a paragraph, as a multiple of the font size.
+	maxLeading = 2.5
+	// maxPageLineCount bounds the lines of a page that are kept for writeDropCaps and writePageJoins.
+	maxPageLineCount = 256
+)
+
+// textLine is a finished line. Its text has markers.
+type textLine struct {
+	text string
+	// first and last are glyphs of the line. cellStart is the first glyph after its last column gap.
+	first, cellStart, last glyph
+	// firstWordWidth is in the units of the page. cellWordCount counts the words from cellStart on.
+	firstWordWidth float64
+	cellWordCount  int
+	// isContinuation is true if the line lies directly below the last cell of the previous one, whose lines so far are up to
+	// cellWidth wide.
+	isContinuation bool
+	cellWidth      float64
+}
+
+// measureOffset returns the distances of other from g along the baseline of g, and above it.
+func (g *glyph) measureOffset(other glyph) (along, above float64) {
+	deltaX, deltaY := other.x-g.x, other.y-g.y
+	return dot(deltaX, deltaY, g.directionX, g.directionY), dot(deltaY, -deltaX, g.directionX, g.directionY)
+}
+
+// measureWidth returns the width of the text from g to last.
+func (g *glyph) measureWidth(last glyph) float64 {
+	along, _ := g.measureOffset(last)
+	return along + last.width
+}
+
+// isAbove reports whether next can be the following line of the last cell of t.
+func (t *textLine) isAbove(next *textLine) bool {
+	along, above := t.cellStart.measureOffset(next.first)
+	leading := math.Abs(above) / t.cellStart.size
+	return leading > minLineShift && leading < maxLeading && along < t.cellStart.measureWidth(t.last) && t.cellStart.measureWidth(next.last) > 0
+}
+
+// mayWrapInto reports whether the last word of t may continue in next, although it has no hyphen.
+func (t *textLine) mayWrapInto(next *textLine) bool {
+	const minFragmentLength = 3
+	head := t.text[strings.LastIndexByte(t.text, ' ')+1:]
+	tail, _, _ := strings.Cut(next.text, " ")
+	switch {
+	case !next.isContinuation || !hasSameSize(t.last, next.first):
+		return false
+	case unicode.Is(unicode.Hangul, getLastRune(head)) && unicode.Is(unicode.Hangul, getFirstRune(tail)):
+		return true
+	case isSplitIdentifier(head, tail):
+		return true
+	}
+	// Otherwise a writer splits only a word that fills a line of its cell.
+	along, _ := t.cellStart.measureOffset(next.first)
+	isFull := t.cellStart.measureWidth(t.last)+t.last.size >= max(t.cellWidth, next.firstWordWidth)
+	return t.cellWordCount == 1 && isFull && along > -t.last.size && utf8.RuneCountInString(head) >= minFragmentLength
+}
+
+// isSplitIdentifier reports whether head and tail together may be an address, a URL or a long number.
+func isSplitIdentifier(head, tail string) bool {
+	const minIdentifierBytes = 12
+	joined := head + tail
+	isNumber := strings.ContainsFunc(head, unicode.IsDigit) && strings.ContainsFunc(tail, unicode.IsDigit)
+	return len(joined) >= minIdentifierBytes && !strings.ContainsRune(",;)", getLastRune(head)) &&
+		(isNumber || strings.Contains(joined, "@") || strings.Contains(joined, "://"))
+}
+
+func getLastRune(text string) rune {
+	last, _ := utf8.DecodeLastRuneInString(text)
+	return last
+}
+
+// cutFinalHyphen returns text without the hyphen after its last letter, or unchanged.
+func cutFinalHyphen(text string) (stem string, hasHyphen bool) {
+	stem = strings.TrimRight(text, "-‐"+markerOptionalHyphen+markerSoftHyphen)
+	if stem == text || !unicode.In(getLastRune(stem), unicode.Letter, unicode.Mark) {
+		return text, false
+	}
+	return stem, true
+}
+
+// addLine writes the pending line with the separator that next requires. The zero textLine ends the text.
+func (l *layout) addLine(next textLine) {
+	pending := &l.pendingLine
+	next.isContinuation = pending.text != "" && next.text != "" && pending.isAbove(&next)
+	if next.isContinuation && next.first == next.cellStart {
+		next.cellWidth = max(next.cellWidth, pending.cellWidth)
+	}
+	stem, hasHyphen := cutFinalHyphen(pending.text)
+	l.writeText(stem)
+	switch first := getFirstRune(next.text); {
+	case stem == "":
+	case hasHyphen && (unicode.IsLower(first) || (unicode.IsUpper(first) && unicode.IsUpper(getLastRune(stem)))):
+		l.writeText(markerOptionalHyphen)
+	case hasHyphen && next.text != "":
+		l.writeText(markerFinalHyphen)
+	case hasHyphen:
+		l.writeText("-\n")
+	case pending.mayWrapInto(&next):
+		l.writeText(markerWrap)
+	default:
+		l.writeText("\n")
+	}
+	l.pendingLine = next
+	const maxKeptBytes = 1 << 10
+	if next.text != "" && len(next.text) <= maxKeptBytes {
+		if len(l.pageLines) == maxPageLineCount {
+			l.pageLines = slices.Delete(l.pageLines, maxPageLineCount/2, maxPageLineCount*3/4)
+		}
+		l.pageLines = append(l.pageLines, next)
+	}
+}
+
+// writeDropCaps joins each large single letter with the highest line that starts beside it. The two may be drawn far apart.
+func (l *layout) writeDropCaps() {
+	const minSizeRatio = 1.5
+	for _, initial := range l.pageLines {
+		letter := initial.first
+		if !unicode.IsUpper(getFirstRune(letter.text)) || initial.firstWordWidth > letter.width {
+			continue
+		}
+		rest, maxAbove := "", 0.0
+		for index := range l.pageLines {
+			line := &l.pageLines[index]
+			along, above := letter.measureOffset(line.first)
+			if letter.size >= minSizeRatio*line.first.size && math.Abs(along-letter.width) < line.first.size && above > maxAbove && above < letter.size {
+				rest, maxAbove = line.text, above
+			}
+		}
+		if initial.text != letter.text {
+			// The rest of the line was drawn next, and at a similar height.
+			rest = ""
+			if letter.size >= minSizeRatio*initial.last.size {
+				rest = strings.TrimLeft(strings.TrimPrefix(initial.text, letter.text), " "+markerScript)
+			}
+		}
+		if rest != "" {
+			l.reader.writeNote(firstReading.Replace(letter.text + rest))
+		}
+	}
+}
+
+// writePageJoins joins the last paragraphs of the previous page with the first ones of this page that have the same font size.
+// Headers, footers and footnotes are drawn between them. A paragraph has at least two lines.
+func (l *layout) writePageJoins() {
+	const maxCandidateCount = 2
+	var starts, ends []textLine
+	for index, line := range l.pageLines {
+		isContinued := index+1 < len(l.pageLines) && l.continuesParagraph(index+1)
+		if isContinued && !l.continuesParagraph(index) {
+			starts = append(starts, line)
+		} else if !isContinued && l.continuesParagraph(index) {
+			ends = append(ends, line)
+		}
+	}
+	for _, end := range l.previousEnds {
+		for _, start := range starts[:min(len(starts), maxCandidateCount)] {
+			if !hasSameSize(end.last, start.first) || strings.HasSuffix(end.text, ".") {
+				continue
+			}
+			l.reader.writeNote(firstReading.Replace(end.text + " " + start.text))
+			if stem, hasHyphen := cutFinalHyphen(end.text); hasHyphen {
+				l.reader.writeNote(firstReading.Replace(stem + start.text))
+			}
+		}
+	}
+	l.previousEnds = ends[max(0, len(ends)-maxCandidateCount):]
+}
+
+func (l *layout) continuesParagraph(index int) bool {
+	return index > 0 && l.pageLines[index].isContinuation && hasSameSize(l.pageLines[index-1].last, l.pageLines[index].first) &&
+		strings.ContainsFunc(l.pageLines[index].text, unicode.IsLetter)
+}
+
+func hasSameSize(left, right glyph) bool { return math.Abs(left.size-right.size) < left.size/20 }

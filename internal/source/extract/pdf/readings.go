@@ -1,0 +1,101 @@
+package pdf
+
+import (
+	"strings"
+)
+
+// A marker stands at a position in the text that has two readings. No glyph yields a control character.
+const (
+	// markerScript is the edge of a superscript or a subscript.
+	markerScript = "\x01"
+	// markerOptionalHyphen is a hyphen that probably only splits a word.
+	markerOptionalHyphen = "\x02"
+	// markerSoftHyphen is a visible U+00AD inside a line. Some fonts map every hyphen to it.
+	markerSoftHyphen = "\x03"
+	// markerFinalHyphen is a hyphen and the end of a line, before a capital or a digit.
+	markerFinalHyphen = "\x04"
+	// markerWrap is the end of a line that may lie inside a word.
+	markerWrap = "\x05"
+
+	allMarkers = markerScript + markerOptionalHyphen + markerSoftHyphen + markerFinalHyphen + markerWrap
+)
+
+var (
+	firstReading  = strings.NewReplacer(markerScript, " ", markerOptionalHyphen, "", markerSoftHyphen, "-", markerFinalHyphen, "-\n", markerWrap, "\n")
+	secondReading = strings.NewReplacer(markerScript, "", markerOptionalHyphen, "-", markerSoftHyphen, "", markerFinalHyphen, "", markerWrap, "")
+)
+
+const (
+	// contextWordCount is how many words before and after a second reading are repeated, so that phrases match.
+	contextWordCount = 10
+	// maxFragmentCount is the most fragments of a word that are joined apart from its others.
+	maxFragmentCount = 4
+	// maxMarkedBytes bounds the text that is buffered for second readings.
+	maxMarkedBytes = 32 << 10
+)
+
+// writeText writes the first reading of text, and buffers it for writeSecondReadings.
+func (l *layout) writeText(text string) {
+	if l.reader.err == nil {
+		l.reader.err = l.reader.sink.WriteText(firstReading.Replace(text))
+	}
+	l.markedText = append(l.markedText, text...)
+	if (len(l.markedText) >= maxMarkedBytes && text == "\n") || len(l.markedText) >= 4*maxMarkedBytes {
+		l.writeSecondReadings()
+	}
+}
+
+// writeSecondReadings adds a note for each passage of the buffered text that has markers, and empties the buffer.
+func (l *layout) writeSecondReadings() {
+	words := strings.Fields(string(l.markedText))
+	l.markedText = l.markedText[:0]
+	var indexes []int
+	for index, word := range words {
+		if !strings.ContainsAny(word, allMarkers) {
+			continue
+		}
+		if len(indexes) > 0 && index-indexes[len(indexes)-1] > contextWordCount {
+			l.writePassage(words, indexes)
+			indexes = indexes[:0]
+		}
+		indexes = append(indexes, index)
+		l.writePartialJoins(word)
+	}
+	if len(indexes) > 0 {
+		l.writePassage(words, indexes)
+	}
+}
+
+// writePassage writes the second reading of the words at indexes, with their context. If they are several, it also writes each
+// between the first readings of its neighbors, as "CO₂ emissions¹" needs.
+func (l *layout) writePassage(words []string, indexes []int) {
+	start, end := max(0, indexes[0]-contextWordCount), min(len(words), indexes[len(indexes)-1]+1+contextWordCount)
+	l.reader.writeNote(secondReading.Replace(strings.Join(words[start:end], " ")))
+	if len(indexes) == 1 {
+		return
+	}
+	for position, index := range indexes {
+		contextEnd := end
+		if position+1 < len(indexes) {
+			contextEnd = indexes[position+1] + 1
+		}
+		passage := strings.Join(words[start:index], " ") + " " + secondReading.Replace(words[index]) + " " + strings.Join(words[index+1:contextEnd], " ")
+		l.reader.writeNote(strings.TrimSpace(firstReading.Replace(passage)))
+		start = index
+	}
+}
+
+// writePartialJoins writes the words that result if only some of the markers of word separate words.
+func (l *layout) writePartialJoins(word string) {
+	isMarker := func(character rune) bool { return strings.ContainsRune(allMarkers, character) }
+	fragments := strings.FieldsFunc(strings.ReplaceAll(word, markerOptionalHyphen, ""), isMarker)
+	for length := 2; length < len(fragments); length++ {
+		// A longer word may still have a separate one before it and after it.
+		if length > maxFragmentCount && length < len(fragments)-2 {
+			continue
+		}
+		for start := 0; start+length <= len(fragments); start++ {
+			l.reader.writeNote(strings.Join(fragments[start:start+length], ""))
+		}
+	}
+}

@@ -2,6 +2,10 @@ package limiter
 
 import "sync"
 
+// minReturnedBytes is more than a reply of rows usually takes. Such an amount was the working memory of files, which a page must
+// not hold while it waits for its next reply.
+const minReturnedBytes = 8 << 20
+
 // Usage tracks how much of a lease is in use, and grows the lease when that is all of it. Bytes that are freed stay in the lease for
 // the next reply, so most calls do not reach the Limiter. It is safe for concurrent use, and nothing else may resize its lease.
 type Usage struct {
@@ -55,11 +59,15 @@ func (u *Usage) growLease(minBytes int64, isNeeded bool) {
 	}
 }
 
-// Free ends the use of byteCount bytes that were reserved.
+// Free ends the use of byteCount bytes that were reserved. A page returns minReturnedBytes or more to the Limiter. An export
+// sizes its lease with ShrinkLease.
 func (u *Usage) Free(byteCount int64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.usedBytes -= byteCount
+	if byteCount >= minReturnedBytes && u.lease.class != Export {
+		u.leasedBytes = u.lease.Shrink(max(u.leasedBytes-byteCount, u.usedBytes, u.lease.admitted))
+	}
 }
 
 // LeaseExportShare returns the bytes that an export should hold, at most maxBytes. The lease then has at least that size, so no other export can

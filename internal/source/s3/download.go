@@ -95,8 +95,7 @@ func (o *operation) downloadListedObject(ctx context.Context, listed *object) (*
 		case reason == reasonArchived:
 			return &download{reason: reason}, nil
 		case refused.code == "NoSuchKey":
-			found, err := o.findObject(ctx, listed.Key)
-			if found == nil {
+			if isDeleted, err := o.isDeleted(ctx, listed); isDeleted || err != nil {
 				return nil, cmp.Or(err, source.ErrRecordNotFound)
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,9 +28,11 @@ const (
 
 // object is one entry of a listing.
 type object struct {
-	Key, StorageClass string
-	LastModified      time.Time
-	Size              int64
+	Key, StorageClass, ETag string
+	LastModified            time.Time
+	Size                    int64
+	// origin is nil if no listing has returned the object.
+	origin *listingOrigin
 }
 
 // isDirectory is true of the empty object that stands for a directory in a console.
@@ -54,12 +55,35 @@ type listRequest struct {
 
 // listObjects returns at least one object, unless none is left. It leaves their memory reserved.
 func (c *connector) listObjects(ctx context.Context, request listRequest, memory *extract.Memory) (*listing, *refusal, error) {
+	if err := memory.Reserve(request.maxCount * entryBytes); err != nil {
+		return nil, nil, err
+	}
+	reply, refused, err := c.fetchEncodedListing(ctx, request)
+	if reply == nil {
+		return nil, refused, err
+	}
+	if len(reply.Contents) > request.maxCount {
+		return nil, nil, source.Errorf(api.SourceOverlongPage, "a listing has %d keys, but max-keys is %d", len(reply.Contents), request.maxCount)
+	}
+	if err := c.decodeKeys(ctx, reply, request.prefix); err != nil {
+		return nil, nil, err
+	}
+	origin, previous := &listingOrigin{request: request}, request.after
+	for index := range reply.Contents {
+		listed := &reply.Contents[index]
+		if listed.Key <= previous {
+			return nil, nil, source.Errorf(api.SourceCursorLoop, "the keys of a listing do not ascend; the store must sort them and support start-after")
+		}
+		listed.origin, previous = origin, listed.Key
+	}
+	return reply, nil, nil
+}
+
+// fetchEncodedListing returns a listing whose keys are as the store wrote them. Exactly one of its results is not nil.
+func (c *connector) fetchEncodedListing(ctx context.Context, request listRequest) (*listing, *refusal, error) {
 	parameters := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {request.prefix}, "max-keys": {strconv.Itoa(request.maxCount)}}
 	if request.after != "" {
 		parameters.Set("start-after", request.after)
-	}
-	if err := memory.Reserve(request.maxCount * entryBytes); err != nil {
-		return nil, nil, err
 	}
 	for range maxEmptyReplyCount {
 		var reply listing
@@ -71,7 +95,7 @@ func (c *connector) listObjects(ctx context.Context, request listRequest, memory
 			reply.IsTruncated = *reply.TruncationFlag
 		}
 		if len(reply.Contents) > 0 || !reply.IsTruncated {
-			return &reply, nil, reply.validate(request)
+			return &reply, nil, nil
 		}
 		if reply.NextContinuationToken == parameters.Get("continuation-token") {
 			break
@@ -159,26 +183,4 @@ func (c *connector) findObject(ctx context.Context, key string) (*object, error)
 	default:
 		return nil, refused.failure
 	}
-}
-
-// validate decodes the keys, and checks that they advance.
-func (l *listing) validate(request listRequest) error {
-	if len(l.Contents) > request.maxCount {
-		return source.Errorf(api.SourceOverlongPage, "a listing has %d keys, but max-keys is %d", len(l.Contents), request.maxCount)
-	}
-	previous := request.after
-	for index := range l.Contents {
-		key, err := &l.Contents[index].Key, error(nil)
-		if l.EncodingType == "url" {
-			*key, err = url.QueryUnescape(*key)
-		}
-		if err != nil || !utf8.ValidString(*key) || !strings.HasPrefix(*key, request.prefix) {
-			return source.Errorf(api.SourceInvalidResponse, "key %d of a listing is malformed or lacks the requested prefix", index+1)
-		}
-		if *key <= previous {
-			return source.Errorf(api.SourceCursorLoop, "the keys of a listing do not ascend; the store must sort them and support start-after")
-		}
-		previous = *key
-	}
-	return nil
 }

@@ -93,12 +93,19 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		// The keys that were passed after the last row depend on the limit, and a token must not.
 		next = source.NewCursor(string(o.entries[len(o.entries)-1].row.Cursor))
 	}
+	release, err := c.scans.acquireMemory(ctx, o.downloadBytes)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	defer release()
 	// A lack of memory changes how many objects are read at once, and not which.
 	for depth := o.admission.PipelineDepth; len(o.entries) > 0; depth = max(depth/depthReduction, 1) {
 		err := o.yieldEntries(ctx, depth, yield)
-		if err != nil && !errors.Is(err, errDepthExceedsMemory) {
+		isRefused := errors.Is(err, errDepthExceedsMemory)
+		if err != nil && !isRefused {
 			return source.Cursor{}, err
 		}
+		c.scans.recordUsage(o.downloadBytes, o.extractor.Memory.GetPeakBytes(), isRefused)
 	}
 	if err := o.verifyAccess(ctx); err != nil {
 		return source.Cursor{}, err

@@ -56,6 +56,11 @@ func (o *operation) readContent(ctx context.Context, current *entry) (err error)
 	if err != nil {
 		return err
 	}
+	current.object, err = o.findDownloadedVersion(ctx, current.object, received.header)
+	if err != nil {
+		received.memory.Release()
+		return err
+	}
 	return o.extractText(ctx, current, received)
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/aws/smithy-go/aws-http-auth/credentials"
@@ -106,6 +107,8 @@ type connector struct {
 	identity     credentials.Credentials
 	client       *http.Client
 	admission    *httpsource.Admission
+	scans        *scanQueue
+	keyEncoding  atomic.Pointer[keyEncoding]
 }
 
 // Open returns the connector of a source of type s3.
@@ -135,6 +138,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c.admission = httpsource.NewAdmission(settings.Limits, pipelineDepth, environment)
 	c.environment = environment
+	c.scans = newScanQueue(environment.MaxFileMemoryBytes)
 	c.MaxFileBytes = config.ByteSize(environment.LimitFileBytes(int(c.MaxFileBytes), 1))
 	return c, nil
 }

@@ -24,6 +24,9 @@ type Bucket struct {
 	ListingCount, DownloadCount atomic.Int64
 	// Intercept, if set, sees each request first. It returns true if it has answered.
 	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+	// EncodeKey encodes the keys of a listing, and EncodingType is what it declares. Set them before the first request.
+	EncodeKey    func(string) string
+	EncodingType string
 
 	mutex        sync.Mutex
 	keys         []string
@@ -35,7 +38,7 @@ type Bucket struct {
 
 // Start serves an empty bucket until the test ends.
 func Start(t testing.TB) *Bucket {
-	bucket := &Bucket{contentByKey: map[string][]byte{}, timeByKey: map[string]time.Time{}}
+	bucket := &Bucket{EncodeKey: url.QueryEscape, EncodingType: "url", contentByKey: map[string][]byte{}, timeByKey: map[string]time.Time{}}
 	server := httptest.NewServer(bucket)
 	t.Cleanup(server.Close)
 	bucket.URL = server.URL + "/records"
@@ -101,10 +104,10 @@ func (b *Bucket) formatListing(parameters url.Values) []byte {
 	prefix := parameters.Get("prefix")
 	index, _ := slices.BinarySearch(b.keys, max(prefix, parameters.Get("start-after")+"\x00"))
 	hasMore := func() bool { return index < len(b.keys) && strings.HasPrefix(b.keys[index], prefix) }
-	body := []byte("<ListBucketResult><EncodingType>url</EncodingType>")
+	body := []byte("<ListBucketResult><EncodingType>" + b.EncodingType + "</EncodingType>")
 	for count, _ := strconv.Atoi(parameters.Get("max-keys")); count > 0 && hasMore(); count, index = count-1, index+1 {
 		body = fmt.Appendf(body, "<Contents><Key>%s</Key><LastModified>%s</LastModified><Size>%d</Size></Contents>",
-			url.QueryEscape(b.keys[index]), b.timeByKey[b.keys[index]].Format("2006-01-02T15:04:05.000Z"), len(b.contentByKey[b.keys[index]]))
+			b.EncodeKey(b.keys[index]), b.timeByKey[b.keys[index]].Format("2006-01-02T15:04:05.000Z"), len(b.contentByKey[b.keys[index]]))
 	}
 	return fmt.Appendf(body, "<IsTruncated>%t</IsTruncated></ListBucketResult>", hasMore())
 }

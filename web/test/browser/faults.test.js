@@ -129,7 +129,7 @@ test("a scan without matches shows progress, stops and continues", async (contex
 
 test("a search can be stopped before its first response", async (context) => {
   const user = await openPage(context);
-  await user.page.route("**/v1/search", () => {}, { times: 1 });
+  await user.page.route("**/v1/search*", () => {}, { times: 1 });
   await user.search("*");
   await user.clickButton("Stop");
   await user.clickButton("Continue");
@@ -143,7 +143,7 @@ test("a sparse scan fills the page as rows come, and its bookmark is exact", asy
   await user.selectSources("archive");
   // The second request gets no response, so the scan is in progress for as long as the test needs.
   let requestCount = 0;
-  await user.page.route("**/v1/search", (route) => ++requestCount === 2 || route.continue());
+  await user.page.route("**/v1/search*", (route) => ++requestCount === 2 || route.continue());
   await user.search(query);
   await user.waitForText("Scanning");
   await user.clickButton("Stop");

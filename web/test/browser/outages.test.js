@@ -1,7 +1,10 @@
 // Outages that outlast a page, lost positions, and servers that hang or are being upgraded.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, request as sendRequest } from "node:http";
 import { test } from "node:test";
+import { gzipSync } from "node:zlib";
 import { setUpSuite } from "./search-page.js";
 
 const WITHOUT_KEY = { kind: "mail", row_count: 5000, max_page_size: 100, sortable: false, shuffled_ids: true };
@@ -48,7 +51,7 @@ test("a page that changes after a source has recovered says from where to review
 test("a token that is too new for one node is sent again", async (context) => {
   const user = await openPage(context);
   const refusal = { status: 503, json: { code: "token_too_new", detail: "" } };
-  await user.page.route("**/v1/search", (route) => route.fulfill(refusal), { times: 2 });
+  await user.page.route("**/v1/search*", (route) => route.fulfill(refusal), { times: 2 });
   await user.search("*");
   await user.waitForText("Rows 1 to 50");
 });
@@ -88,7 +91,7 @@ test("a recovery shows how far each source is, and ends with the same rows", asy
   const user = await openPage(context, "about:blank");
   // The third request gets no response, so the recovery is in progress for as long as the test needs.
   let requestCount = 0;
-  await user.page.route("**/v1/search", (route) => ++requestCount === 3 || route.continue());
+  await user.page.route("**/v1/search*", (route) => ++requestCount === 3 || route.continue());
   await user.page.goto(`${demo.url}/#page_token=${nextToken}`);
   await user.waitForText("Finding your position again");
   await user.waitForText(/^recovering, [1-9][\d,]+ of 4,000 rows$/);
@@ -99,4 +102,46 @@ test("a recovery shows how far each source is, and ends with the same rows", asy
   await user.clickButton("Stop");
   await user.clickButton("Continue");
   await user.assertRows("Rows 4,001 to 4,050", rows);
+});
+
+test("a search asks for heartbeats, and a refusal that follows one is not the end of the results", async (context) => {
+  const user = await openPage(context);
+  const error = { code: "source_failed", detail: "", sources: [{ source: "mail", code: "timeout", detail: "" }] };
+  const body = `  ${JSON.stringify({ error })}`;
+  await user.page.route(/search\?heartbeat=true$/, (route) => route.fulfill({ body }), { times: 1 });
+  await user.search("*");
+  await user.waitUntilLoaded();
+  assert.deepEqual(await user.listNoticeTitles(), ["mail could not be searched"]);
+  await user.clickButton("Retry");
+  await user.waitForText("Rows 1 to 50");
+});
+
+test("an original whose truncation a proxy has hidden is not saved", async (context) => {
+  const expectedText = "0123456789".repeat(20_000);
+  const compressed = gzipSync(expectedText, { level: 0 });
+  const byteCounts = [100_000];
+  const proxy = createServer((request, response) => {
+    const { url = "", method, headers } = request;
+    if (url.startsWith("/v1/records/content")) {
+      response.writeHead(200, { "Content-Encoding": "gzip" }).end(compressed.subarray(0, byteCounts.pop()));
+      return;
+    }
+    const forwarded = sendRequest(demo.url + url, { method, headers }, (upstream) =>
+      upstream.pipe(response.writeHead(upstream.statusCode ?? 502, upstream.headers)),
+    );
+    request.pipe(forwarded.on("error", () => response.destroy()));
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close().closeAllConnections());
+  const { port } = /** @type {import("node:net").AddressInfo} */ (proxy.address());
+  const user = await openPage(context, `http://127.0.0.1:${port}`);
+  await user.search("*");
+  await user.rows.first().click();
+  const outcome = Promise.race([
+    user.page.waitForEvent("download").then(() => "saved"),
+    user.waitForText(/The transfer was truncated/).then(() => "refused"),
+  ]);
+  await user.clickButton(/^Download/);
+  assert.equal(await outcome, "refused");
+  assert.equal((await user.saveFile(/^Download/)).text, expectedText);
 });

@@ -94,7 +94,7 @@ test("a source's limit that affects the query is shown beside the results", asyn
   const user = await openPage(context);
   const notices = [{ source: "wiki", code: "upload_time", detail: "its time is that of the upload" }];
   await user.page.route(
-    "**/v1/search",
+    "**/v1/search*",
     async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), notices } }),
     { times: 1 },
   );
@@ -104,7 +104,7 @@ test("a source's limit that affects the query is shown beside the results", asyn
 
 test("source details say where the page's time went", async (context) => {
   const user = await openPage(context);
-  const response = user.page.waitForResponse("**/v1/search");
+  const response = user.page.waitForResponse("**/v1/search*");
   await user.search("*");
   /** @type {Api.Profile} */
   const profile = (await (await response).json()).profile;

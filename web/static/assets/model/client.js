@@ -2,6 +2,8 @@ import { translateProblem } from "./api-names.js";
 import { parseLosslessJson } from "./json.js";
 
 const PROBE_INTERVAL_MILLISECONDS = 5000;
+/** A stream has a line at least every 15 s, so one that is silent for this long has lost its connection. */
+export const STREAM_IDLE_TIMEOUT_MILLISECONDS = 120_000;
 const FIRST_BACKOFF_MILLISECONDS = 100;
 const MAX_ATTEMPT_COUNT = 5;
 /** The refusals that another node, or the same one a moment later, may not repeat. */
@@ -89,6 +91,16 @@ export function waitBeforeRetry(problem, attemptCount, signal) {
 }
 
 /**
+ * A heartbeat fixes the status at 200, so a later refusal is the member error of the body.
+ * @param {Response} response
+ */
+async function readJson(response) {
+  const body = parseLosslessJson(await response.text());
+  if (body.error) throw new ProblemError(body.error);
+  return body;
+}
+
+/**
  * @param {string} path
  * @param {object} [body]
  * @param {AbortSignal} [signal]
@@ -97,7 +109,7 @@ export function waitBeforeRetry(problem, attemptCount, signal) {
 async function fetchJson(path, body, signal) {
   for (let attemptCount = 1; ; attemptCount++) {
     try {
-      return await sendRequest(path, { body, signal }, async (response) => parseLosslessJson(await response.text()));
+      return await sendRequest(path, { body, signal }, readJson);
     } catch (error) {
       const problem = getProblem(error);
       if (!NODE_SPECIFIC_CODES.has(problem.code) || attemptCount === MAX_ATTEMPT_COUNT) throw error;
@@ -111,19 +123,28 @@ export async function fetchPage({ record, isDamaged, ...request }, signal) {
   if (isDamaged) {
     throw new ProblemError({ code: "invalid_token", detail: "The address is cut or damaged. Copy the whole link." });
   }
-  if (!record) return fetchJson("/v1/search", { ...request, profile: true }, signal);
+  if (!record) return fetchJson("/v1/search?heartbeat=true", { ...request, profile: true }, signal);
   const row = await fetchJson(`/v1/records?${new URLSearchParams(record)}`, undefined, signal);
   const page = { page_token: "", row_offset: 0, rows_scanned: 1, unavailable_sources: [], deferred_sources: [] };
   return { ...page, rows: [row], stop_reason: "end", complete: true };
 }
 
 /**
- * Returns the original message or file of a row, and the name that the server gives it.
+ * Returns the original message or file of a row, and the name that the server gives it. A browser does not check the
+ * trailer of gzip, so an original of unknown length is read twice: a proxy may have hidden a truncation.
  * @param {import("./address.js").RecordReference} record
  */
-export function fetchOriginal({ source, id }) {
+export async function fetchOriginal(record) {
+  const original = await fetchContent(record);
+  if (original.hasLength || (await fetchContent(record)).content.size === original.content.size) return original;
+  throw new ProblemError({ code: "network_error", detail: "The transfer was truncated. Download it again." });
+}
+
+/** @param {import("./address.js").RecordReference} record */
+function fetchContent({ source, id }) {
   return sendRequest(`/v1/records/content?${new URLSearchParams({ source, id })}`, {}, async (response) => ({
     content: await response.blob(),
+    hasLength: response.headers.has("Content-Length") && !response.headers.has("Content-Encoding"),
     fileName: parseFileName(response.headers.get("Content-Disposition") ?? ""),
   }));
 }
@@ -147,11 +168,13 @@ export function parseFileName(header) {
  * @param {(line: string) => void} onLine
  */
 export function streamLines(path, body, signal, onLine) {
-  return sendRequest(path, { body, signal }, async (response) => {
+  const idleTimeout = startIdleTimeout();
+  return sendRequest(path, { body, signal: AbortSignal.any([signal, idleTimeout.signal]) }, async (response) => {
     const reader = (response.body ?? new Blob().stream()).pipeThrough(new TextDecoderStream()).getReader();
     let partialLine = "";
     try {
       for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+        idleTimeout.reset();
         const lines = chunk.value.split("\n");
         lines[0] = partialLine + lines[0];
         partialLine = lines.pop() ?? "";
@@ -160,7 +183,20 @@ export function streamLines(path, body, signal, onLine) {
     } finally {
       await reader.cancel();
     }
-  });
+  }).finally(idleTimeout.clear);
+}
+
+/** Returns a signal that aborts STREAM_IDLE_TIMEOUT_MILLISECONDS after the last call of reset. */
+function startIdleTimeout() {
+  const controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), STREAM_IDLE_TIMEOUT_MILLISECONDS);
+  let timer = startTimer();
+  const clear = () => clearTimeout(timer);
+  const reset = () => {
+    clear();
+    timer = startTimer();
+  };
+  return { signal: controller.signal, reset, clear };
 }
 
 /**

@@ -17,18 +17,18 @@ export function parseLosslessJson(text) {
 const STRING_OR_PUNCTUATION = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}:,]/g;
 
 /**
- * Returns the members of a JSON object, each value as its unchanged text.
+ * Returns the members of a JSON object, each value as its unchanged text. A name may occur more than once.
  * @param {string} text
  */
 export function splitMembers(text) {
-  /** @type {Map<string, string>} */
-  const members = new Map();
+  /** @type {[name: string, value: string][]} */
+  const members = [];
   let [depth, name, valueStart] = [0, "", 0];
   for (const { 0: token, index } of text.matchAll(STRING_OR_PUNCTUATION)) {
     if (depth === 1 && token === ":") valueStart = index + 1;
     else if (depth === 1 && valueStart === 0) name = token;
     else if (depth === 1 && (token === "," || token === "}")) {
-      members.set(JSON.parse(name), text.slice(valueStart, index).trim());
+      members.push([JSON.parse(name), text.slice(valueStart, index).trim()]);
       valueStart = 0;
     }
     if (token === "{" || token === "[") depth++;

@@ -1,4 +1,4 @@
-import { fetchExplanation, fetchPage, streamLines } from "../model/client.js";
+import { fetchExplanation, streamLines } from "../model/client.js";
 import { ExportJob } from "../model/export/job.js";
 import { ManifestStore } from "../model/export/manifest-store.js";
 import { describeExport, describeUnsavedManifest } from "../model/export/notice.js";
@@ -121,9 +121,7 @@ export class ExportMenu {
     const settings = this.#getSettings();
     if (!settings) return;
     const format = this.#formatSelect.value === "csv" ? "csv" : "jsonl";
-    const job = new ExportJob({ ...settings, format }, { streamLines, fetchPage, fetchExplanation }, () =>
-      this.render(),
-    );
+    const job = new ExportJob({ ...settings, format }, { streamLines, fetchExplanation }, () => this.render());
     this.#setJob(job);
     getElement("export", HTMLElement).focus();
     void job.start();

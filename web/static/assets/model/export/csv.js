@@ -55,10 +55,15 @@ export class CsvEncoder {
 
   /** @param {ExportedRow} exportedRow */
   formatRow({ row, json }) {
-    const members = splitMembers(splitMembers(json).get("fields") ?? "{}");
-    const others = [...members]
-      .filter(([name]) => !this.#fieldNames.has(name))
-      .map(([name, value]) => `${JSON.stringify(name)}:${value}`);
+    /** @type {Map<string, string>} */
+    const members = new Map();
+    const others = [];
+    for (const [name, value] of splitMembers(new Map(splitMembers(json)).get("fields") ?? "{}")) {
+      // The column of a repeated name has its last value.
+      const otherValue = this.#fieldNames.has(name) ? members.get(name) : value;
+      if (otherValue) others.push(`${JSON.stringify(name)}:${otherValue}`);
+      members.set(name, value);
+    }
     const cells = [
       formatTextCell(row.source),
       formatTextCell(row.id),

@@ -14,6 +14,7 @@ const TRANSIENT_CODES = new Set([
   "timeout",
   "unreachable",
   "rate_limited",
+  "source_changed",
 ]);
 const ROW_PREFIX = '{"row":';
 
@@ -24,7 +25,7 @@ const ROW_PREFIX = '{"row":';
  * @property {Api.SourceInfo[]} sources The sources that the user may read.
  * @property {Partial<Api.Session> & {server: string}} operator
  *
- * @typedef {Pick<typeof import("../client.js"), "streamLines" | "fetchPage" | "fetchExplanation">} ExportClient
+ * @typedef {Pick<typeof import("../client.js"), "streamLines" | "fetchExplanation">} ExportClient
  */
 
 /**
@@ -91,14 +92,18 @@ export class ExportJob {
   async resume({ drop_sources = [], restart_sources = [] } = {}) {
     const { signal } = this.#abortController;
     this.#changes.drop_sources.push(...drop_sources);
-    this.#changes.restart_sources.push(...restart_sources);
-    this.#restartedNames.push(...restart_sources);
+    // Before the first checkpoint, every source is at its start.
+    if (this.#token) {
+      this.#changes.restart_sources.push(...restart_sources);
+      this.#restartedNames.push(...restart_sources);
+    }
+    this.#changes.restart_sources = this.#changes.restart_sources.filter((name) => !drop_sources.includes(name));
     [this.status, this.problem] = ["running", undefined];
     this.#onChange();
     for (let attemptCount = 1; this.status === "running" && !signal.aborted; attemptCount++) {
-      const rowCount = this.statistics.counts.row_count;
+      const token = this.#token;
       const problem = await this.#runAttempt(signal).catch(getProblem);
-      if (this.statistics.counts.row_count > rowCount) attemptCount = 1;
+      if (this.#token !== token) attemptCount = 1;
       if (!problem) this.status = "done";
       else if (isTransient(problem) && attemptCount < MAX_ATTEMPT_COUNT)
         await waitBeforeRetry(problem, attemptCount, signal);
@@ -108,17 +113,13 @@ export class ExportJob {
   }
 
   #buildRequest() {
-    return this.#token ? { page_token: this.#token, ...this.#changes } : this.settings.request;
+    const { drop_sources } = this.#changes;
+    return this.#token ? { page_token: this.#token, ...this.#changes } : { ...this.settings.request, drop_sources };
   }
 
   /** @param {AbortSignal} signal */
   async #runAttempt(signal) {
     this.#pendingRows = [];
-    if (!this.#token && Object.values(this.#changes).flat().length > 0) {
-      // The changes need a token, and the export has failed before its first checkpoint.
-      const request = { ...this.settings.request, page_size: 1, allow_incomplete: true };
-      this.#token = (await this.#client.fetchPage(request, signal)).page_token;
-    }
     if (!this.#endLine) {
       await this.#client.streamLines("/v1/export?summary=true", this.#buildRequest(), signal, (line) =>
         this.#readLine(line),
@@ -151,12 +152,13 @@ export class ExportJob {
     if (line.row) {
       this.#pendingRows.push({ row: line.row, json: text.slice(ROW_PREFIX.length, -1) });
     } else if (line.end) {
+      this.#writePendingRows(true);
       this.#endLine = line;
-      this.#writePendingRows();
     } else if (line.page_token) {
-      this.#writePendingRows();
+      this.#writePendingRows(false);
       this.#token = line.page_token;
-      this.#changes = { drop_sources: [], restart_sources: [] };
+      // A token does not record that the user has dropped a source that cannot serve the order, so drops are repeated.
+      this.#changes.restart_sources = [];
       this.#onChange();
       if (this.output.byteCount > MAX_EXPORT_BYTES) {
         const detail = `The page exports at most ${MAX_EXPORT_BYTES / 1e9} GB. Narrow the search, or run fedsearch export.`;
@@ -165,10 +167,11 @@ export class ExportJob {
     }
   }
 
-  #writePendingRows() {
+  /** @param {boolean} isEnd */
+  #writePendingRows(isEnd) {
     const rows = this.#pendingRows.splice(0);
     const { format, request, sources } = this.settings;
-    if (format === "csv" && !this.#csvEncoder && (rows.length > 0 || this.#endLine)) {
+    if (format === "csv" && !this.#csvEncoder && (rows.length > 0 || isEnd)) {
       const selected = sources.filter(({ name }) => request.sources?.includes(name) ?? true);
       this.#csvEncoder = new CsvEncoder(rows, selected, request.order ?? "interleave");
       this.output.append(this.#csvEncoder.formatHeader());

@@ -19,11 +19,33 @@ function formatSeconds(time) {
   return time.toISOString().replace(/\.\d+/, "");
 }
 
+/** @param {string} name */
+function isRetiredLabel(name) {
+  return name.startsWith("#");
+}
+
+/**
+ * Returns the explanations with the name of a retired source in place of its hash, if only one name can be meant.
+ * @param {ExportRecord} record
+ */
+function resolveRetiredName({ settings, statistics, explanations }) {
+  const selectedNames = settings.request.sources ?? settings.sources.map(({ name }) => name);
+  const absentNames = [...new Set([...selectedNames, ...statistics.rowCounts.keys()])].filter(
+    (name) => !explanations.some(({ source }) => source === name),
+  );
+  const retired = explanations.filter(({ source }) => isRetiredLabel(source));
+  if (retired.length !== 1 || absentNames.length !== 1) return explanations;
+  return explanations.map((entry) => (entry === retired[0] ? { ...entry, source: absentNames[0] } : entry));
+}
+
 /** @param {ExportRecord} record */
-function describeSources({ settings, statistics, explanations, restartedNames, unverifiedNames }) {
+function describeSources(record) {
+  const { settings, statistics, restartedNames, unverifiedNames } = record;
+  const explanations = resolveRetiredName(record);
   const infoByName = new Map(settings.sources.map((info) => [info.name, info]));
   const described = explanations.map((entry) => (entry.type ? entry : { ...infoByName.get(entry.source), ...entry }));
-  const isSelected = (/** @type {string} */ name) => settings.request.sources?.includes(name) ?? true;
+  const isSelected = (/** @type {string} */ name) =>
+    isRetiredLabel(name) || (settings.request.sources?.includes(name) ?? true);
   const searched = described
     .filter((explanation) => explanation.searched)
     .map(({ source, type, scope, has_content, pushed_filter, engine_filter }) => ({

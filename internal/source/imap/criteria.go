@@ -29,7 +29,9 @@ const (
 	// undatedKey accepts the messages whose Date header Dovecot cannot read, or wraps from before 1970. They may have any
 	// time: email.ParseDate is more lenient, and falls back on the arrival. A bound on the arrival would accept all of an
 	// imported archive.
-	undatedKey = "NOT (SENTSINCE 3-Jan-1970 SENTBEFORE 1-Jan-2036)"
+	undatedKey = "OR NOT (SENTSINCE 3-Jan-1970 SENTBEFORE 1-Jan-2036) " + unusualYearKey
+	// unusualYearKey accepts every message with a year after 2105, which Dovecot stores modulo 2^32 seconds.
+	unusualYearKey = `(NOT HEADER Date " 202" NOT HEADER Date " 201" NOT HEADER Date " 200" NOT HEADER Date " 199" NOT HEADER Date " 203")`
 )
 
 // attachmentKey accepts the messages that may have a part whose text the server cannot read: all but plain text, HTML and
@@ -89,6 +91,8 @@ type criteriaBuilder struct {
 	layout          cursorLayout
 	usesArrival     bool
 	allowsSubstring bool
+	// isSearchable says which predicates on the header get a key.
+	isSearchable func(*query.Predicate) bool
 }
 
 // buildKey returns one search key for a superset of the matches of filter, which has no NOT.
@@ -233,6 +237,9 @@ func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 	if !isHeaderPredicate(predicate) {
 		return buildWordsKey("TEXT ", words)
 	}
+	if !b.isSearchable(predicate) {
+		return ""
+	}
 	var keys []string
 	if readsJournalReports(predicate) {
 		// One word for each of the many fields keeps the key short. Of an address only the first is selective.
@@ -245,6 +252,28 @@ func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 	}
 	for _, name := range headersByField[predicate.Field] {
 		keys = append(keys, buildWordsKey("HEADER "+name+" ", words))
+	}
+	return buildOr(keys...)
+}
+
+// undecodedMarkers lists texts that Dovecot finds in a field that it fails to decode. It leaves a malformed encoded word as it is,
+// replaces invalid bytes, and does not convert a word in an unknown charset to upper case. It normalizes these superscripts to the
+// lower-case vowels, which therefore occur only in such a word.
+var undecodedMarkers = []string{"=?", "\ufffd", "ª", "ᵉ", "ⁱ", "º", "ᵘ"}
+
+// buildUndecodedKey accepts the messages with one of undecodedMarkers in a header field that filter reads. It returns "" if
+// filter reads none.
+func buildUndecodedKey(filter query.Filter) string {
+	var keys []string
+	for _, field := range filter.ListFields() {
+		for _, name := range headersByField[field] {
+			for _, marker := range undecodedMarkers {
+				keys = append(keys, "HEADER "+name+" "+wire.Quote(marker))
+			}
+		}
+	}
+	if len(keys) == 0 {
+		return ""
 	}
 	return buildOr(keys...)
 }

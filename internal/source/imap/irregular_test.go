@@ -113,3 +113,44 @@ func (f fixture) testRowsDoNotDependOnSize(t *testing.T) {
 		}
 	}
 }
+
+// testIrregularHeaders has fields that the server parses or decodes differently from package email.
+func (f fixture) testIrregularHeaders(t *testing.T) {
+	const address = " <dana@north.example>"
+	values := []string{"Reception" + address + " (Dana Berg)", `"Dana Berg` + address, "=?utf-8?B?" + encodeBase64("Dana Berg"+address) + " =?="}
+	for label, prefix := range map[string]string{
+		"ks_c_5601-1987": "\xb1\xe8 ", "iso-8859-8-i": "\xe3\xf0\xe4 ", "windows-1258": "L\xea ", "windows-1255": "\xe3 ", "unknown-8bit": "Ren\xe9e ",
+		"x-gbk": "\xcd\xf5 ", "gb2312": "\xe9\x46 ", "x-sjis": "\x93\x63 ", "utf-8*en": "", "unicode-1-1-utf-7": "", "utf-8": "é ",
+	} {
+		encodeWord := func(text string) string { return "=?" + label + "?B?" + encodeBase64(prefix+text) + "?=" }
+		values = append(values, encodeWord("Dana Berg")+address, encodeWord("Dana Berg"+address))
+	}
+	for _, name := range []string{"From", "Cc", "Reply-To", "Resent-To"} {
+		var messages []string
+		for _, value := range append(values, "Lee Chan <lee@south.example>") {
+			header := name + ": " + value + "\r\n"
+			if name != "From" {
+				header += "From: ann@south.example\r\n"
+			}
+			messages = append(messages, header+"\r\nbody\r\n")
+		}
+		connector := openConnector(t, f.CreateMailbox(t, name, messages)+"sortable: true")
+		for index, text := range []string{`participants:"Dana Berg"`, "participants:dana@north.example", "participants:@north.example", "participants:berg"} {
+			order := []api.Order{api.OrderInterleave, api.OrderNewest}[index%2]
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: text, Order: order}, listUIDs(len(values)))
+		}
+	}
+}
+
+// testDistantYears has dates that do not fit in 32 bits.
+func (f fixture) testDistantYears(t *testing.T) {
+	var messages []string
+	for _, year := range []string{"2110", "2160", "3024", "9999", "2024"} {
+		messages = append(messages, "Date: 20 Mar "+year+" 20:00:00 +0000\r\n\r\nbody\r\n")
+	}
+	connector := openConnector(t, f.CreateMailbox(t, "Years", messages)+"sortable: true")
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "time>2100-01-01", Order: order}, listUIDs(4))
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: order}, listUIDs(5))
+	}
+}

@@ -26,14 +26,25 @@ func (o *operation) trustsDates() bool {
 	return o.options.TimeSource == timeFromArrival || o.isDovecot || o.options.TrustServerDates
 }
 
+// trustsHeaderSearch reports whether the server finds every message that satisfies predicate, which reads the header.
+//
+// Cyrus searches only the addresses that it can parse. Dovecot searches the text of a field, but decodes fewer charsets than package
+// email, and drops the last letter in some. Those occur in names and subjects; buildUndecodedKey covers an encoded address.
+func (s *session) trustsHeaderSearch(predicate *query.Predicate) bool {
+	isText := predicate.Field == email.FieldSubject || strings.HasSuffix(predicate.Field, email.NameSuffix)
+	return s.isDovecot && (!isText || strings.Contains(predicate.Value, "@"))
+}
+
 func (o *operation) newCriteriaBuilder(allowsSubstring bool) criteriaBuilder {
-	return criteriaBuilder{layout: o.layout, usesArrival: o.options.TimeSource == timeFromArrival, allowsSubstring: allowsSubstring}
+	return criteriaBuilder{
+		layout: o.layout, usesArrival: o.options.TimeSource == timeFromArrival, allowsSubstring: allowsSubstring, isSearchable: o.trustsHeaderSearch,
+	}
 }
 
 // buildServerKey returns the key for the predicates of filter that satisfy isKept and that the server can apply.
-func (o *operation) buildServerKey(filter query.Filter, allowsSubstring bool, isKept func(*query.Predicate) bool) string {
+func (o *operation) buildServerKey(filter query.Filter, builder criteriaBuilder, isKept func(*query.Predicate) bool) string {
 	build := func(includesBody bool) string {
-		return o.newCriteriaBuilder(allowsSubstring).buildKey(keepPredicates(filter, func(predicate *query.Predicate) bool {
+		return builder.buildKey(keepPredicates(filter, func(predicate *query.Predicate) bool {
 			return isKept(predicate) && (!isTimePredicate(predicate) || o.trustsDates()) && (!isBodyPredicate(predicate) || includesBody)
 		}))
 	}
@@ -150,7 +161,10 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 		return err
 	})
 	return []step{fetching, {folder: current.folder, finish: func() error {
-		current.matches = slices.DeleteFunc(current.matches, func(uid uint32) bool { return isExcluded[uid] })
+		current.matches = slices.DeleteFunc(current.matches, func(uid uint32) bool {
+			_, isRetained := slices.BinarySearch(current.retainedUIDs, uid)
+			return isExcluded[uid] && !isRetained
+		})
 		return nil
 	}}}
 }

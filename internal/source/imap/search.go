@@ -40,6 +40,8 @@ type segment struct {
 	matches []uint32
 	// needsHeaders is true if the server could not apply the predicates on the header.
 	needsHeaders bool
+	// retainedUIDs, which is ascending, lists messages that stay in matches even if their header fails filter.
+	retainedUIDs []uint32
 	// bodyKey is a search key that remains to be applied to matches.
 	bodyKey string
 }
@@ -94,6 +96,7 @@ func reuseGuesses(planned, guesses []*segment) (remaining []*segment) {
 		guess := guesses[index]
 		current.matches = slices.DeleteFunc(guess.matches, func(uid uint32) bool { return uid > uids.Last })
 		current.needsHeaders = guess.needsHeaders
+		current.retainedUIDs = guess.retainedUIDs
 		current.bodyKey = guess.bodyKey
 	}
 	return remaining
@@ -173,18 +176,39 @@ func (o *operation) parseSearchResults(commands []*wire.Command, requested wire.
 
 // listSearchSteps returns the steps that set the matches of segments in one round trip. refineSegments may narrow them.
 func (o *operation) listSearchSteps(segments []*segment) (steps []step) {
+	builder := o.newCriteriaBuilder(true)
+	isUntrusted := func(predicate *query.Predicate) bool {
+		return isHeaderPredicate(predicate) && !o.trustsHeaderSearch(predicate)
+	}
 	for _, current := range segments {
-		wordlessKey := o.buildServerKey(current.filter, true, isWordless)
-		wholeKey := o.buildServerKey(current.filter, true, acceptAny)
+		wordlessKey := o.buildServerKey(current.filter, builder, isWordless)
+		wholeKey := o.buildServerKey(current.filter, builder, acceptAny)
+		hasUntrusted := slices.ContainsFunc(listPredicates(current.filter), isUntrusted)
 		hasWords := wholeKey != wordlessKey && wholeKey != ""
 		current.needsHeaders = (!o.trustsDates() && isNarrowedBy(current.filter, isTimePredicate)) ||
-			(!hasWords && isNarrowedBy(current.filter, isHeaderPredicate))
+			((!hasWords || hasUntrusted) && isNarrowedBy(current.filter, isHeaderPredicate))
 		steps = append(steps, o.newSegmentStep(current, wordlessKey, current.isSaved, &current.matches))
 		if hasWords {
 			steps = append(steps, o.listExclusionSteps(current, wholeKey)...)
 		}
+		if hasUntrusted && o.NeedsFormat1Rows() {
+			steps = append(steps, o.listRetentionSteps(current)...)
+		}
 	}
 	return steps
+}
+
+// listRetentionSteps returns the steps that set retainedUIDs to the server's own matches, which a walk of token format 1 counts.
+func (o *operation) listRetentionSteps(current *segment) []step {
+	builder := o.newCriteriaBuilder(true)
+	builder.isSearchable = acceptAny
+	key := o.buildServerKey(current.filter, builder, acceptAny)
+	if key == "" {
+		return nil
+	}
+	searching := o.newSegmentStep(current, buildAnd(substringKey, key), false, &current.retainedUIDs)
+	searching.allowsRefusal = !isASCII(key)
+	return []step{searching}
 }
 
 func (o *operation) newSegmentStep(current *segment, key string, isSaved bool, result *[]uint32) step {
@@ -203,6 +227,9 @@ func (o *operation) newSegmentStep(current *segment, key string, isSaved bool, r
 // wrongly, and then excludes matches.
 func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step {
 	var searchable, matching []uint32
+	if undecodedKey := buildUndecodedKey(current.filter); undecodedKey != "" && o.isDovecot {
+		wholeKey = buildOr(wholeKey, undecodedKey)
+	}
 	searching := o.newSegmentStep(current, buildAnd(substringKey, wholeKey), current.isSaved, &matching)
 	// Exchange refuses any key beyond ASCII, and most words have such a spelling, as "smith" has "ſmith".
 	searching.allowsRefusal = !isASCII(wholeKey)
@@ -218,7 +245,7 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 	combine := func() error {
 		if len(searchable) == 0 || searching.isRefused() {
 			current.needsHeaders = current.needsHeaders || isNarrowedBy(current.filter, isHeaderPredicate)
-			current.bodyKey = o.buildServerKey(current.filter, false, isBodyPredicate)
+			current.bodyKey = o.buildServerKey(current.filter, o.newCriteriaBuilder(false), isBodyPredicate)
 			return nil
 		}
 		current.matches = slices.DeleteFunc(current.matches, func(uid uint32) bool {

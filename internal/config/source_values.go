@@ -23,6 +23,11 @@ func (s *Source) ListValues() []Value {
 	return appendValues(nil, s.entry.Node, nil, 0)
 }
 
+// HasKey reports whether the entry has key, even with a null value.
+func (s *Source) HasKey(key string) bool {
+	return s.entry.Node != nil && findValue(s.entry.Node, key) != nil
+}
+
 func appendValues(values []Value, node *yaml.Node, keys []string, index int) []Value {
 	switch {
 	case node.Kind == yaml.MappingNode:

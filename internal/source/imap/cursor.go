@@ -15,6 +15,8 @@ const (
 	maxUpcomingCount = 1000
 	// mailboxKeyBytes makes a collision among 100,000 mailboxes a chance of 1 in 50,000.
 	mailboxKeyBytes = 6
+	// trailerBytes end a cursor whose progress has hasTrailer.
+	trailerBytes = 2
 	// timeBytes reaches beyond the year 9999.
 	timeBytes = 5
 	// spacingFlag marks a stored time that has 32 bits, with a spacing in the 7 above them. No time reaches this bit.
@@ -142,14 +144,19 @@ func (l cursorLayout) decodeTimeCursor(cursor string) (key timeKey, matchSpacing
 
 // encodeUIDCursor writes as many upcoming UIDs as fit in maxBytes. Each run of consecutive UIDs is a varint of the
 // UIDs skipped before it, shifted left. Its low bit says that a varint with the run's remaining length follows.
-// A spacing precedes the runs as a varint with a redundant second byte, which no run has.
+// A spacing precedes the runs as a varint with a redundant second byte, which no run has. With progress.hasTrailer it
+// instead ends the cursor, after the high bits of removals, as an incomplete varint.
 func (l cursorLayout) encodeUIDCursor(position uidPosition) []byte {
 	const maxOneByteLength = 128
 	cursor := l.encodeLocation(position.location)
 	if l.hasFolders {
 		cursor = position.progress.appendTo(cursor)
 	}
-	if position.spacing != 0 && len(cursor)+2 <= l.maxBytes {
+	var trailer []byte
+	if position.progress.hasTrailer && l.fitsTrailer() {
+		trailer = []byte{byte(position.progress.removals >> shortRemovalBits), byte(^maxSpacing | position.spacing)}
+		l.maxBytes -= trailerBytes
+	} else if position.spacing != 0 && len(cursor)+2 <= l.maxBytes {
 		cursor = append(cursor, byte(^maxSpacing|position.spacing), 0)
 	}
 	previous, upcoming := position.uid, position.upcoming[:min(len(position.upcoming), maxUpcomingCount)]
@@ -173,7 +180,11 @@ func (l cursorLayout) encodeUIDCursor(position uidPosition) []byte {
 		previous = upcoming[length-1]
 		upcoming = upcoming[length:]
 	}
-	return cursor
+	return append(cursor, trailer...)
+}
+
+func (l cursorLayout) fitsTrailer() bool {
+	return l.hasFolders && len(l.encodeUIDCursor(uidPosition{}))+trailerBytes <= l.maxBytes
 }
 
 func (l cursorLayout) decodeUIDCursor(cursor string) (uidPosition, error) {
@@ -185,7 +196,13 @@ func (l cursorLayout) decodeUIDCursor(cursor string) (uidPosition, error) {
 	if l.hasFolders {
 		position.progress = readProgress(reader)
 	}
-	if rest := reader.Bytes(); len(rest) >= 2 && spacing(rest[0]) > maxSpacing && rest[1] == 0 {
+	switch rest := reader.Bytes(); {
+	case l.hasFolders && len(rest) >= trailerBytes && spacing(rest[len(rest)-1]) > maxSpacing:
+		position.spacing = spacing(rest[len(rest)-1]) & maxSpacing
+		position.progress.removals |= uint32(rest[len(rest)-trailerBytes]) << shortRemovalBits
+		position.progress.hasTrailer = true
+		reader.Truncate(len(rest) - trailerBytes)
+	case len(rest) >= 2 && spacing(rest[0]) > maxSpacing && rest[1] == 0:
 		position.spacing = spacing(reader.Next(2)[0]) & maxSpacing
 	}
 	for previous := uint64(position.uid); reader.Len() > 0; {

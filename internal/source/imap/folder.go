@@ -20,6 +20,8 @@ type folder struct {
 	encodedName, name string
 	// key orders the folders of a mailbox, and identifies this one in cursors and ids. See assignFolderKeys.
 	key uint32
+	// alternateKey is the key that the folder has if the uniqueness of its UIDVALIDITY changes, or 0 if that has no effect.
+	alternateKey uint32
 	folderState
 }
 
@@ -161,9 +163,14 @@ func assignFolderKeys(folders []folder) error {
 	}
 	for index := range folders {
 		listed := &folders[index]
-		listed.key = listed.uidValidity
-		if listed.objectID != "" || countByUIDValidity[listed.uidValidity] > 1 {
-			listed.key = max(1, uint32(xxh3.HashStringSeed(cmp.Or(listed.objectID, listed.encodedName), uint64(listed.uidValidity))))
+		hashedKey := max(1, uint32(xxh3.HashStringSeed(cmp.Or(listed.objectID, listed.encodedName), uint64(listed.uidValidity))))
+		switch {
+		case listed.objectID != "":
+			listed.key = hashedKey
+		case countByUIDValidity[listed.uidValidity] > 1:
+			listed.key, listed.alternateKey = hashedKey, listed.uidValidity
+		default:
+			listed.key, listed.alternateKey = listed.uidValidity, hashedKey
 		}
 	}
 	slices.SortFunc(folders, func(a, b folder) int { return cmp.Compare(a.key, b.key) })
@@ -173,6 +180,15 @@ func assignFolderKeys(folders []folder) error {
 		}
 	}
 	return nil
+}
+
+// errFolderCopied means that a key no longer identifies its folder. Nothing on the server says which of two copies is the original.
+var errFolderCopied = &source.Error{Code: api.SourceChanged, Detail: "a folder with the UIDVALIDITY of another, " +
+	"such as a restored backup, was added or removed; undo that, or restart this source"}
+
+// hasChangedKey reports whether key, which none of folders has, is the alternateKey of one.
+func hasChangedKey(folders []folder, key uint32) bool {
+	return key != 0 && slices.ContainsFunc(folders, func(candidate folder) bool { return candidate.alternateKey == key })
 }
 
 // folderError is a failure that one folder causes. Only Diagnose reports the name, which is a member of rows.

@@ -39,6 +39,10 @@ func TestInvalidConfiguration(t *testing.T) {
 		valid + ", max_cursor_bytes: 4":                                                       "at least 8",
 		valid + ", fields: {from: {type: text}}":                                              "fixed",
 		valid + ", mailboxes: []":                                                             "name no mailbox",
+		valid + ", mailboxes: null":                                                           "name no mailbox",
+		valid + ", mailboxes_file: ''":                                                        "mailboxes_file: expected a value",
+		valid + ", mailboxes_prefix: null":                                                    "mailboxes_prefix: expected a value",
+		valid + ", mailboxes: ['ann, bob']":                                                   "one login name",
 		valid + ", mailboxes: ['*']":                                                          "mailboxes_prefix",
 		valid + ", mailboxes_file: absent":                                                    "mailboxes_file",
 		valid + ", exclude_folders: [Trash]":                                                  "ends in /*",
@@ -67,6 +71,16 @@ func TestScope(t *testing.T) {
 	} {
 		assert.Equal(t, expected, openConnector(t, "{name: test, type: imap, username: a, password: b, "+keys+"}").(source.ScopeDescriber).DescribeScope())
 	}
+}
+
+func TestMailboxesFileHasCommentsAndInvisibleCharacters(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users.txt")
+	keys := "url: 'imap://127.0.0.1', username: a, password: secret, mailboxes_file: " + path
+	require.NoError(t, os.WriteFile(path, []byte("dana   # Dana Weiss\nlee\u00a0\n\u200bkim#EXT#@north.example\n"), 0o600))
+	opened := openConnector(t, "{name: test, type: imap, "+keys+"}").(*connector)
+	assert.Equal(t, []string{"dana", "lee", "kim#EXT#@north.example"}, opened.options.Mailboxes)
+	require.NoError(t, os.WriteFile(path, []byte("j\xf6rg\n"), 0o600))
+	conformance.CheckRejections(t, Open, map[string]string{keys: "UTF-8"})
 }
 
 // TestReleasedCursors holds the cursors and their format as tokens of format 1 store them.
@@ -121,6 +135,7 @@ func FuzzCursor(f *testing.F) {
 	for _, hasFolders := range []bool{false, true} {
 		layout := cursorLayout{hasFolders: hasFolders, hasMailboxes: hasFolders, maxBytes: 50}
 		f.Add(layout.encodeUIDCursor(uidPosition{location: location{5, 1, 9}, upcoming: upcoming}), uint8(3), hasFolders)
+		f.Add(layout.encodeUIDCursor(uidPosition{progress: progress{removals: 1<<22 + 1, hasTrailer: true}, upcoming: upcoming}), uint8(3), hasFolders)
 	}
 	f.Fuzz(func(t *testing.T, cursor []byte, upcomingBytes uint8, hasFolders bool) {
 		layout := cursorLayout{hasFolders: hasFolders, hasMailboxes: hasFolders}
@@ -130,6 +145,9 @@ func FuzzCursor(f *testing.F) {
 		}
 		require.IsIncreasing(t, append([]uint32{original.uid}, original.upcoming...))
 		layout.maxBytes = len(layout.encodeUIDCursor(uidPosition{})) + int(upcomingBytes)
+		if original.progress.hasTrailer {
+			layout.maxBytes += trailerBytes
+		}
 		encoded := layout.encodeUIDCursor(original)
 		require.LessOrEqual(t, len(encoded), layout.maxBytes)
 		decoded, err := layout.decodeUIDCursor(string(encoded))

@@ -133,17 +133,17 @@ func (s *session) getKnownFolders() ([]folder, error) {
 
 // resolveFolders returns the folder of each of keys that has one. In a source of one folder, the key 0 stands for that
 // folder. It takes no round trip if the connection knows all of them.
-func (s *session) resolveFolders(keys []uint32) (map[uint32]*folder, error) {
+func (o *operation) resolveFolders(keys []uint32) (map[uint32]*folder, error) {
 	resolveKey := func(folders []folder, key uint32) *folder {
-		if key == 0 && !s.owner.layout.hasFolders && len(folders) > 0 {
+		if key == 0 && !o.owner.layout.hasFolders && len(folders) > 0 {
 			return &folders[0]
 		}
 		return findFolder(folders, key)
 	}
-	folders := slices.Clone(s.knownFolders)
+	folders := slices.Clone(o.knownFolders)
 	if slices.ContainsFunc(keys, func(key uint32) bool { return resolveKey(folders, key) == nil }) {
 		var err error
-		folders, err = s.listFolders()
+		folders, err = o.listFolders()
 		if err != nil {
 			return nil, err
 		}
@@ -151,6 +151,9 @@ func (s *session) resolveFolders(keys []uint32) (map[uint32]*folder, error) {
 	folderByKey := map[uint32]*folder{}
 	for _, key := range keys {
 		folderByKey[key] = resolveKey(folders, key)
+		if o.readsRecord && folderByKey[key] == nil && hasChangedKey(folders, key) {
+			return nil, errFolderCopied
+		}
 	}
 	return folderByKey, nil
 }

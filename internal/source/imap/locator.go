@@ -78,7 +78,16 @@ func (l cursorLayout) decodeLocator(locator string) *message {
 
 // listLocatedMessages leaves out a locator that does not name exactly one mailbox that the request covers.
 func (r *request) listLocatedMessages(ctx context.Context) (messages []*message, err error) {
-	mailboxes, err := r.listMailboxes(ctx, r.Filter)
+	var (
+		decoded     []*message
+		mailboxKeys []uint64
+	)
+	for _, locator := range slices.Compact(slices.Sorted(slices.Values(r.Locators))) {
+		if located := r.layout.decodeLocator(locator); located != nil {
+			decoded, mailboxKeys = append(decoded, located), append(mailboxKeys, located.mailboxKey)
+		}
+	}
+	mailboxes, err := r.listOwners(ctx, mailboxKeys, locatorMailboxMask)
 	if err != nil {
 		return nil, err
 	}
@@ -87,9 +96,8 @@ func (r *request) listLocatedMessages(ctx context.Context) (messages []*message,
 		key := listed.key & locatorMailboxMask
 		mailboxesByKey[key] = append(mailboxesByKey[key], listed)
 	}
-	for _, locator := range slices.Compact(slices.Sorted(slices.Values(r.Locators))) {
-		located := r.layout.decodeLocator(locator)
-		if located == nil || len(mailboxesByKey[located.mailboxKey]) != 1 {
+	for _, located := range decoded {
+		if len(mailboxesByKey[located.mailboxKey]) != 1 {
 			continue
 		}
 		located.owner = mailboxesByKey[located.mailboxKey][0]

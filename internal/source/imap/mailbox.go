@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -18,9 +17,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/rowfit"
 )
-
-// discoveryLifetime is how long a node uses the result of a discovery. KeepWarm renews it sooner, so that no page waits for one.
-const discoveryLifetime = time.Minute
 
 // mailbox is one person's account. The zero value is the account username.
 type mailbox struct {
@@ -66,37 +62,45 @@ type mailboxDirectory struct {
 	listed []mailbox
 
 	mutex sync.Mutex
-	// discovered includes listed.
+	// discovered is the last result of discoverMailboxes, and includes listed.
 	discovered []mailbox
-	expiryTime time.Time
 }
 
-func (d *mailboxDirectory) getDiscovered() (mailboxes []mailbox, isCurrent bool) {
+func (d *mailboxDirectory) getDiscovered() []mailbox {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.discovered, time.Now().Before(d.expiryTime)
+	return d.discovered
 }
 
-// listMailboxes returns, in the order of their keys, the mailboxes in which filter can match.
-func (r *request) listMailboxes(ctx context.Context, filter query.Filter) ([]mailbox, error) {
+// listMailboxes returns, in the order of their keys, the mailboxes in which filter can match. With mailboxes_prefix it takes a round trip.
+func (r *request) listMailboxes(ctx context.Context, filter query.Filter) (mailboxes []mailbox, err error) {
 	if !r.layout.hasMailboxes {
 		return []mailbox{{}}, nil
 	}
-	mailboxes, isCurrent := r.mailboxes.getDiscovered()
-	switch {
-	case r.options.MailboxesPrefix == "":
-		mailboxes = r.mailboxes.listed
-	case !isCurrent:
-		var err error
+	mailboxes = r.mailboxes.listed
+	if r.options.MailboxesPrefix != "" {
 		mailboxes, err = r.discoverMailboxes(ctx)
-		if err != nil {
-			return nil, err
+	}
+	return r.selectMailboxes(mailboxes, filter), err
+}
+
+// listOwners is listMailboxes for a caller that needs only the mailboxes whose key, under mask, is one of keys. It takes no round trip
+// if the last discovery has all of them.
+func (r *request) listOwners(ctx context.Context, keys []uint64, mask uint64) ([]mailbox, error) {
+	discovered := r.mailboxes.getDiscovered()
+	for _, key := range keys {
+		if !slices.ContainsFunc(discovered, func(candidate mailbox) bool { return candidate.key&mask == key }) {
+			return r.listMailboxes(ctx, r.Filter)
 		}
 	}
+	return r.selectMailboxes(discovered, r.Filter), nil
+}
+
+func (r *request) selectMailboxes(mailboxes []mailbox, filter query.Filter) []mailbox {
 	selector := newSelector(filter, r.layout)
 	return slices.DeleteFunc(slices.Clone(mailboxes), func(candidate mailbox) bool {
 		return selector.specializeFilter(candidate, nil).Kind == query.KindFalse
-	}), nil
+	})
 }
 
 // listLogins returns the names whose connections stay warm, and renews the discovery.
@@ -104,7 +108,7 @@ func (c *connector) listLogins(ctx context.Context) (logins []string) {
 	mailboxes := c.mailboxes.listed
 	if c.options.MailboxesPrefix != "" {
 		_, _ = c.newRequest(source.PageRequest{}).discoverMailboxes(ctx) // A request reports the failure.
-		mailboxes, _ = c.mailboxes.getDiscovered()
+		mailboxes = c.mailboxes.getDiscovered()
 	}
 	if c.options.MailboxesPrefix != "" || !c.layout.hasMailboxes {
 		logins = []string{""}
@@ -139,7 +143,7 @@ func (r *request) discoverMailboxes(ctx context.Context) ([]mailbox, error) {
 	}
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	directory.discovered, directory.expiryTime = mailboxes, time.Now().Add(discoveryLifetime)
+	directory.discovered = mailboxes
 	return mailboxes, nil
 }
 

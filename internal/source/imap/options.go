@@ -6,8 +6,11 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
@@ -117,26 +120,47 @@ func (o *options) readCredentials(settings *config.Source) error {
 
 // readMailboxes adds the lines of mailboxes_file to Mailboxes.
 func (o *options) readMailboxes(settings *config.Source) error {
+	for key, isEmpty := range map[string]bool{"mailboxes_file": o.MailboxesFile == "", "mailboxes_prefix": o.MailboxesPrefix == ""} {
+		if isEmpty && settings.HasKey(key) {
+			return settings.Errorf(key, "expected a value, or no such key")
+		}
+	}
 	if o.MailboxesFile != "" {
 		content, err := os.ReadFile(settings.ResolvePath(o.MailboxesFile))
 		if err != nil {
 			return settings.Errorf("mailboxes_file", "%v", err)
 		}
+		if !utf8.Valid(content) || slices.Contains(content, 0) {
+			return settings.Errorf("mailboxes_file", "expected a file in UTF-8")
+		}
 		for line := range strings.FieldsFuncSeq(string(content), func(character rune) bool { return character == '\r' || character == '\n' }) {
-			line = strings.Trim(line, "\ufeff \t")
-			if line != "" && line[0] != '#' {
+			line = trimLoginName(lineCommentPattern.ReplaceAllString(line, ""))
+			if line != "" {
 				o.Mailboxes = append(o.Mailboxes, line)
 			}
 		}
 	}
+	for index, name := range o.Mailboxes {
+		o.Mailboxes[index] = trimLoginName(name)
+	}
 	switch {
-	case len(o.Mailboxes) == 0 && (o.Mailboxes != nil || o.MailboxesFile != ""):
+	case len(o.Mailboxes) == 0 && (o.Mailboxes != nil || o.MailboxesFile != "" || (settings.HasKey("mailboxes") && o.MailboxesPrefix == "")):
 		return settings.Errorf("", "mailboxes and mailboxes_file name no mailbox")
 	case slices.ContainsFunc(o.Mailboxes, func(name string) bool { return name == "" || strings.ContainsAny(name, "\x00\x01*") }):
 		return settings.Errorf("", "expected login names in mailboxes and mailboxes_file; to discover mailboxes, set mailboxes_prefix")
+	case slices.ContainsFunc(o.Mailboxes, func(name string) bool { return strings.ContainsAny(name, ",;\t\"<>") }):
+		return settings.Errorf("", "expected one login name in each item of mailboxes and each line of mailboxes_file, without separators, quotes or brackets")
 	default:
 		return nil
 	}
+}
+
+// lineCommentPattern does not match the # inside a name such as dana#EXT#@north.example.
+var lineCommentPattern = regexp.MustCompile(`(^|[\s\p{Z}\p{Cf}])#.*`)
+
+// trimLoginName removes spaces and invisible characters, such as a byte order mark.
+func trimLoginName(name string) string {
+	return strings.TrimFunc(name, func(character rune) bool { return unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) })
 }
 
 func (o *options) hasMailboxes() bool { return len(o.Mailboxes) > 0 || o.MailboxesPrefix != "" }

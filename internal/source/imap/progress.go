@@ -2,6 +2,7 @@ package imap
 
 import (
 	"bytes"
+	"cmp"
 	"math/big"
 	"slices"
 
@@ -21,8 +22,12 @@ const (
 	// maxTrialCount bounds the sets of folders that one search tries, to about 0.1 s.
 	maxTrialCount = 10_000_000
 
-	removalMask    = 1<<15 - 1
-	catchingUpFlag = 1 << 15
+	// shortRemovalBits of progress.removals are in every cursor, and 8 more in its trailer.
+	shortRemovalBits = 15
+	catchingUpFlag   = 1 << shortRemovalBits
+	// maxCreatedCount is the number of folders that a walk tolerates being created. Their subsets use up the bits of the trailer.
+	// maxShortCreatedCount applies without one.
+	maxCreatedCount, maxShortCreatedCount = 8, 1
 )
 
 // progress lets a walk that reads one folder after another find the messages that were moved into a folder that it
@@ -36,8 +41,10 @@ type progress struct {
 	// sums[k] is the sum of lastReadUID * point^k over the finished folders, where point follows from the folder's key.
 	sums powerSums
 	// removals starts as the sum of getRemovalHash over all folders, and loses each folder's when that is finished. So it
-	// ends as 0 if no message left a folder before the walk had read it.
-	removals uint16
+	// ends as 0 if no message left a folder before the walk had read it, and no folder was created.
+	removals uint32
+	// hasTrailer is true if removals has the bits beyond shortRemovalBits. A cursor up to token format 3 lacks them.
+	hasTrailer bool
 	// isCatchingUp is true once every folder has been finished.
 	isCatchingUp bool
 }
@@ -48,6 +55,7 @@ func (p progress) appendTo(cursor []byte) []byte {
 	for _, sum := range p.sums {
 		cursor = appendLittleEndian(cursor, sum, sumBytes)
 	}
+	p.removals %= catchingUpFlag
 	if p.isCatchingUp {
 		p.removals |= catchingUpFlag
 	}
@@ -59,15 +67,15 @@ func readProgress(reader *bytes.Buffer) (p progress) {
 		p.sums[index] = readLittleEndian(reader, sumBytes) % modulus
 	}
 	last := readLittleEndian(reader, 2)
-	p.removals, p.isCatchingUp = uint16(last&removalMask), last&catchingUpFlag != 0
+	p.removals, p.isCatchingUp = uint32(last%catchingUpFlag), last&catchingUpFlag != 0
 	return p
 }
 
 func (f *folder) getPoint() uint64 { return uint64(f.key)%(modulus-1) + 1 }
 
 // getRemovalHash depends on the number of UIDs that have lost their message, which an arrival does not change.
-func (f *folder) getRemovalHash() uint16 {
-	return uint16(xxh3.HashSeed(appendLittleEndian(nil, uint64(f.lastUID-f.messageCount), 4), uint64(f.key)))
+func (f *folder) getRemovalHash() uint32 {
+	return uint32(xxh3.HashSeed(appendLittleEndian(nil, uint64(f.lastUID-f.messageCount), 4), uint64(f.key)))
 }
 
 func (s powerSums) addTerm(point, value uint64) powerSums {
@@ -93,6 +101,9 @@ var errMessagesMoved = source.Errorf(api.SourceChanged,
 // finished is the folder of position, read to its end, or nil if it does not exist. The next folder is nil at the end of the mailbox.
 func findNextFolder(position uidPosition, finished *folder, folders []folder) (uidPosition, *folder, error) {
 	p := position.progress
+	if finished == nil && hasChangedKey(folders, position.folderKey) {
+		return position, nil, errFolderCopied
+	}
 	if position.folderKey == 0 {
 		for index := range folders {
 			p.removals += folders[index].getRemovalHash()
@@ -104,15 +115,18 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 			p.removals -= finished.getRemovalHash()
 		}
 	}
-	p.removals &= removalMask
+	p.removals &= p.getRemovalMask()
 	next := uidPosition{location: location{mailboxKey: position.mailboxKey}}
 	if index := slices.IndexFunc(folders, func(f folder) bool { return f.key > position.folderKey }); index >= 0 && !p.isCatchingUp {
 		next.folderKey = folders[index].key
 		next.progress = p
+		if p.sums.hasFolderKey(folders[index].alternateKey, folders[:index]) {
+			return position, nil, errFolderCopied
+		}
 		return next, &folders[index], nil
 	}
 	grown, lastReadUID, isSolved := p.sums.findGrownFolder(folders)
-	if !isSolved && p.removals != 0 {
+	if !isSolved && p.hasRemovals(folders) {
 		return next, nil, errMessagesMoved
 	}
 	if grown != nil {
@@ -123,6 +137,49 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 		next.progress = p
 	}
 	return next, grown, nil
+}
+
+func (p progress) getRemovalMask() uint32 {
+	if p.hasTrailer {
+		return catchingUpFlag<<8 - 1
+	}
+	return catchingUpFlag - 1
+}
+
+// hasRemovals reports whether a message may have left a folder before the walk had read it. It requires that all folders are finished.
+//
+// The hash of a folder that was created during the walk has been subtracted and never added. Such folders have the highest
+// UIDVALIDITY on the servers that derive it from a clock or a counter.
+func (p progress) hasRemovals(folders []folder) bool {
+	candidateCount := maxShortCreatedCount
+	if p.hasTrailer {
+		candidateCount = maxCreatedCount
+	}
+	candidates := slices.DeleteFunc(slices.Clone(folders), func(f folder) bool { return f.lastUID != f.messageCount })
+	slices.SortStableFunc(candidates, func(a, b folder) int { return cmp.Compare(b.uidValidity, a.uidValidity) })
+	remainders := []uint32{p.removals}
+	for _, created := range candidates[:min(len(candidates), candidateCount)] {
+		for _, remainder := range remainders {
+			remainders = append(remainders, (remainder+created.getRemovalHash())&p.getRemovalMask())
+		}
+	}
+	return !slices.Contains(remainders, 0)
+}
+
+// hasFolderKey reports whether s has a term for a folder with key besides those of finished. It can tell if at most one of those has grown.
+func (s powerSums) hasFolderKey(key uint32, finished []folder) bool {
+	if key == 0 {
+		return false
+	}
+	for index := range finished {
+		s = s.addTerm(finished[index].getPoint(), modulus-uint64(finished[index].lastUID)%modulus)
+	}
+	point := (&folder{key: key}).getPoint()
+	isOnlyTerm := func(sums powerSums) bool {
+		remainder := sums.eliminatePoint(point)
+		return sums[0] != 0 && remainder[0] == 0 && remainder[1] == 0
+	}
+	return isOnlyTerm(s) || slices.ContainsFunc(finished, func(grown folder) bool { return isOnlyTerm(s.eliminatePoint(grown.getPoint())) })
 }
 
 // findGrownFolder returns the first of folders that has UIDs beyond those in s, or nil if none has or if isSolved is false.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -18,7 +19,7 @@ const contentChunkBytes = 2 << 20
 
 // findMailbox returns the mailbox of a row. An id opens only a mailbox that the source covers.
 func (r *request) findMailbox(ctx context.Context, target location) (mailbox, error) {
-	mailboxes, err := r.listMailboxes(ctx, query.Filter{})
+	mailboxes, err := r.listOwners(ctx, []uint64{target.mailboxKey}, math.MaxUint64)
 	if err != nil {
 		return mailbox{}, err
 	}
@@ -31,6 +32,7 @@ func (r *request) findMailbox(ctx context.Context, target location) (mailbox, er
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
 	r := c.newRequest(source.PageRequest{})
+	r.readsRecord = true
 	r.readsBody = true
 	r.readsAttachments = true
 	target := c.layout.parseID(id)
@@ -51,6 +53,7 @@ func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*sour
 
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	reader := &contentReader{ctx: ctx, request: c.newRequest(source.PageRequest{}), target: c.layout.parseID(id)}
+	reader.request.readsRecord = true
 	var err error
 	reader.owner, err = reader.request.findMailbox(ctx, reader.target)
 	if err != nil {

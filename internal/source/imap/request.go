@@ -26,6 +26,8 @@ type request struct {
 	residual *match.Matcher
 	// readsBody, readsAttachments and readsJournalReports say what the residual filter depends on.
 	readsBody, readsAttachments, readsJournalReports bool
+	// readsRecord is true if the request names a message by its id.
+	readsRecord bool
 }
 
 func (c *connector) newRequest(pageRequest source.PageRequest) *request {

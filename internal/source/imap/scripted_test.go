@@ -23,6 +23,8 @@ import (
 // scriptedServer speaks plain IMAP4rev1, without ESEARCH or UIDNEXT, and answers FETCH in descending order.
 type scriptedServer struct {
 	uids []uint32
+	// getReply may return the untagged replies to the command with these words, in place of those of buildReply.
+	getReply func(words []string) string
 	// editReply may change the untagged replies to a command. The connection closes if the result lacks its line end.
 	editReply func(reply string) string
 	// getStatus may replace the status "OK done" of a command. One that gets BAD has no untagged reply.
@@ -75,6 +77,9 @@ func (s scriptedServer) serveConnection(connection net.Conn) {
 			}
 		}
 		reply := limited.buildReply(words)
+		if s.getReply != nil {
+			reply = cmp.Or(s.getReply(words), reply)
+		}
 		if s.editReply != nil {
 			reply = s.editReply(reply)
 		}

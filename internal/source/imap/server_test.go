@@ -40,7 +40,7 @@ var commonTests = map[string]func(fixture, *testing.T){
 	"AllFolders": fixture.testAllFolders, "FolderChanges": fixture.testFolderChanges, "LiveWalks": fixture.testLiveWalks,
 	"Diagnose": fixture.testDiagnose, "Participants": fixture.testParticipants, "Locators": fixture.testLocators,
 	"IrregularParts": fixture.testIrregularParts, "RowsDoNotDependOnSize": fixture.testRowsDoNotDependOnSize,
-	"IrregularHeaders": fixture.testIrregularHeaders, "DistantYears": fixture.testDistantYears,
+	"IrregularHeaders": fixture.testIrregularHeaders, "DistantYears": fixture.testDistantYears, "CreatedFolders": fixture.testCreatedFolders,
 }
 
 func TestDovecot(t *testing.T) {
@@ -90,10 +90,12 @@ func newConformanceTest(keys string) func(fixture, *testing.T) {
 // testSelectivity checks that the server does filter: SEARCH ALL would pass the conformance suite too.
 func (f fixture) testSelectivity(t *testing.T) {
 	connector := openConnector(t, f.LoadDocuments(t)+"server_search: text")
-	for _, text := range []string{"from:alice@example.com", "participants:alice@example.com", "to:kar*", "subject:zebra", "message_id:77@example.com", "time>2030-01-01"} {
+	for _, text := range []string{"from:alice@example.com", "to:kar*", "subject:zebra", "message_id:77@example.com", "time>2030-01-01"} {
 		rowCount := len(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, text)))
 		assert.InDelta(t, 13, rowCount, 12, text)
 	}
+	const text = "participants:alice@example.com"
+	assert.Len(t, conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, text)), len(conformance.SearchIDs(t, connector, text)))
 }
 
 func (f fixture) testFlagsUnchanged(t *testing.T) {

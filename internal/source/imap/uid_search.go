@@ -116,6 +116,9 @@ func (w *folderWalk) planSearch(folders []folder) searchPlan {
 	if !w.layout.hasFolders && plan.end.folderKey == 0 && len(folders) > 0 {
 		plan.end.folderKey = folders[0].key
 	}
+	if plan.end.folderKey == 0 {
+		plan.end.progress.hasTrailer = w.layout.fitsTrailer()
+	}
 	current := findFolder(folders, plan.end.folderKey)
 	uidBudget, messageBudget := w.computeBudgets()
 	for len(plan.segments) < maxSegmentCount {

@@ -1,0 +1,64 @@
+package imap
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+)
+
+// openRoutes returns connector, and one that reads it through a gateway.
+func openRoutes(t *testing.T, connector source.Connector) []source.Connector {
+	return []source.Connector{connector, conformance.StartGateway(t, connector).OpenConnector(t)}
+}
+
+// readRemainder returns the rows from the cursor of request up to the end or the first error.
+func readRemainder(t *testing.T, connector source.Connector, request source.PageRequest) (remainder []conformance.Row, err error) {
+	for err == nil && request.Cursor.Valid {
+		var rows []conformance.Row
+		rows, request.Cursor, err = conformance.FetchRows(t.Context(), connector, request)
+		remainder = append(remainder, rows...)
+	}
+	return remainder, err
+}
+
+func TestCopiedFolderRepeatsNoRow(t *testing.T) {
+	var hasCopy atomic.Bool
+	server := scriptedServer{uids: []uint32{1, 2}, getReply: func(words []string) string {
+		uidValidity := 7
+		if strings.Contains(strings.Join(words, " "), "Sent") {
+			uidValidity = 8
+		}
+		switch {
+		case words[0] == "LIST" && hasCopy.Load():
+			return "* LIST () NIL Archive\r\n* LIST () NIL Sent\r\n* LIST () NIL Restored\r\n"
+		case words[0] == "LIST":
+			return "* LIST () NIL Archive\r\n* LIST () NIL Sent\r\n"
+		case words[0] == "STATUS":
+			return fmt.Sprintf("* STATUS %s (MESSAGES 2 UIDNEXT 3 UIDVALIDITY %d)\r\n", words[1], uidValidity)
+		case words[0] == "EXAMINE":
+			return fmt.Sprintf("* 2 EXISTS\r\n* OK [UIDNEXT 3] next\r\n* OK [UIDVALIDITY %d] valid\r\n", uidValidity)
+		}
+		return ""
+	}}
+	for _, route := range openRoutes(t, server.openFolder(t, "*", "")) {
+		rows := conformance.ReadRows(t, route, source.PageRequest{})
+		require.Equal(t, strings.Fields("7.1 7.2 8.1 8.2"), conformance.ListIDs(rows))
+		for index, row := range rows[:3] {
+			request := source.PageRequest{Limit: 1, Cursor: source.NewCursor(row.Cursor)}
+			hasCopy.Store(true)
+			remainder, err := readRemainder(t, route, request)
+			require.ErrorContains(t, err, "UIDVALIDITY of another")
+			assert.Subset(t, conformance.ListIDs(rows[index+1:]), conformance.ListIDs(remainder))
+			require.ErrorContains(t, route.(source.RecordReader).FetchRecord(t.Context(), "7.1", nil), "UIDVALIDITY of another")
+			hasCopy.Store(false)
+			assert.Equal(t, conformance.ListIDs(rows[index+1:]), conformance.ListIDs(conformance.ReadRows(t, route, request)))
+		}
+	}
+}

@@ -7,6 +7,9 @@
 - **Cost:** One or two requests at the end of such a list.
 - **Test:** `TestHiddenResultCapOfASortableSourceLosesNoRow`, `TestKeysetPassesAHiddenResultCap`.
 
+The first version took the reply one limit before an empty one for the last, and so refused an API with short replies. The REST model found that
+(`TestShortRepliesAreNoHiddenResultCap`).
+
 ## Still open
 - Without a key or a second order, no fix exists. An API with 100 rows, and one with 170 that serves and counts only the first 100, answer every request of the description
   alike. `TestHiddenResultCapOfAnUnsortableSourceLosesNoRow` is expected to fail. The same holds for an API that answers wrong credentials with its public rows, unless the entry has

@@ -8,3 +8,8 @@
 - **Cost:** A reply that starts with such rows reads on to the first stated time.
 - **Test:** `TestRandomUnreadableTimesGiveEachRowOnce`, `TestRandomDeletionsAmongUnreadableTimesSkipNoRow`,
   `TestEnginePagesByTimeThroughUnreadableTimes`.
+
+## Still open
+If the API also reorders ties, such a row can end one run in a reply and lie inside the next run in the following reply. It then comes twice without a mark. A cursor
+cannot tell that row from one that it has never covered, and so counts both as unread. Restarting the run in that case was tried, and lost rows in 3 of 1,000 walks.
+`TestReorderedTiesWithUnreadableTimesMarkEachRepeat` is expected to fail, and `TestReorderedTiesWithUnreadableTimesLoseNoRow` passes.

@@ -121,9 +121,12 @@ func (c *connector) checkLastPage(ctx context.Context, request source.PageReques
 	pages := []*page{last}
 	if len(last.items) == 0 {
 		sent := last.sent
-		sent.offset = max(sent.offset-int64(sent.limit), 0)
+		sent.offset--
+		if c.Paging.Type == pagingPage {
+			sent.offset -= sent.offset % int64(sent.limit)
+		}
 		previous, err := c.readPage(ctx, sent)
-		if err != nil {
+		if err != nil || previous.endOffset != last.endOffset { // Then it does not hold the last row.
 			return err
 		}
 		pages = append(pages, previous)

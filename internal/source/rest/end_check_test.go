@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -129,4 +130,38 @@ func TestRowsThatArriveAfterAShortLastPageAreRead(t *testing.T) {
 		node := openEngine(openConnector(t, server.url, pagePaging+plainResponse+listEntry))
 		assert.Equal(t, walk{ids: formatIDs(listRange(1, 21))}, walkEngine(t, node, api.SearchRequest{Query: "*"}, nil))
 	})
+}
+
+func TestCycleWithEmptyRepliesAndATotalIsRefused(t *testing.T) {
+	t.Parallel()
+	mock := &timeAPI{end: endNoNext, maxLimit: 100, documents: generateRuns(rand.New(rand.NewPCG(1, 1)), slices.Repeat([]int{1}, 60)...)}
+	// A cursor is an offset and the number of empty replies before it. Row 30 leads back to row 26.
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		var offset, emptyCount int
+		_, _ = fmt.Sscanf(request.FormValue("cursor"), "%d.%d", &offset, &emptyCount)
+		request.Form.Set("offset", fmt.Sprint(offset))
+		reply := mock.serve(writer, request).(object)
+		rows := reply["rows"].([]object)
+		if emptyCount > 0 {
+			reply["rows"], reply["next"] = rows[:0], fmt.Sprintf("%d.%d", offset, emptyCount-1)
+		} else if index := slices.IndexFunc(rows, func(row object) bool { return row["id"] == mock.documents[29].Number }); index >= 0 {
+			reply["rows"], reply["next"] = rows[:index+1], fmt.Sprintf("%d.2", max(offset+index-4, 0))
+		}
+		return reply
+	})
+	entry := strings.NewReplacer("type: time, next", "type: cursor, next", `offset: "{offset}"`, `cursor: "{cursor}"`).Replace(mock.formatEntry(20))
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		result := walkEngine(t, openEngine(openConnector(t, server.url, entry)), api.SearchRequest{Query: "*"}, nil)
+		require.ErrorContains(t, result.err, string(api.SourceCursorLoop))
+		result.requireNoSilentFault(t, nil)
+	})
+}
+
+func TestShortRepliesAreNoHiddenResultCap(t *testing.T) {
+	t.Parallel()
+	mock := &timeAPI{end: endEmptyPage, maxLimit: 7, documents: generateRuns(rand.New(rand.NewPCG(1, 1)), slices.Repeat([]int{1}, 110)...)}
+	for _, pagingType := range []string{pagingOffset, pagingTime} {
+		opened := openConnector(t, startAPI(t, mock.serve).url, strings.Replace(mock.formatEntry(50), "type: time,", "type: "+pagingType+",", 1))
+		conformance.CheckWalks(t, opened, api.SearchRequest{Query: "*", Order: api.OrderOldest}, listNumbers(mock.documents))
+	}
 }

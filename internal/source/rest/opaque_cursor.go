@@ -71,28 +71,8 @@ func decodeOpaqueCursor(value string) (opaqueCursor, error) {
 	return decoded, nil
 }
 
-// readByCursor reads a page of an API that issues a cursor, by itself or in a link. It passes the empty pages of a stream that counts
-// its rows: the engine identifies those by their cursors, which would differ in each lap of a cycle.
-func (c *connector) readByCursor(ctx context.Context, request source.PageRequest) (listed *batch, err error) {
-	isPassed := map[source.Cursor]bool{}
-	for range maxEmptyPageCount {
-		listed, err = c.readCursorPage(ctx, request)
-		if err != nil || len(listed.entries) > 0 {
-			break
-		}
-		if isPassed[listed.next] {
-			return nil, source.Errorf(api.SourceCursorLoop, "the cursors of empty replies form a cycle")
-		}
-		if next, _ := decodeOpaqueCursor(listed.next.Value); !next.isCounted || next.isRecount {
-			break
-		}
-		isPassed[listed.next] = true
-		request.Cursor = listed.next
-	}
-	return listed, err
-}
-
-func (c *connector) readCursorPage(ctx context.Context, request source.PageRequest) (*batch, error) {
+// readByCursor reads a page of an API that issues a cursor, by itself or in a link.
+func (c *connector) readByCursor(ctx context.Context, request source.PageRequest) (*batch, error) {
 	position, err := decodeOpaqueCursor(request.Cursor.Value)
 	if err != nil {
 		return nil, err

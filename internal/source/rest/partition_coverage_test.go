@@ -171,3 +171,10 @@ func TestBookmarkSurvivesAListThatShrinksToOneMailbox(t *testing.T) {
 		assert.Len(t, result.ids, 7)
 	})
 }
+
+func TestWithheldMailboxEndsNewestWithATimeBoundAndAStartTime(t *testing.T) {
+	t.Parallel()
+	tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "licensed": nil})
+	request := api.SearchRequest{Query: "time>2020-01-01", Order: api.OrderNewest, StartTime: "2100-01-01T00:00:00Z"}
+	conformance.CheckWalks(t, openConnector(t, tenant.url, companyEntry), request, append(tenant.listRowIDs(), "licensed:unsearchable"))
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // requireUnreadRows checks that rows are expectedIDs, after any number of repeats with may_repeat. It reports whether there is none.
@@ -119,5 +120,36 @@ func TestLostPositionInALongRunRepeatsMarkedRows(t *testing.T) {
 				assert.Len(t, result.ids, 51, "only the rows of the run are marked")
 			}
 		}
+	})
+}
+
+// forEachShuffledWalk walks over short runs with unreadable times, which the API reorders for every request.
+func forEachShuffledWalk(t *testing.T, check func(expectedIDs []string, rows []fetchedRow)) {
+	random := rand.New(rand.NewPCG(1, 1))
+	mock := &timeAPI{end: endTotal, maxLimit: 1000, shuffle: rand.New(rand.NewPCG(2, 2))}
+	opened := mock.open(t, 60)
+	for index := range 1000 {
+		mock.documents = generateRuns(random, 1+random.IntN(8), 1, 1+random.IntN(8), 1+random.IntN(8), 2)
+		for range 1 + random.IntN(4) {
+			hideTimes(sliceWindow(mock.documents, random.IntN(len(mock.documents)), 1))
+		}
+		rows, err := walkRows(t, opened, source.PageRequest{Order: timeOrders[index%2], Limit: 1 + random.IntN(5)})
+		require.NoError(t, err)
+		check(listNumbers(mock.documents), rows)
+	}
+}
+
+func TestReorderedTiesWithUnreadableTimesLoseNoRow(t *testing.T) {
+	t.Parallel()
+	forEachShuffledWalk(t, func(expectedIDs []string, rows []fetchedRow) { require.Subset(t, listIDs(rows), expectedIDs) })
+}
+
+func TestReorderedTiesWithUnreadableTimesMarkEachRepeat(t *testing.T) {
+	knownbug.Run(t, "repeats without may_repeat", func(t *testing.T) {
+		forEachShuffledWalk(t, func(_ []string, rows []fetchedRow) {
+			for index, row := range rows {
+				require.True(t, row.mayRepeat || !slices.Contains(listIDs(rows[:index]), row.id), "row %s repeats without may_repeat", row.id)
+			}
+		})
 	})
 }

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -100,7 +101,7 @@ func (w *timeWindow) selectEntries() (selection, error) {
 		return w.skipRows(start - 1), nil
 	case position.isAtRestart():
 		entries = w.buildLongRunEntries(start, start, end)
-	case position.hasTieSet && w.hasAmbiguousRows(start, end):
+	case position.hasTieSet && isLong && w.hasAmbiguousStart(start, end): // Only a restart marks the rows of later replies too.
 		return selection{retry: &timeCursor{time: position.time, restartCount: 1}}, nil
 	case position.hasTieSet && (!isLong || position.consumed == 0):
 		entries = w.buildRunEntries(start, end, position.consumed)
@@ -138,12 +139,9 @@ func (w *timeWindow) selectAfterAnchor(start, end int, hasRunStart bool) (select
 	return w.appendLaterRuns(entries, end), nil
 }
 
-// hasAmbiguousRows reports whether the run of a position with a tieSet has rows without a stated time that may lie on either side of it.
-func (w *timeWindow) hasAmbiguousRows(start, end int) bool {
-	if w.position.consumed == 0 {
-		return start < end && !w.rows[start].hasStatedTime && hasFourDigitYear(w.position.time)
-	}
-	return w.findAnchor(start, end) < 0 && slices.ContainsFunc(w.rows[start:end], func(row timedRow) bool { return !row.hasStatedTime })
+// hasAmbiguousStart reports whether a position before its run is followed by rows that may belong to an earlier one.
+func (w *timeWindow) hasAmbiguousStart(start, end int) bool {
+	return w.position.consumed == 0 && start < end && !w.rows[start].hasStatedTime && hasFourDigitYear(w.position.time)
 }
 
 // appendLaterRuns adds the runs from the index start on to the entries of the position's own run.
@@ -179,36 +177,77 @@ func (w *timeWindow) skipRows(rowCount int) selection {
 // stated time just before it may have its time, and then lead the next reply, so its cursors name them as consumed.
 func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 	setStart := w.findStatedTime(start) + 1
-	if setStart == start && end-start == 1 && consumed == 0 {
+	if setStart == start && end-start == 1 && consumed == 0 && w.rows[start].hasStatedTime {
 		return []entry{w.buildEntry(start, timeCursor{})}
 	}
-	var basis []tieSet
-	if end-setStart <= w.maxShortRun && (setStart > 0 || w.position.offset == 0) {
-		basis = buildTieBasis(w.rows[setStart:end])
-	}
-	// A row without a stated time joins this run, with an arbitrary membership, if the first rows of its own are deleted.
+	// A row without a stated time can have joined this run from the next one, and then has an arbitrary membership.
 	anchorIndex := w.findAnchor(start, end)
-	isConsumed := func(index int) bool {
-		return consumed.contains(w.rows[index].idHash) && (w.rows[index].hasStatedTime || index <= anchorIndex)
+	var unreadIndexes []int
+	for index := start; index < end; index++ {
+		if row := w.rows[index]; !consumed.contains(row.idHash) || !row.hasStatedTime && index > anchorIndex {
+			unreadIndexes = append(unreadIndexes, index)
+		}
+	}
+	rows, basis := w.buildRunBasis(setStart, end)
+	switch {
+	case len(unreadIndexes) == 0:
+		return nil
+	case basis == nil:
+		return w.buildLongRunEntries(unreadIndexes[0], start, end)
+	}
+	cursor := timeCursor{hasTieSet: true, consumed: consumed}
+	setMembership := func(rank int, isMember bool) {
+		if cursor.consumed.contains(rows[rank].idHash) != isMember {
+			cursor.consumed ^= basis[rank]
+		}
+	}
+	for rank := range rows {
+		// Without the anchor, a member stays one, so that a later reply marks it too.
+		if index := setStart + rank; index < start || index >= end || anchorIndex >= 0 && slices.Contains(unreadIndexes, index) {
+			setMembership(rank, index < start)
+		}
 	}
 	var entries []entry
-	cursor := timeCursor{hasTieSet: true, consumed: consumed}
-	for index := setStart; index < end; index++ {
-		switch isMember := consumed.contains(w.rows[index].idHash); {
-		case isConsumed(index), basis == nil && index < start:
-		case basis == nil:
-			return w.buildLongRunEntries(index, start, end)
-		case index < start:
-			cursor.consumed ^= basis[index-setStart]
-		case isMember:
-			entries = append(entries, w.buildEntry(index, cursor))
-			entries[len(entries)-1].mayRepeat = true
-		default:
-			cursor.consumed ^= basis[index-setStart]
-			entries = append(entries, w.buildEntry(index, cursor))
+	settledEnd := w.findSettledEnd(end)
+	for _, index := range unreadIndexes {
+		if index < settledEnd {
+			setMembership(index-setStart, true)
+			cursor.anchorHash = 0
+			if index < anchorIndex && !w.rows[index].hasStatedTime { // It may be a tie of the previous run, and leave this one again.
+				cursor.anchorHash = w.position.anchorHash
+			}
+			added := w.buildEntry(index, cursor)
+			added.mayRepeat = added.mayRepeat || consumed.contains(w.rows[index].idHash)
+			entries = append(entries, added)
 		}
 	}
 	return entries
+}
+
+// buildRunBasis returns the rows from start to end and the later ones that state no time, and their buildTieBasis. The basis is nil
+// if the rows are too many, or if rows that state no time may precede the window.
+func (w *timeWindow) buildRunBasis(start, end int) ([]timedRow, []tieSet) {
+	if end-start > w.maxShortRun || start == 0 && w.position.offset > 0 {
+		return nil, nil
+	}
+	rows := slices.Clip(w.rows[start:end])
+	for _, row := range w.rows[end:] {
+		if !row.hasStatedTime && len(rows) < maxTieSetSize {
+			rows = append(rows, row)
+		}
+	}
+	return rows, buildTieBasis(rows)
+}
+
+// findSettledEnd returns end, the end of a run, unless the window cuts a short run after it. The last rows that state no time may be
+// ties of that run, so they then wait for a window that holds all of those.
+func (w *timeWindow) findSettledEnd(end int) int {
+	if end < len(w.rows) {
+		if _, nextEnd := w.findRun(w.rows[end].time); !w.endsRun(nextEnd) && nextEnd-end <= w.maxShortRun {
+			return w.findStatedTime(end) + 1
+		}
+	}
+	return end
 }
 
 // buildLongRunEntries returns the rows of a run from the index next on.
@@ -239,7 +278,7 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
 	row := w.rows[index]
 	cursor.time = row.time
-	cursor.anchorHash = uint32(row.idHash)
+	cursor.anchorHash = cmp.Or(cursor.anchorHash, uint32(row.idHash))
 	cursor.restartCount = w.getRestartCount(index)
 	// No row before it in its run states the time, so it may belong to an earlier run.
 	previous := w.findStatedTime(index + 1)

@@ -216,3 +216,23 @@ func TestSearchesThatExcludeTheSourceDoNotHideItsOutage(t *testing.T) {
 		assert.Equal(t, api.HealthFailing, poller.GetHealth().Status)
 	})
 }
+
+func TestFailedSearchBringsTheProbeOfALargeFleetForward(t *testing.T) {
+	for code, breakSource := range map[api.SourceCode]func(*fakeConnector){
+		api.SourceUnreachable: func(c *fakeConnector) { c.failure.Store(source.Errorf(api.SourceUnreachable, "connection refused")) },
+		api.SourceTimeout:     func(c *fakeConnector) { c.isSilent.Store(true) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			connector := &fakeConnector{}
+			watcher := newTestWatcher(connector, Options{WatcherCount: 100_000})
+			poller := startPoller(t, watcher, nil)
+			_, err := sendProbe(t.Context(), watcher.WrapConnector(), watcher.options.Policy)
+			require.NoError(t, err)
+			breakSource(connector)
+			_, err = sendProbe(t.Context(), watcher.WrapConnector(), watcher.options.Policy)
+			require.Error(t, err)
+			time.Sleep(detectionTime)
+			assert.Equal(t, code, poller.GetHealth().Code)
+		})
+	}
+}

@@ -73,9 +73,15 @@ func (c *observedConnector) FetchPage(ctx context.Context, request source.PageRe
 		hasRows = true
 		return yield(row)
 	})
-	// A connector or a gateway gives an empty reply without asking the source if the filter excludes it.
-	if ctx.Err() == nil && (err != nil || hasRows) {
-		c.watcher.recordRequest(time.Since(startTime), err)
+	_, isSourceFailure := errors.AsType[*source.Error](err)
+	switch {
+	case policy.IsExpired(ctx) || ctx.Err() == nil && isSourceFailure:
+		c.watcher.recordHint(api.HealthFailing)
+	case ctx.Err() != nil || err != nil:
+	case hasRows:
+		c.watcher.recordSuccess(time.Since(startTime))
+	default:
+		c.watcher.recordHint(api.HealthOK)
 	}
 	return next, err
 }

@@ -53,7 +53,7 @@ type Watcher struct {
 	interval time.Duration
 	// A probe is due once nextProbeTime has passed, and lastSuccessTime is older than baseInterval.
 	nextProbeTime, lastSuccessTime time.Time
-	lastCheckTime                  time.Time
+	lastProbeTime, lastCheckTime   time.Time
 	isProbing                      bool
 }
 
@@ -117,19 +117,30 @@ func (w *Watcher) finishProbe(latency time.Duration, err error) {
 		w.recordObservation(latency, failure)
 	}
 	w.isProbing = false
+	w.lastProbeTime = time.Now()
 	w.nextProbeTime = time.Now().Add(w.interval * time.Duration(w.options.WatcherCount))
 }
 
-// recordRequest takes the result of a search's request. Its failure may be due to its query or its cursor, so a failure
-// only lets the next probe decide.
-func (w *Watcher) recordRequest(latency time.Duration, err error) {
+// recordSuccess takes a search's request that has received rows.
+func (w *Watcher) recordSuccess(latency time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if err == nil {
-		w.lastSuccessTime = time.Now()
-		w.recordObservation(latency, nil)
-	} else if _, isSourceFailure := errors.AsType[*source.Error](err); isSourceFailure {
+	w.lastSuccessTime = time.Now()
+	w.recordObservation(latency, nil)
+}
+
+// recordHint takes a search's request that suggests status without proving it. A failure may be due to its query or its cursor,
+// and a connector gives an empty reply without a request if the filter excludes the source. So a probe decides: if status
+// contradicts the observation, it does not wait for this node's turn among the watchers.
+func (w *Watcher) recordHint(status api.HealthStatus) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isFailure := status == api.HealthFailing
+	if isFailure {
 		w.lastSuccessTime = time.Time{}
+	}
+	if isFailure != (w.observation.getHealth(w.options.Name).Status == api.HealthFailing) {
+		w.nextProbeTime = w.lastProbeTime.Add(w.interval)
 	}
 }
 

@@ -25,7 +25,14 @@ const (
 	incompleteDurationFactor = 20
 )
 
-var errAbandoned = fmt.Errorf("the caller has left: %w", context.Canceled)
+// The causes with which the context of an attempt ends, unless another attempt has a result.
+var (
+	errAbandoned = fmt.Errorf("the caller has left: %w", context.Canceled)
+	errExpired   = fmt.Errorf("the timeout has passed: %w", context.Canceled)
+)
+
+// IsExpired reports whether the attempt of ctx was cancelled by a timeout.
+func IsExpired(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errExpired) }
 
 // IsAbandoned reports whether the attempt of ctx was cancelled because its caller has left, which says nothing about the source.
 func IsAbandoned(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errAbandoned) }
@@ -72,6 +79,8 @@ func (r *read) runExchange(ctx context.Context, admitted grant) result {
 		go x.runProbe()
 	case ctx.Err() != nil:
 		x.cancel(errAbandoned)
+	case hasCode(outcome.err, api.SourceTimeout):
+		x.cancel(errExpired)
 	default:
 		x.cancel(nil)
 	}

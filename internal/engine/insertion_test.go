@@ -38,3 +38,13 @@ func TestRowInsertedAheadInASourceWithoutDeliveriesAppears(t *testing.T) { check
 func TestRowInsertedAheadInAFinishedSourceAppears(t *testing.T) {
 	knownbug.Run(t, `does not contain "b/2"`, func(t *testing.T) { checkInsertionAhead(t, 0) })
 }
+
+func TestRowInsertedAfterAFirstPageWithoutTimesAppears(t *testing.T) {
+	busy, idle := newListSource(pushedTimeField), newListSource(pushedTimeField)
+	idle.rows = []string{formatTimedRow(1, 500)}
+	busy.rows = []string{`{"id":"1"}`, formatTimedRow(2, 10), formatTimedRow(3, 30), formatTimedRow(4, 600)}
+	node := newListEngine(t, idle, busy)
+	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
+	idle.update(func() { idle.rows = slices.Insert(idle.rows, 0, formatTimedRow(2, 5)) })
+	require.Contains(t, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken}), "a/2")
+}

@@ -51,9 +51,10 @@ func (r *rewrittenText) relocateError(err error) error {
 }
 
 // rewriteAddressLists rewrites addresses on consecutive lines, and mailboxes such as Dana Weiss <dana@example.com>.
-// Display names are dropped, since an address finds its messages under every name.
+// Display names are dropped, since an address finds its messages under every name. The text comes with an error too, because
+// a stored token may hold a list that is refused in a new query.
 func rewriteAddressLists(text string) (rewrittenText, error) {
-	if !strings.Contains(text, "@") || !strings.ContainsAny(text, "<"+lineBreaksAndTab+fullWidthSeparators) {
+	if !strings.Contains(text, "@") {
 		return rewrittenText{text: text}, nil
 	}
 	tokens := splitListTokens(text)
@@ -65,18 +66,15 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 	var lists []rewrittenList
 	var copiedOffset, builtLength int
 	listBounds := listPattern.FindAllIndex(classes, -1)
-	for index, bounds := range listBounds {
-		if index > 0 && isInterruptedList(tokens, classes, listBounds[index-1], bounds) {
-			return rewrittenText{}, newError(text, tokens[bounds[0]].start, "other text interrupts this list of addresses; "+
-				"paste only the addresses to find any of them, or write AND between them to require all")
-		}
+	err := checkLists(text, tokens, classes, listBounds)
+	for _, bounds := range listBounds {
 		before, list, listClasses := tokens[:bounds[0]], tokens[bounds[0]:bounds[1]], classes[bounds[0]:bounds[1]]
-		if !slices.Contains(listClasses, classAngleAddress) && !slices.Contains(listClasses, classLineBreakOrTab) {
+		if !isPastedList(classes, bounds) {
 			continue
 		}
 		entries := entryPattern.FindAllIndex(listClasses, -1)
-		if isNameAmbiguous(before, list[:entries[0][1]]) {
-			return rewrittenText{}, newError(text, list[0].start,
+		if err == nil && isNameAmbiguous(before, list[:entries[0][1]]) {
+			err = newError(text, list[0].start,
 				"%q is either a search term or the start of a display name; write AND after a term, or write participants:(...) around the addresses", list[0].value)
 		}
 		start, end := findListStart(before, list[0]), list[len(list)-1].end
@@ -94,7 +92,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 		builtLength = located.start + located.length
 		copiedOffset = end
 	}
-	return rewrittenText{text: builder.String() + text[copiedOffset:], lists: lists}, nil
+	return rewrittenText{text: builder.String() + text[copiedOffset:], lists: lists}, err
 }
 
 // isInterruptedList reports whether the lists at the bounds first and second are parts of one pasted list, which has numbers, bullets
@@ -105,7 +103,10 @@ func isInterruptedList(tokens []listToken, classes []byte, first, second []int) 
 		return token.class == classSelector || token.class == classOther && token.value != "*" && !strings.HasSuffix(token.value, ":")
 	})
 	isGrouped := bytes.ContainsAny(between, "()") && (first[1]-first[0] > 1 || second[1]-second[0] > 1 || !bytes.ContainsAny(between, "UW"))
-	return bytes.ContainsAny(between, "n;") && !hasOperator && !isGrouped
+	if valuesBetweenPattern.Match(between) && !isPastedList(classes, first) && !isPastedList(classes, second) {
+		return false
+	}
+	return bytes.ContainsAny(between, "n;,") && !hasOperator && !isGrouped
 }
 
 // findListStart includes the space after a field name, which a pasted header line such as "To: ..." has.
@@ -137,6 +138,12 @@ func isNameAmbiguous(before, entry []listToken) bool {
 		localPart, _, _ := strings.Cut(last.value, "@")
 		if slices.Contains(splitWords(localPart), nameWords[0]) {
 			return false
+		}
+		// The address spells a whole name without the first word, which is no title and no surname before a comma.
+		isTitle := strings.HasSuffix(first.value, ".") || strings.HasPrefix(strings.ToLower(localPart), nameWords[0][:1])
+		if len(entry) > 3 && previous.class != classSelector && !isTitle && entry[1].class == classCapitalized && entry[2].class == classCapitalized &&
+			slices.Contains(splitWords(localPart), strings.ToLower(entry[1].value)) {
+			return true
 		}
 	}
 	isValueOfOtherField := previous.class == classSelector && !slices.Contains(participantNames, strings.ToLower(previous.value))

@@ -24,9 +24,7 @@ var storedTextByTypedText = map[string]string{
 	"<dana@x.example>; bob@y.example;":                                  twoAddresses + " ;",
 	"Eve Adams; Dana <dana@x.example>; Jan de Vries; bob@y.example":     twoAddresses + `, "Eve Adams", "Jan de Vries"`,
 	"To: Weiss, Dana <dana@x.example>; Bob <bob@y.example>":             "To:" + twoAddresses,
-	"participants:\ndana@x.example\nbob@y.example\nkickback":            "participants:" + twoAddresses + "\nkickback",
 	"custodian:(van Dam <dana@x.example>; Bob <bob@y.example>)":         "custodian:(" + twoAddresses + ")",
-	"kickback\nDana <dana@x.example>\nBob <bob@y.example>":              "kickback\n" + twoAddresses,
 	"(a OR b) Dana <dana@x.example>; Bob <bob@y.example> amount<5":      "(a OR b) " + twoAddresses + " amount<5",
 	"kickback AND Dana <dana@x.example>; Bob <bob@y.example>wire":       "kickback AND " + twoAddresses + " wire",
 	"-from:dana@x.example\nbob@y.example to:@x.example\n@y.example":     "-from:" + twoAddresses + " to:@x.example, @y.example",
@@ -37,7 +35,8 @@ var storedTextByTypedText = map[string]string{
 	"dana@x.example、bob@y.example.":                                     twoAddresses,
 	"a_b#EXT#@host\nc@host":                                             "a_b#EXT#@host, c@host",
 	"<a@host1>,2b":                                                      "a@host1 ,2b",
-	"a@host1\n2b@host":                                                  "a@host1, 2b@host",
+	"participants:\ndana@x.example\nbob@y.example\nAND kickback":        "participants:" + twoAddresses + "\nAND kickback",
+	"a@host1\n2b@host": "a@host1, 2b@host",
 }
 
 func TestPastedAddressesAreAList(t *testing.T) {
@@ -111,7 +110,7 @@ func FuzzStoredText(f *testing.F) {
 		if err != nil {
 			return
 		}
-		stored, err := Grammar2.Parse(parsed.GetText())
+		stored, err := parsed.GetGrammar().Parse(parsed.GetText())
 		require.NoError(t, err)
 		assert.Equal(t, parsed.Bind(mailSchema).String(), stored.Bind(mailSchema).String())
 	})

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
 // The classes of a listToken. The patterns of address_list.go match a string of them, one byte for each token. A comma,
@@ -24,13 +26,14 @@ const (
 	// maxAngleAddressBytes exceeds the 256 that SMTP allows.
 	maxAngleAddressBytes = 320
 	lineBreaksAndTab     = "\n\r\t\v\f\u0085\u2028\u2029"
+	bullets              = "•·▪◦‣●"
 	fullWidthSeparators  = "，；、"
-	addressSyntax        = `[\pL\pN_*][\pL\pM\pN_*?.'’+=&/#$%-]*@[\pL\pM\pN_*?.-]+`
+	addressSyntax        = `[\pL\pN_*+][\pL\pM\pN_*?.'’+=&/#$%-]*@[\pL\pM\pN_*?.-]+`
 )
 
 var (
 	addressPattern      = regexp.MustCompile(`^(?:` + addressSyntax + `|@[\pL\pM\pN-]+\.[\pL\pM\pN.-]+)$`)
-	angleAddressPattern = regexp.MustCompile(`^< ?(?i:mailto:)?(` + addressSyntax + `) ?>`)
+	angleAddressPattern = regexp.MustCompile(`^[<\[] ?(?i:mailto:|smtp:)?(` + addressSyntax + `) ?[>\]]`)
 	fieldPrefixPattern  = regexp.MustCompile(`^[~` + minusSigns[1:] + `-]*([\pL_][\pL\pN_.-]*):`)
 )
 
@@ -87,7 +90,7 @@ func (p *parser) readListToken() (class byte, value string, err error) {
 		return classQuoted, value, err
 	}
 	word := p.getRest()
-	if first == '<' {
+	if first == '<' || first == '[' {
 		if match := angleAddressPattern.FindStringSubmatch(word[:min(len(word), maxAngleAddressBytes)]); match != nil {
 			p.offset += len(match[0])
 			return classAngleAddress, match[1], nil
@@ -105,6 +108,9 @@ func (p *parser) readListToken() (class byte, value string, err error) {
 	}
 	p.offset += len(word)
 	value = strings.Trim(word, singleQuotes)
+	if address := strings.TrimLeft(strings.TrimFunc(value, fold.IsInvisible), bullets); address != value && addressPattern.MatchString(address) {
+		return classAddress, address, nil
+	}
 	return classifyWord(value), value, nil
 }
 

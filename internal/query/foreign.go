@@ -9,6 +9,8 @@ import (
 const (
 	proximityHint = "write a NEAR/5 b for at most 5 words between a and b"
 	eitherHint    = "write (a OR b) for either term"
+
+	detachedDigitsMessage = "a space ends the number; write it as digits without a separator, or quote the term after it"
 )
 
 // foreignKeywords maps the upper-case operators of other query languages to what to write instead.
@@ -103,9 +105,11 @@ func (p *parser) rejectDetachedValue(parsed *term) error {
 	case rangeTailPattern.MatchString(rest):
 		return p.failRange(parsed.valueOffset, parsed.field)
 	case parsed.number != "" && parsed.operator != OpEqual && digitGroupPattern.MatchString(rest):
-		return p.fail(parsed.valueOffset, "a space ends the number; write it as digits without a separator, or quote the term after it")
+		return p.fail(parsed.valueOffset, detachedDigitsMessage)
 	case parsed.start != nil && (zoneNamePattern.MatchString(rest) || (len(parsed.text) == len(time.DateOnly) && clockPattern.MatchString(rest))):
 		return p.fail(p.offset+1, "a space ends the time; write it as in 2024-03-01 08:00 +01:00, or quote the term after it")
+	case p.grammar == Grammar3:
+		return p.rejectAmbiguousTail(parsed)
 	}
 	return nil
 }

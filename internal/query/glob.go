@@ -10,11 +10,13 @@ import (
 var (
 	globEscaper        = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`)
 	wildcardRunPattern = regexp.MustCompile(`[*?]+`)
+	urlPattern         = regexp.MustCompile(`://|\?.*=`)
 )
 
 // hasWildcard reports whether an unquoted value has a wildcard. The question mark of a URL is none.
-func hasWildcard(text string) bool {
-	return strings.Contains(text, "*") || (strings.Contains(text, "?") && !strings.ContainsAny(text, "/="))
+func (g Grammar) hasWildcard(text string) bool {
+	return strings.Contains(text, "*") ||
+		(strings.Contains(text, "?") && (!strings.ContainsAny(text, "/=") || g == Grammar3 && !urlPattern.MatchString(text)))
 }
 
 func isWordPart(character rune) bool { return IsWordCharacter(character) || unicode.IsMark(character) }
@@ -22,13 +24,14 @@ func isWordPart(character rune) bool { return IsWordCharacter(character) || unic
 // findTextGlob returns text in the syntax of Pattern.Text, or "" if it has no wildcard. Between quotes, * and ? are
 // punctuation wherever prose has them: "why? no", "5*3", "*** note". mayBePunctuation is true if every wildcard could
 // be punctuation as well, as in why? and "a*b".
-func findTextGlob(text string, isQuoted bool) (glob string, mayBePunctuation bool) {
-	if !hasWildcard(text) {
+func (g Grammar) findTextGlob(text string, isQuoted bool) (glob string, mayBePunctuation bool) {
+	if !g.hasWildcard(text) {
 		return "", false
 	}
 	text = strings.ReplaceAll(text, `\`, " ")
 	if !isQuoted {
-		return text, strings.IndexAny(text, "*?") == len(text)-1 && strings.HasSuffix(text, "?")
+		return text, strings.IndexAny(text, "*?") == len(text)-1 && strings.HasSuffix(text, "?") ||
+			!strings.Contains(text, "*") && strings.ContainsAny(text, "/=")
 	}
 	characters, wildcardCount := []byte(text), 0
 	mayBePunctuation = true

@@ -47,6 +47,8 @@ type Grammar uint8
 const (
 	Grammar1 Grammar = iota + 1
 	Grammar2
+	// Grammar3 has the syntax of Grammar2. It has more readings of a value, and refuses more ambiguous forms.
+	Grammar3
 )
 
 // Parse parses a new query: text in the current grammar, which may also hold pasted lists of addresses. Its error is an *Error.
@@ -58,7 +60,7 @@ func Parse(text string) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := Grammar2.Parse(rewritten.text)
+	parsed, err := Grammar3.Parse(rewritten.text)
 	if err != nil {
 		return nil, rewritten.relocateError(err)
 	}
@@ -230,6 +232,11 @@ func (p *parser) parsePrimary(current scope) (node, error) {
 	if err := p.rejectForeignOperator(&current, hasSelector); err != nil {
 		return node{}, err
 	}
+	if p.grammar == Grammar3 {
+		if err := p.rejectAmbiguousWord(hasSelector); err != nil {
+			return node{}, err
+		}
+	}
 	return p.parseValues(current)
 }
 
@@ -239,7 +246,8 @@ func (p *parser) acceptTilde(current *scope) {
 	if p.grammar == Grammar1 || !after.accept("~") {
 		return
 	}
-	if next := after.peekCharacter(); unicode.IsLetter(next) || isQuote(next) || strings.ContainsRune("(*?@", next) {
+	startsWithDigit := p.grammar == Grammar3 && unicode.IsDigit(after.peekCharacter()) && strings.ContainsFunc(after.peekWord(), unicode.IsLetter)
+	if next := after.peekCharacter(); startsWithDigit || unicode.IsLetter(next) || isQuote(next) || strings.ContainsRune("(*?@", next) {
 		p.lexer = after
 		current.ignoresAccents = true
 	}

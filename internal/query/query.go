@@ -47,10 +47,13 @@ type Query struct {
 // GetText returns the text that a token must hold for q. Parsing it in the grammar of q gives the same query.
 func (q *Query) GetText() string { return q.text }
 
+// GetGrammar returns the grammar in which GetText must be parsed.
+func (q *Query) GetGrammar() Grammar { return q.grammar }
+
 // IsStoredAs reports whether a token whose query is storedText can belong to a search for typedText.
 func IsStoredAs(typedText, storedText string) bool {
-	rewritten, err := rewriteAddressLists(typedText)
-	return typedText == storedText || (err == nil && rewritten.text == storedText)
+	rewritten, _ := rewriteAddressLists(typedText)
+	return typedText == storedText || rewritten.text == storedText
 }
 
 // node is a node of the syntax tree. Its kind is never KindFalse.

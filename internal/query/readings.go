@@ -13,6 +13,7 @@ import (
 type readings struct {
 	// typed is the value before any normalization.
 	typed          string
+	grammar        Grammar
 	ignoresAccents bool
 	// isKeywordOnly is true if the term is false, and no error, for a field of another type.
 	isKeywordOnly bool
@@ -65,7 +66,7 @@ func (t *term) listKeywords(read value) []spelling {
 	keywords, isQuoted := t.keywordStorage[:0], read.isQuoted
 	add := func(text string) {
 		added := spelling{text: text, isPrefix: t.isPrefix}
-		if !isQuoted && hasWildcard(text) {
+		if !isQuoted && t.grammar.hasWildcard(text) {
 			added.text = strings.ReplaceAll(text, `\`, `\\`)
 			added.isGlob = true
 		}
@@ -113,7 +114,7 @@ func (t *term) listTexts(isQuoted bool) []spelling {
 	if literal.isPrefix && literal.text == "" {
 		return []spelling{{text: "*", isGlob: true}}
 	}
-	if glob, mayBePunctuation := findTextGlob(literal.text, isQuoted); glob != "" {
+	if glob, mayBePunctuation := t.grammar.findTextGlob(literal.text, isQuoted); glob != "" {
 		texts := []spelling{{text: glob, isPrefix: literal.isPrefix, isGlob: true}}
 		if mayBePunctuation {
 			texts = append(texts, literal)
@@ -121,8 +122,11 @@ func (t *term) listTexts(isQuoted bool) []spelling {
 		return texts
 	}
 	texts := append(t.textStorage[:0], literal)
+	if t.grammar == Grammar3 && t.start == nil {
+		return t.addNumberSpellings(texts, isQuoted)
+	}
 	if first, _ := utf8.DecodeRuneInString(literal.text); !literal.isPrefix && t.start == nil && (first <= '9' || first >= utf8.RuneSelf) {
-		for _, amount := range listAmounts(literal.text) {
+		for _, amount := range listAmounts(amountPattern, literal.text) {
 			texts = appendDistinct(texts, spelling{text: amount})
 		}
 	}
@@ -131,12 +135,12 @@ func (t *term) listTexts(isQuoted bool) []spelling {
 
 // listAmounts returns the other ways to write a number such as 1250000. Every separator of digits also separates words,
 // so the phrase 1,250,000 matches 1.250.000 and 1 250 000 too.
-func listAmounts(text string) []string {
-	parts := amountPattern.FindStringSubmatch(text)
+func listAmounts(pattern *regexp.Regexp, text string) []string {
+	parts := pattern.FindStringSubmatch(text)
 	if parts == nil || yearPattern.MatchString(text) {
 		return nil
 	}
-	digits, cents := strings.NewReplacer(",", "", ".", "", "'", "").Replace(parts[1]), parts[2]
+	digits, cents := strings.NewReplacer(",", "", ".", "", "'", "", "’", "").Replace(parts[1]), parts[2]
 	grouped := digits
 	for index := len(digits) - 3; index > 0; index -= 3 {
 		grouped = grouped[:index] + "," + grouped[index:]

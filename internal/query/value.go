@@ -32,7 +32,11 @@ func (p *parser) parseValues(current scope) (node, error) {
 	allowsList := current.selector.field != "" || strings.Contains(p.peekWord(), "@")
 	var operands []node
 	for {
-		operand, err := p.parseValue(current, allowsList)
+		valueScope := current
+		if p.grammar == Grammar3 && len(operands) > 0 {
+			p.acceptTilde(&valueScope)
+		}
+		operand, err := p.parseValue(valueScope, allowsList)
 		if err != nil {
 			return node{}, err
 		}
@@ -87,7 +91,8 @@ func (p *parser) parseValue(current scope, allowsList bool) (node, error) {
 	case strings.ContainsRune(singleQuotes, first):
 		return node{}, p.fail(read.offset, singleQuotesMessage)
 	default:
-		read.followsTilde = current.ignoresAccents && strings.HasSuffix(p.text[:read.offset], ":~")
+		read.followsTilde = current.ignoresAccents && (strings.HasSuffix(p.text[:read.offset], ":~") ||
+			p.grammar == Grammar3 && current.selector.field != "" && p.text[read.offset-1] == '~')
 		read.text, read.isPrefix = strings.CutSuffix(p.readWord(current.selector.field != "", allowsList), "*")
 		if p.offset == read.offset {
 			return node{}, p.fail(read.offset, "missing value before %c", first)
@@ -109,6 +114,9 @@ func (p *parser) readWord(hasField, allowsList bool) string {
 	if timestamp := findTimestamp(rest); hasField && timestamp != "" {
 		p.offset += len(timestamp)
 		return timestamp
+	}
+	if p.grammar == Grammar3 {
+		p.offset += len(noBreakGroupsPattern.FindString(rest))
 	}
 	p.offset += len(p.peekWord())
 	for p.isInsideWord() {
@@ -151,11 +159,15 @@ func isDigit(character byte) bool { return character-'0' <= 9 }
 // addTerm appends the term of Grammar2 that has read as its value.
 func (p *parser) addTerm(current scope, read value) (*term, error) {
 	p.termCount++
+	if p.grammar == Grammar3 && !read.isQuoted && strings.Count(read.text, ",") >= MaxTerms-1 {
+		return nil, p.fail(read.offset, tooManyTermsMessage, MaxTerms)
+	}
 	if p.termCount > MaxTerms {
 		return nil, p.fail(read.offset, tooManyTermsMessage, MaxTerms)
 	}
 	parsed := &term{selector: current.selector, literal: parseLiteral(read.text, read.isPrefix), valueOffset: read.offset, isNegated: current.isNegated}
 	parsed.ignoresAccents = current.ignoresAccents
+	parsed.grammar = p.grammar
 	parsed.addReadings(read)
 	if parsed.field == "" && !parsed.hasWord {
 		return nil, p.fail(read.offset, noWordMessage, read.text)

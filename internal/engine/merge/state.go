@@ -71,7 +71,7 @@ type State struct {
 	TurnMatches, TurnRows int
 	// Watermark is the greatest key that a time order delivered.
 	Watermark Head
-	// FirstWatermark is the key of the Watermark after the first page that had one, if HasFirstWatermark.
+	// FirstWatermark is the key of the Watermark after the first page, if HasFirstWatermark.
 	FirstWatermark    position.Key
 	HasFirstWatermark bool
 	Navigation

@@ -60,7 +60,7 @@ func (w *Walk) mergeByTime() error {
 		}
 	}
 	merge.updateEstimates()
-	if !w.state.HasFirstWatermark && w.state.Watermark.Key != position.FirstKey {
+	if !w.state.HasFirstWatermark {
 		w.state.FirstWatermark = w.state.Watermark.Key
 		w.state.HasFirstWatermark = true
 	}

@@ -116,7 +116,8 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 		}
 	}
 	buffer := appendSection(nil, []byte(walkPlan.QueryText))
-	buffer = appendInteger(buffer, slices.Index(orders, walkPlan.Order)<<1|packFlags(walkPlan.HasAllSources))
+	grammarAndOrder := packFlags(walkPlan.Query.GetGrammar() == query.Grammar3)*len(orders) + slices.Index(orders, walkPlan.Order)
+	buffer = appendInteger(buffer, grammarAndOrder<<1|packFlags(walkPlan.HasAllSources))
 	buffer = appendInteger(buffer, len(schemas))
 	for _, schema := range schemas {
 		buffer = appendInteger(buffer, len(schema))
@@ -192,8 +193,8 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	}
 	reader := textReader{text: text}
 	walkPlan := &plan.Plan{QueryText: reader.readSection(), IsFormat1: isFormat1}
-	flags := reader.readInteger(len(orders) << 1)
-	walkPlan.Order = orders[flags>>1]
+	flags := reader.readInteger(2 * len(orders) << 1)
+	walkPlan.Order = orders[flags>>1%len(orders)]
 	walkPlan.HasAllSources = flags&1 != 0
 	schemas := reader.readSchemas()
 	walkPlan.Sources = make([]plan.Source, reader.readLength())
@@ -206,6 +207,8 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	grammar := query.Grammar2
 	if isFormat1 {
 		grammar = query.Grammar1
+	} else if flags>>1 >= len(orders) {
+		grammar = query.Grammar3
 	}
 	for _, column := range selectColumns(walkPlan) {
 		for index := range walkPlan.Sources {

@@ -40,7 +40,7 @@ func generateMethod(random *rand.Rand, order source.Order) scan.Method {
 }
 
 func generatePlan(random *rand.Rand) *plan.Plan {
-	walkPlan := &plan.Plan{QueryText: generateText(random, letters, 1+random.IntN(1500)>>random.IntN(8)), Order: orders[random.IntN(len(orders))]}
+	walkPlan := &plan.Plan{Query: &query.Query{}, QueryText: generateText(random, letters, 1+random.IntN(1500)>>random.IntN(8)), Order: orders[random.IntN(len(orders))]}
 	walkPlan.Sources = make([]plan.Source, 1+random.IntN(150)>>random.IntN(3))
 	maxCursorBytes := 1 + random.IntN(2000)>>random.IntN(8)
 	for index := range walkPlan.Sources {
@@ -147,7 +147,7 @@ func TestHistoriesShareTheSpareRoom(t *testing.T) {
 	ring := newKeyRing(t)
 	for sourceCount, minLength := range map[int]int{1: position.MaxHistoryLength, 2: position.MaxHistoryLength, 3: 1800, 10: 480, 30: 90, 45: 30, 60: 7, 63: 4, 70: 0} {
 		random := rand.New(rand.NewPCG(uint64(sourceCount), 0))
-		walkPlan := &plan.Plan{QueryText: `custodian:alice "wire transfer"`, Order: api.OrderInterleave}
+		walkPlan := &plan.Plan{Query: &query.Query{}, QueryText: `custodian:alice "wire transfer"`, Order: api.OrderInterleave}
 		for index := range sourceCount {
 			walkPlan.Sources = append(walkPlan.Sources, plan.Source{Name: fmt.Sprintf("mail-%02d", index), Source: merge.Source{Window: 1000}, Method: scan.Method{Order: source.OrderSource}, MaxCursorBytes: 24})
 		}
@@ -176,7 +176,7 @@ func TestHistoriesShareTheSpareRoom(t *testing.T) {
 
 func TestEveryAlteredCharacterIsRejected(t *testing.T) {
 	ring := newKeyRing(t)
-	walkPlan := &plan.Plan{QueryText: "zebra", Order: api.OrderInterleave, Sources: []plan.Source{{Name: "mail", Source: merge.Source{Window: 10}, Method: scan.Method{Order: source.OrderSource}}}}
+	walkPlan := &plan.Plan{Query: &query.Query{}, QueryText: "zebra", Order: api.OrderInterleave, Sources: []plan.Source{{Name: "mail", Source: merge.Source{Window: 10}, Method: scan.Method{Order: source.OrderSource}}}}
 	created, err := New(walkPlan, 50)
 	require.NoError(t, err)
 	text, err := ring.Seal(created, created.State)

@@ -46,7 +46,10 @@ func removeAccentsBefore(test scalarTest) scalarTest {
 func acceptMailboxes(test scalarTest) scalarTest {
 	return func(text []byte, buffers *normalizer) truthValue {
 		result := test(text, buffers)
-		for result == truthFalse && bytes.HasSuffix(text, []byte(">")) {
+		if result == truthFalse && bytes.Count(text, []byte("@")) > 1 {
+			result = testAddresses(test, text, buffers)
+		}
+		for result == truthFalse && bytes.Contains(text, []byte(">")) {
 			var mailbox []byte
 			mailbox, text, _ = bytes.Cut(text, []byte(">"))
 			if name, address, ok := bytes.Cut(mailbox, []byte("<")); ok {
@@ -55,6 +58,18 @@ func acceptMailboxes(test scalarTest) scalarTest {
 		}
 		return result
 	}
+}
+
+// testAddresses applies test to each address of a list.
+func testAddresses(test scalarTest, text []byte, buffers *normalizer) truthValue {
+	for len(text) > 0 {
+		start := bytes.LastIndexAny(text, ",;<> \t\r\n") + 1
+		if item := text[start:]; bytes.Contains(item, []byte("@")) && test(item, buffers) == truthTrue {
+			return truthTrue
+		}
+		text = text[:max(start-1, 0)]
+	}
+	return truthFalse
 }
 
 func newNeedleTest(predicates []*query.Predicate, buffers *normalizer) scalarTest {
@@ -95,10 +110,13 @@ func newGlobTest(predicates []*query.Predicate, buffers *normalizer) scalarTest 
 	for index, predicate := range predicates {
 		globs[index] = compileKeywordGlob(predicate, buffers)
 	}
-	return func(text []byte, buffers *normalizer) truthValue {
-		folded := buffers.foldKeyword(text)
-		return toTruthValue(slices.ContainsFunc(globs, func(candidate *glob) bool {
+	matchAny := func(folded []byte) bool {
+		return slices.ContainsFunc(globs, func(candidate *glob) bool {
 			return bytes.Contains(folded, candidate.longest) && candidate.matchAt(folded, 0) >= 0
-		}))
+		})
+	}
+	return func(text []byte, buffers *normalizer) truthValue {
+		replaced := replaceSharpS(text)
+		return toTruthValue(matchAny(buffers.foldKeyword(text)) || replaced != nil && matchAny(buffers.foldKeyword(replaced)))
 	}
 }

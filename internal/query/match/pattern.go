@@ -80,11 +80,18 @@ func (s *patternState) loadWords(state *evaluation, form textForm) {
 		if repaired := buffers.repairIf(form.isLenient, text); repaired != nil {
 			addReading(repaired)
 		}
-		if sharpS := []byte("ß"); bytes.Contains(text, sharpS) {
-			// It folds to two letters, which one ? would not match. The substitute folds to itself.
-			addReading(bytes.ReplaceAll(text, sharpS, []byte("ȿ")))
+		if replaced := replaceSharpS(text); replaced != nil {
+			addReading(replaced)
 		}
 	}
+}
+
+// replaceSharpS returns nil unless text has a ß. That folds to two letters, which one ? would not match. The substitute folds to itself.
+func replaceSharpS(text []byte) []byte {
+	if sharpS := []byte("ß"); bytes.Contains(text, sharpS) {
+		return bytes.ReplaceAll(text, sharpS, []byte("ȿ"))
+	}
+	return nil
 }
 
 func (p *textPattern) occursIn(words []byte) (occurs bool) {

@@ -1,0 +1,97 @@
+package query
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// These patterns match the classes of tokens.
+var (
+	// valuesBetweenPattern accepts further values of a typed list.
+	valuesBetweenPattern = regexp.MustCompile(`^([,;][UWQ])*[,;]$`)
+	// nameAfterPattern accepts a name of several words after a list, and lineAfterPattern any further line.
+	nameAfterPattern = regexp.MustCompile(`^[,;]n?(U)[UW(]|^;n?(W)W*U`)
+	lineAfterPattern = regexp.MustCompile(`^[,;]*n[,;n]*([UWQ])`)
+	// nameTailPattern accepts what may continue the name of a contact.
+	nameTailPattern = regexp.MustCompile(`^([WA])|^\(([UW])`)
+)
+
+// isPastedList reports whether the list at bounds needs to be rewritten for the parser to read it as one.
+func isPastedList(classes []byte, bounds []int) bool {
+	list := classes[bounds[0]:bounds[1]]
+	return bytes.ContainsAny(list, "Mn") || bytes.Contains(list, []byte("UU")) || bytes.Contains(list, []byte("UW")) ||
+		list[0] == classCapitalized && !continuesFieldList(classes[:bounds[0]])
+}
+
+// continuesFieldList reports whether before ends with a field name or an address, followed by nothing but values and their separators.
+func continuesFieldList(before []byte) bool {
+	for len(before) > 1 && isAnyClass(before[len(before)-1], ",;") && isAnyClass(before[len(before)-2], "UWQX") {
+		before = before[:len(before)-2]
+	}
+	return slices.ContainsFunc([]string{"F", "F(", "A,", "A;"}, func(end string) bool { return bytes.HasSuffix(before, []byte(end)) })
+}
+
+func isAnyClass(class byte, candidates string) bool { return strings.IndexByte(candidates, class) >= 0 }
+
+// checkLists refuses text that may have been pasted with a list of addresses. Joined by AND, it would hide the rows of the list.
+func checkLists(text string, tokens []listToken, classes []byte, listBounds [][]int) error {
+	for index, bounds := range listBounds {
+		if index > 0 && isInterruptedList(tokens, classes, listBounds[index-1], bounds) {
+			return newError(text, tokens[bounds[0]].start, "other text interrupts this list of addresses; "+
+				"paste only the addresses to find any of them, or write AND between them to require all")
+		}
+	}
+	for _, bounds := range listBounds {
+		if index := max(findTextBefore(tokens, classes, bounds), findTextAfter(classes, bounds)); index >= 0 {
+			token := tokens[index]
+			return newError(text, token.start, "%.40q in line %d is either a search term or a part of this list of addresses; "+
+				"remove it, put a whole name in quotes, or write AND between a term and the list", token.value, 1+strings.Count(text[:token.start], "\n"))
+		}
+	}
+	return nil
+}
+
+// findTextBefore returns the index of the token that ends a heading or a name before the list at bounds, or -1.
+func findTextBefore(tokens []listToken, classes []byte, bounds []int) int {
+	before, list := classes[:bounds[0]], classes[bounds[0]:bounds[1]]
+	index := len(bytes.TrimRight(before, ",;n")) - 1
+	if index < 0 || !isAnyClass(classes[index], "UWQ") {
+		return -1
+	}
+	var previous listToken
+	if index > 0 {
+		previous = tokens[index-1]
+	}
+	isOperand := previous.class == classOther || previous.class == classSelector && !slices.Contains(participantNames, strings.ToLower(previous.value))
+	separators := before[index+1:]
+	isHeading := slices.Contains(separators, classLineBreakOrTab) && slices.Contains(list, classLineBreakOrTab)
+	isName := bytes.ContainsAny(separators, ",;") && !continuesFieldList(before) || len(separators) == 0 && startsWithContact(list)
+	if isOperand || !isHeading && !isName {
+		return -1
+	}
+	return index
+}
+
+func startsWithContact(list []byte) bool {
+	entry := entryPattern.Find(list)
+	return entry[len(entry)-1] == classCapitalized
+}
+
+// findTextAfter returns the index of the token that starts a further line or a name after the list at bounds, or -1.
+func findTextAfter(classes []byte, bounds []int) int {
+	list, patterns := classes[bounds[0]:bounds[1]], []*regexp.Regexp{nameAfterPattern}
+	if slices.Contains(list, classLineBreakOrTab) {
+		patterns = append(patterns, lineAfterPattern)
+	}
+	if list[len(list)-1] == classCapitalized {
+		patterns = append(patterns, nameTailPattern)
+	}
+	for _, pattern := range patterns {
+		if found := pattern.FindSubmatchIndex(classes[bounds[1]:]); found != nil {
+			return bounds[1] + slices.Max(found[2:]) - 1 // One group matches, and holds one token.
+		}
+	}
+	return -1
+}

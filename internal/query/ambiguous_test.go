@@ -1,0 +1,95 @@
+package query
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// checkRefusals also checks that a token with each text, which an earlier release accepted, still opens.
+func checkRefusals(t *testing.T, expected string, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		_, err := Parse(text)
+		require.ErrorContains(t, err, expected, text)
+		_, err = Grammar2.Parse(text)
+		require.NoError(t, err, text)
+	}
+}
+
+func TestDetachedPartOfATimeIsRefused(t *testing.T) {
+	for _, zone := range []string{"-5:00", "\u221205:00", "\u201305:00", "UTC -5", "-0500 (EST)", "est", "America/New_York", "+5:30", "SAST"} {
+		checkRefusals(t, "ends the time", "time<2024-03-01 08:00 "+zone)
+	}
+	checkRefusals(t, "ends the time", "time>=2024-03-01 -05:00", "time>=2024-03-01, 08:00", "time>=2024-03-01 08:00:00,123", "time>2024-03-01 at 8:00")
+	for _, text := range []string{"time<2024-03-01 08:00 NOT a", "time<2024-03-01 08:00 -draft", "time<2024-03-01 -2023", "time<2024-03-01 SWIFT", "time:2024-03-01,2024-03-05"} {
+		mustParse(t, text)
+	}
+}
+
+func TestFurtherForeignSyntaxIsRefused(t *testing.T) {
+	checkRefusals(t, "quote", "subject：wire", "transfer （wire OR bank）", "path:open；closed", "wire AND/OR bank", "5<amount<10",
+		"amount:1 250 000", "path:NOT open", "path:!open", "subject:-wire")
+	for _, text := range []string{"amount:-5", "state:OR", "（株）東京", "path:NOT", "a AND OR1"} {
+		mustParse(t, text)
+	}
+}
+
+func TestGrammar3KeepsTheFiltersOfPlainQueries(t *testing.T) {
+	runSplitScenarios(t, "testdata/split.txt", Grammar3, testSchema)
+	runErrorScenarios(t, "testdata/errors.txt", Grammar3)
+}
+
+func TestPastedPeopleAreAList(t *testing.T) {
+	for typed, expected := range map[string]string{
+		"dana@x.example; Bob Lee":                                   `dana@x.example, "Bob Lee"`,
+		"Bob; dana@x.example":                                       `dana@x.example, "Bob"`,
+		"participants:(Bob Lee; dana@x.example)":                    `participants:(dana@x.example, "Bob Lee")`,
+		"Dana Weiss [dana@x.example]; Bob [mailto:bob@y.example]":   twoAddresses,
+		"•dana@x.example\n•bob@y.example":                           twoAddresses,
+		"dana@x.example\u200c\nbob@y.example":                       twoAddresses,
+		"dana@x.example\n+1555@y.example":                           "dana@x.example, +1555@y.example",
+		"subject:invoice\ndana@x.example\nbob@y.example\namount>5":  "subject:invoice\n" + twoAddresses + "\namount>5",
+		"kickback dana@x.example\nbob@y.example wire":               "kickback " + twoAddresses + " wire",
+		"from:(eve, Bob, dana@x.example, ann; b@y.example) invoice": "from:(eve, Bob, dana@x.example, ann; b@y.example) invoice",
+		"custodian:Bob;dana@x.example,ann invoice":                  "custodian:Bob;dana@x.example,ann invoice",
+	} {
+		assert.Equal(t, expected, mustParse(t, typed).GetText())
+	}
+}
+
+func TestTextBesideAPastedListIsRefused(t *testing.T) {
+	const column = "dana@x.example\nbob@y.example"
+	for text, expected := range map[string]string{
+		"Email\r\n" + column:                       `"Email" in line 1`,
+		"e-mail address\n" + column:                `"address" in line 1`,
+		"participants:(Email\n" + column + ")":     `"Email" in line 1`,
+		"from:Email\n" + column:                    `"Email" in line 1`,
+		column + "\nn/a":                           `"n/a" in line 3`,
+		column + "\nbob.smith\n":                   `"bob.smith" in line 3`,
+		"participants:\n" + column + "\nkickback":  `"kickback" in line 4`,
+		"kickback\nDana <a@x.example>\n<b@y.test>": `"kickback" in line 1`,
+		"Dana <dana@x.example>, Bob Lee":           `"Bob" in line 1`,
+		"Bob Lee, dana@x.example":                  `"Lee" in line 1`,
+		"Dana <dana@x.example>; Bob Lee (Legal)":   `"Legal" in line 1`,
+		"Dana <dana@x.example>; Legal team":        `"team" in line 1`,
+		"Dana <dana@x.example>; van der Berg, Jan": `"van" in line 1`,
+		"van der Berg, Jan; Dana <dana@x.example>": `"der" in line 1`,
+		"1. dana@x.example, 2. bob@y.example":      "interrupts this list",
+		"Dana dana@x.example; Bob bob@y.example":   "list of addresses",
+		"Kickback Dana Weiss <dana@x.example>":     "either a search term",
+	} {
+		_, err := Parse(text)
+		assert.ErrorContains(t, err, expected, text)
+	}
+}
+
+func TestListOfTooManyNumbersIsRefused(t *testing.T) {
+	checkRefusals(t, "limit of 2048 terms", "custodian:1"+strings.Repeat(",2", MaxTerms))
+}
+
+func TestStoredListStillBelongsToItsTypedText(t *testing.T) {
+	assert.True(t, IsStoredAs("kickback\nDana <dana@x.example>\nBob <bob@y.example>", "kickback\n"+twoAddresses))
+}

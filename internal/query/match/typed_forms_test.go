@@ -1,0 +1,74 @@
+package match
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+var typedFormSchema = query.Schema{
+	{Name: "path", Type: query.Keyword}, {Name: "recipients", Type: query.Keyword, Pushdown: query.PushdownExact},
+	{Name: "subject", Type: query.Text}, {Name: "to", Type: query.Keyword},
+}
+
+// checkTypedForms tests each query on a row that has the value in every field.
+func checkTypedForms(t *testing.T, expected bool, valuesByQuery map[string][]string) {
+	t.Helper()
+	for text, values := range valuesByQuery {
+		parsed, err := query.Parse(text)
+		require.NoError(t, err, text)
+		for _, value := range values {
+			var builder record.Builder
+			var row record.Record
+			builder.Reset("1")
+			for _, field := range typedFormSchema {
+				builder.AddString(field.Name, value)
+			}
+			require.NoError(t, builder.Finish(&row))
+			assert.Equal(t, expected, Compile(parsed.Bind(typedFormSchema)).Match(&row), "%s on %s", text, value)
+		}
+	}
+}
+
+func TestAmountMatchesWithAnyGrouping(t *testing.T) {
+	millions := []string{"USD 1250000 paid", "USD 1,250,000 paid", "USD 1.250.000 paid"}
+	checkTypedForms(t, true, map[string][]string{
+		`"USD 1,250,000"`: millions, `"USD 1250000 paid"`: millions, `"1 250 000"`: millions, "1\u202f250\u202f000": millions, `"1250000 pa"*`: millions,
+		"1,250,000.": millions, "1250000,": millions, "12.500,50": {"12500,50", "12.500,50"}, "48'000": {"48000"}, "1250000.5": {"1,250,000.5"},
+		`"12000 13000"`: {"12,000 13,000"},
+	})
+	checkTypedForms(t, false, map[string][]string{`"in 2024"`: {"in 2,024"}, `"USD 1250000"`: {"EUR 1,250,000"}})
+}
+
+func TestCommaBetweenDigitsSeparatesAListOfTexts(t *testing.T) {
+	checkTypedForms(t, true, map[string][]string{"subject:4711,4712": {"Invoice 4711", "Invoice 4712"}, "subject:2024-17,2024-18": {"Case 2024-18"}})
+	checkTypedForms(t, false, map[string][]string{"subject:1,250": {"Part 1"}, "subject:3,5": {"Part 4"}, `subject:"4711,4712"`: {"Invoice 4711"}})
+}
+
+func TestQuestionMarkIsAWildcardInAPath(t *testing.T) {
+	checkTypedForms(t, true, map[string][]string{
+		"path:Archive/202?": {"Archive/2023"}, "subject:12/202?": {"Case 12/2024"}, "path:Wei?": {"Weiß"},
+		"example.com/a?b": {"example.com/a?b"}, "example.com/a?b=c": {"example.com/a?b=c"},
+	})
+	checkTypedForms(t, false, map[string][]string{"example.com/a?b=c": {"example.com/axb=c"}})
+}
+
+func TestTildeAppliesToEveryValue(t *testing.T) {
+	checkTypedForms(t, true, map[string][]string{"subject:bern,~zurich": {"Zürich"}, "path:(~jose, ~muller)": {"José", "Müller"}, "~3eme": {"3ème"}, "path:a,~b": {"~b"}})
+}
+
+func TestEveryMailboxOfAValueMatches(t *testing.T) {
+	values := []string{"Dana <dana@north.example>, bob@south.example", "dana@north.example, Bob <bob@south.example>", "bob@south.example; dana@north.example;"}
+	checkTypedForms(t, true, map[string][]string{"recipients:@north.example": values, "to:dana@north.example": values})
+}
+
+func TestPushedAddressMatchesInsideAMailbox(t *testing.T) {
+	knownbug.Run(t, "recipients:dana@north.example on Dana", func(t *testing.T) {
+		checkTypedForms(t, true, map[string][]string{"recipients:dana@north.example": {"Dana <dana@north.example>"}})
+	})
+}

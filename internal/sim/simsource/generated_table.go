@@ -12,6 +12,9 @@ import (
 // inexactTimeRows is the number of rows that an inexact time predicate adds at each end of its range.
 const inexactTimeRows = 2
 
+// minListLength is the number of alternatives on one field from which they share a scan of the rows.
+const minListLength = 8
+
 // generatedTable serves a dataset. A time predicate is a range of indexes, and every other predicate repeats with
 // the dataset's period. So between the bounds of its time predicates a filter is one bitmap of dataset.Period bits.
 type generatedTable struct {
@@ -19,6 +22,8 @@ type generatedTable struct {
 	predicates predicateIndex
 	timedRows  bitmap
 	noRows     bitmap
+	// lists holds the rows of each list of alternatives on one field, by its JSON.
+	lists cache[string, bitmap]
 }
 
 func newGeneratedTable(options dataset.Options, schema query.Schema) (*generatedTable, error) {
@@ -38,6 +43,8 @@ func (t *generatedTable) buildBitmap(accept func(index int) bool) bitmap {
 }
 
 func (t *generatedTable) listRuns(filter query.Filter, isByTime, requiresTime bool) []run {
+	listRows := map[*query.Predicate]bitmap{}
+	filter = t.replaceLists(filter, listRows)
 	timeRanges := map[*query.Predicate]indexRange{}
 	bounds := []int{0, t.rows.GetRowCount()}
 	walkPredicates(filter, false, func(predicate *query.Predicate, _ bool) {
@@ -55,6 +62,8 @@ func (t *generatedTable) listRuns(filter query.Filter, isByTime, requiresTime bo
 		start := bounds[index]
 		rows := evaluateFilter(filter, dataset.Period, func(predicate *query.Predicate) bitmap {
 			switch timeRange, isTime := timeRanges[predicate]; {
+			case listRows[predicate] != nil:
+				return listRows[predicate]
 			case !isTime:
 				return t.predicates.getRows(predicate)
 			case start >= timeRange.start && start < timeRange.end:
@@ -74,6 +83,58 @@ func (t *generatedTable) listRuns(filter query.Filter, isByTime, requiresTime bo
 	return slices.DeleteFunc(append(untimedRuns, runs...), func(current run) bool { return current.rowCount == 0 })
 }
 
+// replaceLists returns filter with one placeholder predicate for each long list of alternatives on one field, and adds the
+// placeholder's rows to listRows. A scan for each of 100 alternatives would outlast the engine's source_timeout.
+func (t *generatedTable) replaceLists(filter query.Filter, listRows map[*query.Predicate]bitmap) query.Filter {
+	var children []query.Filter
+	alternativesByField := map[string][]query.Filter{}
+	for _, child := range filter.Children {
+		if filter.Kind == query.KindOr && child.Kind == query.KindPredicate && child.Predicate.Type != query.Time {
+			alternativesByField[child.Predicate.Field] = append(alternativesByField[child.Predicate.Field], child)
+		} else {
+			children = append(children, t.replaceLists(child, listRows))
+		}
+	}
+	for _, alternatives := range alternativesByField {
+		if len(alternatives) < minListLength {
+			children = append(children, alternatives...)
+			continue
+		}
+		placeholder := query.NewFilter(*alternatives[0].Predicate)
+		listRows[placeholder.Predicate] = t.getListRows(alternatives)
+		children = append(children, placeholder)
+	}
+	filter.Children = children
+	return filter
+}
+
+// getListRows returns the rows that the source returns for any of alternatives, which are predicates on one field.
+func (t *generatedTable) getListRows(alternatives []query.Filter) bitmap {
+	list, first := query.Filter{Kind: query.KindOr, Children: alternatives}, alternatives[0].Predicate
+	return t.lists.getValue(string(list.AppendJSON(nil)), func() bitmap {
+		rows := t.buildBitmap(t.compileRowMatcher(list, first.Field))
+		if t.predicates.isInexact(first) {
+			return rows.addFalsePositives()
+		}
+		return rows
+	})
+}
+
+// compileRowMatcher returns a function that renders the field fieldName of the row at index, and applies filter to it.
+func (t *generatedTable) compileRowMatcher(filter query.Filter, fieldName string) func(index int) bool {
+	var (
+		member  = t.rows.GetLayout().SelectMembers(fieldName)
+		matcher = match.Compile(filter)
+		buffer  []byte
+		row     record.Record
+	)
+	return func(index int) bool {
+		buffer = t.rows.AppendProjection(buffer[:0], index, 0, member)
+		_, err := row.Parse(buffer)
+		return err == nil && matcher.Match(&row)
+	}
+}
+
 func (t *generatedTable) findTimeRange(predicate *query.Predicate, _ bool) (indexRange, bool) {
 	rowCount := t.rows.GetRowCount()
 	accepted := searchTimeRange(predicate, indexRange{0, rowCount}, t.rows.GetTime)
@@ -91,16 +152,7 @@ func (t *generatedTable) findMatches(predicate *query.Predicate) bitmap {
 			return member == dataset.MemberText && t.rows.GetAttributes(index).Terms&term != 0
 		})
 	}
-	var (
-		matcher = match.Compile(query.Filter{Kind: query.KindPredicate, Predicate: predicate})
-		buffer  []byte
-		row     record.Record
-	)
-	accept := func(index int) bool {
-		buffer = t.rows.AppendProjection(buffer[:0], index, 0, member)
-		_, err := row.Parse(buffer)
-		return err == nil && matcher.Match(&row)
-	}
+	accept := t.compileRowMatcher(query.NewFilter(*predicate), predicate.Field)
 	switch member {
 	case dataset.MemberCustodian:
 		accept = memoizeByValue(accept, func(index int) uint8 { return uint8(t.rows.GetAttributes(index).Custodian) })

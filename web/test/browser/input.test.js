@@ -41,6 +41,43 @@ test("pasted addresses match what a list with commas does, in the page, the CLI 
   }
 });
 
+/**
+ * Pastes each of texts into the query box and searches. Returns the total, or the text that an error marks.
+ * @param {import("node:test").TestContext} context
+ * @param {string[]} texts
+ */
+async function searchPastedTexts(context, ...texts) {
+  const user = await openPage(context);
+  for (const text of texts) {
+    await user.page.evaluate((pasted) => navigator.clipboard.writeText(pasted), text);
+    await user.queryBox.press("Control+v");
+  }
+  await user.pressKeys("Enter");
+  return user.page.locator("#query-error mark, #total:has-text('in total')").textContent();
+}
+
+test("an address that is pasted after a line break extends the list", async (context) => {
+  const { rows } = await demo.fetchRows({ query: "to:alice@example.com, bob@example.com" }, Infinity);
+  const actual = await searchPastedTexts(context, "to:alice@example.com", "\r\nbob@example.com");
+  assert.equal(actual, `${rows.length} rows in total`);
+});
+
+test(
+  "a pasted column with other text gives the rows of its addresses, or marks that text",
+  { todo: "the parser joins the text by AND" },
+  async (context) => {
+    const { rows } = await demo.fetchRows({ query: "alice@example.com, bob@example.com" }, Infinity);
+    assert.ok(rows.length > 0);
+    for (const [text, otherText] of [
+      ["Email\r\nalice@example.com\r\nbob@example.com\r\n", "Email"],
+      ["alice@example.com\r\nbob@example.com\r\nn/a\r\n", "n/a"],
+    ]) {
+      const actual = await searchPastedTexts(context, text);
+      assert.ok(actual === otherText || actual === `${rows.length} rows in total`, `the page shows ${actual}`);
+    }
+  },
+);
+
 test("a double click opens the row that was clicked first", async (context) => {
   const user = await openPage(context);
   await user.search("*");

@@ -10,6 +10,8 @@ import { setUpSuite } from "./search-page.js";
  */
 
 const SEED_COUNT = Number(process.env.RANDOM_STEPS_SEED_COUNT ?? 6);
+/** Seed 43 opens a bookmark whose page has changed, and ends early because only an unavailable source remains. */
+const SEEDS = new Set([...Array.from({ length: SEED_COUNT }, (_, index) => index + 1), 43]);
 const STEP_COUNT = 45;
 const FAILING_NAME = "tickets";
 const HALF_YEAR = { start_day: 0, day_count: 180 };
@@ -284,7 +286,7 @@ class RandomReview {
 const STEP_WEIGHTS = { next: 9, previous: 6, reload: 2, bookmark: 1, month: 1, outage: 3, recovery: 2, recount: 1 };
 const STEPS = Object.entries(STEP_WEIGHTS).flatMap(([step, weight]) => Array(weight).fill(step));
 
-for (let seed = 1; seed <= SEED_COUNT; seed++) {
+for (const seed of SEEDS) {
   test(`random steps with seed ${seed} show the rows and the numbers of the API`, async (context) => {
     const review = new RandomReview(context, await openPage(context, "about:blank"), seed);
     context.after(() => review.setOutage(false));

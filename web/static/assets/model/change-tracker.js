@@ -64,7 +64,8 @@ export class ChangeTracker {
    * @param {import("./screen.js").Screen} screen
    */
   #checkDigest({ rows, status }) {
-    const comparison = this.#expectedDigest && compareDigest(this.#expectedDigest, rows, status === "done");
+    const isFinal = status === "done" || status === "blocked";
+    const comparison = this.#expectedDigest && compareDigest(this.#expectedDigest, rows, isFinal);
     if (comparison !== "undecided") this.#expectedDigest = undefined;
     return comparison === "changed";
   }

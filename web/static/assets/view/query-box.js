@@ -11,7 +11,7 @@ import { createElement, createMarkedText, getElement, selectOption } from "./dom
  */
 function preserveLineBreaks(event) {
   const text = event.data ?? event.dataTransfer?.getData("text/plain") ?? "";
-  if (!/[\r\n]/.test(text.trim())) return;
+  if (!/[\r\n]/.test(text.trimEnd())) return;
   event.preventDefault();
   // Unlike setRangeText, this command can be undone.
   document.execCommand("insertText", false, text.replace(/[\r\n]+/g, "\t"));

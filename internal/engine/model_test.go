@@ -115,7 +115,7 @@ func TestChangesAroundThePosition(t *testing.T) {
 			sources[index].changesLeft = pick(random, 0, 3, 30)
 		}
 		newModelFederation(t, sources).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
-	}, 43000422)
+	}, 43000422, 74006625)
 }
 
 func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api.SearchRequest) {

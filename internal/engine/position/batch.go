@@ -138,6 +138,7 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 		position.TieDigest = AddToDigest(position.TieDigest, ties...)
 	}
 	position.TieCount += int64(len(ties))
+	position.IsRunChecked = false
 	position.Repeats.RowCount = max(position.Repeats.CountMarkedRows(ties)-int64(len(ties)), 0)
 	b.SetAnchor(&position.Proof, last)
 	position.Replay = Replay{}

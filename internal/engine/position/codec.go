@@ -124,6 +124,9 @@ func (c *Codec) codeKeyedProof(layout Layout, position *Position, detail Detail)
 		position.TieDigest = AddToDigest(0, position.Anchor.Bits)
 	} else if detail > DetailMinimal {
 		bitstream.CodeBits(c.Codec, &position.TieDigest, digestWidth)
+		if position.BrokenTrends == AllTrends && !c.IsFormat3 {
+			c.CodeBool(&position.IsRunChecked)
+		}
 	}
 	if detail > DetailMinimal && position.TieCount > firstEpochLength && c.CodeFlag(position.Detectors.Extreme != 0) {
 		c.codeExtreme(&position.Detectors.Extreme)

@@ -11,6 +11,8 @@ const (
 	maxRereadUnorderedTies = 1000
 	// maxRereadReplies bounds the replies of that read.
 	maxRereadReplies = 10
+	// maxCheckedRows bounds the rows that the check of a longer run passes to reach it, and the ties that failed checks repeat.
+	maxCheckedRows = 100_000
 )
 
 // Rules holds what moving a position depends on besides the rows.
@@ -44,7 +46,7 @@ func (r *Rules) CanRereadTies(proof *Proof) bool {
 
 // CountOverlapRows returns the number of consumed rows that a reply to a cursor must start with to verify proof.
 func (r *Rules) CountOverlapRows(proof *Proof) int64 {
-	if r.HasKey && !r.OrdersTies(proof) && proof.TieCount <= max(r.getMaxRereadTies(proof), MinOrderedTies) {
+	if r.HasKey && !r.OrdersTies(proof) && r.CanRereadTies(proof) {
 		return proof.TieCount + 1 // The row before the ties shows where they start.
 	}
 	return 1
@@ -55,4 +57,11 @@ func (r *Rules) CanReopen(position *Position) bool {
 	isCountKnown := position.TieCount == 0 || position.TieDigest != UnknownDigest
 	return r.Class == Seekable && !position.Estimates.IsRangeLoose && !position.IsStalled() && isCountKnown &&
 		position.TieCount <= r.getMaxRereadTies(&position.Proof) && (position.Key != LastKey || r.CanSeekTail)
+}
+
+// NeedsRunCheck reports whether position must not leave its run of ties, which have no order, before a replay has compared them
+// with their digest.
+func (r *Rules) NeedsRunCheck(position *Position) bool {
+	canReachRun := r.Class == Seekable || r.IsAddressable() || position.RowCount-position.TieCount <= max(maxCheckedRows, position.TieCount)
+	return canReachRun && !position.IsRunChecked && position.TieDigest != UnknownDigest && position.TieCount*position.Repeats.RestartCount <= maxCheckedRows
 }

@@ -63,7 +63,7 @@ func (r *reader) overlapNextReply(ctx context.Context, needed *need) error {
 	if !sharesNoRow || !isOverlapProof || mayUndoProgress || !s.canOverlapReplies() {
 		return nil
 	}
-	if last := len(r.recorded) - 1; passedCount <= 0 && last >= 0 && r.recorded[last].request.limit >= s.clampLimit(maxWidenedRows) {
+	if passedCount <= 0 && !r.canLengthenReply() {
 		return nil
 	}
 	r.overlappedSkip = hint.Skip
@@ -79,6 +79,16 @@ func (r *reader) overlapNextReply(ctx context.Context, needed *need) error {
 		hint.Skip -= int64(passed.CountRows())
 	}
 	return err
+}
+
+// canLengthenReply reports whether a reply to the cursor of the hint may reach beyond the window.
+func (r *reader) canLengthenReply() bool {
+	s, hint := r.stream, &r.position.Hint
+	if hasSpace := hint.Skip < int64(s.Capabilities.MaxPageSize); !hasSpace || len(r.recorded) == 0 {
+		return hasSpace
+	}
+	last := &r.recorded[len(r.recorded)-1]
+	return last.request.limit < s.clampLimit(maxWidenedRows) || last.request.cursor != hint.Cursor && last.rowCount == last.request.limit
 }
 
 // canOverlapReplies reports whether the limit decides where a reply ends, and a shared row is what verifies the next one.

@@ -251,6 +251,9 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 		return nil, err
 	}
 	end := max(replyStart+reply.retainedEnd, result.Cut)
+	if result.RunEnd > 0 {
+		end = min(end, result.RunEnd)
+	}
 	if r.stream.Class == position.Unordered && end > result.Cut {
 		newCount, err := r.countNewRows(ctx, reply, result.Cut, end)
 		if err != nil {
@@ -296,7 +299,7 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 		r.overlappedSkip = 0
 		r.recorded = r.recorded[len(r.recorded)-1:]
 	}
-	if end == r.window.CountRows() {
+	if end == r.window.CountRows() && result.RunEnd == 0 {
 		r.passReplyEnd(reply, batch.CountRows() > 0)
 	}
 	batch.End = r.position

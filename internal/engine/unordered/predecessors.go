@@ -27,6 +27,9 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	if int64(rowCount) < neededRows && !l.IsLast {
 		return newNeedsRows(cut), true
 	}
+	if !current.Replay.IsWhole && !l.rules.IsAddressable() && l.leadsBackAt(cut, lostCount) { // A whole replay shows a cycle.
+		return verify.Result{Outcome: verify.Missed}, true
+	}
 	var markedRows int64
 	// A run that lies earlier than it did has lost rows before it, or has passed them. Then only ids that keep their order show
 	// that none of those follows.
@@ -42,6 +45,12 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		return verify.Result{}, false
 	}
 	return l.moveBack(cut, lostCount, markedRows), true
+}
+
+// leadsBackAt reports whether the rows from cut on were consumed before the last lostCount ones.
+func (l *locator) leadsBackAt(cut, lostCount int) bool {
+	history := l.current.Detectors.History
+	return cut+neighborCount <= len(l.read) && history[:max(len(history)-lostCount, 0)].Contains(position.History(l.read[cut:cut+neighborCount]))
 }
 
 func (l *locator) continuesIDTrend(cut int) bool {

@@ -111,7 +111,9 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 		}
 		current.BrokenTrends = position.AllTrends &^ kept
 		repeatsRank := !current.HasIDTrend() && current.Detectors.AddRank(current.TieCount, hash)
-		if repeatsRank && !isProven {
+		// Marks that never end cannot stand in for this guard.
+		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < position.MaxCount/2
+		if repeatsRank && !isProven && !isMarked {
 			return false, c.newCycleError()
 		}
 	}

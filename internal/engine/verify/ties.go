@@ -63,6 +63,7 @@ func (r *tieRun) locate(wasOrdered bool) (Result, error) {
 	hasDigest := current.TieDigest != position.UnknownDigest || current.TieCount == 0
 	cut, hasAllTies := r.findCut(current.TieCount)
 	if hasAllTies && hasDigest && r.digestTiesBefore(cut) == current.TieDigest {
+		current.IsRunChecked = !isOrdered && (current.IsRunChecked || current.Replay.IsActive)
 		return r.accept(cut), nil
 	}
 	if isOrdered && current.TieCount > 0 {
@@ -98,7 +99,13 @@ func (r *tieRun) locateInsideRun(wasOrdered bool) Result {
 	expectedCut := r.segment.ExpectedCut
 	switch {
 	case !wasOrdered && r.current.TieCount > 0 && r.isAnchorBefore(expectedCut):
-		return r.accept(int(expectedCut))
+		result := r.accept(int(expectedCut))
+		if r.isEnded && r.rules.NeedsRunCheck(r.current) {
+			result.RunEnd = r.end
+		}
+		if result.RunEnd != result.Cut {
+			return result
+		}
 	case r.isEnded:
 	case r.canCompareIDs() || expectedCut > int64(r.end):
 		return NewAhead(r.segment)

@@ -65,6 +65,8 @@ type Result struct {
 	FirstEvidence int
 	// IsUnverified is true if the position was accepted without proof.
 	IsUnverified bool
+	// RunEnd, if positive, is the index at which the ties end. The position must not pass it before they are checked.
+	RunEnd int
 	// BreaksTieOrder is true if ties of the segment follow none of the declared orders of ids.
 	BreaksTieOrder bool
 }

@@ -238,3 +238,34 @@ func newSequentialEngine(t *testing.T, listed *listSource) *Engine {
 	bound := &Source{Name: "a", Connector: listed, Policy: policy.New(settings, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)}
 	return newEngineOf(t, []*Source{bound}, 512<<20)
 }
+
+// The last source has no slot, so its token holds neither its cursor nor its last id.
+func TestChangeBeforeThePositionOfASourceWithoutASlot(t *testing.T) {
+	const consumedCount, sourceCount = 11, 20
+	resumeAfter := func(t *testing.T, change func(changed *testSource)) (before, after []string, rows []api.Row) {
+		t.Helper()
+		sources := newTestSources(sourceCount, 40, func(_ int, created *testSource) {
+			created.capabilities.CursorType = source.CursorKeyset
+			created.setCursorBytes(400)
+		})
+		node, changed := newTestEngine(t, sources), sources[sourceCount-2]
+		bookmark, before := bookmarkAfter(t, node, consumedCount*sourceCount), changed.listRowNames()
+		require.False(t, requireOpened(t, node, bookmark).token.State.Sources[sourceCount-2].Position.Hint.Cursor.Valid)
+		changed.update(func() { change(changed) })
+		return before, changed.listRowNames(), slices.DeleteFunc(requireRows(t, node, bookmark), func(row api.Row) bool { return row.Source != changed.name })
+	}
+	runOnFakeClock(t, "anchor deleted", func(t *testing.T) {
+		before, _, rows := resumeAfter(t, func(changed *testSource) { changed.rows = slices.Delete(changed.rows, consumedCount-1, consumedCount) })
+		require.Equal(t, before[consumedCount:], listRowNames(rows))
+		require.Empty(t, selectRows(rows, isMarked))
+	})
+	for deletedCount := range 3 {
+		runOnFakeClock(t, fmt.Sprintf("unread row moved back, %d deleted", deletedCount), func(t *testing.T) {
+			before, after, rows := resumeAfter(t, func(changed *testSource) {
+				changed.rows = slices.Concat([]testRow{{key: 1}}, changed.rows[deletedCount:30], changed.rows[31:])
+			})
+			requireEachRowOnce(t, after, rows, before[:consumedCount]...)
+			require.Len(t, selectRows(rows, isMarked), consumedCount+1-deletedCount)
+		})
+	}
+}

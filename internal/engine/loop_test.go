@@ -346,3 +346,18 @@ func TestCycleWithEmptyRepliesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCursorToTheFirstRowOfAnOrderlessSourceRepeatsNoRow(t *testing.T) {
+	for _, shape := range []struct{ sourceCount, rowCount int }{{1, 3000}, {60, 130}, {72, 130}} {
+		runOnFakeClock(t, fmt.Sprintf("%+v", shape), func(t *testing.T) {
+			sources := newOrderlessSources(shape.sourceCount, shape.rowCount+50, source.CursorOpaque)
+			node, faulty := newTestEngine(t, sources), sources[0]
+			faulty.intercept = goBackAt(0, shape.rowCount)
+			rows, _, err := readUntilError(t, node, api.SearchRequest{Query: "*", PageSize: new(200)}, faulty.name)
+			requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+			names := selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name })
+			require.LessOrEqual(t, len(names), shape.rowCount)
+			require.Equal(t, faulty.listRowNames()[:len(names)], names)
+		})
+	}
+}

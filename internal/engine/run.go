@@ -114,10 +114,8 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 		definition.Connector = w.token.Plan.PinStreamFormat(index, definition.Connector, &state.Position, &w.formatPins[index])
 	}
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
-	if w.token.State.IsBackward { // Rows that end both orders do not precede the first page.
-		definition.Capabilities.MaySortNullsLast = false
-		definition.SkipsLeadingTies = !w.token.State.HasStartTime()
-	}
+	definition.IsBackward, definition.HasStartTime = w.token.State.IsBackward, w.token.State.HasStartTime()
+	definition.CanTurn = w.token.Plan.Order != api.OrderInterleave && !w.token.State.HasUnorderedTies && !w.token.State.IsIncomplete
 	start := state.Position
 	if definition.Class == position.Keyset { // Token format 1 stores detectors for a keyset, which its stream does not update.
 		start.Detectors = position.Detectors{}

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // deliveries records the rows of a walk over one source.
@@ -319,7 +320,6 @@ func checkLiveTies(t *testing.T, seed uint64) {
 			require.False(t, tied.capabilities.OrdersTiesByID)
 			require.GreaterOrEqual(t, longestRun+1, tied.capabilities.MaxPageSize, "the run and both its neighbors fit in a reply")
 		}
-		defer t.Logf("CLASS long=%v byID=%v overlap=%v", longestRun > 10*tied.capabilities.MaxPageSize, tied.capabilities.OrdersTiesByID, canOverlapReplies) // DEBUG
 		if longestRun > 10*tied.capabilities.MaxPageSize { // TestTieThatMovesAheadInAVeryLongRunIsMarked shows this open bug.
 			delivered.unmarkedRepeats = nil
 		}
@@ -362,5 +362,68 @@ func TestConsumedTiesThatMoveBehindAnUnreadOneHideNone(t *testing.T) {
 				delivered.requireAll(t, ids)
 			}
 		}
+	}
+}
+
+// swapTiesDuringWalk swaps a consumed tie with an unread one in a source with replies of 10 rows, whose ties have no order.
+func swapTiesDuringWalk(t *testing.T, pushdown query.Pushdown, cursorType source.CursorType, tieCount int) (delivered deliveries) {
+	t.Helper()
+	tied, ids := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pushdown}), newRandom(0).Perm(tieCount)
+	tied.capabilities.CursorType, tied.capabilities.MaxPageSize = cursorType, 10
+	tied.setTies(ids)
+	node := newListEngine(t, tied)
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(10)}
+	for len(delivered.counts) < tieCount/2 {
+		request = delivered.readPages(t, node, request, 1)
+	}
+	ids[3], ids[tieCount-3] = ids[tieCount-3], ids[3]
+	tied.setTies(ids)
+	delivered.readPages(t, node, request, maxTestPages)
+	return delivered
+}
+
+func TestSwapInALongRunOfUnorderedTiesLosesNoRow(t *testing.T) {
+	for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownNone} {
+		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+			t.Logf("pushdown %s, cursor type %d", pushdown, cursorType)
+			delivered := swapTiesDuringWalk(t, pushdown, cursorType, 90)
+			delivered.requireAll(t, newRandom(0).Perm(90))
+			require.Len(t, swapTiesDuringWalk(t, pushdown, cursorType, 600).counts, 600+1)
+		}
+	}
+}
+
+// A run of more than 10 replies is compared only at its end.
+func TestTieThatMovesAheadInAVeryLongRunIsMarked(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
+		delivered := swapTiesDuringWalk(t, query.PushdownExact, source.CursorOffset, 600)
+		delivered.requireAll(t, newRandom(0).Perm(600))
+	})
+}
+
+func TestLongRunThatChangesOnEveryRequestRepeatsOnlyMarkedRows(t *testing.T) {
+	for seed := range uint64(5) {
+		tied, random := newListSource(pushedTimeField), newRandom(seed)
+		tied.capabilities.CursorType = source.CursorOffset
+		tied.setTies(random.Perm(600))
+		node := newSequentialEngine(t, tied)
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*"}, 4)
+		tied.update(func() {
+			tied.beforeRequest = func() {
+				left, right := random.IntN(150), 210+random.IntN(100)
+				tied.rows[left], tied.rows[right] = tied.rows[right], tied.rows[left]
+			}
+		})
+		for range 10 {
+			page, err := search(t, node, request)
+			if err != nil {
+				requireSourceFailure(t, err, "a", api.SourceChanged)
+				continue
+			}
+			delivered.addPage(page)
+			request.PageToken = page.NextPageToken
+		}
+		require.Empty(t, delivered.unmarkedRepeats, "seed %d", seed)
 	}
 }

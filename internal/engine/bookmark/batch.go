@@ -18,8 +18,9 @@ func countEarlierTies(batch *position.Batch) int {
 	return int(batch.Start.TieCount)
 }
 
-// getOpenEnd returns the position after the last row of batches, which end a stream, as if more rows could follow.
-func getOpenEnd(batches []*position.Batch) position.Position {
+// getOpenEnd returns the position after the last row of batches, which end a stream, as if more rows could follow. tail is
+// what was known before batches, since rows without a key may arrive too.
+func getOpenEnd(batches []*position.Batch, tail position.Tail) position.Position {
 	// A stream that has looked for rows without a key stands after every key, so also after the rows that will arrive.
 	last := len(batches) - 1
 	for last > 0 && batches[last].CountRows() == 0 && batches[last].Start.Key == position.LastKey {
@@ -28,7 +29,7 @@ func getOpenEnd(batches []*position.Batch) position.Position {
 	batch := batches[last]
 	end := batch.Simplify(batch.ConsumeRows(batch.Start, batch.CountRows()))
 	if batch.Rules.HasKey && end.Key.HasValue() {
-		end.Tail = position.TailAbsent
+		end.Tail = tail
 	}
 	return end
 }

@@ -110,7 +110,7 @@ func (r *Recorder) SetRows(list *List, start *token.Token, page *merge.Page, sco
 		if streamStart == start.State {
 			streamStart = start.State.Clone()
 		}
-		streamStart.Sources[index].Position = getOpenEnd(batches)
+		streamStart.Sources[index].Position = getOpenEnd(batches, start.State.Sources[index].Position.Tail)
 	}
 	if streamStart == start.State {
 		return nil

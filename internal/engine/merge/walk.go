@@ -206,6 +206,7 @@ func (w *Walk) deliverRow(index int, isLate bool) {
 	w.page.Rows = append(w.page.Rows, row)
 	w.byteCount += len(match.ID) + len(match.Fields)
 	w.state.RowOffset++
+	w.state.HasUnorderedTies = w.state.HasUnorderedTies || match.IsIrreversible
 }
 
 // loadBatch replaces the consumed batch of the source at index. Instead it may end the page or pass the source

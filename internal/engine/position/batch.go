@@ -24,6 +24,8 @@ type Match struct {
 	ID        string
 	Fields    []byte
 	MayRepeat bool
+	// IsIrreversible is true if the opposite order does not have the row at the opposite end.
+	IsIrreversible bool
 	// Locator is source.Row.Locator.
 	Locator string
 	// Request has returned the row, at ReplyIndex in its reply. The matches of one reply share the pointer.
@@ -134,7 +136,7 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 	}
 	ties := b.Hashes[start:rowCount]
 	b.updateDetectors(&position, ties, b.Hashes[rowCount:])
-	if b.Rules.HasKey && (position.TieCount == 0 || position.TieDigest != UnknownDigest) {
+	if b.Rules.Class != Unordered && (position.TieCount == 0 || position.TieDigest != UnknownDigest) {
 		position.TieDigest = AddToDigest(position.TieDigest, ties...)
 	}
 	position.TieCount += int64(len(ties))
@@ -165,6 +167,9 @@ func (b *Batch) updateDetectors(position *Position, ties, following []uint64) {
 	}
 	if !isUnordered {
 		return
+	}
+	if position.TieCount == 0 {
+		detectors.FirstRow = uint16(ties[0])
 	}
 	detectors.Candidate = DuplicateCandidate{}
 	detectors.Predecessor = uint16(position.Anchor.Bits)

@@ -146,6 +146,11 @@ func (c *Codec) codeKeylessProof(layout Layout, position *Position, detail Detai
 	if position.TieCount > 0 {
 		c.codeKeylessAnchor(layout, &position.Proof, detail)
 	}
+	// Without a cursor, the rows are read from the first one. GetHintedWidth has no space for their digest.
+	if layout.Class != Unordered && position.TieCount > 1 && (detail == DetailGuarded || detail == DetailFull && position.TieCount <= maxRereadUnorderedTies) &&
+		!c.IsFormat3 && c.CodeFlag(position.TieDigest != UnknownDigest) {
+		bitstream.CodeBits(c.Codec, &position.TieDigest, digestWidth)
+	}
 	if detail == DetailMinimal || layout.Class == Keyset {
 		if position.TieCount > 1 {
 			position.BrokenTrends = AllTrends
@@ -240,6 +245,7 @@ func (c *Codec) codeTrends(brokenTrends *Trends, detail Detail) {
 
 func (c *Codec) codeDetectors(layout Layout, position *Position) {
 	if position.TieCount <= 1 {
+		position.Detectors.FirstRow = uint16(position.Anchor.Bits)
 		return
 	}
 	if layout.Class == Unordered && !layout.HasStableCursors() && !c.IsRankShort {
@@ -247,6 +253,9 @@ func (c *Codec) codeDetectors(layout Layout, position *Position) {
 	}
 	if !position.HasIDTrend() {
 		c.codeExtreme(&position.Detectors.Extreme)
+	}
+	if firstRow := &position.Detectors.FirstRow; layout.Class == Unordered && !position.HasIDTrend() && !c.IsRankShort && !c.IsFormat3 {
+		bitstream.CodeBits(c.Codec, firstRow, neighborWidth)
 	}
 }
 

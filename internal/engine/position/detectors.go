@@ -15,7 +15,9 @@ type Detectors struct {
 	History History
 	// Predecessor and Successor hold the low bits of the hashes of the rows before and after the anchor, or zero.
 	Predecessor, Successor uint16
-	Candidate              DuplicateCandidate
+	// FirstRow does so for the first row of the stream.
+	FirstRow  uint16
+	Candidate DuplicateCandidate
 }
 
 const (

@@ -30,10 +30,18 @@ func getTimeKeyRange(isDescending bool) (first, last Key) {
 // StartAt returns the position of a seekable stream of times before the rows with key. The rows without a time are
 // reached through an empty range, so that the stream learns whether they end it.
 func StartAt(key Key, isDescending bool) Position {
-	if _, last := getTimeKeyRange(isDescending); key.Compare(last) > 0 {
-		key = last
+	if last := ClampTimeKey(key, isDescending); key != last {
+		key = last.GetSuccessor()
 	}
 	return Position{Proof: Proof{Key: key}, Hint: Hint{Origin: key}}
+}
+
+// ClampTimeKey returns key, or the greatest key of a time if that is less.
+func ClampTimeKey(key Key, isDescending bool) Key {
+	if _, last := getTimeKeyRange(isDescending); key.Compare(last) > 0 {
+		return last
+	}
+	return key
 }
 
 // StartAfter is StartAt for the position after those rows.

@@ -75,7 +75,7 @@ func (s *Stream) checkNextAddress(reply *Reply) error {
 
 // canBisect reports whether single rows of the stream can be fetched and compared with the position.
 func (r *reader) canBisect() bool {
-	return r.stream.IsAddressable() && verify.CanVerify(&r.stream.rules, &r.position.Proof)
+	return r.stream.IsAddressable() && verify.CanVerify(&r.stream.rules, &r.position.Proof) && !r.stream.hasSharedLead.Load()
 }
 
 // bisect moves a replay that is at the start of its range to shortly before the position, which is about guess rows into that range.

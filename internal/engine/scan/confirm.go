@@ -211,6 +211,9 @@ func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (
 			return r.readAgain(ctx, nil, position.Checkpoint{Cursor: reply.next}, rowCount)
 		},
 	}
+	if err := r.checkFirstRow(ctx, reply, cut, int64(len(known))); err != nil {
+		return 0, err
+	}
 	newCount, err := check.CountNewRows(&r.position, end-cut)
 	if reply.next.Valid && end-cut > lookaheadRows {
 		newCount = min(newCount, check.Rows.CountRows()-lookaheadRows)

@@ -122,6 +122,31 @@ func (r *reader) checkNoCycle(ctx context.Context, reply *Reply, maxReplies int6
 	return nil
 }
 
+// checkFirstRow returns a cursor_loop error if the first rows of an unordered stream come again from cut on, in the window that ends
+// with reply. The hashes of the last knownCount consumed rows are compared elsewhere.
+func (r *reader) checkFirstRow(ctx context.Context, reply *Reply, cut int, knownCount int64) error {
+	current, unread := &r.position, r.window.Hashes[cut:]
+	fingerprint := &current.Detectors.FirstRow
+	mayRepeat := slices.ContainsFunc(unread, func(hash uint64) bool { return uint16(hash) == *fingerprint })
+	if *fingerprint == 0 {
+		// No row of reply shows where its cursor leads. Without a consumed row before it, all of those may have been deleted.
+		mayRepeat = len(unread) >= reply.CountRows() && cut > 0
+	}
+	if !mayRepeat || current.HasIDTrend() || current.TieCount <= knownCount {
+		return nil
+	}
+	first, err := r.readRows(ctx, position.Checkpoint{}, 1)
+	if err != nil || first.CountRows() == 0 {
+		return err
+	}
+	*fingerprint = uint16(first.Hashes[0])
+	index := slices.Index(unread, first.Hashes[0])
+	if index < 0 {
+		return nil
+	}
+	return source.Errorf(api.SourceCursorLoop, "the cursor after row %d leads to the first row; none was delivered again", current.RowCount+int64(index))
+}
+
 // hashReply identifies reply by its last row, since a source may mint a new cursor for each reply.
 func hashReply(reply *Reply) uint64 {
 	if reply.CountRows() == 0 {

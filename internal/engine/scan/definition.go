@@ -72,8 +72,8 @@ type Definition struct {
 	OmitsContent bool
 	// StartsAtFirstRow is true if the walk has not started at a time or turned around.
 	StartsAtFirstRow bool
-	// SkipsLeadingTies is true if the walk has turned around, and no match with an inferred key lies ahead of it.
-	SkipsLeadingTies bool
+	// CanTurn is true if the walk offers previous pages, IsBackward if it reads one, and HasStartTime if it has started at a time.
+	CanTurn, IsBackward, HasStartTime bool
 	// IsOptional is true if the page can go on without this source.
 	IsOptional bool
 	// HasTightQuota and MaxConcurrency come from the source's declared limits. Under a tight quota the stream reads full replies,

@@ -68,7 +68,8 @@ func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (b
 // consumed tie shows that they were consumed too.
 func (r *reader) addLeadingTies(ctx context.Context, reply *Reply) error {
 	s, current := r.stream, &r.position
-	isBeforeTies := current.TieCount == 0 && (!s.SkipsLeadingTies || current.RowCount > 0)
+	// A walk turns around only if no match with an inferred key lies between its start and the position.
+	isBeforeTies := current.TieCount == 0 && (!s.IsBackward || s.HasStartTime || current.RowCount > 0)
 	if !s.HasKey || !current.Key.HasValue() || !isBeforeTies && !current.Inference.HasLeadingTies {
 		return nil
 	}

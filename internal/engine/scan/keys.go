@@ -55,6 +55,10 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	if len(reply.Keys) == 0 || !s.hasDeclaredKeys() {
 		return nil
 	}
+	if s.hasSharedLead.Load() && r.position.Key == position.LastKey {
+		keepSharedLead(reply)
+		return nil
+	}
 	if err := r.checkTailPosition(ctx, reply); err != nil {
 		return err
 	}

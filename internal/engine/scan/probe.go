@@ -98,6 +98,11 @@ func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 	if hasTime || !hasRows {
 		return position.TailAbsent, err
 	}
+	if s.Order != source.OrderOldest && s.Capabilities.MaySortNullsLast {
+		if hasSharedLead, err := s.probeSharedLead(ctx); hasSharedLead || err != nil {
+			return position.TailAbsent, err
+		}
+	}
 	if s.Order != source.OrderOldest {
 		return position.TailPresent, nil
 	}

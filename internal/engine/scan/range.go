@@ -75,10 +75,10 @@ func (d *Definition) isKeyPredicate(predicate *query.Predicate) bool {
 	return predicate.Field == d.Ordering.Field
 }
 
-// requiresKey reports whether the source rejects every row without a key by predicate. If the pushdown is inexact, it may return
-// a row whose content it withholds, which is a possible match.
+// requiresKey reports whether the source rejects every row without a key by predicate. A term of the query does not: a row whose
+// value is withheld or cannot be parsed is a possible match.
 func (d *Definition) requiresKey(predicate *query.Predicate) bool {
-	return d.isKeyPredicate(predicate) && (predicate.IsRangeBound || d.RangePushdown != query.PushdownInexact || d.Order == source.OrderSource)
+	return d.isKeyPredicate(predicate) && predicate.IsRangeBound
 }
 
 // canSeek reports whether a range can start at key.
@@ -108,8 +108,14 @@ func (s *Stream) isRangeOf(current *position.Position) bool {
 // opened ends where the reader does.
 func (r *reader) resolveRange() {
 	hint := &r.position.Hint
+	if hint.Origin.HasValue() && r.stream.keyType == query.Time && r.position.TieCount == 0 {
+		hint.Origin = position.ClampTimeKey(hint.Origin, r.stream.Ordering.IsDescending)
+	}
 	if hint.Origin != position.FirstKey && !r.stream.canSeek(hint.Origin) {
 		abandonRanges(&r.position)
+		if r.stream.hasSharedLead.Load() {
+			hint.Skip = r.position.TieCount
+		}
 	}
 	if !hint.Cursor.Valid && !hint.Next.Valid {
 		hint.Bound = r.bound
@@ -141,10 +147,7 @@ func (r *reader) applyRange(reply *Reply) {
 		if r.bound == position.FirstKey && end+r.window.CountRows() > 0 {
 			r.position.Tail = position.TailPresent
 		}
-		reply.Rows = reply.Slice(0, end)
-		reply.retainedEnd = min(reply.retainedEnd, end)
-		reply.firstRetained = min(reply.firstRetained, end)
-		reply.next = source.Cursor{}
+		reply.truncateRows(end)
 	}
 }
 

@@ -43,6 +43,14 @@ type Reply struct {
 // Release returns the memory of a reply that is not used, such as one that lost a hedge.
 func (r *Reply) Release() { r.transport.Release(r.byteCount) }
 
+// truncateRows makes r end its range after rowCount rows.
+func (r *Reply) truncateRows(rowCount int) {
+	r.Rows = r.Slice(0, rowCount)
+	r.retainedEnd = min(r.retainedEnd, rowCount)
+	r.firstRetained = min(r.firstRetained, rowCount)
+	r.next = source.Cursor{}
+}
+
 // RecoverPanic is deferred to turn a panic into *err, so that a reply that trips a parser fails one page and not
 // the node. The panic's value may hold row content, so only its type is reported.
 func RecoverPanic(err *error) {

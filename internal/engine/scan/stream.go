@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
@@ -23,6 +24,8 @@ type Stream struct {
 	readsKeys bool
 	// startsAtKey is true if the walk has started at a key, and has consumed no row of this source before this stream.
 	startsAtKey bool
+	// hasSharedLead is true if the walk runs backward, and the rows without a time that precede its first page lead this order too.
+	hasSharedLead atomic.Bool
 
 	// Readers run concurrently, and use none of the fields below.
 
@@ -34,6 +37,9 @@ type Stream struct {
 	splitter splitter
 	// getTail, if set, waits for the probe for rows without a key.
 	getTail func() (position.Tail, error)
+	// needsLeadProbe is true until hasSharedLead is known. isTailIrreversible is nil until it is.
+	needsLeadProbe     bool
+	isTailIrreversible *bool
 }
 
 // keyRange is the reader of a range, and its batches that the stream has yet to return.
@@ -76,7 +82,9 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	if s.position.Tail == position.TailUnknown && hasConjunct(s.Pushed, s.requiresKey) {
 		s.position.Tail = position.TailAbsent
 	}
-	s.Capabilities.MaySortNullsLast = s.Capabilities.MaySortNullsLast && !hasConjunct(s.Pushed, s.isKeyPredicate)
+	mayHaveFixedNulls := s.Capabilities.MaySortNullsLast && s.Class == position.Seekable && !hasConjunct(s.Pushed, s.isKeyPredicate)
+	s.Capabilities.MaySortNullsLast = mayHaveFixedNulls && !s.IsBackward // Rows that end both orders do not precede the first page.
+	s.needsLeadProbe = mayHaveFixedNulls && s.IsBackward
 	if !s.isRangeOf(&s.position) {
 		s.position = s.position.Rewind(s.Layout)
 	}
@@ -152,6 +160,9 @@ func (k *keyRange) collectBatch(ctx context.Context) error {
 // Next reads one batch toward demand, which must have missing rows. After an error the stream is at the same position, so
 // the call can be repeated. Requests for later batches may outlive the call, until ctx is done.
 func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Batch, error) {
+	if err := s.learnSharedLead(ctx, s.position.Key == position.LastKey); err != nil {
+		return nil, err
+	}
 	head := s.ranges[0]
 	if head.isIdle() {
 		if err := s.planRound(ctx, demand); err != nil {
@@ -176,6 +187,12 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	}
 	endsRange := head.isAtLastBatch()
 	if err := s.learnTail(ctx, batch, endsRange); err != nil {
+		return nil, err
+	}
+	if err := s.learnSharedLead(ctx, endsRange && head.bound == position.FirstKey); err != nil {
+		return nil, err
+	}
+	if err := s.markIrreversibleTail(ctx, batch); err != nil {
 		return nil, err
 	}
 	head.batches = head.batches[1:]
@@ -262,6 +279,8 @@ func (s *Stream) passRangeEnd(batch *position.Batch) {
 	case isBounded: // Each resume could pass the same empty replies again. A stalled range is not split, so its cursors make progress.
 		batch.End = batch.End.Rewind(s.Layout)
 		batch.End.Hint.Stall = stall
+	case s.hasSharedLead.Load() && batch.End.Key != position.LastKey:
+		batch.End = batch.End.SkipTo(position.LastKey)
 	case s.Capabilities.MaySortNullsLast && batch.End.Tail == position.TailAbsent && batch.Checkpoints.Origin.HasValue() && batch.End.RowCount > 0:
 		abandonRanges(&batch.End) // Rows without a time lead the stream, as blank values do, and null values may still end it.
 	case verify.IsStreamEnd(&batch.End.Proof, batch.Checkpoints.Origin):

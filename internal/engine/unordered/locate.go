@@ -74,6 +74,11 @@ func (l *locator) locate() verify.Result {
 		return verify.NewFound(0)
 	case current.TieCount == 0:
 		return verify.Result{Outcome: verify.Missed}
+	}
+	if result, isDecided := l.locateAfterPrefix(); isDecided {
+		return result
+	}
+	switch {
 	case l.ExpectedCut > 0 && l.ExpectedCut <= rowCount && l.isUnmoved(int(l.ExpectedCut)):
 		return l.accept(int(l.ExpectedCut))
 	case !current.Replay.IsActive && l.ExpectedCut > rowCount && !l.IsLast:

@@ -103,7 +103,7 @@ func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
 	}
 	current.Repeats = position.Repeats{RowCount: min(markedRows, position.MaxCount), AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)}
 	history := current.Detectors.History
-	current.Detectors = position.Detectors{History: history[:max(len(history)-lostCount, 0)], Candidate: current.Detectors.Candidate}
+	current.Detectors = position.Detectors{History: history[:max(len(history)-lostCount, 0)], FirstRow: current.Detectors.FirstRow, Candidate: current.Detectors.Candidate}
 	if len(history) <= lostCount {
 		current.Detectors.History = position.History("").AddRows(l.Hashes[:cut], len(history))
 	}

@@ -79,6 +79,12 @@ func (r *tieRun) locate(wasOrdered bool) (Result, error) {
 		result.IsUnverified = true
 		return result, nil
 	}
+	return r.locateInChangedRun()
+}
+
+// locateInChangedRun handles a run that was read from its start, and whose ties so far are not the consumed ones.
+func (r *tieRun) locateInChangedRun() (Result, error) {
+	current, isOrdered := r.current, r.rules.OrdersTies(&r.current.Proof)
 	// Ordered ties show the position wherever it has moved to. Others can do so only at its count.
 	isDecided := r.isEnded || r.countTiesBefore(r.end) >= current.TieCount
 	cut, hasEarlierTies := r.findCut(current.TieCount - 1)
@@ -136,7 +142,7 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 		tieCount++
 		digest = position.AddToDigest(digest, current.Anchor.Bits)
 	}
-	hasUnreadTie := current.TieDigest != position.UnknownDigest && tieCount >= current.TieCount && digest != current.TieDigest
+	hasUnreadTie := r.rules.HasKey && current.TieDigest != position.UnknownDigest && tieCount >= current.TieCount && digest != current.TieDigest
 	switch {
 	case cut == 0 && r.segment.Start != StartOfRange:
 		return Result{Outcome: Missed}, nil
@@ -148,11 +154,11 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 	case r.rules.HasFixedTies:
 	case r.needsEarlierTies(cut, !hasAnchor || hasUnreadTie):
 		return Result{Outcome: Missed}, nil
-	case current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest:
+	case current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest || !r.rules.HasKey:
 	case hasUnreadTie:
 		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
 		return r.restartRun(r.boundRepeats(cut))
-	case r.rules.HasKey && !hasAnchor && cut < r.end && current.Repeats == (position.Repeats{}):
+	case !hasAnchor && cut < r.end && current.Repeats == (position.Repeats{}):
 		current.Repeats.AnchorDigest = position.AddToDigest(0, current.Anchor.Bits) // It was deleted only if the order is kept.
 	}
 	if !hasAnchor {

@@ -36,3 +36,18 @@ func TestRowThatAnOwnerHasExcludedPassesTheGuard(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []source.Row{expected}, actual)
 }
+
+func TestReplacedMemberDoesNotReturnBehindTheGuard(t *testing.T) {
+	var replaced source.Row
+	_, err := replaced.Parse([]byte(`{"id":"1","tag":"old","tag":"new"}`))
+	require.NoError(t, err)
+	replaced.DropReplacedMembers(len(replaced.Members) - 1)
+	var fields []byte
+	_, err = Guard(excludingConnector{row: replaced}).FetchPage(t.Context(), source.PageRequest{Limit: 5}, func(row *source.Row) error {
+		fields = row.AppendFields(nil)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, replaced.AppendFields(nil), fields)
+	require.NotContains(t, string(fields), "old")
+}

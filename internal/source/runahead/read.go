@@ -39,9 +39,11 @@ func (c *connector) fetchHashes(
 
 // mainReply holds the rows at the main cursor until they are known not to repeat.
 type mainReply struct {
-	rows   []source.Row
-	hashes []uint64
-	next   source.Cursor
+	rows []source.Row
+	// memberCounts holds the number of members of each row, without those that its JSON has and an overlay has replaced.
+	memberCounts []int
+	hashes       []uint64
+	next         source.Cursor
 }
 
 func (c *connector) readMainReply(ctx context.Context, request source.PageRequest) (*mainReply, error) {
@@ -59,6 +61,7 @@ func (c *connector) readMainReply(ctx context.Context, request source.PageReques
 			}
 			byteCount += row.GetByteCount()
 			reply.rows = append(reply.rows, copyRow(row))
+			reply.memberCounts = append(reply.memberCounts, len(row.Members))
 			return nil
 		})
 		if !errors.Is(err, errBufferFull) {
@@ -97,6 +100,7 @@ func (r *mainReply) yieldRows(yield func(*source.Row) error) error {
 		if _, err := row.Parse(copied.JSON); err != nil {
 			return source.Errorf(api.SourceInvalidResponse, "a row is not a JSON object with an id")
 		}
+		row.DropReplacedMembers(r.memberCounts[index])
 		if err := yield(&row); err != nil {
 			return err
 		}

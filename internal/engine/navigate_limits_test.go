@@ -1,0 +1,126 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// fixedNullsSource has its rows without a time at the same end of both orders.
+type fixedNullsSource struct {
+	*listSource
+	newest *listSource
+}
+
+func (s fixedNullsSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if request.Order == source.OrderNewest {
+		return s.newest.FetchPage(ctx, request, yield)
+	}
+	return s.listSource.FetchPage(ctx, request, yield)
+}
+
+// runWithFixedNulls runs check for sources of 12 rows without a time and 18 with one.
+func runWithFixedNulls(t *testing.T, areNullsFirst bool, check func(t *testing.T, node *Engine, request api.SearchRequest)) {
+	t.Helper()
+	var timeless, timed []string
+	for id := 1; id <= 30; id++ {
+		if id <= 12 {
+			timeless = append(timeless, fmt.Sprintf(`{"id":"%d"}`, id))
+		} else {
+			timed = append(timed, formatTimedRow(id, id))
+		}
+	}
+	for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownInexact} {
+		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+			for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
+				runOnFakeClock(t, fmt.Sprintf("pushdown %s, cursor type %d, %s", pushdown, cursorType, order), func(t *testing.T) {
+					field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pushdown}
+					fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
+					fixed.rows, fixed.newest.rows = slices.Concat(timed, timeless), slices.Concat(timeless, timed)
+					if areNullsFirst {
+						fixed.rows, fixed.newest.rows = fixed.newest.rows, fixed.rows
+					}
+					capabilities := &fixed.capabilities
+					capabilities.MaySortNullsLast, capabilities.OrdersTiesByID, capabilities.CursorType, capabilities.MaxPageSize = true, true, cursorType, 7
+					check(t, newEngineOf(t, []*Source{newEngineSource("a", fixed, false)}, 512<<20), api.SearchRequest{Query: "*", Order: order, PageSize: new(5)})
+				})
+			}
+		}
+	}
+}
+
+// listRowsBefore returns the rows of the previous pages of page, each of which must lead back to the page after it.
+func listRowsBefore(t *testing.T, node *Engine, page *Page) []string {
+	t.Helper()
+	names := []string{}
+	for page.PreviousPageToken != "" {
+		previous := requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+		again := requirePage(t, node, api.SearchRequest{PageToken: previous.NextPageToken})
+		require.Equal(t, listRowNames(page.Rows), listRowNames(again.Rows))
+		names, page = append(listRowNames(previous.Rows), names...), previous
+	}
+	require.Empty(t, page.NoPreviousReason)
+	return names
+}
+
+func TestRowsWithoutATimeThatLeadBothOrdersPrecedeAStartTime(t *testing.T) {
+	runWithFixedNulls(t, true, func(t *testing.T, node *Engine, request api.SearchRequest) {
+		expected := requireWalk(t, node, request)
+		require.Len(t, expected, 30)
+		request.StartTime = formatSecond(20)
+		require.Equal(t, expected, append(listRowsBefore(t, node, requirePage(t, node, request)), requireWalk(t, node, request)...))
+	})
+}
+
+func TestPreviousPagesEndAtRowsWithoutATimeThatEndBothOrders(t *testing.T) {
+	runWithFixedNulls(t, false, func(t *testing.T, node *Engine, request api.SearchRequest) {
+		names := []string{}
+		for request.Query+request.PageToken != "" {
+			page := requirePage(t, node, request)
+			if len(names)+len(page.Rows) <= 18 {
+				require.Equal(t, names, listRowsBefore(t, node, page))
+			} else {
+				require.Equal(t, api.NoPreviousUnorderedTies, page.NoPreviousReason)
+			}
+			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
+		}
+		require.Len(t, names, 30)
+	})
+}
+
+func TestWalkTurnsAtTheLeastAndTheGreatestTime(t *testing.T) {
+	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
+		sources := []*listSource{newListSource(pushedTimeField), newListSource(pushedTimeField)}
+		for _, listed := range sources {
+			listed.capabilities.OrdersTiesByID = true
+			for id := range 9 {
+				value := []string{"null", `"0000-01-01T00:00:00Z"`, `"9999-12-31T23:59:59.999999999Z"`}[id/3]
+				listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d","time":%s}`, id, value))
+			}
+		}
+		node, names := newListEngine(t, sources...), []string{}
+		for request := (api.SearchRequest{Query: "*", Order: order, PageSize: new(2)}); request.Query+request.PageToken != ""; {
+			page := requirePage(t, node, request)
+			require.Equal(t, names, listRowsBefore(t, node, page))
+			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
+		}
+	}
+}
+
+func TestBookmarkShowsARowWithoutATimeThatArrivesAtTheEnd(t *testing.T) {
+	ended := newTestSource("a", 1000, func(index int) bool { return index%100 == 99 })
+	ended.setPushdown(query.PushdownNone)
+	ended.setTimePushdown(query.PushdownExact)
+	ended.capabilities.MaxPageSize = 1000
+	node := newTestEngine(t, []*testSource{ended})
+	page := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: api.OrderNewest})
+	ended.update(func() { ended.rows = slices.Insert(ended.rows, 0, testRow{key: 1, isMatch: true}) })
+	require.Equal(t, append(listRowNames(page.Rows), "a/1"), requireWalk(t, node, api.SearchRequest{PageToken: page.PageToken}))
+}

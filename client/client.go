@@ -37,6 +37,9 @@ type Options struct {
 	BearerToken string
 	// GetBearerToken, if set, supplies the token of each attempt instead of BearerToken.
 	GetBearerToken func(ctx context.Context) (string, error)
+	// InvalidateBearerToken, if set, is called with a token that got the status 401. The request is then sent once more,
+	// with the next result of GetBearerToken.
+	InvalidateBearerToken func(bearerToken string)
 	// MaxAttempts bounds the consecutive attempts that make no progress. 1 disables retries.
 	MaxAttempts int
 	// IdleTimeout fails an attempt that receives no byte for this long.
@@ -160,6 +163,10 @@ func (c *Client) fetchBody(ctx context.Context, method, target string, request a
 // sendRequest makes one attempt and returns a response with status 200. target is a relative path with optional
 // parameters.
 func (c *Client) sendRequest(ctx context.Context, method, target string, request any) (*http.Response, error) {
+	return c.sendWithBearerToken(ctx, method, target, request, c.options.InvalidateBearerToken != nil)
+}
+
+func (c *Client) sendWithBearerToken(ctx context.Context, method, target string, request any, canRenewToken bool) (*http.Response, error) {
 	var content []byte
 	if request != nil {
 		var err error
@@ -189,6 +196,11 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, request
 	response, err := doWithIdleTimeout(c.options.HTTPClient, httpRequest, c.options.IdleTimeout)
 	if err != nil {
 		return nil, err
+	}
+	if response.StatusCode == http.StatusUnauthorized && canRenewToken {
+		_ = response.Body.Close() // The second response is the one to report.
+		c.options.InvalidateBearerToken(bearerToken)
+		return c.sendWithBearerToken(ctx, method, target, request, false)
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()

@@ -103,7 +103,7 @@ func (f *serverFlags) buildClientWith(options client.Options) (*client.Client, e
 	}
 	options.BearerToken = strings.TrimSpace(token)
 	if token == "" && f.bearerTokenPath == "" && store.HasSession() {
-		options.GetBearerToken = store.GetBearerToken
+		options.GetBearerToken, options.InvalidateBearerToken = store.GetBearerToken, store.InvalidateBearerToken
 	}
 	return client.New(f.getServerURL(), options)
 }

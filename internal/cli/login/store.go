@@ -25,6 +25,8 @@ type Store struct {
 	mutex sync.Mutex
 	// token is nil until the file is read.
 	token *oauth2.Token
+	// invalidAccessToken is the last access token that the server refused.
+	invalidAccessToken string
 }
 
 // NewStore returns the store for serverURL, which has no trailing slash. A session is sent to no other server.
@@ -75,12 +77,25 @@ func (s *Store) save(token *oauth2.Token) error {
 func (s *Store) GetBearerToken(ctx context.Context) (string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.token.Valid() {
+	if !s.isUsable(s.token) {
 		if err := s.loadAndRenew(ctx); err != nil {
 			return "", err
 		}
 	}
 	return s.token.AccessToken, nil
+}
+
+// InvalidateBearerToken makes GetBearerToken renew the session if it is still bearerToken. A node can end a session
+// before its expiry, after a change of auth.grants or auth.session_lifetime.
+func (s *Store) InvalidateBearerToken(bearerToken string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.invalidAccessToken = bearerToken
+}
+
+// isUsable keeps a refused token that cannot be renewed, so that the user sees the server's reason.
+func (s *Store) isUsable(token *oauth2.Token) bool {
+	return token.Valid() && (token.AccessToken != s.invalidAccessToken || token.RefreshToken == "")
 }
 
 // loadAndRenew locks the directory, because a provider may end the sign-in if two commands use one refresh token.
@@ -105,13 +120,13 @@ func (s *Store) loadAndRenew(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return api.NewProblem(api.CodeUnauthenticated, "the stored session cannot be read: %v", err)
-	case stored.Valid():
+	case s.isUsable(stored):
 		s.token = stored
 		return nil
 	case stored.RefreshToken == "":
 		return api.NewProblem(api.CodeUnauthenticated, "the session has expired, and the identity provider issued no refresh token")
 	}
-	s.token, err = newOAuthConfig(s.serverURL).TokenSource(newOAuthContext(ctx), stored).Token()
+	s.token, err = newOAuthConfig(s.serverURL).TokenSource(newOAuthContext(ctx), &oauth2.Token{RefreshToken: stored.RefreshToken}).Token()
 	if err != nil {
 		return convertTokenError(err)
 	}

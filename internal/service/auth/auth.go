@@ -60,10 +60,3 @@ func buildGrantTable(patternsByGroup map[string][]string, sourceNames []string) 
 func (t grantTable) selectGroups(groups []string) []string {
 	return slices.DeleteFunc(slices.Clone(groups), func(group string) bool { return t[group] == nil })
 }
-
-func (t grantTable) buildIdentity(caller user) Identity {
-	canRead := func(sourceName string) bool {
-		return slices.ContainsFunc(caller.Groups, func(group string) bool { return t[group][sourceName] })
-	}
-	return Identity{ID: caller.Subject, Name: caller.Name, CanRead: canRead, DenialReason: caller.DenialReason}
-}

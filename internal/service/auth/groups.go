@@ -35,12 +35,12 @@ type groupSearch struct {
 	failure    string
 }
 
-// resolveUser returns the user of a verified ID token or bearer token. The groups come from the first of these that
+// searchGroups finds the groups of a verified ID token or bearer token. They come from the first of these that
 // has the claim: that token, Microsoft Graph if the token says that Entra left them out, the access token (Keycloak's
 // roles), and UserInfo (Okta).
-func (o *OIDC) resolveUser(ctx context.Context, verified *verifiedToken, accessToken string, isSignIn bool) (user, *api.Problem) {
+func (o *OIDC) searchGroups(ctx context.Context, verified *verifiedToken, accessToken string, isSignIn bool) (*groupSearch, *api.Problem) {
 	if verified.Subject == "" {
-		return user{}, api.NewProblem(api.CodeUnauthenticated, `the token has no "sub" claim`)
+		return nil, api.NewProblem(api.CodeUnauthenticated, `the token has no "sub" claim`)
 	}
 	search := &groupSearch{OIDC: o}
 	search.userID, _ = verified.claims["uid"].(string)
@@ -59,16 +59,20 @@ func (o *OIDC) resolveUser(ctx context.Context, verified *verifiedToken, accessT
 		}
 	}
 	if _, isUnavailable := errors.AsType[*url.Error](err); isUnavailable {
-		return user{}, newProviderProblem(err)
+		return nil, newProviderProblem(err)
 	}
 	if err != nil {
 		search.failure = fmt.Sprintf("; %.*v", 2*maxHintLength, err)
 	}
-	resolved := user{Subject: verified.Subject, Name: cmp.Or(search.name, verified.Subject), Groups: o.grants.selectGroups(search.groups)}
+	return search, nil
+}
+
+func (s *groupSearch) buildUser(subject string) user {
+	resolved := user{Subject: subject, Name: cmp.Or(s.name, subject), Groups: s.groups}
 	if len(resolved.Groups) == 0 {
-		resolved.DenialReason = search.explainDenial()
+		resolved.DenialReason = s.explainDenial()
 	}
-	return resolved, nil
+	return resolved
 }
 
 func (s *groupSearch) addClaims(claims map[string]any) {
@@ -142,13 +146,15 @@ func (s *groupSearch) fetchGraphGroups(ctx context.Context, accessToken string, 
 	return nil
 }
 
+func (o *OIDC) describeGroupsClaim() string {
+	return fmt.Sprintf("the claim %q (auth.groups_claim)", o.settings.GroupsClaim)
+}
+
+// explainDenial says why s.groups is empty.
 func (s *groupSearch) explainDenial() string {
-	claim := fmt.Sprintf("the claim %q (auth.groups_claim)", s.settings.GroupsClaim)
-	switch {
-	case s.isFound && len(s.groups) == 0:
+	claim := s.describeGroupsClaim()
+	if s.isFound {
 		return claim + " is empty"
-	case s.isFound:
-		return fmt.Sprintf("auth.grants names no value of %s, which holds: %.*s", claim, maxHintLength, strings.Join(s.groups, ", "))
 	}
 	reason := "the identity provider did not send " + claim + s.failure
 	if len(s.otherLists) > 0 {

@@ -24,7 +24,7 @@ const (
 	maxKeyLifetime = time.Minute
 	// minKeyFetchInterval bounds the load that tokens with unknown keys put on the provider.
 	minKeyFetchInterval = time.Second
-	// staleKeyTimeout bounds the wait for a provider that does not answer. The previous keys then serve.
+	// staleKeyTimeout bounds the wait for a provider that is known to be down. The previous keys then serve.
 	staleKeyTimeout = 2 * time.Second
 )
 
@@ -42,10 +42,13 @@ type keySet struct {
 	// checkedAt is the time of the last fetch, even if that failed.
 	checkedAt time.Time
 	lifetime  time.Duration
+	// hasFetchFailed is true if the last fetch failed.
+	hasFetchFailed bool
 }
 
 // getKeys returns keys that were checked within their lifetime. From half of that on it fetches them in the
-// background, so that only the first request after a pause waits.
+// background, so that only the first request after a pause waits. Older keys serve only if a fetch has failed
+// within maxKeyLifetime: a provider that is merely slow may have withdrawn one.
 func (p *Provider) getKeys(ctx context.Context) (*keySet, *api.Problem) {
 	keys := p.keys.Load()
 	if keys == nil {
@@ -53,15 +56,25 @@ func (p *Provider) getKeys(ctx context.Context) (*keySet, *api.Problem) {
 	}
 	switch age := p.getTime().Sub(keys.checkedAt); {
 	case age >= keys.lifetime:
-		ctx, cancel := context.WithTimeout(ctx, staleKeyTimeout)
-		defer cancel()
-		if fetched, problem := p.waitForKeys(ctx); problem == nil {
-			return fetched, nil
+		isDown := p.isOutageRecent(keys)
+		if isDown {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, staleKeyTimeout)
+			defer cancel()
+		}
+		_, problem := p.waitForKeys(ctx)
+		keys = p.keys.Load()
+		if problem != nil && !isDown && !p.isOutageRecent(keys) {
+			return nil, problem
 		}
 	case age >= keys.lifetime/2:
 		p.keyFetches.DoChan("", p.refreshKeys)
 	}
 	return keys, nil
+}
+
+func (p *Provider) isOutageRecent(keys *keySet) bool {
+	return keys.hasFetchFailed && p.getTime().Sub(keys.checkedAt) < maxKeyLifetime
 }
 
 func (p *Provider) waitForKeys(ctx context.Context) (*keySet, *api.Problem) {
@@ -90,7 +103,7 @@ func (p *Provider) refreshKeys() (any, error) {
 		keys = new(*previous)
 	}
 	if keys != nil {
-		keys.checkedAt = p.getTime()
+		keys.checkedAt, keys.hasFetchFailed = p.getTime(), err != nil
 		p.keys.Store(keys)
 	}
 	return nil, err

@@ -185,7 +185,7 @@ func BenchmarkAuthenticateBearer(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if name == "uncached" {
-					authenticator.identityByDigest.Purge()
+					authenticator.provider.userByBearer.Purge()
 				}
 				if _, problem := authenticator.Authenticate(request); problem != nil {
 					b.Fatal(problem)

@@ -1,14 +1,17 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"time"
 
+	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -24,6 +27,10 @@ const (
 
 	// accessTokenPrefix distinguishes a program's session from a JWT of the provider.
 	accessTokenPrefix = "fss1_"
+	// pendingAccessToken accompanies a new refresh token if the provider failed after it had issued that. A refusal could
+	// not carry the refresh token, and the old one may be single-use. It grants nothing: each request with it gets 503,
+	// and it expires at once, so the program's retry renews again.
+	pendingAccessToken = accessTokenPrefix + "pending"
 
 	// codeLifetime leaves time to paste the code into a program on another machine.
 	codeLifetime = 2 * time.Minute
@@ -34,6 +41,8 @@ const (
 	maxParameterBytes   = 200
 	maxTokenFormBytes   = 64 << 10
 )
+
+var errRenewalPending = errors.New("the renewal of the session is incomplete; renew it again")
 
 // programRequest is the part of a sign-in that a program started.
 type programRequest struct {
@@ -49,6 +58,8 @@ type programGrant struct {
 	CodeChallenge string `json:"c,omitempty"`
 	// RefreshToken is the provider's. It is empty if the provider issued none.
 	RefreshToken string `json:"r,omitempty"`
+	// isPending is true if RefreshToken was renewed and User was not.
+	isPending bool
 }
 
 // parseProgramRequest returns nil for the sign-in of the web page.
@@ -116,8 +127,12 @@ func (o *OIDC) IssueToken(writer http.ResponseWriter, request *http.Request) *ap
 		AccessToken: accessTokenPrefix + o.cookies.seal(accessPurpose, grant.User, o.getTime()),
 		TokenType:   "Bearer", ExpiresIn: int(o.settings.SessionLifetime.Seconds()),
 	}
+	if grant.isPending {
+		response.AccessToken, response.ExpiresIn = pendingAccessToken, 1
+	}
 	if grant.RefreshToken != "" {
-		response.RefreshToken = o.cookies.seal(refreshPurpose, programGrant{User: user{Subject: grant.User.Subject}, RefreshToken: grant.RefreshToken}, signedInAt)
+		owner := user{Subject: grant.User.Subject, Name: grant.User.Name}
+		response.RefreshToken = o.cookies.seal(refreshPurpose, programGrant{User: owner, RefreshToken: grant.RefreshToken}, signedInAt)
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(response) // A failed write means that the program has gone.
@@ -142,9 +157,30 @@ func (o *OIDC) renewGrant(ctx context.Context, grant programGrant) (programGrant
 	if err != nil {
 		return grant, convertTokenError("renewal of the sign-in", err)
 	}
-	verified, renewed, problem := o.readTokens(ctx, tokens)
-	if problem == nil && verified.Subject != grant.User.Subject {
-		problem = api.NewProblem(api.CodeUnauthenticated, "the identity provider renewed the sign-in for another subject")
+	renewed, problem := o.renewUser(ctx, grant.User, tokens)
+	if problem != nil && problem.Code == api.CodeOverloaded && tokens.RefreshToken != grant.RefreshToken {
+		return programGrant{User: grant.User, RefreshToken: tokens.RefreshToken, isPending: true}, nil
 	}
-	return renewed, problem
+	return programGrant{User: renewed, RefreshToken: tokens.RefreshToken}, problem
+}
+
+// renewUser resolves the user of a renewal, whose reply need not hold an ID token (OpenID Connect Core, 12.2).
+func (o *OIDC) renewUser(ctx context.Context, previous user, tokens *oauth2.Token) (user, *api.Problem) {
+	if rawIDToken, _ := tokens.Extra("id_token").(string); rawIDToken != "" {
+		verified, renewed, problem := o.readTokens(ctx, tokens)
+		if problem == nil && verified.Subject != previous.Subject {
+			problem = api.NewProblem(api.CodeUnauthenticated, "the identity provider renewed the sign-in for another subject")
+		}
+		return renewed.User, problem
+	}
+	known := &verifiedToken{IDToken: &oidc.IDToken{Subject: previous.Subject}}
+	search, problem := o.searchGroups(ctx, known, tokens.AccessToken, true)
+	if problem != nil {
+		return user{}, problem
+	}
+	if !search.isFound {
+		return user{}, api.NewProblem(api.CodeUnauthenticated, "the renewal has no ID token, and %s", search.explainDenial())
+	}
+	search.name = cmp.Or(previous.Name, search.name)
+	return o.compactSession(search.buildUser(previous.Subject)), nil
 }

@@ -99,7 +99,7 @@ func (o *OIDC) FinishSignIn(writer http.ResponseWriter, request *http.Request) *
 		return problem
 	}
 	if err := o.cookies.write(writer, sessionCookieName, grant.User, o.getTime(), o.settings.SessionLifetime); err != nil {
-		return api.NewProblem(api.CodeInternal, "the user is in too many groups of auth.grants: %v", err)
+		return api.NewProblem(api.CodeInternal, "store the session: %v", err)
 	}
 	http.Redirect(writer, request, "/", http.StatusSeeOther)
 	return nil
@@ -139,8 +139,11 @@ func (o *OIDC) readTokens(ctx context.Context, tokens *oauth2.Token) (*verifiedT
 	if problem != nil {
 		return nil, programGrant{}, problem
 	}
-	caller, problem := o.resolveUser(ctx, verified, tokens.AccessToken, true)
-	return verified, programGrant{User: caller, RefreshToken: tokens.RefreshToken}, problem
+	search, problem := o.searchGroups(ctx, verified, tokens.AccessToken, true)
+	if problem != nil {
+		return nil, programGrant{}, problem
+	}
+	return verified, programGrant{User: o.compactSession(search.buildUser(verified.Subject)), RefreshToken: tokens.RefreshToken}, nil
 }
 
 // SignOut does not redirect to the web page, which would sign the user in again at once.

@@ -107,6 +107,23 @@ func TestCommandSignsInRenewsAndSignsOut(t *testing.T) {
 	assert.Contains(t, node.runClientCommand("search", "*"), "unauthenticated")
 }
 
+func TestCommandRenewsASessionThatAChangeOfGrantsEnded(t *testing.T) {
+	t.Parallel()
+	provider := authtest.StartProvider(t)
+	provider.SignInClaims = authtest.Claims{"sub": "u1", "groups": []string{"legal-old", "legal-new", strings.Repeat("x", 4096)}}
+	sources := "sources:\n" + startMockSource(t, 3).formatEntry("mail")
+	node := newProcess(t, formatOIDC(provider, "")+sources).start()
+	grantMail := func(group string) {
+		node.reloadAfter(func() {
+			node.writeConfig(formatOIDC(provider, "grants: {"+group+": [mail]}, public_url: '"+node.url+"'") + sources)
+		})
+	}
+	grantMail("legal-old")
+	runLogin(t, node, false)
+	grantMail("legal-new")
+	assert.Contains(t, node.runClientCommand("search", "*"), "1 of 1 source searched")
+}
+
 func TestReloadThatDropsTheSealingKeyIsRefused(t *testing.T) {
 	t.Parallel()
 	node := newProcess(t, authNone+"sources:\n"+startMockSource(t, 100).formatEntry("mail")).start()

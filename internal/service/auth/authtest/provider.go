@@ -49,13 +49,26 @@ type Provider struct {
 	// IsDown makes every endpoint answer 503, and IsUserDisabled makes the token endpoint refuse.
 	IsDown, IsUserDisabled atomic.Bool
 	KeyRequestCount        atomic.Int64
+	// RotatesRefreshTokens makes each refresh token single-use. OmitsRenewedIDToken leaves the ID token out of a renewal.
+	RotatesRefreshTokens, OmitsRenewedIDToken bool
+
+	refreshTokenVersion atomic.Int64
+	// faultByPath holds an http.HandlerFunc for the next request of each path.
+	faultByPath sync.Map
 
 	key atomic.Pointer[ecdsa.PrivateKey]
 	// parametersByCode holds the query of each authorization request whose code is not redeemed yet.
 	parametersByCode sync.Map
 }
 
-const refreshToken = "refresh-token"
+func (p *Provider) getRefreshToken() string {
+	return fmt.Sprintf("refresh-token-%d", p.refreshTokenVersion.Load())
+}
+
+// InjectFault lets handler answer the next request for path.
+func (p *Provider) InjectFault(path string, handler http.HandlerFunc) {
+	p.faultByPath.Store(path, handler)
+}
 
 // StartProvider starts a provider on a loopback port, and stops it when the test ends.
 func StartProvider(t testing.TB) *Provider {
@@ -81,6 +94,10 @@ func StartProvider(t testing.TB) *Provider {
 	p.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if p.IsDown.Load() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		if fault, isInjected := p.faultByPath.LoadAndDelete(request.URL.Path); isInjected {
+			fault.(http.HandlerFunc)(writer, request)
 			return
 		}
 		routes.ServeHTTP(writer, request)
@@ -146,15 +163,21 @@ func (p *Provider) serveToken(writer http.ResponseWriter, request *http.Request)
 	stored, _ := p.parametersByCode.LoadAndDelete(request.PostFormValue("code"))
 	parameters, _ := stored.(url.Values)
 	_, secret, _ := request.BasicAuth()
-	isGranted := request.PostFormValue("refresh_token") == refreshToken ||
+	isGranted := request.PostFormValue("refresh_token") == p.getRefreshToken() ||
 		parameters.Get("code_challenge") == oauth2.S256ChallengeFromVerifier(request.PostFormValue("code_verifier"))
 	if secret != ClientSecret || !isGranted || p.IsUserDisabled.Load() {
 		writeJSON(writer, http.StatusBadRequest, Claims{"error": "invalid_grant"})
 		return
 	}
+	if p.RotatesRefreshTokens {
+		p.refreshTokenVersion.Add(1)
+	}
 	claims := Claims{"nonce": parameters.Get("nonce")}
 	maps.Copy(claims, p.SignInClaims)
-	tokens := Claims{"access_token": "opaque", "token_type": "Bearer", "id_token": p.SignToken(claims), "refresh_token": refreshToken}
+	tokens := Claims{"access_token": "opaque", "token_type": "Bearer", "id_token": p.SignToken(claims), "refresh_token": p.getRefreshToken()}
+	if p.OmitsRenewedIDToken && request.PostForm.Has("refresh_token") {
+		delete(tokens, "id_token")
+	}
 	if p.AccessTokenClaims != nil {
 		tokens["access_token"] = p.SignToken(p.AccessTokenClaims)
 	}

@@ -6,7 +6,7 @@
   day, with another order or other progress markers.
 - **Fix:** The gateway reports a stream format that names its method and hashes its settings. The token keeps it without the cursor.
   For a position of an earlier format, the node asks for each method that a release could have selected, and takes the one that has the
-  anchor at its count. If the source has changed so that none has, it takes the method of the token's release. Still open: nodes of
+  anchor nearest to its count. If the source has changed so that none has, it takes the method of the token's release. Still open: nodes of
   4153d1c and 311a144 send identical requests for an entry without `upstream`, so a new gateway cannot tell which gateway they began
   with. It assumes 4153d1c, which printed such entries. Refusing these requests would refuse every new search of those nodes too.
   Upgrading the nodes first avoids it.

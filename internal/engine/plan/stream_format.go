@@ -11,8 +11,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// maxProbeRequests bounds the requests that look for an anchor under one source.MethodRule.
-const maxProbeRequests = 64
+// maxProbeRequests bounds the requests that look for an anchor in one format, and maxProbeShift its distance from the expected row.
+const maxProbeRequests, maxProbeShift = 64, 1000
 
 // FormatPin holds the source.StreamFormat of one stream: that of its stored position, or else that of its first reply. It is safe
 // for concurrent use.
@@ -93,24 +93,28 @@ func (c *formatChecker) FetchPage(ctx context.Context, request source.PageReques
 }
 
 // probeFormat pins the format of a position that has neither a format nor a cursor, because an earlier release wrote it. That is the
-// format of the stream which has the anchor at the position's count. If the source has changed so that none has, rules[0] applies.
+// format of the stream which has the anchor nearest to the position's count. If none has it, rules[0] applies.
 func (c *formatChecker) probeFormat(ctx context.Context, request source.PageRequest) error {
 	request.OmitsContent, request.IsRecovering, request.IsUnverified = true, nil, nil
 	formats, err := c.listFormats(ctx, request)
 	if err != nil || len(formats) < 2 {
 		return err
 	}
-	for _, format := range formats {
-		request.StreamFormat = format
-		hasAnchor, err := c.findAnchor(ctx, request)
+	var nearest source.StreamFormat
+	for minShift := int64(maxProbeShift); len(formats) > 0 && minShift > 0; formats = formats[1:] {
+		request.StreamFormat = formats[0]
+		shift, err := c.measureAnchorShift(ctx, request, minShift)
 		if err != nil {
 			return err
 		}
-		if hasAnchor {
-			return c.pin.AddReply(format)
+		if shift < minShift {
+			nearest, minShift = formats[0], shift
 		}
 	}
-	return nil
+	if nearest == 0 {
+		return nil
+	}
+	return c.pin.AddReply(nearest)
 }
 
 // listFormats returns the distinct formats that the rules select, in their order.
@@ -128,19 +132,25 @@ func (c *formatChecker) listFormats(ctx context.Context, request source.PageRequ
 	return formats, nil
 }
 
-// findAnchor reports whether the anchor is the last of the first start.TieCount rows of the stream of request.
-func (c *formatChecker) findAnchor(ctx context.Context, request source.PageRequest) (hasAnchor bool, err error) {
-	anchor, missingCount, maxPageSize := c.start.Anchor, c.start.TieCount, int64(c.Capabilities().MaxPageSize)
+// measureAnchorShift returns the distance of the anchor from row start.TieCount in the stream of request, or maxShift if that is less.
+func (c *formatChecker) measureAnchorShift(ctx context.Context, request source.PageRequest, maxShift int64) (shift int64, err error) {
+	shift = maxShift
+	offset, maxPageSize := -c.start.TieCount, int64(c.Capabilities().MaxPageSize)
 	for range maxProbeRequests {
-		request.Limit = int(min(missingCount, maxPageSize))
+		request.Limit = int(min(shift-offset, maxPageSize))
+		if offset < 0 { // An unchanged source needs no row after the anchor.
+			request.Limit = int(min(-offset, maxPageSize))
+		}
 		request.Cursor, err = c.Connector.FetchPage(ctx, request, func(row *source.Row) error {
-			missingCount--
-			hasAnchor = missingCount == 0 && anchor.FindID([]uint64{xxh3.Hash(row.ID)}) == 0
+			offset++
+			if c.start.Anchor.FindID([]uint64{xxh3.Hash(row.ID)}) == 0 {
+				shift = min(shift, max(offset, -offset))
+			}
 			return nil
 		})
-		if err != nil || missingCount <= 0 || !request.Cursor.Valid {
+		if err != nil || offset >= shift || !request.Cursor.Valid {
 			break
 		}
 	}
-	return hasAnchor, err
+	return shift, err
 }

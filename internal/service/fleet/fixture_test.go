@@ -75,6 +75,9 @@ func formatRow(index int) string {
 
 func (c *fakeConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	c.requestCount.Add(1)
+	if err := request.ReportStreamFormat(fakeStreamFormat); err != nil {
+		return source.Cursor{}, err
+	}
 	var row source.Row
 	for index := range request.Limit {
 		if hook := c.beforeRow.Load(); hook != nil {

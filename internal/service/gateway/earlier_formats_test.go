@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
@@ -58,4 +59,22 @@ func TestTokenBeforeFormat4IsRefusedAfterAChangeOfItsTime(t *testing.T) {
 		w.node = newRoutedEngine(t, strings.ReplaceAll(entry, "created", "updated"), true)
 		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
 	})
+}
+
+func TestPositionWithoutFormatIsFoundInItsOwnOrderAfterAShift(t *testing.T) {
+	entry := serveCases(t)
+	unordered, seekable := startGateway(t, "", entry), startGateway(t, "", addTimePushdown.Replace(entry))
+	printed, _, _ := strings.Cut(unordered.entry, "upstream:")
+	for _, shift := range []int64{-2, 2} {
+		w := newWalk(newEngine(t, printed+"warm_connections: 0"), "*", api.OrderInterleave, 20)
+		expected := newWalk(w.node, "*", api.OrderInterleave, 20).readRows(t, caseCount)
+		w.readRows(t, 20)
+		w.dropCursor(t, func(state *merge.SourceState) {
+			dropStreamFormat(state)
+			state.Position.TieCount += shift // So many rows at the start of the source were deleted since.
+			state.Position.Hint.Skip += shift
+		})
+		w.node = newEngine(t, strings.Replace(printed, unordered.url, seekable.url, 1)+"warm_connections: 0")
+		assert.Equal(t, expected, w.readRows(t, 2*caseCount))
+	}
 }

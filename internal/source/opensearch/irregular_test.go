@@ -1,0 +1,100 @@
+//go:build connectors
+
+package opensearch
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/source/keyset"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
+)
+
+func TestIrregularDocuments(t *testing.T) {
+	f := fixture{testserver.StartOpenSearch(t)}
+	t.Run("MalformedTimes", f.testMalformedTimes)
+	t.Run("EpochAmongMissingNanos", f.testEpochAmongMissingNanos)
+	t.Run("FieldMappedAfterIndexing", f.testFieldMappedAfterIndexing)
+	t.Run("IndexCreatedAfterMappingLoad", f.testIndexCreatedAfterMappingLoad)
+	t.Run("EmptyID", f.testEmptyID)
+	t.Run("DerivedObject", f.testDerivedObject)
+	t.Run("NullValue", f.testNullValue)
+}
+
+func (f fixture) testMalformedTimes(t *testing.T) {
+	f.createIndex(t, "malformed", `"time": {"type": "date", "ignore_malformed": true}`, `{"id": 1, "time": "2024-03-01"}`,
+		`{"id": 2, "time": "2024-03-01 08:00:00"}`, `{"id": 3, "time": "03/01/2024"}`, `{"id": 4, "time": "2020-03-01 08:00:00"}`, `{"id": 5}`)
+	connector := f.newSubject(t, "index: malformed\nid_field: id\nfields: {time: {type: time}}").OpenConnector(t)
+	for text, expected := range map[string]string{"time>=2024-01-01": "1 2 3", "NOT time>=2024-01-01": "3 4 5"} {
+		for _, request := range []api.SearchRequest{{}, {Order: api.OrderOldest}, {Order: api.OrderNewest, StartTime: "2030-01-01"}} {
+			request.Query = text
+			conformance.CheckWalks(t, connector, request, strings.Fields(expected))
+		}
+	}
+}
+
+func (f fixture) testEpochAmongMissingNanos(t *testing.T) {
+	f.createIndex(t, "epoch", `"time": {"type": "date_nanos"}`, `{"id": 1}`, `{"id": 2, "time": "1970-01-01T00:00:00Z"}`, `{"id": 3}`,
+		`{"id": 4}`, `{"id": 5, "time": "2024-01-05"}`, `{"id": 6, "time": "1970-01-01T00:00:00.000000001Z"}`, `{"id": 7, "time": 0}`)
+	subject := f.newSubject(t, "index: epoch\nid_field: id\nfields: {time: {type: time}}")
+	connector := subject.OpenConnector(t)
+	assert.Equal(t, "1 3 4 2 7 6 5", listOldestIDs(t, connector))
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderNewest, StartTime: "2024-01-08"}, strings.Fields("1 2 3 4 5 6 7"))
+	conformance.RunOnAnyRows(t, subject)
+
+	// A stored cursor inside the run in which both kinds of document tie keeps that order.
+	for order, expected := range map[source.Order]string{source.OrderOldest: "4 7 6 5", source.OrderNewest: "2 1"} {
+		cursor := source.NewCursor(string(keyset.AppendCursor(nil, order, keyset.Key{ID: "3"})))
+		assert.Equal(t, strings.Fields(expected), conformance.ListIDs(conformance.ReadRows(t, connector, source.PageRequest{Order: order, Cursor: cursor, Limit: 1})))
+	}
+}
+
+func (f fixture) testFieldMappedAfterIndexing(t *testing.T) {
+	const values = `"owner": "alice", "tag": "red", "body": "zebra", "amount": 7, "time": "2024-03-01"}`
+	f.Send(t, http.MethodPut, "/late", `{"mappings": {"dynamic": false, "properties": {"id": {"type": "long"}}}}`)
+	f.createIndex(t, "multi", `"tag": {"type": "text"}`, `{"id": 1, `+values)
+	f.IndexDocuments(t, "late", []string{`{"id": 1, ` + values})
+	f.Send(t, http.MethodPut, "/late/_mapping", `{"dynamic": true}`)
+	f.Send(t, http.MethodPut, "/multi/_mapping", `{"properties": {"tag": {"type": "text", "fields": {"raw": {"type": "keyword"}}}}}`)
+	for _, index := range []string{"late", "multi"} {
+		f.Send(t, http.MethodPost, "/"+index+"/_doc?refresh", `{"id": 2, `+values)
+		subject := f.newSubject(t, "index: "+index+"\nid_field: id\n"+
+			"fields: {owner: {type: keyword}, tag: {type: keyword}, body: {type: text}, amount: {type: number}, time: {type: time}}")
+		conformance.CheckSearches(t, subject.OpenConnector(t), map[string]string{
+			"owner:alice": "1 2", "tag:red": "1 2", "zebra amount:7": "1 2", "time:2024-03-01": "1 2", "time:2024-03-02 OR owner:bob": "",
+		})
+	}
+}
+
+func (f fixture) testIndexCreatedAfterMappingLoad(t *testing.T) {
+	f.createIndex(t, "rolled-1", `"body": {"type": "text"}`, `{"id": 1, "body": "transfers"}`)
+	connector := f.newSubject(t, "index: rolled-*\nid_field: id\nfields: {body: {type: text}}").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"transfers": "1"})
+	f.createIndex(t, "rolled-2", `"body": {"type": "text", "analyzer": "english"}`, `{"id": 2, "body": "transfers"}`)
+	conformance.CheckSearches(t, connector, map[string]string{"transfers": "1 2"})
+}
+
+func (f fixture) testEmptyID(t *testing.T) {
+	f.createIndex(t, "blank", `"key": {"type": "keyword"}`, `{"key": ""}`, `{"key": "a"}`)
+	connector := f.newSubject(t, "index: blank\nid_field: key").OpenConnector(t)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*"}, []string{"(empty)", "a"})
+	conformance.CheckSearches(t, connector, map[string]string{`id:"(empty)"`: "(empty)"})
+}
+
+func (f fixture) testDerivedObject(t *testing.T) {
+	f.Send(t, http.MethodPut, "/derived", `{"mappings": {"derived": {"parsed": {"type": "object", "script": "emit('{}')", "properties": {"code": "keyword"}}}}}`)
+	f.IndexDocuments(t, "derived", []string{`{"id": 1}`})
+	conformance.CheckSearches(t, f.newSubject(t, "index: derived\nid_field: id").OpenConnector(t), map[string]string{"*": "1"})
+}
+
+func (f fixture) testNullValue(t *testing.T) {
+	f.createIndex(t, "nulls", `"closed": {"type": "date", "null_value": "1970-01-01"}`, `{"id": 1, "closed": null}`, `{"id": 2, "closed": "2019-01-01"}`)
+	connector := f.newSubject(t, "index: nulls\nid_field: id\nfields: {closed: {type: time}}").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"NOT closed<2020-01-01": "1", "closed<2020-01-01": "2"})
+}

@@ -1,0 +1,100 @@
+//go:build connectors
+
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
+)
+
+func TestJSONInArraysAndDomainsIsSearchedByValue(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, "CREATE DOMAIN note AS jsonb; CREATE DOMAIN memo AS note; CREATE DOMAIN memos AS memo[]")
+	const value = `'{"note": "see below\nkickback paid in Z\u00fcrich", "owner": "alice"}'`
+	for index, format := range []string{"ARRAY[%s::json]", "ARRAY[[%s::jsonb], [NULL::jsonb]]", "%s::memo", "ARRAY[%s::memo]::memos"} {
+		f.Execute(t, fmt.Sprintf("CREATE TABLE notes%d AS SELECT 1 AS id, %s AS body", index, fmt.Sprintf(format, value)))
+		subject := f.newSubject(t, fmt.Sprintf("table: notes%d\nid_column: id\ncolumns: {tag: body}\nfields: {body: {type: text}, tag: {type: keyword}}", index))
+		conformance.CheckSearches(t, subject.OpenConnector(t), map[string]string{"kickback": "1", "zürich": "1", "tag:alice": "1", "-tag:alice": ""})
+	}
+}
+
+func TestComparisonsReadTextThatTheServerCannotCast(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE payments (id int PRIMARY KEY, amount text, time text, body text); INSERT INTO payments VALUES
+		(1, '1250.00', '2024-03-01'), (2, '$1,250.00', '1709280000'), (3, '1,250.00', 'Fri, 1 Mar 2024 08:00:00 +0100 (CET)'),
+		(4, '1.250,00', 'early March'), (5, '$5', '20200301T080000Z'), (6, 'n/a', '0000-00-00'), (7, '5', '2020-01-01')`)
+	connector := f.newSubject(t, "table: payments\nid_column: id\nfields: {amount: {type: number}, time: {type: time}, body: {type: text}}").OpenConnector(t)
+	for _, term := range []string{"amount>1000", "time>=2024-01-01"} {
+		for text, expected := range map[string]string{term: "1 2 3 4", "NOT " + term: "4 5 6 7", term + " OR *zebra": "1 2 3 4"} {
+			for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest} {
+				conformance.CheckWalks(t, connector, api.SearchRequest{Query: text, Order: order}, strings.Fields(expected))
+			}
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: text, Order: api.OrderNewest, StartTime: "2030-01-01"}, strings.Fields(expected))
+		}
+	}
+}
+
+func TestYearFirstDateStyleBlocksNoRow(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `ALTER DATABASE postgres SET DateStyle = 'ISO, YMD';
+		CREATE TABLE events (id int, time text); INSERT INTO events VALUES (1, '2024-03-01'), (2, '03/01/2024'), (3, '1-Mar-2024')`)
+	connector := f.newSubject(t, "table: events\nid_column: id\nfields: {time: {type: time}}").OpenConnector(t)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "time:2024-03-01", Order: api.OrderNewest}, []string{"1", "2", "3"})
+}
+
+func TestEmptyIDBlocksNoRow(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, "CREATE TABLE cases (id text PRIMARY KEY); INSERT INTO cases VALUES (''), ('a')")
+	connector := f.newSubject(t, "table: cases\nid_column: id").OpenConnector(t)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*"}, []string{"(empty)", "a"})
+	require.NoError(t, connector.(source.RecordReader).FetchRecord(t.Context(), "(empty)", func(*source.Row) error { return nil }))
+}
+
+func TestChangedColumnTypeGivesNoWrongAnswer(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, "CREATE TABLE cases AS SELECT 1 AS id, 'legal'::text AS label")
+	subject := f.newSubject(t, "table: cases\nid_column: id\nfields: {label: {type: keyword}}")
+	searched, counted := subject.OpenConnector(t), subject.OpenConnector(t)
+	for _, each := range []source.Connector{searched, counted} {
+		require.Equal(t, []string{"1"}, conformance.SearchIDs(t, each, "label:legal"))
+	}
+	f.Execute(t, "ALTER TABLE cases ALTER label TYPE text[] USING ARRAY[label]")
+	request := conformance.NewRequest(t, searched, "label:legal")
+	conformance.RequireFailure(t, searched, request, api.SourceUnreachable, "columns")
+	conformance.CheckSearches(t, searched, map[string]string{"label:legal": "1", "-label:legal": ""})
+	_, err := counted.(source.Counter).CountRows(t.Context(), request.Filter)
+	require.ErrorContains(t, err, "columns")
+	count, err := counted.(source.Counter).CountRows(t.Context(), request.Filter)
+	require.NoError(t, err)
+	assert.Equal(t, api.HitCount{Count: 1, Exact: true}, count)
+}
+
+func checkEndOfDay(t *testing.T, fieldName string) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, "CREATE TABLE tasks AS SELECT 1 AS id, '2024-03-01T23:59:59.9999999Z'::text AS "+fieldName)
+	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {"+fieldName+": {type: time}}").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{fieldName + ":2024-03-01": "1", fieldName + ":2024-03-02": ""})
+}
+
+func TestTextTimeIsNotRoundedIntoTheNextDay(t *testing.T) { checkEndOfDay(t, "due") }
+
+func TestSortedTextTimeIsNotRoundedIntoTheNextDay(t *testing.T) {
+	knownbug.Run(t, `Messages:\s+time:2024-03-01`, func(t *testing.T) { checkEndOfDay(t, "time") })
+}
+
+func TestBinaryColumnIsListedAsUnsearchable(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, "CREATE TABLE files (id int, body bytea); INSERT INTO files VALUES (1, 'zebra'), (2, NULL)")
+	connector := f.newSubject(t, "table: files\nid_column: id\nfields: {body: {type: text}}").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"unsearchable:true": "1"})
+}

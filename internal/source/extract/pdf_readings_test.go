@@ -152,3 +152,11 @@ func TestListsAFontWithAWrongButPlausibleMapping(t *testing.T) {
 		assert.True(t, len(result.UnsearchableParts) > 0 || strings.Contains(listWords(result), joinWords("kickback")), "neither searched nor listed")
 	})
 }
+
+func TestDoesNotRepeatTheLinesOfUnspacedText(t *testing.T) {
+	result := readContent(t, "a", filesample.PDF{
+		Content:     formatPage("/G 10 Tf " + strings.Repeat("<53174eac5e02> ' ", 3)),
+		FontEntries: "/G << /Subtype /Type0 /DescendantFonts [<< >>] /Encoding /UniGB-UCS2-H >>",
+	}.Build())
+	assert.Equal(t, Result{Texts: []Text{{"a", "北京市\n北京市\n北京市"}}}, result)
+}

@@ -149,7 +149,11 @@ func (b *workbook) readNumber(text string, styleIndex int) (string, error) {
 	format := b.formats[styleIndex]
 	text = b.formatNumber(text, format)
 	for _, mask := range format.masks {
-		for _, reading := range []string{value, mask.formatValue(value)} {
+		shown := mask.formatValue(value)
+		if err := b.x.spend(len(mask.placeholders) + len(shown)); err != nil {
+			return "", err
+		}
+		for _, reading := range []string{value, shown} {
 			if reading == text || "-"+reading == text {
 				continue
 			}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
 const (
@@ -55,6 +57,9 @@ func (t *textLine) mayWrapInto(next *textLine) bool {
 	tail, _, _ := strings.Cut(next.text, " ")
 	switch {
 	case !next.isContinuation || !hasSameSize(t.last, next.first):
+		return false
+	case fold.IsUnspaced(getLastRune(head)) || fold.IsUnspaced(getFirstRune(tail)):
+		// A search matches such text across a line break.
 		return false
 	case unicode.Is(unicode.Hangul, getLastRune(head)) && unicode.Is(unicode.Hangul, getFirstRune(tail)):
 		return true

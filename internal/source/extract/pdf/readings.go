@@ -89,7 +89,10 @@ func (l *layout) writePassage(words []string, indexes []int) {
 func (l *layout) writePartialJoins(word string) {
 	isMarker := func(character rune) bool { return strings.ContainsRune(allMarkers, character) }
 	fragments := strings.FieldsFunc(strings.ReplaceAll(word, markerOptionalHyphen, ""), isMarker)
-	for length := 2; length < len(fragments); length++ {
+	if len(fragments) > 1 && strings.Contains(word, markerOptionalHyphen) {
+		l.reader.writeNote(strings.Join(fragments, ""))
+	}
+	for length := 2; length < len(fragments) && length <= 4*maxFragmentCount; length++ {
 		// A longer word may still have a separate one before it and after it.
 		if length > maxFragmentCount && length < len(fragments)-2 {
 			continue

@@ -8,7 +8,11 @@ package extract
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
@@ -78,19 +82,57 @@ type Extractor struct {
 	Memory *Memory
 	// MaxFileMemoryBytes, unless 0, bounds the content, the working memory and the text of one file together.
 	MaxFileMemoryBytes int
+
+	// workingBytes is the memory of the running extractions, which MaxFileMemoryBytes also bounds. Each holds one unit of lock,
+	// or all units to run alone.
+	workingBytes atomic.Int64
+	lock         *semaphore.Weighted
 }
+
+const lockUnitCount = math.MaxInt32
+
+var errParallelMemory = errors.New("parallel extractions exceed MaxFileMemoryBytes")
 
 // New returns an Extractor that charges account, which may be nil.
 func New(account source.MemoryAccount) *Extractor {
-	return &Extractor{Memory: &Memory{account: account}}
+	return &Extractor{Memory: &Memory{account: account}, lock: semaphore.NewWeighted(lockUnitCount)}
 }
 
 // ReadFile returns the text of file. No content causes an error: that is the error of ctx or of the memory account,
 // unchanged. The result does not refer to file.Content, and is not charged.
 func (e *Extractor) ReadFile(ctx context.Context, file File) (Result, error) {
+	result, err := e.readWithLock(ctx, file, 1)
+	if errors.Is(err, errParallelMemory) {
+		return e.readWithLock(ctx, file, lockUnitCount)
+	}
+	return result, err
+}
+
+// reserveWorkingMemory charges byteCount bytes to a running extraction.
+func (e *Extractor) reserveWorkingMemory(byteCount int) error {
+	err := errParallelMemory
+	if e.workingBytes.Add(int64(byteCount)) <= int64(cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)) {
+		err = e.Memory.Reserve(byteCount)
+	}
+	if err != nil {
+		e.workingBytes.Add(-int64(byteCount))
+	}
+	return err
+}
+
+func (e *Extractor) releaseWorkingMemory(byteCount int) {
+	e.Memory.Release(byteCount)
+	e.workingBytes.Add(-int64(byteCount))
+}
+
+func (e *Extractor) readWithLock(ctx context.Context, file File, unitCount int64) (Result, error) {
+	if err := e.lock.Acquire(ctx, unitCount); err != nil {
+		return Result{}, err
+	}
+	defer e.lock.Release(unitCount)
 	memoryBytes := max(0, cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)-len(file.Content))
 	x := extraction{
-		ctx: ctx, memory: e.Memory, remainingMemoryBytes: memoryBytes, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes,
+		ctx: ctx, extractor: e, remainingMemoryBytes: memoryBytes, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes,
 	}
 	err := x.addPart(file.Name, func() error { return x.readFile(file) })
 	x.refund(memoryBytes - x.remainingMemoryBytes)

@@ -10,9 +10,9 @@ import (
 
 // extraction is the state of one call of ReadFile.
 type extraction struct {
-	ctx    context.Context
-	memory *Memory
-	result Result
+	ctx       context.Context
+	extractor *Extractor
+	result    Result
 	// memoryErr is the first refusal of memory. It fails the extraction, even if a partError is reported in its stead.
 	memoryErr error
 
@@ -105,7 +105,7 @@ func (x *extraction) charge(byteCount int) error {
 		return partError{ReasonTooLarge}
 	}
 	if x.memoryErr == nil {
-		x.memoryErr = x.memory.Reserve(byteCount)
+		x.memoryErr = x.extractor.reserveWorkingMemory(byteCount)
 	}
 	if x.memoryErr == nil {
 		x.remainingMemoryBytes -= byteCount
@@ -115,7 +115,7 @@ func (x *extraction) charge(byteCount int) error {
 
 // refund undoes charge.
 func (x *extraction) refund(byteCount int) {
-	x.memory.Release(byteCount)
+	x.extractor.releaseWorkingMemory(byteCount)
 	x.remainingMemoryBytes += byteCount
 }
 

@@ -1,8 +1,12 @@
 package extract
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -47,4 +51,31 @@ func TestPlainTextNeedsThreeTimesItsSize(t *testing.T) {
 	result, _ := readWithinMemory(t, File{Name: "a.csv", Content: content}, 3*len(content))
 	assert.Empty(t, result.UnsearchableParts)
 	assert.True(t, strings.HasSuffix(result.Texts[0].Text, "kickback"))
+}
+
+// yieldingContext makes the extractions of a synctest bubble advance in turn.
+type yieldingContext struct{ context.Context }
+
+func (c yieldingContext) Err() error {
+	time.Sleep(time.Millisecond)
+	return c.Context.Err()
+}
+
+func TestParallelFilesNeedTheMemoryOfOnlyOne(t *testing.T) {
+	file := File{Name: "a.pdf", Content: filesample.Build("pdf", strings.Repeat(sentence+"\n", 2000))}
+	expected, neededBytes := readWithinMemory(t, file, 0)
+	synctest.Test(t, func(t *testing.T) {
+		extractor := New(&failingAccount{remainingCallCount: -1})
+		extractor.MaxFileMemoryBytes = 2 * neededBytes
+		var readers sync.WaitGroup
+		for range 8 {
+			readers.Go(func() {
+				result, err := extractor.ReadFile(yieldingContext{t.Context()}, file)
+				assert.Equal(t, expected, result)
+				assert.NoError(t, err)
+			})
+		}
+		readers.Wait()
+		assert.LessOrEqual(t, extractor.Memory.peakBytes, extractor.MaxFileMemoryBytes)
+	})
 }

@@ -50,6 +50,7 @@ type operation struct {
 	source.PageRequest
 	// prefix starts every key that can pass Filter.
 	prefix      string
+	account     boundedAccount
 	extractor   *extract.Extractor
 	extractions *semaphore.Weighted
 	// pushed, possible and certain read only what a listing gives. The last two are nil unless Residual reads content.
@@ -66,9 +67,10 @@ type operation struct {
 
 func (c *connector) newOperation(request source.PageRequest) *operation {
 	o := &operation{
-		connector: c, PageRequest: request, prefix: c.selectPrefix(request.Filter), extractor: extract.New(request.Memory),
+		connector: c, PageRequest: request, prefix: c.selectPrefix(request.Filter), account: boundedAccount{account: request.Memory},
 		pushed: match.Compile(request.Filter), extractions: semaphore.NewWeighted(maxExtractionCount),
 	}
+	o.extractor = extract.New(&o.account)
 	o.extractor.MaxFileMemoryBytes = c.environment.MaxFileMemoryBytes
 	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
 		o.possible = match.Compile(request.Residual.AssumeValues(isContentField, true))
@@ -201,6 +203,11 @@ func (o *operation) yieldEntries(ctx context.Context, depth int, yield func(*sou
 	defer o.discardContent()
 	defer readers.Wait()
 	defer cancel()
+	if depth > 1 {
+		o.account.maxBytes.Store(int64(o.extractor.MaxFileMemoryBytes))
+	} else {
+		o.account.maxBytes.Store(0)
+	}
 	resultByEntry := map[*entry]chan error{}
 	for unstarted := o.entries; len(o.entries) > 0; o.entries = o.entries[1:] {
 		for ; len(unstarted) > 0 && len(resultByEntry) < depth; unstarted = unstarted[1:] {

@@ -62,3 +62,23 @@ func TestConcurrentScansDoNotExhaustTheBudget(t *testing.T) {
 	}
 	scans.Wait()
 }
+
+// A file whose memory grows in small steps can take the last byte of a budget, and the account keeps the peak.
+func TestParallelExtractionLeavesMemoryForTheRows(t *testing.T) {
+	const memoryLimit, fileCount = 4 << 20, 200
+	open := func(settings *config.Source, environment source.Environment) (source.Connector, error) {
+		environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(memoryLimit, false)
+		return Open(settings, environment)
+	}
+	bucket := startBucket(t, nil)
+	for index := range fileCount {
+		bucket.Put(fmt.Sprint(index), []byte(strings.Repeat("zebra ", 5000)))
+	}
+	connector := conformance.NewSubject(t, open, "name: files\ntype: s3\nurl: "+bucket.URL).OpenConnector(t)
+	var budget limitedAccount
+	budget.remainingBytes.Store(memoryLimit * 55 / 100)
+	request := conformance.NewRequest(t, connector, "zebra")
+	request.Memory, request.Limit = &budget, fileCount
+	assert.Len(t, conformance.ReadRows(t, connector, request), fileCount)
+	assert.GreaterOrEqual(t, budget.remainingBytes.Load(), int64(memoryLimit/10))
+}

@@ -1,17 +1,13 @@
 // Package audit records who searched what. A query can hold the same words as a row, so this log is the only
-// output of a node that holds query text. It holds no row content and no tokens.
+// output of a node that holds query text. It holds no row content, no ids and no tokens.
 package audit
 
 import (
-	"encoding/json"
+	"crypto/sha256"
 	"fmt"
-	"io"
-	"os"
-	"sync"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/config"
 )
 
 // OutcomeServed is the Outcome of an answered request. A refused request has the code of its problem.
@@ -43,48 +39,9 @@ type Event struct {
 	MayRepeatCount int      `json:"may_repeat_count,omitempty"`
 	// CountsBySource is the result of a count.
 	CountsBySource map[string]int64 `json:"counts_by_source,omitempty"`
-	// RecordID is the id that a request for one record named.
-	RecordID string `json:"record_id,omitempty"`
+	// RecordIDDigest is HashRecordID of the id that a request for one record named.
+	RecordIDDigest string `json:"record_id_sha256,omitempty"`
 }
 
-// Log appends events as JSON Lines, each with one unbuffered write. It is safe for concurrent use.
-type Log struct {
-	mutex  sync.Mutex
-	writer io.Writer
-	file   *os.File
-}
-
-// New returns a log that writes to writer and does not close it.
-func New(writer io.Writer) *Log { return &Log{writer: writer} }
-
-// Open returns a log for the value of audit_log. It creates a missing file, readable only by its owner.
-func Open(destination string) (*Log, error) {
-	if destination == config.AuditLogStdout {
-		return New(os.Stdout), nil
-	}
-	file, err := os.OpenFile(destination, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("open audit_log: %w", err)
-	}
-	return &Log{writer: file, file: file}, nil
-}
-
-// Write appends event.
-func (l *Log) Write(event *Event) error {
-	line, err := json.Marshal(event)
-	if err != nil {
-		return err
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	_, err = l.writer.Write(append(line, '\n'))
-	return err
-}
-
-// Close closes the file that Open opened.
-func (l *Log) Close() error {
-	if l.file == nil {
-		return nil
-	}
-	return l.file.Close()
-}
+// HashRecordID returns the SHA-256 of id in hexadecimal. An id can be a file's path or a person's address.
+func HashRecordID(id string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(id))) }

@@ -47,7 +47,7 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 	_ = logLevel.UnmarshalText([]byte(settings.LogLevel)) // The configuration is validated.
 	g := &Gateway{
 		settings: settings, upstreamByName: map[string]*upstream{}, registry: daemon.NewRegistry(version),
-		logger:     slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: logLevel})),
+		logger:     daemon.NewLogger(logOutput, logLevel),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	var err error
@@ -80,11 +80,12 @@ func (g *Gateway) Close() {
 }
 
 // Run serves on the configured address until ctx is done, then drains. It changes settings of the whole process:
-// the garbage collector's and the core dump limit.
+// the garbage collector's, the handling of SIGPIPE and the core dump limit.
 func (g *Gateway) Run(ctx context.Context) error {
 	if err := daemon.DisableCoreDumps(); err != nil {
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
+	daemon.HandleBrokenPipes()
 	daemon.TuneGarbageCollector(int64(g.settings.MemoryLimit))
 	listener, err := net.Listen("tcp", g.settings.Listen)
 	if err != nil {

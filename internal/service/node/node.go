@@ -59,14 +59,15 @@ type node struct {
 	drainEndTime time.Time
 }
 
-// Run serves until ctx is done, then drains. It changes settings of the whole process: the garbage collector's
-// and the core dump limit.
+// Run serves until ctx is done, then drains. It changes settings of the whole process: the garbage collector's,
+// the handling of SIGPIPE and the core dump limit.
 func Run(ctx context.Context, options Options) error {
 	if err := daemon.DisableCoreDumps(); err != nil {
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
+	daemon.HandleBrokenPipes()
 	n := &node{options: options}
-	n.logger = slog.New(slog.NewJSONHandler(options.LogOutput, &slog.HandlerOptions{Level: &n.logLevel}))
+	n.logger = daemon.NewLogger(options.LogOutput, &n.logLevel)
 	files := fileSet{}
 	if err := n.initialize(files); err != nil {
 		return err

@@ -43,7 +43,7 @@ func (x *exchange) auditRecord() error {
 	if x.backend.AuditLog == nil {
 		return nil
 	}
-	return x.writeAuditEvent(&audit.Event{Outcome: audit.OutcomeServed, Sources: []string{x.recordRequest.Source}, RecordID: x.recordRequest.ID, RowCount: 1})
+	return x.writeAuditEvent(&audit.Event{Outcome: audit.OutcomeServed, Sources: []string{x.recordRequest.Source}, RecordIDDigest: audit.HashRecordID(x.recordRequest.ID), RowCount: 1})
 }
 
 func (x *exchange) auditExplanation(explanation *api.Explanation) error {
@@ -59,6 +59,21 @@ func (x *exchange) auditExplanation(explanation *api.Explanation) error {
 	return x.writeAuditEvent(event)
 }
 
+// decodeForAudit decodes a request that is refused before its handler runs. A malformed one is not audited.
+func (x *exchange) decodeForAudit() {
+	if x.backend.AuditLog == nil {
+		return
+	}
+	switch x.route.name {
+	case "search", "export", "count":
+		_, _ = x.readRequest(searchMembers)
+	case "explain":
+		_, _ = x.readRequest(explainMembers)
+	case "record", "content":
+		_ = x.readRecordRequest()
+	}
+}
+
 // auditRefusal records x.problem if an authenticated caller sent a well-formed request.
 func (x *exchange) auditRefusal() {
 	event := &audit.Event{Outcome: string(x.problem.Code), Sources: listSourceNames(x.problem.Sources)}
@@ -69,7 +84,7 @@ func (x *exchange) auditRefusal() {
 		event.Query = fmt.Sprintf("%.*s", maxAuditedQueryLength, x.searchRequest.Query)
 	case x.recordRequest != nil:
 		event.Sources = []string{x.recordRequest.Source}
-		event.RecordID = x.recordRequest.ID
+		event.RecordIDDigest = audit.HashRecordID(x.recordRequest.ID)
 	default:
 		return
 	}

@@ -10,6 +10,9 @@ func handleCount(x *exchange) error {
 	s := &lineStream{exchange: x}
 	return s.serve(func(request *api.SearchRequest) error {
 		return s.backend.Engine.Count(s.request.Context(), s.getCaller(), request, func(report *engine.CountReport) error {
+			if err := s.checkGrants(report.SourceNames); err != nil {
+				return err
+			}
 			// Progress already discloses matches, so the start is audited as well as the result.
 			if s.status == 0 || report.End {
 				if err := s.auditCount(report); err != nil {

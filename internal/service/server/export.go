@@ -35,6 +35,9 @@ func handleExport(x *exchange) error {
 
 func (s *exportStream) writePage(page *engine.Page) error {
 	if !page.IsHeartbeat {
+		if err := s.checkGrants(page.SourceNames); err != nil {
+			return err
+		}
 		if err := s.recordPage(page); err != nil {
 			return err
 		}

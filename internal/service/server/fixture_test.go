@@ -122,6 +122,6 @@ func assertProblem(t *testing.T, recorder *httptest.ResponseRecorder, status int
 func (e *fakeEngine) Count(ctx context.Context, caller engine.Caller, request *api.SearchRequest, emit func(*engine.CountReport) error) error {
 	return e.Export(ctx, caller, request, func(page *engine.Page) error {
 		counts := &api.Counts{Count: page.RowOffset + 1, CountsBySource: map[string]int64{"mail": page.RowOffset + 1}}
-		return emit(&engine.CountReport{Query: page.Query, CountLine: api.CountLine{End: page.NextPageToken == "", PageToken: page.NextPageToken, Counts: counts}})
+		return emit(&engine.CountReport{Query: page.Query, SourceNames: page.SourceNames, CountLine: api.CountLine{End: page.NextPageToken == "", PageToken: page.NextPageToken, Counts: counts}})
 	})
 }

@@ -109,14 +109,15 @@ func TestRecordIsServedAndAudited(t *testing.T) {
 	assertProblem(t, f.send(http.MethodGet, "/v1/records?source=files&id=c", ""), http.StatusNotFound, api.CodeNotFound, "no row with this id")
 
 	assert.NotContains(t, f.auditLog.String()+f.log.String(), rowMarker)
-	assert.NotContains(t, f.log.String(), "a/b")
+	assert.NotContains(t, f.auditLog.String()+f.log.String(), "a/b")
 	var actual []string
 	for decoder := json.NewDecoder(&f.auditLog); decoder.More(); {
 		var event audit.Event
 		require.NoError(t, decoder.Decode(&event))
-		actual = append(actual, strings.Join([]string{event.Action, event.Outcome, event.Sources[0], event.RecordID}, " "))
+		actual = append(actual, strings.Join([]string{event.Action, event.Outcome, event.Sources[0], event.RecordIDDigest}, " "))
 	}
-	assert.Equal(t, []string{"record served files a/b", "content served files a/b", "record not_found files c"}, actual)
+	const servedDigest, missingDigest = "c14cddc033f64b9dea80ea675cf280a015e672516090a5626781153dc68fea11", "2e7d2c03a9507ae265ecf5b5356885a53393a2029d241394997265a1a25aefc6"
+	assert.Equal(t, []string{"record served files " + servedDigest, "content served files " + servedDigest, "record not_found files " + missingDigest}, actual)
 }
 
 func TestRecordParametersAreValidated(t *testing.T) {

@@ -17,9 +17,8 @@ import (
 
 const (
 	// A body of more than smallBodyBytes, or of unknown length and not ended by then, needs one of
-	// maxLargeBodyCount slots. A request with a token is always small.
-	smallBodyBytes    = 8 << 10
-	maxLargeBodyCount = 16
+	// Server.largeBodySlots. A request with a token is always small.
+	smallBodyBytes = 8 << 10
 
 	// The bounds on reading a body that was refused as too large.
 	maxDiscardedBytes = 16 << 20
@@ -64,12 +63,11 @@ func (x *exchange) readRequest(members []member) (*api.ExplainRequest, error) {
 	body := bytes.NewBuffer(pooled.bytes)
 	_, err := body.ReadFrom(io.LimitReader(x.request.Body, smallBodyBytes))
 	if err == nil && body.Len() == smallBodyBytes {
-		select {
-		case x.server.largeBodySlots <- struct{}{}:
-			defer func() { <-x.server.largeBodySlots }()
-		default:
+		if !x.server.largeBodySlots.tryAcquire(x.identity.ID) {
+			x.searchRequest = new(api.SearchRequest) // The refusal is audited, without a query.
 			return nil, newRetryableProblem("the node is reading too many large request bodies")
 		}
+		defer x.server.largeBodySlots.release(x.identity.ID)
 		_, err = body.ReadFrom(http.MaxBytesReader(x.writer, x.request.Body, api.MaxRequestBytes-smallBodyBytes))
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {

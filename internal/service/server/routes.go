@@ -75,6 +75,7 @@ func (r *route) serve(x *exchange) error {
 		}
 		limiter := x.backend.UserLimiter
 		if problem := limiter.Acquire(x.identity.ID); problem != nil {
+			x.decodeForAudit()
 			return problem
 		}
 		defer limiter.Release(x.identity.ID)

@@ -75,14 +75,13 @@ const (
 
 // Server is the http.Handler of a node.
 type Server struct {
-	logger      *slog.Logger
-	failureLog  *rate.Limiter
-	slowPageLog *rate.Limiter
-	metrics     *metrics
-	routes      map[string]*route
-	webRoute    *route
-	// largeBodySlots is a semaphore. It bounds the memory of request bodies, which the limiter does not count.
-	largeBodySlots chan struct{}
+	logger         *slog.Logger
+	failureLog     *rate.Limiter
+	slowPageLog    *rate.Limiter
+	metrics        *metrics
+	routes         map[string]*route
+	webRoute       *route
+	largeBodySlots bodySlots
 
 	backend atomic.Pointer[Backend]
 	phase   atomic.Int32
@@ -95,7 +94,7 @@ func New(backend *Backend, logger *slog.Logger, registry *prometheus.Registry) *
 		failureLog:     rate.NewLimiter(failureLogRate, failureLogRate),
 		slowPageLog:    rate.NewLimiter(slowPageLogRate, slowPageLogRate),
 		metrics:        newMetrics(registry),
-		largeBodySlots: make(chan struct{}, maxLargeBodyCount),
+		largeBodySlots: bodySlots{countByCaller: map[string]int{}},
 	}
 	s.backend.Store(backend)
 	s.buildRoutes(registry)

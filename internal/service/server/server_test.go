@@ -68,7 +68,7 @@ func TestBodySizeLimit(t *testing.T) {
 	assertProblem(t, sendWithUnknownLength(iotest.ErrReader(io.ErrUnexpectedEOF)), 400, api.CodeInvalidRequest, "cut short")
 
 	for range maxLargeBodyCount {
-		f.largeBodySlots <- struct{}{}
+		require.True(t, f.largeBodySlots.tryAcquire("192.0.2.1"))
 	}
 	assertProblem(t, f.send(http.MethodPost, "/v1/search", largestBody), 503, api.CodeOverloaded, "large request bodies")
 	assert.Equal(t, http.StatusOK, f.sendQuery("/v1/search").Code)

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -34,8 +35,11 @@ func (s *lineStream) serve(run func(*api.SearchRequest) error) error {
 		s.backend.usage.RUnlock()
 		s.backend = s.server.acquireBackend()
 		err = s.authenticate()
+		if s.checkpoint != "" {
+			request = &api.SearchRequest{PageToken: s.checkpoint, PageSize: request.PageSize, AllowIncomplete: request.AllowIncomplete, DropSources: request.DropSources}
+		}
 		if err == nil {
-			err = run(&api.SearchRequest{PageToken: s.checkpoint, PageSize: request.PageSize, AllowIncomplete: request.AllowIncomplete, DropSources: request.DropSources})
+			err = run(request)
 		}
 	}
 	if err != nil {
@@ -50,6 +54,23 @@ func (s *lineStream) serve(run func(*api.SearchRequest) error) error {
 		return nil
 	}
 	return closeGzipWriter(s.compressor)
+}
+
+// checkGrants returns errBackendReplaced if a reload has withdrawn the grant of one of sourceNames. What was read since
+// the last checkpoint must then not be written. After any other reload it is kept, so that frequent reloads stall no stream.
+func (s *lineStream) checkGrants(sourceNames []string) error {
+	current := s.server.backend.Load()
+	if current == s.backend {
+		return nil
+	}
+	identity, problem := current.Authenticator.Authenticate(s.request)
+	if problem != nil {
+		return problem
+	}
+	if identity.CanRead != nil && slices.ContainsFunc(sourceNames, func(name string) bool { return !identity.CanRead(name) }) {
+		return errBackendReplaced
+	}
+	return nil
 }
 
 // passCheckpoint returns an error if the stream must not continue after checkpoint, which has been written. An empty

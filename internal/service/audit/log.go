@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+)
+
+// writeTimeout bounds how long a request waits for a stalled reader or disk.
+const writeTimeout = 10 * time.Second
+
+var errStalled = fmt.Errorf("a write has been blocked for %v", writeTimeout)
+
+// streamByDestination holds a *stream for each value of audit_log, because the logs of two generations write at once.
+var streamByDestination sync.Map
+
+// stream serializes the writes to one destination.
+type stream struct {
+	// lock is a semaphore. It guards hasPartialLine.
+	lock           chan struct{}
+	hasPartialLine bool
+	// isStalled is true from a timeout until a write returns.
+	isStalled atomic.Bool
+}
+
+func newStream() *stream { return &stream{lock: make(chan struct{}, 1)} }
+
+// Log appends events as JSON Lines, each with one unbuffered write. It is safe for concurrent use.
+type Log struct {
+	*stream
+	writer io.Writer
+	// file is nil unless Open opened it. reader is the same file, and is nil unless that is regular and readable.
+	file, reader *os.File
+}
+
+// New returns a log that writes to writer and does not close it.
+func New(writer io.Writer) *Log { return &Log{stream: newStream(), writer: writer} }
+
+// Open returns a log for the value of audit_log. It creates a missing file, readable only by its owner.
+func Open(destination string) (*Log, error) {
+	shared, _ := streamByDestination.LoadOrStore(destination, newStream())
+	log := &Log{stream: shared.(*stream), writer: os.Stdout}
+	if destination == config.AuditLogStdout {
+		return log, nil
+	}
+	file, err := os.OpenFile(destination, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open audit_log: %w", err)
+	}
+	log.writer, log.file = file, file
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		log.reader, _ = os.Open(destination) // The file may be write-only.
+	}
+	return log, nil
+}
+
+// Write appends event. After a timeout, the line may still be written later.
+func (l *Log) Write(event *Event) error {
+	line, err := json.Marshal(event)
+	if err != nil {
+		return err
+	}
+	if l.isStalled.Load() && len(l.lock) > 0 {
+		return errStalled
+	}
+	timeout, result := time.After(writeTimeout), make(chan error, 1)
+	select {
+	case l.lock <- struct{}{}:
+		go func() {
+			err := l.writeLine(line)
+			l.isStalled.Store(false)
+			<-l.lock
+			result <- err
+		}()
+	case <-timeout:
+		return errStalled
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-timeout:
+		l.isStalled.Store(true)
+		return errStalled
+	}
+}
+
+// writeLine first terminates the fragment that a failed write has left.
+func (l *Log) writeLine(line []byte) error {
+	if l.endsWithPartialLine() {
+		line = append([]byte{'\n'}, line...)
+	}
+	line = append(line, '\n')
+	byteCount, err := l.writer.Write(line)
+	if byteCount > 0 {
+		l.hasPartialLine = line[byteCount-1] != '\n'
+	}
+	return err
+}
+
+// endsWithPartialLine prefers the file's last byte, which also reflects an earlier process and a rotation.
+func (l *Log) endsWithPartialLine() bool {
+	if l.reader == nil {
+		return l.hasPartialLine
+	}
+	lastByte := []byte{'\n'}
+	info, err := l.reader.Stat()
+	if err == nil && info.Size() > 0 {
+		_, err = l.reader.ReadAt(lastByte, info.Size()-1)
+	}
+	if err != nil {
+		return l.hasPartialLine
+	}
+	return lastByte[0] != '\n'
+}
+
+// Close closes the files that Open opened.
+func (l *Log) Close() (err error) {
+	for _, file := range []*os.File{l.file, l.reader} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

@@ -43,6 +43,8 @@ func (c recordGatewayConnector) FetchRecord(ctx context.Context, id string, yiel
 }
 
 func (c recordGatewayConnector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
+	// A download has no heartbeat while it waits for a slot at the gateway, which applies its own timeout to the source.
+	defer source.GetMonitor(ctx).SuspendTimeout()()
 	response, err := c.postToEndpoint(ctx, "content", identityHeader, encodeRecordRequest(id))
 	if errors.Is(err, errUnknownEndpoint) { // The row must not pass for an original that may exist.
 		return nil, source.Errorf(api.SourceReconfigured, "its gateway is too old to serve originals; upgrade the gateway")

@@ -135,7 +135,7 @@ func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 	defer network.TrackDial()()
 	results := c.mappingLoads.DoChan("", func() (any, error) {
 		// The load is shared, so it must not end with its first caller.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.environment.Timeout)
+		ctx, cancel := sleep.WithRunningTimeout(context.WithoutCancel(ctx), c.environment.Timeout)
 		defer cancel()
 		var indexByName map[string]indexDescription
 		if err := c.fetchDocument(ctx, "", mappingParameters, nil, &indexByName); err != nil {

@@ -88,6 +88,7 @@ type PageRequest struct {
 	// KeepsSourceOrder forbids a gateway to serve OrderSource in another order that it can seek in. A walk of token format 1
 	// sets it.
 	KeepsSourceOrder bool
+	KeyRules         KeyRules
 	// HashesMarkerIDs makes a gateway send the hash of the id in every progress marker, as it does for an entry that does not
 	// describe its source.
 	HashesMarkerIDs bool

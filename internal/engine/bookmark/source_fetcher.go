@@ -69,6 +69,7 @@ func (s *sourceFetcher) fetchReply(ctx context.Context, request source.PageReque
 	request.Order = s.Definition.Order
 	request.Residual = s.Definition.Residual
 	request.KeepsSourceOrder = s.Definition.KeepsSourceOrder
+	request.KeyRules = s.Definition.KeyRules
 	call := s.Call
 	call.ExpectedBytes = rowCount * s.meanRowBytes
 	return policy.Execute(ctx, s.Policy, call, func(ctx context.Context) (*reply, error) { return s.collectReply(ctx, request, selector) })

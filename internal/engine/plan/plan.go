@@ -31,7 +31,7 @@ type Plan struct {
 	HasAllSources bool
 	// IsFormat1 is true if the walk began with token format 1, whose grammar and row order it keeps.
 	IsFormat1 bool
-	// IsFormat2 is true if the walk is known to have had a token of format 2.
+	// IsFormat2 is true if the walk is known to have had a token of format 2, or with IsFormat1 also of format 3.
 	IsFormat2 bool
 	// Sources is sorted by name.
 	Sources []Source
@@ -188,7 +188,19 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	definition.MaxConcurrency = planned.MaxConcurrency
 	definition.MaxHistoryLength = position.MaxHistoryLength
 	definition.KeepsSourceOrder = p.IsFormat1
+	definition.KeyRules = p.getKeyRules(planned)
 	return definition
+}
+
+// getKeyRules returns the rules under which the position of planned was reached. The releases of formats 2 and 3 applied theirs to every walk.
+func (p *Plan) getKeyRules(planned *Source) source.KeyRules {
+	switch {
+	case p.IsFormat1 && !p.IsFormat2:
+		return source.KeyRulesFormat1
+	case !planned.PinsSettings:
+		return source.KeyRulesFormat3
+	}
+	return source.KeyRulesCurrent
 }
 
 // GetMethod returns how the source at index, which now has capabilities, is read.

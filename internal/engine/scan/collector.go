@@ -93,7 +93,8 @@ func (c *collector) buildRequest() source.PageRequest {
 	s, sent := c.stream, &c.reply.request
 	asked := source.PageRequest{
 		Filter: s.BuildFilter(sent.origin, sent.bound), Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit,
-		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, Memory: c, IsRecovering: &c.reply.isRecovering,
+		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, KeyRules: s.KeyRules,
+		Memory: c, IsRecovering: &c.reply.isRecovering,
 		IsUnverified: &c.reply.isUnverified,
 	}
 	if sent.isReversed {

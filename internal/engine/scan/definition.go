@@ -68,6 +68,7 @@ type Definition struct {
 	MaxHistoryLength int
 	// KeepsSourceOrder forbids a gateway to read its source in an order that it can seek in.
 	KeepsSourceOrder bool
+	KeyRules         source.KeyRules
 	// OmitsContent gives a match no ID, and as its Fields only the JSON value of its time.
 	OmitsContent bool
 	// StartsAtFirstRow is true if the walk has not started at a time or turned around.

@@ -132,6 +132,7 @@ func decode(sealed envelope, directory *Directory) (*Token, error) {
 		decoder.IsFormat3 = sealed.version <= 3
 		decoder.codeState(opened.State, nil)
 		decoder.codeHistories(opened.State, nil, 0)
+		walkPlan.IsFormat2 = walkPlan.IsFormat2 || (walkPlan.IsFormat1 && decoder.IsFormat3)
 	default:
 		reader.Fail()
 	}

@@ -34,7 +34,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat",
 		},
 		reflect.TypeFor[source.PageRequest](): {
-			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
+			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
 				"StreamFormat MethodRule ReplyStreamFormat",
 			local: "Memory RetainedFields",
 		},

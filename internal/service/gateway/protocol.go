@@ -41,6 +41,7 @@ type request struct {
 	// StreamFormat, if present, asks for that of the reply. Unless it is zero, the reply must have this one.
 	StreamFormat *source.StreamFormat `json:"stream_format"`
 	MethodRule   source.MethodRule    `json:"method_rule"`
+	KeyRules     source.KeyRules      `json:"key_rules"`
 	// MaxCursorBytes bounds the cursors of the reply. If it is zero, they fit an entry that the first release printed.
 	MaxCursorBytes int `json:"max_cursor_bytes"`
 	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
@@ -64,7 +65,7 @@ func decodeRequest(writer http.ResponseWriter, httpRequest *http.Request) (*requ
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
 		return nil, api.NewProblem(api.CodeRequestTooLarge, "the body exceeds %d bytes", maxRequestBytes)
 	}
-	decoded := &request{Order: source.OrderSource}
+	decoded := &request{Order: source.OrderSource, KeyRules: source.KeyRulesFormat3}
 	if err != nil || json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), decoded) != nil {
 		return nil, api.NewProblem(api.CodeInvalidRequest,
 			"the body is not a JSON object with the members filter, order (a string), cursor (a string or null) and limit (an integer)")

@@ -34,6 +34,7 @@ func (x *exchange) defineStream() error {
 		return err
 	}
 	x.definition = x.codec.definition
+	x.definition.KeyRules = asked.KeyRules
 	x.applyRange(bounds)
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,

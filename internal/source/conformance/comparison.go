@@ -168,3 +168,23 @@ func CheckWalks(t *testing.T, connector source.Connector, request api.SearchRequ
 		assert.EqualValues(t, len(expectedIDs), rowCount, "count of %s", description)
 	}
 }
+
+// WalkWithChange returns the ids of a walk of request through an engine, up to its end or its first error. It calls change after the first page.
+func WalkWithChange(t *testing.T, subject Subject, request api.SearchRequest, change func()) (ids []string, err error) {
+	node := (&suite{Subject: subject}).newEngine(t, generateKeyRing(t), subject.OpenConnector(t))
+	for pageIndex := 0; pageIndex == 0 || request.PageToken != ""; pageIndex++ {
+		page, err := node.Search(t.Context(), engine.Caller{}, &request)
+		if err != nil {
+			return ids, err
+		}
+		for _, row := range page.Rows {
+			ids = append(ids, row.ID)
+		}
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+		page.Release()
+		if pageIndex == 0 {
+			change()
+		}
+	}
+	return ids, nil
+}

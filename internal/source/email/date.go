@@ -1,11 +1,14 @@
 package email
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
@@ -40,11 +43,16 @@ var (
 //
 // It must accept every date that Dovecot does, or a search by date omits the message.
 func ParseDate(header Header) (date time.Time, ok bool) {
+	return ParseDateWithRules(header, source.KeyRulesCurrent)
+}
+
+// ParseDateWithRules is ParseDate for a walk that ranks messages by rules.
+func ParseDateWithRules(header Header, rules source.KeyRules) (date time.Time, ok bool) {
 	value := header.Get("Date")
 	if date, isUsual := parseUsualDate(value); isUsual {
 		return date, true
 	}
-	return parseAnyDate(value)
+	return parseAnyDate(value, rules)
 }
 
 // parseUsualDate reads the one form that most mail has, without the cost of the patterns.
@@ -56,14 +64,20 @@ func parseUsualDate(value string) (date time.Time, isUsual bool) {
 	return date.UTC(), isCanonical && date.Year() > 1970 && date.Year() < 9999 && numericZonePattern.MatchString(value[len(value)-5:])
 }
 
-func parseAnyDate(value string) (date time.Time, ok bool) {
+func parseAnyDate(value string, rules source.KeyRules) (date time.Time, ok bool) {
 	for depth := 0; depth < maxNestingDepth && strings.Contains(value, ")"); depth++ {
 		value = commentPattern.ReplaceAllString(value, " ")
 	}
 	for index, pattern := range datePatterns {
-		if groups := pattern.FindStringSubmatch(value); groups != nil {
-			return buildDate(func(name string) string { return findGroup(pattern, groups, name) }, index > 0)
+		groups := pattern.FindStringSubmatch(value)
+		if groups == nil || (index > 0 && rules == source.KeyRulesFormat1) {
+			continue
 		}
+		var suffixGroups map[string]string
+		if rules == source.KeyRulesCurrent && findGroup(pattern, groups, "hour") != "" {
+			suffixGroups = parseClockSuffix(value[pattern.FindStringSubmatchIndex(value)[2*pattern.SubexpIndex("hour")]:])
+		}
+		return buildDate(func(name string) string { return cmp.Or(suffixGroups[name], findGroup(pattern, groups, name)) }, index > 0)
 	}
 	return time.Time{}, false
 }

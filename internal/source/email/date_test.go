@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 func FuzzUsualDateEqualsAnyDate(f *testing.F) {
@@ -15,7 +17,7 @@ func FuzzUsualDateEqualsAnyDate(f *testing.F) {
 		if !isUsual {
 			return
 		}
-		expected, ok := parseAnyDate(value)
+		expected, ok := parseAnyDate(value, source.KeyRulesCurrent)
 		require.True(t, ok)
 		require.Equal(t, expected, date)
 	})

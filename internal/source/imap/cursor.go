@@ -66,10 +66,12 @@ type uidPosition struct {
 // timeKey is a cursor of the time orders, and the key of a message in them.
 type timeKey struct {
 	unixTime int64
-	// identity is a hash of the Message-ID in a source of several folders. It precedes the location, so that a message
-	// keeps its rank when it is moved.
+	// identity is a hash of the Message-ID, or else of the header, in a source of several folders. It precedes the location, so that a
+	// message keeps its rank when it is moved.
 	identity uint32
 	location
+	// isDateWithheld is true if unixTime stands in for a Date header that the server has not sent. A cursor does not hold it.
+	isDateWithheld bool
 }
 
 func (k timeKey) compare(other timeKey) int {

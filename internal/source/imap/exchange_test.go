@@ -194,8 +194,16 @@ func TestPlaceholderPassesFiltersOnTheHeader(t *testing.T) {
 }
 
 func TestTimeOrderIsRefusedWhileADateIsWithheld(t *testing.T) {
+	const arrival = `* 1 FETCH (UID 6 INTERNALDATE "02-Mar-2024 08:00:00 +0000"`
+	checkRefusalWhileWithheld(t, "* OK still here")
+	checkRefusalWhileWithheld(t, arrival+")")
+	checkRefusalWhileWithheld(t, arrival+` BODY[HEADER.FIELDS (Date)] "Subject: Retrieval using the IMAP4 protocol failed" BODY[1] "")`)
+}
+
+// checkRefusalWhileWithheld begins and ends a refusal between two pages. response is the FETCH response during the refusal.
+func checkRefusalWhileWithheld(t *testing.T, response string) {
 	var isWithheld atomic.Bool
-	omitMessage := replaceMessage6("* OK still here")
+	omitMessage := replaceMessage6(response)
 	connector := scriptedServer{uids: []uint32{5, 6, 7}, editReply: func(reply string) string {
 		if isWithheld.Load() {
 			return omitMessage(reply)

@@ -52,6 +52,32 @@ func (f fixture) testCreatedFolders(t *testing.T) {
 	}
 }
 
+// testMovedTies moves a message across a cursor that rests among messages of one second without a Message-ID.
+func (f fixture) testMovedTies(t *testing.T) {
+	subjects := strings.Fields("A B C D")
+	for _, name := range subjects {
+		f.CreateMailbox(t, name, []string{"Date: 1 Mar 2024 08:00:00 +0000\r\nSubject: " + name + "\r\n\r\nbody\r\n"})
+	}
+	var (
+		checks  []func()
+		folders []string
+	)
+	for _, route := range openRoutes(t, openConnector(t, f.FormatEntry("*")+"sortable: true")) {
+		for _, order := range allOrders[1:] {
+			rows := conformance.ReadRows(t, route, source.PageRequest{Order: order})
+			folders = listMember(t, rows, fieldFolder)
+			checks = append(checks, func() {
+				all := slices.Concat(rows[:2], conformance.ReadRows(t, route, newResumeRequest(order, rows[:2])))
+				assert.ElementsMatch(t, subjects, listMember(t, all, "subject"), order)
+			})
+		}
+	}
+	f.moveMessages(t, folders[3], folders[0], 1)
+	for _, check := range checks {
+		check()
+	}
+}
+
 func TestNewMailboxIsSearchedAtOnce(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartCyrus(t)

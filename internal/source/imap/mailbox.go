@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/utf7"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
 	"github.com/fedsearch/fedsearch/internal/source/rowfit"
 )
 
@@ -168,6 +169,13 @@ func runInMailboxes[R any](ctx context.Context, r *request, mailboxes []mailbox,
 	group.SetLimit(r.maxConnectionCount)
 	for index, target := range mailboxes {
 		group.Go(func() error {
+			ctx := ctx
+			if recorder := profile.FromContext(ctx); recorder != nil && len(mailboxes) > 1 {
+				// A shared recorder would count the round trips of a slow mailbox after those of a fast one.
+				sequence, span := new(profile.Source), recorder.StartRequest()
+				defer func() { span.EndSequence(sequence.GetTotals()) }()
+				ctx = profile.NewContext(ctx, sequence)
+			}
 			outcomes[index].result, outcomes[index].err = runOperation(ctx, r, target, run)
 			return nil
 		})

@@ -72,9 +72,9 @@ type draft struct {
 	reservedBytes    int
 }
 
-func (c *connector) getUnixTime(header email.Header, arrival time.Time) int64 {
-	if c.options.TimeSource == timeFromDate {
-		if date, ok := email.ParseDate(header); ok {
+func (r *request) getUnixTime(header email.Header, arrival time.Time) int64 {
+	if r.options.TimeSource == timeFromDate {
+		if date, ok := email.ParseDateWithRules(header, r.KeyRules); ok {
 			return date.Unix()
 		}
 	}

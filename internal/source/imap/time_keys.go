@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
 )
@@ -194,7 +195,7 @@ func (k *keySearch) newKeyStep(target *folder, commands []*wire.Command, accepts
 		header, _ := email.ParseHeader(items.sections[headerSection])
 		key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
 		if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header) && isMailFolder(target.name)) {
-			key.unixTime = k.clampTime(key.unixTime)
+			key.unixTime, key.isDateWithheld = k.clampTime(key.unixTime), true
 		}
 		if k.layout.hasFolders {
 			key.identity = uint32(xxh3.HashString(email.ParseMessageID(header)))
@@ -244,6 +245,35 @@ func (k *keySearch) retryKeys(uidsByFolder map[*folder][]uint32) error {
 	return o.runSteps(steps...)
 }
 
+// emptyIdentity is that of a message without a Message-ID, until fetchIdentities replaces it.
+var emptyIdentity = uint32(xxh3.HashString(""))
+
+// fetchIdentities gives the matches of segments that lack a Message-ID the hash of their header. It takes a round trip if there are any.
+func (k *keySearch) fetchIdentities(segments []*segment) error {
+	if !k.layout.hasFolders || k.KeyRules != source.KeyRulesCurrent {
+		return nil
+	}
+	var steps []step
+	for _, current := range segments {
+		uids := slices.DeleteFunc(slices.Clone(current.matches), func(uid uint32) bool {
+			return k.keyByLocation[k.getLocation(current.folder, uid)].identity != emptyIdentity
+		})
+		if len(uids) == 0 {
+			continue
+		}
+		commands := k.operation.listFetchCommands(uids, formatHeaderItems(rowFieldNames), false)
+		steps = append(steps, newFetchStep(current.folder, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
+			defer k.releaseItems(items)
+			if key, isKnown := k.keyByLocation[k.getLocation(current.folder, items.uid)]; isKnown && items.hasHeader() {
+				key.identity = uint32(xxh3.Hash(items.sections[headerSection]))
+				k.keyByLocation[key.location] = key
+			}
+			return nil
+		}))
+	}
+	return k.operation.runSteps(steps...)
+}
+
 // fetchKeys returns the keys of the matches of segments. A message whose date the server does not send ranks as the oldest.
 func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 	if err := k.requestKeys(k.listMissingUIDs(segments)); err != nil {
@@ -256,6 +286,9 @@ func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 	if err := k.retryKeys(existing); err != nil {
 		return nil, err
 	}
+	if err := k.fetchIdentities(segments); err != nil {
+		return nil, err
+	}
 	for _, current := range segments {
 		for _, uid := range current.matches {
 			target := k.getLocation(current.folder, uid)
@@ -264,6 +297,9 @@ func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 			switch {
 			case isKnown:
 				keys = append(keys, key)
+				if key.isDateWithheld && k.KeyRules == source.KeyRulesCurrent {
+					k.undatedDigest += xxh3.Hash(appendLittleEndian(nil, uint64(key.unixTime), timeBytes))
+				}
 			case isExisting && k.operation.trustsDates():
 				// The search of the period around 1970 would not return it.
 				return nil, errDateRefused

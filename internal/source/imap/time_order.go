@@ -46,7 +46,7 @@ type keyRange struct {
 	// uidValidity is that of the folder of a source that has one.
 	uidValidity uint32
 	// isExhaustive is true if the search has read every message, whatever its date. undatedDigest then identifies those of which the server
-	// has sent no time at all.
+	// withholds the time.
 	isExhaustive  bool
 	undatedDigest uint64
 }

@@ -92,6 +92,7 @@ func (c *gatewayConnector) FetchPage(ctx context.Context, request source.PageReq
 func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds query.Filter) []byte {
 	maxCursorBytes := min(cmp.Or(request.MaxCursorBytes, math.MaxInt), c.capabilities.MaxCursorBytes)
 	members := fmt.Appendf(nil, `,"progress_markers":true,"any_order":%t,"max_cursor_bytes":%d`, !request.KeepsSourceOrder, maxCursorBytes)
+	members = fmt.Appendf(members, `,"key_rules":%q`, request.KeyRules)
 	if request.ReplyStreamFormat != nil || request.StreamFormat != 0 {
 		members = fmt.Appendf(members, `,"stream_format":%d`, request.StreamFormat)
 	}

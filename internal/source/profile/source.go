@@ -109,6 +109,9 @@ func (s Span) End() { s.end(Totals{RequestCount: 1, RoundTripCount: 1}, false) }
 // EndHop ends a request that went to the source's owner, and replaces it by the work that the owner reported.
 func (s Span) EndHop(owner Totals) { s.end(owner, true) }
 
+// EndSequence ends a request that stands for a sequence of requests, which ran beside others and has a recorder of its own.
+func (s Span) EndSequence(sequence Totals) { s.end(sequence, false) }
+
 func (s Span) end(work Totals, isHop bool) {
 	source := s.source
 	if source == nil {

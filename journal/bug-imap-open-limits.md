@@ -5,8 +5,8 @@ while fixing large messages, and the others come from the project's manual.
 
 - **Moves into many finished folders end an interleave** (`TestWalkSurvivesMovesIntoManyFolders`). To go on, the cursor must give the last read UID of
   every finished folder. With more folders than it has bits, two histories share a cursor and a final server, and need different rows.
-- **A moved copy is skipped or repeated in a time order** (`TestMovedCopyComesOnce`). After the copy in B is delivered, "A's was delivered and C's is
-  deleted" and "A's was delivered and deleted, and C's moved to A" leave the same messages in the same folders. Only the last read UID of each folder separates them.
+- **A moved copy is skipped or repeated in a time order** (`TestMovedCopyComesOnce`). The cursor follows the copy in folder B. Either A's copy was delivered
+  and C's is then deleted, or A had none and C's is then moved there. The cursor and the server are equal, and only the second history needs another row.
 - **The digest of withheld dates has 7 bits** (`TestDigestSeparatesAllSetsOfWithheldDates`). The cursor cannot grow, since a node's stored entry for a
   gateway bounds it. A change from or to no withheld date is always noticed.
 - **`server_search: text` and `trust_server_dates` lose matches** (`TestServerSearchOfTextLosesNoMatch`, `TestTrustedServerDatesLoseNoMatch`). Markup can split

@@ -3,7 +3,6 @@
 package imap
 
 import (
-	"slices"
 	"strings"
 	"testing"
 

@@ -42,20 +42,23 @@ type scope struct {
 // planWholeBody returns the section with all of the body of root, and reports whether that fits the two budgets. Package email
 // then finds the parts, since a server describes those of a malformed message differently, or omits them.
 func planWholeBody(root *email.Part, structure wire.Value, maxTextBytes, maxAttachmentBytes int) (whole section, fits bool) {
-	textBytes, totalBytes := countLeafBytes(structure)
+	textBytes, totalBytes := countLeafBytes(structure, 0)
 	// smallMessageBytes is for the boundaries and the headers of the parts.
 	whole = section{name: textSection, part: root, byteCount: totalBytes, maxBytes: maxTextBytes + maxAttachmentBytes + smallMessageBytes}
 	return whole, textBytes <= maxTextBytes && totalBytes-textBytes <= maxAttachmentBytes
 }
 
 // countLeafBytes returns the sizes that the server reports for the parts of RoleBody, and for all parts.
-func countLeafBytes(structure wire.Value) (textBytes, totalBytes int) {
+func countLeafBytes(structure wire.Value, depth int) (textBytes, totalBytes int) {
+	if depth > maxStructureDepth {
+		return 0, 0
+	}
 	part, children, byteCount := parseStructure(structure)
 	if len(children) == 0 && !part.IsMultipart() {
 		textBytes, totalBytes = byteCount, byteCount
 	}
 	for _, child := range children {
-		childTextBytes, childTotalBytes := countLeafBytes(child)
+		childTextBytes, childTotalBytes := countLeafBytes(child, depth+1)
 		textBytes += childTextBytes
 		totalBytes += childTotalBytes
 	}

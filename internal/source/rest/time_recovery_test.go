@@ -128,7 +128,7 @@ func forEachShuffledWalk(t *testing.T, check func(expectedIDs []string, rows []f
 	random := rand.New(rand.NewPCG(1, 1))
 	mock := &timeAPI{end: endTotal, maxLimit: 1000, shuffle: rand.New(rand.NewPCG(2, 2))}
 	opened := mock.open(t, 60)
-	for index := range 1000 {
+	for index := range 2000 {
 		mock.documents = generateRuns(random, 1+random.IntN(8), 1, 1+random.IntN(8), 1+random.IntN(8), 2)
 		for range 1 + random.IntN(4) {
 			hideTimes(sliceWindow(mock.documents, random.IntN(len(mock.documents)), 1))

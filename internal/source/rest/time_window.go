@@ -85,8 +85,8 @@ type selection struct {
 // selectEntries returns the rows after the position whose cursors the window determines. A cursor depends on the rest
 // of a short run, and on two successors in a long one, so the last rows wait for the next request.
 func (w *timeWindow) selectEntries() (selection, error) {
-	position := w.position
-	start, end := w.findRun(position.time)
+	start, end := w.findRun(w.position.time)
+	position := w.convertAnchorToTieSet(start, end)
 	// Only an earlier row proves that deletions have not moved rows of the run to before the offset.
 	hasRunStart := start > 0 || position.offset == 0
 	isLong := end-start > w.maxShortRun
@@ -110,6 +110,22 @@ func (w *timeWindow) selectEntries() (selection, error) {
 		return w.selectAfterAnchor(start, end, hasRunStart)
 	}
 	return w.appendLaterRuns(entries, end), nil
+}
+
+// convertAnchorToTieSet returns the position. If that follows a single row that others have joined since, it gets a tieSet, so that those
+// may be reordered.
+func (w *timeWindow) convertAnchorToTieSet(start, end int) timeCursor {
+	position := w.position
+	anchorIndex := w.findAnchor(start, end)
+	leadsRun := anchorIndex >= 0 && w.findStatedTime(anchorIndex) < start && (start > 0 || position.offset == 0)
+	if !position.isAnchorOnly() || !leadsRun || end-start < 2 || end-start > w.maxShortRun {
+		return position
+	}
+	if basis := buildTieBasis(w.rows[start:end]); basis != nil {
+		position.hasTieSet = true
+		position.consumed = basis[anchorIndex-start]
+	}
+	return position
 }
 
 // selectAfterAnchor is selectEntries for a position that the rows around it identify, in the run from start to end.

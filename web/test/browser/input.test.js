@@ -62,21 +62,17 @@ test("an address that is pasted after a line break extends the list", async (con
   assert.equal(actual, `${rows.length} rows in total`);
 });
 
-test(
-  "a pasted column with other text gives the rows of its addresses, or marks that text",
-  { todo: "the parser joins the text by AND" },
-  async (context) => {
-    const { rows } = await demo.fetchRows({ query: "alice@example.com, bob@example.com" }, Infinity);
-    assert.ok(rows.length > 0);
-    for (const [text, otherText] of [
-      ["Email\r\nalice@example.com\r\nbob@example.com\r\n", "Email"],
-      ["alice@example.com\r\nbob@example.com\r\nn/a\r\n", "n/a"],
-    ]) {
-      const actual = await searchPastedTexts(context, text);
-      assert.ok(actual === otherText || actual === `${rows.length} rows in total`, `the page shows ${actual}`);
-    }
-  },
-);
+test("a pasted column with other text gives the rows of its addresses, or marks that text", async (context) => {
+  const { rows } = await demo.fetchRows({ query: "alice@example.com, bob@example.com" }, Infinity);
+  assert.ok(rows.length > 0);
+  for (const [text, otherText] of [
+    ["Email\r\nalice@example.com\r\nbob@example.com\r\n", "Email"],
+    ["alice@example.com\r\nbob@example.com\r\nn/a\r\n", "n/a"],
+  ]) {
+    const actual = await searchPastedTexts(context, text);
+    assert.ok(actual === otherText || actual === `${rows.length} rows in total`, `the page shows ${actual}`);
+  }
+});
 
 test("a double click opens the row that was clicked first", async (context) => {
   const user = await openPage(context);

@@ -10,8 +10,8 @@ import { setUpSuite } from "./search-page.js";
  */
 
 const SEED_COUNT = Number(process.env.RANDOM_STEPS_SEED_COUNT ?? 6);
-/** Seed 43 opens a bookmark whose page has changed, and ends early because only an unavailable source remains. */
-const SEEDS = new Set([...Array.from({ length: SEED_COUNT }, (_, index) => index + 1), 43]);
+/** Seed 43 opens a changed page that an outage ends early, and seed 44 a backward bookmark with a short response. */
+const SEEDS = new Set([...Array.from({ length: SEED_COUNT }, (_, index) => index + 1), 43, 44]);
 const STEP_COUNT = 45;
 const FAILING_NAME = "tickets";
 const HALF_YEAR = { start_day: 0, day_count: 180 };

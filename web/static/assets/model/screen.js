@@ -262,7 +262,7 @@ export class Screen {
   #addPage({ rows, ...page }) {
     const [hadRows, isRecovering] = [this.rows.length > 0, page.stop_reason === "recovering"];
     // The bookmark skips leading pages without rows, so that it opens without their scan or recovery.
-    if (!hadRows && (rows.length > 0 || !this.lastPage)) this.#setBookmark(page, rows.length);
+    if (!hadRows && (rows.length > 0 || !this.lastPage)) this.#setBookmark(page);
     if (!hadRows || (this.#isBackward && !isRecovering)) this.#setStart(page);
     this.rows.splice(this.#isBackward ? 0 : this.rows.length, 0, ...rows);
     const nextToken = this.#isBackward && hadRows ? this.lastPage?.next_page_token : page.next_page_token;
@@ -271,14 +271,9 @@ export class Screen {
     this.#prepareNextRequest(page, nextToken);
   }
 
-  /**
-   * A token that gives a whole screen needs no mark, so the API accepts it as it is in the address.
-   * @param {Api.PageInfo} page
-   * @param {number} rowCount
-   */
-  #setBookmark(page, rowCount) {
-    const isWhole = rowCount === SCREEN_ROW_COUNT && (page.row_offset === 0 || page.previous_page_token);
-    this.bookmark = isWhole ? page.page_token : this.#markDirection(page.page_token);
+  /** @param {Api.PageInfo} page Its token records the drops so far. */
+  #setBookmark(page) {
+    this.bookmark = this.#markDirection(page.page_token);
     this.droppedNames = [];
   }
 

@@ -156,7 +156,9 @@ func (p progress) hasRemovals(folders []folder) bool {
 		candidateCount = maxCreatedCount
 	}
 	candidates := slices.DeleteFunc(slices.Clone(folders), func(f folder) bool { return f.lastUID != f.messageCount })
-	slices.SortStableFunc(candidates, func(a, b folder) int { return cmp.Compare(b.uidValidity, a.uidValidity) })
+	slices.SortStableFunc(candidates, func(a, b folder) int {
+		return cmp.Or(cmp.Compare(b.uidValidity, a.uidValidity), cmp.Compare(a.messageCount, b.messageCount))
+	})
 	remainders := []uint32{p.removals}
 	for _, created := range candidates[:min(len(candidates), candidateCount)] {
 		for _, remainder := range remainders {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -15,9 +16,29 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
+const (
+	// explanationMemoryFactor is the memory for each byte of a filter's text: the string, the JSON encoder's buffer and the response.
+	explanationMemoryFactor = 4
+	// maxCheapExplanationBytes keeps the explanations of long queries from displacing pages.
+	maxCheapExplanationBytes = 1 << 20
+)
+
+// Explanation holds memory until Release.
+type Explanation struct {
+	api.Explanation
+	lease *limiter.Lease
+}
+
+// Release returns the memory. The caller calls it once the response is written.
+func (e *Explanation) Release() { e.lease.Release() }
+
 // Explain says, for each source, whether and how a query or a token searches it.
-func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.ExplainRequest) (*api.Explanation, error) {
+func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.ExplainRequest) (*Explanation, error) {
 	current, err := e.openWalk(caller, &request.SearchRequest)
+	if err != nil {
+		return nil, err
+	}
+	lease, err := current.admitExplanation(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -28,12 +49,33 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 		}
 	}
 	walkPlan, sources := current.token.Plan, current.explainSources(addHits)
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	var textBytes int64
+	for _, entry := range sources {
+		textBytes += int64(len(entry.PushedFilter) + len(entry.EngineFilter))
 	}
-	return &api.Explanation{
+	if ctx.Err() != nil || limiter.NewUsage(lease, 0).Reserve(explanationMemoryFactor*textBytes) != nil {
+		lease.Release()
+		return nil, cmp.Or[error](ctx.Err(), newOverloadedProblem())
+	}
+	return &Explanation{lease: lease, Explanation: api.Explanation{
 		Query: walkPlan.QueryText, Order: current.token.GetUserOrder(), Terms: append([]api.Term{}, walkPlan.Query.ListTerms()...), Sources: sources,
-	}, nil
+	}}, nil
+}
+
+// admitExplanation expects each source's filter to repeat the query once for each field that it reads.
+func (w *openedWalk) admitExplanation(ctx context.Context) (*limiter.Lease, error) {
+	walkPlan, byteCount, leaseClass := w.token.Plan, int64(limiter.PageOverheadBytes), limiter.Cheap
+	for index := range walkPlan.Sources {
+		byteCount += explanationMemoryFactor * int64(len(walkPlan.QueryText)*len(walkPlan.Sources[index].Schema))
+	}
+	if byteCount > maxCheapExplanationBytes {
+		leaseClass = limiter.Bulk
+	}
+	lease, err := w.engine.limiter.Admit(ctx, w.caller.ID, leaseClass, byteCount)
+	if errors.Is(err, limiter.ErrOverloaded) {
+		return nil, newOverloadedProblem()
+	}
+	return lease, err
 }
 
 // explainSources describes the walk's sources and the other configured ones, sorted by name. If addHits is not nil, it is

@@ -60,7 +60,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 	stream, replyRows := scan.NewStream(c.Definition, memory, c.position, position.FirstKey), c.getReplyRowCount()
 	var rowCount int64
 	for depth, waitCount := 1, 0; !c.position.AtEnd; {
-		depth = min(depth, c.job.getPipelineDepth(replyRows))
+		depth = min(depth, c.job.getPipelineDepth(replyRows, int(c.Definition.EstimateFilterBytes())))
 		demand := position.Demand{MinRows: rowCount + int64(depth*replyRows)}
 		demand.ConsumedRows = demand.MinRows
 		batch, err := stream.Next(ctx, demand)

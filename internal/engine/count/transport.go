@@ -48,10 +48,11 @@ func execute[T any](ctx context.Context, counter *sourceCounter, read scan.Read,
 
 // Execute implements scan.Transport.
 func (t *transport) Execute(ctx context.Context, read scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
-	if err := t.Reserve(requestOverheadBytes); err != nil {
+	requestBytes := requestOverheadBytes + int(t.counter.Definition.EstimateFilterBytes())
+	if err := t.Reserve(requestBytes); err != nil {
 		return nil, err
 	}
-	defer t.Release(requestOverheadBytes)
+	defer t.Release(requestBytes)
 	return execute(ctx, t.counter, read, attempt)
 }
 
@@ -103,9 +104,9 @@ func (t *transport) close() {
 }
 
 // getPipelineDepth returns the number of replies of replyRows rows that fit one source's part of the count's memory.
-func (j *job) getPipelineDepth(replyRows int) int {
+func (j *job) getPipelineDepth(replyRows, filterBytes int) int {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	depth := j.lease.GetExportShare() / int64(j.runningCount*(requestOverheadBytes+replyRows*rowBytes))
+	depth := j.lease.GetExportShare() / int64(j.runningCount*(requestOverheadBytes+filterBytes+replyRows*rowBytes))
 	return int(min(max(depth, 1), maxPipelineDepth))
 }

@@ -131,10 +131,10 @@ func (p *Prefetcher) resumeWorkers() {
 // Admit leases the memory that the demands so far are expected to take, and starts to serve them. The lease has extraBytes more,
 // which the caller reserves in the result. The first call of Next calls Admit unless that was done.
 func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
-	total, unmeasured := p.estimateFirstDemands()
+	total, filterBytes, unmeasured := p.estimateFirstDemands()
 	if len(unmeasured) > 0 {
 		waitUntilMeasured(p.ctx, unmeasured)
-		total, _ = p.estimateFirstDemands()
+		total, filterBytes, _ = p.estimateFirstDemands()
 	}
 	pageClass := limiter.Cheap
 	heldBytes := min(total.heldBytes, maxPageSpeculationBytes)
@@ -145,7 +145,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	} else if total.isScan() {
 		pageClass = limiter.Bulk
 	}
-	lease, err := p.options.Limiter.Admit(p.ctx, limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames), pageClass, limiter.PageOverheadBytes+heldBytes+extraBytes)
+	lease, err := p.options.Limiter.Admit(p.ctx, limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames), pageClass, limiter.PageOverheadBytes+heldBytes+filterBytes+extraBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -157,18 +157,19 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	return p.usage, nil
 }
 
-// estimateFirstDemands also returns the row sizes that are still a guess, and sets slowestLatency.
-func (p *Prefetcher) estimateFirstDemands() (total cost, unmeasured []*RowSize) {
+// estimateFirstDemands also returns the memory of long filters and the row sizes that are still a guess, and sets slowestLatency.
+func (p *Prefetcher) estimateFirstDemands() (total cost, filterBytes int64, unmeasured []*RowSize) {
 	for _, first := range p.firstDemands {
 		if opened, err := p.options.OpenSource(first.index); err == nil {
 			if !opened.RowSize.isMeasured() {
 				unmeasured = append(unmeasured, opened.RowSize)
 			}
 			total = total.add(opened.estimateCost(opened.Definition.EstimateRows(&opened.Position, first.demand.MinRows)))
+			filterBytes += opened.Definition.EstimateFilterBytes()
 			p.slowestLatency = max(p.slowestLatency, opened.Policy.GetLatency())
 		}
 	}
-	return total, unmeasured
+	return total, filterBytes, unmeasured
 }
 
 // reserve accounts for byteCount bytes, and reports whether the lease has them. The caller holds the mutex.

@@ -65,6 +65,8 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 		created.failure = err
 		return created
 	}
+	// Each request encodes the filter, so its memory stays reserved.
+	created.failure = prefetcher.usage.Reserve(opened.Definition.EstimateFilterBytes())
 	opened.Definition.IsOptional = prefetcher.options.AllowIncomplete
 	created.maxPageSize = opened.Definition.Capabilities.MaxPageSize
 	created.policy = opened.Policy

@@ -53,7 +53,10 @@ func NewHTTPServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Log
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: readTimeout},
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelInfo),
 	}}
-	s.server.ConnState = s.connections.updateState
+	s.server.ConnState = func(connection net.Conn, state http.ConnState) {
+		updateHeaderBudget(connection, state)
+		s.connections.updateState(connection, state)
+	}
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(true)
 	s.server.Protocols.SetUnencryptedHTTP2(true)
@@ -62,7 +65,8 @@ func NewHTTPServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Log
 
 // Serve returns the failure of listener, or nil once ctx is done. It then goes on serving until Drain.
 func (s *HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
-	failure, listener := make(chan error, 1), rawconn.WrapListener(listener)
+	limitUnsentBytes(listener)
+	failure, listener := make(chan error, 1), newHeaderBudgetListener(rawconn.WrapListener(listener))
 	go func() {
 		if s.server.TLSConfig != nil {
 			failure <- s.server.ServeTLS(listener, "", "")

@@ -28,6 +28,7 @@ type Gateway struct {
 	access         *access
 	upstreamByName map[string]*upstream
 	limiter        *limiter.Limiter
+	bodyBudget     *bodyBudget
 	routes         *http.ServeMux
 	isDraining     atomic.Bool
 
@@ -48,6 +49,7 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 	g := &Gateway{
 		settings: settings, upstreamByName: map[string]*upstream{}, registry: daemon.NewRegistry(version),
 		logger:     daemon.NewLogger(logOutput, logLevel),
+		bodyBudget: newBodyBudget(int64(settings.MemoryLimit)),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	var err error

@@ -98,6 +98,12 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 
 // serveSource writes a reply, or returns an error. Unless that is errBodyCut, it has written at most a heartbeat.
 func (g *Gateway) serveSource(x *exchange, request *http.Request, operate operation) (err error) {
+	request = new(*request) // The body is replaced, and net/http inspects the original.
+	releaseBody, err := g.bodyBudget.reserveBody(request)
+	if err != nil {
+		return err
+	}
+	defer releaseBody()
 	x.request, err = decodeRequest(x.writer, request)
 	if err != nil {
 		return err

@@ -131,10 +131,11 @@ func handleExplain(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := x.auditExplanation(explanation); err != nil {
+	defer explanation.Release()
+	if err := x.auditExplanation(&explanation.Explanation); err != nil {
 		return err
 	}
-	return x.writeJSON(http.StatusOK, contentTypeJSON, explanation)
+	return x.writeJSON(http.StatusOK, contentTypeJSON, &explanation.Explanation)
 }
 
 func handleSources(x *exchange) error {

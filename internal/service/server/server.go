@@ -31,7 +31,7 @@ type Engine interface {
 	Search(ctx context.Context, caller engine.Caller, request *api.SearchRequest) (*engine.Page, error)
 	Export(ctx context.Context, caller engine.Caller, request *api.SearchRequest, emit func(*engine.Page) error) error
 	Count(ctx context.Context, caller engine.Caller, request *api.SearchRequest, emit func(*engine.CountReport) error) error
-	Explain(ctx context.Context, caller engine.Caller, request *api.ExplainRequest) (*api.Explanation, error)
+	Explain(ctx context.Context, caller engine.Caller, request *api.ExplainRequest) (*engine.Explanation, error)
 	ListSources(caller engine.Caller) api.SourceList
 	FetchRecord(ctx context.Context, caller engine.Caller, reference api.RecordReference, emit func(*api.Row) error) error
 	StreamContent(ctx context.Context, caller engine.Caller, reference api.RecordReference, emit func(*source.Content) error) error

@@ -184,7 +184,8 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 		hasLocators:       c.capabilities.HasLocators,
 		isFromGateway:     c.capabilities.ProgressMarkers,
 	}
-	response, err := c.post(ctx, c.searchURL, c.selectHeader(limits.maxRowCount), request.encode(limits))
+	header, body := c.encodeBody(c.selectHeader(limits.maxRowCount), func() []byte { return request.encode(limits) })
+	response, err := c.postEncoded(ctx, c.searchURL, header, body)
 	if err != nil {
 		return source.Cursor{}, err
 	}
@@ -225,9 +226,12 @@ func (c *connector) authorizeHeader(ctx context.Context, header http.Header) (ht
 
 // post returns a response with status 200, or a *source.Error.
 func (c *connector) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
-	if c.capabilities.AppliesWholeFilter {
-		header, body = compressGatewayRequest(header, body)
-	}
+	header, encoded := c.encodeBody(header, func() []byte { return body })
+	return c.postEncoded(ctx, address, header, encoded)
+}
+
+// postEncoded is post for the results of encodeBody.
+func (c *connector) postEncoded(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
 	header, err := c.authorizeHeader(ctx, header)
 	if err != nil {
 		return nil, err

@@ -59,7 +59,7 @@ func newEngine(t *testing.T, entry string, sourceCount int) *engine.Engine {
 	return created
 }
 
-func explainOrder(t *testing.T, node *engine.Engine, order api.Order) (*api.Explanation, error) {
+func explainOrder(t *testing.T, node *engine.Engine, order api.Order) (*engine.Explanation, error) {
 	return node.Explain(t.Context(), engine.Caller{}, &api.ExplainRequest{SearchRequest: api.SearchRequest{Query: "*", Order: order}})
 }
 

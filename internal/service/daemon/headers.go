@@ -1,0 +1,97 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// smallHeaderBytes is the part of a request's header that memoryPerConnection covers.
+	smallHeaderBytes = 16 << 10
+	// headerMemoryDivisor gives the share of the memory limit for the remaining parts of all headers.
+	headerMemoryDivisor = 16
+)
+
+var errHeaderBudget = errors.New("too many large request headers are in memory")
+
+// headerBudgetListener bounds the memory of large request headers, which net/http reads before any handler runs.
+type headerBudgetListener struct {
+	net.Listener
+	budget *semaphore.Weighted
+}
+
+// newHeaderBudgetListener derives the budget from the limit of the process. TuneGarbageCollector must have run.
+func newHeaderBudgetListener(inner net.Listener) headerBudgetListener {
+	return headerBudgetListener{inner, semaphore.NewWeighted(debug.SetMemoryLimit(-1) / headerMemoryDivisor)}
+}
+
+func (l headerBudgetListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &meteredConnection{Conn: accepted, budget: l.budget}, nil
+}
+
+// meteredConnection charges what it reads between two requests to budget, until the second one has ended.
+type meteredConnection struct {
+	net.Conn
+	budget    *semaphore.Weighted
+	isServing atomic.Bool
+
+	mutex                     sync.Mutex
+	headerBytes, chargedBytes int64
+}
+
+// Read fails if the budget is used up, and net/http then closes the connection.
+func (c *meteredConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if c.isServing.Load() {
+		return byteCount, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.headerBytes += int64(byteCount)
+	if excessBytes := c.headerBytes - smallHeaderBytes - c.chargedBytes; excessBytes > 0 && !c.isServing.Load() {
+		if !c.budget.TryAcquire(excessBytes) {
+			return 0, &net.OpError{Op: "read", Net: "tcp", Err: errHeaderBudget}
+		}
+		c.chargedBytes += excessBytes
+	}
+	return byteCount, err
+}
+
+// CloseWrite lets net/http send a FIN before it closes a connection with unread input.
+func (c *meteredConnection) CloseWrite() error {
+	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return socket.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// updateHeaderBudget is a part of http.Server.ConnState.
+func updateHeaderBudget(connection net.Conn, state http.ConnState) {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	metered, isMetered := connection.(*meteredConnection)
+	if !isMetered {
+		return
+	}
+	metered.mutex.Lock()
+	defer metered.mutex.Unlock()
+	metered.isServing.Store(state != http.StateNew && state != http.StateIdle)
+	if state != http.StateActive {
+		if metered.chargedBytes > 0 {
+			metered.budget.Release(metered.chargedBytes)
+		}
+		metered.headerBytes, metered.chargedBytes = 0, 0
+	}
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+)
+
+const (
+	// smallBodyBytes is the size of a body that baseLeaseBytes covers.
+	smallBodyBytes = 16 << 10
+	// decodedBodyFactor is the memory for each byte of a body: its JSON, the filter and the matcher.
+	decodedBodyFactor = 3
+	// bodyBudgetPercent is the share of memory_limit for larger bodies, in addition to the limiter's shares.
+	bodyBudgetPercent = 30
+)
+
+// bodyBudget bounds the memory of request bodies, which are read and decoded before the limiter can admit their requests.
+type bodyBudget struct {
+	capacity  int64
+	semaphore *semaphore.Weighted
+}
+
+func newBodyBudget(memoryLimit int64) *bodyBudget {
+	capacity := memoryLimit * bodyBudgetPercent / 100
+	return &bodyBudget{capacity: capacity, semaphore: semaphore.NewWeighted(capacity)}
+}
+
+// reserveBody waits for the memory that the body of request takes until release is called. It returns limiter.ErrOverloaded
+// after limiter.MaxWait.
+func (b *bodyBudget) reserveBody(request *http.Request) (release func(), err error) {
+	bodyBytes := peekBodySize(request)
+	if bodyBytes < smallBodyBytes {
+		return func() {}, nil
+	}
+	byteCount := min(decodedBodyFactor*bodyBytes, b.capacity)
+	ctx, cancel := context.WithTimeout(request.Context(), limiter.MaxWait)
+	defer cancel()
+	if b.semaphore.Acquire(ctx, byteCount) != nil {
+		// A client that is still sending would otherwise see a reset instead of the refusal.
+		_, _ = io.CopyN(io.Discard, request.Body, maxRequestBytes)
+		return nil, limiter.ErrOverloaded
+	}
+	return func() { b.semaphore.Release(byteCount) }, nil
+}
+
+// peekBodySize returns the size of the body once it is decompressed, or maxRequestBytes if that is unknown or larger.
+func peekBodySize(request *http.Request) int64 {
+	prefix, _ := io.ReadAll(io.LimitReader(request.Body, smallBodyBytes)) // decodeRequest refuses a truncated body.
+	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(prefix), request.Body))
+	byteCount := request.ContentLength
+	if len(prefix) < smallBodyBytes {
+		byteCount = int64(len(prefix))
+	}
+	var frame zstd.Header
+	if byteCount < 0 || request.Header.Get("Content-Encoding") == "zstd" && (frame.Decode(prefix) != nil || !frame.HasFCS) {
+		return maxRequestBytes
+	}
+	return int64(min(max(uint64(byteCount), frame.FrameContentSize), maxRequestBytes))
+}

@@ -74,6 +74,14 @@ test("a pasted column with other text gives the rows of its addresses, or marks 
   }
 });
 
+test("the error of a pasted column has the number of the line at fault", async (context) => {
+  const user = await openPage(context);
+  await user.page.evaluate(() => navigator.clipboard.writeText("alice@example.com\r\n\r\nbob@example.com\r\nn/a\r\n"));
+  await user.queryBox.press("Control+v");
+  await user.pressKeys("Enter");
+  assert.match((await user.page.locator("#query-error p").textContent()) ?? "", /^"n\/a" in line or cell 4 /);
+});
+
 test("a double click opens the row that was clicked first", async (context) => {
   const user = await openPage(context);
   await user.search("*");

@@ -14,7 +14,7 @@ function preserveLineBreaks(event) {
   if (!/[\r\n]/.test(text.trimEnd())) return;
   event.preventDefault();
   // Unlike setRangeText, this command can be undone.
-  document.execCommand("insertText", false, text.replace(/[\r\n]+/g, "\t"));
+  document.execCommand("insertText", false, text.replace(/\r\n?|\n/g, "\t"));
 }
 
 /** The query input: a combobox that completes field names, and the error under it. */

@@ -79,7 +79,9 @@ export class SearchForm {
     const range = position && !this.isEdited ? locateError(query, position) : undefined;
     // The position in the message counts the parenthesis that a date range adds. The mark replaces it.
     const message = range ? detail.replace(/ at position \d+$/, "") : detail;
-    this.#queryBox.showError(message, range);
+    // The box holds pasted line breaks as tabs, so the server counts only one line.
+    const cellNumber = [...query].slice(0, position).join("").split("\t").length;
+    this.#queryBox.showError(message.replace(/" in line 1 /, `" in line or cell ${cellNumber} `), range);
   }
 
   #listSelectedSources() {

@@ -159,8 +159,7 @@ func (w *openedWalk) explainOtherSources() []api.SourceExplanation {
 func (w *openedWalk) countHits(ctx context.Context, index int, definition *scan.Definition, entry *api.SourceExplanation) {
 	state := &w.token.State.Sources[index]
 	if !state.HasRemainingRows() && !definition.IsFiltered() && !w.token.State.IsRepositioned {
-		entry.Hits = &api.HitCount{Count: state.Position.RowCount, Exact: true}
-		return
+		entry.Hits = &api.HitCount{Count: state.Position.RowCount} // The source may have changed since, or have been read twice.
 	}
 	counter, canCount := source.As[source.Counter](definition.Connector)
 	hasResidual := entry.EngineFilter != ""

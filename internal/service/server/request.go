@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -127,9 +128,25 @@ func decodeRequest(body []byte, members []member) (*api.ExplainRequest, error) {
 	return request, nil
 }
 
+// escapePattern matches the escapes of JSON, and captures one of a surrogate that is not part of a pair.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+
+func hasUnpairedSurrogate(body []byte) bool {
+	for {
+		bounds := escapePattern.FindSubmatchIndex(body)
+		if bounds == nil || bounds[2] >= 0 {
+			return bounds != nil
+		}
+		body = body[bounds[1]:]
+	}
+}
+
 func checkObject(body []byte) error {
 	if !utf8.Valid(body) {
 		return api.NewProblem(api.CodeInvalidRequest, "the request body is not valid UTF-8")
+	}
+	if hasUnpairedSurrogate(body) {
+		return api.NewProblem(api.CodeInvalidRequest, "the request body has the escape of an unpaired surrogate, which is no character")
 	}
 	if !bytes.HasPrefix(bytes.TrimLeft(body, jsonWhitespace), []byte("{")) {
 		return api.NewProblem(api.CodeInvalidRequest, `the request body must be a JSON object, such as {"query": "*"}`)

@@ -83,14 +83,14 @@ func listCostCases() []costCase {
 	useOffsets := setPageSize(100, source.CursorOffset)
 	return []costCase{
 		{name: "pushed", rowCount: 500, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRequests: 6, maxRowsPerNeeded: 1.2},
-		{name: "pushed, no key", hasNoKey: true, rowCount: 500, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRequests: 10.1, maxRowsPerNeeded: 2.11},
+		{name: "pushed, no key", hasNoKey: true, rowCount: 500, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRequests: 10.1, maxRowsPerNeeded: 2.21},
 		{name: "pushed, offsets, no key", hasNoKey: true, rowCount: 500, configure: useOffsets, maxRoundTripsP99: 1, maxRequests: 6, maxRowsPerNeeded: 1.2},
 		{name: "pushed, keysets", hasNoKey: true, rowCount: 500, configure: setPageSize(100, source.CursorKeyset), maxRoundTripsP99: 1, maxRequests: 6, maxRowsPerNeeded: 1.01},
-		{name: "pushed, fixed pages of 25, no key", hasNoKey: true, rowCount: 500, maxRoundTripsP99: 3, configure: func(_ int, created *testSource) {
+		{name: "pushed, fixed pages of 25, no key", hasNoKey: true, rowCount: 500, maxRoundTripsP99: 4, configure: func(_ int, created *testSource) {
 			created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 25, true
 		}},
 		{name: "1 in 500, no key", hasNoKey: true, rowCount: 100_000, pageCount: 150, query: "zebra", matchRate: 0.002, configure: setPageSize(1000, source.CursorOpaque), maxRoundTripsP99: 1, maxRowsPerNeeded: 3.2},
-		{name: "newest, no range", hasNoKey: true, rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorOpaque, evenGap), maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRowsPerNeeded: 8.1},
+		{name: "newest, no range", hasNoKey: true, rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorOpaque, evenGap), maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRowsPerNeeded: 8.15},
 		{name: "pushed, pages of 7", rowCount: 500, pageSize: 7, maxRoundTripsP99: 1, maxRowsPerNeeded: 1.3},
 		{name: "pushed, one round of pages of 10", rowCount: 50, pageSize: 10, pageCount: 66, maxRoundTripsP99: 1, maxRequests: 1},
 		{name: "pushed, pages of 1000", rowCount: 1000, pageSize: 1000, pageCount: 40, maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRowsPerNeeded: 1.07},

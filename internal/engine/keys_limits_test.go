@@ -90,6 +90,14 @@ func TestWalkDoesNotTurnAfterAnUnreadableTime(t *testing.T) {
 	require.Equal(t, api.NoPreviousUnorderedTies, second.NoPreviousReason)
 }
 
+func TestWalkTurnsAfterAnUnreadableTime(t *testing.T) {
+	knownbug.Run(t, "but was unordered_ties", func(t *testing.T) {
+		node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
+		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
+		require.Equal(t, listRowNames(first.Rows), listRowsBefore(t, node, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
+	})
+}
+
 func TestUnreadableTimeAtAStartTimeIsDelivered(t *testing.T) {
 	node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
 	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
@@ -222,32 +230,34 @@ func (s *modelSource) forgetLeadingRows(order api.Order) {
 // Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that they end it. It does
 // so once the merge has needed the head of that source, which here takes a page of 2 rows. A change of direction discards that record.
 func TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		pageSize  int
-		hasTurned bool
-		expected  []string
-	}{
-		"recorded":     {pageSize: 2, expected: []string{"a/4", "b/9"}},
-		"not recorded": {pageSize: 1, expected: []string{"a/3", "a/4"}},
-		"discarded":    {pageSize: 2, hasTurned: true, expected: []string{"a/2", "a/3", "a/4"}},
-	} {
-		runOnFakeClock(t, name, func(t *testing.T) {
-			dense, unread := newListSource(pushedTimeField), newListSource(pushedTimeField)
-			dense.capabilities.OrdersTiesByID, unread.capabilities.OrdersTiesByID = true, true
-			dense.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3), formatTimedRow(4, 4)}
-			unread.rows = []string{formatTimedRow(8, 8), `{"id":"9"}`}
-			node := newListEngine(t, dense, unread)
-			page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(2), PageSize: &testCase.pageSize})
-			if testCase.hasTurned {
-				page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-			}
-			unread.update(func() { unread.rows = unread.rows[1:] })
-			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(10)})
-			require.Equal(t, testCase.expected, listRowNames(page.Rows))
-			require.Empty(t, page.NextPageToken)
-			require.NotEqual(t, slices.Contains(testCase.expected, "b/9"), slices.Contains(page.UnverifiedSources, "b"))
+	page := resumeAfterDeletingAllTimes(t, 2, false)
+	require.Equal(t, []string{"a/4", "b/9"}, listRowNames(page.Rows))
+	for name, hasTurned := range map[string]bool{"not recorded": false, "discarded": true} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, `"a/3", "a/4"} does not contain "b/9"`, func(t *testing.T) {
+				pageSize := map[bool]int{false: 1, true: 2}[hasTurned]
+				require.Contains(t, listRowNames(resumeAfterDeletingAllTimes(t, pageSize, hasTurned).Rows), "b/9")
+			})
 		})
 	}
+}
+
+func resumeAfterDeletingAllTimes(t *testing.T, pageSize int, hasTurned bool) *Page {
+	t.Helper()
+	dense, unread := newListSource(pushedTimeField), newListSource(pushedTimeField)
+	dense.capabilities.OrdersTiesByID, unread.capabilities.OrdersTiesByID = true, true
+	dense.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3), formatTimedRow(4, 4)}
+	unread.rows = []string{formatTimedRow(8, 8), `{"id":"9"}`}
+	node := newListEngine(t, dense, unread)
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(2), PageSize: &pageSize})
+	if hasTurned {
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+	}
+	unread.update(func() { unread.rows = unread.rows[1:] })
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(10)})
+	require.Empty(t, page.NextPageToken)
+	require.NotEqual(t, slices.Contains(listRowNames(page.Rows), "b/9"), slices.Contains(page.UnverifiedSources, "b"))
+	return page
 }
 
 // Row 3 has an unreadable time, so its key changes with the row before it.
@@ -270,19 +280,19 @@ func TestUnreadableTimeWhosePredecessorChanges(t *testing.T) {
 }
 
 // The unread tie 0 moves before the consumed ones. Every reply keeps the declared order, so that looks like an insertion.
-func TestFalselyDeclaredOrderOfTiesHidesARow(t *testing.T) {
-	tied := newListSource(pushedTimeField)
-	tied.capabilities.OrdersTiesByID = true
-	ids := slices.Sorted(slices.Values(newRandom(0).Perm(200)))
-	tied.setTies(slices.Concat(ids[1:], ids[:1]))
-	node := newListEngine(t, tied)
-	var delivered deliveries
-	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(position.MinOrderedTies)}, 1)
-	tied.setTies(ids)
-	delivered.readPages(t, node, request, maxTestPages)
-	delivered.requireAll(t, ids[1:])
-	require.Zero(t, delivered.counts["0"])
-	require.False(t, delivered.isUnverified)
+func TestFalselyDeclaredOrderOfTiesHidesNoRow(t *testing.T) {
+	knownbug.Run(t, `but was \[0\]`, func(t *testing.T) {
+		tied := newListSource(pushedTimeField)
+		tied.capabilities.OrdersTiesByID = true
+		ids := slices.Sorted(slices.Values(newRandom(0).Perm(200)))
+		tied.setTies(slices.Concat(ids[1:], ids[:1]))
+		node := newListEngine(t, tied)
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(position.MinOrderedTies)}, 1)
+		tied.setTies(ids)
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, ids)
+	})
 }
 
 // Row 3 ties with row 2 in the source, which declares no order of ties. Once it precedes that row, it seems to follow row 1.
@@ -318,4 +328,42 @@ func (s withholdingSource) FetchPage(ctx context.Context, request source.PageReq
 		_, err = s.listSource.FetchPage(ctx, request, yield)
 	}
 	return source.Cursor{}, cmp.Or(err, yield(&withheld))
+}
+
+// walkPastRowsThatRangesOmit walks a source of 60 rows, of which those with the ids 2 and 40 have no time.
+func walkPastRowsThatRangesOmit(t *testing.T, pushdown query.Pushdown, order api.Order) {
+	t.Helper()
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pushdown})
+	for id := range 60 {
+		listed.rows = append(listed.rows, formatTimedRow(id, id))
+		if id == 2 || id == 40 {
+			listed.rows[id] = fmt.Sprintf(`{"id":"%d","time":null}`, id)
+		}
+	}
+	var delivered deliveries
+	delivered.readPages(t, newListEngine(t, listed), api.SearchRequest{Query: "*", Order: order, PageSize: new(5)}, maxTestPages)
+	delivered.requireAll(t, newRandom(0).Perm(60))
+}
+
+func TestRowsThatExactRangesOmitEndTheirSource(t *testing.T) {
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+		walkPastRowsThatRangesOmit(t, query.PushdownExact, order)
+	}
+}
+
+func TestRowsThatInexactRangesOmitAreDelivered(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) { walkPastRowsThatRangesOmit(t, query.PushdownInexact, api.OrderOldest) })
+}
+
+func TestRowWhoseTimeIsEditedToPrecedeThePositionIsDelivered(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) {
+		listed := newListSource(pushedTimeField)
+		listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
+		node := newListEngine(t, listed)
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(1)}, 1)
+		listed.update(func() { listed.rows = []string{formatTimedRow(3, 0), formatTimedRow(1, 1), formatTimedRow(2, 2)} })
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, []int{1, 2, 3})
+	})
 }

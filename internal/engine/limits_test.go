@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // These tests assert the limits that docs/guarantees.md states, each by what a client observes.
@@ -111,18 +112,37 @@ func TestInsertionBeforeThePositionOfAnUnorderedSourceRepeatsMarkedRows(t *testi
 	}
 }
 
-// The moved rows keep their content and their order, so the rows that they passed look like insertions before the position.
-func TestLastRowsOfAnUnorderedSourceThatMoveTogetherHideRows(t *testing.T) {
-	const consumedCount, movedCount, passedCount = 301, 90, 20
-	runOnFakeClock(t, "opaque cursors", func(t *testing.T) {
-		sources := newOrderlessSources(2, 400, source.CursorOpaque)
-		node, changed := newTestEngine(t, sources), sources[0]
-		bookmark, names := bookmarkAfterTurns(t, node, consumedCount, len(sources)), changed.listRowNames()
-		changed.moveRows(consumedCount-movedCount, consumedCount, consumedCount+passedCount-1)
-		rows, _, err := readUntilError(t, node, bookmark, changed.name)
-		require.NoError(t, err)
-		require.Equal(t, names[consumedCount+passedCount:], selectRows(rows, func(row api.Row) bool { return row.Source == changed.name }))
+// The moved rows keep their content and their order, so only the row after the anchor tells the move from an insertion.
+func TestLastRowsOfAnUnorderedSourceThatMoveTogetherHideNone(t *testing.T) {
+	const consumedCount = 301
+	for _, cursorKind := range []string{"keys", "hidden offsets", "offsets"} {
+		for _, movedCount := range []int{1, 3, 90, 250} {
+			for _, passedCount := range []int{1, 20} {
+				runOnFakeClock(t, fmt.Sprintf("%s, %d rows pass %d", cursorKind, movedCount, passedCount), func(t *testing.T) {
+					sources := newOrderlessSources(2, 400, map[string]source.CursorType{"offsets": source.CursorOffset}[cursorKind])
+					sources[0].hidesOffsets, sources[0].capabilities.MaxPageSize = cursorKind == "hidden offsets", 25
+					requireNoRowIsPassed(t, sources, consumedCount, movedCount, passedCount)
+				})
+			}
+		}
+	}
+}
+
+// A full reply has ended with the anchor, so the row after it is unknown.
+func TestRowsThatMoveFromTheEndOfAFullReplyHideNone(t *testing.T) {
+	knownbug.Run(t, "expected: 1", func(t *testing.T) {
+		requireNoRowIsPassed(t, newOrderlessSources(2, 400, source.CursorOpaque), 301, 90, 20)
 	})
+}
+
+func requireNoRowIsPassed(t *testing.T, sources []*testSource, consumedCount, movedCount, passedCount int) {
+	t.Helper()
+	node, changed := newTestEngine(t, sources), sources[0]
+	bookmark, names := bookmarkAfterTurns(t, node, consumedCount, len(sources)), changed.listRowNames()
+	changed.moveRows(consumedCount-movedCount, consumedCount, consumedCount+passedCount-1)
+	rows, _, err := readUntilError(t, node, bookmark, changed.name)
+	require.NoError(t, err)
+	requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
 }
 
 func TestCycleOfAnOrderlessSourceAmongSixtyRepeatsRowsUntilTheGuard(t *testing.T) {
@@ -167,13 +187,23 @@ func TestShortRunOfTiesThatLosesItsLastDeliveredRows(t *testing.T) {
 	}
 }
 
-// Fixed pages share no row, so they join by a second read of the earlier one. A shift that was undone meanwhile shows only if it
-// has changed the rows of that page.
-func TestJoinOfFixedPagesIsUnverified(t *testing.T) {
-	require.Contains(t, listRowNames(walkAcrossCancellingShifts(t, 3).Rows), "a/7")
-	page := walkAcrossCancellingShifts(t, 0)
-	require.NotContains(t, listRowNames(page.Rows), "a/7")
-	require.Equal(t, []string{"a"}, page.UnverifiedSources)
+// Fixed pages share no row, so they join by a second read of both.
+func TestShiftThatIsUndoneBetweenFixedPagesHidesNoRow(t *testing.T) {
+	for index := range 4 {
+		for deletion := 1; deletion <= 7; deletion++ {
+			for insertion := deletion + 1; insertion <= 8; insertion++ {
+				page := walkAcrossCancellingShifts(t, index, deletion, insertion)
+				require.Subset(t, listRowNames(page.Rows), []string{"a/5", "a/6", "a/7", "a/8", "a/9"}, "before the requests %d and %d", deletion, insertion)
+				require.Equal(t, []string{"a"}, page.UnverifiedSources)
+			}
+		}
+	}
+}
+
+func TestShiftThatRecursForEachReadOfAFixedPageHidesNoRow(t *testing.T) {
+	knownbug.Run(t, `does not contain "a/7"`, func(t *testing.T) {
+		require.Contains(t, listRowNames(walkAcrossCancellingShifts(t, 0, 5, 6, 7).Rows), "a/7")
+	})
 }
 
 func TestCheckpointOfACountKeepsItsUnverifiedSources(t *testing.T) {
@@ -208,9 +238,9 @@ func TestShortRepliesAreJoinedByASharedRow(t *testing.T) {
 	}
 }
 
-// walkAcrossCancellingShifts reads three pages of 3 rows. The row at index is deleted before the third page is read, and
-// replaced before the second is read again.
-func walkAcrossCancellingShifts(t *testing.T, index int) *Page {
+// walkAcrossCancellingShifts reads three pages of 3 rows. The row at index is deleted and replaced in turn, before
+// the requests with requestNumbers.
+func walkAcrossCancellingShifts(t *testing.T, index int, requestNumbers ...int) *Page {
 	t.Helper()
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
 	listed.capabilities.CursorType, listed.capabilities.FixedPageSize, listed.capabilities.MaxPageSize = source.CursorPageNumber, true, 3
@@ -219,12 +249,12 @@ func walkAcrossCancellingShifts(t *testing.T, index int) *Page {
 		listed.rows = append(listed.rows, formatTimedRow(id, id))
 	}
 	requestCount := 0
-	listed.beforeRequest = func() { // The requests are for the pages 1, 2, 1, 3 and 2.
+	listed.beforeRequest = func() { // The requests are for the pages 1, 2, 1, 2, 3, 2 and 3.
 		requestCount++
-		switch requestCount {
-		case 4:
+		switch slices.Index(requestNumbers, requestCount) % 2 {
+		case 0:
 			listed.rows = slices.Delete(listed.rows, index, index+1)
-		case 5:
+		case 1:
 			listed.rows = slices.Insert(listed.rows, index, formatTimedRow(99, index+1))
 		}
 	}
@@ -268,4 +298,28 @@ func TestChangeBeforeThePositionOfASourceWithoutASlot(t *testing.T) {
 			require.Len(t, selectRows(rows, isMarked), consumedCount+1-deletedCount)
 		})
 	}
+}
+
+func TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
+		sources := newOrderlessSources(60, 150, source.CursorOpaque)
+		sources[1].intercept = goBackAt(40, 140)
+		rows, _, err := readUntilError(t, newTestEngine(t, sources), api.SearchRequest{Query: "*"}, faultyName)
+		requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
+		var delivered deliveries
+		for _, row := range rows {
+			delivered.addRow(row)
+		}
+		delivered.requireAll(t, nil)
+	})
+}
+
+func TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows(t *testing.T) {
+	knownbug.Run(t, "source_changed", func(t *testing.T) {
+		sources := newOrderlessSources(2, 200, source.CursorOffset)
+		node, changed := newTestEngine(t, sources), sources[0]
+		bookmark, names := bookmarkAfterTurns(t, node, 101, len(sources)), changed.listRowNames()
+		changed.update(func() { changed.rows = slices.Delete(changed.rows, 2, 101) })
+		requireEachRowOnce(t, names[101:], requireRows(t, node, bookmark), names[:101]...)
+	})
 }

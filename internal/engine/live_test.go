@@ -25,7 +25,7 @@ type liveSource struct {
 	canMoveRows bool
 	// permutesTies is true if each change also reorders a run of ties. isUnverified is true once a page has said so.
 	permutesTies, isUnverified bool
-	// isPermuted holds the rows of the reordered runs that may not fit in one reply. Only those can be lost on an unverified page.
+	// isPermuted holds the rows of the reordered runs of more than 10 replies. Only those can repeat unmarked on an unverified page.
 	isPermuted map[string]bool
 }
 
@@ -101,10 +101,10 @@ func (s *liveSource) permuteTies() {
 	if end := slices.IndexFunc(ties, func(row testRow) bool { return !row.time.Equal(tiedTime) }); end >= 0 {
 		ties = ties[:end]
 	}
-	exceedsReply := len(ties) > 1 && (len(ties) >= s.capabilities.MaxPageSize || s.shorten != nil)
+	isVeryLong := len(ties) > 10*s.capabilities.MaxPageSize
 	for index := range ties {
 		ties[index].id = cmp.Or(ties[index].id, ties[index].key)
-		if exceedsReply {
+		if isVeryLong {
 			s.isPermuted[getRowName(s.testSource, ties[index])] = true
 		}
 	}
@@ -196,10 +196,10 @@ func (s *liveSource) requireUnchangedRows(t *testing.T, class position.Class, co
 	hasOrderedTies := !s.scramblesIDs && !slices.ContainsFunc(s.rows, func(row testRow) bool { return row.id != 0 })
 	markedCount := 0
 	for name, isMatch := range s.unchanged {
-		if isMatch && s.isUnverified && s.isPermuted[name] {
+		require.Equal(t, isMatch, counts[name] > 0, "%s of class %s is missing", name, class)
+		if s.isUnverified && s.isPermuted[name] {
 			continue
 		}
-		require.Equal(t, isMatch, counts[name] > 0, "%s of class %s is missing", name, class)
 		require.Zero(t, unmarkedCounts[name], "%s of class %s repeats without a mark", name, class)
 		if class != position.Unordered && hasOrderedTies && counts[name] > 1 {
 			markedCount++

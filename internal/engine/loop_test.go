@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/runahead"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // makeIDsDistinct gives each source its own ids, so that their hashes are independent.
@@ -59,6 +61,15 @@ func TestRandomCycleWithEmptyRepliesIsRefused(t *testing.T) {
 type cycleTraits struct {
 	timePushdown    query.Pushdown
 	emptyReplyCount int
+	// canPassLongCycle lets a reply reach beyond the end of a long cycle, so that no replay leads to the position.
+	canPassLongCycle bool
+}
+
+// The cycle is longer than the history, so the rows that it hides look deleted, and those before them come again with the mark.
+func TestLongCycleBeforeThePositionRepeatsNoRow(t *testing.T) {
+	knownbug.Run(t, "is not less than", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { checkRandomCycleOf(t, 75, cycleTraits{canPassLongCycle: true}) })
+	})
 }
 
 func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }
@@ -94,8 +105,7 @@ func checkRandomCycleOf(t *testing.T, seed uint64, traits cycleTraits) {
 	end := 1 + random.IntN(max(len(faulty.listRows(true))-1, 1))
 	distance := 1 + random.IntN(end)>>random.IntN(8)
 	fault := pick(random, goBackAt(end-distance, end), leadBackAt(end, distance))
-	if distance > 4*faulty.capabilities.MaxPageSize {
-		// A replay may be needed, and that fails if the position lies behind the row at which the source leads back.
+	if distance > 4*faulty.capabilities.MaxPageSize && !traits.canPassLongCycle {
 		fault = goBackAt(end-distance, end)
 	}
 	faulty.update(func() {
@@ -335,8 +345,10 @@ func TestCycleWithEmptyRepliesIsRefused(t *testing.T) {
 				faulty.setTimePushdown(pushdown)
 				faulty.mintsCursors, faulty.emptyReplies = true, map[int]int{}
 				faulty.intercept = func(reply *testReply) error {
-					faulty.emptyReplies[1] = emptyReplyCount
-					reply.start, reply.end, reply.next = 0, 1, 1
+					if reply.end > 0 { // The stream of the rows without a time is empty.
+						faulty.emptyReplies[1] = emptyReplyCount
+						reply.start, reply.end, reply.next = 0, 1, 1
+					}
 					return nil
 				}
 				names, _, err := walkUntilError(t, newTestEngine(t, []*testSource{faulty}), api.SearchRequest{Query: "*", PageSize: new(1)})
@@ -360,4 +372,18 @@ func TestCursorToTheFirstRowOfAnOrderlessSourceRepeatsNoRow(t *testing.T) {
 			require.Equal(t, faulty.listRowNames()[:len(names)], names)
 		})
 	}
+}
+
+func TestDeepWalkWithTheRunAheadGuardContinuesAfterARepair(t *testing.T) {
+	knownbug.Run(t, "the run-ahead cursor found a cycle", func(t *testing.T) {
+		faulty := newTestSources(1, 4000, setPageSize(10, source.CursorOpaque))[0]
+		wrapped, err := runahead.Wrap(faulty)
+		require.NoError(t, err)
+		node := newEngineOf(t, []*Source{newEngineSource(faulty.name, wrapped, false)}, 512<<20)
+		faulty.intercept = goBackAt(100, 3500)
+		names, request, err := walkUntilError(t, node, api.SearchRequest{Query: "*"})
+		requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+		faulty.update(func() { faulty.intercept = nil })
+		require.Equal(t, faulty.listRowNames(), append(names, requireWalk(t, node, request)...))
+	})
 }

@@ -120,16 +120,24 @@ func checkChangingExport(t *testing.T, random *rand.Rand) {
 func (f *modelFederation) requireUnchangedRows(t *testing.T, delivered []deliveries) {
 	t.Helper()
 	for index, each := range f.sources {
-		if each.canReorderUnnoticed(&delivered[index]) {
-			continue
-		}
-		require.Empty(t, delivered[index].unmarkedRepeats, "repeats without a mark in source %d", index)
+		require.Empty(t, slices.DeleteFunc(delivered[index].unmarkedRepeats, each.isInVeryLongChangedRun), "repeats without a mark in source %d", index)
 		for _, id := range each.listUnchangedMatchIDs() {
 			if delivered[index].counts[strconv.Itoa(id)] == 0 {
 				f.requireCancellingShifts(t, index, id)
 			}
 		}
 	}
+}
+
+// isInVeryLongChangedRun reports whether the open bug of TestTieThatMovesAheadInAVeryLongRunIsMarked applies to the row with id.
+func (s *modelSource) isInVeryLongChangedRun(id string) bool {
+	second, tieCount := s.rowsByID[id].second, 0
+	for _, row := range s.rowsByID {
+		if row.second == second {
+			tieCount++
+		}
+	}
+	return !s.ranksByID && s.hasChangedTies[second] && tieCount > 10*s.capabilities.MaxPageSize
 }
 
 // exportRows returns the deliveries of each source. The export may fail only while a source changes, and is then resumed.

@@ -32,6 +32,8 @@ type modelFederation struct {
 	sources []*modelSource
 	// unverifiedNames collects the unverified_sources of all pages.
 	unverifiedNames []string
+	// isStrict turns off the allowances for open bugs.
+	isStrict bool
 }
 
 func newModelFederation(t *testing.T, sources []*modelSource) *modelFederation {
@@ -104,18 +106,32 @@ func (f *modelFederation) applyRandomChanges(random *rand.Rand, page *Page) {
 // TestChangesAroundThePosition walks sources of every class that change between pages, mostly where the walk stands, and whose
 // cursors expire. Every unchanged row comes, and repeats only with a mark, unless a page lists its source as unverified.
 func TestChangesAroundThePosition(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
-		order, sourceCount := pick(random, api.OrderInterleave, api.OrderNewest, api.OrderOldest), pick(random, 1, 1, 3)
-		if random.IntN(100) == 0 {
-			sourceCount = 60
-		}
-		sources := make([]*modelSource, sourceCount)
-		for index := range sources {
-			sources[index] = newModelSource(random, 20+180/sourceCount, order != api.OrderInterleave || random.IntN(2) == 0)
-			sources[index].changesLeft = pick(random, 0, 3, 30)
-		}
-		newModelFederation(t, sources).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
-	}, 43000422, 74006625)
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) { checkChangesAroundThePosition(t, random, false) }, 43000422, 74006625)
+}
+
+func TestShuffleAroundAnUnorderedPosition(t *testing.T) {
+	for seed, failure := range map[uint64]string{800921: "repeats without a mark", 804399: "was lost"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			knownbug.Run(t, failure, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { checkChangesAroundThePosition(t, newRandom(seed), true) })
+			})
+		})
+	}
+}
+
+func checkChangesAroundThePosition(t *testing.T, random *rand.Rand, isStrict bool) {
+	order, sourceCount := pick(random, api.OrderInterleave, api.OrderNewest, api.OrderOldest), pick(random, 1, 1, 3)
+	if random.IntN(100) == 0 {
+		sourceCount = 60
+	}
+	sources := make([]*modelSource, sourceCount)
+	for index := range sources {
+		sources[index] = newModelSource(random, 20+180/sourceCount, order != api.OrderInterleave || random.IntN(2) == 0)
+		sources[index].changesLeft = pick(random, 0, 3, 30)
+	}
+	federation := newModelFederation(t, sources)
+	federation.isStrict = isStrict
+	federation.checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
 }
 
 func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api.SearchRequest) {
@@ -129,15 +145,26 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
 	for index, each := range f.sources {
-		if each.canReorderUnnoticed(&delivered[index]) || opened.getClass(index) == position.Unordered && len(each.hasChangedTies) > 0 {
-			delivered[index].unmarkedRepeats = nil // The number of rows to mark is an estimate there.
+		if opened.getClass(index) == position.Unordered && len(each.hasChangedTies) > 0 {
+			each.allowUnorderedFaults(&delivered[index], f.isStrict)
 			continue
 		}
 		for _, id := range delivered[index].markedIDs {
-			require.True(t, each.hasChangedTies[each.rowsByID[id].second], "row %s is marked although its ties did not change", id)
+			require.True(t, each.hasChangedTies[each.rowsByID[id].second] || each.canReorderUnnoticed(&delivered[index]), "row %s is marked although its ties did not change", id)
 		}
 	}
 	f.requireUnchangedRows(t, delivered)
+}
+
+// allowUnorderedFaults excuses what TestShuffleAroundAnUnorderedPosition shows, unless isStrict.
+func (s *modelSource) allowUnorderedFaults(delivered *deliveries, isStrict bool) {
+	if isStrict {
+		return
+	}
+	delivered.unmarkedRepeats = nil // The number of rows to mark is an estimate.
+	if isShuffled := !s.ranksByID && s.capabilities.Sortable; isShuffled {
+		clear(s.isUnchanged)
+	}
 }
 
 // canReorderUnnoticed reports whether s has changed, has rows in no declared order, and was listed as unverified.

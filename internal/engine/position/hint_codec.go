@@ -80,6 +80,9 @@ func (c *Codec) codeProgress(position *Position) {
 	c.CodeBool(&replay.HasPassedValue)
 	c.CodeBool(&replay.MustMeetAnchor)
 	c.CodeBool(&replay.IsHintAtStart)
+	if !c.IsFormat3 {
+		c.CodeBool(&replay.HasPassedSuccessor)
+	}
 	c.CodeSized(&replay.TieCount)
 	if c.CodeFlag(replay.TieDigest != 0) {
 		bitstream.CodeBits(c.Codec, &replay.TieDigest, digestWidth)

@@ -125,14 +125,15 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 	return r.isReplyCurrent(ctx, read, reply)
 }
 
-// isReplyCurrent reports whether reply starts with the same row now that the page before it has arrived. A page that was sent
-// together with that one may have been read first, before rows moved.
+// isReplyCurrent reports whether reply starts with the same row after the second read of the page before it. Its first read may
+// have met a shift that was undone since.
 func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *Reply) (bool, error) {
-	if !read.isPipelined {
-		return true, nil
+	expected := reply.Hashes
+	if len(expected) == 0 {
+		expected = reply.truncatedHashes
 	}
 	hashes, err := r.readAgain(ctx, read.getSamePage, position.Checkpoint{Cursor: reply.request.cursor}, 1)
-	return err == nil && slices.Equal(hashes, reply.Hashes[:min(reply.CountRows(), 1)]), err
+	return err == nil && slices.Equal(hashes, expected[:min(len(expected), 1)]), err
 }
 
 // checkRowsAfterAnchor shows the verifier a reply that sorts before the window, if it does follow the anchor: no shift explains it.

@@ -62,7 +62,7 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 		return r.retry()
 	case r.hasStoredReplay && (!replay.IsActive || r.hasLedBack && r.isDeep()): // The next tokens could go round without an end.
 		return nil, cmp.Or(r.checkNoCycle(ctx, reply, maxCycleReplies), r.newMovingRowsError())
-	case verify.CanVerify(&r.stream.rules, &current.Proof), replay.IsActive && !replay.IsWhole:
+	case verify.CanVerify(&r.stream.rules, &current.Proof), replay.IsActive && !replay.IsWhole, replay.HasPassedSuccessor && replay.MovedAnchorShift > 0:
 		return r.startReplay(ctx)
 	case !replay.IsActive:
 		return r.startNearbyReplay(ctx)

@@ -56,12 +56,12 @@ func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (b
 	case r.startsAtBound || s.RangePushdown == query.PushdownExact:
 		return false, nil
 	}
-	streamHash, err := s.readFirstHash(ctx, request{})
+	streamFirst, err := s.readFirstRow(ctx, request{})
 	if err != nil {
 		return false, err
 	}
-	rangeHash, err := s.readFirstHash(ctx, request{origin: sent.origin, bound: sent.bound})
-	return streamHash == rangeHash, err
+	rangeFirst, err := s.readFirstRow(ctx, request{origin: sent.origin, bound: sent.bound})
+	return streamFirst.hash == rangeFirst.hash, err
 }
 
 // addLeadingTies gives the key of the position to the rows with an inferred key that directly precede its ties, unless a

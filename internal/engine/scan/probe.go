@@ -91,6 +91,11 @@ func (r *reader) checkReplyEnd(ctx context.Context, reply *Reply) error {
 
 // probeTail learns whether rows without a time end the stream. They then start the opposite order, and do not lead "oldest".
 func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
+	if s.rules.CanSeekTail && !s.IsBackward {
+		if tail, err := s.probeTailFilter(ctx); tail != position.TailUnknown || err != nil {
+			return tail, err
+		}
+	}
 	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)
 	if hasTime && s.Capabilities.MaySortNullsLast { // Only a read of the end of the stream, without a range, can tell.
 		return position.TailPresent, nil
@@ -115,16 +120,35 @@ func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 	return position.TailAmbiguous, nil
 }
 
+// probeTailFilter is probeTail by the filter of the tail. That also gives the rows that every range omits, wherever the source
+// sorts them. The result is TailUnknown if those rows may lead the stream, or if every range returns them.
+func (s *Stream) probeTailFilter(ctx context.Context) (position.Tail, error) {
+	selected, err := s.readFirstRow(ctx, request{origin: position.LastKey})
+	if selected.isEmpty || err != nil {
+		return position.TailAbsent, err
+	}
+	first, err := s.readFirstRow(ctx, request{})
+	if !verify.IsReadableValue(first.key) || err != nil {
+		return position.TailUnknown, err
+	}
+	if selected.key != verify.UnreadableKey {
+		return position.TailPresent, nil
+	}
+	ranged, err := s.readFirstRow(ctx, request{origin: position.ClampTimeKey(position.LastKey, s.Ordering.IsDescending)})
+	if ranged.hash == selected.hash {
+		return position.TailUnknown, err
+	}
+	return position.TailPresent, err
+}
+
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.
 func (s *Stream) readTimes(ctx context.Context, sent request, rowCount int64) (hasTime, hasRows bool, err error) {
 	result, err := s.findRow(ctx, sent, rowCount, func(key position.Key, _ uint64) bool { return hasAnyValue(key) })
 	return result.isFound, err == nil && !result.isEmpty, err
 }
 
-// readFirstHash returns the hash of the first row at sent, or zero.
-func (s *Stream) readFirstHash(ctx context.Context, sent request) (uint64, error) {
-	result, err := s.findRow(ctx, sent, 1, func(position.Key, uint64) bool { return true })
-	return result.hash, err
+func (s *Stream) readFirstRow(ctx context.Context, sent request) (probeResult, error) {
+	return s.findRow(ctx, sent, 1, func(position.Key, uint64) bool { return true })
 }
 
 // findRow seeks a row that isSought accepts in the rowCount rows at sent.

@@ -31,6 +31,8 @@ type Reply struct {
 	hasMarkedRows bool
 	// endsWithUnreadableKey is true if the value that orders the last row could not be parsed.
 	endsWithUnreadableKey bool
+	// truncatedHashes belong to the rows beyond the end of the range.
+	truncatedHashes []uint64
 	// lastPart is the last of the replies that readRows has joined into this one.
 	lastPart *Reply
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.
@@ -45,6 +47,7 @@ func (r *Reply) Release() { r.transport.Release(r.byteCount) }
 
 // truncateRows makes r end its range after rowCount rows.
 func (r *Reply) truncateRows(rowCount int) {
+	r.truncatedHashes = r.Hashes[rowCount:]
 	r.Rows = r.Slice(0, rowCount)
 	r.retainedEnd = min(r.retainedEnd, rowCount)
 	r.firstRetained = min(r.firstRetained, rowCount)

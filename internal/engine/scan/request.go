@@ -87,7 +87,7 @@ func (r *reader) widenRequest(missingRows int64) int64 {
 	}
 	if s.Class == position.Unordered {
 		missingRows = max(missingRows, unordered.GetMinNewRows(current)) + int64(r.countLookaheadRows())
-		if s.CursorType == source.CursorOffset {
+		if !s.HasStableCursors() {
 			missingRows++ // The row after the anchor tells an insertion from a move.
 		}
 	}

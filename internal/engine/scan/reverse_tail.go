@@ -10,9 +10,12 @@ import (
 // A walk turns around by reading the opposite order. That is its reverse only if the rows without a time change ends with the order,
 // which a source with Capabilities.MaySortNullsLast does not promise.
 
-// markIrreversibleTail marks the matches of batch that have no time and end both orders.
+// markIrreversibleTail marks the matches of batch that have no time, unless such rows start the opposite order. They end both orders,
+// or the filter of the tail has selected them from among the others. A reply without a range may then have held them too.
 func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch) error {
-	if !s.CanTurn || !s.Capabilities.MaySortNullsLast {
+	isFiltered := batch.Checkpoints.Origin == position.LastKey
+	mayRepeat := isFiltered && s.position.Inference.HasConsumedRows
+	if canTurn := s.CanTurn && (s.Capabilities.MaySortNullsLast || isFiltered && !s.IsBackward); !canTurn && !mayRepeat {
 		return nil
 	}
 	start := slices.IndexFunc(batch.Matches, func(match position.Match) bool { return batch.Keys[match.Index] == position.LastKey })
@@ -27,7 +30,9 @@ func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch
 		s.isTailIrreversible = &hasTime
 	}
 	for index := start; index < len(batch.Matches); index++ {
-		batch.Matches[index].IsIrreversible = *s.isTailIrreversible
+		match := &batch.Matches[index]
+		match.IsIrreversible = *s.isTailIrreversible || batch.HasInferredKey(match.Index, match.Index+1)
+		match.MayRepeat = match.MayRepeat || mayRepeat && match.IsIrreversible
 	}
 	return nil
 }
@@ -45,7 +50,7 @@ func (s *Stream) learnSharedLead(ctx context.Context, isAtTail bool) error {
 
 // probeSharedLead reports whether the same rows without a time precede those with one in both orders.
 func (s *Stream) probeSharedLead(ctx context.Context) (bool, error) {
-	opposite, err := s.findRow(ctx, request{isReversed: true}, 1, func(position.Key, uint64) bool { return true })
+	opposite, err := s.readFirstRow(ctx, request{isReversed: true})
 	if err != nil || !opposite.isFound || hasAnyValue(opposite.key) {
 		return false, err
 	}

@@ -60,6 +60,7 @@ func Locate(rules *position.Rules, current *position.Position, segment *verify.S
 // Pass records that the replay of current has passed the rows with hashes.
 func Pass(current *position.Position, hashes []uint64) {
 	candidate := &current.Detectors.Candidate
+	passSuccessor(current, hashes)
 	for index := 0; index < len(hashes) && candidate.Result == position.CheckNew && current.Replay.IsActive; index++ {
 		if uint32(hashes[index]) == candidate.Hash {
 			candidate.Result = position.CheckRepeat
@@ -88,6 +89,9 @@ func (l *locator) locate() verify.Result {
 	l.read = string(position.NewHistory(l.Hashes))
 	l.predecessors = string(history[:max(len(history)-1, 0)].Truncate(position.TrendHistoryLength))
 	anchorIndex := l.findUnchangedAnchor()
+	if result, isDecided := l.locateBySuccessor(anchorIndex); isDecided {
+		return result
+	}
 	if result, isDecided := l.locateByAnchor(anchorIndex); isDecided {
 		return result
 	}

@@ -27,8 +27,8 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	if int64(rowCount) < neededRows && !l.IsLast {
 		return newNeedsRows(cut), true
 	}
-	if !current.Replay.IsWhole && !l.rules.IsAddressable() && l.leadsBackAt(cut, lostCount) { // A whole replay shows a cycle.
-		return verify.Result{Outcome: verify.Missed}, true
+	if !l.rules.IsAddressable() && l.leadsBackAt(cut, lostCount) { // A whole replay goes on, and shows a cycle.
+		return verify.Result{Outcome: verify.Missed}, !current.Replay.IsWhole
 	}
 	var markedRows int64
 	// A run that lies earlier than it did has lost rows before it, or has passed them. Then only ids that keep their order show

@@ -1,0 +1,67 @@
+package unordered
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
+)
+
+// Consumed rows that move forward together look like rows after an insertion. But they leave behind the successor, the first
+// unread row.
+
+// findSuccessor returns the index of the first of hashes that may be the successor of current, or -1.
+func findSuccessor(current *position.Position, hashes []uint64) int {
+	successor := current.Detectors.Successor
+	return slices.IndexFunc(hashes, func(hash uint64) bool { return successor != 0 && uint16(hash) == successor })
+}
+
+// passSuccessor records that a replay, which knows of no move yet, passes the successor among hashes. Beyond a few thousand
+// rows, a match of its 16 bits would mostly be chance.
+func passSuccessor(current *position.Position, hashes []uint64) {
+	replay, index := &current.Replay, findSuccessor(current, hashes)
+	if distance := current.Hint.Skip - int64(index); index >= 0 && distance > 0 && distance <= 4*maxShift && replay.MovedAnchorShift == 0 {
+		replay.HasPassedSuccessor = true
+	}
+}
+
+// locateBySuccessor moves the position back to a successor that the anchor has passed, or has it sought. anchorIndex may be -1.
+func (l *locator) locateBySuccessor(anchorIndex int) (_ verify.Result, isDecided bool) {
+	current, replay := l.current, &l.current.Replay
+	shift, index := int64(anchorIndex+1)-l.ExpectedCut, findSuccessor(current, l.Hashes)
+	switch {
+	case current.Detectors.Successor == 0 || current.Detectors.Candidate.Result != position.CheckNone:
+		return verify.Result{}, false
+	case anchorIndex < 0:
+		if index < 0 || int64(index) >= l.ExpectedCut || replay.MovedAnchorShift == 0 || replay.IsHintAtStart {
+			return verify.Result{}, false
+		}
+		return l.moveBackToSuccessor(index)
+	case shift <= 0 || l.precedesSuccessor(anchorIndex+1) || anchorIndex+1 == l.CountRows() && !l.IsLast:
+		return verify.Result{}, false
+	}
+	replay.MovedAnchorShift = max(replay.MovedAnchorShift, shift+1)
+	if index >= 0 && index < anchorIndex {
+		replay.HasPassedSuccessor = !replay.IsWhole
+		if result, isDecided := l.moveBackToSuccessor(index); isDecided {
+			return result, true
+		}
+	}
+	hasSeenEarlierRows := replay.IsWhole || l.Start == verify.StartOfRange || replay.IsActive && l.rules.IsAddressable()
+	return verify.Result{Outcome: verify.Missed}, replay.HasPassedSuccessor || index < anchorIndex && !hasSeenEarlierRows && !l.HasLedBack
+}
+
+// moveBackToSuccessor moves the position before the row at index, unless the row before that is unknown.
+func (l *locator) moveBackToSuccessor(index int) (_ verify.Result, isDecided bool) {
+	current, lostCount := l.current, max(l.ExpectedCut-int64(index), 1)
+	switch {
+	case index > 0:
+		return l.moveBack(index, int(lostCount), lostCount-1), true
+	case l.Start != verify.StartOfRange:
+		return verify.Result{}, false
+	}
+	markedRows := current.Repeats.RowCount + lostCount + current.Replay.MovedAnchorShift
+	*current = Restart(current)
+	current.Repeats.RowCount = min(markedRows, position.MaxCount)
+	return verify.NewFound(0), true
+}

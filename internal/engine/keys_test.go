@@ -156,7 +156,7 @@ func TestUnreadableTimesThatTheSourceSelectsBy(t *testing.T) {
 // TestRowsWithoutATimeComeOnceWhileOffsetsShift inserts or deletes rows between any two requests. A shifted offset can put rows with a
 // time after those that end the stream without one.
 func TestRowsWithoutATimeComeOnceWhileOffsetsShift(t *testing.T) {
-	runRandomCases(t, 1, walkShiftingRowsWithoutATime)
+	runRandomCases(t, 1, walkShiftingRowsWithoutATime, 8565, 10850)
 }
 
 func walkShiftingRowsWithoutATime(t *testing.T, random *rand.Rand) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // runRandomCases runs check on a fake clock for the seeds of the flags, whose count is divided by divisor, and for
@@ -106,11 +107,11 @@ func (f *modelFederation) applyRandomChanges(random *rand.Rand, page *Page) {
 // TestChangesAroundThePosition walks sources of every class that change between pages, mostly where the walk stands, and whose
 // cursors expire. Every unchanged row comes, and repeats only with a mark, unless a page lists its source as unverified.
 func TestChangesAroundThePosition(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) { checkChangesAroundThePosition(t, random, false) }, 43000422, 74006625)
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) { checkChangesAroundThePosition(t, random, false) }, 43000422, 74006625, 804399)
 }
 
 func TestShuffleAroundAnUnorderedPosition(t *testing.T) {
-	for seed, failure := range map[uint64]string{800921: "repeats without a mark", 804399: "was lost"} {
+	for seed, failure := range map[uint64]string{800921: "repeats without a mark"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			knownbug.Run(t, failure, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) { checkChangesAroundThePosition(t, newRandom(seed), true) })

@@ -124,7 +124,7 @@ func (c *Codec) codeKeyedProof(layout Layout, position *Position, detail Detail)
 		position.TieDigest = AddToDigest(0, position.Anchor.Bits)
 	} else if detail > DetailMinimal {
 		bitstream.CodeBits(c.Codec, &position.TieDigest, digestWidth)
-		if position.BrokenTrends == AllTrends && !c.IsFormat3 {
+		if !c.IsFormat3 {
 			c.CodeBool(&position.IsRunChecked)
 		}
 	}

@@ -15,7 +15,7 @@ type Proof struct {
 	TieCount int64
 	// TieDigest is UnknownDigest if the token had no space for it, or if the walk has turned around among these ties.
 	TieDigest uint32
-	// IsRunChecked is true if a replay has matched TieDigest since the last tie was consumed.
+	// IsRunChecked is true if a replay has read the ties from the first one since the last was consumed.
 	IsRunChecked bool
 	// Anchor identifies the last tie. LastID is its id, or empty if a token had no space for that.
 	Anchor Signature

@@ -142,7 +142,8 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 		tieCount++
 		digest = position.AddToDigest(digest, current.Anchor.Bits)
 	}
-	hasUnreadTie := r.rules.HasKey && current.TieDigest != position.UnknownDigest && tieCount >= current.TieCount && digest != current.TieDigest
+	trustsOrder := current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest || !r.rules.HasKey
+	hasUnreadTie := !trustsOrder && tieCount >= current.TieCount && digest != current.TieDigest
 	switch {
 	case cut == 0 && r.segment.Start != StartOfRange:
 		return Result{Outcome: Missed}, nil
@@ -152,9 +153,9 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 	case !hasAnchor && (r.followsInferredKey(cut) || current.Inference.HasLeadingTies): // The source does not order these rows by id.
 		return r.restartRun(position.Repeats{RowCount: position.MaxCount})
 	case r.rules.HasFixedTies:
-	case r.needsEarlierTies(cut, !hasAnchor || hasUnreadTie):
+	case r.needsEarlierTies(cut, !hasAnchor && !current.IsRunChecked || hasUnreadTie):
 		return Result{Outcome: Missed}, nil
-	case current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest || !r.rules.HasKey:
+	case trustsOrder:
 	case hasUnreadTie:
 		// An unread tie precedes the anchor. So few ties do not show whether it was inserted, or the order is not kept.
 		return r.restartRun(r.boundRepeats(cut))
@@ -163,6 +164,7 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 	}
 	if !hasAnchor {
 		r.markInferredRows()
+		current.IsRunChecked = trustsOrder && (current.IsRunChecked || current.Replay.IsActive)
 	}
 	return r.accept(cut), nil
 }

@@ -13,7 +13,11 @@ var (
 	valuesBetweenPattern = regexp.MustCompile(`^([,;][UWQ])*[,;]$`)
 	// nameAfterPattern accepts a name of several words after a list, and lineAfterPattern any further line.
 	nameAfterPattern = regexp.MustCompile(`^[,;]n?(U)[UW(]|^;n?(W)W*U`)
-	lineAfterPattern = regexp.MustCompile(`^[,;]*n[,;n]*([UWQ])`)
+	lineAfterPattern = regexp.MustCompile(`^[,;]*n[,;n]*(?:([UWQ])|\(([UW])[UW]*\))`)
+	// valuesAfterPattern accepts the rest of a typed list that has a comma at the end of each line.
+	valuesAfterPattern = regexp.MustCompile(`^(,n?[UWQ])+,?n?(\)|$)`)
+	// remarkPattern accepts the remark that ends a heading such as "Email (work)".
+	remarkPattern = regexp.MustCompile(`^\([UW]+\)n+$`)
 	// nameTailPattern accepts what may continue the name of a contact.
 	nameTailPattern = regexp.MustCompile(`^([WA])|^\(([UW])`)
 )
@@ -27,10 +31,20 @@ func isPastedList(classes []byte, bounds []int) bool {
 
 // continuesFieldList reports whether before ends with a field name or an address, followed by nothing but values and their separators.
 func continuesFieldList(before []byte) bool {
-	for len(before) > 1 && isAnyClass(before[len(before)-1], ",;") && isAnyClass(before[len(before)-2], "UWQX") {
+	for {
+		if bytes.HasSuffix(before, []byte(",n")) {
+			before = before[:len(before)-1]
+		}
+		if len(before) < 2 || !isAnyClass(before[len(before)-1], ",;") || !isAnyClass(before[len(before)-2], "UWQX") {
+			break
+		}
 		before = before[:len(before)-2]
 	}
-	return slices.ContainsFunc([]string{"F", "F(", "A,", "A;"}, func(end string) bool { return bytes.HasSuffix(before, []byte(end)) })
+	if opening := bytes.TrimSuffix(before, []byte("n")); bytes.HasSuffix(opening, []byte("(")) {
+		before = bytes.TrimRight(opening, "(")
+		return bytes.HasSuffix(before, []byte("F"))
+	}
+	return slices.ContainsFunc([]string{"F", "A,", "A;"}, func(end string) bool { return bytes.HasSuffix(before, []byte(end)) })
 }
 
 func isAnyClass(class byte, candidates string) bool { return strings.IndexByte(candidates, class) >= 0 }
@@ -44,7 +58,7 @@ func checkLists(text string, tokens []listToken, classes []byte, listBounds [][]
 		}
 	}
 	for _, bounds := range listBounds {
-		if index := max(findTextBefore(tokens, classes, bounds), findTextAfter(classes, bounds)); index >= 0 {
+		if index := max(findTextBefore(tokens, classes, bounds), findTextAfter(tokens, classes, bounds)); index >= 0 {
 			token := tokens[index]
 			return newError(text, token.start, "%.40q in line %d is either a search term or a part of this list of addresses; "+
 				"remove it, put a whole name in quotes, or write AND between a term and the list", token.value, 1+strings.Count(text[:token.start], "\n"))
@@ -57,6 +71,11 @@ func checkLists(text string, tokens []listToken, classes []byte, listBounds [][]
 func findTextBefore(tokens []listToken, classes []byte, bounds []int) int {
 	before, list := classes[:bounds[0]], classes[bounds[0]:bounds[1]]
 	index := len(bytes.TrimRight(before, ",;n")) - 1
+	if index >= 0 && before[index] == ')' && slices.Contains(list, classLineBreakOrTab) {
+		if start := bytes.LastIndexByte(before, '('); start >= 0 && remarkPattern.Match(before[start:]) {
+			index = start - 1
+		}
+	}
 	if index < 0 || !isAnyClass(classes[index], "UWQ") {
 		return -1
 	}
@@ -66,7 +85,7 @@ func findTextBefore(tokens []listToken, classes []byte, bounds []int) int {
 	}
 	isOperand := previous.class == classOther || previous.class == classSelector && !slices.Contains(participantNames, strings.ToLower(previous.value))
 	separators := before[index+1:]
-	isHeading := slices.Contains(separators, classLineBreakOrTab) && slices.Contains(list, classLineBreakOrTab)
+	isHeading := slices.Contains(separators, classLineBreakOrTab) && slices.Contains(list, classLineBreakOrTab) && !continuesFieldList(before)
 	isName := bytes.ContainsAny(separators, ",;") && !continuesFieldList(before) || len(separators) == 0 && startsWithContact(list)
 	if isOperand || !isHeading && !isName {
 		return -1
@@ -80,7 +99,14 @@ func startsWithContact(list []byte) bool {
 }
 
 // findTextAfter returns the index of the token that starts a further line or a name after the list at bounds, or -1.
-func findTextAfter(classes []byte, bounds []int) int {
+func findTextAfter(tokens []listToken, classes []byte, bounds []int) int {
+	after := classes[bounds[1]:]
+	// In from:a@example.com,Bob kickback the comma has no space after it, which a pasted one has.
+	isTypedValue := bytes.HasPrefix(after, []byte(",U")) && tokens[bounds[1]].end == tokens[bounds[1]+1].start &&
+		!bytes.HasPrefix(bytes.TrimLeft(after[2:], "W"), []byte("U")) && !isPastedList(classes, bounds) && continuesFieldList(classes[:bounds[0]])
+	if isTypedValue || valuesAfterPattern.Match(after) {
+		return -1
+	}
 	list, patterns := classes[bounds[0]:bounds[1]], []*regexp.Regexp{nameAfterPattern}
 	if slices.Contains(list, classLineBreakOrTab) {
 		patterns = append(patterns, lineAfterPattern)

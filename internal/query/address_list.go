@@ -73,7 +73,8 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 			continue
 		}
 		entries := entryPattern.FindAllIndex(listClasses, -1)
-		if err == nil && isNameAmbiguous(before, list[:entries[0][1]]) {
+		if err == nil && (isNameAmbiguous(before, list[:entries[0][1]]) ||
+			len(entries) == 1 && !continuesFieldList(classes[:bounds[0]]) && isUnrelatedToBrackets(text, list)) {
 			err = newError(text, list[0].start,
 				"%q is either a search term or the start of a display name; write AND after a term, or write participants:(...) around the addresses", list[0].value)
 		}
@@ -148,6 +149,15 @@ func isNameAmbiguous(before, entry []listToken) bool {
 	}
 	isValueOfOtherField := previous.class == classSelector && !slices.Contains(participantNames, strings.ToLower(previous.value))
 	return first.class == classWord || isValueOfOtherField
+}
+
+// isUnrelatedToBrackets reports whether entry has words before an address in square brackets, none of which the address contains.
+// Prose has such brackets too, so the words may be search terms.
+func isUnrelatedToBrackets(text string, entry []listToken) bool {
+	address := entry[len(entry)-1]
+	return len(entry) > 1 && text[address.end-1] == ']' && !slices.ContainsFunc(splitWords(text[entry[0].start:address.start]), func(word string) bool {
+		return strings.Contains(strings.ToLower(address.value), word)
+	})
 }
 
 func splitWords(text string) []string {

@@ -11,6 +11,8 @@ import (
 const (
 	gapSyntax  = `[\s\p{Zs}]*`
 	signSyntax = `[+‐‑–—−-]`
+	// zoneEndSyntax excludes a longer word and a field name.
+	zoneEndSyntax = `(` + signSyntax + `\d\d?(:?\d\d)?)?($|[\s\p{Zs}),./])`
 )
 
 var (
@@ -19,8 +21,15 @@ var (
 		`[(\[]?(Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/)`)
 	// clockTailPattern accepts further spellings of those after a clock time.
 	clockTailPattern = regexp.MustCompile(`^(,\d{1,9}($|[^\d-])|` + gapSyntax + `(` + signSyntax + gapSyntax + `(0?\d|1[0-4])(:?[0-5]\d)?\b|` +
-		`\(?([A-Z]{1,3}T|(?i:[ECMP][SD]?T|[CE]ES?T|[BIJ]ST|UTC|GMT|Eastern|Central|Mountain|Pacific))\b))`)
+		`(\(?(?i:[ECMP][SD]?T|[CE]ES?T|[BIJKH]ST|A[CEW][SD]T|NZ[SD]T|MES?Z|MSK|HKT|SGT|UTC|GMT)|\([A-Z]{1,4}T\))` + zoneEndSyntax + `))`)
+	// zoneWordPattern accepts the further names of zones, which may be words, after a clock time that has no zone.
+	zoneWordPattern = regexp.MustCompile(`^` + gapSyntax + `\(?((?i:Eastern|Central|Mountain|Pacific|Uhr)|(A|AK|H|I|IR|N)[SD]T|WES?T|[CEW]AT|(SA|G|S|SL)ST|` +
+		`(AE|AF|AM|AR|AZ|BN|BO|BR|BRS|BT|CL|CLS|CO|EC|FJ|GE|IC|KG|ME|MM|MU|MV|MY|NP|NZ|PE|PG|PH|PK|PY|TR|UY|UZ|VE)T|UT|WI(B|T|TA)|H[AN][CEP])` + zoneEndSyntax)
+	// zonedTimePattern accepts a clock time that ends with its zone.
+	zonedTimePattern   = regexp.MustCompile(`(?i)(Z|UTC|GMT|[+-][\d:]+)$`)
 	shortNumberPattern = regexp.MustCompile(`^-?\d{1,3}$`)
+	// numberTailPattern accepts the groups of digits that are no term of their own, whatever the type of the field.
+	numberTailPattern = regexp.MustCompile(`^\s(0\d\d|\d{3}\s\d{3})\b`)
 )
 
 // ambiguousForms lists unquoted words by where they are refused: directly after a field name, or anywhere else.
@@ -54,13 +63,17 @@ func (p *parser) rejectAmbiguousWord(isValue bool) error {
 
 // rejectAmbiguousTail is rejectDetachedValue for Grammar3.
 func (p *parser) rejectAmbiguousTail(parsed *term) error {
-	rest, after := p.getRest(), p.lexer
-	after.skipSpace()
+	rest := p.getRest()
 	hasClock := len(parsed.text) > len(time.DateOnly)
 	switch {
 	case shortNumberPattern.MatchString(parsed.text) && digitGroupPattern.MatchString(rest) && strings.HasSuffix(p.text[:p.offset], parsed.text):
-		return p.fail(parsed.valueOffset, detachedDigitsMessage)
-	case parsed.start != nil && !after.hasKeyword("NOT") && (dateTailPattern.MatchString(rest) || hasClock && clockTailPattern.MatchString(rest)):
+		if numberTailPattern.MatchString(rest) {
+			return p.fail(parsed.valueOffset, detachedDigitsMessage)
+		}
+		parsed.ambiguousType, parsed.ambiguity = Number, detachedDigitsMessage
+	case parsed.start == nil:
+	case dateTailPattern.MatchString(rest), hasClock && clockTailPattern.MatchString(rest),
+		hasClock && zoneWordPattern.MatchString(rest) && !zonedTimePattern.MatchString(parsed.text):
 		return p.fail(p.offset, "a space or a comma ends the time; write it as in 2024-03-01 08:00 +01:00, or quote the term after it")
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // checkRefusals also checks that a token with each text, which an earlier release accepted, still opens.
@@ -92,4 +94,51 @@ func TestListOfTooManyNumbersIsRefused(t *testing.T) {
 
 func TestStoredListStillBelongsToItsTypedText(t *testing.T) {
 	assert.True(t, IsStoredAs("kickback\nDana <dana@x.example>\nBob <bob@y.example>", "kickback\n"+twoAddresses))
+}
+
+func TestWordAfterATimeIsATerm(t *testing.T) {
+	for _, tail := range []string{"T08:00:00Z central bank", "T08:00:00+01:00 ART", " 08:00 VAT", " 08:00 IT budget", " 08:00 TEXT:wire", " 08:00 está", " 08:00 AT&T"} {
+		mustParse(t, "time>2024-03-01"+tail)
+	}
+	for _, zone := range []string{"MEZ", "MESZ", "msk", "Uhr", "NZDT", "BRT", "WIB", "Eastern time", "+0200 (SAST)", "cet+1"} {
+		checkRefusals(t, "ends the time", "time<2024-03-01 08:00 "+zone, "(time<2024-03-01 08:00 "+zone+") wire")
+	}
+}
+
+func TestAmbiguousNumberIsRefusedByFieldType(t *testing.T) {
+	schemas := []Schema{{{Name: "amount", Type: Number}, {Name: "status", Type: Keyword}, {Name: "subject", Type: Text}}}
+	for _, text := range []string{"subject:(737 800)", "subject:10 million", "status:3 404", "status:17,18", "id:17,18", `subject:"12,50"`, "subject:12, 50", "12,50"} {
+		require.NoError(t, mustParse(t, text).Check(schemas), text)
+	}
+	for _, text := range []string{"amount:1 250", "amount:5 million", "subject:12,50", "-subject:1,5"} {
+		require.ErrorContains(t, mustParse(t, text).Check(schemas), "quote", text)
+	}
+}
+
+func TestTypedListMayMixNamesAndAddresses(t *testing.T) {
+	for text, expected := range map[string]string{
+		"from:(a@x.example,\n b@x.example,\n alice)":         "from:(a@x.example OR b@x.example OR alice)",
+		"from:(\nalice,\n a@x.example,\n b@x.example\n)":     "from:(alice OR a@x.example OR b@x.example)",
+		"from:(a@x.example,\n b@x.example,\n \"Bob Lee\"\n)": `from:(a@x.example OR b@x.example OR "Bob Lee")`,
+		"from:a@x.example,Bob kickback":                      "from:(a@x.example OR Bob) kickback",
+		"from:((alice, a@x.example) OR bob)":                 "from:(alice OR a@x.example OR bob)",
+	} {
+		assert.Equal(t, mustParse(t, expected).Bind(mailSchema).String(), mustParse(t, text).Bind(mailSchema).String())
+	}
+}
+
+func TestBracketedTextBesideAListIsRefused(t *testing.T) {
+	checkRefusals(t, "either a search term", "Email (work)\na@x.example\nb@x.example", "a@x.example\nb@x.example\n(blank)",
+		`"wire transfer" [dana@x.example]`, "Kickback [dana@x.example]")
+	for _, text := range []string{"(wire OR bank)\na@x.example\nb@x.example\n(paid OR due)", "Dana Weiss [dweiss@x.example]", "From: Help Desk [mailto:it@x.example]"} {
+		mustParse(t, text)
+	}
+}
+
+func TestCapitalizedTermBeforeANameIsKept(t *testing.T) {
+	knownbug.Run(t, `does not contain "Kickback"`, func(t *testing.T) {
+		if parsed, err := Parse("Kickback Dana Weiss <dweiss@x.example>"); err == nil {
+			assert.Contains(t, parsed.GetText(), "Kickback")
+		}
+	})
 }

@@ -25,6 +25,12 @@ func (q *Query) Check(schemas []Schema) error {
 }
 
 func (q *Query) checkTerm(term *term, schemas []Schema) error {
+	if term.ambiguity != "" && slices.ContainsFunc(schemas, func(schema Schema) bool {
+		field, _, isKnown := term.resolveField(schema)
+		return isKnown && field.Type == term.ambiguousType
+	}) {
+		return newError(q.text, term.valueOffset, "%s", term.ambiguity)
+	}
 	fault := ""
 	for _, schema := range schemas {
 		field, mismatch, isKnown := term.resolveField(schema)

@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// maxRegroupedCount bounds the combinations of the spellings of the amounts in one phrase.
+const maxRegroupedCount = 4
+
 var (
 	// wideAmountPattern is amountPattern with one group after any separator, and with one decimal.
 	wideAmountPattern = regexp.MustCompile(`^\p{Sc}?([1-9][0-9]{3,11}|[1-9][0-9]{0,2}(?:,[0-9]{3}){1,3}|[1-9][0-9]{0,2}(?:[.'’][0-9]{3}){1,3})([.,][0-9]{1,2})?\p{Sc}?$`)
@@ -13,6 +16,12 @@ var (
 	spaceGroupsPattern = regexp.MustCompile(`(^|[\s\p{Sc}])([1-9][0-9]{0,2}(?:\p{Zs}[0-9]{3}){1,3})\b`)
 	// noBreakGroupsPattern accepts such a number with the spaces that programs put inside one.
 	noBreakGroupsPattern = regexp.MustCompile(`^\p{Sc}?[1-9][0-9]{0,2}(?:[\x{A0}\x{2007}\x{2009}\x{202F}][0-9]{3}){1,3}\b`)
+	// amountWordPattern captures a word without its sign and punctuation, and a unit such as /year.
+	amountWordPattern = regexp.MustCompile(`^[-+−("'\[]*(.*?)(/\pL+)?[-.,;:!?)"'\]]*$`)
+	// commaNumberPattern accepts a number whose commas group digits or start the decimals, with any sign and unit.
+	commaNumberPattern = regexp.MustCompile(`^[^\d,]*(\d{1,3}(,\d\d)*(,\d{3})+(\.\d+)?|[\d.'’]+,\d\d?|0,\d+)[^\d,]*$`)
+	// numberPairPattern accepts those that are as likely to be a list of two numbers.
+	numberPairPattern = regexp.MustCompile(`^([1-9]\d{0,2},[1-9]\d?|0\d,\d\d)$`)
 )
 
 // addNumberSpellings adds to texts, which holds the literal, the other readings of its numbers in Grammar3.
@@ -25,6 +34,12 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 	if len(texts) > 1 || isQuoted || t.field == "" {
 		return texts
 	}
+	if numberPairPattern.MatchString(literal.text) {
+		t.ambiguousType, t.ambiguity = Text, "a comma between digits is ambiguous; quote a number, or put a space after the comma of a list"
+	}
+	if commaNumberPattern.MatchString(literal.text) {
+		return texts
+	}
 	// The parser leaves 4711,4712 whole, since it may be a number.
 	items := strings.Split(literal.text, ",")
 	for index, item := range items {
@@ -34,25 +49,51 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 	return texts
 }
 
-// appendRegrouped appends phrase with all its amounts ungrouped, and with all of them grouped.
+// appendRegrouped appends phrase with each combination of the spellings of its amounts. Beyond maxRegroupedCount, the remaining
+// amounts are grouped as the last combined one is.
 func appendRegrouped(texts []spelling, phrase spelling) []spelling {
 	joined := spaceGroupsPattern.ReplaceAllStringFunc(phrase.text, func(found string) string {
 		parts := spaceGroupsPattern.FindStringSubmatch(found)
 		return parts[1] + strings.Join(strings.Fields(parts[2]), ",")
 	})
-	ungrouped := strings.Fields(joined)
-	grouped, hasAmount := slices.Clone(ungrouped), false
-	for index, word := range ungrouped {
-		if amounts := listAmounts(wideAmountPattern, strings.Trim(strings.TrimRight(word, ".,;:"), "()")); amounts != nil {
-			ungrouped[index], grouped[index] = amounts[0], amounts[1]
-			hasAmount = true
+	words := strings.Fields(joined)
+	phrases := [][]string{nil}
+	for wordIndex, word := range words {
+		forms := listWordForms(word, wordIndex == len(words)-1)
+		if len(forms) > 1 && len(phrases)*len(forms) <= maxRegroupedCount {
+			copies := make([][]string, len(phrases)*len(forms))
+			for index := range copies {
+				copies[index] = slices.Clone(phrases[index/len(forms)])
+			}
+			phrases = copies
+		}
+		for index := range phrases {
+			phrases[index] = append(phrases[index], forms[index%len(forms)])
 		}
 	}
-	if !hasAmount {
+	if len(phrases) == 1 {
 		return texts
 	}
-	for _, words := range [][]string{ungrouped, grouped} {
-		texts = appendDistinct(texts, spelling{text: strings.Join(words, " "), isPrefix: phrase.isPrefix})
+	for _, regrouped := range phrases {
+		texts = appendDistinct(texts, spelling{text: strings.Join(regrouped, " "), isPrefix: phrase.isPrefix})
 	}
 	return texts
+}
+
+// listWordForms returns word or, if it is an amount, pairs of its ungrouped and its grouped spelling.
+func listWordForms(word string, isLast bool) []string {
+	parts := amountWordPattern.FindStringSubmatch(word)
+	amount, unit := parts[1], parts[2]
+	forms := listAmounts(wideAmountPattern, amount)
+	if forms == nil {
+		return []string{word}
+	}
+	// listAmounts omits zero cents, which are a word between the amount and the rest of a phrase.
+	if cents := wideAmountPattern.FindStringSubmatch(amount)[2]; strings.HasSuffix(cents, "00") && (!isLast || unit != "") {
+		forms = append([]string{forms[0] + cents, forms[1] + cents}, forms...)
+	}
+	for index := range forms {
+		forms[index] += unit
+	}
+	return forms
 }

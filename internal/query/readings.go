@@ -17,6 +17,9 @@ type readings struct {
 	ignoresAccents bool
 	// isKeywordOnly is true if the term is false, and no error, for a field of another type.
 	isKeywordOnly bool
+	// ambiguity is the error of a new query if any source declares the field with ambiguousType.
+	ambiguity     string
+	ambiguousType FieldType
 	// keywords and texts list the spellings of the value for a field of that type. They are nil in Grammar1.
 	keywords, texts []spelling
 	// keywordStorage and textStorage spare the usual term, which has one spelling, two allocations.

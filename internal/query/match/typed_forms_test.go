@@ -72,3 +72,34 @@ func TestPushedAddressMatchesInsideAMailbox(t *testing.T) {
 		checkTypedForms(t, true, map[string][]string{"recipients:dana@north.example": {"Dana <dana@north.example>"}})
 	})
 }
+
+func TestAmountInAPhraseKeepsItsNeighbors(t *testing.T) {
+	checkTypedForms(t, true, map[string][]string{
+		`"1250000.00 EUR"`: {"1,250,000.00 EUR", "1.250.000,00 EUR", "1,250,000 EUR"}, `"1,250,000.00 EUR"`: {"1250000.00 EUR"},
+		`"USD 1250000/year"`: {"USD 1,250,000/year"}, `"-1250000"`: {"-1,250,000"}, `"CHF 48000.-"`: {"CHF 48'000.-"},
+		`"invoice 47110 for 1250000"`:     {"invoice 47110 for 1,250,000"},
+		`"1001 1002 1003 1004 1005 1006"`: {"1,001 1,002 1,003 1,004 1,005 1,006"},
+	})
+}
+
+func TestCommaInsideANumberSeparatesNothing(t *testing.T) {
+	for _, number := range []string{"€12,50", "12,50%", "0,001", "12,00", "12,50,000", "1,234.567", "1,250,000,000,000"} {
+		checkTypedForms(t, true, map[string][]string{"subject:" + number: {"paid " + number}, "-subject:" + number: {"rooms 0, 1 and 12"}})
+	}
+}
+
+func TestPushedTextMatchesAcrossInvisibleDifferences(t *testing.T) {
+	knownbug.Run(t, "the pushed filter rejects", func(t *testing.T) {
+		schema := query.Schema{{Name: "body", Type: query.Text, Pushdown: query.PushdownInexact}}
+		for text, value := range map[string]string{"kickback": "kick\u00adback", "東京都": "東京\n都", "istanbul": "İSTANBUL"} {
+			parsed, err := query.Parse(text)
+			require.NoError(t, err)
+			var builder record.Builder
+			var row record.Record
+			builder.Reset("1")
+			builder.AddString("body", value)
+			require.NoError(t, builder.Finish(&row))
+			assert.True(t, Compile(parsed.Bind(schema)).Match(&row), "the pushed filter rejects %q", value)
+		}
+	})
+}

@@ -28,7 +28,8 @@ Running each test in its own network namespace and reading `AttemptFails` in `/p
 - Once, one bookmark gave different rows twice in one state of sources that had changed since its page was merged. An untested guess is that
   a failure to fetch the row list led to a merge, which shows inserted rows.
 - Once, a healthy `run_ahead` source failed with `invalid_response` under the race detector: a copy of a row that had been parsed
-  did not parse. About 100 further runs passed.
+  did not parse. About 100 further runs passed. A row that an owner has excluded has no JSON and gave exactly that error, which
+  bb78d8f fixed (`TestRowThatAnOwnerHasExcludedPassesTheGuard`).
 
 ## The time
 

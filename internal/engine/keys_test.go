@@ -259,3 +259,28 @@ func TestRowWithoutATimeThatReplacesAllOthersOfANullsLastSourceIsLate(t *testing
 		require.True(t, requireRows(t, node, request)[0].Late, "not marked late")
 	})
 }
+
+func TestRowWithoutATimeLeadsItsSourceAfterAnArrival(t *testing.T) {
+	dense, unread := newListSource(pushedTimeField), newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
+	dense.rows, unread.rows = []string{formatTimedRow(1, 5), formatTimedRow(2, 6)}, []string{`{"id":"9"}`}
+	node := newListEngine(t, dense, unread)
+	var delivered deliveries
+	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}, 1)
+	unread.update(func() { unread.rows = slices.Insert(unread.rows, 0, formatTimedRow(8, 1)) })
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, []int{1, 2, 8, 9})
+}
+
+// Once row 2 is deleted, row 3 looks like one of the rows without a time that lead the source.
+func TestOmittedTimeOutlivesAllEarlierTimes(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) {
+		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+		listed.rows = []string{`{"id":"1"}`, formatTimedRow(2, 2), `{"id":"3"}`, formatTimedRow(4, 4)}
+		node := newListEngine(t, listed)
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)}, 1)
+		listed.update(func() { listed.rows = slices.Delete(listed.rows, 1, 2) })
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, []int{1, 3, 4})
+	})
+}

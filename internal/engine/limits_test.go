@@ -323,3 +323,15 @@ func TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows(t *testing.T) {
 		requireEachRowOnce(t, names[101:], requireRows(t, node, bookmark), names[:101]...)
 	})
 }
+
+// A token of format 1 has such a cursor, which lies directly after the anchor.
+func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
+	knownbug.Run(t, "expected: 1", func(t *testing.T) {
+		sources := newOrderlessSources(1, 100, source.CursorOpaque)
+		node, changed := newTestEngine(t, sources), sources[0]
+		changed.hidesOffsets = true
+		bookmark, names := replaceCursor(t, node, bookmarkAfter(t, node, 50), changed, 50, 0), changed.listRowNames()
+		changed.update(func() { changed.rows = changed.rows[1:] })
+		requireEachRowOnce(t, names[50:], requireRows(t, node, bookmark), names[:50]...)
+	})
+}

@@ -107,11 +107,11 @@ func (f *modelFederation) applyRandomChanges(random *rand.Rand, page *Page) {
 // TestChangesAroundThePosition walks sources of every class that change between pages, mostly where the walk stands, and whose
 // cursors expire. Every unchanged row comes, and repeats only with a mark, unless a page lists its source as unverified.
 func TestChangesAroundThePosition(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) { checkChangesAroundThePosition(t, random, false) }, 43000422, 74006625, 804399)
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) { checkChangesAroundThePosition(t, random, false) }, 43000422, 74006625, 804399, 905339)
 }
 
 func TestShuffleAroundAnUnorderedPosition(t *testing.T) {
-	for seed, failure := range map[uint64]string{800921: "repeats without a mark"} {
+	for seed, failure := range map[uint64]string{800921: "repeats without a mark", 904301: "was lost"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			knownbug.Run(t, failure, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) { checkChangesAroundThePosition(t, newRandom(seed), true) })

@@ -162,6 +162,8 @@ func (s *State) GetResumeKey(index int) position.Key {
 	switch current := &s.Sources[index]; {
 	case current.Position.RowCount > 0:
 		return position.FirstKey
+	case current.Bound == position.LastKey: // Its rows have no time, and may lead the source once it has others.
+		return position.FirstKey
 	case current.Bound.Compare(s.getIdleHead().Key) < 0:
 		return current.Bound
 	}

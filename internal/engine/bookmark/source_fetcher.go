@@ -134,6 +134,7 @@ type bufferAccount struct {
 
 // Reserve implements source.MemoryAccount.
 func (a *bufferAccount) Reserve(byteCount int) error {
+	limiter.WaitForCollector(byteCount)
 	err := a.memory.Reserve(int64(byteCount))
 	if err == nil {
 		a.usedBytes.Add(int64(byteCount))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
@@ -60,6 +61,7 @@ var errStreamClosed = errors.New("the stream of the request is closed")
 
 // Reserve implements scan.Transport.
 func (t *transport) Reserve(byteCount int) error {
+	limiter.WaitForCollector(byteCount)
 	j := t.counter.job
 	j.mutex.Lock()
 	defer j.mutex.Unlock()

@@ -286,6 +286,7 @@ func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(conte
 
 // Reserve implements scan.Transport.
 func (w *worker) Reserve(byteCount int) error {
+	limiter.WaitForCollector(byteCount)
 	w.prefetcher.mutex.Lock()
 	defer w.prefetcher.mutex.Unlock()
 	credit := min(w.creditBytes, int64(byteCount))

@@ -78,6 +78,7 @@ type memoryAccount struct {
 }
 
 func (a *memoryAccount) Reserve(byteCount int) error {
+	limiter.WaitForCollector(byteCount)
 	if a.budget.usedBytes.Add(int64(byteCount)) > a.budget.capacity {
 		a.budget.usedBytes.Add(-int64(byteCount))
 		return limiter.ErrOverloaded

@@ -81,7 +81,10 @@ func (x *exchange) Execute(ctx context.Context, read scan.Read, attempt func(con
 	return policy.Execute(ctx, x.upstream.policy, call, attempt)
 }
 
-func (x *exchange) Reserve(byteCount int) error { return x.usage.Reserve(int64(byteCount)) }
+func (x *exchange) Reserve(byteCount int) error {
+	limiter.WaitForCollector(byteCount)
+	return x.usage.Reserve(int64(byteCount))
+}
 
 func (x *exchange) Release(byteCount int) { x.usage.Free(int64(byteCount)) }
 

@@ -138,3 +138,34 @@ func checkChange(t *testing.T, sourceType, changedEntry, queryText string, order
 	changed := openEntry(t, sourceType, changedEntry)
 	return built.CheckSource(0, changed, new(changed.Capabilities()))
 }
+
+func TestParameterIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
+	isRefused := func(sourceType, original, before, after string) bool {
+		require.Contains(t, entryByType[sourceType], original)
+		earlier := openEntry(t, sourceType, strings.Replace(entryByType[sourceType], original, before, 1))
+		built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: earlier}})
+		require.NoError(t, err)
+		changed := openEntry(t, sourceType, strings.Replace(entryByType[sourceType], original, after, 1))
+		return built.CheckSource(0, changed, new(changed.Capabilities())) != nil
+	}
+	for expected, names := range map[bool]string{
+		true:  "status spaceKey project_key filter[key] search_fields searchFields sort_fields user ticket bypass",
+		false: "key api-key apiKey2 hapikey access_token passwd passphrase user_pwd alf_ticket orders_api_key timeout count page[size] fields",
+	} {
+		for name := range strings.FieldsSeq(names) {
+			assert.Equal(t, expected, isRefused("rest", "apiKey: first", `"`+name+`": 1`, `"`+name+`": 2`), "%s in request.query", name)
+			assert.Equal(t, expected, isRefused("rest", ":1", ":1/?"+name+"=1", ":1/?"+name+"=2"), "%s in url", name)
+		}
+	}
+	for name, expected := range map[string]bool{"X-Tenant-ID": true, "orgId": true, "X-Project-Key": true, "X-Org-Api-Key": false, "User-Agent": false} {
+		assert.Equal(t, expected, isRefused("rest", "X-Tenant-Secret: first", name+": a", name+": b"), "header %s", name)
+	}
+	const post = "method: POST, path: /rows, body: "
+	assert.True(t, isRefused("rest", "path: /rows", post+"{sort: [time, id]}", post+"{sort: [id, time]}"))
+	assert.False(t, isRefused("rest", "path: /rows", post+"{status: [new, open]}", post+"{status: [open, new]}"))
+	assert.True(t, isRefused("rest", "path: /rows", post+"{multi_match: {fields: [title]}}", post+"{multi_match: {fields: [body]}}"))
+	for option, expected := range map[string]bool{"-csearch_path": true, "-c%20Search_Path": true, "--search-path": true, "-cwork_mem": false} {
+		prefix := "/cases?options=" + option + "%3D"
+		assert.Equal(t, expected, isRefused("postgres", "/cases", prefix+"100", prefix+"200"), option)
+	}
+}

@@ -1,9 +1,9 @@
 package pinning
 
 import (
+	"net/url"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -108,12 +108,6 @@ var (
 	// predicatePlaceholderPattern matches a placeholder such as {owner.eq}, and captures the field.
 	predicatePlaceholderPattern = regexp.MustCompile(`\{([A-Za-z_][\w.-]*)\.\w+\}`)
 	solePlaceholderPattern      = regexp.MustCompile(`^\{[\w-]+\}$`)
-
-	// sortNamePattern and harmlessNamePattern classify a constant parameter of a REST request by its name. A harmless one is a
-	// credential, a page size, or a list of the members of a row.
-	sortNamePattern     = regexp.MustCompile(`(?i)sort|order|direction`)
-	harmlessNamePattern = regexp.MustCompile(`(?i)(key|token|secret|password|signature|credentials?|authorization|limit|page_?size|per_?page|` +
-		`max_?results|fields|select|expand)$|^(auth|sig|pass|pwd|jwt|size|\$top|client_?id)$`)
 )
 
 // pinPredicates pins a template for the fields whose predicates fill it, and reports whether it has any. It is sent only with those.
@@ -127,16 +121,31 @@ func pinPredicates(h *hasher, s setting) bool {
 
 // pinParameter is the rule of a template in the query, the body or the filter clauses of a REST request.
 func pinParameter(h *hasher, s setting) {
-	s.Index = 0
-	isHarmless := !sortNamePattern.MatchString(strings.Join(s.subkeys, ".")) && harmlessNamePattern.MatchString(s.Keys[len(s.Keys)-1])
-	if !pinPredicates(h, s) && !isHarmless && !solePlaceholderPattern.MatchString(s.Text) {
+	if !sortNamePattern.MatchString(normalizeName(s.subkeys...)) { // The order of any other list has no effect.
+		s.Index = 0
+	}
+	if !pinPredicates(h, s) && !isHarmlessParameter(s) && !solePlaceholderPattern.MatchString(s.Text) {
 		pinForAllStreams(h, s)
 	}
 }
 
-// pinHeader takes a constant header for a credential, unless it sorts or is Prefer, by which some APIs select the form of their ids.
+// pinURLParameters pins the query of a REST source's url, which every request has, as if request.query held it.
+func pinURLParameters(h *hasher, s setting) {
+	address, err := url.Parse(s.Text)
+	if err != nil { // The connector has refused such a url.
+		return
+	}
+	for name, values := range address.Query() {
+		for index, text := range values {
+			pinParameter(h, setting{Value: config.Value{Keys: []string{"request", "query", name}, Index: index, Text: text}, subkeys: []string{name}})
+		}
+	}
+}
+
+// pinHeader takes a constant header for a credential, unless it sorts or selects rows, or is Prefer, by which some APIs select the form
+// of their ids.
 func pinHeader(h *hasher, s setting) {
-	if name := s.subkeys[0]; !pinPredicates(h, s) && (strings.EqualFold(name, "Prefer") || sortNamePattern.MatchString(name)) {
+	if name := normalizeName(s.subkeys[0]); !pinPredicates(h, s) && (name == "prefer" || sortNamePattern.MatchString(name) || scopeHeaderPattern.MatchString(name)) {
 		pinParameter(h, s)
 	}
 }

@@ -100,6 +100,7 @@ var ruleByPathByType = map[string]map[string]rule{
 		"response.id":           pinUnlessDefault("id"),
 		"paging.first_page":     pinUnlessDefault("1"),
 		"paging.key_type":       pinUnlessDefault("integer"),
+		"url":                   pinURLParameters,
 		"request.query":         pinParameter,
 		"request.body":          pinParameter,
 		"filter.clauses":        pinParameter,
@@ -129,7 +130,6 @@ var ruleByPathByType = map[string]map[string]rule{
 
 		"tls":                        ignoreHarmless,
 		"proxy":                      ignoreHarmless,
-		"url":                        ignoreHarmless,
 		"credentials":                ignoreHarmless,
 		"request.credentials_check":  ignoreHarmless,
 		"request.pipeline_depth":     ignoreHarmless,

@@ -10,13 +10,15 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// describeCollation returns the provider and the locale of the collation c, or of the database if c is the default. It reads the
-// catalogs as JSON, because the names of these columns differ between versions of the server.
+// describeCollation returns the provider, the locale and the recorded version of the collation c, or of the database if c is the default.
+// It reads the catalogs as JSON, because the names of these columns differ between versions of the server.
 const describeCollation = `CASE WHEN c.collprovider = 'd'
-  THEN (SELECT concat(coalesce(d->>'datlocprovider', 'c'), ' ', coalesce(d->>'datlocale', d->>'daticulocale', d->>'datcollate'), d->>'daticurules')
+  THEN (SELECT concat(coalesce(d->>'datlocprovider', 'c'), ' ', coalesce(d->>'datlocale', d->>'daticulocale', d->>'datcollate'), d->>'daticurules',
+    ' ' || (d->>'datcollversion'))
     FROM pg_database, to_jsonb(pg_database) AS d WHERE datname = current_database())
   WHEN c.oid IS NOT NULL
-  THEN (SELECT concat(c.collprovider, ' ', coalesce(d->>'colllocale', d->>'colliculocale', d->>'collcollate'), d->>'collicurules') FROM to_jsonb(c) AS d) END`
+  THEN (SELECT concat(c.collprovider, ' ', coalesce(d->>'colllocale', d->>'colliculocale', d->>'collcollate'), d->>'collicurules',
+    ' ' || (d->>'collversion')) FROM to_jsonb(c) AS d) END`
 
 var encodingRemover = strings.NewReplacer(".utf-8", "", ".utf8", "")
 
@@ -29,7 +31,7 @@ func (c column) computeStreamFormat() source.StreamFormat {
 	case c.isText():
 		typeName = "text"
 	}
-	if _, locale, _ := strings.Cut(collation, " "); locale == "c" || locale == "posix" {
+	if words := strings.Fields(collation); len(words) > 1 && (words[1] == "c" || words[1] == "posix") {
 		collation = "code points"
 	}
 	return source.NewStreamFormat(typeName + " " + collation)

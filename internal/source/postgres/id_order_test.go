@@ -30,3 +30,12 @@ func TestWalkIsRefusedIfTheOrderOfTheIDsChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestWalkIsRefusedAfterANewVersionOfTheCollationOfItsIDs(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE COLLATION earlier (provider = icu, locale = 'en', version = '1'); CREATE COLLATION later (provider = icu, locale = 'en');
+		CREATE TABLE cases (id text COLLATE earlier); INSERT INTO cases SELECT generate_series(1, 200)`)
+	conformance.CheckOrderChange(t, f.newSubject(t, "table: cases\nid_column: id"), true, func() {
+		f.Execute(t, "ALTER TABLE cases ALTER id TYPE text COLLATE later")
+	})
+}

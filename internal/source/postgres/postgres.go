@@ -86,7 +86,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c.scope = fmt.Sprintf("the table %s of the database %s on %s", c.options.Table,
 		cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.Host)
-	c.datasetName = fmt.Sprintf("%q %q", cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.RuntimeParams["search_path"])
+	c.datasetName = fmt.Sprintf("%q %q", cmp.Or(connectionConfig.Database, connectionConfig.User), getSearchPath(connectionConfig.RuntimeParams))
 	if c.options.RowSecurity {
 		c.scope += ", without the rows that row-level security hides"
 	}

@@ -29,6 +29,8 @@ const fileBufferBytes = 256 << 10
 // ErrOutputReplaced is part of the error of an export that cannot be resumed, because its output is gone.
 var ErrOutputReplaced = errors.New("the output file was deleted, moved or replaced during the export")
 
+var errForeignFile = errors.New("exists and does not belong to this export")
+
 // temporaryNamePattern matches the files of renameio: a dot, the final name, and a random number of 63 bits.
 var temporaryNamePattern = regexp.MustCompile(`^\.(.+?)\d{12,19}$`)
 
@@ -155,7 +157,7 @@ func (e *exporter) checkReplaceable(path string, content Content) error {
 }
 
 func newForeignFileError(path string) error {
-	return fmt.Errorf("%q exists and does not belong to this export; move it, or choose another output path", path)
+	return fmt.Errorf("%q %w; move it, or choose another output path", path, errForeignFile)
 }
 
 func newJSONEncoder(writer io.Writer) *json.Encoder {

@@ -142,7 +142,9 @@ func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *Fi
 				return err
 			}
 		}
-		if err := d.checkReplaceable(filePath, content); err != nil {
+		if err := d.checkReplaceable(filePath, content); errors.Is(err, errForeignFile) {
+			return fmt.Errorf("%w; if an earlier release saved it, its record has changed since, and it may be the only copy", err)
+		} else if err != nil {
 			return err
 		}
 		d.mutex.Lock()

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
@@ -80,9 +82,14 @@ func (f *clientFlags) buildRequest(arguments []string) api.SearchRequest {
 	return request
 }
 
-// buildClient returns a client that reports each retry on standard error, in place of progress.
+// buildClient returns a client that reports each retry on standard error, in place of progress. It reports the status 429 once a
+// minute, since the concurrent downloads of an export get it all the time.
 func (f *serverFlags) buildClient(command *cobra.Command, progress *terminal.Progress) (*client.Client, error) {
+	reportLimiter := rate.NewLimiter(rate.Every(time.Minute), 1)
 	return f.buildClientWith(client.Options{MaxAttempts: int(f.retryCount) + 1, OnRetry: func(err error, delay time.Duration) {
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusTooManyRequests && !reportLimiter.Allow() {
+			return
+		}
 		progress.Clear()
 		command.PrintErrf("Retrying in %s after: %s\n", delay.Round(100*time.Millisecond), terminal.FormatError(err, ""))
 	}})

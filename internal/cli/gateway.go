@@ -19,7 +19,8 @@ func newGatewayCommand() *cobra.Command {
 			"On SIGTERM or SIGINT the gateway finishes the requests in flight and exits.",
 		Example: "  fedsearch gateway --config gateway.yaml\n" +
 			"  fedsearch gateway --config gateway.yaml --print-sources https://gateway.example:8443",
-		Args: cobra.NoArgs,
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{serverAnnotation: ""},
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.LoadGateway(configPath)
 			if err != nil {

@@ -21,6 +21,9 @@ const (
 	exitInterrupted = 130
 )
 
+// serverAnnotation marks a command whose normal end is a signal, so that an error after one is a failure.
+const serverAnnotation = "server"
+
 // version is set by scripts/release through the linker. Other builds report the version of the module.
 var version string
 
@@ -54,11 +57,12 @@ func executeArguments(ctx context.Context, arguments []string, stdout, stderr io
 		return exitSuccess
 	}
 	fmt.Fprintln(stderr, "fedsearch:", err)
+	_, isServer := command.Annotations[serverAnnotation]
 	switch {
 	case !usageIsValid:
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && !isServer:
 		return exitInterrupted
 	default:
 		return exitFailure

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"io"
 	"strings"
 	"testing"
 
@@ -27,5 +29,15 @@ func TestExitCodesAndOutput(t *testing.T) {
 		assert.Equal(t, test.exitCode, executeArguments(t.Context(), strings.Fields(test.commandLine), &stdout, &stderr), test.commandLine)
 		assert.Contains(t, stdout.String(), test.stdout)
 		assert.Contains(t, stderr.String(), test.stderr)
+	}
+}
+
+func TestServerThatFailsAfterASignalExitsWithFailure(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for commandLine, expected := range map[string]int{
+		"serve --config missing.yaml": exitFailure, "gateway --config missing.yaml": exitFailure, "search --server http://127.0.0.1:1 zebra": exitInterrupted,
+	} {
+		assert.Equal(t, expected, executeArguments(ctx, strings.Fields(commandLine), io.Discard, io.Discard), commandLine)
 	}
 }

@@ -183,3 +183,14 @@ func TestSearchAndCountNameEveryUnverifiedSource(t *testing.T) {
 		assert.Contains(t, stdout, "can skip or repeat a row: chat\n", command)
 	}
 }
+
+func TestRepeatedRateLimitIsReportedOnce(t *testing.T) {
+	handler := apitest.NewHandler(1)
+	refuse := func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTooManyRequests) }
+	handler.Intercept(refuse, refuse)
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	var stdout, stderr strings.Builder
+	assert.Equal(t, exitSuccess, executeArguments(t.Context(), []string{"search", "--server", server.URL, "--retries", "2", "zebra"}, &stdout, &stderr))
+	assert.Equal(t, 1, strings.Count(stderr.String(), "Retrying in"), stderr.String())
+}

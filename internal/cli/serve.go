@@ -19,8 +19,9 @@ func newServeCommand() *cobra.Command {
 		Long: "Run one engine node, which serves the HTTP API and the web page.\n\n" +
 			"The node reloads its configuration, keys and certificates when one of the files changes, and on SIGHUP.\n" +
 			"On SIGTERM or SIGINT it finishes the requests in flight and exits.",
-		Example: "  fedsearch keygen > token.keys\n  fedsearch serve --config fedsearch.yaml",
-		Args:    cobra.NoArgs,
+		Example:     "  fedsearch keygen > token.keys\n  fedsearch serve --config fedsearch.yaml",
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{serverAnnotation: ""},
 		RunE: func(command *cobra.Command, _ []string) error {
 			signal.Notify(reload, syscall.SIGHUP)
 			defer signal.Stop(reload)

@@ -28,7 +28,7 @@ func newProblemWithSources(code api.ErrorCode, failures []api.SourceFailure, adv
 const retiredDetail = "it is no longer configured"
 
 func newSourceProblem(failures []api.SourceFailure) *api.Problem {
-	advice := "the position is kept: retry, or use allow_incomplete or drop_sources"
+	advice := "the position is kept: retry, use allow_incomplete, or leave the source out, by sources with query or by drop_sources with page_token"
 	if slices.ContainsFunc(failures, func(failure api.SourceFailure) bool {
 		return failure.Code.IsPositionLost() && failure.Detail != retiredDetail || failure.Code == api.SourceCursorLoop
 	}) {

@@ -47,6 +47,7 @@ func ProbeGateway(ctx context.Context, path string) *Report {
 		return report
 	}
 	opened.Close()
+	report.checkCertificate(settings.TLS.CertFile, settings.TLS.KeyFile)
 	for _, p := range probeSources(ctx, settings.Sources, source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout}) {
 		p.checkScanDuration(settings)
 		report.addSource(p)

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
@@ -14,11 +15,7 @@ func (r *Report) checkNode(settings *config.Config) {
 	if _, err := token.LoadKeyRing(settings.TokenKeyFile); err != nil {
 		r.Findings.addFault("", "token_key_file: a file from `fedsearch keygen`", "%v", err)
 	}
-	if settings.TLS.CertFile != "" {
-		if _, err := tls.LoadX509KeyPair(settings.TLS.CertFile, settings.TLS.KeyFile); err != nil {
-			r.Findings.addFault("", "tls.cert_file and tls.key_file", "%v", err)
-		}
-	}
+	r.checkCertificate(settings.TLS.CertFile, settings.TLS.KeyFile)
 	if path := settings.AuditLog; path != "" && path != config.AuditLogStdout && (isDirectory(path) || !isDirectory(filepath.Dir(path))) {
 		r.Findings.addFault("", "audit_log", "audit_log %s is not a file in an existing directory", path)
 	}
@@ -31,6 +28,20 @@ func (r *Report) checkNode(settings *config.Config) {
 	}
 	if _, err := token.NewDirectory(names); err != nil {
 		r.Findings.addFault("", "name", "%v", err)
+	}
+}
+
+// checkCertificate reports a server certificate that cannot be loaded, or that clients refuse at this time. certFile may be empty.
+func (r *Report) checkCertificate(certFile, keyFile string) {
+	if certFile == "" {
+		return
+	}
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		r.Findings.addFault("", "tls.cert_file and tls.key_file", "%v", err)
+	} else if leaf, now := certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		r.Findings.addFault("", "tls.cert_file", "the certificate in %s is valid only from %s to %s",
+			certFile, leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
 	}
 }
 

@@ -6,3 +6,4 @@
 - **Fix:** None is possible in a later release. The token stays valid, and the manual names the code.
 - **Cost:** None.
 - **Test:** `TestEarlierReleaseAsksForAnotherNodeOnANewToken` covers the later releases.
+  `TestNewTokenIsTooNewForAnEarlierRelease` is expected to fail with 474762e.

@@ -20,6 +20,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const caseCount = 100
@@ -229,4 +230,19 @@ func TestPredicateOnTheKeyKeepsTheStreamFormat(t *testing.T) {
 	request.StreamFormat, request.Filter = *request.ReplyStreamFormat, conformance.BindQuery(t, "-time>=1900-01-01", connector.Capabilities().Schema)
 	_, _, err = conformance.FetchRows(t.Context(), connector, request)
 	require.NoError(t, err)
+}
+
+func TestInterleaveKeepsItsOrderAfterAChangeOfPageSizeAtAGateway(t *testing.T) {
+	knownbug.Run(t, "the bookmark leads to other pages", func(t *testing.T) {
+		entry := strings.Replace(serveCases(t), "next: next", "next: next, variable_limit: true", 1)
+		startNode := func(maxPageSize string) *engine.Engine {
+			remote := startGateway(t, "source_timeout: 1m", strings.Replace(entry, "max_page_size: 20", "max_page_size: "+maxPageSize, 1))
+			return newEngine(t, remote.entry, remote.entry)
+		}
+		w := newWalk(startNode("20"), "owner:ann author:lee", api.OrderInterleave, 4)
+		expected := newWalk(w.node, "owner:ann author:lee", api.OrderInterleave, 4).readRows(t, 4*caseCount)
+		w.readRows(t, 4)
+		w.node = startNode("1000")
+		assert.Equal(t, expected, w.readRows(t, 4*caseCount), "the bookmark leads to other pages")
+	})
 }

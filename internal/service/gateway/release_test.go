@@ -20,6 +20,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/sim/balancer"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 )
 
@@ -107,10 +108,14 @@ func (r release) startGateways(t *testing.T, entry string) (earlier, kept, repri
 	return printed[0], strings.Replace(printed[0], url, upgraded.url, 1), upgraded.entry
 }
 
+func (r release) startNode(t *testing.T, entries []string) (url string) {
+	settings := fmt.Sprintf("token_key_file: %s\nauth: {mode: none}\nsource_timeout: 1m\n", writeFile(t, "token.keys", tokenKey))
+	return r.startServer(t, "serve", writeFile(t, "node.yaml", settings+formatSources(entries)))
+}
+
 // readPages returns the pages of request from a node of r, up to the end or to the first one that this node refuses.
 func (r release) readPages(t *testing.T, entries []string, request api.SearchRequest) (pages []api.Page) {
-	settings := fmt.Sprintf("token_key_file: %s\nauth: {mode: none}\nsource_timeout: 1m\n", writeFile(t, "token.keys", tokenKey))
-	url := r.startServer(t, "serve", writeFile(t, "node.yaml", settings+formatSources(entries)))
+	url := r.startNode(t, entries)
 	for request.Query != "" || request.PageToken != "" {
 		response, err := apiclient.PostJSON(t.Context(), http.DefaultClient, url+"/v1/search", request)
 		require.NoError(t, err)
@@ -212,5 +217,25 @@ func TestRollbackOfAGatewayToAnEarlierReleaseIsRefused(t *testing.T) {
 		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
 		w.node = newEngine(t, kept)
 		require.Len(t, w.readRows(t, math.MaxInt), caseCount)
+	}
+}
+
+func TestNewTokenIsTooNewForAnEarlierRelease(t *testing.T) {
+	r := getRelease(t)
+	checkCode := func(t *testing.T) {
+		entry := r.adaptEntry(serveCases(t))
+		w := newWalk(newEngine(t, entry), "*", api.OrderInterleave, 30)
+		w.readRows(t, 30)
+		response, err := apiclient.PostJSON(t.Context(), http.DefaultClient, r.startNode(t, []string{entry})+"/v1/search", w.request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		var problem api.Problem
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&problem))
+		require.Equal(t, api.CodeTokenTooNew, problem.Code)
+	}
+	if r.isFirst {
+		knownbug.Run(t, `actual +: "invalid_token"`, checkCode)
+	} else {
+		checkCode(t)
 	}
 }

@@ -5,4 +5,4 @@
 - **Cause:** The row takes the key of the row before it, and the verifier treated that guess as a stated key. The seed was not traced on its own; it passes with the fix.
 - **Fix:** Only a consumed tie after such a row proves it consumed. Otherwise it becomes a leading tie. After a change at the position, such rows are marked. An inferred key is no evidence of a loop.
 - **Cost:** Marks on all later rows of that kind, and about 2 bytes of the token for such a source.
-- **Test:** `TestUnreadableTimeWhosePredecessorChanges`, `TestUnreadableTimeAtAStartTimeIsDelivered`, `TestChangesAroundUnreadableTimes`. Two cases are open and expected to fail: `TestUnreadableTimeAmongReorderedTies` and `TestOmittedTimeOutlivesAllEarlierTimes`. Both need the identity of the consumed rows without a key in the token. One hash would cover a single row; it was not built.
+- **Test:** `TestUnreadableTimeWhosePredecessorChanges`, `TestUnreadableTimeAtAStartTimeIsDelivered`, `TestChangesAroundUnreadableTimes`. Two cases are open and expected to fail: `TestUnreadableTimeAmongReorderedTies` and the second case of `TestOmittedTimeOutlivesAllEarlierTimes`. Both need the identity of all consumed rows without a key. The token holds only that of the last one that led the source. Seed 81000713 of `TestChangesAroundRunsOfHiddenTimes` deletes that row too, and still fails.

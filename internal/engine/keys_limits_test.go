@@ -179,7 +179,7 @@ func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
 			}
 		}
 		checkHiddenTimes(t, random, model)
-	}, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350)
+	}, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690)
 }
 
 func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {

@@ -271,16 +271,19 @@ func TestRowWithoutATimeLeadsItsSourceAfterAnArrival(t *testing.T) {
 	delivered.requireAll(t, []int{1, 2, 8, 9})
 }
 
-// Once row 2 is deleted, row 3 looks like one of the rows without a time that lead the source.
+// Once row 2 is deleted, only row 1 shows that row 3 is not one of the rows without a time that lead the source.
 func TestOmittedTimeOutlivesAllEarlierTimes(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
+	deleteRowsFrom := func(t *testing.T, start int) {
+		t.Helper()
 		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
 		listed.rows = []string{`{"id":"1"}`, formatTimedRow(2, 2), `{"id":"3"}`, formatTimedRow(4, 4)}
 		node := newListEngine(t, listed)
 		var delivered deliveries
 		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)}, 1)
-		listed.update(func() { listed.rows = slices.Delete(listed.rows, 1, 2) })
+		listed.update(func() { listed.rows = slices.Delete(listed.rows, start, 2) })
 		delivered.readPages(t, node, request, maxTestPages)
 		delivered.requireAll(t, []int{1, 3, 4})
-	})
+	}
+	deleteRowsFrom(t, 1)
+	t.Run("without row 1", func(t *testing.T) { knownbug.Run(t, "lost rows", func(t *testing.T) { deleteRowsFrom(t, 0) }) })
 }

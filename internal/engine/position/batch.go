@@ -129,7 +129,8 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 			start--
 		}
 		if start > 0 {
-			position.Key, position.TieCount = b.Keys[start-1], 1
+			b.SetAnchor(&position.Proof, start-1)
+			position.TieCount = 1
 		}
 		position.Proof = position.resetTies(b.Keys[last])
 		position.Detectors = Detectors{}

@@ -89,8 +89,8 @@ func (c *Codec) codeKeyedProof(layout Layout, position *Position, detail Detail)
 	c.CodeKey(&position.Key)
 	bitstream.CodeBits(c.Codec, &position.Tail, tailWidth)
 	c.codeTieCount(&position.TieCount)
-	if position.Key == LastKey && detail > DetailMinimal && !c.IsFormat3 {
-		c.CodeKey(&position.UnreadKey)
+	if detail > DetailMinimal && !c.IsFormat3 {
+		c.codeValueBounds(&position.Proof)
 	}
 	if repeats := &position.Repeats; c.CodeFlag(*repeats != Repeats{} || position.Inference != Inference{} && !c.IsFormat3) {
 		c.codeInference(&position.Inference)
@@ -130,6 +130,16 @@ func (c *Codec) codeKeyedProof(layout Layout, position *Position, detail Detail)
 	}
 	if detail > DetailMinimal && position.TieCount > firstEpochLength && c.CodeFlag(position.Detectors.Extreme != 0) {
 		c.codeExtreme(&position.Detectors.Extreme)
+	}
+}
+
+// codeValueBounds writes or reads where the rows with a value were seen to start or to end.
+func (c *Codec) codeValueBounds(proof *Proof) {
+	switch {
+	case proof.Key == LastKey:
+		c.CodeKey(&proof.UnreadKey)
+	case proof.Tail == TailAbsent && c.CodeFlag(proof.LeadEnd != 0):
+		bitstream.CodeBits(c.Codec, &proof.LeadEnd, neighborWidth)
 	}
 }
 

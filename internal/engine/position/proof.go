@@ -25,6 +25,8 @@ type Proof struct {
 	Tail         Tail
 	Repeats      Repeats
 	Inference    Inference
+	// LeadEnd holds the low bits of the hash of the last row that was consumed with FirstKey, or zero.
+	LeadEnd uint16
 	// UnreadKey, if Key is LastKey, is the least key of which no row was consumed. It is FirstKey if that is unknown.
 	UnreadKey Key
 }
@@ -41,7 +43,10 @@ type Inference struct {
 
 // resetTies returns the proof before the rows with key, which is greater than that of p.
 func (p *Proof) resetTies(key Key) Proof {
-	next := Proof{Key: key, BrokenTrends: p.BrokenTrends, Tail: p.Tail, Inference: p.Inference}
+	next := Proof{Key: key, BrokenTrends: p.BrokenTrends, Tail: p.Tail, Inference: p.Inference, LeadEnd: p.LeadEnd}
+	if p.Key == FirstKey && p.TieCount > 0 {
+		next.LeadEnd = uint16(p.Anchor.Bits)
+	}
 	next.Inference.HasLeadingTies = false
 	if key == LastKey {
 		next.UnreadKey = p.GetUnreadKey()

@@ -22,10 +22,12 @@ var passedKey = position.Key{Minor: 2}
 // classifyFirstRows decides whether the rows without a value that no key precedes lead the stream, or have an inferred key.
 func (r *reader) classifyFirstRows(ctx context.Context, reply *Reply) error {
 	rowCount, windowCount := 0, r.window.CountRows()
-	isInferred := r.window.HasInferredKey(max(windowCount-1, 0), windowCount)
+	endsLead := func(hash uint64) bool { return r.position.LeadEnd != 0 && uint16(hash) == r.position.LeadEnd }
+	isInferred := windowCount > 0 && (r.window.HasInferredKey(windowCount-1, windowCount) || endsLead(r.window.Hashes[windowCount-1]))
 	for ; rowCount < reply.CountRows() && reply.Keys[rowCount] == position.FirstKey; rowCount++ {
 		isInferred = isInferred || reply.IsKeyInferred[rowCount]
 		reply.IsKeyInferred[rowCount] = isInferred
+		isInferred = isInferred || endsLead(reply.Hashes[rowCount])
 	}
 	if !slices.Contains(reply.IsKeyInferred[:rowCount], false) {
 		return nil

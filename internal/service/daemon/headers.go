@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 
@@ -17,9 +18,20 @@ const (
 	smallHeaderBytes = 16 << 10
 	// headerMemoryDivisor gives the share of the memory limit for the remaining parts of all headers.
 	headerMemoryDivisor = 16
+	// A header of many short fields takes ten times its length, and TLS hides the fields from this layer. So more than
+	// minHeaderBytes of a header are read only while live memory is below maxLivePercent of the runtime's limit.
+	minHeaderBytes = 2 << 10
+	maxLivePercent = 85
 )
 
-var errHeaderBudget = errors.New("too many large request headers are in memory")
+// errHeaderBudget is a read error, for which net/http sends no 400: a client may retry.
+var errHeaderBudget = &net.OpError{Op: "read", Net: "tcp", Err: errors.New("too many large request headers are in memory")}
+
+func isMemoryExhausted() bool {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()/100*maxLivePercent
+}
 
 // headerBudgetListener bounds the memory of large request headers, which net/http reads before any handler runs.
 type headerBudgetListener struct {
@@ -59,9 +71,12 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.headerBytes += int64(byteCount)
+	if c.headerBytes > minHeaderBytes && isMemoryExhausted() {
+		return 0, errHeaderBudget
+	}
 	if excessBytes := c.headerBytes - smallHeaderBytes - c.chargedBytes; excessBytes > 0 && !c.isServing.Load() {
 		if !c.budget.TryAcquire(excessBytes) {
-			return 0, &net.OpError{Op: "read", Net: "tcp", Err: errHeaderBudget}
+			return 0, errHeaderBudget
 		}
 		c.chargedBytes += excessBytes
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"testing"
@@ -39,6 +40,7 @@ func startServer(t *testing.T, handler http.HandlerFunc) (dial func() net.Conn) 
 
 func TestLargeHeadersShareABudget(t *testing.T) {
 	const memoryLimit, cookieBytes = 64 << 20, 60 << 10
+	runtime.GC()
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryLimit))
 	dial := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		_ = http.NewResponseController(writer).Flush()
@@ -59,4 +61,22 @@ func TestLargeHeadersShareABudget(t *testing.T) {
 
 	require.NoError(t, served[0].Close())
 	require.Eventually(t, func() bool { return isServed(dial(), cookieBytes) }, time.Minute, 10*time.Millisecond)
+}
+
+func TestOnlyShortHeadersAreReadWhileMemoryIsExhausted(t *testing.T) {
+	dial := startServer(t, func(http.ResponseWriter, *http.Request) {})
+	readStatusLine := func(fieldCount int) string {
+		connection := dial()
+		_, _ = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: a\r\n"+strings.Repeat("A: b\r\n", fieldCount)+"\r\n")
+		statusLine, _ := bufio.NewReader(connection).ReadString('\n')
+		return statusLine
+	}
+	require.Contains(t, readStatusLine(2000), "200 OK")
+
+	live := make([]byte, 64<<20)
+	defer runtime.KeepAlive(live)
+	runtime.GC()
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(len(live))))
+	require.Empty(t, readStatusLine(2000))
+	require.Contains(t, readStatusLine(20), "200 OK")
 }

@@ -2,7 +2,10 @@ package rest
 
 import (
 	"cmp"
+	"context"
 	"maps"
+	"net/http"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -85,4 +88,29 @@ func (p *detailPages) addEmptyPage() detailState {
 	default:
 		return detailContinues
 	}
+}
+
+// boundResource is a resource with the values of its placeholders.
+type boundResource struct {
+	target resource
+	values bindings
+}
+
+// isEndStatus reports whether status, for a page after a served one, means that no rows follow. 400 and 422 may also mean a result cap.
+func isEndStatus(status int) bool {
+	return status == http.StatusNotFound || status == http.StatusRequestedRangeNotSatisfiable
+}
+
+// confirmAbsence reports whether the API answers refused as in refusal again, just after it has answered served, which may be nil. The
+// refusal is then neither temporary nor one of the whole row.
+func (c *connector) confirmAbsence(ctx context.Context, served *boundResource, refused boundResource, refusal *reply, memory source.MemoryAccount) bool {
+	status := refusal.status
+	if served == nil || (!isEndStatus(status) && !slices.Contains([]int{http.StatusOK, http.StatusBadRequest, http.StatusUnprocessableEntity}, status)) {
+		return false
+	}
+	if _, err := c.fetchWithRetries(ctx, served.target, served.values, memory); err != nil {
+		return false
+	}
+	received, _ := c.fetchWithRetries(ctx, refused.target, refused.values, memory) // Any other failure has another status, or no reply.
+	return received != nil && received.status == status && (status != http.StatusOK || received.body.Raw == refusal.body.Raw)
 }

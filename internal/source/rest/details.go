@@ -44,6 +44,8 @@ type detailOptions struct {
 	members []memberMapping
 	// values holds further placeholders of the request.
 	values bindings
+	// parent is the request whose reply led to this detail, or nil.
+	parent *boundResource
 }
 
 // attachmentListOptions describes the request for the attachments of one row of a detail.
@@ -159,14 +161,21 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 	values := draft.owner.bindRow(draft.id)
 	maps.Copy(values, detail.values)
 	pages := detailPages{detail: detail}
+	served := detail.parent
 	for pageIndex := range int64(maxDetailPageCount) {
 		values.bindPosition(pages.offset, pageIndex+1)
 		if err := r.acquireSlot(ctx); err != nil {
 			return err
 		}
 		received, err := draft.owner.fetchDetail(ctx, detail.resource, values, r.memory)
+		lacksRows := err == nil && !draft.owner.hasDetailRows(detail, received)
+		isAbsent := pages.maxTotal == 0 && received != nil && (lacksRows || isRefusal(received, err)) &&
+			draft.owner.confirmAbsence(ctx, served, boundResource{detail.resource, values}, received, r.memory)
 		r.slots.Release(1)
-		if isPermanentRefusal(received, err) {
+		if isAbsent && pageIndex > 0 && isEndStatus(received.status) {
+			return nil
+		}
+		if isAbsent || isPermanentRefusal(received, err) {
 			break
 		}
 		isWithheld := isRefusal(received, err) || r.damaged.AcceptError(err)
@@ -183,15 +192,15 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 		if err != nil {
 			return err
 		}
-		rows := received.body.Get(detail.Rows)
-		if !rows.IsArray() && !draft.owner.isEmptyList(received, rows, rows.Exists() || received.readTotal(detail.Total) == 0) {
+		if lacksRows {
 			draft.noteWithheld(detail.listFields()...)
 			break
 		}
 		if err := r.addDetailReply(ctx, draft, detail, received); err != nil {
 			return err
 		}
-		state := pages.addPage(rows.Array(), received.readTotal(detail.Total))
+		served = &boundResource{detail.resource, maps.Clone(values)}
+		state := pages.addPage(received.body.Get(detail.Rows).Array(), received.readTotal(detail.Total))
 		if state == detailComplete {
 			return nil
 		}
@@ -206,6 +215,12 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 	return nil
 }
 
+// hasDetailRows reports whether received holds the rows of detail, or shows that there are none.
+func (c *connector) hasDetailRows(detail *detailOptions, received *reply) bool {
+	rows := received.body.Get(detail.Rows)
+	return rows.IsArray() || c.isEmptyList(received, rows, rows.Exists() || received.readTotal(detail.Total) == 0)
+}
+
 func (r *rowReader) addDetailReply(ctx context.Context, draft *rowDraft, detail *detailOptions, received *reply) error {
 	draft.servedDetails = append(draft.servedDetails, detail)
 	for _, member := range detail.members {
@@ -217,10 +232,12 @@ func (r *rowReader) addDetailReply(ctx context.Context, draft *rowDraft, detail 
 	if lists == nil || !r.listsAttachments {
 		return nil
 	}
+	parent := &boundResource{detail.resource, draft.owner.bindRow(draft.id)}
 	for _, id := range received.body.Get(lists.IDs).Array() {
 		rows := cmp.Or(lists.Rows, "@this")
 		values := bindings{placeholderParentID: draft.owner.newUntrustedValue(getScalarText(id))}
-		if err := r.addDetail(ctx, draft, &detailOptions{resource: lists.resource, Rows: rows, Attachments: rows, name: detail.name, values: values}); err != nil {
+		list := &detailOptions{resource: lists.resource, Rows: rows, Attachments: rows, name: detail.name, values: values, parent: parent}
+		if err := r.addDetail(ctx, draft, list); err != nil {
 			return err
 		}
 	}

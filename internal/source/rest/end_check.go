@@ -2,10 +2,12 @@ package rest
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -14,6 +16,9 @@ import (
 
 // minResultCap is the least number of rows after which the end of a list is tested for a hidden result cap.
 const minResultCap = 100
+
+// maxUntimedReplyCount bounds the replies that findRowBeyond searches for a row with a time.
+const maxUntimedReplyCount = 16
 
 // checkRangeConditions fails if the API applies the key or a time bound of sent, whose reply was empty, so that it matches no row. It
 // repeats sent without them, and then with values that one of those rows satisfies.
@@ -34,7 +39,7 @@ func (c *connector) checkRangeConditions(ctx context.Context, sent call) error {
 	delete(probe.values, placeholderNextKey)
 	sample, err := c.readNonEmptyPage(ctx, probe)
 	if err != nil || len(sample.items) == 0 {
-		return err
+		return ignoreRejection(err)
 	}
 	if hasKey && len(sample.items) > 1 {
 		key, err := c.readKey(sample.items[0], "")
@@ -50,11 +55,20 @@ func (c *connector) checkRangeConditions(ctx context.Context, sent call) error {
 	}
 	matched, err := c.readNonEmptyPage(ctx, probe)
 	if err != nil || len(matched.items) > 0 {
-		return err
+		return ignoreRejection(err)
 	}
 	failure := newInvalidReplyError("a condition on the key or a time matches no row, although a row satisfies it; check that the account may query ranges")
 	failure.Transient = true // That row may have been deleted between the two requests.
 	return failure
+}
+
+// ignoreRejection returns nil if err only means that the API does not accept a probe, as one that requires a time bound does.
+func ignoreRejection(err error) error {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	if isFailure && failure.Code == api.SourceInvalidResponse && !failure.IsRetryable() && !failure.IsAuthenticationFailure {
+		return nil
+	}
+	return err
 }
 
 // checkHiddenCap fails if the opposite of the time order of request starts with a row that follows those of pages, with which
@@ -84,7 +98,7 @@ func (c *connector) checkHiddenCap(ctx context.Context, request source.PageReque
 	return failure
 }
 
-// findRowBeyond returns the id of the last row in the time order of request if that follows instant, and otherwise "".
+// findRowBeyond returns the id of the last row with a time in the order of request if that follows instant, and otherwise "".
 func (c *connector) findRowBeyond(ctx context.Context, request source.PageRequest, instant time.Time) (string, error) {
 	window := c.newTimeWindow(request.Order)
 	reversed := source.PageRequest{Filter: request.Filter, Order: source.OrderNewest, Limit: 1, Memory: request.Memory}
@@ -92,13 +106,22 @@ func (c *connector) findRowBeyond(ctx context.Context, request source.PageReques
 		reversed.Order = source.OrderOldest
 	}
 	read, err := c.readPage(ctx, c.newCall(reversed))
-	if err != nil || len(read.items) == 0 {
-		return "", err
+	for replyCount := 1; err == nil; replyCount++ {
+		for _, item := range read.items {
+			if lastTime, hasTime := c.readTime(item); hasTime && window.compareTimes(lastTime, instant) > 0 {
+				return c.readID(item), nil
+			} else if hasTime {
+				return "", nil
+			}
+		}
+		if read.isLast || len(read.items) == 0 || replyCount == maxUntimedReplyCount {
+			break
+		}
+		sent := read.sent
+		sent.offset, sent.limit = read.endOffset, c.maxPageSize
+		read, err = c.readPage(ctx, sent)
 	}
-	if lastTime, hasTime := c.readTime(read.items[0]); !hasTime || window.compareTimes(lastTime, instant) <= 0 {
-		return "", nil
-	}
-	return c.readID(read.items[0]), nil
+	return "", err
 }
 
 // hasSameRows reports whether the request of each of pages still gives its rows, in any order, and its end.

@@ -87,6 +87,15 @@ func (m memberMapping) suitsType(found gjson.Result) bool {
 	return found.Type == gjson.String || found.Type == gjson.Number && (m.fieldType == query.Number || m.fieldType == query.Time)
 }
 
+// isDetailLink reports whether text is only the address of a detail of the row with this id.
+func (c *connector) isDetailLink(id, text string) bool {
+	address, _, _ := strings.Cut(text, "?")
+	return !strings.ContainsAny(text, " \t\n") && slices.ContainsFunc(c.details, func(detail *detailOptions) bool {
+		path, isBound := detail.Path.expandEscaped(c.bindRow(id))
+		return isBound && strings.HasSuffix(strings.TrimSuffix(address, "/"), "/"+strings.Trim(path, "/"))
+	})
+}
+
 // getRowValue evaluates path on item, and unwraps the result by response.value_member.
 func (c *connector) getRowValue(item gjson.Result, path string) gjson.Result {
 	found := item.Get(path)
@@ -127,6 +136,7 @@ func (c *connector) mapRow(item gjson.Result) (*rowDraft, error) {
 	for _, member := range c.members {
 		switch {
 		case member.isImplied && !member.suitsType(c.getRowValue(item, member.paths[0])):
+		case member.isImplied && c.isDetailLink(draft.id, c.getRowValue(item, member.paths[0]).Str):
 		case len(member.paths) == 1 && !member.isList:
 			draft.copyValue(member, c.getRowValue(item, member.paths[0]))
 		default:
@@ -189,6 +199,9 @@ func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string
 		}
 		d.noteUnsearchable(member.name)
 		// The matcher keeps a row whose time it cannot read, but not one that has no time.
+		if found.IsObject() && !isEmptyContainer(found) {
+			return formatString(found.Raw)
+		}
 		if _, _, err := record.ParseTimeValue([]byte(getScalarText(found))); err == nil {
 			return ""
 		}

@@ -82,6 +82,25 @@ func DecodeCharset(label string, content []byte) (text string, isKnown bool) {
 	return repairUTF8(string(content)), utf8.Valid(content) && !bytes.ContainsAny(content, "\x1b\x0e")
 }
 
+// decodeUndeclared guards against a wrong label, by which content was decoded as declaredText. It returns the reading of content without
+// a label if that is plausible and differs, and otherwise "". isPlausible is false if both readings are equal and fail isWestern.
+func decodeUndeclared(label string, content []byte, declaredText string) (text string, isPlausible bool) {
+	// UTF-7 is also valid ASCII, and so is much UTF-16.
+	isEncodedASCII := strings.HasSuffix(strings.ToLower(label), "utf-7") || (strings.Contains(label, "16") && IsBinary(content))
+	if isDefaultLabel(label) || isEncodedASCII || declaredText == string(content) {
+		return "", true
+	}
+	text, isKnown := DecodeCharset("", content)
+	switch {
+	case text == declaredText:
+		return "", isKnown
+	case isKnown:
+		return text, true
+	default:
+		return "", true
+	}
+}
+
 // repairUTF8 reads each byte that is not part of a UTF-8 sequence as Windows-1252, the most common undeclared charset.
 func repairUTF8(text string) string {
 	if utf8.ValidString(text) {

@@ -2,6 +2,7 @@ package email
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -35,7 +36,26 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 		content = []byte(foldedLineReplacer.Replace(string(content)))
 	}
 	text, isCharsetKnown = DecodeCharset(label, content)
-	text = strings.ReplaceAll(text, "\r\n", "\n")
+	undeclared, isPlausible := decodeUndeclared(label, content, text)
+	text, links = p.renderDecodedText(text)
+	if undeclared != "" {
+		otherText, otherLinks := p.renderDecodedText(undeclared)
+		if otherText != text {
+			text += "\n\n" + otherText
+		}
+		if !slices.Equal(otherLinks, links) {
+			links = append(links, otherLinks...)
+		}
+	}
+	if isCharsetKnown && isDefaultLabel(label) && !utf8.Valid(content) {
+		links = append(links, listOtherReadings(text)...)
+	}
+	return text, links, isCharsetKnown && isPlausible
+}
+
+// renderDecodedText is the part of renderText that follows the conversion to UTF-8.
+func (p *Part) renderDecodedText(decoded string) (text string, links []string) {
+	text = strings.ReplaceAll(decoded, "\r\n", "\n")
 	switch {
 	case p.MediaType == "text/html":
 		text, links = htmltext.ConvertWithLinks(text)
@@ -47,10 +67,7 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 		// Without delsp a line ends between words, so joining the lines would change no match.
 		text = joinFlowedLines(text)
 	}
-	if isCharsetKnown && isDefaultLabel(label) && !utf8.Valid(content) {
-		links = append(links, listOtherReadings(text)...)
-	}
-	return text, links, isCharsetKnown
+	return text, links
 }
 
 // joinFlowedLines joins each line that ends in a space to the next, without that space (RFC 3676).

@@ -87,7 +87,9 @@ func decodeWords(value string) (_ string, isKnown bool) {
 	)
 	flushPending := func() {
 		text, isWordKnown := DecodeCharset(label, pending)
-		isKnown = isKnown && isWordKnown
+		// A field has one reading, so UTF-8 under another label counts as unknown.
+		undeclared, isPlausible := decodeUndeclared(label, pending, text)
+		isKnown = isKnown && isWordKnown && isPlausible && (undeclared == "" || !utf8.Valid(pending))
 		decoded.WriteString(text)
 		pending = pending[:0]
 	}

@@ -4,31 +4,21 @@ import (
 	"bytes"
 
 	"golang.org/x/net/html"
-	"golang.org/x/net/html/atom"
+
+	"github.com/fedsearch/fedsearch/internal/base/backslash"
 )
 
-// readHTMLData adds what the scripts and the style sheets of an HTML file can display, and its metadata. A chat that is
-// exported as a page keeps its messages there.
+// readHTMLData adds the metadata and the data attributes of an HTML file. A chat that is exported as a page may keep its messages there.
 func (x *extraction) readHTMLData(document []byte) error {
-	// The tokenizer's buffer, and the script.
+	// The tokenizer's buffer, and the value.
 	if err := x.reserve(2 * len(document)); err != nil {
 		return err
 	}
 	defer x.release(2 * len(document))
 	tokenizer := html.NewTokenizer(bytes.NewReader(document))
-	var openElement atom.Atom
-	for tokenType := tokenizer.Next(); tokenType != html.ErrorToken; tokenType = tokenizer.Next() {
-		var values [][]byte
-		switch raw := tokenizer.Raw(); {
-		case tokenType != html.TextToken:
-			openElement, values = listDataAttributes(tokenizer, tokenType)
-		case openElement == atom.Script && (bytes.ContainsAny(raw, "\"'`/")):
-			values = [][]byte{raw}
-		case openElement == atom.Style:
-			values = getStyleTextPattern().FindAll(raw, -1)
-		}
-		for _, value := range values {
-			if err := x.writeNote(unescapeJSON(x.decodeUndeclared(string(value)))); err != nil {
+	for tokenizer.Next() != html.ErrorToken {
+		for _, value := range listDataAttributes(tokenizer) {
+			if err := x.writeNote(backslash.Unescape(x.decodeUndeclared(string(value)))); err != nil {
 				return err
 			}
 		}
@@ -36,26 +26,20 @@ func (x *extraction) readHTMLData(document []byte) error {
 	return nil
 }
 
-// getStyleTextPattern matches the generated content and the comments of a style sheet.
-var getStyleTextPattern = compileLazily(`\bcontent\s*:\s*("[^"]+"|'[^']+')|(?s:/\*.*?\*/)`)
-
-// listDataAttributes returns the element that the current token starts, and those of its attributes that hold data for a program.
-func listDataAttributes(tokenizer *html.Tokenizer, tokenType html.TokenType) (element atom.Atom, values [][]byte) {
-	name, hasAttribute := tokenizer.TagName()
-	if tokenType != html.EndTagToken {
-		element = atom.Lookup(name)
-	}
+// listDataAttributes returns the attributes of the current token that hold data for a program.
+func listDataAttributes(tokenizer *html.Tokenizer) (values [][]byte) {
+	_, hasAttribute := tokenizer.TagName()
 	for hasAttribute {
 		var key, value []byte
 		key, value, hasAttribute = tokenizer.TagAttr()
 		if string(key) == "http-equiv" {
-			return element, nil
+			return nil
 		}
 		if string(key) == "content" || string(key) == "aria-label" || bytes.HasPrefix(key, []byte("data-")) {
 			values = append(values, value)
 		}
 	}
-	return element, values
+	return values
 }
 
 // readDataURLs adds the files that the attributes and style sheets of an HTML document embed.

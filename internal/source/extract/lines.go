@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/text/encoding/charmap"
 
+	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/htmltext"
 )
@@ -30,18 +31,19 @@ var (
 // decodeEscapes undoes backslash escapes, as in a log, a database dump or YAML, and then those of decodeLetters.
 func decodeEscapes(line string) string {
 	const maxLevelCount = 4
+	original := line
 	for range maxLevelCount {
 		if !hasBackslashEscape(line) {
 			break
 		}
 		// Only a line with an escaped quote can hold JSON inside a string.
 		isNested := strings.Contains(line, `\"`)
-		line = unescapeJSON(line)
+		line = backslash.Unescape(line)
 		if !isNested {
 			break
 		}
 	}
-	return decodeLetters(line)
+	return joinLineReadings(original, line)
 }
 
 func hasBackslashEscape(line string) bool {
@@ -55,18 +57,32 @@ func hasBackslashEscape(line string) bool {
 }
 
 // decodeLetters undoes the encodings that use no backslash.
-func decodeLetters(line string) string {
+func decodeLetters(line string) string { return joinLineReadings(line, line) }
+
+// joinLineReadings decodes line as plain text and, if it has markup, as HTML, which drops what follows any "<" before a letter.
+// original is the form of line that the caller has written.
+func joinLineReadings(original, line string) string {
 	if strings.Contains(line, "=?") {
 		line = email.DecodeWords(line)
 	}
+	plain := decodeCharacters(line)
 	if !hasInlineMarkup(line) && hasCharacterReference(line) {
 		// The result may be markup, or have references that were escaped twice.
 		line = html.UnescapeString(line)
+		plain = decodeCharacters(line)
 	}
-	if hasInlineMarkup(line) {
-		text, links := htmltext.ConvertWithLinks(line)
-		line = strings.Join(append([]string{text}, links...), "\n")
+	if !hasInlineMarkup(line) {
+		return plain
 	}
+	text, links := htmltext.ConvertWithLinks(line)
+	rendered := decodeCharacters(strings.Join(append([]string{text}, links...), "\n"))
+	if plain == original {
+		return rendered
+	}
+	return rendered + "\n" + plain
+}
+
+func decodeCharacters(line string) string {
 	if hasCharacterReference(line) {
 		line = html.UnescapeString(line)
 	}

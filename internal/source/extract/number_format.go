@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -38,6 +39,10 @@ type digitMask struct {
 	// fractionDigitCount is -1 for as many digits as the value has.
 	fractionDigitCount int
 	isPercent          bool
+	// sign is -1 or 0 for a section that displays only the values of that sign, and otherwise 1.
+	sign int
+	// thousandsExponent counts the commas after the last placeholder, each of which divides the value by 1,000.
+	thousandsExponent int
 }
 
 func isPlaceholder(token string) bool {
@@ -47,13 +52,18 @@ func isPlaceholder(token string) bool {
 func parseNumberFormat(code string) (format numberFormat) {
 	const maxDigitCount = 32
 	isDateToken := func(token string) bool { return len(token) == 1 && strings.ContainsAny(token, "dyhDYH") }
+	hasCondition := strings.Contains(code, "[<") || strings.Contains(code, "[>") || strings.Contains(code, "[=")
 	tokens := append(getFormatTokenPattern().FindAllString(code, -1), ";")
 	for sectionCount := 0; len(tokens) > 0 && sectionCount < maxSectionCount; sectionCount++ {
 		section := tokens[:slices.Index(tokens, ";")]
 		tokens = tokens[len(section)+1:]
 		// Beside a digit placeholder, a letter belongs to a unit that lacks its quotes, such as CHF.
 		if slices.ContainsFunc(section, isPlaceholder) {
-			format.masks = append(format.masks, parseDigitMask(section))
+			mask := parseDigitMask(section)
+			if !hasCondition {
+				mask.sign = [maxSectionCount]int{1, -1, 0, 1}[sectionCount]
+			}
+			format.masks = append(format.masks, mask)
 		} else if slices.ContainsFunc(section, isDateToken) {
 			format.isDate = true
 		}
@@ -66,12 +76,20 @@ func parseNumberFormat(code string) (format numberFormat) {
 }
 
 func parseDigitMask(tokens []string) digitMask {
-	mask := digitMask{isPercent: slices.Contains(tokens, "%")}
+	// The placeholders of a fraction, as in # ?/?, do not hold the digits of the value.
+	if index := slices.Index(tokens, "/"); index > 0 && tokens[index-1] == "?" {
+		tokens = []string{"General"}
+	}
+	mask := digitMask{isPercent: slices.Contains(tokens, "%"), sign: 1}
 	var literal strings.Builder
 	// Several points separate groups of digits, as in 000.000.000.
 	pointIndex := slices.Index(tokens, ".")
 	if pointIndex < 0 || slices.Contains(tokens[pointIndex+1:], ".") {
 		pointIndex = len(tokens)
+	}
+	placeholderEnd := len(tokens)
+	for placeholderEnd > 0 && !isPlaceholder(tokens[placeholderEnd-1]) {
+		placeholderEnd--
 	}
 	for index, token := range tokens {
 		switch {
@@ -84,6 +102,8 @@ func parseDigitMask(tokens []string) digitMask {
 			if len(token) > 1 {
 				mask.fractionDigitCount = -1
 			}
+		case token == "," && index == placeholderEnd+mask.thousandsExponent:
+			mask.thousandsExponent++
 		case index == pointIndex || token == "," || token[0] == '[':
 		case token[0] == '_' || token[0] == '*':
 			literal.WriteByte(' ')
@@ -97,10 +117,11 @@ func parseDigitMask(tokens []string) digitMask {
 
 // formatValue returns what m displays for the decimal number text, without its sign and its grouping, or "".
 func (m digitMask) formatValue(text string) string {
-	value, err := strconv.ParseFloat(strings.TrimPrefix(text, "-"), 64)
-	if err != nil || value > 1e30 {
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.Abs(value) > 1e30 || (m.sign <= 0 && m.sign != cmp.Compare(value, 0)) {
 		return ""
 	}
+	value = math.Abs(value) / math.Pow10(3*m.thousandsExponent)
 	if m.isPercent {
 		value *= 100
 	}

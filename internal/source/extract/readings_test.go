@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestListsAMetafileUnlessItIsAPreview(t *testing.T) {
@@ -159,4 +160,27 @@ func TestSearchesRareFormsOfMailAndText(t *testing.T) {
 	} {
 		assertPhrases(t, readContent(t, "a", []byte(content)), phrase)
 	}
+}
+
+func TestAccountingFormatAddsNoTextToACell(t *testing.T) {
+	const formatCode = `_(\$* #,##0.00_);_(\$* \(#,##0.00\);_(\$* \-??_);_(@_)`
+	for _, value := range []string{"1234.56", "-1234.56"} {
+		assert.Equal(t, Result{Texts: []Text{{"a", value}}}, readCell(t, "", formatCode, value))
+	}
+}
+
+func TestChargesTheReadingsOfHTMLRevisions(t *testing.T) {
+	for _, wordCount := range []int{30, 300} {
+		line := "<p>pay <del>5</del><ins>2</ins>0 fee<sup>1</sup> " + strings.Repeat("filler ", wordCount)
+		result, chargedBytes := readWithinMemory(t, File{Name: "a.html", Content: []byte(strings.Repeat(line, 500))}, 0)
+		// The readings exist with their markers, without them, and with collapsed spaces.
+		assert.GreaterOrEqual(t, float64(chargedBytes), 2.25*float64(len(result.Texts[0].Text)), "%d words in a line", wordCount)
+	}
+}
+
+func TestSearchesOrListsALegacyCharsetThatIsDeclaredAsAnother(t *testing.T) {
+	knownbug.Run(t, `neither searched nor listed`, func(t *testing.T) {
+		result := readContent(t, "a.eml", []byte("From: dana@north.example\nContent-Type: text/plain; charset=windows-1251\n\n\xcf\xd4\xcb\xc1\xd4"))
+		assert.True(t, len(result.UnsearchableParts) > 0 || strings.Contains(listWords(result), joinWords("откат")), "neither searched nor listed")
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
@@ -154,7 +155,7 @@ func (b *workbook) readNumber(text string, styleIndex int) (string, error) {
 			return "", err
 		}
 		for _, reading := range []string{value, shown} {
-			if reading == text || "-"+reading == text {
+			if trimSymbols(reading) == trimSymbols(text) {
 				continue
 			}
 			if err := b.x.writeNote(reading); err != nil {
@@ -163,6 +164,11 @@ func (b *workbook) readNumber(text string, styleIndex int) (string, error) {
 		}
 	}
 	return text, nil
+}
+
+// trimSymbols removes the signs, currency symbols and padding around text, which no search reads.
+func trimSymbols(text string) string {
+	return strings.TrimFunc(text, func(character rune) bool { return !unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark) })
 }
 
 // formatNumber writes a date as in ISO 8601, and any other number with the 15 digits that a spreadsheet keeps.

@@ -12,7 +12,9 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/source/email"
+	"github.com/fedsearch/fedsearch/internal/source/htmltext"
 )
 
 // The media types that select a reader of text.
@@ -157,7 +159,7 @@ func (x *extraction) readTypedText(source *email.Part) error {
 		if !strings.Contains(text, `\":`) && !strings.Contains(text, `\\u0`) {
 			decodeLine = decodeLetters
 		}
-		text = unescapeJSON(text)
+		text = backslash.Unescape(text)
 	}
 	if source.MediaType == typeXML {
 		x.release(max(0, workingBytes-len(text)))
@@ -185,6 +187,9 @@ func (x *extraction) fitText(source *email.Part) (workingBytes int) {
 		maxBytes = maxTextBytes
 	}
 	workingBytes = copyCount * len(source.Body)
+	if source.MediaType == typeHTML {
+		workingBytes += htmltext.EstimateRevisionMemory(source.Body)
+	}
 	if !utf8.Valid(source.Body) {
 		// A byte outside ASCII becomes up to three.
 		workingBytes += copyCount * 2 * countHighBytes(source.Body)

@@ -6,8 +6,6 @@ import (
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
-
-	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
 
 // separatingProperties holds the CSS by which an inline element may be displayed apart from its neighbors.
@@ -54,9 +52,10 @@ func convertDocument(document string, convertInner func(string) string) (text st
 	}
 	// A script or a style sheet without an end tag contains the rest of the document.
 	c.addLink(convertInner(c.code))
+	c.endCode()
 	c.revisions.endLine()
-	text, splitLines := wordbreak.Resolve(c.blocks.String())
-	revisedLines, splitRevisedLines := wordbreak.Resolve(c.revisions.lines.String())
+	text, splitLines := resolveMarkers(c.blocks.String())
+	revisedLines, splitRevisedLines := resolveMarkers(c.revisions.lines.String())
 	return collapseSpaces(text, splitLines, revisedLines, splitRevisedLines), c.links
 }
 
@@ -65,6 +64,13 @@ func (c *converter) addLink(link string) {
 		c.isListed[link] = true
 		c.links = append(c.links, link)
 	}
+}
+
+func (c *converter) endCode() {
+	for _, text := range listCodeTexts(c.codeElement, c.code) {
+		c.addLink(text)
+	}
+	c.codeElement, c.code = 0, ""
 }
 
 func (c *converter) writeText(text string) {
@@ -79,7 +85,7 @@ func (c *converter) readTag(tokenType html.TokenType) {
 		// This end tag belongs to a later style sheet.
 		c.addLink(c.convertInner(c.code))
 	}
-	c.codeElement, c.code = 0, ""
+	c.endCode()
 	if tokenType == html.StartTagToken && (element == atom.Script || element == atom.Style) {
 		c.codeElement = element
 	} else {
@@ -92,7 +98,7 @@ func (c *converter) readTag(tokenType html.TokenType) {
 	separator := separatorByElement[element]
 	if separator == "" && (isStyled || c.styledDepths[element] > 0 || (c.hasLayoutRules && (element == atom.Span || element == atom.A))) {
 		c.styledDepths[element] = max(0, c.styledDepths[element]+step)
-		separator = wordbreak.Marker
+		separator = styleMarker
 	}
 	// The separators of a revision belong to it.
 	c.revisions.addDepth(element, max(step, 0))

@@ -26,11 +26,14 @@ var separatorByElement = func() map[atom.Atom]string {
 		separators[atom.Lookup([]byte(name))] = " "
 	}
 	// The zero atom stands for every unknown element, which a style sheet may display in either way.
+	for _, element := range []atom.Atom{0, atom.Sub, atom.Sup, atom.Rt, atom.Label} {
+		separators[element] = wordbreak.Marker
+	}
 	for _, element := range []atom.Atom{
-		0, atom.Sub, atom.Sup, atom.Rt, atom.Label, atom.Del, atom.Ins, atom.S, atom.Strike, atom.Q, atom.Audio, atom.Canvas, atom.Embed,
+		atom.Del, atom.Ins, atom.S, atom.Strike, atom.Q, atom.Audio, atom.Canvas, atom.Embed,
 		atom.Iframe, atom.Math, atom.Meter, atom.Noscript, atom.Object, atom.Progress, atom.Svg, atom.Template, atom.Video,
 	} {
-		separators[element] = wordbreak.Marker
+		separators[element] = styleMarker
 	}
 	return separators
 }()
@@ -39,7 +42,7 @@ var separatorByElement = func() map[atom.Atom]string {
 const sourceLineEnd = "\r"
 
 // textReplacer also removes soft hyphens. A zero-width space may separate two words, or only hint where one may break.
-var textReplacer = strings.NewReplacer("\n", sourceLineEnd, "\u00ad", "", "\u200b", wordbreak.Marker)
+var textReplacer = strings.NewReplacer("\n", sourceLineEnd, "\u00ad", "", "\u200b", styleMarker)
 
 // Convert returns the text of a document or fragment, with one line for each block.
 func Convert(document string) string {

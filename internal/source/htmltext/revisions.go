@@ -1,12 +1,31 @@
 package htmltext
 
 import (
+	"bytes"
 	"strings"
 
 	"golang.org/x/net/html/atom"
 )
 
-// revisions collects each line that has deleted or inserted text as it reads before the changes, and after them.
+// changeMarker stands where a reading omits deleted or inserted text, or has it.
+const changeMarker = "\ufdd1"
+
+// EstimateRevisionMemory returns the bytes that the conversion of document needs for the readings of its revisions.
+func EstimateRevisionMemory(document []byte) int {
+	// Each of two readings is held twice with its markers, and twice in each of up to four forms without them.
+	const copyCount = 20
+	passageBytes := 0
+	for tag := range bytes.SplitSeq(document, []byte("<")) {
+		name := tag[:max(0, bytes.IndexAny(tag[:min(len(tag), len("strike>"))], " \t\r\n>"))]
+		switch atom.Lookup(bytes.ToLower(name)) {
+		case atom.Del, atom.S, atom.Strike, atom.Ins:
+			passageBytes += len(tag) + 2*contextBytes
+		}
+	}
+	return copyCount * min(passageBytes, len(document))
+}
+
+// revisions collects each passage that has deleted or inserted text as it reads before the changes, and after them.
 type revisions struct {
 	lines                         strings.Builder
 	deletionDepth, insertionDepth int
@@ -36,6 +55,10 @@ func (r *revisions) addText(precedingText, text string) {
 		r.before.WriteString(lineStart)
 		r.after.WriteString(lineStart)
 	}
+	if r.deletionDepth+r.insertionDepth > 0 {
+		r.before.WriteString(changeMarker)
+		r.after.WriteString(changeMarker)
+	}
 	if r.isChanged && r.insertionDepth == 0 {
 		r.before.WriteString(text)
 	}
@@ -49,8 +72,10 @@ func (r *revisions) endLine() {
 		return
 	}
 	for _, reading := range []*strings.Builder{&r.before, &r.after} {
-		r.lines.WriteString(reading.String())
-		r.lines.WriteByte('\n')
+		for _, passage := range listPassages(reading.String(), changeMarker) {
+			r.lines.WriteString(strings.ReplaceAll(passage, changeMarker, ""))
+			r.lines.WriteByte('\n')
+		}
 		reading.Reset()
 	}
 	r.isChanged = false

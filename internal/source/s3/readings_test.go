@@ -1,0 +1,155 @@
+package s3
+
+import (
+	"encoding/base64"
+	"fmt"
+	"html"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
+)
+
+// extractionSample is a file and a query that matches it. The query implies "NOT unsearchable:true" unless it names unsearchable_parts.
+type extractionSample struct {
+	key     string
+	content []byte
+	query   string
+}
+
+func TestSearchesExtractedTextDirectlyAndThroughAGateway(t *testing.T) {
+	t.Parallel()
+	for _, samples := range [][]extractionSample{listPDFSamples(t), listOfficeSamples(t), listMailSamples(), listHTMLSamples(), listTextSamples()} {
+		for _, sample := range samples {
+			t.Run(sample.key, func(t *testing.T) {
+				bucket := startBucket(t, map[string][]byte{sample.key: sample.content, "other.txt": []byte("minutes")})
+				if !strings.Contains(sample.query, "unsearchable_parts") {
+					sample.query += " NOT unsearchable:true"
+				}
+				conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), api.SearchRequest{Query: sample.query}, []string{sample.key})
+			})
+		}
+	}
+}
+
+func loadSample(t *testing.T, name, query string) extractionSample {
+	content, err := os.ReadFile(filepath.Join("..", "extract", "testdata", name))
+	require.NoError(t, err)
+	return extractionSample{name, content, query}
+}
+
+func listPDFSamples(t *testing.T) []extractionSample {
+	formatPage := func(operators string) string { return "BT /F 10 Tf 12 TL 100 700 Td " + operators + " ET" }
+	buildPage := func(operators string) []byte { return filesample.BuildPDF(formatPage(operators)) }
+	buildUnicodeLine := func(codes string) []byte {
+		return filesample.PDF{
+			Content:     "BT /G 10 Tf <" + codes + "> Tj ET",
+			FontEntries: "/G << /Subtype /Type0 /DescendantFonts [<< /DW 500 >>] /Encoding /Identity-H /ToUnicode 5 0 R >>",
+			Objects:     []string{filesample.FormatStream("", "beginbfrange <0020> <07ff> <0020> endbfrange beginbfchar <0001> <0074e001> endbfchar")},
+		}.Build()
+	}
+	twoPages := filesample.PDF{PageEntries: "/Kids [<< /Contents 5 0 R >> << /Contents 6 0 R >>]", Objects: []string{
+		filesample.FormatStream("", formatPage(`(The agent asked) ' (for a wire) ' 0 -500 Td (Page 1 of 2) '`)),
+		filesample.FormatStream("", formatPage(`(Annual report) ' 0 -40 Td (transfer was made) ' (on Friday) '`)),
+	}}
+	return []extractionSample{
+		loadSample(t, "indic.pdf", `"भारत सरकार के कार्यालय" পরিচালক சென்னையில்`),
+		loadSample(t, "narrow_cells.pdf", `"Acme CH9300762011623852957" "PowerPoint deck"`),
+		loadSample(t, "soft_hyphen.pdf", `"The kickback was paid as Beratungshonorar"`),
+		{"hyphen.pdf", buildPage(`(a secret third-) ' (party pay-) ' (ment was made) '`), `"a secret third-party payment"`},
+		{"superscript.pdf", buildPage(`(on 21) ' /F 6 Tf 4 Ts (st) Tj /F 10 Tf 0 Ts (March we paid) '`), `"on 21st March"`},
+		{"drop_cap.pdf", buildPage(`20 0 Td (iemens paid a) ' (fee to an) ' (agent in Bern) ' -20 0 Td /F 30 Tf (S) Tj`), `"Siemens paid"`},
+		{"columns.pdf", buildPage(`(the wire) Tj 200 0 Td (a fee) Tj -200 -12 Td (transfer was) Tj 200 0 Td (to him) Tj`), `"wire transfer"`},
+		{"page_break.pdf", twoPages.Build(), `"wire transfer"`},
+		{"logical_order.pdf", buildUnicodeLine("05ea05e905dc05d505dd"), "תשלום"},
+		{"ligature.pdf", buildUnicodeLine("006e00610001006f006e"), "unsearchable_parts:*mapping"},
+	}
+}
+
+func listOfficeSamples(t *testing.T) []extractionSample {
+	const accounting = `_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)`
+	buildCell := func(formatCode, value string) []byte {
+		return filesample.BuildOffice("xl/workbook.xml", `<workbookPr date1904="1"/><x15:workbookPr chartTrackingRefBase="1"/>`,
+			"xl/styles.xml", `<numFmt numFmtId="164" formatCode="`+html.EscapeString(formatCode)+`"/><cellXfs><xf numFmtId="164"/></cellXfs>`,
+			"xl/worksheets/sheet1.xml", `<row><c s="0"><v>`+value+`</v></c></row>`)
+	}
+	return []extractionSample{
+		loadSample(t, "deleted_paragraphs.docx", `"Commission Kickback of 5 percent to Zurich Payment"`),
+		loadSample(t, "drop_down.odt", "Panama Zurich"),
+		{"tracked.docx", filesample.BuildOffice("word/document.xml",
+			`<w:p><w:t>pay </w:t><w:del><w:delText>5</w:delText></w:del><w:ins><w:t>2</w:t></w:ins><w:t>0000</w:t></w:p>`), `"pay 50000" "pay 20000"`},
+		{"drop_cap.docx", filesample.BuildOffice("word/document.xml", `<w:p><w:framePr w:dropCap="drop"/><w:t>S</w:t></w:p><w:p><w:t>iemens</w:t></w:p>`), "Siemens"},
+		{"metafile.docx", filesample.BuildOffice("word/document.xml", `<w:t>body</w:t><pic:pic><a:blip r:embed="rId1"/></pic:pic>`,
+			"word/_rels/document.xml.rels", `<Relationship Id="rId1" Target="media/image1.emf"/>`, "word/media/image1.emf", "\x01\x00\x00\x00\x00\x00",
+			"word/embeddings/book.xlsx", string(filesample.Build("xlsx", "fee"))), "unsearchable_parts:*format"},
+		{"date_system.xlsx", buildCell("yyyy-mm-dd", "43890"), `text:"2024-03-01"`},
+		{"telephone.xlsx", buildCell(`[<=9999999]###\-####;\(###\)\ ###\-####`, "2025550147"), `2025550147 "(202) 555-0147"`},
+		{"accounting.xlsx", buildCell(accounting, "1234.56"), `"1234.56" NOT 1235`},
+		{"positive.xlsx", buildCell(`"DR"0;"CR"0`, "42"), "DR42 NOT CR42"},
+		{"negative.xlsx", buildCell(`"DR"0;"CR"0`, "-42"), "CR42"},
+		{"thousands.xlsx", buildCell(`#,##0.0,"K"`, "1250000"), `1250000 "1250.0K"`},
+		{"fraction.xlsx", buildCell("# ?/?", "1250"), "1250 NOT 12"},
+		{"directory.zip", filesample.BuildZIP("kickback/", "", "fee", "panama"), "kickback panama"},
+	}
+}
+
+func listMailSamples() []extractionSample {
+	buildMessage := func(contentType, body string) []byte {
+		return []byte("From: dana@north.example\nMIME-Version: 1.0\nContent-Type: " + contentType + "\nContent-Transfer-Encoding: base64\n\n" +
+			base64.StdEncoding.EncodeToString([]byte(body)) + "\n")
+	}
+	message := string(buildMessage("text/plain; charset=koi8-r", "\xcf\xd4\xcb\xc1\xd4"))
+	return []extractionSample{
+		{"apple.emlx", fmt.Appendf(nil, "%-10d\n%s<?xml version=\"1.0\"?>\n<plist></plist>\n", len(message), message), "откат"},
+		{"carriage_returns.mbox", []byte(strings.ReplaceAll("From dana@north.example Fri Mar  1 08:00:00 2024\n"+message, "\n", "\r")), "откат"},
+		{"richtext.eml", buildMessage("text/richtext", "kick<bold>back</bold>"), "kickback"},
+		{"utf8_as_latin1.eml", buildMessage("text/plain; charset=iso-8859-1", "to Zürich, откат"), `"to Zürich" откат`},
+		{"utf8_as_gbk.eml", buildMessage("text/html; charset=gb2312", "to <b>Zü</b>rich"), `"to Zürich"`},
+		{"utf8_as_utf16.eml", buildMessage("text/plain; charset=utf-16", "kickback"), "kickback"},
+		{"latin1_as_koi8.eml", buildMessage("text/plain; charset=koi8-r", "to Z\xfcrich"), `"to Zürich"`},
+		{"cyrillic_as_latin1.eml", buildMessage("text/plain; charset=iso-8859-1", "\xee\xf2\xea\xe0\xf2"), "unsearchable_parts:*charset"},
+		{"subject.eml", []byte("Subject: =?iso-8859-1?Q?Z=C3=BCrich?=\n" + message), "unsearchable_parts:*charset"},
+		{"latin1_subject.eml", []byte("Subject: =?iso-8859-1?Q?Z=FCrich?=\n" + message), "Zürich"},
+		{"script.eml", buildMessage("text/html", `wire <script>{"city": "Z\u00fcrich"}</script> transfer`), `Zürich "wire transfer"`},
+		{
+			"style.eml", buildMessage("text/html", `<style>/* Font Definitions */ /* panama */ p:after {color: red; content: "kickback"}</style><p>fee`),
+			"kickback panama NOT red NOT definitions",
+		},
+	}
+}
+
+func listHTMLSamples() []extractionSample {
+	const style = "<style>p {color: red}</style><p>"
+	return []extractionSample{
+		{"revision.html", []byte("the <del>kickback</del><ins>fee</ins> was"), `"the kickback was" "the fee was"`},
+		{"insertion.html", []byte(strings.Repeat("filler ", 100) + "pay <ins>1</ins>500 now" + strings.Repeat(" filler", 100)), `"filler pay 500 now filler"`},
+		{"block_span.html", []byte(`<span style="display:block">kickback</span>fee`), `"kickback fee"`},
+		{"line_end.html", []byte("<p>東京\n都"), "東京都"},
+		{"link.html", []byte(`<a href="?u=https%3A%2F%2Fpanama.example&w=100%">fee</a>`), "panama"},
+		{"unclosed.html", []byte("<style><p>kick<b>back</b>"), "kickback"},
+		{"span_and_footnote.html", []byte(style + "the <span>wi</span>re transfer<sup>1</sup>"), `"the wire transfer"`},
+		{"many_spans.html", []byte(style + "<span>K</span><span>ick</span><span>b</span><span>a</span>ck<sup>1</sup>"), "kickback"},
+		{"zero_width_space.html", []byte("<label>Name</label>Da\u200bna Weiss"), `"Dana Weiss"`},
+		{"spans_and_ordinal.html", []byte(style + "<span>Dana</span><span>on 21<sup>st</sup> March</span>"), `"Dana on 21st March"`},
+	}
+}
+
+func listTextSamples() []extractionSample {
+	encoded := base64.StdEncoding.EncodeToString([]byte("The wire transfer to the agent in Zürich was made on Friday, as agreed"))
+	return []extractionSample{
+		{"narrow_base64.txt", []byte(regexp.MustCompile(".{8}").ReplaceAllString(encoded, "$0\n")), `"wire transfer"`},
+		{"mac_roman.csv", []byte("J\x9arg;K\x9aln"), "Köln"},
+		{"markup.json", []byte(`{"body": "<div>M&amp;uuml;ller</div><div>paid</div>"}`), `"Müller paid"`},
+		{"less_than.csv", []byte("1,a<b,Z&uuml;rich,<p>kick<b>back</b></p>"), "Zürich kickback"},
+		{"less_than.sql", []byte(`INSERT INTO notes VALUES ('if a<b then\nkickback', '<b>fee</b>');`), "kickback"},
+		{"attribute.log", []byte(`GET <div data-city="Z%C3%BCrich"></div>`), "Zürich"},
+		{"address.log", []byte("&lt;p&gt;From &lt;j&uuml;rgen@north.example&gt;&lt;/p&gt;"), "jürgen"},
+	}
+}

@@ -168,7 +168,7 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 			return err
 		}
 		received, err := draft.owner.fetchDetail(ctx, detail.resource, values, r.memory)
-		lacksRows := err == nil && !draft.owner.hasDetailRows(detail, received)
+		lacksRows := err == nil && !draft.owner.hasDetailRows(detail, received, pageIndex)
 		isAbsent := pages.maxTotal == 0 && received != nil && (lacksRows || isRefusal(received, err)) &&
 			draft.owner.confirmAbsence(ctx, served, boundResource{detail.resource, values}, received, r.memory)
 		r.slots.Release(1)
@@ -216,9 +216,9 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 }
 
 // hasDetailRows reports whether received holds the rows of detail, or shows that there are none.
-func (c *connector) hasDetailRows(detail *detailOptions, received *reply) bool {
+func (c *connector) hasDetailRows(detail *detailOptions, received *reply, pageIndex int64) bool {
 	rows := received.body.Get(detail.Rows)
-	return rows.IsArray() || c.isEmptyList(received, rows, rows.Exists() || received.readTotal(detail.Total) == 0)
+	return rows.IsArray() || (pageIndex > 0 && received.isEnd) || c.isEmptyList(received, rows, rows.Exists() || received.readTotal(detail.Total) == 0)
 }
 
 func (r *rowReader) addDetailReply(ctx context.Context, draft *rowDraft, detail *detailOptions, received *reply) error {

@@ -28,6 +28,9 @@ func TestRefusalAfterTheLastPageOfADetailMatchesNoQuery(t *testing.T) {
 			return object{"rows": rows, "comments": []object{{"body": "kickback"}}}
 		})
 		checkQueries(t, openConnector(t, mock.url, detailEntry), map[string]string{"kickback": "1", "absent": "", "unsearchable:true": unsearchableID})
+		response := fmt.Sprintf("response: {rows: rows, errors: [{status: %d, path: message, is_end: true}]}\n", status)
+		opened := openConnector(t, mock.url, strings.Replace(detailEntry, plainResponse, response, 1))
+		checkQueries(t, opened, map[string]string{"kickback": "1", "absent": "", "unsearchable:true": ""})
 	}
 }
 

@@ -115,3 +115,12 @@ func walkPages(t *testing.T, nodes []*engine.Engine, request api.SearchRequest) 
 	require.FailNow(t, "the walk does not end")
 	return nil
 }
+
+// ExplainQuery returns the entry of subject in the explanation of the query text.
+func ExplainQuery(t *testing.T, subject Subject, text string) api.SourceExplanation {
+	node := (&suite{Subject: subject}).newSingleEngine(t)
+	explanation, err := node.Explain(t.Context(), engine.Caller{}, &api.ExplainRequest{SearchRequest: api.SearchRequest{Query: text}})
+	require.NoError(t, err)
+	defer explanation.Release()
+	return explanation.Sources[0]
+}

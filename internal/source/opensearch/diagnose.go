@@ -31,6 +31,8 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 		if member.fieldType != 0 && !m.isSearchable(member.path, member.fieldType) {
 			warn("a search on field %q reads every document, because %q is not %s in every index",
 				member.name, member.path, requiredMappingByFieldType[member.fieldType])
+		} else if member.fieldType != 0 && m.mayBeMappedLate[member.path] {
+			warn("a search on field %q reads every document that lacks %q, because an index sets \"dynamic\"", member.name, member.path)
 		}
 	}
 	if path := c.findPath(source.TimeField); c.capabilities.Sortable && !m.dateByPath[path].isSortable() {

@@ -3,6 +3,7 @@
 package opensearch
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -25,6 +27,9 @@ func TestIrregularDocuments(t *testing.T) {
 	t.Run("EmptyID", f.testEmptyID)
 	t.Run("DerivedObject", f.testDerivedObject)
 	t.Run("NullValue", f.testNullValue)
+	t.Run("ArrayOfNulls", f.testArrayOfNulls)
+	t.Run("SourceFiltering", f.testSourceFiltering)
+	t.Run("OverlongRowWithoutMatch", f.testOverlongRowWithoutMatch)
 }
 
 func (f fixture) testMalformedTimes(t *testing.T) {
@@ -97,4 +102,71 @@ func (f fixture) testNullValue(t *testing.T) {
 	f.createIndex(t, "nulls", `"closed": {"type": "date", "null_value": "1970-01-01"}`, `{"id": 1, "closed": null}`, `{"id": 2, "closed": "2019-01-01"}`)
 	connector := f.newSubject(t, "index: nulls\nid_field: id\nfields: {closed: {type: time}}").OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{"NOT closed<2020-01-01": "1", "closed<2020-01-01": "2"})
+}
+
+func (f fixture) testArrayOfNulls(t *testing.T) {
+	f.createIndex(t, "arrays", `"closed": {"type": "date", "null_value": "1970-01-01"}`, `{"id": 1, "closed": [null, null]}`)
+	connector := f.newSubject(t, "index: arrays\nid_field: id\nfields: {closed: {type: time}}").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"NOT closed<2020-01-01": "1", "closed<2020-01-01": "", "unsearchable:true": ""})
+}
+
+func (f fixture) testSourceFiltering(t *testing.T) {
+	f.createIndex(t, "filtered", `"invoice": {"type": "keyword"}, "total": {"type": "double"}, "blob": {"type": "object", "enabled": false}`,
+		`{"id": 1, "twin": 1, "invoice": "a.b", "time": "2024-03-01"}`, `{"id": 2, "twin": 1, "invoice": 4711.10, "time": "2024-03-01"}`,
+		`{"id": 3, "total": 12345678901234567.89}`, `{"id": 5, "invoice": ["x", 1.50]}`)
+	const keys = "index: filtered\nsource_filtering: true\nfields: {invoice: {type: keyword}, total: {type: number}, time: {type: time}}\nid_field: "
+	subject := f.newSubject(t, keys+"id")
+	connector := subject.OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"invoice:4711.10": "2", "total:12345678901234567.89": "3", "-invoice:1.50": "1 2 3"})
+	conformance.RunOnAnyRows(t, subject)
+
+	twins := f.newSubject(t, keys+"twin").OpenConnector(t)
+	conformance.RequireFailure(t, twins, conformance.NewRequest(t, twins, "time:2024-03-01"), api.SourceCursorLoop, "unique")
+
+	f.IndexDocuments(t, "filtered", []string{`{"id": 4, "total": 2.50, "blob": "` + strings.Repeat("x", maxUnusedHitBytes+2<<20) + `"}`})
+	conformance.CheckSearches(t, connector, map[string]string{"-invoice:1.50": "1 2 3 4", "unsearchable:true": "4"})
+}
+
+func (f fixture) testOverlongRowWithoutMatch(t *testing.T) {
+	f.Send(t, http.MethodPut, "/strict", `{"mappings": {"dynamic": "strict",
+		"properties": {"id": {"type": "long"}, "body": {"type": "text"}, "note": {"type": "text"}}}}`)
+	f.IndexDocuments(t, "strict", []string{`{"id": 1, "body": "` + strings.Repeat("long ", 500) + `"}`, `{"id": 2, "body": "zebra"}`})
+	opened := f.newSubject(t, "index: strict\nid_field: id\nmax_row_bytes: 1KiB\nfields: {body: {type: text}, note: {type: text}}").OpenConnector(t)
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "zebra"}, []string{"2"})
+	request := conformance.NewRequest(t, opened, "long")
+	request.Residual = request.Filter
+	conformance.RequireFailure(t, opened, request, api.SourceOverlongPage, "max_row_bytes")
+	assert.Contains(t, fmt.Sprint(opened.(*connector).Diagnose(t.Context(), nil)), `every document that lacks "note"`)
+}
+
+// checkMappedSearch starts a cluster, and searches one document whose field "value" is mapped by each of mappings in turn.
+func checkMappedSearch(t *testing.T, fieldType, value, text string, mappings ...string) {
+	f := fixture{testserver.StartOpenSearch(t)}
+	f.createIndex(t, "mapped", `"value": `+mappings[0], `{"id": 1, "value": `+value+`}`)
+	for _, later := range mappings[1:] {
+		f.Send(t, http.MethodPut, "/mapped/_mapping", `{"properties": {"value": `+later+`}}`)
+	}
+	subject := f.newSubject(t, "index: mapped\nid_field: id\nfields: {value: {type: "+fieldType+"}}")
+	conformance.CheckSearches(t, subject.OpenConnector(t), map[string]string{text: "1"})
+}
+
+func TestKeywordIndexedUnderALowerIgnoreAboveMatches(t *testing.T) {
+	knownbug.Run(t, `Messages:\s+value:kickback`, func(t *testing.T) {
+		checkMappedSearch(t, "keyword", `"kickback"`, "value:kickback", `{"type": "keyword", "ignore_above": 5}`, `{"type": "keyword"}`)
+	})
+}
+
+func TestNullBesideATimeIsNoTime(t *testing.T) {
+	knownbug.Run(t, `Messages:\s+NOT value<2020`, func(t *testing.T) {
+		checkMappedSearch(t, "time", `[null, "2024-03-01"]`, "NOT value<2020-01-01", `{"type": "date", "null_value": "1970-01-01"}`)
+	})
+}
+
+func TestExplanationOmitsAConditionThatIsNotPushed(t *testing.T) {
+	knownbug.Run(t, "Should be empty, but was body:zebra", func(t *testing.T) {
+		f := fixture{testserver.StartOpenSearch(t)}
+		f.createIndex(t, "stemmed", `"body": {"type": "text", "analyzer": "english"}`, `{"id": 1}`)
+		subject := f.newSubject(t, "index: stemmed\nid_field: id\nfields: {body: {type: text}}")
+		assert.Empty(t, conformance.ExplainQuery(t, subject, "zebra").PushedFilter)
+	})
 }

@@ -54,9 +54,7 @@ type options struct {
 	Paths map[string]string `yaml:"paths"`
 	// RegexpQueries must be false for a cluster that sets search.allow_expensive_queries to false.
 	RegexpQueries bool `yaml:"regexp_queries"`
-	// SourceFiltering has the cluster send only the members of a row, which saves bytes where documents hold much else. It
-	// is off because the cluster then rewrites each fraction as a double, 4711.10 as 4711.1 (journal/store-values.md). Turn
-	// it on if no member holds such a number outside quotes.
+	// SourceFiltering has the cluster send only the members of a row, which saves bytes where documents hold much else. See filteringMode.
 	SourceFiltering bool `yaml:"source_filtering"`
 }
 
@@ -174,20 +172,11 @@ func (c *connector) searchRows(ctx context.Context, m *mapping, request source.P
 		return source.Cursor{}, err
 	}
 	request.Limit = min(request.Limit, max(m.maxResultWindow-1, 1))
-	body, err := c.buildSearch(m, request, clause, after)
-	if err != nil {
-		return source.Cursor{}, err
-	}
-	response, err := c.send(ctx, "_search", searchParameters, body)
-	if err != nil {
-		return source.Cursor{}, err
-	}
 	reader := hitReader{
 		connector: c, members: c.selectMembers(request), mapping: m, order: request.Order, yield: yield, body: hitBody{memory: request.Memory},
-		page: keyset.NewPage(request, after, c.capabilities, m.compareIDs),
+		page: keyset.NewPage(request, after, c.capabilities, m.compareIDs), residual: request.Residual, lastKey: after,
 	}
-	err = reader.readReply(response.Body)
-	_ = response.Body.Close() // The next request may need the connection.
+	err = reader.readPage(ctx, request, clause)
 	if err == nil && reader.hasExtremeID {
 		err = c.requireIDs(ctx, m, clause)
 	}

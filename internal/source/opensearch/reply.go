@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
@@ -91,6 +94,7 @@ type hitReader struct {
 	members   []member
 	mapping   *mapping
 	order     source.Order
+	residual  query.Filter
 	page      *keyset.Page
 	yield     func(*source.Row) error
 
@@ -100,10 +104,14 @@ type hitReader struct {
 	row     source.Row
 	// hasExtremeID is true once a hit had one of missingSortValues as its id.
 	hasExtremeID bool
+	filtering    filteringMode
+	// lastKey is the key of the last hit, or the one after which the page starts.
+	lastKey           *keyset.Key
+	remainingHitCount int
 }
 
 func (r *hitReader) readReply(body io.Reader) error {
-	r.body.reader = body
+	r.body.reader, r.body.byteCount, r.body.err = body, 0, nil
 	r.body.maxByteCount = r.connector.capabilities.MaxRowBytes + maxUnusedHitBytes
 	r.decoder = json.NewDecoder(&r.body)
 	var (
@@ -119,12 +127,14 @@ func (r *hitReader) readReply(body io.Reader) error {
 		return r.decodeValue(targets[name])
 	})
 	switch {
-	case err != nil:
+	case err != nil && !r.isResumable(err):
 		return err
 	case hasTimedOut:
 		return source.Errorf(api.SourceTimeout, "the search timed out in the cluster")
 	case clusters.Successful < clusters.Total:
 		return source.Errorf(api.SourceUnreachable, "only %d of %d clusters answered", clusters.Successful, clusters.Total)
+	case err != nil: // The hits before the error count, so they must not be partial results.
+		return cmp.Or(shards.checkComplete(), err)
 	}
 	// Reading to the end verifies the checksum of gzip, and lets the connection be used again.
 	if _, err := r.decoder.Token(); !errors.Is(err, io.EOF) {
@@ -195,6 +205,14 @@ func (r *hitReader) readHit() error {
 	if err != nil {
 		return err
 	}
+	// Advance must reject a surplus hit and a repeated key, which a search that resumes after lastKey would skip.
+	if r.remainingHitCount > 0 && (r.lastKey == nil || key != *r.lastKey) {
+		if err := r.checkFractions(&current); err != nil {
+			return err
+		}
+	}
+	r.lastKey = &key
+	r.remainingHitCount--
 	r.row.Cursor, err = r.page.Advance(key)
 	if r.row.Cursor == nil {
 		return err
@@ -206,6 +224,9 @@ func (r *hitReader) readHit() error {
 		return errMalformedReply
 	}
 	if len(r.row.JSON) > r.connector.capabilities.MaxRowBytes {
+		if !match.Compile(r.residual).Match(&r.row.Record) {
+			return nil // Only the wider query of the cluster has selected it.
+		}
 		return source.Errorf(api.SourceOverlongPage, "a row exceeds max_row_bytes")
 	}
 	r.row.Locator = keyset.AppendLocator(r.row.Locator[:0], key.ID)

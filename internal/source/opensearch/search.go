@@ -44,7 +44,6 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 		}
 	}
 	body := object{
-		"size":             keyset.CountRequestedRows(request),
 		"query":            object{"bool": object{"filter": clause}},
 		"sort":             sort,
 		"track_total_hits": false,
@@ -52,7 +51,6 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 	if after != nil {
 		body["search_after"] = append(searchAfter, m.formatID(after.ID))
 	}
-	c.addProjection(body, m, request)
 	return body, nil
 }
 
@@ -80,7 +78,7 @@ func (c *connector) selectMembers(request source.PageRequest) []member {
 
 // addProjection asks for each date as the cluster has parsed it. A row then shows the instant by which the cluster sorts
 // and filters, and not the text of _source, which may be in any format and have more digits.
-func (c *connector) addProjection(body object, m *mapping, request source.PageRequest) {
+func (c *connector) addProjection(body object, m *mapping, request source.PageRequest, filtersSource bool) {
 	var paths []string
 	var docValues, fields []object
 	readsSource := false // Filtering _source rewrites its numbers, which only a date is safe from.
@@ -102,7 +100,7 @@ func (c *connector) addProjection(body object, m *mapping, request source.PageRe
 		body["fields"] = fields
 	}
 	body["_source"] = paths != nil
-	if paths != nil && (c.options.SourceFiltering || request.OmitsContent && !readsSource) {
+	if paths != nil && (filtersSource || request.OmitsContent && !readsSource) {
 		body["_source"] = paths
 	}
 }

@@ -21,7 +21,7 @@ func (r *hitReader) addMember(member member, current *hit) {
 	if r.mapping.getDate(member) != nil {
 		values = current.Fields[member.path]
 		// The cluster indexes a null as the mapping's null_value. Only the time by which it sorts must show that.
-		if string(stored) == "null" && member.name != source.TimeField {
+		if len(values) > 0 && onlyNullsPattern.Match(stored) && member.name != source.TimeField {
 			values = nil
 		}
 		for index, value := range values {
@@ -46,8 +46,10 @@ func (r *hitReader) addMember(member member, current *hit) {
 }
 
 func isBlank(value []byte) bool {
-	return len(bytes.Trim(value, `[]", `)) == 0 || string(value) == "null"
+	return len(bytes.Trim(value, `[]", `)) == 0 || onlyNullsPattern.Match(value)
 }
+
+var onlyNullsPattern = regexp.MustCompile(`^([\[\],\s]*null)+[\[\],\s]*$`)
 
 var numberPattern = regexp.MustCompile(`^[+-]?[0-9]+(\.[0-9]+)?([eE][+-]?[0-9]+)?$`)
 

@@ -243,7 +243,7 @@ func (f *filterFormatter) formatIDs(ids []string) string {
 	}
 	ids = slices.DeleteFunc(ids, func(text string) bool { return !isValid(text) })
 	if !f.table.locale.isUTF8() && !isASCII(strings.Join(ids, "")) {
-		return f.formatEncodedEquality("t."+id.quoteName()+"::text", ids)
+		return f.formatEncodedEquality(f.table.locale.formatUTF8Hex("t."+id.quoteName()+"::text"), ids)
 	}
 	return fmt.Sprintf("%s = ANY (%s::%s[])", value, f.statement.bindArray(ids), arrayType)
 }
@@ -268,7 +268,7 @@ func (f *filterFormatter) formatEquality(field field, spellings []string) string
 	return field.formatAny(func(value string) string {
 		value = "lower(" + value + ` COLLATE "C")`
 		if !f.table.locale.isUTF8() {
-			return f.formatEncodedEquality(value, spellings)
+			return f.formatEncodedEquality(field.formatUTF8Hex(value), spellings)
 		}
 		return fmt.Sprintf("%s = ANY (%s::text[])", value, f.statement.bindArray(spellings))
 	})
@@ -276,11 +276,10 @@ func (f *filterFormatter) formatEquality(field field, spellings []string) string
 
 // formatEncodedEquality compares hexadecimal UTF-8, since the server refuses a parameter with a character that its
 // encoding lacks.
-func (f *filterFormatter) formatEncodedEquality(value string, texts []string) string {
+func (f *filterFormatter) formatEncodedEquality(hexValue string, texts []string) string {
 	encoded := make([]string, len(texts))
 	for index, text := range texts {
 		encoded[index] = hex.EncodeToString([]byte(text))
 	}
-	return fmt.Sprintf("encode(convert_to(%s, '%s'), 'hex') = ANY (%s::text[])",
-		value, f.table.locale.clientEncoding, f.statement.bindArray(encoded))
+	return fmt.Sprintf("%s = ANY (%s::text[])", hexValue, f.statement.bindArray(encoded))
 }

@@ -65,15 +65,15 @@ func (n planNode) isServedByIndex() bool {
 }
 
 // loadIndexes probes the indexes on their first use. A fetch by locators needs none, and so saves that round trip after a restart.
-func (s *session) loadIndexes(ctx context.Context) (_ *indexSet, err error) {
-	if s.connector.indexes.Load() == nil {
-		err = s.probeIndexes(ctx)
+func (s *session) loadIndexes(ctx context.Context) (*indexSet, error) {
+	if indexes := s.connector.indexes.Load(); indexes != nil {
+		return indexes, nil
 	}
-	return s.connector.indexes.Load(), err
+	return s.probeIndexes(ctx)
 }
 
 // probeIndexes has the server plan, in one round trip, a statement for each index that a page could use.
-func (s *session) probeIndexes(ctx context.Context) error {
+func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 	t := s.table
 	indexes := &indexSet{
 		comparedFields: map[string]bool{}, trigramFields: map[string]bool{}, irregularFields: map[string]bool{},
@@ -124,7 +124,7 @@ func (s *session) probeIndexes(ctx context.Context) error {
 	if err == nil {
 		s.connector.indexes.Store(indexes)
 	}
-	return err
+	return indexes, err
 }
 
 // buildProbeFilter returns an equality whose constant holds probeConstant, also once it is encoded in hexadecimal.

@@ -1,10 +1,8 @@
 package postgres
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -70,12 +68,12 @@ func (r *rowReader) addField(field field, value, unreadableValue []byte) {
 	} else if field.fieldType == query.Text && field.column.hasType("bytea") {
 		r.builder.AddUnsearchablePart(field.name, "binary data is not decoded; convert it to text in a view")
 	}
-	if !field.locale.isUTF8() && !utf8.Valid(value) {
-		value = bytes.ToValidUTF8(value, []byte(string(utf8.RuneError)))
+	value, isLossy := field.unmaskValue(value)
+	if isLossy {
 		r.builder.AddUnsearchablePart(field.name, "some bytes are not UTF-8")
 	}
 	if unreadableValue != nil {
-		unreadableValue = bytes.ToValidUTF8(unreadableValue, []byte(string(utf8.RuneError)))
+		unreadableValue, _ = field.unmaskValue(unreadableValue)
 		r.builder.AddUnparsedValue(field.name, unreadableValue)
 		for first := range record.IterateScalars(unreadableValue) {
 			r.builder.AddUnreadableValue(field.name, field.fieldType, first)

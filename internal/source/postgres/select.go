@@ -101,7 +101,8 @@ func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest
 func (q *pageQuery) buildStatement(request source.PageRequest, rows, order string) statement {
 	outputs := []string{"t." + q.id.quoteName() + "::text", q.timeValue + "::timestamptz", isMatchColumn, isLastColumn}
 	for _, field := range q.selectFields(request) {
-		outputs = append(outputs, "CASE WHEN "+isMatchColumn+" THEN "+field.formatJSON()+" END", field.formatUnreadableValue())
+		outputs = append(outputs, "CASE WHEN "+isMatchColumn+" THEN "+q.locale.maskUndefinedBytes(field.formatJSON())+" END",
+			q.locale.maskUndefinedBytes(field.formatUnreadableValue()))
 	}
 	q.statement.text = fmt.Sprintf("SELECT %s FROM (%s) AS t ORDER BY %s LIMIT %d", strings.Join(outputs, ", "), rows, order, q.limit)
 	return q.statement

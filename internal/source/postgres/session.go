@@ -74,7 +74,8 @@ func (s *session) Ping(ctx context.Context) (err error) {
 	if known := s.connector.indexes.Load(); known != nil && time.Since(known.probeTime) < maxIndexSetAge {
 		return nil
 	}
-	return s.probeIndexes(ctx)
+	_, err = s.probeIndexes(ctx)
+	return err
 }
 
 // refreshTable describes the table again if another session has found it changed.

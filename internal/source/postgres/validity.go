@@ -98,13 +98,13 @@ func (f field) formatJSONB() string {
 	if f.column.hasType("jsonb") {
 		return name
 	}
-	replacement := `\\ufffd`
-	if !f.locale.isUTF8() {
-		replacement = "?"
-	}
 	// Once no backslash is escaped by another, each one starts an escape.
-	repaired := fmt.Sprintf(`regexp_replace(replace(%s::text, $re$\\$re$, $re$\u005c$re$), $re$%s$re$, $re$%s$re$, 'gi')`,
-		name, unconvertibleEscapes, replacement)
+	repaired := fmt.Sprintf(`regexp_replace(replace(%s::text, $re$\\$re$, $re$\u005c$re$), $re$%s$re$, $re$\\ufffd$re$, 'gi')`,
+		name, unconvertibleEscapes)
+	repairedEscapes := `\\u(0000|d[89a-f])`
+	if f.masksEscapes() {
+		repaired, repairedEscapes = maskEscapes(repaired), `\\u`
+	}
 	repaired = fmt.Sprintf(`regexp_replace(%s, $re$%s$re$, $re$"\1\2"$re$, 'g')`, repaired, stringsAndHugeNumbers)
-	return fmt.Sprintf(`CASE WHEN %[1]s::text ~* $re$\\u(0000|d[89a-f])|[0-9]e[+-]?[0-9]{5}$re$ THEN %[2]s::jsonb ELSE %[1]s::jsonb END`, name, repaired)
+	return fmt.Sprintf(`CASE WHEN %[1]s::text ~* $re$%[3]s|[0-9]e[+-]?[0-9]{5}$re$ THEN %[2]s::jsonb ELSE %[1]s::jsonb END`, name, repaired, repairedEscapes)
 }

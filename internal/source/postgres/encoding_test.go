@@ -1,0 +1,72 @@
+//go:build connectors
+
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
+)
+
+// openEncodedTable stores selection, which has the columns id and body, in a new database of that encoding.
+func (f fixture) openEncodedTable(t *testing.T, encoding, selection string) source.Connector {
+	name := strings.ToLower(encoding)
+	f.Execute(t, fmt.Sprintf(`CREATE DATABASE %s ENCODING '%s' LOCALE 'C' LOCALE_PROVIDER libc TEMPLATE template0`, name, encoding))
+	_, err := f.Connect(t, name).Exec(t.Context(), "CREATE TABLE notes (id, body) AS "+selection)
+	require.NoError(t, err)
+	return f.newSubjectAs(t, "postgres", name, "table: notes\ncolumns: {tag: body, amount: body, raw: body}\n"+
+		"fields: {body: {type: text}, tag: {type: keyword}, amount: {type: number}}").OpenConnector(t)
+}
+
+func TestJSONEscapesAreReadInEveryEncoding(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	for _, encoding := range []string{"UTF8", "LATIN1", "WIN1252", "SQL_ASCII", "EUC_JP"} {
+		t.Run(encoding, func(t *testing.T) {
+			connector := f.openEncodedTable(t, encoding, `VALUES (1, '["Caf\u00E9", "\u20ac1,250"]'::json), (2, '{"\u6771": "\u6771\u4eac"}'),
+				(3, '["\ud842\udfb7x", ""]'), (4, '"\\u20ac \u000120ac \u0000 \ud800"')`)
+			conformance.CheckSearches(t, connector, map[string]string{
+				"café": "1", "tag:CAFÉ": "1", "-tag:café": "2 3 4", "東京": "2", "tag:東京": "2", "tag:𠮷x": "3", "u20ac": "4", "amount:1250 -amount:5": "1 4",
+			})
+			rows := conformance.ReadRows(t, connector, source.PageRequest{})
+			assert.JSONEq(t, `"\\u20ac \u000120ac \ufffd \ufffd"`, string(rows[3].GetValue("body")))
+		})
+	}
+}
+
+func TestUndefinedByteBlocksNoRow(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	connection := f.Connect(t, "postgres")
+	var encodings []string
+	// The identifiers 1 to 34 are the encodings of a server, other than SQL_ASCII.
+	require.NoError(t, connection.QueryRow(t.Context(),
+		"SELECT array_agg(pg_encoding_to_char(id)::text) FROM generate_series(1, 34) AS id WHERE pg_encoding_max_length(id) = 1").Scan(&encodings))
+	require.Contains(t, encodings, "WIN1252")
+	for _, encoding := range encodings {
+		t.Run(encoding, func(t *testing.T) {
+			connector := f.openEncodedTable(t, encoding, "SELECT id, chr(id) || ' zebra' FROM generate_series(128, 255) AS id")
+			rows := conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "zebra -tag:café"))
+			require.Len(t, rows, 128)
+			for index, row := range rows {
+				character := "\ufffd"
+				err := connection.QueryRow(t.Context(), "SELECT convert_from($1, $2)", []byte{byte(128 + index)}, encoding).Scan(&character)
+				assert.Equal(t, `"`+character+` zebra"`, string(row.GetValue("body")))
+				assert.Equal(t, err != nil, strings.Contains(string(row.JSON), "body: some bytes"))
+			}
+		})
+	}
+}
+
+func TestUndefinedMultibyteCharacterBlocksNoRow(t *testing.T) {
+	knownbug.Run(t, "SQLSTATE 22P05", func(t *testing.T) {
+		connector := fixture{testserver.StartPostgres(t)}.openEncodedTable(t, "EUC_JP", `VALUES (1, E'\xa9\xa1 zebra')`)
+		conformance.CheckSearches(t, connector, map[string]string{"zebra": "1"})
+	})
+}

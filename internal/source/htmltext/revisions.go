@@ -14,13 +14,16 @@ const changeMarker = "\ufdd1"
 func EstimateRevisionMemory(document []byte) int {
 	// Each of two readings is held twice with its markers, and twice in each of up to four forms without them.
 	const copyCount = 20
-	passageBytes := 0
+	var passageBytes, passageEnd, offset int
 	for tag := range bytes.SplitSeq(document, []byte("<")) {
 		name := tag[:max(0, bytes.IndexAny(tag[:min(len(tag), len("strike>"))], " \t\r\n>"))]
 		switch atom.Lookup(bytes.ToLower(name)) {
 		case atom.Del, atom.S, atom.Strike, atom.Ins:
-			passageBytes += len(tag) + 2*contextBytes
+			passageStart := max(passageEnd, offset-contextBytes)
+			passageEnd = offset + len(tag) + contextBytes
+			passageBytes += passageEnd - passageStart
 		}
+		offset += len("<") + len(tag)
 	}
 	return copyCount * min(passageBytes, len(document))
 }

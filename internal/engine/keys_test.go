@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -286,4 +288,23 @@ func TestOmittedTimeOutlivesAllEarlierTimes(t *testing.T) {
 	}
 	deleteRowsFrom(t, 1)
 	t.Run("without row 1", func(t *testing.T) { knownbug.Run(t, "lost rows", func(t *testing.T) { deleteRowsFrom(t, 0) }) })
+}
+
+// yearOneSource cannot parse the year 0, like most date libraries.
+type yearOneSource struct{ *listSource }
+
+func (s yearOneSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if strings.Contains(request.Filter.String(), "0000-01-01") {
+		return source.Cursor{}, source.Errorf(api.SourceInvalidResponse, "status 400")
+	}
+	return s.listSource.FetchPage(ctx, request, yield)
+}
+
+func TestProbesForRowsWithoutATimeUseOrdinaryYears(t *testing.T) {
+	listed := newListSource(pushedTimeField)
+	listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
+	node := newEngineOf(t, []*Source{newEngineSource("a", yearOneSource{listed}, false)}, 512<<20)
+	require.Len(t, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}), 3)
+	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, `{"id":"0"}`) })
+	require.Len(t, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest}), 4)
 }

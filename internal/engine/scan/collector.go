@@ -97,6 +97,9 @@ func (c *collector) buildRequest() source.PageRequest {
 		Memory: c, IsRecovering: &c.reply.isRecovering,
 		IsUnverified: &c.reply.isUnverified,
 	}
+	if sent.isTailProbe && s.keyType == query.Time && s.PushesRangeEnd {
+		asked.Filter = s.buildTailProbeFilter()
+	}
 	if sent.isReversed {
 		asked.Order = map[source.Order]source.Order{source.OrderOldest: source.OrderNewest, source.OrderNewest: source.OrderOldest}[s.Order]
 	}

@@ -130,7 +130,7 @@ func (r *reader) findTailStart(ctx context.Context, reply *Reply, previous posit
 // findTailRow returns the index of the first of hashes that the filter of the tail selects, or their number. That filter omits a
 // row whose value only the source knows.
 func (s *Stream) findTailRow(ctx context.Context, hashes []uint64) (int, error) {
-	first, err := s.findRow(ctx, request{origin: position.LastKey}, tailProbeRows, func(_ position.Key, hash uint64) bool {
+	first, err := s.findRow(ctx, request{origin: position.LastKey, isTailProbe: true}, tailProbeRows, func(_ position.Key, hash uint64) bool {
 		return slices.Contains(hashes, hash)
 	})
 	if !first.isFound {

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -89,13 +90,22 @@ func (r *reader) checkReplyEnd(ctx context.Context, reply *Reply) error {
 	return err
 }
 
-// probeTail learns whether rows without a time end the stream. They then start the opposite order, and do not lead "oldest".
+// probeTail learns whether rows without a time end the stream.
 func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
-	if s.rules.CanSeekTail && !s.IsBackward {
-		if tail, err := s.probeTailFilter(ctx); tail != position.TailUnknown || err != nil {
-			return tail, err
-		}
+	if !s.rules.CanSeekTail || !s.PushesRangeEnd || s.IsBackward {
+		return s.probeOppositeOrder(ctx)
 	}
+	getOmittedRows := startFuture(func() (bool, error) { return s.probeOmittedRows(ctx) })
+	tail, err := s.probeOppositeOrder(ctx)
+	hasOmittedRows, omittedErr := getOmittedRows()
+	if hasOmittedRows {
+		tail = position.TailPresent
+	}
+	return tail, cmp.Or(err, omittedErr)
+}
+
+// probeOppositeOrder is probeTail for rows that the source sorts last. They start the opposite order, and do not lead "oldest".
+func (s *Stream) probeOppositeOrder(ctx context.Context) (position.Tail, error) {
 	hasTime, hasRows, err := s.readTimes(ctx, request{isReversed: true}, 1)
 	if hasTime && s.Capabilities.MaySortNullsLast { // Only a read of the end of the stream, without a range, can tell.
 		return position.TailPresent, nil
@@ -120,25 +130,20 @@ func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
 	return position.TailAmbiguous, nil
 }
 
-// probeTailFilter is probeTail by the filter of the tail. That also gives the rows that every range omits, wherever the source
-// sorts them. The result is TailUnknown if those rows may lead the stream, or if every range returns them.
-func (s *Stream) probeTailFilter(ctx context.Context) (position.Tail, error) {
-	selected, err := s.readFirstRow(ctx, request{origin: position.LastKey})
-	if selected.isEmpty || err != nil {
-		return position.TailAbsent, err
+// probeOmittedRows reports whether every range omits some rows, wherever the source sorts them, unless they may lead the stream.
+func (s *Stream) probeOmittedRows(ctx context.Context) (bool, error) {
+	selected, err := s.readFirstRow(ctx, request{origin: position.LastKey, isTailProbe: true})
+	if !selected.isFound || verify.IsReadableValue(selected.key) {
+		return false, err
 	}
-	first, err := s.readFirstRow(ctx, request{})
-	if !verify.IsReadableValue(first.key) || err != nil {
-		return position.TailUnknown, err
+	if first, err := s.readFirstRow(ctx, request{}); !verify.IsReadableValue(first.key) {
+		return false, err
 	}
 	if selected.key != verify.UnreadableKey {
-		return position.TailPresent, nil
+		return true, nil
 	}
 	ranged, err := s.readFirstRow(ctx, request{origin: position.ClampTimeKey(position.LastKey, s.Ordering.IsDescending)})
-	if ranged.hash == selected.hash {
-		return position.TailUnknown, err
-	}
-	return position.TailPresent, err
+	return ranged.hash != selected.hash, err
 }
 
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.

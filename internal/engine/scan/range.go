@@ -65,6 +65,18 @@ func (d *Definition) BuildFilter(origin, bound position.Key) query.Filter {
 	return query.And(operands...)
 }
 
+// buildTailProbeFilter returns the pushed filter for the rows that lie on neither side of an ordinary time. Many sources cannot
+// parse earliestTime, so only those that have such rows are sent it.
+func (d *Definition) buildTailProbeFilter() query.Filter {
+	key := position.NewTimeKey(time.Date(2020, time.June, 15, 0, 0, 0, 0, time.UTC), d.Ordering.IsDescending)
+	operands := []query.Filter{d.Pushed}
+	for _, isEnd := range []bool{false, true} {
+		side, _ := BuildBound(d.Ordering, query.Time, key, isEnd)
+		operands = append(operands, query.Filter{Kind: query.KindNot, Children: []query.Filter{query.NewFilter(*side)}})
+	}
+	return query.And(operands...)
+}
+
 // hasConjunct reports whether isSought accepts a predicate that every row of filter must pass.
 func hasConjunct(filter query.Filter, isSought func(*query.Predicate) bool) bool {
 	return filter.Kind == query.KindPredicate && isSought(filter.Predicate) ||

@@ -30,6 +30,8 @@ type request struct {
 	sequence int
 	// isReversed asks for the opposite time order, and isKeysOnly keeps no match.
 	isReversed, isKeysOnly bool
+	// isTailProbe selects the rows without a time by buildTailProbeFilter.
+	isTailProbe bool
 }
 
 // estimateRowCount returns the number of rows that the reply is expected to hold. A range is sized to hold fewer than its limit.

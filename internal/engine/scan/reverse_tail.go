@@ -57,8 +57,7 @@ func (s *Stream) probeSharedLead(ctx context.Context) (bool, error) {
 	if hasTime, _, err := s.readTimes(ctx, request{}, 1); hasTime || err != nil {
 		return false, err
 	}
-	earliest := position.StartAfter(position.FirstKey, s.Ordering.IsDescending).Key
-	if hasTime, _, err := s.readTimes(ctx, request{origin: earliest}, maxProbeRows); !hasTime {
+	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); !hasTime {
 		return false, err
 	}
 	own, err := s.findRow(ctx, request{}, position.MaxCount, func(key position.Key, hash uint64) bool { return hasAnyValue(key) || hash == opposite.hash })

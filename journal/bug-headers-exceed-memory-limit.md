@@ -6,6 +6,6 @@
 - **Cause:** The bound on connections assumed 16 KiB for each. A header may have 64 KiB, and one of short fields takes ten times
   its length once it is parsed.
 - **Fix:** The bytes of a header beyond 16 KiB count against a budget until its request ends. While live memory is near the limit,
-  no more than 2 KiB of a header is read. The first load then peaked at 352 MiB.
+  only 256 headers may exceed 2 KiB. The first load then peaked at 352 MiB.
 - **Cost:** In either state, a connection that sends such a header is closed.
 - **Test:** `TestLargeHeadersShareABudget`, `TestOnlyShortHeadersAreReadWhileMemoryIsExhausted`.

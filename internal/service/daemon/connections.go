@@ -13,6 +13,8 @@ import (
 const (
 	// memoryPerConnection lets idle connections, at about 16 KiB each, take a quarter of the memory limit.
 	memoryPerConnection = 64 << 10
+	// memoryPerBusyConnection is what a connection takes with a request that has no lease: stacks, buffers and a small body.
+	memoryPerBusyConnection = 56 << 10
 	// minIdleAge spares a connection whose client is probably about to send a request.
 	minIdleAge = time.Second
 )
@@ -40,9 +42,10 @@ type idleConnection struct {
 
 // newConnectionTable derives the limits from those of the process. TuneGarbageCollector must have run.
 func newConnectionTable() *connectionTable {
-	descriptorLimit := getDescriptorLimit()
+	descriptorLimit, memoryLimit := int64(getDescriptorLimit()), debug.SetMemoryLimit(-1)
 	return &connectionTable{
-		softLimit: int(min(int64(descriptorLimit/2), debug.SetMemoryLimit(-1)/memoryPerConnection)), hardLimit: descriptorLimit / 4 * 3,
+		softLimit:           int(min(descriptorLimit/2, memoryLimit/memoryPerConnection)),
+		hardLimit:           int(min(descriptorLimit/4*3, memoryLimit/memoryPerBusyConnection)),
 		elementByConnection: map[net.Conn]*list.Element{},
 	}
 }

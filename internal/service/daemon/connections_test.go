@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime/debug"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +41,18 @@ func TestOldestIdleConnectionsAreEvicted(t *testing.T) {
 		assert.Empty(t, record("a", http.StateClosed)+record("e", http.StateHijacked))
 		assert.Equal(t, 1, table.countConnections())
 	})
+}
+
+func TestBusyConnectionsAreBoundedByMemory(t *testing.T) {
+	const memoryLimit = 64 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryLimit))
+	table := newConnectionTable()
+	for index := range 5000 {
+		connection := fakeConnection{name: strconv.Itoa(index)}
+		table.recordState(connection, http.StateNew)
+		table.recordState(connection, http.StateActive)
+	}
+	assert.Less(t, table.countConnections(), memoryLimit/(48<<10))
 }
 
 func TestEveryProtocolReportsItsRequests(t *testing.T) {

@@ -18,10 +18,11 @@ const (
 	smallHeaderBytes = 16 << 10
 	// headerMemoryDivisor gives the share of the memory limit for the remaining parts of all headers.
 	headerMemoryDivisor = 16
-	// A header of many short fields takes ten times its length, and TLS hides the fields from this layer. So more than
-	// minHeaderBytes of a header are read only while live memory is below maxLivePercent of the runtime's limit.
-	minHeaderBytes = 2 << 10
-	maxLivePercent = 85
+	// A header of many short fields takes ten times its length, and TLS hides the fields from this layer. So while live memory
+	// is above maxLivePercent of the runtime's limit, only minLongHeaderCount headers may exceed minHeaderBytes.
+	minLongHeaderCount = 256
+	minHeaderBytes     = 2 << 10
+	maxLivePercent     = 85
 )
 
 // errHeaderBudget is a read error, for which net/http sends no 400: a client may retry.
@@ -33,15 +34,22 @@ func isMemoryExhausted() bool {
 	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()/100*maxLivePercent
 }
 
+// headerBudget is a semaphore of bytes.
+type headerBudget struct {
+	*semaphore.Weighted
+	// longHeaderCount counts the headers in memory that exceed minHeaderBytes.
+	longHeaderCount atomic.Int64
+}
+
 // headerBudgetListener bounds the memory of large request headers, which net/http reads before any handler runs.
 type headerBudgetListener struct {
 	net.Listener
-	budget *semaphore.Weighted
+	budget *headerBudget
 }
 
 // newHeaderBudgetListener derives the budget from the limit of the process. TuneGarbageCollector must have run.
 func newHeaderBudgetListener(inner net.Listener) headerBudgetListener {
-	return headerBudgetListener{inner, semaphore.NewWeighted(debug.SetMemoryLimit(-1) / headerMemoryDivisor)}
+	return headerBudgetListener{inner, &headerBudget{Weighted: semaphore.NewWeighted(debug.SetMemoryLimit(-1) / headerMemoryDivisor)}}
 }
 
 func (l headerBudgetListener) Accept() (net.Conn, error) {
@@ -55,32 +63,47 @@ func (l headerBudgetListener) Accept() (net.Conn, error) {
 // meteredConnection charges what it reads between two requests to budget, until the second one has ended.
 type meteredConnection struct {
 	net.Conn
-	budget    *semaphore.Weighted
+	budget    *headerBudget
 	isServing atomic.Bool
 
 	mutex                     sync.Mutex
 	headerBytes, chargedBytes int64
 }
 
-// Read fails if the budget is used up, and net/http then closes the connection.
+// Read closes the connection if there is no memory for the header. An error alone would not do: net/textproto ignores
+// that of a peek, and would go on without the bytes that were read.
 func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
-	if c.isServing.Load() {
+	if c.isServing.Load() || c.chargeHeaderBytes(int64(byteCount)) {
 		return byteCount, err
 	}
+	_ = c.Close() // It fails only if the connection is closed already.
+	return 0, errHeaderBudget
+}
+
+func (c *meteredConnection) chargeHeaderBytes(byteCount int64) (isAccepted bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.headerBytes += int64(byteCount)
-	if c.headerBytes > minHeaderBytes && isMemoryExhausted() {
-		return 0, errHeaderBudget
+	if c.isServing.Load() {
+		return true
 	}
-	if excessBytes := c.headerBytes - smallHeaderBytes - c.chargedBytes; excessBytes > 0 && !c.isServing.Load() {
+	c.headerBytes += byteCount
+	if c.headerBytes <= minHeaderBytes {
+		return true
+	}
+	if c.headerBytes-byteCount <= minHeaderBytes {
+		c.budget.longHeaderCount.Add(1)
+	}
+	if c.budget.longHeaderCount.Load() > minLongHeaderCount && isMemoryExhausted() {
+		return false
+	}
+	if excessBytes := c.headerBytes - smallHeaderBytes - c.chargedBytes; excessBytes > 0 {
 		if !c.budget.TryAcquire(excessBytes) {
-			return 0, errHeaderBudget
+			return false
 		}
 		c.chargedBytes += excessBytes
 	}
-	return byteCount, err
+	return true
 }
 
 // CloseWrite lets net/http send a FIN before it closes a connection with unread input.
@@ -106,6 +129,9 @@ func updateHeaderBudget(connection net.Conn, state http.ConnState) {
 	if state != http.StateActive {
 		if metered.chargedBytes > 0 {
 			metered.budget.Release(metered.chargedBytes)
+		}
+		if metered.headerBytes > minHeaderBytes {
+			metered.budget.longHeaderCount.Add(-1)
 		}
 		metered.headerBytes, metered.chargedBytes = 0, 0
 	}

@@ -38,14 +38,16 @@ func startServer(t *testing.T, handler http.HandlerFunc) (dial func() net.Conn) 
 	}
 }
 
+func respondAndBlock(writer http.ResponseWriter, request *http.Request) {
+	_ = http.NewResponseController(writer).Flush()
+	<-request.Context().Done()
+}
+
 func TestLargeHeadersShareABudget(t *testing.T) {
 	const memoryLimit, cookieBytes = 64 << 20, 60 << 10
 	runtime.GC()
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryLimit))
-	dial := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		_ = http.NewResponseController(writer).Flush()
-		<-request.Context().Done()
-	})
+	dial := startServer(t, respondAndBlock)
 	isServed := func(connection net.Conn, cookieBytes int) bool {
 		_, _ = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: a\r\nCookie: "+strings.Repeat("a", cookieBytes)+"\r\n\r\n")
 		statusLine, _ := bufio.NewReader(connection).ReadString('\n')
@@ -64,19 +66,22 @@ func TestLargeHeadersShareABudget(t *testing.T) {
 }
 
 func TestOnlyShortHeadersAreReadWhileMemoryIsExhausted(t *testing.T) {
-	dial := startServer(t, func(http.ResponseWriter, *http.Request) {})
+	dial := startServer(t, respondAndBlock)
 	readStatusLine := func(fieldCount int) string {
 		connection := dial()
 		_, _ = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: a\r\n"+strings.Repeat("A: b\r\n", fieldCount)+"\r\n")
 		statusLine, _ := bufio.NewReader(connection).ReadString('\n')
 		return statusLine
 	}
-	require.Contains(t, readStatusLine(2000), "200 OK")
+	for range minLongHeaderCount - 1 {
+		require.Contains(t, readStatusLine(500), "200 OK")
+	}
 
 	live := make([]byte, 64<<20)
 	defer runtime.KeepAlive(live)
 	runtime.GC()
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(len(live))))
+	require.Contains(t, readStatusLine(2000), "200 OK")
 	require.Empty(t, readStatusLine(2000))
 	require.Contains(t, readStatusLine(20), "200 OK")
 }

@@ -1,0 +1,12 @@
+# A small node with many clients exceeds its memory limit (open)
+
+- **Found by:** a run of `pushed-peak` with 2,500 walks on two nodes of 128 MiB and 2 cores, on a loaded machine.
+- **Symptom:** A node peaked at 130 MiB in the last release, and at 136 to 142 MiB in three later runs. Every unserved page was a
+  prompt `overloaded`, and none named a source.
+- **Cause:** Connections and requests without a lease are live memory, and the binary's resident pages take 25 MiB where 20 are
+  assumed. The number of connections with a request in flight had no bound but the descriptor limit.
+- **Fix:** Partial: that number is bounded by memory too, at 56 KiB each. This is above the 1,250 of the run. Assuming 28 MiB for
+  the binary, and letting each request wait for the collector, gave 126 to 152 MiB in six runs and was undone.
+- **Cost:** Beyond about 8,400 busy connections at 512 MiB, a new connection is closed.
+- **Test:** `TestBusyConnectionsAreBoundedByMemory`. `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` is marked as expected to
+  fail.

@@ -38,10 +38,20 @@ type cursorLayout struct {
 	version int
 	// hasFormat1Markers is true if the stream has the progress markers of the first release.
 	hasFormat1Markers bool
+	// hasEarlierKeys is true if the stream is a keyset in a time order that a gateway before version 4 began. That ignored key_rules.
+	hasEarlierKeys bool
 }
 
 // cursorLayouts is in descending order of frequency, because the first one whose hash matches is used.
-var cursorLayouts = []cursorLayout{{currentVersion, false}, {currentVersion, true}, {3, false}, {3, true}, {2, false}, {1, true}}
+var cursorLayouts = []cursorLayout{
+	{version: currentVersion},
+	{version: currentVersion, hasFormat1Markers: true},
+	{version: 3},
+	{version: 3, hasFormat1Markers: true},
+	{version: 2},
+	{version: 1, hasFormat1Markers: true},
+	{version: currentVersion, hasEarlierKeys: true},
+}
 
 // hashDefinition returns the value that starts a cursor of definition, and reports whether the layout has such cursors. No two
 // versions share a value from version 4 on, so an earlier release refuses a cursor whose connector it may misread.
@@ -51,6 +61,8 @@ func (l cursorLayout) hashDefinition(definition *scan.Definition) (formatValue u
 	case l.version == 1:
 		return hashFormat1(definition), isKeyset || isFormat1Method(definition)
 	case isKeyset && (l.version < currentVersion || l.hasFormat1Markers): // Versions 2 and 3 wrote keysets as version 1.
+		return 0, false
+	case l.hasEarlierKeys && !isTimeKeyset(definition):
 		return 0, false
 	}
 	format := fmt.Appendf(nil, "%q %d %d %s %s", definition.Capabilities.CursorFormat, definition.CursorType, definition.Class, definition.Order, definition.Ordering)
@@ -63,7 +75,14 @@ func (l cursorLayout) hashDefinition(definition *scan.Definition) (formatValue u
 	if l.hasFormat1Markers {
 		format = append(format, " format 1 markers"...)
 	}
+	if l.hasEarlierKeys {
+		format = append(format, " earlier keys"...)
+	}
 	return hashFormat(format, definition), true
+}
+
+func isTimeKeyset(definition *scan.Definition) bool {
+	return definition.Class == position.Keyset && definition.Order != source.OrderSource
 }
 
 // cursorCodec converts between a position of one stream and the cursor that the gateway gives out for it.
@@ -82,7 +101,7 @@ func newCursorCodec(definition scan.Definition, maxBytes int, hasFormat1Markers 
 	definition.MaxHistoryLength = historyLength
 	codec := &cursorCodec{definition: definition, maxBytes: maxBytes, markerWindow: definition.Window}
 	// The markers of a keyset are the same in every release.
-	layout := cursorLayout{currentVersion, hasFormat1Markers && definition.Class != position.Keyset}
+	layout := cursorLayout{version: currentVersion, hasFormat1Markers: hasFormat1Markers && definition.Class != position.Keyset}
 	if layout.hasFormat1Markers {
 		codec.markerWindow = computeFormat1Window(definition.Connector)
 	}
@@ -153,6 +172,10 @@ func decodeCursor(data []byte, definition scan.Definition, maxBytes int) (*curso
 			continue
 		}
 		codec := newCursorCodec(definition, maxBytes, layout.hasFormat1Markers)
+		if layout.hasEarlierKeys || (layout.version < currentVersion && isTimeKeyset(&definition)) {
+			codec.layout.hasEarlierKeys = true
+			codec.formatValue, _ = codec.layout.hashDefinition(&definition)
+		}
 		var start position.Position
 		switch {
 		case layout.version > 2 || definition.Class == position.Keyset:

@@ -70,6 +70,10 @@ func decodeRequest(writer http.ResponseWriter, httpRequest *http.Request) (*requ
 		return nil, api.NewProblem(api.CodeInvalidRequest,
 			"the body is not a JSON object with the members filter, order (a string), cursor (a string or null) and limit (an integer)")
 	}
+	// Only a node of token format 1 asks for markers without a bound on the cursors.
+	if decoded.KeyRules == source.KeyRulesFormat3 && decoded.ProgressMarkers && decoded.MaxCursorBytes == 0 {
+		decoded.KeyRules = source.KeyRulesFormat1
+	}
 	// A node that names no rule may resume without a cursor. It uses this path if a release up to token format 2 printed its entry.
 	if decoded.MethodRule == "" && path.Base(httpRequest.URL.Path) == "search" {
 		decoded.MethodRule = source.MethodRuleFormat2

@@ -35,6 +35,9 @@ func (x *exchange) defineStream() error {
 	}
 	x.definition = x.codec.definition
 	x.definition.KeyRules = asked.KeyRules
+	if x.usesEarlierKeys() {
+		x.definition.KeyRules = source.KeyRulesFormat3
+	}
 	x.applyRange(bounds)
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,

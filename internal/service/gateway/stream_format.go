@@ -17,6 +17,8 @@ import (
 const (
 	classMask          source.StreamFormat = 3
 	format1MarkersFlag source.StreamFormat = 4
+	// earlierKeysFlag carries cursorLayout.hasEarlierKeys to requests without a cursor. A keyset never has format1MarkersFlag.
+	earlierKeysFlag = format1MarkersFlag
 	// innerFormatFlag is set if the hash covers a format that the source has reported.
 	innerFormatFlag source.StreamFormat = 8
 )
@@ -66,12 +68,21 @@ func hashSettings(definition *scan.Definition, includesCursors bool) uint64 {
 	return sum
 }
 
+// usesEarlierKeys reports whether the request names the current key rules for a stream that began with a gateway which ignored them.
+func (x *exchange) usesEarlierKeys() bool {
+	return x.request.KeyRules == source.KeyRulesCurrent && isTimeKeyset(&x.codec.definition) &&
+		(x.codec.layout.hasEarlierKeys || x.request.getStreamFormat()&earlierKeysFlag != 0)
+}
+
 // computeStreamFormat returns the format of the stream that x has read.
 func (x *exchange) computeStreamFormat() source.StreamFormat {
 	definition, pinned := &x.codec.definition, x.request.getStreamFormat()
 	format, orderName := source.StreamFormat(definition.Class), "time"
 	if x.codec.layout.hasFormat1Markers {
 		format |= format1MarkersFlag
+	}
+	if x.usesEarlierKeys() && (pinned == 0 || pinned&earlierKeysFlag != 0) {
+		format |= earlierKeysFlag
 	}
 	if definition.Order == source.OrderSource {
 		orderName = "source " + definition.Ordering.String()

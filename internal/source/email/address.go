@@ -19,6 +19,8 @@ var (
 	plainAddressPattern = regexp.MustCompile(`[^\s<>(),;:"'@\[\]][^\s<>(),;:"@\[\]]*@[^\s<>(),;:"'@\[\]]+`)
 	// enclosedMailboxPattern matches the end of a mailbox that an unbalanced quote or parenthesis has made part of the next one's name.
 	enclosedMailboxPattern = regexp.MustCompile(`<([^<>@]+@[^<>]+)>\s*[,;]`)
+	// spacedAddressPattern matches an address with spaces around its @ and its dots, which RFC 5322 allows (sections 3.4.1 and 4.4).
+	spacedAddressPattern = regexp.MustCompile(`^\s*[^\s.@]+(\s*\.\s*[^\s.@]+)*\s*@\s*[^\s.@]+(\s*\.\s*[^\s.@]+)+\s*$`)
 )
 
 // addField adds the mailboxes of a field. It accepts any text, because a mail client also displays a malformed
@@ -26,16 +28,39 @@ var (
 func (p *People) addField(value string) {
 	var mailbox []string
 	tokens := addressTokenPattern.FindAllString(value, -1)
+	endMailbox := func() {
+		addressCount := len(p.Addresses)
+		p.addMailbox(mailbox)
+		if address := joinSpacedAddress(mailbox); address != "" && !slices.Contains(p.Addresses[addressCount:], address) {
+			p.Addresses = append(p.Addresses, address)
+		}
+		mailbox = mailbox[:0]
+	}
 	for index, token := range tokens {
 		isSeparator := token == ";" || token == ":" || (token == "," && !isCommaInName(mailbox, tokens[index+1:]))
 		if isSeparator {
-			p.addMailbox(mailbox)
-			mailbox = mailbox[:0]
+			endMailbox()
 		} else {
 			mailbox = append(mailbox, token)
 		}
 	}
-	p.addMailbox(mailbox)
+	endMailbox()
+}
+
+// joinSpacedAddress returns the address in the tokens of one mailbox if it contains comments or spaces, without those. Otherwise it returns "".
+func joinSpacedAddress(tokens []string) string {
+	if index := slices.IndexFunc(tokens, isAngleAddress); index >= 0 {
+		tokens = tokens[index : index+1]
+	}
+	text := strings.Trim(strings.Join(tokens, ""), "<> \t")
+	if !strings.ContainsAny(text, " \t(") {
+		return ""
+	}
+	text = unquoteReplacer.Replace(commentPattern.ReplaceAllString(text, " "))
+	if words := strings.Fields(text); len(words) > 1 && spacedAddressPattern.MatchString(text) {
+		return strings.Join(words, "")
+	}
+	return ""
 }
 
 // isCommaInName reports whether a comma belongs to a name that lacks its quotes, as in: Weiss, Dana <dana@example.com>.

@@ -26,6 +26,20 @@ func TestAddressInsideDelimitersIsFound(t *testing.T) {
 	}
 }
 
+func TestAddressWithInnerCommentsAndSpacesIsFound(t *testing.T) {
+	for _, value := range []string{
+		"dana.weiss(work)@north.example", "dana.weiss @north.example", "Dana <dana.weiss(a, b)@(c) north.example(d)>",
+		"bob@south.example, dana . weiss@north. example (Dana)",
+	} {
+		var people People
+		people.addField(value)
+		assert.Contains(t, people.Addresses, "dana.weiss@north.example", value)
+	}
+	var people People
+	people.addField("Dana dana@north.example, Lee @ north.example <lee@north.example>")
+	assert.Equal(t, []string{"dana@north.example", "lee@north.example"}, people.Addresses)
+}
+
 func TestIrregularBodyIsDecoded(t *testing.T) {
 	for raw, expected := range map[string]string{
 		"Content-Transfer-Encoding: (a) Base64 (b)\n\ndGhlIGtpY2tiYWNr":        "the kickback",

@@ -91,6 +91,8 @@ type criteriaBuilder struct {
 	layout          cursorLayout
 	usesArrival     bool
 	allowsSubstring bool
+	// trimsAddresses leaves out the last letter of an address, which Dovecot drops from an encoded word in some charsets.
+	trimsAddresses bool
 	// isSearchable says which predicates on the header get a key.
 	isSearchable func(*query.Predicate) bool
 }
@@ -240,6 +242,9 @@ func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 	if !b.isSearchable(predicate) {
 		return ""
 	}
+	if b.trimsAddresses && len(words) > 1 && strings.Contains(predicate.Value, "@") {
+		words[len(words)-1] = trimLastLetters(words[len(words)-1])
+	}
 	var keys []string
 	if readsJournalReports(predicate) {
 		// One word for each of the many fields keeps the key short. Of an address only the first is selective.
@@ -254,6 +259,16 @@ func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 		keys = append(keys, buildWordsKey("HEADER "+name+" ", words))
 	}
 	return buildOr(keys...)
+}
+
+// trimLastLetters returns the distinct spellings without their last letters. A spelling of one letter is unchanged.
+func trimLastLetters(spellings []string) (trimmed []string) {
+	for _, text := range spellings {
+		letters := []rune(text)
+		trimmed = append(trimmed, string(letters[:max(1, len(letters)-1)]))
+	}
+	slices.Sort(trimmed)
+	return slices.Compact(trimmed)
 }
 
 // undecodedMarkers lists texts that Dovecot finds in a field that it fails to decode. It leaves a malformed encoded word as it is,

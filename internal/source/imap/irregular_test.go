@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
 func encodeBase64(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
@@ -153,4 +154,9 @@ func (f fixture) testDistantYears(t *testing.T) {
 		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "time>2100-01-01", Order: order}, listUIDs(4))
 		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: order}, listUIDs(5))
 	}
+}
+
+func TestAddressThatEndsAnEncodedWordIsFound(t *testing.T) {
+	entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"From: =?windows-1258?q?dana=40north.example?=\r\n\r\nbody\r\n"})
+	assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry), "from:dana@north.example"), 1)
 }

@@ -79,3 +79,18 @@ func TestRowOfHeaderQueryShowsMalformedPart(t *testing.T) {
 		assert.Equal(t, []string{"zebra"}, listMember(t, conformance.ReadRows(t, connector, source.PageRequest{}), "text"))
 	})
 }
+
+func TestAddressSplitAcrossEncodedWordsIsFound(t *testing.T) {
+	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
+		const message = "From: =?windows-1258?q?dan?= =?windows-1258?q?a=40north.example?=\r\n\r\nbody\r\n"
+		entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{message})
+		assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry), "from:dana@north.example"), 1)
+	})
+}
+
+func TestFieldWithASpaceBeforeItsColonIsFound(t *testing.T) {
+	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
+		entry := testserver.StartCyrus(t).CreateMailbox(t, "A", []string{"Subject: a\r\nFrom : dana@north.example\r\n\r\nbody\r\n"})
+		assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry), "from:dana@north.example"), 1)
+	})
+}

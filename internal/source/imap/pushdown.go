@@ -38,6 +38,7 @@ func (s *session) trustsHeaderSearch(predicate *query.Predicate) bool {
 func (o *operation) newCriteriaBuilder(allowsSubstring bool) criteriaBuilder {
 	return criteriaBuilder{
 		layout: o.layout, usesArrival: o.options.TimeSource == timeFromArrival, allowsSubstring: allowsSubstring, isSearchable: o.trustsHeaderSearch,
+		trimsAddresses: !o.NeedsFormat1Rows(),
 	}
 }
 

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // openRoutes returns connector, and one that reads it through a gateway.
@@ -28,9 +30,9 @@ func readRemainder(t *testing.T, connector source.Connector, request source.Page
 	return remainder, err
 }
 
-func TestCopiedFolderRepeatsNoRow(t *testing.T) {
-	var hasCopy atomic.Bool
-	server := scriptedServer{uids: []uint32{1, 2}, getReply: func(words []string) string {
+// newCopyServer serves Archive and Sent, and while hasCopy is true also Restored, which has the UIDVALIDITY of Archive.
+func newCopyServer(hasCopy *atomic.Bool) scriptedServer {
+	return scriptedServer{uids: []uint32{1, 2}, getReply: func(words []string) string {
 		uidValidity := 7
 		if strings.Contains(strings.Join(words, " "), "Sent") {
 			uidValidity = 8
@@ -47,7 +49,36 @@ func TestCopiedFolderRepeatsNoRow(t *testing.T) {
 		}
 		return ""
 	}}
-	for _, route := range openRoutes(t, server.openFolder(t, "*", "")) {
+}
+
+func TestCopiedFolderDoesNotEndAWalk(t *testing.T) {
+	var hasCopy atomic.Bool
+	for _, route := range openRoutes(t, newCopyServer(&hasCopy).openFolder(t, "*", "")) {
+		hasCopy.Store(false)
+		rows := conformance.ReadRows(t, route, source.PageRequest{})
+		hasCopy.Store(true)
+		for index, row := range rows[:3] {
+			remainder := conformance.ReadRows(t, route, source.PageRequest{Limit: 1, Cursor: source.NewCursor(row.Cursor)})
+			names := slices.DeleteFunc(listMember(t, remainder, fieldFolder), func(name string) bool { return name == "Restored" })
+			assert.ElementsMatch(t, listMember(t, rows[index+1:], fieldFolder), names)
+		}
+	}
+}
+
+func TestIDOfCopiedFolderOpensItsMessage(t *testing.T) {
+	knownbug.Run(t, "UIDVALIDITY of another", func(t *testing.T) {
+		var hasCopy atomic.Bool
+		hasCopy.Store(true)
+		reader := newCopyServer(&hasCopy).openFolder(t, "*", "").(source.RecordReader)
+		require.NoError(t, reader.FetchRecord(t.Context(), "7.1", func(*source.Row) error { return nil }))
+	})
+}
+
+// TestCopiedFolderRepeatsNoRow uses cursors without a trailer, as tokens up to format 3 hold them.
+func TestCopiedFolderRepeatsNoRow(t *testing.T) {
+	var hasCopy atomic.Bool
+	server := newCopyServer(&hasCopy)
+	for _, route := range openRoutes(t, server.openFolder(t, "*", "max_cursor_bytes: 22")) {
 		rows := conformance.ReadRows(t, route, source.PageRequest{})
 		require.Equal(t, strings.Fields("7.1 7.2 8.1 8.2"), conformance.ListIDs(rows))
 		for index, row := range rows[:3] {

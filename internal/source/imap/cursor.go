@@ -17,6 +17,8 @@ const (
 	mailboxKeyBytes = 6
 	// trailerBytes end a cursor whose progress has hasTrailer.
 	trailerBytes = 2
+	// uniqueStartFlag holds progress.hasUniqueStart in the last byte of a trailer, above 6 bits of spacing.
+	uniqueStartFlag spacing = 1 << 6
 	// timeBytes reaches beyond the year 9999.
 	timeBytes = 5
 	// spacingFlag marks a stored time that has 32 bits, with a spacing in the 7 above them. No time reaches this bit.
@@ -156,7 +158,10 @@ func (l cursorLayout) encodeUIDCursor(position uidPosition) []byte {
 	}
 	var trailer []byte
 	if position.progress.hasTrailer && l.fitsTrailer() {
-		trailer = []byte{byte(position.progress.removals >> shortRemovalBits), byte(^maxSpacing | position.spacing)}
+		trailer = []byte{byte(position.progress.removals >> shortRemovalBits), byte(^maxSpacing | min(position.spacing, uniqueStartFlag-1))}
+		if position.progress.hasUniqueStart {
+			trailer[1] |= byte(uniqueStartFlag)
+		}
 		l.maxBytes -= trailerBytes
 	} else if position.spacing != 0 && len(cursor)+2 <= l.maxBytes {
 		cursor = append(cursor, byte(^maxSpacing|position.spacing), 0)
@@ -200,7 +205,8 @@ func (l cursorLayout) decodeUIDCursor(cursor string) (uidPosition, error) {
 	}
 	switch rest := reader.Bytes(); {
 	case l.hasFolders && len(rest) >= trailerBytes && spacing(rest[len(rest)-1]) > maxSpacing:
-		position.spacing = spacing(rest[len(rest)-1]) & maxSpacing
+		position.spacing = spacing(rest[len(rest)-1]) % uniqueStartFlag
+		position.progress.hasUniqueStart = spacing(rest[len(rest)-1])&uniqueStartFlag != 0
 		position.progress.removals |= uint32(rest[len(rest)-trailerBytes]) << shortRemovalBits
 		position.progress.hasTrailer = true
 		reader.Truncate(len(rest) - trailerBytes)

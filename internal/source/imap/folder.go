@@ -186,6 +186,9 @@ func assignFolderKeys(folders []folder) error {
 var errFolderCopied = &source.Error{Code: api.SourceChanged, Detail: "a folder with the UIDVALIDITY of another, " +
 	"such as a restored backup, was added or removed; undo that, or restart this source"}
 
+// sharesUIDValidity reports whether key is a hash of the name because another folder has the same UIDVALIDITY.
+func (f *folder) sharesUIDValidity() bool { return f.alternateKey == f.uidValidity }
+
 // hasChangedKey reports whether key, which none of folders has, is the alternateKey of one.
 func hasChangedKey(folders []folder, key uint32) bool {
 	return key != 0 && slices.ContainsFunc(folders, func(candidate folder) bool { return candidate.alternateKey == key })

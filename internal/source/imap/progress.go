@@ -45,6 +45,8 @@ type progress struct {
 	removals uint32
 	// hasTrailer is true if removals has the bits beyond shortRemovalBits. A cursor up to token format 3 lacks them.
 	hasTrailer bool
+	// hasUniqueStart is true if no folder shared its UIDVALIDITY when the walk entered the mailbox. It requires hasTrailer.
+	hasUniqueStart bool
 	// isCatchingUp is true once every folder has been finished.
 	isCatchingUp bool
 }
@@ -101,10 +103,11 @@ var errMessagesMoved = source.Errorf(api.SourceChanged,
 // finished is the folder of position, read to its end, or nil if it does not exist. The next folder is nil at the end of the mailbox.
 func findNextFolder(position uidPosition, finished *folder, folders []folder) (uidPosition, *folder, error) {
 	p := position.progress
-	if finished == nil && hasChangedKey(folders, position.folderKey) {
+	if finished == nil && hasChangedKey(folders, position.folderKey) && !p.suspendCopies(position.location, folders) {
 		return position, nil, errFolderCopied
 	}
 	if position.folderKey == 0 {
+		p.hasUniqueStart = p.hasTrailer && !slices.ContainsFunc(folders, func(f folder) bool { return f.sharesUIDValidity() })
 		for index := range folders {
 			p.removals += folders[index].getRemovalHash()
 		}
@@ -117,7 +120,7 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 	}
 	p.removals &= p.getRemovalMask()
 	next := uidPosition{location: location{mailboxKey: position.mailboxKey}}
-	if index := slices.IndexFunc(folders, func(f folder) bool { return f.key > position.folderKey }); index >= 0 && !p.isCatchingUp {
+	if index := p.findUnreadIndex(position.folderKey, folders); index >= 0 {
 		next.folderKey = folders[index].key
 		next.progress = p
 		if p.sums.hasFolderKey(folders[index].alternateKey, folders[:index]) {
@@ -137,6 +140,49 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 		next.progress = p
 	}
 	return next, grown, nil
+}
+
+// findUnreadIndex returns the index of the folder that the first pass reads after folderKey, or -1.
+//
+// A folder that was copied during the walk has a new key. It is left to the second pass unless sums proves that it is unread.
+func (p progress) findUnreadIndex(folderKey uint32, folders []folder) int {
+	index := slices.IndexFunc(folders, func(f folder) bool { return f.key > folderKey })
+	if index < 0 || p.isCatchingUp {
+		return -1
+	}
+	if !p.hasUniqueStart || !folders[index].sharesUIDValidity() {
+		return index
+	}
+	if _, _, isSolved := p.sums.findGrownFolder(folders[:index]); isSolved {
+		return index
+	}
+	return slices.IndexFunc(folders, func(f folder) bool { return f.key > folderKey && !f.sharesUIDValidity() })
+}
+
+// suspendCopies records the folder of current and its copies as finished at current.uid, so that the second pass reads the remainder
+// of each. The server does not say which is the original. It returns false unless removals proves that no unread message has left
+// its folder, since such a message could be among the skipped UIDs of a copy.
+func (p *progress) suspendCopies(current location, folders []folder) bool {
+	if !p.hasUniqueStart || p.isCatchingUp {
+		return false
+	}
+	originalHash := p.removals
+	for _, unread := range folders {
+		if unread.key > current.folderKey && !unread.sharesUIDValidity() {
+			originalHash -= unread.getRemovalHash()
+		}
+	}
+	for _, copied := range folders {
+		if copied.alternateKey != current.folderKey {
+			continue
+		}
+		original := folder{key: current.folderKey, folderState: copied.folderState}
+		if (originalHash-original.getRemovalHash())&p.getRemovalMask() != 0 {
+			return false
+		}
+		p.sums = p.sums.addTerm(copied.getPoint(), uint64(min(current.uid, copied.lastUID)))
+	}
+	return true
 }
 
 func (p progress) getRemovalMask() uint32 {

@@ -210,6 +210,7 @@ class App {
     const { screen, openRow } = this.#pager;
     const rows = screen?.rows ?? [];
     const groups = this.#copyIndex.groupRows(rows, screen?.rowOffset ?? 0);
+    for (const group of groups) group.isDisplaced = group.rows.some((row) => this.#pager.isDisplacedRow(row));
     renderPageStatus(this.#pager, this.#walk.request?.order);
     this.#count.update(screen, this.#walk.request);
     this.#renderCount();

@@ -78,3 +78,23 @@ test("a source whose count has failed is not listed as searched, although no pag
   await user.clickButton("Source details");
   await user.waitForText("1 source searched, 1 failed, 4 left out");
 });
+
+test("the source details have hits after a drop of the only source with a field of the query", async (context) => {
+  const expectedCount = (await demo.fetchRows({ query: "*", sources: ["counting"] }, Infinity)).rows.length;
+  await demo.startOutage(context, "tickets");
+  const user = await openPage(context);
+  await user.submitRequest({ query: "status:open OR time>1990-01-01", sources: ["counting", "tickets"] });
+  await user.clickButton("Continue without it");
+  await user.clickButton("Drop it permanently");
+  await user.waitForText("End of results");
+  assert.deepEqual(await readHits(user), [`${expectedCount} (exact)`]);
+});
+
+test("the source details of a page at a date count the whole search", async (context) => {
+  const request = /** @type {Api.SearchRequest} */ ({ query: "*", sources: ["counting"], order: "oldest" });
+  const { rows } = await demo.fetchRows(request, Infinity);
+  const { nextToken } = await demo.fetchRows({ ...request, start_time: String(rows[3].fields.time) }, 1);
+  const user = await openPage(context, `${demo.url}/#page_token=${nextToken}`);
+  await user.waitForText("End of results");
+  assert.deepEqual(await readHits(user), [`${rows.length} (exact)`]);
+});

@@ -31,6 +31,7 @@ function getCopyKey(row) {
  * @typedef {object} RowGroup One entry of the list: a row, or the copies of one message on a screen.
  * @property {Api.Row[]} rows
  * @property {number} [earlierRowNumber] The 1-based number of a copy on an earlier screen.
+ * @property {boolean} [isDisplaced] An earlier screen had one of rows before it changed.
  */
 
 /** Groups the copies of one message, and remembers on which row of a walk each message first appeared. */

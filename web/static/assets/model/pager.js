@@ -1,6 +1,7 @@
 import { ChangeTracker } from "./change-tracker.js";
 import { getRowNumber } from "./format.js";
 import { Revalidation } from "./revalidation.js";
+import { computeRowKey } from "./row-digest.js";
 import { ScreenCache } from "./screen-cache.js";
 
 /**
@@ -76,6 +77,14 @@ export class Pager {
     if (this.#cache.hasFreshScreen(storedToken)) return storedToken;
     const isKnown = !this.#isLoadingPrevious && !this.screen?.isSeekingStart && !this.screen?.isAtStart;
     return isKnown ? (this.screen?.previousToken ?? storedToken) : undefined;
+  }
+
+  /**
+   * Reports whether row was on an earlier screen before that changed.
+   * @param {Api.Row} row A row of screen.
+   */
+  isDisplacedRow(row) {
+    return this.#options.readPages.getDisplacedOffset(this.walkId, computeRowKey(row)) < (this.screen?.rowOffset ?? 0);
   }
 
   /** Shows the screen that the address names: on page load, Back and Forward, and after a link or a pasted address. */

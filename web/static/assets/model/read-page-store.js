@@ -52,17 +52,34 @@ export class ReadPageStore {
    */
   replaceRowKeys(walkId, rowOffset, rowKeys) {
     const modifiedBlocks = new Map();
-    let hasReplacedKey = false;
+    /** @type {Record<string, number>} */
+    const displacedOffsets = {};
     rowKeys.forEach((rowKey, rowIndex) => {
       const { name, block, index } = this.#locateRow(walkId, rowOffset + rowIndex);
       if (block[index] === rowKey) return;
-      hasReplacedKey ||= Boolean(block[index]);
+      const displacedKey = block[index];
+      if (displacedKey) {
+        displacedOffsets[displacedKey] = Math.min(this.getDisplacedOffset(walkId, displacedKey), rowOffset + rowIndex);
+      }
       block[index] = rowKey;
       this.#entries.set(name, block);
       modifiedBlocks.set(name, block);
     });
     for (const [name, block] of modifiedBlocks) this.#setEntry(name, block);
-    return hasReplacedKey;
+    if (Object.keys(displacedOffsets).length === 0) return false;
+    const displacedName = formatWalkKey(walkId, "displaced");
+    this.#setEntry(displacedName, { ...this.#getEntry(displacedName), ...displacedOffsets });
+    return true;
+  }
+
+  /**
+   * Returns the least offset at which replaceRowKeys has replaced rowKey, or Infinity.
+   * @param {number} walkId
+   * @param {string} rowKey
+   * @returns {number}
+   */
+  getDisplacedOffset(walkId, rowKey) {
+    return this.#getEntry(formatWalkKey(walkId, "displaced"))?.[rowKey] ?? Infinity;
   }
 
   /**

@@ -1,6 +1,5 @@
 import { replaceApiNames } from "./api-names.js";
 import { formatCount, formatNumber } from "./format.js";
-import { recoverRequest } from "./search-request.js";
 import { getFailureLabel } from "./source-failures.js";
 
 /**
@@ -79,20 +78,14 @@ function describeCountedHits(sourceName, count) {
 }
 
 /**
- * Returns explanation with the hit counts that its sources give now. It asks with the query, because a token answers for
- * a finished source with the number of rows that the walk has read.
+ * Returns explanation without the inexact hit counts of finished sources, which may be the number of rows that were read.
  * @param {Api.Explanation} explanation
- * @param {(request: Api.SearchRequest & {count: boolean}) => Promise<Api.Explanation>} fetchExplanation
- * @returns {Promise<Api.Explanation>}
+ * @returns {Api.Explanation}
  */
-export async function fetchCurrentHits(explanation, fetchExplanation) {
-  const names = explanation.sources.filter(({ searched }) => searched).map(({ source }) => source);
-  if (names.length === 0) return explanation;
-  const counted = await fetchExplanation({ query: recoverRequest(explanation).query, sources: names, count: true });
-  const sources = explanation.sources.map((entry) => {
-    const { hits, failure } = counted.sources.find(({ source }) => source === entry.source) ?? {};
-    return { ...entry, hits, failure };
-  });
+export function removeStaleHits(explanation) {
+  const sources = explanation.sources.map((entry) =>
+    entry.status === "exhausted" && !entry.hits?.exact ? { ...entry, hits: undefined } : entry,
+  );
   return { ...explanation, sources };
 }
 

@@ -12,7 +12,7 @@ import { createElement } from "./dom.js";
  * @param {RowGroup} group
  * @returns {Badge[]}
  */
-export function listBadges({ rows, earlierRowNumber }) {
+export function listBadges({ rows, earlierRowNumber, isDisplaced }) {
   const unsearchableParts = flattenValue(rows[0].fields.unsearchable_parts);
   /** @type {[isShown: unknown, label: string, severity: Badge["severity"], description: string][]} */
   const candidates = [
@@ -29,7 +29,12 @@ export function listBadges({ rows, earlierRowNumber }) {
       "warning",
       "Its source was unavailable, so it follows rows that sort later.",
     ],
-    [rows.some((row) => row.may_repeat), "May repeat", "warning", "This row may also be on an earlier page."],
+    [
+      isDisplaced || rows.some((row) => row.may_repeat),
+      "May repeat",
+      "warning",
+      "This row may also be on an earlier page.",
+    ],
     [rows.length > 1, `${rows.length} copies`, "info", ""],
     [
       earlierRowNumber,

@@ -1,7 +1,7 @@
 import { fetchExplanation, getProblem } from "../model/client.js";
 import { formatNumber } from "../model/format.js";
 import { describeSourceTime, describeSourceTraffic } from "../model/profile.js";
-import { buildSourceReports, fetchCurrentHits, summarizeReports } from "../model/source-report.js";
+import { buildSourceReports, removeStaleHits, summarizeReports } from "../model/source-report.js";
 import { createDefinition, createElement, createSourceLabel, getElement } from "./dom.js";
 import { createProfileSection } from "./profile-view.js";
 
@@ -105,7 +105,9 @@ export class SourcePanel {
     if (signal.aborted) return;
     if ("code" in plan) return this.#showProblem("details", plan);
     this.#render(buildSourceReports(plan, screen, this.#count), true, screen);
-    const counted = await fetchCurrentHits(plan, (body) => fetchExplanation(body, signal)).catch(getProblem);
+    const counted = await fetchExplanation({ ...request, count: true }, signal)
+      .then(removeStaleHits)
+      .catch(getProblem);
     if (signal.aborted) return;
     if ("code" in counted) return this.#showProblem("hit counts", counted);
     this.#count.compareWithHits(counted.sources);

@@ -24,7 +24,9 @@ var (
 	userInfoPattern = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://[^/?#\s]*@`)
 	// shellExpansionPattern captures the "$" that escapes an expansion such as ${NAME:-default}, and the expansion.
 	shellExpansionPattern = regexp.MustCompile(`(\$?)(\$\{[A-Za-z_]\w*:?[-=?+][^}]*\})`)
-	dsnEscaper            = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
+	// barePasswordPattern matches a connection string in which a NUL is the whole value of a password.
+	barePasswordPattern = regexp.MustCompile(`(^|\s)(ssl)?password\s*=\s*\x00(\s|$)`)
+	dsnEscaper          = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 )
 
 func markReferences(text []byte) []byte {
@@ -58,7 +60,7 @@ func expandScalar(e element) (string, error) {
 			return "", e.errorf("the environment variable %s is not set", name)
 		case match[1] < userInfoLength:
 			value = escapeUserInfo(value)
-		case strings.HasSuffix(e.keyPath, "dsn") && strings.HasSuffix(" "+text[:match[0]], " password=") && strings.HasPrefix(text[match[1]:]+" ", " "):
+		case strings.HasSuffix(e.keyPath, "dsn") && barePasswordPattern.MatchString(text[:match[0]]+"\x00"+text[match[1]:]):
 			value = "'" + dsnEscaper.Replace(value) + "'"
 		}
 		expanded.WriteString(text[offset:match[0]] + value)

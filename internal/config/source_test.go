@@ -103,3 +103,14 @@ func TestPasswordInAKeywordDSNIsQuoted(t *testing.T) {
 	require.NoError(t, source.DecodeOptions(&options))
 	assert.Equal(t, `host=db password='a b\'c\\d' user=reader`, options.DSN)
 }
+
+func TestPasswordInAMultilineDSNIsQuoted(t *testing.T) {
+	t.Setenv("SECRET", "a b")
+	source, err := ParseSource("name: tickets\ntype: postgres\ndsn: |\n  host=db\n  password = ${SECRET}\n  sslpassword=${SECRET}\n")
+	require.NoError(t, err)
+	var options struct {
+		DSN string `yaml:"dsn"`
+	}
+	require.NoError(t, source.DecodeOptions(&options))
+	assert.Contains(t, options.DSN, "host=db\npassword = 'a b'\nsslpassword='a b'")
+}

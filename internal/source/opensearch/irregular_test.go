@@ -27,6 +27,7 @@ func TestIrregularDocuments(t *testing.T) {
 	t.Run("EmptyID", f.testEmptyID)
 	t.Run("DerivedObject", f.testDerivedObject)
 	t.Run("NullValue", f.testNullValue)
+	t.Run("NestedTimeOrder", f.testNestedTimeOrder)
 	t.Run("ArrayOfNulls", f.testArrayOfNulls)
 	t.Run("SourceFiltering", f.testSourceFiltering)
 	t.Run("OverlongRowWithoutMatch", f.testOverlongRowWithoutMatch)
@@ -113,12 +114,14 @@ func (f fixture) testArrayOfNulls(t *testing.T) {
 func (f fixture) testSourceFiltering(t *testing.T) {
 	f.createIndex(t, "filtered", `"invoice": {"type": "keyword"}, "total": {"type": "double"}, "blob": {"type": "object", "enabled": false}`,
 		`{"id": 1, "twin": 1, "invoice": "a.b", "time": "2024-03-01"}`, `{"id": 2, "twin": 1, "invoice": 4711.10, "time": "2024-03-01"}`,
-		`{"id": 3, "total": 12345678901234567.89}`, `{"id": 5, "invoice": ["x", 1.50]}`)
+		`{"id": 3, "total": 12345678901234567.89}`, `{"id": 5, "invoice": ["x", 1.50]}`, `{"id": 6, "invoice": ["1.50",  "\u00e9"]}`)
 	const keys = "index: filtered\nsource_filtering: true\nfields: {invoice: {type: keyword}, total: {type: number}, time: {type: time}}\nid_field: "
 	subject := f.newSubject(t, keys+"id")
 	connector := subject.OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{"invoice:4711.10": "2", "total:12345678901234567.89": "3", "-invoice:1.50": "1 2 3"})
 	conformance.RunOnAnyRows(t, subject)
+	allRows := conformance.ReadRows(t, connector, source.PageRequest{})
+	assert.Equal(t, string(allRows[4].JSON), string(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "invoice:é"))[0].JSON))
 
 	twins := f.newSubject(t, keys+"twin").OpenConnector(t)
 	conformance.RequireFailure(t, twins, conformance.NewRequest(t, twins, "time:2024-03-01"), api.SourceCursorLoop, "unique")
@@ -168,5 +171,36 @@ func TestExplanationOmitsAConditionThatIsNotPushed(t *testing.T) {
 		f.createIndex(t, "stemmed", `"body": {"type": "text", "analyzer": "english"}`, `{"id": 1}`)
 		subject := f.newSubject(t, "index: stemmed\nid_field: id\nfields: {body: {type: text}}")
 		assert.Empty(t, conformance.ExplainQuery(t, subject, "zebra").PushedFilter)
+	})
+}
+
+const (
+	nestedTimeProperties = `"events": {"type": "nested", "properties": {"at": {"type": "date", "ignore_malformed": true}}}`
+	nestedTimeKeys       = "index: nested\nid_field: id\npaths: {time: events.at}\nfields: {time: {type: time}}"
+)
+
+func (f fixture) testNestedTimeOrder(t *testing.T) {
+	var documents []string
+	for id := range 6000 {
+		documents = append(documents, fmt.Sprintf(`{"id": %d, "events": [{"at": %d}]}`, id, 1_700_000_000_000+int64(id*7919%6000)*100_000))
+	}
+	f.createIndex(t, "nested", nestedTimeProperties, documents...)
+	connector := f.newSubject(t, nestedTimeKeys).OpenConnector(t)
+	for _, text := range []string{"*", "time>2020-01-01"} {
+		for _, order := range []source.Order{source.OrderOldest, source.OrderNewest} {
+			request := conformance.NewRequest(t, connector, text)
+			request.Order, request.Limit = order, 300
+			rowCount := len(conformance.ReadRows(t, connector, request))
+			assert.Equal(t, len(documents), rowCount, "%s in the order %s", text, order)
+		}
+	}
+}
+
+func TestNestedTimeBesideAMalformedOneIsShown(t *testing.T) {
+	knownbug.Run(t, `"" does not contain "2024-03-01"`, func(t *testing.T) {
+		f := fixture{testserver.StartOpenSearch(t)}
+		f.createIndex(t, "nested", nestedTimeProperties, `{"id": 1, "events": [{"at": "2024-03-01"}, {"at": "n/a"}]}`)
+		rows := conformance.ReadRows(t, f.newSubject(t, nestedTimeKeys).OpenConnector(t), source.PageRequest{})
+		assert.Contains(t, string(rows[0].GetValue("time")), "2024-03-01")
 	})
 }

@@ -28,12 +28,16 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 	// A document without an id comes first, so that it fails the walk instead of being skipped.
 	sort := []object{{m.sortPath: object{"order": direction, "mode": "min", "missing": "_first", "unmapped_type": m.getIDType()}}}
 	var searchAfter []any
+	tracksTotalHits := false
 	if request.Order != source.OrderSource {
 		path := c.findPath(keyset.TimeField)
 		date := m.dateByPath[path]
 		if !date.isSortable() {
 			return nil, newUnsortableError(path)
 		}
+		// Unless it counts the hits, OpenSearch skips documents by the index of the sort field. That of a nested field holds the nested
+		// documents and not their parents, so the cluster would omit hits or fail.
+		tracksTotalHits = date.nestedPath != ""
 		sort = append(date.buildSort(direction, after), sort...)
 		if after != nil {
 			var err error
@@ -46,7 +50,7 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 	body := object{
 		"query":            object{"bool": object{"filter": clause}},
 		"sort":             sort,
-		"track_total_hits": false,
+		"track_total_hits": tracksTotalHits,
 	}
 	if after != nil {
 		body["search_after"] = append(searchAfter, m.formatID(after.ID))

@@ -3,6 +3,7 @@ package opensearch
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"regexp"
 
@@ -87,4 +88,18 @@ func hasFraction(value []byte) bool {
 		return string(bytes.Trim(value, `"-`)) == "Infinity"
 	}
 	return bytes.Contains(value, []byte(`Infinity"`)) || bytes.ContainsRune(stringPattern.ReplaceAll(value, nil), '.')
+}
+
+// normalizeValues gives a row the same bytes in every filteringMode. Filtering changes white space, escapes and the order of members.
+func normalizeValues(values []json.RawMessage) {
+	for index, value := range values {
+		var decoded any
+		var encoded bytes.Buffer
+		decoder, encoder := json.NewDecoder(bytes.NewReader(value)), json.NewEncoder(&encoded)
+		decoder.UseNumber()
+		encoder.SetEscapeHTML(false)
+		if decoder.Decode(&decoded) == nil && encoder.Encode(decoded) == nil {
+			values[index] = bytes.TrimSpace(encoded.Bytes())
+		}
+	}
 }

@@ -14,6 +14,9 @@ import (
 // addMember adds the values of member in current to the row, and lists those that no query can match.
 func (r *hitReader) addMember(member member, current *hit) {
 	values := appendValuesAtPath(nil, current.Source, member.path)
+	if r.connector.options.SourceFiltering {
+		normalizeValues(values)
+	}
 	if constant := r.mapping.constants[[2]string{current.Index, member.path}]; constant != nil {
 		values = []json.RawMessage{constant}
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"syscall"
 )
 
 // AnyLoopbackAddress asks for a free port on the loopback interface.
@@ -32,7 +33,7 @@ func (r *Reservations) connectToSelf(ctx context.Context, address string) (resol
 	if err != nil {
 		return "", err
 	}
-	defer listener.Close()
+	defer closeListener(listener.(*net.TCPListener))
 	client, err := new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
 	if err != nil {
 		return "", err
@@ -44,6 +45,16 @@ func (r *Reservations) connectToSelf(ctx context.Context, address string) (resol
 	}
 	r.connections = append(r.connections, server)
 	return listener.Addr().String(), nil
+}
+
+// closeListener also stops the copies of listener that child processes hold between fork and exec. While such a copy
+// listens, a server on that port fails with EADDRINUSE.
+func closeListener(listener *net.TCPListener) {
+	if socket, err := listener.SyscallConn(); err == nil {
+		// Only Linux can shut a listening socket down.
+		_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	}
+	_ = listener.Close()
 }
 
 // ReleaseAll closes the accepted end of each connection first. That leaves the port in TIME_WAIT, so a client's last

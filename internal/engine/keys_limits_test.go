@@ -179,7 +179,7 @@ func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
 			}
 		}
 		checkHiddenTimes(t, random, model)
-	}, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690)
+	}, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 82001127)
 }
 
 func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
@@ -195,6 +195,7 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 	}
 	t.Logf("%s from %q, %+v", request.Order, request.StartTime, model.capabilities)
 	federation, hasStartTime := newModelFederation(t, []*modelSource{model}), request.StartTime != ""
+	initialRows := slices.Clone(model.rows)
 	var delivered deliveries
 	for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
@@ -204,7 +205,7 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 		federation.applyRandomChanges(random, page)
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
-	for _, row := range model.rows { // TestUnreadableTimeAmongReorderedTies shows this open bug.
+	for _, row := range initialRows { // TestUnreadableTimeAmongReorderedTies shows this open bug.
 		if id := fmt.Sprint(row.id); row.hidesTime && delivered.isUnverified && !model.ranksByID && model.hasChangedTies[row.second] {
 			delete(model.isUnchanged, id)
 			delivered.unmarkedRepeats = slices.DeleteFunc(delivered.unmarkedRepeats, func(repeated string) bool { return repeated == id })

@@ -335,3 +335,16 @@ func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
 		requireEachRowOnce(t, names[50:], requireRows(t, node, bookmark), names[:50]...)
 	})
 }
+
+func TestEditedSuccessorFarBeforeThePositionRepeatsNoRow(t *testing.T) {
+	const consumedCount = 1501
+	sources := newOrderlessSources(2, 1600, source.CursorOpaque)
+	changed := sources[0]
+	changed.hidesOffsets, changed.capabilities.MaxPageSize = true, 100
+	node := newTestEngine(t, sources)
+	bookmark, names := bookmarkAfterTurns(t, node, consumedCount, len(sources)), changed.listRowNames()
+	changed.update(func() {
+		changed.rows = slices.Concat(changed.rows[consumedCount:][:1], changed.rows[:consumedCount], changed.rows[consumedCount+1:])
+	})
+	require.Equal(t, names[consumedCount+1:], selectRows(requireRows(t, node, bookmark), func(row api.Row) bool { return row.Source == changed.name }))
+}

@@ -55,7 +55,7 @@ func TestRandomCycleWithEmptyRepliesIsRefused(t *testing.T) {
 		checkRandomCycleOf(t, random.Uint64(), cycleTraits{
 			timePushdown: pick(random, query.PushdownNone, query.PushdownNone, query.PushdownExact), emptyReplyCount: pick(random, 0, 1, 1, 2, 3, 9, 20),
 		})
-	})
+	}, 82001142)
 }
 
 type cycleTraits struct {

@@ -124,3 +124,58 @@ func TestBookmarkShowsARowWithoutATimeThatArrivesAtTheEnd(t *testing.T) {
 	ended.update(func() { ended.rows = slices.Insert(ended.rows, 0, testRow{key: 1, isMatch: true}) })
 	require.Equal(t, append(listRowNames(page.Rows), "a/1"), requireWalk(t, node, api.SearchRequest{PageToken: page.PageToken}))
 }
+
+// rangeIgnoringSource returns all its rows for any range.
+type rangeIgnoringSource struct{ source.Connector }
+
+func (s rangeIgnoringSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	request.Filter = query.Filter{Kind: query.KindTrue}
+	return s.Connector.FetchPage(ctx, request, yield)
+}
+
+func TestRowsThatEndBothOrdersDoNotPrecedeTheFirstPage(t *testing.T) {
+	field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact}
+	fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
+	fixed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), `{"id":"3"}`}
+	fixed.newest.rows = slices.Concat(fixed.rows[2:], fixed.rows[:2])
+	fixed.capabilities.MaySortNullsLast, fixed.capabilities.OrdersTiesByID = true, true
+	node := newEngineOf(t, []*Source{newEngineSource("a", rangeIgnoringSource{fixed}, false)}, 512<<20)
+	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
+	require.Equal(t, []string{"a/1"}, listRowsBefore(t, node, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
+}
+
+func TestTurnAmongAnotherSourcesRowsWithoutATime(t *testing.T) {
+	for _, areNullsFirst := range []bool{false, true} {
+		fixed, other := fixedNullsSource{listSource: newListSource(pushedTimeField), newest: newListSource(pushedTimeField)}, newListSource(pushedTimeField)
+		fixed.rows, fixed.newest.rows = []string{formatTimedRow(1, 1), `{"id":"2"}`}, []string{`{"id":"2"}`, formatTimedRow(1, 1)}
+		if areNullsFirst {
+			fixed.rows, fixed.newest.rows = fixed.newest.rows, fixed.rows
+		}
+		other.rows = []string{`{"id":"3"}`, `{"id":"4"}`, `{"id":"5"}`, formatTimedRow(6, 6)}
+		fixed.capabilities.MaySortNullsLast, fixed.capabilities.OrdersTiesByID, other.capabilities.OrdersTiesByID = true, true, true
+		node, names := newEngineOf(t, []*Source{newEngineSource("a", fixed, false), newEngineSource("b", other, false)}, 512<<20), []string{}
+		for request := (api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}); !slices.Contains(names, "b/3"); {
+			page := requirePage(t, node, request)
+			require.Equal(t, names, listRowsBefore(t, node, page))
+			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
+		}
+	}
+}
+
+func TestPreviousPagesInsideRowsThatLeadBothOrders(t *testing.T) {
+	runWithFixedNulls(t, true, func(t *testing.T, node *Engine, request api.SearchRequest) {
+		request.PageSize = new(2)
+		for names := []string{}; request.Query+request.PageToken != ""; {
+			page := requirePage(t, node, request)
+			require.Equal(t, names, listRowsBefore(t, node, page))
+			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
+		}
+	})
+}
+
+func TestRangeThatHoldsOnlyRowsWithoutATimeRepeatsNone(t *testing.T) {
+	model := newUnreadableTimeSource(5, func(id int) bool { return id > 3 })
+	model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(4)}
+	require.Equal(t, []string{"000/4", "000/5"}, requireWalk(t, newModelFederation(t, []*modelSource{model}).node, request))
+}

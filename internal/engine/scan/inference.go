@@ -36,13 +36,32 @@ func (r *reader) classifyFirstRows(ctx context.Context, reply *Reply) error {
 	switch {
 	case err != nil:
 	case !leadsStream:
-		for index := range rowCount {
-			reply.IsKeyInferred[index] = true
-		}
+		return r.inferFirstKeys(ctx, reply, rowCount)
 	case !reply.IsKeyInferred[0] && r.isAtRangeStart() && reply.request.origin == position.FirstKey && r.position.Tail != position.TailPresent:
 		r.position.Tail = position.TailAbsent
 	}
 	return err
+}
+
+// inferFirstKeys gives an inferred key to the first rowCount rows of reply. If a range holds only rows without a value, it ends
+// before them instead, since the read without a range has them as its tail.
+func (r *reader) inferFirstKeys(ctx context.Context, reply *Reply, rowCount int) error {
+	if reply.request.origin.HasValue() && !r.stream.rules.CanSeekTail && !r.startsAtBound && r.bound == position.FirstKey &&
+		rowCount == reply.CountRows() && !reply.HasInferredKey(0, rowCount) && !r.position.Inference.HasLeadingTies {
+		next, err := r.findKeyAfter(ctx, reply, position.FirstKey, maxProbeRows, hasAnyValue)
+		if err != nil {
+			return err
+		}
+		if !next.isFound {
+			r.position.Tail = position.TailPresent
+			reply.truncateRows(0)
+			return nil
+		}
+	}
+	for index := range rowCount {
+		reply.IsKeyInferred[index] = true
+	}
+	return nil
 }
 
 // leadsStream reports whether the first rowCount rows of reply, which have no value, precede every key of the stream.

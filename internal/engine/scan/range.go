@@ -156,7 +156,7 @@ func (r *reader) applyRange(reply *Reply) {
 	}
 	if end := sort.Search(len(reply.Keys), func(index int) bool { return reply.Keys[index].Compare(bound) >= 0 }); end < len(reply.Keys) {
 		reply.endsWithUnreadableKey = reply.endsWithUnreadableKey && reply.Keys[end] == position.LastKey
-		if r.bound == position.FirstKey && end+r.window.CountRows() > 0 {
+		if r.bound == position.FirstKey && end+r.window.CountRows() > 0 && !r.stream.IsBackward { // Backward, those rows may end both orders.
 			r.position.Tail = position.TailPresent
 		}
 		reply.truncateRows(end)

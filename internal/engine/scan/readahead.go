@@ -115,7 +115,7 @@ func (r *reader) readAddressesAhead(ctx context.Context, head *pendingRead, miss
 	s, current := r.stream, &r.position
 	overlap, maxCount := r.getPlannedOverlap(), s.getMaxParallelReads()
 	joinsPages := s.CursorType == source.CursorPageNumber || s.Capabilities.MaxPageSize == 1
-	if joinsPages || current.Replay.IsActive {
+	if joinsPages || current.Replay.IsActive || r.spansReplies() {
 		overlap = 0
 	}
 	index, end := s.getRowIndex(head.request.cursor)+int64(head.request.limit), current.Hint.Index+current.Hint.Skip+missingRows

@@ -39,7 +39,7 @@ type reader struct {
 	retryCount, replayCount int
 	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
 	hasLedBack bool
-	// leadBackCount counts such replies, also if a change of the source may explain them.
+	// leadBackCount counts the recurrences of such replies, also if a change of the source may explain them.
 	leadBackCount int
 	// recorded holds the reply with the last new row and those after it.
 	recorded []recordedReply
@@ -327,7 +327,7 @@ func (r *reader) passReplyEnd(reply *Reply, hasNewRows bool) {
 		r.discardReadAhead()
 	case hasNewRows && s.HasStableCursors():
 		hint.Cursor = reply.next
-	case hasNewRows && (canLengthen || s.CursorType == source.CursorOffset):
+	case hasNewRows && (canLengthen || s.CursorType == source.CursorOffset && !r.spansReplies()):
 	default:
 		hint.Next = reply.next
 		hint.NextOffset = hint.Skip
@@ -335,6 +335,12 @@ func (r *reader) passReplyEnd(reply *Reply, hasNewRows bool) {
 	if hasNewRows && !s.rules.HasFixedTies && len(r.readAhead) == 0 && s.rules.CanReopen(&r.position) && s.canSeek(r.position.Key) {
 		r.position = r.position.Rewind(s.Layout)
 	}
+}
+
+// spansReplies reports whether the consumed rows that verify the position fill a reply.
+func (r *reader) spansReplies() bool {
+	s := r.stream
+	return s.rules.CountOverlapRows(&r.position.Proof) >= int64(max(s.Capabilities.MaxPageSize, 2))
 }
 
 // newEmptyBatch returns the batch of a step that has changed only how the position is reached.

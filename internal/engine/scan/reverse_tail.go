@@ -15,7 +15,7 @@ import (
 func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch) error {
 	isFiltered := batch.Checkpoints.Origin == position.LastKey
 	mayRepeat := isFiltered && s.position.Inference.HasConsumedRows
-	if canTurn := s.CanTurn && (s.Capabilities.MaySortNullsLast || isFiltered && !s.IsBackward); !canTurn && !mayRepeat {
+	if canTurn := s.CanTurn && (s.Capabilities.MaySortNullsLast || isFiltered && !s.IsBackward); !canTurn && !mayRepeat && !s.isBackwardWithFixedNulls {
 		return nil
 	}
 	start := slices.IndexFunc(batch.Matches, func(match position.Match) bool { return batch.Keys[match.Index] == position.LastKey })
@@ -29,6 +29,9 @@ func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch
 		}
 		s.isTailIrreversible = &hasTime
 	}
+	if s.isBackwardWithFixedNulls && *s.isTailIrreversible { // They end the user's order, so they do not precede its first page.
+		batch.Matches = batch.Matches[:start]
+	}
 	for index := start; index < len(batch.Matches); index++ {
 		match := &batch.Matches[index]
 		match.IsIrreversible = *s.isTailIrreversible || batch.HasInferredKey(match.Index, match.Index+1)
@@ -37,14 +40,19 @@ func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch
 	return nil
 }
 
-// learnSharedLead sets hasSharedLead once a backward stream isAtTail.
-func (s *Stream) learnSharedLead(ctx context.Context, isAtTail bool) error {
-	if !s.needsLeadProbe || !isAtTail {
+// learnSharedLead sets hasSharedLead once a backward stream isAtEitherEnd.
+func (s *Stream) learnSharedLead(ctx context.Context, isAtEitherEnd bool) error {
+	if !s.needsLeadProbe || !isAtEitherEnd {
 		return nil
 	}
 	hasSharedLead, err := s.probeSharedLead(ctx)
 	s.hasSharedLead.Store(hasSharedLead)
 	s.needsLeadProbe = err != nil
+	if hasSharedLead && s.position.Key == position.FirstKey { // These rows come at the end.
+		s.position = s.position.SkipTo(position.StartAfter(position.FirstKey, s.Ordering.IsDescending).Key)
+		abandonRanges(&s.position)
+		s.ranges = []*keyRange{s.newOpenRange(s.position)}
+	}
 	return err
 }
 

@@ -24,6 +24,8 @@ type Stream struct {
 	readsKeys bool
 	// startsAtKey is true if the walk has started at a key, and has consumed no row of this source before this stream.
 	startsAtKey bool
+	// isBackwardWithFixedNulls is true if the walk runs backward, and the rows without a time may keep their end in both orders.
+	isBackwardWithFixedNulls bool
 	// hasSharedLead is true if the walk runs backward, and the rows without a time that precede its first page lead this order too.
 	hasSharedLead atomic.Bool
 
@@ -84,7 +86,8 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	}
 	mayHaveFixedNulls := s.Capabilities.MaySortNullsLast && s.Class == position.Seekable && !hasConjunct(s.Pushed, s.isKeyPredicate)
 	s.Capabilities.MaySortNullsLast = mayHaveFixedNulls && !s.IsBackward // Rows that end both orders do not precede the first page.
-	s.needsLeadProbe = mayHaveFixedNulls && s.IsBackward
+	s.isBackwardWithFixedNulls = mayHaveFixedNulls && s.IsBackward
+	s.needsLeadProbe = s.isBackwardWithFixedNulls
 	if !s.isRangeOf(&s.position) {
 		s.position = s.position.Rewind(s.Layout)
 	}
@@ -160,7 +163,7 @@ func (k *keyRange) collectBatch(ctx context.Context) error {
 // Next reads one batch toward demand, which must have missing rows. After an error the stream is at the same position, so
 // the call can be repeated. Requests for later batches may outlive the call, until ctx is done.
 func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Batch, error) {
-	if err := s.learnSharedLead(ctx, s.position.Key == position.LastKey); err != nil {
+	if err := s.learnSharedLead(ctx, !s.position.Key.HasValue()); err != nil {
 		return nil, err
 	}
 	head := s.ranges[0]

@@ -1,8 +1,6 @@
 package unordered
 
 import (
-	"slices"
-
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
 )
@@ -10,17 +8,22 @@ import (
 // Consumed rows that move forward together look like rows after an insertion. But they leave behind the successor, the first
 // unread row.
 
-// findSuccessor returns the index of the first of hashes that may be the successor of current, or -1.
-func findSuccessor(current *position.Position, hashes []uint64) int {
+// findSuccessor returns the index of the first of hashes that may be the successor of current, or -1. It looks no further than
+// maxShift rows before expectedCut, since more rows would often match its 16 bits by chance.
+func findSuccessor(current *position.Position, hashes []uint64, expectedCut int64) int {
 	successor := current.Detectors.Successor
-	return slices.IndexFunc(hashes, func(hash uint64) bool { return successor != 0 && uint16(hash) == successor })
+	for index := max(expectedCut-maxShift, 0); successor != 0 && index < int64(len(hashes)); index++ {
+		if uint16(hashes[index]) == successor {
+			return int(index)
+		}
+	}
+	return -1
 }
 
-// passSuccessor records that a replay, which knows of no move yet, passes the successor among hashes. Beyond a few thousand
-// rows, a match of its 16 bits would mostly be chance.
+// passSuccessor records that a replay, which knows of no move yet, passes the successor among hashes.
 func passSuccessor(current *position.Position, hashes []uint64) {
-	replay, index := &current.Replay, findSuccessor(current, hashes)
-	if distance := current.Hint.Skip - int64(index); index >= 0 && distance > 0 && distance <= 4*maxShift && replay.MovedAnchorShift == 0 {
+	replay, index := &current.Replay, findSuccessor(current, hashes, current.Hint.Skip)
+	if index >= 0 && int64(index) < current.Hint.Skip && replay.MovedAnchorShift == 0 {
 		replay.HasPassedSuccessor = true
 	}
 }
@@ -28,7 +31,7 @@ func passSuccessor(current *position.Position, hashes []uint64) {
 // locateBySuccessor moves the position back to a successor that the anchor has passed, or has it sought. anchorIndex may be -1.
 func (l *locator) locateBySuccessor(anchorIndex int) (_ verify.Result, isDecided bool) {
 	current, replay := l.current, &l.current.Replay
-	shift, index := int64(anchorIndex+1)-l.ExpectedCut, findSuccessor(current, l.Hashes)
+	shift, index := int64(anchorIndex+1)-l.ExpectedCut, findSuccessor(current, l.Hashes, l.ExpectedCut)
 	switch {
 	case current.Detectors.Successor == 0 || current.Detectors.Candidate.Result != position.CheckNone:
 		return verify.Result{}, false

@@ -63,7 +63,7 @@ func (r *tieRun) locate(wasOrdered bool) (Result, error) {
 	hasDigest := current.TieDigest != position.UnknownDigest || current.TieCount == 0
 	cut, hasAllTies := r.findCut(current.TieCount)
 	if hasAllTies && hasDigest && r.digestTiesBefore(cut) == current.TieDigest {
-		current.IsRunChecked = !isOrdered && (current.IsRunChecked || current.Replay.IsActive)
+		current.IsRunChecked = current.IsRunChecked || current.Replay.IsActive
 		return r.accept(cut), nil
 	}
 	if isOrdered && current.TieCount > 0 {
@@ -142,7 +142,7 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 		tieCount++
 		digest = position.AddToDigest(digest, current.Anchor.Bits)
 	}
-	trustsOrder := current.TieCount >= position.MinOrderedTies || current.TieDigest == position.UnknownDigest || !r.rules.HasKey
+	trustsOrder := r.trustsOrder()
 	hasUnreadTie := !trustsOrder && tieCount >= current.TieCount && digest != current.TieDigest
 	switch {
 	case cut == 0 && r.segment.Start != StartOfRange:
@@ -164,9 +164,14 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 	}
 	if !hasAnchor {
 		r.markInferredRows()
-		current.IsRunChecked = trustsOrder && (current.IsRunChecked || current.Replay.IsActive)
 	}
+	current.IsRunChecked = (trustsOrder || hasAnchor) && (current.IsRunChecked || current.Replay.IsActive && r.isWhole)
 	return r.accept(cut), nil
+}
+
+// trustsOrder reports whether a tie that appears before the anchor in the declared order counts as inserted.
+func (r *tieRun) trustsOrder() bool {
+	return r.current.TieCount >= position.MinOrderedTies || r.current.TieDigest == position.UnknownDigest || !r.rules.HasKey
 }
 
 // needsEarlierTies reports whether the run has changed or shifted, and must be read from its start. The ties before the segment
@@ -178,8 +183,10 @@ func (r *tieRun) needsEarlierTies(cut int, hasChanged bool) bool {
 		return false
 	case !r.rules.HasKey:
 		return shift > 0 && r.rules.IsAddressable()
+	case r.current.TieDigest == position.UnknownDigest: // After a turn, the count is only a lower bound.
+		return false
 	}
-	return hasChanged || shift != 0 && !r.segment.HasLedBack
+	return hasChanged || shift != 0 && !r.segment.HasLedBack && (r.rules.IsAddressable() || !r.current.IsRunChecked)
 }
 
 // followsInferredKey reports whether the row before cut has an inferred key. Only a consumed row after it shows that it was consumed.
@@ -215,7 +222,10 @@ func (r *tieRun) accept(cut int) Result {
 	}
 	result := NewFound(cut)
 	result.IsUnverified = !isOrdered && !r.hasStart
-	if r.hasStart && (!isOrdered || r.current.TieCount < position.MinOrderedTies && r.rules.HasKey) {
+	if !isOrdered && !r.isEnded && r.current.TieCount >= int64(r.rules.MaxPageSize) {
+		// A tie that lies between two of these replies breaks the digest later, so only the end of the run needs them consecutive.
+		result.IsUnverified = true
+	} else if r.hasStart && (!isOrdered || r.current.TieCount < position.MinOrderedTies && r.rules.HasKey) {
 		result.FirstEvidence = max(r.start-1, 0)
 	}
 	return result

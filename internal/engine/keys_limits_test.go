@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -168,18 +169,31 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 
 // TestChangesAroundRunsOfHiddenTimes is the same for runs of any length, whose times the source may also leave out.
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
-		model := newModelSource(random, pick(random, 40, 40, 400), true)
-		model.omitsHiddenTimes = random.IntN(3) > 0
-		model.capabilities.MaySortNullsLast = model.omitsHiddenTimes && model.timelessShare > 0 || random.IntN(3) == 0
-		for range pick(random, 1, 1, 2, 5) {
-			run := model.rows[random.IntN(len(model.rows)):]
-			for index := range min(pick(random, 1, 1, 3, len(model.rows)/2), len(run)) {
-				run[index].hidesTime = true
-			}
+	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 82001127)
+}
+
+// These sources send no time at all when the walk starts, and sort by times that they leave out.
+func TestSourceThatOmitsEveryTimeLosesNoRow(t *testing.T) {
+	for _, seed := range []uint64{82001148, 83000150} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			knownbug.Run(t, "lost rows", func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(seed)) })
+			})
+		})
+	}
+}
+
+func checkRunsOfHiddenTimes(t *testing.T, random *rand.Rand) {
+	model := newModelSource(random, pick(random, 40, 40, 400), true)
+	model.omitsHiddenTimes = random.IntN(3) > 0
+	model.capabilities.MaySortNullsLast = model.omitsHiddenTimes && model.timelessShare > 0 || random.IntN(3) == 0
+	for range pick(random, 1, 1, 2, 5) {
+		run := model.rows[random.IntN(len(model.rows)):]
+		for index := range min(pick(random, 1, 1, 3, len(model.rows)/2), len(run)) {
+			run[index].hidesTime = true
 		}
-		checkHiddenTimes(t, random, model)
-	}, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 82001127)
+	}
+	checkHiddenTimes(t, random, model)
 }
 
 func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {

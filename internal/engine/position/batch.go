@@ -177,9 +177,12 @@ func (b *Batch) updateDetectors(position *Position, ties, following []uint64) {
 	if len(ties) > 1 {
 		detectors.Predecessor = uint16(ties[len(ties)-2])
 	}
-	detectors.Successor = 0
+	detectors.Successor, detectors.SuccessorHighBits = 0, 0
 	if len(following) > 0 {
 		detectors.Successor = uint16(following[0])
+		if position.TieCount+int64(len(ties)) >= minWideSuccessorTies {
+			detectors.SuccessorHighBits = uint16(following[0] >> neighborWidth)
+		}
 	}
 	historyLength := b.Rules.MaxHistoryLength
 	if position.HasIDTrend() {

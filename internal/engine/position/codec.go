@@ -172,6 +172,9 @@ func (c *Codec) codeKeylessProof(layout Layout, position *Position, detail Detai
 	c.codeDetectors(layout, position)
 	if successor := &position.Detectors.Successor; detail == DetailFull && layout.Class == Unordered && c.CodeFlag(*successor != 0) {
 		bitstream.CodeBits(c.Codec, successor, neighborWidth)
+		if position.TieCount >= minWideSuccessorTies && !c.IsFormat3 {
+			bitstream.CodeBits(c.Codec, &position.Detectors.SuccessorHighBits, neighborWidth)
+		}
 	}
 }
 

@@ -16,12 +16,16 @@ type Detectors struct {
 	// Predecessor and Successor hold the low bits of the hashes of the rows before and after the anchor, or zero.
 	Predecessor, Successor uint16
 	// FirstRow does so for the first row of the stream.
-	FirstRow  uint16
-	Candidate DuplicateCandidate
+	FirstRow uint16
+	// SuccessorHighBits holds the next 16 bits of the hash of the successor, or zero. A replay compares it with every consumed row.
+	SuccessorHighBits uint16
+	Candidate         DuplicateCandidate
 }
 
 const (
 	firstEpochLength = 32
+	// minWideSuccessorTies is the number of consumed rows from which a position has Detectors.SuccessorHighBits.
+	minWideSuccessorTies = 256
 	// ShortRankShift is the number of low bits of Detectors.Extreme that a full token drops.
 	ShortRankShift = 8
 )

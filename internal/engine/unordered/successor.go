@@ -8,13 +8,16 @@ import (
 // Consumed rows that move forward together look like rows after an insertion. But they leave behind the successor, the first
 // unread row.
 
-// findSuccessor returns the index of the first of hashes that may be the successor of current, or -1. It looks no further than
-// maxShift rows before expectedCut, since more rows would often match its 16 bits by chance.
+// findSuccessor returns the index of the first of hashes that may be the successor of current, or -1. More than maxShift rows before
+// expectedCut, 16 bits often match by chance, so it takes 32. The first row of the stream does not count there: an edit has moved it.
 func findSuccessor(current *position.Position, hashes []uint64, expectedCut int64) int {
-	successor := current.Detectors.Successor
-	for index := max(expectedCut-maxShift, 0); successor != 0 && index < int64(len(hashes)); index++ {
-		if uint16(hashes[index]) == successor {
-			return int(index)
+	lowBits, highBits := current.Detectors.Successor, current.Detectors.SuccessorHighBits
+	for index, hash := range hashes {
+		if lowBits == 0 || uint16(hash) != lowBits || highBits != 0 && uint16(hash>>16) != highBits {
+			continue
+		}
+		if isFirstRow := index == 0 && !current.Hint.Cursor.Valid; expectedCut-int64(index) <= maxShift || highBits != 0 && !isFirstRow {
+			return index
 		}
 	}
 	return -1

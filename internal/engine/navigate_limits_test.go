@@ -179,3 +179,16 @@ func TestRangeThatHoldsOnlyRowsWithoutATimeRepeatsNone(t *testing.T) {
 	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(4)}
 	require.Equal(t, []string{"000/4", "000/5"}, requireWalk(t, newModelFederation(t, []*modelSource{model}).node, request))
 }
+
+// The backward walk passes row 1, which has an unreadable time and ties with its neighbor against the order of ids.
+func TestUnreadableTimeAfterThePageDoesNotChangeThePreviousPage(t *testing.T) {
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
+	listed.capabilities.OrdersTiesByID, listed.capabilities.MaxPageSize = true, 10
+	for id := 100; id < 200; id++ {
+		listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, id))
+	}
+	listed.rows = append(listed.rows, formatTimedRow(2, 1), `{"id":"1","time":"n/a"}`, formatTimedRow(0, 2))
+	node := newListEngine(t, listed)
+	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(15)})
+	require.Equal(t, listRowNames(first.Rows), listRowsBefore(t, node, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
+}

@@ -42,7 +42,9 @@ func CheckTieOrder(rules *position.Rules, current *position.Position, rows *posi
 	}
 	keptByRows := rules.IDTrends
 	for index := 1; index < rows.CountRows() && keptByRows != 0; index++ {
-		if !rules.HasKey || rows.Keys[index] == rows.Keys[index-1] {
+		// The source does not order a row with an inferred key by id, which matters only from the position on.
+		isPassedInference := rules.HasKey && rows.HasInferredKey(index-1, index+1) && rows.Keys[index].Compare(current.Key) < 0
+		if !rules.HasKey || rows.Keys[index] == rows.Keys[index-1] && !isPassedInference {
 			keptByRows &= ListIDTrends(rows.IDs[index-1], rows.IDs[index])
 		}
 	}

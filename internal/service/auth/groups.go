@@ -68,7 +68,7 @@ func (o *OIDC) searchGroups(ctx context.Context, verified *verifiedToken, access
 }
 
 func (s *groupSearch) buildUser(subject string) user {
-	resolved := user{Subject: subject, Name: cmp.Or(s.name, subject), Groups: s.groups}
+	resolved := user{Subject: subject, Name: cmp.Or(s.name, subject), Groups: s.groups, HasAllGroups: true}
 	if len(resolved.Groups) == 0 {
 		resolved.DenialReason = s.explainDenial()
 	}

@@ -89,6 +89,7 @@ func (o *OIDC) redirectToProgram(writer http.ResponseWriter, request *http.Reque
 	parameters := url.Values{"state": {program.State}}
 	grant.CodeChallenge = program.CodeChallenge
 	if problem == nil {
+		grant.User = o.compactSession(grant.User, max(maxSessionBytes-len(grant.RefreshToken), minSessionBytes))
 		parameters.Set("code", o.cookies.seal(codePurpose, grant, o.getTime()))
 	} else {
 		parameters.Set("error", "access_denied")
@@ -182,5 +183,5 @@ func (o *OIDC) renewUser(ctx context.Context, previous user, tokens *oauth2.Toke
 		return user{}, api.NewProblem(api.CodeUnauthenticated, "the renewal has no ID token, and %s", search.explainDenial())
 	}
 	search.name = cmp.Or(previous.Name, search.name)
-	return o.compactSession(search.buildUser(previous.Subject)), nil
+	return o.compactSession(search.buildUser(previous.Subject), maxSessionBytes), nil
 }

@@ -10,15 +10,21 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-// maxSessionBytes bounds the JSON of a user, so that it stays below maxCookieBytes when it is sealed.
-const maxSessionBytes = 2900
+const (
+	// maxSessionBytes bounds the JSON of a user, so that the response header that carries it sealed stays below 4 KiB,
+	// the default proxy_buffer_size of nginx.
+	maxSessionBytes = 2300
+	// minSessionBytes is the JSON of a user that is never compacted to make space for a refresh token.
+	minSessionBytes = 300
+)
 
 // user holds the claims that fedsearch uses. It is the content of a session.
 type user struct {
 	Subject string `json:"s"`
 	Name    string `json:"n"`
-	// Groups holds all groups of the user, unless GrantDigest is set.
-	Groups []string `json:"g"`
+	// Groups holds only the groups that had a grant, unless HasAllGroups is true.
+	Groups       []string `json:"g"`
+	HasAllGroups bool     `json:"a,omitempty"`
 	// GrantDigest is set if the session holds only the groups that had a grant. It identifies the keys of auth.grants,
 	// and the session is valid only as long as they stay the same.
 	GrantDigest []byte `json:"v,omitempty"`
@@ -28,9 +34,9 @@ type user struct {
 	DenialReason string `json:"d,omitempty"`
 }
 
-func (u *user) fitsInCookie() bool {
+func (u *user) countJSONBytes() int {
 	encoded, _ := json.Marshal(u) // Strings and bytes always encode.
-	return len(encoded) <= maxSessionBytes
+	return len(encoded)
 }
 
 func computeGrantDigest(sortedGroups []string) []byte {
@@ -38,14 +44,14 @@ func computeGrantDigest(sortedGroups []string) []byte {
 	return digest[:16]
 }
 
-// compactSession returns the most complete form of caller that fits in a cookie.
-func (o *OIDC) compactSession(caller user) user {
-	if caller.fitsInCookie() {
+// compactSession returns the most complete form of caller whose JSON has at most maxBytes, or else the form with GroupMask.
+func (o *OIDC) compactSession(caller user, maxBytes int) user {
+	if caller.countJSONBytes() <= maxBytes || caller.GroupMask != nil {
 		return caller
 	}
 	caller.DenialReason = o.buildIdentity(caller).DenialReason
-	caller.Groups, caller.GrantDigest = o.grants.selectGroups(caller.Groups), o.grantDigest
-	if caller.fitsInCookie() {
+	caller.Groups, caller.HasAllGroups, caller.GrantDigest = o.grants.selectGroups(caller.Groups), false, o.grantDigest
+	if caller.countJSONBytes() <= maxBytes {
 		return caller
 	}
 	caller.GroupMask = make([]byte, (len(o.grantedGroups)+7)/8)
@@ -63,7 +69,7 @@ func (o *OIDC) authenticateSession(purpose, session, refusal string) (Identity, 
 	if !ok || o.getTime().Sub(issuedAt) >= o.settings.SessionLifetime {
 		return Identity{}, api.NewProblem(api.CodeUnauthenticated, "%s", refusal)
 	}
-	if caller.GrantDigest != nil && !slices.Equal(caller.GrantDigest, o.grantDigest) {
+	if !o.hasAllGrantedGroups(&caller) {
 		return Identity{}, api.NewProblem(api.CodeUnauthenticated, "the groups in auth.grants have changed since the session began")
 	}
 	if caller.GroupMask != nil {
@@ -74,6 +80,18 @@ func (o *OIDC) authenticateSession(purpose, session, refusal string) (Identity, 
 		}
 	}
 	return o.buildIdentity(caller), nil
+}
+
+// hasAllGrantedGroups returns false if auth.grants may name a group of the user that the session has left out.
+func (o *OIDC) hasAllGrantedGroups(session *user) bool {
+	switch {
+	case session.HasAllGroups:
+		return true
+	case session.GrantDigest != nil:
+		return slices.Equal(session.GrantDigest, o.grantDigest)
+	}
+	// Release 311a144 stored the granted groups without a digest, so the grants at the start of this process stand in for it.
+	return slices.Equal(*o.provider.initialGrantDigest.Load(), o.grantDigest) && len(o.grants.selectGroups(session.Groups)) == len(session.Groups)
 }
 
 // buildIdentity applies the current grants to the groups of caller.

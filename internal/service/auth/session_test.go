@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/service/auth/authtest"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // reloadGrants returns the authenticator that follows previous after a reload.
@@ -93,5 +95,67 @@ func TestSessionFitsInACookieAtEveryLength(t *testing.T) {
 	for length := 2800; length < 3100; length += 10 {
 		provider.SignInClaims = authtest.Claims{"sub": "u1", "groups": []string{"support", fmt.Sprintf("%*s", length, "")}}
 		assert.Equal(t, []string{"tickets"}, listReadableSources(requireIdentity(t, authenticator, signInBrowser(t, authenticator))))
+	}
+}
+
+// newUnmarkedSessionRequest returns a request with a session in the format of release 311a144, which holds only granted groups.
+func newUnmarkedSessionRequest(authenticator *OIDC, grantedGroups ...string) *http.Request {
+	session := authenticator.cookies.seal(sessionCookieName, map[string]any{"s": "u1", "n": "u1", "g": grantedGroups}, authenticator.getTime())
+	return newCookieRequest("/", &http.Cookie{Name: authenticator.cookies.qualifyName(sessionCookieName), Value: session})
+}
+
+// restartWithGrants returns the authenticator of a new process with the keys of previous.
+func restartWithGrants(t *testing.T, previous *OIDC, grants map[string][]string) *OIDC {
+	t.Helper()
+	return reloadGrants(t, &OIDC{settings: previous.settings, cookies: previous.cookies, provider: NewProvider(previous.settings.Issuer)}, grants)
+}
+
+func TestUnmarkedSessionEndsWhenGrantedGroupsChange(t *testing.T) {
+	grants := map[string][]string{"legal": {"mail-*"}, "support": {"tickets"}}
+	upgraded := restartWithGrants(t, newTestOIDC(t, authtest.StartProvider(t)), grants)
+	request := newUnmarkedSessionRequest(upgraded, "legal", "support")
+	assert.Equal(t, sourceNames, listReadableSources(requireIdentity(t, reloadGrants(t, upgraded, grants), request)))
+
+	_, problem := reloadGrants(t, upgraded, map[string][]string{"legal": {"mail-de"}, "legal-fr": {"mail-fr"}, "support": {"tickets"}}).Authenticate(request)
+	assertProblem(t, problem, api.CodeUnauthenticated, "auth.grants have changed")
+	_, problem = restartWithGrants(t, upgraded, map[string][]string{"legal-new": {"mail-*"}, "support": {"tickets"}}).Authenticate(request)
+	assertProblem(t, problem, api.CodeUnauthenticated, "auth.grants have changed")
+}
+
+func TestUnmarkedSessionEndsWhenARestartAddsAGrantedGroup(t *testing.T) {
+	knownbug.Run(t, "the session lacks a source", func(t *testing.T) {
+		grants := map[string][]string{"legal": {"mail-de"}, "legal-fr": {"mail-fr"}, "support": {"tickets"}}
+		upgraded := restartWithGrants(t, newTestOIDC(t, authtest.StartProvider(t)), grants)
+		// The user is in legal-fr too, which had no grant at the sign-in.
+		if identity, problem := upgraded.Authenticate(newUnmarkedSessionRequest(upgraded, "legal", "support")); problem == nil {
+			assert.Equal(t, sourceNames, listReadableSources(identity), "the session lacks a source")
+		}
+	})
+}
+
+// By default, nginx answers 502 to a response whose header exceeds 4 KiB.
+func TestCallbackHeaderFitsInAProxyBuffer(t *testing.T) {
+	const maxHeaderBytes = 4096 - 400 // The server adds the status line and its own fields.
+	provider := authtest.StartProvider(t)
+	authenticator := newTestOIDC(t, provider)
+	requireShortHeader := func(recorder *httptest.ResponseRecorder) {
+		var header strings.Builder
+		require.NoError(t, recorder.Header().Write(&header))
+		require.LessOrEqual(t, header.Len(), maxHeaderBytes)
+	}
+	for groups := []string{"support"}; len(groups) < 60; {
+		groups = append(groups, fmt.Sprintf("CN=department-group-%02d,OU=Groups,DC=corp,DC=example,DC=com", len(groups)))
+		provider.SignInClaims = authtest.Claims{"sub": "u1", "groups": groups}
+		recorder := httptest.NewRecorder()
+		require.Nil(t, authenticator.FinishSignIn(recorder, requestCallback(t, authenticator, "")))
+		requireShortHeader(recorder)
+
+		grant := programGrant{RefreshToken: strings.Repeat("r", 1500)}
+		_, isValid := authenticator.cookies.open(sessionCookieName, getLastCookie(t, recorder).Value, &grant.User)
+		require.True(t, isValid)
+		program := &programRequest{RedirectURI: "http://127.0.0.1:50000/callback", State: strings.Repeat("s", 26), CodeChallenge: strings.Repeat("c", codeChallengeLength)}
+		recorder = httptest.NewRecorder()
+		authenticator.redirectToProgram(recorder, httptest.NewRequest(http.MethodGet, "/auth/callback", nil), program, grant, nil)
+		requireShortHeader(recorder)
 	}
 }

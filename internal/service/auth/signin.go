@@ -143,7 +143,7 @@ func (o *OIDC) readTokens(ctx context.Context, tokens *oauth2.Token) (*verifiedT
 	if problem != nil {
 		return nil, programGrant{}, problem
 	}
-	return verified, programGrant{User: o.compactSession(search.buildUser(verified.Subject)), RefreshToken: tokens.RefreshToken}, nil
+	return verified, programGrant{User: o.compactSession(search.buildUser(verified.Subject), maxSessionBytes), RefreshToken: tokens.RefreshToken}, nil
 }
 
 // SignOut does not redirect to the web page, which would sign the user in again at once.

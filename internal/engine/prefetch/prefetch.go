@@ -17,6 +17,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
+// waitingSourceBytes is the memory of one source's plan, two states and demand in a page that is not admitted yet.
+const waitingSourceBytes = 1 << 10
+
 // Source is one source of a page.
 type Source struct {
 	Definition scan.Definition
@@ -132,8 +135,15 @@ func (p *Prefetcher) resumeWorkers() {
 // which the caller reserves in the result. The first call of Next calls Admit unless that was done.
 func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	total, filterBytes, unmeasured := p.estimateFirstDemands()
+	accountID := limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames)
 	if len(unmeasured) > 0 {
+		// Without a lease, a node that has just started would let any number of pages wait.
+		waitingLease, err := p.options.Limiter.Admit(p.ctx, accountID, limiter.Cheap, limiter.PageOverheadBytes+int64(p.options.SourceCount)*waitingSourceBytes)
+		if err != nil {
+			return nil, err
+		}
 		waitUntilMeasured(p.ctx, unmeasured)
+		waitingLease.Release()
 		total, filterBytes, _ = p.estimateFirstDemands()
 	}
 	pageClass := limiter.Cheap
@@ -145,7 +155,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	} else if total.isScan() {
 		pageClass = limiter.Bulk
 	}
-	lease, err := p.options.Limiter.Admit(p.ctx, limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames), pageClass, limiter.PageOverheadBytes+heldBytes+filterBytes+extraBytes)
+	lease, err := p.options.Limiter.Admit(p.ctx, accountID, pageClass, limiter.PageOverheadBytes+heldBytes+filterBytes+extraBytes)
 	if err != nil {
 		return nil, err
 	}

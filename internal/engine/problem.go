@@ -12,7 +12,19 @@ import (
 // maxFailuresInDetail bounds the failures that a problem's detail repeats from its list of sources.
 const maxFailuresInDetail = 3
 
+func isGatewayOverload(failure api.SourceFailure) bool {
+	return source.IsGatewayOverload(failure.Code, failure.Detail)
+}
+
+// newProblemWithSources leaves out a source whose gateway was overloaded. If no other has failed, the code is overloaded.
 func newProblemWithSources(code api.ErrorCode, failures []api.SourceFailure, advice string) *api.Problem {
+	hasGatewayOverload := slices.ContainsFunc(failures, isGatewayOverload)
+	failures = slices.DeleteFunc(slices.Clone(failures), isGatewayOverload)
+	if hasGatewayOverload && len(failures) == 0 {
+		problem := newOverloadedProblem()
+		problem.Detail = "a gateway has reached its memory_limit; retry with the same request"
+		return problem
+	}
 	var parts []string
 	for _, failure := range failures[:min(len(failures), maxFailuresInDetail)] {
 		parts = append(parts, fmt.Sprintf("source %q: %s: %s", failure.Source, failure.Code, failure.Detail))

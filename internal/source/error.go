@@ -3,6 +3,7 @@ package source
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -38,6 +39,15 @@ func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
 func IsAuthenticationFailure(err error) bool {
 	failure, isFailure := errors.AsType[*Error](err)
 	return isFailure && failure.IsAuthenticationFailure
+}
+
+// GatewayOverloadDetail is the detail of the rate_limited failure with which a gateway of any release refuses a request for which
+// it has no memory. It is part of the protocol.
+const GatewayOverloadDetail = "the requests in flight use all of memory_limit"
+
+// IsGatewayOverload reports whether a failure with this code and detail says nothing about the source behind a gateway.
+func IsGatewayOverload(code api.SourceCode, detail string) bool {
+	return code == api.SourceRateLimited && strings.HasSuffix(detail, GatewayOverloadDetail)
 }
 
 // IsRetryable reports whether another attempt may not meet this failure. Rejected credentials are not sent again unless the

@@ -63,7 +63,7 @@ func (g *Gateway) classifyError(err error) *source.Error {
 		return source.Errorf(api.SourceTimeout, "the reply was not complete in time; if the source is slow and not down, "+
 			"lower max_scan_requests from %d, or raise source_timeout from %v", g.settings.MaxScanRequests, g.settings.SourceTimeout)
 	case errors.Is(err, limiter.ErrOverloaded):
-		return source.Errorf(api.SourceRateLimited, "the requests in flight use all of memory_limit")
+		return source.Errorf(api.SourceRateLimited, source.GatewayOverloadDetail)
 	}
 	// The text of an unknown error may hold row content.
 	return source.Errorf(api.SourceInvalidResponse, "internal error of type %T", err)

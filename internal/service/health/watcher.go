@@ -113,7 +113,7 @@ func (w *Watcher) finishProbe(latency time.Duration, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	failure, isSourceFailure := errors.AsType[*source.Error](err)
-	if err == nil || isSourceFailure {
+	if err == nil || isSourceFailure && !source.IsGatewayOverload(failure.Code, failure.Detail) {
 		w.recordObservation(latency, failure)
 	}
 	w.isProbing = false

@@ -212,10 +212,20 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 			}
 			tickCount++
 			if tickCount == maxTickCount {
-				q.abandon(pending, timeoutErr)
+				q.abandon(pending, q.attributeTimeout(timeoutErr))
 			}
 		}
 	}
+}
+
+// attributeTimeout returns the refusal of an overloaded gateway if that has slowed the queue, and otherwise timeoutErr.
+func (q *queue) attributeTimeout(timeoutErr error) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.quota.isPacedByGatewayOverload(time.Now()) {
+		return q.quota.lastRefusal
+	}
+	return timeoutErr
 }
 
 // getQueueTimeoutFactor returns how many timeouts a waiter may wait, or 0 for no limit. Overload is shed by refusing the first

@@ -59,6 +59,8 @@ type quota struct {
 	pauseStartTime, pauseEndTime time.Time
 	// firstRefusalTime is when the refusals since the last success began, or zero.
 	firstRefusalTime time.Time
+	// lastRefusal is the last failure that asked for a pause. No success clears it.
+	lastRefusal *source.Error
 }
 
 // setDeclaredRate takes 0 for no limit. The requests that were sent ahead of the previous rate are repaid at the new one.
@@ -140,6 +142,7 @@ func (q *quota) recordSuccess(sendTime time.Time) {
 
 // recordRefusal pauses the source after a failure for which asksForPause is true.
 func (q *quota) recordRefusal(failure *source.Error, sendTime, now time.Time) {
+	q.lastRefusal = failure
 	if q.firstRefusalTime.IsZero() {
 		q.firstRefusalTime = now
 		q.isConfirmed = now.Sub(q.pauseStartTime) <= learnedRateLifetime
@@ -166,6 +169,12 @@ func (q *quota) recordRefusal(failure *source.Error, sendTime, now time.Time) {
 			q.doublingTime = scale(rateDoublingTime, max(failure.RetryAfter.Seconds(), 1))
 		}
 	}
+}
+
+// isPacedByGatewayOverload reports whether a pause or a learned rate holds requests back, and stems from a gateway without memory.
+func (q *quota) isPacedByGatewayOverload(now time.Time) bool {
+	isPaced := q.refusal != nil || q.getRate(now) < q.declaredRate
+	return isPaced && q.lastRefusal != nil && source.IsGatewayOverload(q.lastRefusal.Code, q.lastRefusal.Detail)
 }
 
 func (q *quota) computePause(now time.Time) time.Duration {

@@ -243,15 +243,28 @@ func TestBulkWorkProgressesUnderRandomTightQuotas(t *testing.T) {
 	for _, seed := range listSeeds(384, 1633) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 1))
-			drawn := drawConditions(random)
-			drawn.requestsPerSecond = drawOne(random, 1.0, 2, 3)
-			drawn.retryAfter = time.Duration(random.IntN(4)) * time.Second
-			drawn.maxConcurrency = drawOne(random, 0, 0, 1, 3, 8)
-			t.Logf("%+v", drawn)
-			checkProgress(t, drawn, drawOne(random, ClassScan, ClassBackground))
+			checkTightQuota(t, seed)
 		})
 	}
+}
+
+// Both seeds have an undeclared quota of one request a second, no Retry-After, and a round trip that rises above 0.5 s.
+func TestDistantSourceWithATightQuotaRefusesFewRequests(t *testing.T) {
+	for _, seed := range []uint64{2531, 5655} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			knownbug.Run(t, `Messages:\s+refused requests`, func(t *testing.T) { checkTightQuota(t, seed) })
+		})
+	}
+}
+
+func checkTightQuota(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	drawn := drawConditions(random)
+	drawn.requestsPerSecond = drawOne(random, 1.0, 2, 3)
+	drawn.retryAfter = time.Duration(random.IntN(4)) * time.Second
+	drawn.maxConcurrency = drawOne(random, 0, 0, 1, 3, 8)
+	t.Logf("%+v", drawn)
+	checkProgress(t, drawn, drawOne(random, ClassScan, ClassBackground))
 }
 
 func TestBulkWorkFindsAQuotaOfOneRequestASecond(t *testing.T) {

@@ -27,6 +27,7 @@ func TestLimitsAreDividedByFleetSize(t *testing.T) {
 		"2.5 slots":         {config.Limits{MaxConcurrency: 10}, 4, 5 * latency},
 		"a quarter slot":    {config.Limits{MaxConcurrency: 50}, 200, (9*4 + 1) * latency},
 		"5 a second":        {config.Limits{RequestsPerSecond: 5}, 1, 9*time.Second/5 + latency},
+		"burst of 0.1 s":    {config.Limits{RequestsPerSecond: 60}, 1, (callCount-6)*time.Second/60 + latency},
 		"2.5 a second":      {config.Limits{RequestsPerSecond: 500}, 200, 8*time.Second*2/5 + latency},
 		"rate and one slot": {config.Limits{MaxConcurrency: 1, RequestsPerSecond: 100}, 1, callCount * latency},
 	} {

@@ -54,6 +54,7 @@ func walkChangingSources(t *testing.T, c *testCluster, sources []*changingSource
 	t.Helper()
 	walk := startChangingWalk(t, c, sources, random)
 	changeCount, restartCount, lastIndexes := 0, 0, map[*changingSource]int{}
+	hadOutage := map[string]bool{}
 	for deadline := time.Now().Add(progressTimeout); !walk.isAtEnd; {
 		walk.pageSize = federation.DrawLogUniform(random, 1, 200)
 		sourceIndex := random.IntN(len(sources))
@@ -70,12 +71,17 @@ func walkChangingSources(t *testing.T, c *testCluster, sources []*changingSource
 		}
 		if walk.allowIncomplete = len(sources) > 1 && random.IntN(20) == 0; walk.allowIncomplete {
 			t.Logf("row offset %d, %s: outage", walk.state.RowOffset, source.settings.Name)
+			hadOutage[source.settings.Name] = true
 			require.NoError(t, source.SetFaults(admin.Fault{Kind: admin.FaultMalformedBody}))
 		}
 		restartedSources := walk.restartSources
 		reply := walk.fetchPage()
 		require.NoError(t, source.SetFaults())
 		recordLastRows(reply, sources, lastIndexes)
+		for _, failure := range reply.ListFailures() {
+			isExplained := failure.Code == api.SourceInvalidResponse && hadOutage[failure.Source] || oracle.IsLostPosition(failure.Code) && changeCount > 0
+			require.True(t, isExplained, "a source without a fault is named: %+v", failure)
+		}
 		if reply.Problem == nil {
 			continue
 		}

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 // tokenPattern matches a page token, which is the only long run of URL-safe base64.
@@ -73,20 +75,24 @@ func (c *checker) checkRate(s *source) {
 	}
 }
 
-// checkConcurrency applies max_concurrency during every fault. The source notices a cancellation late, so a request
-// counts for the first half of the latency, and only if it outlasted the second half.
+// checkConcurrency applies max_concurrency during every fault. A request counts for the source's latency, or until it is
+// canceled. The source can read a request long after its process has died, and can notice the reset of an HTTP/2 stream after
+// the next request, so requests that were canceled in these ways do not count.
 func (c *checker) checkConcurrency(s *source) {
 	var inFlight []sourceRequest
 	for _, request := range s.requests {
-		if request.isCanceled {
+		isDuringFault := slices.ContainsFunc(c.nodeFaults, request.overlaps) || s.isBehindGateway && s.hasOutage(request.interval, api.SourceUnreachable)
+		if request.isCanceled && (isDuringFault || s.usesHTTP2) {
 			continue
 		}
-		inFlight = slices.DeleteFunc(inFlight, func(earlier sourceRequest) bool { return request.start.Sub(earlier.start) > s.latency/2 })
+		inFlight = slices.DeleteFunc(inFlight, func(earlier sourceRequest) bool {
+			return request.start.Sub(earlier.start) >= min(s.latency, earlier.end.Sub(earlier.start))
+		})
 		inFlight = append(inFlight, request)
 		limit := s.limits.MaxConcurrency
 		c.recordMaximum(promiseLimits, "most requests in flight", len(inFlight))
 		if len(inFlight) > limit {
-			c.addViolation(promiseLimits, "%s: %s: %d requests are in flight, expected at most %d", s.name, request.start.Format("15:04:05.000"), len(inFlight), limit)
+			c.addViolation(promiseLimits, "%s: %s: %d requests are in flight, expected at most %d: %v", s.name, request.start.Format("15:04:05.000"), len(inFlight), limit, inFlight)
 		}
 	}
 }

@@ -34,6 +34,8 @@ type checker struct {
 	reported   map[string]bool
 
 	keyRotations []interval
+	// nodeFaults holds the periods in which a node was failing, starting, reloading or cut off.
+	nodeFaults   []interval
 	states       map[*exchange]*pageState
 	bodies       map[bodyKey]*exchange
 	rowSequences map[sequenceKey][]deliveredRow
@@ -45,9 +47,11 @@ type bodyKey struct {
 	changeTick int64
 	token      string
 	pageSize   int
-	// keyIndex counts the earlier rotations of the token key.
+	// keyIndex counts the earlier rotations of the token key. With anyKeyIndex, only the rows must be the same.
 	keyIndex int
 }
+
+const anyKeyIndex = -1
 
 func newChecker() *checker {
 	return &checker{
@@ -126,31 +130,43 @@ func (c *checker) checkTokens(e *exchange) {
 // checkBody compares complete pages whose sources were in one state.
 func (c *checker) checkBody(e *exchange) {
 	changeTick := e.search.findLastChange(e.lastTick)
-	if e.isExport || !e.info.Complete || changeTick > e.firstTick || slices.ContainsFunc(c.keyRotations, e.overlaps) {
+	if e.isExport || !e.info.Complete || changeTick > e.firstTick {
+		return
+	}
+	for _, earlier := range c.registerPage(e, changeTick, anyKeyIndex) {
+		if !slices.Equal(earlier.rows, e.rows) || earlier.info.RowOffset != e.info.RowOffset || earlier.info.StopReason != e.info.StopReason {
+			c.rejectReply(e, promiseSamePage, "rows, row_offset or stop_reason differ from those of a %s page", earlier.move)
+		}
+	}
+	if slices.ContainsFunc(c.keyRotations, e.overlaps) {
 		return
 	}
 	keyIndex := sort.Search(len(c.keyRotations), func(index int) bool { return c.keyRotations[index].end.After(e.start) })
+	earlierPages := c.registerPage(e, changeTick, keyIndex)
+	c.addEvidence(promiseSamePage, fmt.Sprintf("%s pages compared", e.move), min(len(earlierPages), 1))
+	for _, earlier := range earlierPages {
+		if earlier.bodyDigest != e.bodyDigest {
+			c.rejectReply(e, promiseSamePage, "the body differs from that of a %s page (equal rows: %t, page_token: %t, next_page_token: %t)", earlier.move,
+				slices.Equal(earlier.rows, e.rows), earlier.info.PageToken == e.info.PageToken, earlier.info.NextPageToken == e.info.NextPageToken)
+		}
+	}
+}
+
+// registerPage stores e under each of its tokens that has no page yet, and returns the pages of its other tokens.
+func (c *checker) registerPage(e *exchange, changeTick int64, keyIndex int) (earlierPages []*exchange) {
 	tokens := []string{e.info.PageToken}
 	if len(e.request.RestartSources) == 0 {
 		tokens = append(tokens, e.request.PageToken)
 	}
-	var earlier *exchange
 	for _, token := range slices.Compact(tokens) {
 		key := bodyKey{e.search, changeTick, token, *e.request.PageSize, keyIndex}
 		if c.bodies[key] == nil {
 			c.bodies[key] = e
-		} else if earlier == nil || earlier.bodyDigest == e.bodyDigest {
-			earlier = c.bodies[key]
+		} else {
+			earlierPages = append(earlierPages, c.bodies[key])
 		}
 	}
-	if earlier == nil {
-		return
-	}
-	c.addEvidence(promiseSamePage, fmt.Sprintf("%s pages compared", e.move), 1)
-	if earlier.bodyDigest != e.bodyDigest {
-		c.rejectReply(e, promiseSamePage, "the body differs from that of a %s page (equal rows: %t, page_token: %t, next_page_token: %t)", earlier.move,
-			slices.Equal(earlier.rows, e.rows), earlier.info.PageToken == e.info.PageToken, earlier.info.NextPageToken == e.info.NextPageToken)
-	}
+	return earlierPages
 }
 
 func (c *checker) checkFailures(e *exchange) {
@@ -162,7 +178,7 @@ func (c *checker) checkFailures(e *exchange) {
 	case e.problem == nil && !e.info.Complete && (!e.request.AllowIncomplete || e.move == movePrevious):
 		c.rejectReply(e, promiseNamedFailure, "the page is incomplete, expected a refusal")
 	case e.problem == nil:
-	case e.problem.Code == api.CodeOverloaded:
+	case e.problem.Code == api.CodeOverloaded && slices.ContainsFunc(c.nodeFaults, e.overlaps):
 		c.addEvidence(promiseKeptPosition, "refusals with overloaded", 1)
 	case e.problem.Code != api.CodeSourceFailed:
 		c.rejectReply(e, promiseKeptPosition, "a valid request was refused: %v", e.problem)
@@ -186,8 +202,8 @@ func (c *checker) hasCause(e *exchange, failure api.SourceFailure) bool {
 		return false
 	case named.hasOutage(e.interval, failure.Code):
 		return true
-	case failure.Code == api.SourceChanged && e.search.lacksKey(named):
-		return named.hasChangedRows(c.getWalkStartTick(e), e.lastTick)
+	case failure.Code == api.SourceChanged && e.search.lacksKey(named): // An anchor that still exists must be found.
+		return named.hasDeletedRows(c.getWalkStartTick(e), e.lastTick) || named.hasChangedRows(e.firstTick, e.lastTick)
 	case failure.Code == api.SourceChanged: // The same token must work once the rows stop changing.
 		return (named.hasUnorderedTies || named.hasOutage(e.interval, api.SourceCursorLoop)) && named.hasChangedRows(e.firstTick, e.lastTick)
 	case failure.Code == api.SourceCursorExpired: // The cursors of the replays have expired too.

@@ -17,7 +17,7 @@ type walkState struct {
 	restarted, unverified []string
 	hasIncompletePage     bool
 	// ambiguousRuns holds the runs of ties that may have started again before the walk turned around. optionalRows holds their
-	// rows that were delivered until then, which can lie on either side of the turn.
+	// rows that were delivered until then, and that can precede the previous page.
 	ambiguousRuns []tieRun
 	optionalRows  []*row
 }
@@ -52,19 +52,28 @@ func (w *walkState) findAmbiguousRows(e *exchange) {
 			break
 		}
 	}
-	w.optionalRows = slices.Clip(w.optionalRows)
+	w.optionalRows = slices.Clone(w.optionalRows)
 	for _, earlier := range w.rows {
 		if w.isAmbiguous(earlier.row) {
 			w.optionalRows = append(w.optionalRows, earlier.row)
 		}
 	}
+	w.optionalRows = slices.DeleteFunc(w.optionalRows, e.startsBefore)
 }
 
-// hasUnverifiedTies reports whether r can be lost or repeated as documented: it lies in a run of unordered ties that has exceeded
-// a reply, a page has listed its source as unverified, and that source's rows have changed by lastTick.
+// startsBefore reports whether r must come on the previous page e or after it, however the ties of r are ordered.
+func (e *exchange) startsBefore(r *row) bool {
+	return isFirstPage(e.info) || e.search.order != api.OrderInterleave && slices.ContainsFunc(e.rows, func(received deliveredRow) bool {
+		return !received.isLate && received.time != r.time && received.time < r.time == (e.search.order == api.OrderOldest)
+	})
+}
+
+// hasUnverifiedTies reports whether r can repeat without may_repeat: it lies in a run of unordered ties that has exceeded
+// maxVerifiedReplies, a page has listed its source as unverified, and that source's rows have changed by lastTick.
 func (w *walkState) hasUnverifiedTies(r *row, lastTick int64) bool {
-	return r.source.hasUnorderedTies && slices.Contains(w.unverified, r.source.name) && len(r.listTies()) >= r.source.maxPageSize &&
-		r.source.hasChangedRows(w.firstTick, lastTick)
+	const maxVerifiedReplies, maxVerifiedRows = 10, 1000
+	return r.source.hasUnorderedTies && slices.Contains(w.unverified, r.source.name) &&
+		len(r.listTies()) > min(maxVerifiedReplies*r.source.maxPageSize, maxVerifiedRows) && r.source.hasChangedRows(w.firstTick, lastTick)
 }
 
 type pageState struct {
@@ -300,8 +309,6 @@ func (c *checker) checkEnd(e *exchange, state *pageState) {
 			switch {
 			case !e.search.matches(expected) || !expected.existsThroughout(state.after.firstTick, e.lastTick):
 			case state.delivered[expected] || slices.Contains(state.after.optionalRows, expected):
-			case state.after.hasUnverifiedTies(expected, e.lastTick):
-				c.addEvidence(promiseExactlyOnce, "rows lost in unverified ties", 1)
 			default:
 				c.rejectReply(e, promiseExactlyOnce, "%v was never delivered", expected)
 			}

@@ -19,7 +19,8 @@ import (
 type sampleHistory struct {
 	first, second, last, bookmark, previous, count *exchange
 	// deleted left the source before the walk.
-	deleted *row
+	deleted      *row
+	keyRotations []interval
 }
 
 func buildSampleHistory() *sampleHistory {
@@ -67,8 +68,16 @@ func buildSampleHistory() *sampleHistory {
 	return h
 }
 
+// reorderTies changes the source during the request of page.
+func (h *sampleHistory) reorderTies(page *exchange) {
+	h.deleted.source.hasUnorderedTies = true
+	h.deleted.source.applyChange(rand.New(rand.NewPCG(1, 0)), (*transaction).reorderTies)
+	page.recordEnd()
+}
+
 func (h *sampleHistory) findViolations() map[promise][]string {
 	c := newChecker()
+	c.keyRotations = h.keyRotations
 	c.checkHistory([]*exchange{h.first, h.second, h.bookmark, h.last, h.previous, h.count})
 	return c.violations
 }
@@ -111,6 +120,25 @@ func TestCheckerDetectsEachCorruptionOfAHistory(t *testing.T) {
 			h.first.info.UnverifiedSources = []string{"s00"}
 			h.last.rows = h.last.rows[1:]
 		}},
+		{promiseExactlyOnce, "never delivered", func(h *sampleHistory) {
+			h.reorderTies(h.last)
+			h.deleted.source.maxPageSize = 1
+			h.first.info.UnverifiedSources = []string{"s00"}
+			h.last.rows = h.last.rows[1:]
+		}},
+		{promiseNamedFailure, "without a fault", func(h *sampleHistory) { // Insertions leave the anchor in the source.
+			h.first.search.order = api.OrderInterleave
+			h.deleted.source.class = federation.ClassUnordered
+			h.deleted.source.applyChange(rand.New(rand.NewPCG(1, 0)), (*transaction).insertScatteredRows)
+			*h.count = h.first.follow(moveNext)
+			h.count.recordStart()
+			h.count.recordEnd()
+			refuseCount(api.CodeSourceFailed, api.SourceFailure{Source: "s00", Code: api.SourceChanged})(h)
+		}},
+		{promiseSamePage, "rows, row_offset or stop_reason differ", func(h *sampleHistory) {
+			h.keyRotations = []interval{{end: time.Now().Add(time.Hour)}}
+			slices.Reverse(h.bookmark.rows[:2])
+		}},
 		{promiseOrder, "not marked late", func(h *sampleHistory) { slices.Reverse(h.last.rows) }},
 		{promiseOrder, "no page was incomplete", func(h *sampleHistory) { h.last.rows[0].isLate = true }},
 		{promiseOrder, "another walk", func(h *sampleHistory) { slices.Reverse(h.bookmark.rows[:2]) }},
@@ -119,6 +147,7 @@ func TestCheckerDetectsEachCorruptionOfAHistory(t *testing.T) {
 		{promiseExactCount, "all sources", func(h *sampleHistory) { h.count.counts.Count++ }},
 		{promiseExactCount, "s00 is 0", func(h *sampleHistory) { clear(h.count.counts.CountsBySource) }},
 		{promiseKeptPosition, "valid request was refused", refuseCount(api.CodeInvalidToken)},
+		{promiseKeptPosition, "valid request was refused", refuseCount(api.CodeOverloaded)},
 		{promiseNoStoredRow, "not in its source", func(h *sampleHistory) { h.first.rows[0].row = h.deleted }},
 		{promiseNoStoredRow, "outside its rows", func(h *sampleHistory) { h.count.problem = api.NewProblem(api.CodeOverloaded, "%s", h.deleted.text) }},
 		{promiseTokenLength, "4000 characters", func(h *sampleHistory) { h.last.info.PreviousPageToken = strings.Repeat("a", 4000) }},
@@ -149,7 +178,8 @@ func TestCheckerDetectsExceededLimits(t *testing.T) {
 		for requestsPerLatency, isExceeded := range map[int]bool{4: false, 5: true} {
 			limited := &source{sourceSettings: sourceSettings{limits: declared, latency: latency}}
 			for index := range 400 {
-				limited.requests = append(limited.requests, sourceRequest{start: time.Unix(0, 0).Add(latency * time.Duration(index/requestsPerLatency))})
+				start := time.Unix(0, 0).Add(latency * time.Duration(index) / time.Duration(requestsPerLatency))
+				limited.requests = append(limited.requests, sourceRequest{interval{start, start.Add(latency)}, index%2 == 0})
 			}
 			c := newChecker()
 			c.checkSourceRequests(limited)

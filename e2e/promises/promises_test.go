@@ -63,6 +63,7 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 	tasks.Wait()
 
 	c.keyRotations = d.keyRotations
+	c.nodeFaults = slices.Concat(d.ownerChanges, d.partitions)
 	for _, finished := range clients {
 		c.checkHistory(finished.history)
 		if last := finished.unserved; last != nil {

@@ -129,10 +129,11 @@ func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *source) waitForLatency(request *http.Request) bool {
 	start := time.Now()
 	err := sleep.For(request.Context(), s.latency)
+	period := interval{start, time.Now()}
 	if s.limits != (limits{}) {
 		s.logMutex.Lock()
 		defer s.logMutex.Unlock()
-		s.requests = append(s.requests, sourceRequest{start, err != nil})
+		s.requests = append(s.requests, sourceRequest{period, err != nil})
 	}
 	return err == nil
 }

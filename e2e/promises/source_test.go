@@ -78,8 +78,12 @@ type source struct {
 }
 
 type sourceRequest struct {
-	start      time.Time
+	interval
 	isCanceled bool
+}
+
+func (r sourceRequest) String() string {
+	return fmt.Sprintf("(%s for %v, canceled %t)", r.start.Format("05.000"), r.end.Sub(r.start).Round(time.Millisecond), r.isCanceled)
 }
 
 // outage is a period in which a source may be named with one of codes.

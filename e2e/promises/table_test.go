@@ -105,6 +105,16 @@ func (t *table) hasChangedRows(firstTick, lastTick int64) bool {
 	return t.hasChangedAny(slices.Collect(maps.Values(t.rowsByText)), firstTick, lastTick)
 }
 
+// hasDeletedRows reports whether a row was deleted or edited between the ticks. The changes must have ended.
+func (t *table) hasDeletedRows(firstTick, lastTick int64) bool {
+	for _, candidate := range t.rowsByText {
+		if tick := candidate.deleteTick.Load(); firstTick < tick && tick <= lastTick {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *table) hasChangedAny(rows []*row, firstTick, lastTick int64) bool {
 	return countTicks(t.reorderTicks, firstTick, lastTick) > 0 || slices.ContainsFunc(rows, func(r *row) bool {
 		return r.existsWithin(firstTick, lastTick) && !r.existsThroughout(firstTick, lastTick)

@@ -115,13 +115,39 @@ func (c comparison) compareNavigation(t *testing.T) {
 				return nil, err
 			}
 			backward, first, err := followTokens(t, node, api.SearchRequest{PageToken: last.PageToken}, true)
-			if first.NoPreviousReason != "" { // It holds only the last page, which a scan_limit can leave empty on one route.
+			reasons := []string{string(first.NoPreviousReason)}
+			if first.NoPreviousReason != "" {
 				slices.Reverse(backward)
 				assert.True(t, slices.Equal(forward[max(len(forward)-len(backward), 0):], backward), "the last page does not end the walk")
-				backward = nil
+				assert.GreaterOrEqual(t, len(backward), len(forward)-int(last.RowOffset), "the bookmark omits rows of the last page")
 			}
-			return slices.Concat(forward, backward, []string{string(first.NoPreviousReason)}), err
+			if first.NoPreviousReason != "" && len(forward) > 0 { // After a scan_limit, the last pages of the routes start at different rows.
+				backward, first, err = followTokens(t, node, api.SearchRequest{PageToken: findBookmark(t, node, request, len(forward)-1)}, true)
+				reasons = append(reasons, string(first.NoPreviousReason))
+			}
+			return slices.Concat(forward, backward, reasons), err
 		})
+	}
+}
+
+// findBookmark returns the page_token of a page of request whose first row is at rowOffset.
+func findBookmark(t *testing.T, node *engine.Engine, request api.SearchRequest, rowOffset int) string {
+	pageSize := request.PageSize
+	for remainingCount := rowOffset; ; {
+		request.PageSize = pageSize
+		if remainingCount > 0 {
+			request.PageSize = new(min(remainingCount, api.MaxPageSize))
+		}
+		page, err := node.Search(t.Context(), engine.Caller{}, &request)
+		require.NoError(t, err)
+		remainingCount -= len(page.Rows)
+		info := page.PageInfo
+		page.Release()
+		if remainingCount < 0 {
+			return info.PageToken
+		}
+		require.NotEmpty(t, info.NextPageToken, "the walk ends before row offset %d", rowOffset)
+		request = api.SearchRequest{PageToken: info.NextPageToken}
 	}
 }
 

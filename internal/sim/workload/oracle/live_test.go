@@ -137,6 +137,29 @@ func TestOnlyASourceWithoutAKeyMayLoseItsPosition(t *testing.T) {
 	}
 }
 
+func TestSourceWithAKeyKeepsItsPositionWithAnyIDs(t *testing.T) {
+	for _, settings := range []federation.Settings{{"shuffled_ids": true}, {"id_bytes": 150}, {"pushdown": "none"}} {
+		settings["row_count"] = 3
+		oracle := newOracle(t, settings)
+		require.NoError(t, oracle.ApplyChange(0, live.Change{Kind: live.Retention, Count: 1}))
+		search, err := oracle.Compile(Definition{Query: "*", Order: api.OrderOldest})
+		require.NoError(t, err)
+		problem := &api.Problem{Code: api.CodeSourceFailed, Sources: []api.SourceFailure{{Source: "mail-00", Code: api.SourceChanged}}}
+		_, violation := search.CheckReply(search.NewState(), &api.SearchRequest{PageToken: "token"}, &apiclient.Reply{Problem: problem, LastVersion: 1})
+		require.NotNil(t, violation, settings)
+		assert.Contains(t, violation.Detail, "lost its position")
+	}
+}
+
+func TestMarkedRepeatWithoutAKeyNeedsAChangedRow(t *testing.T) {
+	oracle := newOracle(t, federation.Settings{"row_count": 3, "sortable": false})
+	require.NoError(t, oracle.ApplyChange(0, live.Change{Kind: live.Expiry}))
+	search := compileAll(t, oracle)
+	_, violation := checkWalk(search, buildRows(search, 0, 1, -1, 2))
+	require.NotNil(t, violation)
+	assert.Contains(t, violation.Detail, "marked may_repeat")
+}
+
 func TestPageFloorFollowsTheDataAndWhatTheSourceCanDo(t *testing.T) {
 	// The fast source needs three replies for the rows of the page, and the slow one has three rows.
 	const fast, slow = 100 * time.Millisecond, 250 * time.Millisecond

@@ -46,7 +46,7 @@ func (c *rowChecker) findRowFault(row *apiclient.Row) string {
 	case c.requestSpan.isAbsent(rows.sourceIndex, index):
 		return fmt.Sprintf("the row at index %d was deleted or edited before the request", index)
 	case row.MayRepeat && !c.state.Restarted && !rows.allowsMark(index, c.span):
-		return "the row is marked may_repeat, but its source has a key and was not restarted"
+		return "the row is marked may_repeat, but its source was not restarted, and is unchanged or has a key"
 	case row.Late && !c.state.Reordered && !row.MayRepeat && c.span.isUnchanged(rows.sourceIndex, index):
 		return "the row is marked late, but no page was incomplete"
 	}

@@ -19,6 +19,8 @@ type stream struct {
 	// ascending, if not nil, is the opposite direction, in which the engine may read the source instead.
 	ascending  *stream
 	descending bool
+	// lacksKey means that the search reads the source in the class unordered.
+	lacksKey bool
 	// matches is the query, and isSent the part of it that the source can apply.
 	matches, isSent predicate
 	// segmentEnds lists, in ascending order, the positions between which both predicates are periodic.
@@ -39,6 +41,7 @@ func (o *Oracle) buildStreams(sourceIndex int, query *expression, order api.Orde
 	isInterleave := order != api.OrderNewest && order != api.OrderOldest
 	addStream := func(matches, isSent predicate) {
 		ascending := &stream{settings: settings, sourceIndex: sourceIndex, rows: rows, matches: matches, isSent: isSent}
+		ascending.lacksKey = isInterleave && settings.GetClass() == federation.ClassUnordered
 		ascending.segmentEnds = append(slices.Sorted(slices.Values(c.boundaries)), rows.GetRowCount())
 		selected := ascending
 		if order == api.OrderNewest || isInterleave && settings.Descending {
@@ -145,11 +148,6 @@ func (s *stream) digestFields(buffer *[]byte, index int) uint64 {
 	return apiclient.DigestFields(fields)
 }
 
-// mayLosePosition reports whether the source has no key, or a key that may not order its ties or fit in a token.
-func (s *stream) mayLosePosition() bool {
-	return s.settings.GetClass() == federation.ClassUnordered || s.settings.Dataset.ShuffledIDs || s.settings.Dataset.IDBytes > 0
-}
-
 // hasUniqueTime reports whether the row at index has a time that no other row has.
 func (s *stream) hasUniqueTime(index int) bool {
 	rowTime := s.rows.GetTime(index)
@@ -157,13 +155,10 @@ func (s *stream) hasUniqueTime(index int) bool {
 	return s.rows.GetAttributes(index).HasTime && !isTied
 }
 
-// allowsMark reports whether the row at index may be marked may_repeat without a restart. With a key, that needs a run of ties
-// to which a row was added or from which one was removed. The engine cannot tell an added tie from those that it has delivered.
+// allowsMark reports whether the row at index may be marked may_repeat without a restart. A row must have been added or removed,
+// and with a key it must be a tie. The engine cannot tell an added tie from those that it has delivered.
 func (s *stream) allowsMark(index int, span walkSpan) bool {
-	if s.mayLosePosition() {
-		return true
-	}
-	if s.hasUniqueTime(index) {
+	if !s.lacksKey && s.hasUniqueTime(index) {
 		return false
 	}
 	marked := s.rows.GetAttributes(index)
@@ -171,7 +166,8 @@ func (s *stream) allowsMark(index int, span walkSpan) bool {
 		if !span.last[s.sourceIndex].HasChangedSince(span.first[s.sourceIndex], other) {
 			continue
 		}
-		if changed := s.rows.GetAttributes(other); changed.HasTime == marked.HasTime && (!marked.HasTime || s.rows.GetTime(other).Equal(s.rows.GetTime(index))) {
+		isTie := s.rows.GetAttributes(other).HasTime == marked.HasTime && (!marked.HasTime || s.rows.GetTime(other).Equal(s.rows.GetTime(index)))
+		if s.lacksKey || isTie {
 			return true
 		}
 	}
@@ -182,5 +178,5 @@ func (s *stream) allowsMark(index int, span walkSpan) bool {
 // engine whose delivered rows are all deleted may rightly read on from an earlier row that has arrived since. In a source
 // with two directions, a single unchanged row does not tell the oracle which one is read.
 func (s *stream) hasUniqueKey(index int) bool {
-	return s.hasUniqueTime(index) && !s.mayLosePosition() && s.ascending == nil
+	return s.hasUniqueTime(index) && !s.lacksKey && s.ascending == nil
 }

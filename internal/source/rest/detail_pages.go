@@ -90,6 +90,9 @@ func (p *detailPages) addEmptyPage() detailState {
 	}
 }
 
+// mayBeComplete reports whether neither a total nor an overlap of pages shows that rows are missing.
+func (p *detailPages) mayBeComplete() bool { return p.maxTotal == 0 && !p.hasRepeatedID }
+
 // boundResource is a resource with the values of its placeholders.
 type boundResource struct {
 	target resource

@@ -169,7 +169,7 @@ func (r *rowReader) addDetail(ctx context.Context, draft *rowDraft, detail *deta
 		}
 		received, err := draft.owner.fetchDetail(ctx, detail.resource, values, r.memory)
 		lacksRows := err == nil && !draft.owner.hasDetailRows(detail, received, pageIndex)
-		isAbsent := pages.maxTotal == 0 && received != nil && (lacksRows || isRefusal(received, err)) &&
+		isAbsent := pages.mayBeComplete() && received != nil && (lacksRows || isRefusal(received, err)) &&
 			draft.owner.confirmAbsence(ctx, served, boundResource{detail.resource, values}, received, r.memory)
 		r.slots.Release(1)
 		if isAbsent && pageIndex > 0 && isEndStatus(received.status) {

@@ -118,3 +118,17 @@ func TestLinkToADetailIsNotItsText(t *testing.T) {
 	const details = `details: {notes: {path: "/{row.id}/notes", fields: {notes: "#.body"}}}` + "\nfields: {notes: {type: text}}"
 	checkQueries(t, openConnector(t, mock.url, cursorPaging+plainResponse+details), map[string]string{"thanks": "1 2 3", "notes": "3"})
 }
+
+func TestOverlappingPagesOfADetailAreListedAfterAnEndStatus(t *testing.T) {
+	t.Parallel()
+	for _, status := range []int{http.StatusNotFound, http.StatusRequestedRangeNotSatisfiable} {
+		mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			comments := sliceWindow([]object{{"id": 1}, {"id": 2}, {"id": 2}, {"id": 4}}, readInteger(request, "offset"), 2)
+			if len(comments) == 0 {
+				writer.WriteHeader(status)
+			}
+			return object{"rows": sliceWindow([]object{{"id": 1, "comment_count": 4}}, readInteger(request, "after_id"), 1), "comments": comments}
+		})
+		checkQueries(t, openConnector(t, mock.url, detailEntry), map[string]string{"unsearchable:true": "1"})
+	}
+}

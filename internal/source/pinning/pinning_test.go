@@ -157,6 +157,14 @@ func TestParameterIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
 			assert.Equal(t, expected, isRefused("rest", ":1", ":1/?"+name+"=1", ":1/?"+name+"=2"), "%s in url", name)
 		}
 	}
+	for name, expected := range map[string]bool{
+		"client_id": true, "credit_limit": true, "filter[token]": true, "where[count]": true,
+		"serviceKey": false, "AWSAccessKeyId": false, "admin_key": false, "sysparm_limit": false, "page[limit]": false,
+	} {
+		assert.Equal(t, expected, isRefused("rest", "apiKey: first", `"`+name+`": 1`, `"`+name+`": 2`), name)
+	}
+	assert.False(t, isRefused("rest", "apiKey: first", "client_id: a, client_secret: a", "client_id: b, client_secret: b"))
+	assert.False(t, isRefused("rest", ":1", ":1/?client_id=a&client_secret=a", ":1/?client_id=b&client_secret=b"))
 	for name, expected := range map[string]bool{"X-Tenant-ID": true, "orgId": true, "X-Project-Key": true, "X-Org-Api-Key": false, "User-Agent": false} {
 		assert.Equal(t, expected, isRefused("rest", "X-Tenant-Secret: first", name+": a", name+": b"), "header %s", name)
 	}
@@ -164,6 +172,7 @@ func TestParameterIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
 	assert.True(t, isRefused("rest", "path: /rows", post+"{sort: [time, id]}", post+"{sort: [id, time]}"))
 	assert.False(t, isRefused("rest", "path: /rows", post+"{status: [new, open]}", post+"{status: [open, new]}"))
 	assert.True(t, isRefused("rest", "path: /rows", post+"{multi_match: {fields: [title]}}", post+"{multi_match: {fields: [body]}}"))
+	assert.True(t, isRefused("rest", "path: /rows", post+"{term: {size: 1}}", post+"{term: {size: 2}}"))
 	for option, expected := range map[string]bool{"-csearch_path": true, "-c%20Search_Path": true, "--search-path": true, "-cwork_mem": false} {
 		prefix := "/cases?options=" + option + "%3D"
 		assert.Equal(t, expected, isRefused("postgres", "/cases", prefix+"100", prefix+"200"), option)

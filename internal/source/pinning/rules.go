@@ -124,7 +124,7 @@ func pinParameter(h *hasher, s setting) {
 	if !sortNamePattern.MatchString(normalizeName(s.subkeys...)) { // The order of any other list has no effect.
 		s.Index = 0
 	}
-	if !pinPredicates(h, s) && !isHarmlessParameter(s) && !solePlaceholderPattern.MatchString(s.Text) {
+	if !pinPredicates(h, s) && !isHarmlessParameter(s, h.values) && !solePlaceholderPattern.MatchString(s.Text) {
 		pinForAllStreams(h, s)
 	}
 }

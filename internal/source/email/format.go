@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/source/htmltext"
@@ -40,7 +41,7 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 	text, links = p.renderDecodedText(text)
 	if undeclared != "" {
 		otherText, otherLinks := p.renderDecodedText(undeclared)
-		if otherText != text {
+		if !hasSameWords(otherText, text) {
 			text += "\n\n" + otherText
 		}
 		if !slices.Equal(otherLinks, links) {
@@ -51,6 +52,17 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 		links = append(links, listOtherReadings(text)...)
 	}
 	return text, links, isCharsetKnown && isPlausible
+}
+
+// hasSameWords reports whether two readings differ at most in currency signs, as ISO-8859-15 and Windows-1252 often do.
+func hasSameWords(first, second string) bool {
+	replaceSymbol := func(character rune) rune {
+		if unicode.Is(unicode.Sc, character) {
+			return ' '
+		}
+		return character
+	}
+	return strings.Map(replaceSymbol, first) == strings.Map(replaceSymbol, second)
 }
 
 // renderDecodedText is the part of renderText that follows the conversion to UTF-8.

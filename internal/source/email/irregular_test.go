@@ -92,3 +92,9 @@ func TestFileHasPartiesOfEnclosedMessages(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, People{Addresses: []string{"c@y", "d@z"}, Names: []string{"Carl"}}, content.EnclosedParties)
 }
+
+func TestSecondCharsetReadingNeedsAnotherWord(t *testing.T) {
+	content, err := Parse([]byte("Content-Type: text/plain; charset=iso-8859-15\n\n500 \xa4 \xfcberweisen")).Extract(nil)
+	require.NoError(t, err)
+	assert.Equal(t, "500 € überweisen", content.Text)
+}

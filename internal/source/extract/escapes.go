@@ -20,7 +20,7 @@ func (x *extraction) readEncodedText(text string) error {
 }
 
 // readEncodedLines is readEncodedText with the function that undoes the escapes of a line.
-func (x *extraction) readEncodedLines(text string, decodeLine func(string) string) error {
+func (x *extraction) readEncodedLines(text string, decodeLine func(string) lineReading) error {
 	// Decoding even a short line takes as long as parsing this many bytes.
 	const decodedLineBytes = 192
 	hasName := strings.Contains(text, "rintable") || strings.Contains(text, "RINTABLE") // This is much faster than the pattern.
@@ -29,14 +29,24 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) strin
 			return err
 		}
 	}
+	passage := linePassage{x: x}
 	for rest := text; rest != ""; {
-		segment := rest[:findSegmentEnd(rest)]
+		segment := rest[:extendPastOpenTags(rest, findSegmentEnd(rest))]
 		rest = rest[len(segment):]
-		if decoded := decodeLine(segment); decoded != segment {
-			if err := cmp.Or(x.spend(decodedLineBytes), x.writeNote(decoded)); err != nil {
-				return err
+		reading := decodeLine(segment)
+		err := passage.addLine(reading)
+		if err == nil && reading.text != segment {
+			err = x.spend(decodedLineBytes)
+			if !reading.isHTML {
+				err = cmp.Or(err, x.writeNote(reading.text))
 			}
 		}
+		if err != nil {
+			return cmp.Or(err, passage.flushText())
+		}
+	}
+	if err := passage.flushText(); err != nil {
+		return err
 	}
 	if err := x.readNarrowBase64(text); err != nil {
 		return err
@@ -44,9 +54,32 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) strin
 	return x.readBase64Runs(text)
 }
 
+// maxSegmentBytes bounds the part of a line that is decoded at once.
+const maxSegmentBytes = 64 << 10
+
+// extendPastOpenTags returns end, or if an HTML tag is wrapped there, the end of the line of text on which it closes.
+func extendPastOpenTags(text string, end int) int {
+	const maxTagBytes = 512
+	for start := 0; end < maxSegmentBytes; {
+		line := text[start:end]
+		if strings.IndexByte(line, '<') < 0 || strings.LastIndexByte(line, '<') < strings.LastIndexByte(line, '>') {
+			break
+		}
+		index := end + strings.IndexAny(text[end:min(len(text), end+maxTagBytes)], "<>")
+		if index < end || text[index] != '>' {
+			break
+		}
+		nextEnd := index + findSegmentEnd(text[index:])
+		if !hasInlineMarkup(text[start:nextEnd]) {
+			break
+		}
+		start, end = index, nextEnd
+	}
+	return end
+}
+
 // findSegmentEnd returns the length of the first line of text, or of its first words if it is very long.
 func findSegmentEnd(text string) int {
-	const maxSegmentBytes = 64 << 10
 	prefix := text[:min(len(text), maxSegmentBytes)]
 	if index := strings.IndexByte(prefix, '\n'); index >= 0 {
 		return index + 1

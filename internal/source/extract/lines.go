@@ -28,8 +28,16 @@ var (
 	getCharacterReferencePattern = compileLazily(`&#?\w+;`)
 )
 
+// lineReading is a decoded line.
+type lineReading struct {
+	text string
+	// notes holds the links and the further readings, which would interrupt a phrase that continues on the next line.
+	notes  []string
+	isHTML bool
+}
+
 // decodeEscapes undoes backslash escapes, as in a log, a database dump or YAML, and then those of decodeLetters.
-func decodeEscapes(line string) string {
+func decodeEscapes(line string) lineReading {
 	const maxLevelCount = 4
 	original := line
 	for range maxLevelCount {
@@ -57,29 +65,29 @@ func hasBackslashEscape(line string) bool {
 }
 
 // decodeLetters undoes the encodings that use no backslash.
-func decodeLetters(line string) string { return joinLineReadings(line, line) }
+func decodeLetters(line string) lineReading { return joinLineReadings(line, line) }
 
 // joinLineReadings decodes line as plain text and, if it has markup, as HTML, which drops what follows any "<" before a letter.
 // original is the form of line that the caller has written.
-func joinLineReadings(original, line string) string {
+func joinLineReadings(original, line string) lineReading {
 	if strings.Contains(line, "=?") {
 		line = email.DecodeWords(line)
 	}
-	plain := decodeCharacters(line)
-	if !hasInlineMarkup(line) && hasCharacterReference(line) {
+	plain, hasReference := decodeCharacters(line), hasCharacterReference(line)
+	if hasReference && !hasInlineMarkup(line) {
 		// The result may be markup, or have references that were escaped twice.
 		line = html.UnescapeString(line)
 		plain = decodeCharacters(line)
 	}
 	if !hasInlineMarkup(line) {
-		return plain
+		return lineReading{text: plain, isHTML: hasReference && plain != original}
 	}
 	text, links := htmltext.ConvertWithLinks(line)
-	rendered := decodeCharacters(strings.Join(append([]string{text}, links...), "\n"))
-	if plain == original {
-		return rendered
+	reading := lineReading{text: decodeCharacters(text), notes: []string{decodeCharacters(strings.Join(links, "\n"))}, isHTML: true}
+	if plain != original {
+		reading.notes = append(reading.notes, plain)
 	}
-	return rendered + "\n" + plain
+	return reading
 }
 
 func decodeCharacters(line string) string {

@@ -184,3 +184,18 @@ func TestSearchesOrListsALegacyCharsetThatIsDeclaredAsAnother(t *testing.T) {
 		assert.True(t, len(result.UnsearchableParts) > 0 || strings.Contains(listWords(result), joinWords("откат")), "neither searched nor listed")
 	})
 }
+
+func TestJoinsEveryPairOfLinesOfLongEmbeddedHTML(t *testing.T) {
+	var content strings.Builder
+	for index := range 30_000 {
+		fmt.Fprintf(&content, "<b>w%d</b>\n", index)
+	}
+	words := strings.Fields(readContent(t, "a.csv", []byte(content.String())).Texts[0].Text)
+	hasPair := map[[2]string]bool{}
+	for index, word := range words[1:] {
+		hasPair[[2]string{words[index], word}] = true
+	}
+	for index := range 29_999 {
+		require.True(t, hasPair[[2]string{fmt.Sprint("w", index), fmt.Sprint("w", index+1)}], "lines %d and %d", index, index+1)
+	}
+}

@@ -63,6 +63,8 @@ func listPDFSamples(t *testing.T) []extractionSample {
 		loadSample(t, "indic.pdf", `"भारत सरकार के कार्यालय" পরিচালক சென்னையில்`),
 		loadSample(t, "narrow_cells.pdf", `"Acme CH9300762011623852957" "PowerPoint deck"`),
 		loadSample(t, "soft_hyphen.pdf", `"The kickback was paid as Beratungshonorar"`),
+		loadSample(t, "mixed_scripts.pdf", `"어제 Acme에서 500만원을 송금했습니다" Acme`),
+		loadSample(t, "drop_caps.pdf", `"Siemens paid" "Kickback was" "panama was" "תשלום של"`),
 		{"hyphen.pdf", buildPage(`(a secret third-) ' (party pay-) ' (ment was made) '`), `"a secret third-party payment"`},
 		{"superscript.pdf", buildPage(`(on 21) ' /F 6 Tf 4 Ts (st) Tj /F 10 Tf 0 Ts (March we paid) '`), `"on 21st March"`},
 		{"drop_cap.pdf", buildPage(`20 0 Td (iemens paid a) ' (fee to an) ' (agent in Bern) ' -20 0 Td /F 30 Tf (S) Tj`), `"Siemens paid"`},
@@ -150,6 +152,13 @@ func listTextSamples() []extractionSample {
 		{"less_than.csv", []byte("1,a<b,Z&uuml;rich,<p>kick<b>back</b></p>"), "Zürich kickback"},
 		{"less_than.sql", []byte(`INSERT INTO notes VALUES ('if a<b then\nkickback', '<b>fee</b>');`), "kickback"},
 		{"attribute.log", []byte(`GET <div data-city="Z%C3%BCrich"></div>`), "Zürich"},
+		{"wrapped_link.csv", []byte("1,\"<a href=//panama.example>the</a> <b>wire</b>\n<i>transfer</i>\""), `"the wire transfer" panama`},
+		{"wrapped_reference.yml", []byte("body: <p>Smith &amp; Co <b>wire</b>\n  <i>transfer</i></p>"), `"Smith & Co wire transfer"`},
+		{"wrapped_repetition.md", []byte("<i>transfer</i>\nthe <b>wire</b>\n<i>transfer</i>"), `"wire transfer"`},
+		{"wrapped_plain_lines.json", []byte(`{"body": "the\r\n<b>wire</b>\r\ntransfer\r\n<i>to</i>\r\n\r\nBern"}`), `"the wire transfer to Bern"`},
+		{"wrapped_tag.md", []byte("the <a\n  href=x>wire</a> <font\n  size=2>\ntransfer</font>"), `"the wire transfer"`},
+		{"wrapped_less_than.csv", []byte("1,<b>fee</b>,a<b\n2,kick<b>back</b>"), "kickback"},
+		{"wrapped_escapes.txt", []byte("Z%C3%BCrich\n<b>to</b>\nK%C3%B6ln"), `"Zürich to Köln"`},
 		{"address.log", []byte("&lt;p&gt;From &lt;j&uuml;rgen@north.example&gt;&lt;/p&gt;"), "jürgen"},
 	}
 }

@@ -212,6 +212,8 @@ func isUnspaced(text string) bool {
 	return first >= 0x2e80 && unicode.In(first, unicode.Han, unicode.Hiragana, unicode.Katakana)
 }
 
+func isHangul(text string) bool { return unicode.Is(unicode.Hangul, getFirstRune(text)) }
+
 // markWordStarts sets isWordStart by the gaps.
 func markWordStarts(line []lineGlyph) {
 	for start, end := 0, 1; start < len(line); start, end = end, end+1 {
@@ -232,6 +234,8 @@ func markWordStarts(line []lineGlyph) {
 		}
 		for index := start + 1; index < end; index++ {
 			line[index].isWordStart = line[index].gap > wordGap && (!isUnspaced(line[index].text) || !isUnspaced(line[index-1].text))
+			// Word processors widen the gap between Hangul and another script inside a word.
+			line[index].isScriptEdge = line[index].isWordStart && isHangul(line[index].text) != isHangul(line[index-1].text)
 		}
 	}
 }

@@ -15,6 +15,8 @@ const (
 	maxLeading = 2.5
 	// maxPageLineCount bounds the lines of a page that are kept for writeDropCaps and writePageJoins.
 	maxPageLineCount = 256
+	// minDropCapRatio is the least font size of a drop cap, as a multiple of that of its paragraph.
+	minDropCapRatio = 1.5
 )
 
 // textLine is a finished line. Its text has markers.
@@ -127,33 +129,47 @@ func (l *layout) addLine(next textLine) {
 	}
 }
 
-// writeDropCaps joins each large single letter with the highest line that starts beside it. The two may be drawn far apart.
+// writeDropCaps joins each large single letter, which may follow a quotation mark, with the rest of its line. The two may be drawn far apart.
 func (l *layout) writeDropCaps() {
-	const minSizeRatio = 1.5
-	for _, initial := range l.pageLines {
-		letter := initial.first
-		if !unicode.IsUpper(getFirstRune(letter.text)) || initial.firstWordWidth > letter.width {
-			continue
-		}
-		rest, maxAbove := "", 0.0
-		for index := range l.pageLines {
-			line := &l.pageLines[index]
-			along, above := letter.measureOffset(line.first)
-			if letter.size >= minSizeRatio*line.first.size && math.Abs(along-letter.width) < line.first.size && above > maxAbove && above < letter.size {
-				rest, maxAbove = line.text, above
-			}
-		}
-		if initial.text != letter.text {
-			// The rest of the line was drawn next, and at a similar height.
-			rest = ""
-			if letter.size >= minSizeRatio*initial.last.size {
-				rest = strings.TrimLeft(strings.TrimPrefix(initial.text, letter.text), " "+markerScript)
+	for index := range l.pageLines {
+		initial := &l.pageLines[index]
+		letter, head, rest := initial.first, initial.text, ""
+		if text := strings.TrimFunc(head, isPunctuationOrSpace); utf8.RuneCountInString(text) == 1 && unicode.IsLetter(getFirstRune(text)) {
+			rest = l.findLineBeside(initial)
+		} else if unicode.IsUpper(getFirstRune(letter.text)) && initial.firstWordWidth <= letter.width {
+			if head == letter.text { // The glyph has an accent.
+				rest = l.findLineBeside(initial)
+			} else if letter.size >= minDropCapRatio*initial.last.size {
+				// The rest of the line was drawn next, and at a similar height.
+				head, rest = letter.text, strings.TrimLeft(strings.TrimPrefix(head, letter.text), " "+markerScript)
 			}
 		}
 		if rest != "" {
-			l.reader.writeNote(firstReading.Replace(letter.text + rest))
+			l.reader.writeNote(firstReading.Replace(head + rest))
 		}
 	}
+}
+
+func isPunctuationOrSpace(character rune) bool {
+	return unicode.In(character, unicode.Punct, unicode.Space)
+}
+
+// findLineBeside returns the text of the highest line in smaller type that starts beside the drop cap initial, or "".
+func (l *layout) findLineBeside(initial *textLine) (text string) {
+	letter, maxAbove := &initial.first, 0.0
+	isLeftward := isRightToLeft(strings.TrimFunc(initial.text, isPunctuationOrSpace))
+	for index := range l.pageLines {
+		line := &l.pageLines[index]
+		along, above := letter.measureOffset(line.first)
+		gap := along - letter.measureWidth(initial.last)
+		if isLeftward {
+			gap = max(letter.measureWidth(line.first), letter.measureWidth(line.last))
+		}
+		if letter.size >= minDropCapRatio*line.first.size && math.Abs(gap) < line.first.size && above > maxAbove && above < letter.size {
+			text, maxAbove = line.text, above
+		}
+	}
+	return text
 }
 
 // writePageJoins joins the last paragraphs of the previous page with the first ones of this page that have the same font size.

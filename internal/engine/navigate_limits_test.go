@@ -192,3 +192,25 @@ func TestUnreadableTimeAfterThePageDoesNotChangeThePreviousPage(t *testing.T) {
 	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(15)})
 	require.Equal(t, listRowNames(first.Rows), listRowsBefore(t, node, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
 }
+
+func TestPreviousPageInsideOverAThousandRowsThatLeadBothOrders(t *testing.T) {
+	field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact}
+	fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
+	var timeless []string
+	for id := range 1200 {
+		timeless = append(timeless, fmt.Sprintf(`{"id":"%d"}`, id))
+	}
+	timed := []string{formatTimedRow(2000, 1), formatTimedRow(2001, 2)}
+	fixed.rows, fixed.newest.rows = slices.Concat(timeless, timed), slices.Concat(timed, timeless)
+	fixed.capabilities.MaySortNullsLast, fixed.capabilities.OrdersTiesByID = true, true
+	node := newEngineOf(t, []*Source{newEngineSource("a", fixed, false)}, 512<<20)
+	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
+		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: order})
+		previous := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})
+		previous = requirePage(t, node, api.SearchRequest{PageToken: previous.PreviousPageToken})
+		for previous.StopReason == api.StopRecovering {
+			previous = requirePage(t, node, api.SearchRequest{PageToken: previous.NextPageToken})
+		}
+		require.Equal(t, listRowNames(first.Rows), listRowNames(previous.Rows), order)
+	}
+}

@@ -3,8 +3,10 @@ package scan
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // A walk turns around by reading the opposite order. That is its reverse only if the rows without a time change ends with the order,
@@ -65,11 +67,25 @@ func (s *Stream) probeSharedLead(ctx context.Context) (bool, error) {
 	if hasTime, _, err := s.readTimes(ctx, request{}, 1); hasTime || err != nil {
 		return false, err
 	}
-	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); !hasTime {
+	if hasTime, err := s.probeAnyTime(ctx); !hasTime {
 		return false, err
 	}
 	own, err := s.findRow(ctx, request{}, position.MaxCount, func(key position.Key, hash uint64) bool { return hasAnyValue(key) || hash == opposite.hash })
 	return own.hash == opposite.hash, err
+}
+
+// probeAnyTime reports whether a row has a time. A range passes any number of leading rows without one, if the API accepts its year.
+func (s *Stream) probeAnyTime(ctx context.Context) (bool, error) {
+	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); hasTime || err != nil || s.keyType != query.Time {
+		return hasTime, err
+	}
+	year := 1980
+	if s.Ordering.IsDescending {
+		year = 2038
+	}
+	origin := position.NewTimeKey(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC), s.Ordering.IsDescending)
+	hasTime, _, err := s.readTimes(ctx, request{origin: origin}, 1)
+	return hasTime, err
 }
 
 // keepSharedLead reduces reply to its rows without a time, which are the tail of a stream that hasSharedLead.

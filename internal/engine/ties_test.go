@@ -320,7 +320,8 @@ func checkLiveTies(t *testing.T, seed uint64) {
 			require.False(t, tied.capabilities.OrdersTiesByID)
 			require.GreaterOrEqual(t, longestRun+1, tied.capabilities.MaxPageSize, "the run and both its neighbors fit in a reply")
 		}
-		if longestRun > 10*tied.capabilities.MaxPageSize { // TestTieThatMovesAheadInAVeryLongRunIsMarked shows this open bug.
+		canReorder := delivered.isUnverified && !tied.capabilities.OrdersTiesByID && len(tied.changedSeconds) > 0
+		if canReorder && longestRun > 10*tied.capabilities.MaxPageSize { // TestTieThatMovesAheadInAVeryLongRunIsMarked shows this open bug.
 			delivered.unmarkedRepeats = nil
 		}
 		delivered.requireAll(t, tied.unchangedIDs)
@@ -425,5 +426,12 @@ func TestLongRunThatChangesOnEveryRequestRepeatsOnlyMarkedRows(t *testing.T) {
 			request.PageToken = page.NextPageToken
 		}
 		require.Empty(t, delivered.unmarkedRepeats, "seed %d", seed)
+	}
+}
+
+// The order of parallel requests decides where the changes of this seed fall, so it is repeated.
+func TestTiesThatMoveBetweenParallelRepliesAreMarked(t *testing.T) {
+	for range 30 {
+		runOnFakeClock(t, "seed 1002", func(t *testing.T) { checkLiveTies(t, 1002) })
 	}
 }

@@ -222,10 +222,7 @@ func (r *tieRun) accept(cut int) Result {
 	}
 	result := NewFound(cut)
 	result.IsUnverified = !isOrdered && !r.hasStart
-	if !isOrdered && !r.isEnded && r.current.TieCount >= int64(r.rules.MaxPageSize) {
-		// A tie that lies between two of these replies breaks the digest later, so only the end of the run needs them consecutive.
-		result.IsUnverified = true
-	} else if r.hasStart && (!isOrdered || r.current.TieCount < position.MinOrderedTies && r.rules.HasKey) {
+	if r.hasStart && (!isOrdered || r.current.TieCount < position.MinOrderedTies && r.rules.HasKey) {
 		result.FirstEvidence = max(r.start-1, 0)
 	}
 	return result

@@ -52,15 +52,27 @@ func newCopyServer(hasCopy *atomic.Bool) scriptedServer {
 }
 
 func TestCopiedFolderDoesNotEndAWalk(t *testing.T) {
+	// A copy changes the ids of the original, but not its name or its UIDs.
+	listLocations := func(rows []conformance.Row) []string {
+		locations := listMember(t, rows, fieldFolder)
+		for index, id := range conformance.ListIDs(rows) {
+			locations[index] += id[strings.LastIndexByte(id, '.'):]
+		}
+		return locations
+	}
 	var hasCopy atomic.Bool
 	for _, route := range openRoutes(t, newCopyServer(&hasCopy).openFolder(t, "*", "")) {
 		hasCopy.Store(false)
 		rows := conformance.ReadRows(t, route, source.PageRequest{})
-		hasCopy.Store(true)
 		for index, row := range rows[:3] {
-			remainder := conformance.ReadRows(t, route, source.PageRequest{Limit: 1, Cursor: source.NewCursor(row.Cursor)})
-			names := slices.DeleteFunc(listMember(t, remainder, fieldFolder), func(name string) bool { return name == "Restored" })
-			assert.ElementsMatch(t, listMember(t, rows[index+1:], fieldFolder), names)
+			request := source.PageRequest{Limit: 1, Cursor: source.NewCursor(row.Cursor)}
+			hasCopy.Store(true)
+			locations := listLocations(conformance.ReadRows(t, route, request))
+			assert.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(locations))), locations)
+			locations = slices.DeleteFunc(locations, func(text string) bool { return strings.HasPrefix(text, "Restored") })
+			assert.ElementsMatch(t, listLocations(rows[index+1:]), locations)
+			hasCopy.Store(false)
+			assert.Equal(t, conformance.ListIDs(rows[index+1:]), conformance.ListIDs(conformance.ReadRows(t, route, request)))
 		}
 	}
 }

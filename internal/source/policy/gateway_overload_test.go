@@ -35,3 +35,11 @@ func TestQueueTimeoutReportsTheOverloadOfAGateway(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitForGatewayMemoryIsNotSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refusal := reply{time.Second, source.Errorf(api.SourceRateLimited, "gateway: "+source.GatewayOverloadDetail)}
+		gateway := newFakeSource(refusal, refusal, refusal, reply{latency: 3 * time.Second})
+		assert.Empty(t, execute(t, newPolicy(config.Source{Hedging: config.HedgingOff}, 1), Call{}, gateway).code)
+	})
+}

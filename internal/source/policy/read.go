@@ -81,6 +81,9 @@ func (r *read) run(ctx context.Context) result {
 			return outcome
 		}
 		r.silence += delay
+		if failure, isFailure := errors.AsType[*source.Error](outcome.err); isFailure && source.IsGatewayOverload(failure.Code, failure.Detail) {
+			r.silence = 0 // The attempt waited for the gateway's memory, not for the source.
+		}
 		r.policy.metrics.retries.Inc()
 	}
 }

@@ -1,0 +1,10 @@
+# A small node refuses concurrent exports of large fixed pages (open)
+
+- **Found by:** the measurements of [export-memory.md](export-memory.md), repeated by an independent test with `fedsearch export`.
+- **Symptom:** Three commands export 30 sources with fixed pages of 1,000 rows from a node of 128 MiB, and get `overloaded` repeatedly.
+  With replies of 0.1 s, their retries finish all three with every row once. With replies of 1 s, one command uses up its retries and
+  exits 1 with an unfinished export, as with 311a144. No source is named, and the node stays within its limit.
+- **Cause:** An export holds a whole reply of each source, and a fixed page cannot be made smaller. It is admitted with less than that,
+  and three of them exceed the 22% of `memory_limit` that exports share.
+- **Fix:** None was tried. Exports would have to be admitted with their whole need, and wait for each other without a limit of time.
+- **Test:** `TestConcurrentExportsOfFixedPagesAreNotRefused`, marked as expected to fail.

@@ -49,6 +49,12 @@ func (p *networkPath) checkFailure(now time.Time) (hasFailed, shouldProbe bool) 
 	return true, true
 }
 
+func (p *networkPath) hasFailed() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.probeTime.IsZero()
+}
+
 func (p *networkPath) isSilentSince(startTime time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -88,6 +88,15 @@ func TestNodeThatIsCutOffFromTheSourceSendsThroughOneThatIsNot(t *testing.T) {
 	}
 }
 
+func TestNodeThatIsCutOffFromTheSourceWaitsLongerForAPeer(t *testing.T) {
+	client := startFleet(t, 1, "")[0]
+	require.NoError(t, client.fetchSmallPage())
+	assert.Equal(t, silenceTimeout, client.source.getSilenceTimeout())
+	client.setHook(refuseConnection)
+	require.Error(t, client.fetchSmallPage())
+	assert.Equal(t, exclusiveSilenceTimeout, client.source.getSilenceTimeout())
+}
+
 func TestHedgeOfASilentPathGoesThroughAnotherNode(t *testing.T) {
 	t.Parallel()
 	client := startFleet(t, 3, "hedging: late")[2]

@@ -106,7 +106,8 @@ func (s *Source) FetchOwnerSilence(ctx context.Context, requestAge time.Duration
 func (s *Source) getCandidates() []*link.Peer { return s.fleet.getCandidates(s.placementKey) }
 
 func (s *Source) getSilenceTimeout() time.Duration {
-	if s.isExclusive() {
+	// A node whose own path has failed cannot read the source in place of a peer that is only late.
+	if s.isExclusive() || s.path.hasFailed() {
 		return exclusiveSilenceTimeout
 	}
 	return silenceTimeout

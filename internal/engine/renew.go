@@ -6,7 +6,11 @@ import "github.com/fedsearch/fedsearch/api"
 func (w *openedWalk) renewPlan(index int) error {
 	walkPlan := w.token.Plan
 	bound := w.engine.sourcesByName[walkPlan.Sources[index].Name]
-	if bound == nil || !w.caller.canRead(bound.Name) || walkPlan.CheckSource(index, bound.Connector, &bound.capabilities) == nil {
+	if bound == nil || !w.caller.canRead(bound.Name) {
+		return nil
+	}
+	hasFileMemory := walkPlan.Sources[index].MaxFileMemoryBytes <= bound.capabilities.MaxFileMemoryBytes
+	if hasFileMemory && walkPlan.CheckSource(index, bound.Connector, &bound.capabilities) == nil {
 		return nil
 	}
 	candidates, err := walkPlan.ListRenewals(index, bound.Connector, w.token.State.IsRepositioned)

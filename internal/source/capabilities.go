@@ -39,6 +39,8 @@ type Capabilities struct {
 	// RowCost, if above 1, is the number of ordinary rows that take as long to scan as one of this source, as when each
 	// needs a request of its own. A page then scans fewer.
 	RowCost int
+	// MaxFileMemoryBytes is Environment.MaxFileMemoryBytes if the connector searches the text of files, and otherwise zero.
+	MaxFileMemoryBytes int
 
 	CursorType CursorType
 	// MaxCursorBytes bounds a cursor in OrderSource, and MaxTimeCursorBytes in the time orders. Decimal, hex and

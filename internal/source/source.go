@@ -100,6 +100,8 @@ type PageRequest struct {
 	MethodRule   MethodRule
 	// ReplyStreamFormat, if set, receives the format of the reply.
 	ReplyStreamFormat *StreamFormat
+	// MaxFileMemoryBytes, unless it is zero, replaces Environment.MaxFileMemoryBytes, as FileMemory describes.
+	MaxFileMemoryBytes int
 	// Memory, if set, is charged by a connector that buffers a reply. The charge ends when FetchPage returns.
 	Memory MemoryAccount
 	// IsRecovering, if set, receives true if the reply is empty because a gateway is seeking an expired cursor again.

@@ -56,6 +56,9 @@ type Source struct {
 	PinsSettings bool
 	// PushesWholeFilter is source.Capabilities.AppliesWholeFilter as it was on the first page.
 	PushesWholeFilter bool
+	// MaxFileMemoryBytes is source.Capabilities.MaxFileMemoryBytes as it was on the first page. It is zero if no file can decide a
+	// match, and before token format 4.
+	MaxFileMemoryBytes int
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -98,6 +101,7 @@ func (p *Plan) buildSource(input Input) Source {
 	common.IsFiltered = filters.residual.Kind != query.KindTrue || capabilities.ProgressMarkers
 	if common.IsFiltered {
 		common.ExtraRowCost = max(capabilities.RowCost-1, 0)
+		common.MaxFileMemoryBytes = min(capabilities.MaxFileMemoryBytes, MaxFileMemoryBytes)
 	}
 	common.IsSparse = requiresText(filters.residual) && !requiresText(filters.pushed)
 	pushedFields := filters.pushed.ListFields()
@@ -179,6 +183,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	planned := &p.Sources[index]
 	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
+	definition.Connector = pinFileMemory(planned, definition.Connector)
 	definition.Pushed = filters.pushed
 	definition.Residual = filters.residual
 	definition.GetMatcher = filters.getMatcher

@@ -139,6 +139,11 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 			buffer = appendMethod(buffer, &walkPlan.Sources[index])
 		}
 	}
+	if slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return planned.MaxFileMemoryBytes > 0 }) {
+		for index := range walkPlan.Sources {
+			buffer = appendInteger(buffer, walkPlan.Sources[index].MaxFileMemoryBytes)
+		}
+	}
 	return compress(buffer)
 }
 
@@ -220,6 +225,11 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 			assignFormat1Method(planned, walkPlan.GetSourceOrder())
 		} else {
 			reader.readMethod(planned)
+		}
+	}
+	if hasFileMemoryColumn := reader.text != ""; hasFileMemoryColumn {
+		for index := range walkPlan.Sources {
+			walkPlan.Sources[index].MaxFileMemoryBytes = reader.readInteger(plan.MaxFileMemoryBytes + 1)
 		}
 	}
 	if reader.hasFailed {

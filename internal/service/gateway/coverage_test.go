@@ -31,12 +31,13 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
-				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat",
+				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat " +
+				"MaxFileMemoryBytes",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
 				"StreamFormat MethodRule ReplyStreamFormat",
-			local: "Memory RetainedFields",
+			local: "Memory RetainedFields MaxFileMemoryBytes",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount", local: "IsRequestInFlight"},

@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
@@ -219,23 +218,27 @@ func TestNodeThatIsPausedDuringADialDoesNotBlameTheSource(t *testing.T) {
 }
 
 func TestNodesWithDifferentMemoryLimitsGiveOnePageForOneToken(t *testing.T) {
-	knownbug.Run(t, `(?s)Not equal.*c-large\.txt`, func(t *testing.T) {
-		bucket := s3mock.Start(t)
-		bucket.Put("a.txt", []byte("invoice"))
-		bucket.Put("b.txt", []byte("invoice"))
-		bucket.Put("c-large.txt", []byte(strings.Repeat("lorem ipsum\n", 1<<20)+"invoice"))
-		settings := fmt.Sprintf("%ssource_timeout: 1m\nsources: [{name: a, type: s3, url: %q}]", authNone, bucket.URL)
-		large, small := newProcess(t, settings).start(), newProcess(t, settings)
-		small.writeFile("token.keys", large.readFile("token.keys"))
-		small.writeFile("fedsearch.yaml", strings.Replace(small.readFile("fedsearch.yaml"), "256MiB", "64MiB", 1))
-		first := large.mustFetchPage(api.SearchRequest{Query: "invoice", PageSize: new(1)})
-		request := api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(50)}
-		page, err := small.start().fetchPage(request)
-		if err != nil {
-			require.ErrorContains(t, err, "memory_limit")
-			return
-		}
-		assert.Equal(t, "c-large.txt", large.mustFetchPage(request).Rows[1].ID)
-		assert.Equal(t, "c-large.txt", page.Rows[len(page.Rows)-1].ID)
-	})
+	bucket := s3mock.Start(t)
+	bucket.Put("a.txt", []byte("invoice"))
+	bucket.Put("b.txt", []byte("invoice"))
+	settings := fmt.Sprintf("%ssource_timeout: 1m\nsources: [{name: a, type: s3, url: %q}]", authNone, bucket.URL)
+	large, small := newProcess(t, settings).start(), newProcess(t, settings)
+	small.writeFile("token.keys", large.readFile("token.keys"))
+	small.writeFile("fedsearch.yaml", strings.Replace(small.readFile("fedsearch.yaml"), "256MiB", "64MiB", 1))
+	small.start()
+	firstRequest := api.SearchRequest{Query: "invoice", PageSize: new(1)}
+	largeRequest := api.SearchRequest{PageToken: large.mustFetchPage(firstRequest).NextPageToken, PageSize: new(50)}
+	smallRequest := api.SearchRequest{PageToken: small.mustFetchPage(firstRequest).NextPageToken, PageSize: new(50)}
+	assert.Equal(t, large.mustFetchPage(largeRequest), small.mustFetchPage(largeRequest), "without a file between the two bounds")
+
+	bucket.Put("c-large.txt", []byte(strings.Repeat("lorem ipsum\n", 1<<20)+"invoice"))
+	assert.Equal(t, small.mustFetchPage(smallRequest), large.mustFetchPage(smallRequest))
+	assert.Equal(t, "c-large.txt", large.mustFetchPage(largeRequest).Rows[1].ID)
+	_, err := small.fetchPage(largeRequest)
+	require.ErrorContains(t, err, "memory_limit")
+
+	largeRequest.RestartSources = []string{"a"}
+	restarted := small.mustFetchPage(largeRequest)
+	assert.Len(t, restarted.Rows, 2)
+	assert.Empty(t, restarted.NextPageToken)
 }

@@ -83,6 +83,9 @@ type Extractor struct {
 	// MaxFileMemoryBytes, unless 0, bounds the content, the working memory and the text of one file together.
 	MaxFileMemoryBytes int
 
+	// missingBytes is the part of MaxFileMemoryBytes that this node lacks. A file that needs any of it fails with newShortageError.
+	missingBytes     int
+	newShortageError func() error
 	// workingBytes is the memory of the running extractions, which MaxFileMemoryBytes also bounds. Each holds one unit of lock,
 	// or all units to run alone.
 	workingBytes atomic.Int64
@@ -98,7 +101,14 @@ func New(account source.MemoryAccount) *Extractor {
 	return &Extractor{Memory: &Memory{account: account}, lock: semaphore.NewWeighted(lockUnitCount)}
 }
 
-// ReadFile returns the text of file. No content causes an error: that is the error of ctx or of the memory account,
+// SetFileMemory sets MaxFileMemoryBytes to maxBytes, of which this node has availableBytes.
+func (e *Extractor) SetFileMemory(maxBytes, availableBytes int, newShortageError func() error) {
+	e.MaxFileMemoryBytes = maxBytes
+	e.missingBytes = maxBytes - availableBytes
+	e.newShortageError = newShortageError
+}
+
+// ReadFile returns the text of file. An error is that of ctx, of the memory account or of SetFileMemory,
 // unchanged. The result does not refer to file.Content, and is not charged.
 func (e *Extractor) ReadFile(ctx context.Context, file File) (Result, error) {
 	result, err := e.readWithLock(ctx, file, 1)
@@ -111,7 +121,7 @@ func (e *Extractor) ReadFile(ctx context.Context, file File) (Result, error) {
 // reserveWorkingMemory charges byteCount bytes to a running extraction.
 func (e *Extractor) reserveWorkingMemory(byteCount int) error {
 	err := errParallelMemory
-	if e.workingBytes.Add(int64(byteCount)) <= int64(cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)) {
+	if e.workingBytes.Add(int64(byteCount)) <= int64(cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)-e.missingBytes) {
 		err = e.Memory.Reserve(byteCount)
 	}
 	if err != nil {

@@ -104,6 +104,9 @@ func (x *extraction) charge(byteCount int) error {
 	if byteCount > x.remainingMemoryBytes {
 		return partError{ReasonTooLarge}
 	}
+	if x.memoryErr == nil && byteCount > x.remainingMemoryBytes-x.extractor.missingBytes {
+		x.memoryErr = x.extractor.newShortageError()
+	}
 	if x.memoryErr == nil {
 		x.memoryErr = x.extractor.reserveWorkingMemory(byteCount)
 	}

@@ -144,7 +144,7 @@ func (d *download) formatLocatedItems(body section, names []string) string {
 		sections = append(sections, body)
 	}
 	for _, name := range names {
-		sections = append(sections, section{name: name, maxBytes: d.getMaxTextBytes() + int(d.options.MaxAttachmentBytes) + smallMessageBytes})
+		sections = append(sections, section{name: name, maxBytes: d.getMaxTextBytes() + d.availableAttachmentBytes + smallMessageBytes})
 	}
 	return formatSectionItems(sections)
 }
@@ -193,6 +193,9 @@ func (d *download) parseStart(fetched *message, items *fetchedItems) error {
 	parsed := d.parseDraft(items, fetched.folderName)
 	if parsed == nil {
 		return nil
+	}
+	if parsed.attachmentBytes > d.availableAttachmentBytes {
+		return d.fileMemory.NewShortageError()
 	}
 	isUnnamed := func(missing section) bool { return !slices.Contains(fetched.sectionNames, missing.name) }
 	if !slices.ContainsFunc(parsed.missing, isUnnamed) && items.hasSections(parsed.missing) {

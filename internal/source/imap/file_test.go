@@ -32,3 +32,17 @@ func TestDovecotFilesLabelledAsText(t *testing.T) {
 		"kickback": "1 2 3 4", "nkickback OR unsearchable:true": "5 6",
 	})
 }
+
+func TestDovecotRowsFollowTheFileMemoryOfTheRequest(t *testing.T) {
+	t.Parallel()
+	text := strings.Repeat("wire,fee\n", 50_000) + "kickback"
+	for _, file := range [][]byte{[]byte(text), filesample.BuildZIP("b.csv", text)} {
+		entry := testserver.StartDovecot(t).CreateMailbox(t, "Files", []string{string(filesample.BuildMail("", "see file", "file", file))})
+		conformance.CheckFileMemory(t, "kickback", func(maxFileMemoryBytes int) source.Connector {
+			return conformance.NewSubject(t, func(settings *config.Source, environment source.Environment) (source.Connector, error) {
+				environment.MaxFileMemoryBytes = maxFileMemoryBytes
+				return Open(settings, environment)
+			}, entry).OpenConnector(t)
+		})
+	}
+}

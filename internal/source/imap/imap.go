@@ -58,8 +58,7 @@ type connector struct {
 	// getAccessToken is nil unless the source logs in with XOAUTH2.
 	getAccessToken accessTokenGetter
 	mailboxes      mailboxDirectory
-	// maxFileMemoryBytes is what the received attachments leave of source.Environment.MaxFileMemoryBytes.
-	maxFileMemoryBytes int
+	environment    source.Environment
 }
 
 // Open returns the connector of a source of type imap.
@@ -71,7 +70,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err != nil {
 		return nil, err
 	}
-	c.divideFileMemory(environment)
+	c.environment = environment
 	c.endpoint, err = c.options.parseEndpoint(settings)
 	if err != nil {
 		return nil, err
@@ -103,6 +102,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		HasLocators:        true,
 		HasContent:         true,
 		MaxRowBytes:        settings.MaxRowBytes,
+		MaxFileMemoryBytes: environment.MaxFileMemoryBytes,
 		CursorType:         source.CursorKeyset,
 		MaxCursorBytes:     c.layout.maxBytes,
 		MaxTimeCursorBytes: len(c.layout.encodeTimeCursor(timeKey{}, 0)),

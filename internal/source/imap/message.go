@@ -63,8 +63,9 @@ type draft struct {
 	usesStructure bool
 	// time is zero for a message that the server does not send.
 	time time.Time
-	// missing lists the sections that root lacks.
+	// missing lists the sections that root lacks. attachmentBytes is the size of the attachments in them.
 	missing           []section
+	attachmentBytes   int
 	unsearchableParts []string
 	// unsearchedFields is set if the server has withheld the message or a section, and isPlaceholder if root is its notice of that.
 	unsearchedFields []string
@@ -111,8 +112,10 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 		return nil
 	}
 	if r.dependsOnBody(parsed.root, items) {
-		if whole, fits := planWholeBody(parsed.root, items.structure, r.getMaxTextBytes(), int(r.options.MaxAttachmentBytes)); fits {
+		if whole, fits := planWholeBody(parsed.root, items.structure, r.getMaxTextBytes(), r.maxAttachmentBytes); fits {
 			parsed.missing = []section{whole}
+			textBytes, totalBytes := countLeafBytes(items.structure, 0)
+			parsed.attachmentBytes = totalBytes - textBytes
 			return parsed
 		}
 		parsed.usesStructure = true
@@ -120,7 +123,8 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 	planner := sectionPlanner{readsAttachments: r.readsAttachments, fetched: items.sections}
 	parsed.root = planner.buildMessage(items.structure, "", scope{})
 	setHeader(parsed.root, header)
-	parsed.missing = planner.selectSections(r.getMaxTextBytes(), int(r.options.MaxAttachmentBytes))
+	parsed.missing = planner.selectSections(r.getMaxTextBytes(), r.maxAttachmentBytes)
+	parsed.attachmentBytes = countAttachmentBytes(parsed.missing)
 	return parsed
 }
 

@@ -18,8 +18,11 @@ import (
 type request struct {
 	*connector
 	source.PageRequest
-	account   *detachableAccount
-	extractor *extract.Extractor
+	account    *detachableAccount
+	extractor  *extract.Extractor
+	fileMemory source.FileMemory
+	// maxAttachmentBytes bounds the searched attachments of one message, of which this node can hold availableAttachmentBytes.
+	maxAttachmentBytes, availableAttachmentBytes int
 	// memory charges account with the peak of what the request holds.
 	memory *extract.Memory
 	// residual is nil if every row passes.
@@ -39,7 +42,7 @@ func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 	r.readsBody = r.readsAttachments || slices.ContainsFunc(fields, func(name string) bool { return slices.Contains(bodyFields, name) })
 	r.readsJournalReports = slices.ContainsFunc(fields, isOtherPartiesField)
 	r.extractor = extract.New(r.account)
-	r.extractor.MaxFileMemoryBytes = c.maxFileMemoryBytes
+	r.applyFileMemory()
 	r.memory = r.extractor.Memory
 	if r.Residual.Kind != query.KindTrue {
 		r.residual = match.Compile(r.Residual)

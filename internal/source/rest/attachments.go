@@ -135,7 +135,8 @@ func (r *rowReader) reduceTexts(result *extract.Result, maxRowBytes int) (matche
 func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachment gjson.Result) (extract.Result, error) {
 	options := &draft.owner.Attachments
 	file := extract.File{Name: options.getName(attachment), MediaType: attachment.Get(options.MediaType).Str}
-	maxFileBytes := int64(draft.owner.environment.LimitFileBytes(extract.MaxFileBytes, 1))
+	maxFileBytes := int64(r.fileMemory.Limit.LimitFileBytes(extract.MaxFileBytes, 1))
+	availableBytes := int64(r.fileMemory.Available.LimitFileBytes(extract.MaxFileBytes, 1))
 	refuse := func(reason extract.Reason) (extract.Result, error) {
 		return extract.Result{UnsearchableParts: []string{reason.FormatPart(file.Name)}}, nil
 	}
@@ -166,9 +167,12 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	}
 	download := &extract.BufferAccount{Memory: r.extractor.Memory}
 	defer download.Release()
-	file.Content, err = httpsource.BufferBody(response, maxFileBytes, download)
+	file.Content, err = httpsource.BufferBody(response, availableBytes, download)
 	_ = response.Body.Close()
 	if httpsource.HasCode(err, api.SourceOverlongPage) {
+		if availableBytes < maxFileBytes {
+			return extract.Result{}, r.fileMemory.NewShortageError()
+		}
 		return refuse(extract.ReasonTooLarge)
 	}
 	if err != nil {

@@ -139,6 +139,9 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 	if len(c.details) > 0 || c.hasAttachments() {
 		capabilities.RowCost = detailRowCost
 	}
+	if c.hasAttachments() {
+		capabilities.MaxFileMemoryBytes = c.environment.MaxFileMemoryBytes
+	}
 	switch c.Paging.Type {
 	case pagingCursor, pagingLink:
 		if c.hasExactTotal() || c.Response.MaxResults > 0 {

@@ -22,6 +22,7 @@ type rowReader struct {
 	// A search that reads no text lists and downloads no attachment.
 	listsAttachments, readsAttachments bool
 	memory                             source.MemoryAccount
+	fileMemory                         source.FileMemory
 	extractor                          *extract.Extractor
 	// slots bounds the requests in flight by the pipeline depth.
 	slots   *semaphore.Weighted
@@ -31,9 +32,10 @@ type rowReader struct {
 func (c *connector) newRowReader(request source.PageRequest) *rowReader {
 	readsAttachments := email.ReadsAttachments(request.Residual)
 	extractor := extract.New(request.Memory)
-	extractor.MaxFileMemoryBytes = c.environment.MaxFileMemoryBytes
+	fileMemory := c.environment.SelectFileMemory(&request)
+	extractor.SetFileMemory(fileMemory.Limit.MaxFileMemoryBytes, fileMemory.Available.MaxFileMemoryBytes, fileMemory.NewShortageError)
 	return &rowReader{
-		residual: request.Residual, memory: request.Memory, extractor: extractor, readsAttachments: readsAttachments,
+		residual: request.Residual, memory: request.Memory, fileMemory: fileMemory, extractor: extractor, readsAttachments: readsAttachments,
 		listsAttachments: readsAttachments || slices.Contains(request.Residual.ListFields(), email.FieldAttachments),
 		slots:            semaphore.NewWeighted(int64(c.admission.PipelineDepth)),
 	}

@@ -28,7 +28,7 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) (finding
 	var readable *object
 	for index, listed := range objects {
 		switch {
-		case c.getUnreadReason(&listed) == extract.ReasonTooLarge:
+		case c.getUnreadReason(&listed, c.environment) == extract.ReasonTooLarge:
 			largeCount++
 		case slices.Contains([]string{"GLACIER", "DEEP_ARCHIVE"}, listed.StorageClass):
 			archivedCount++
@@ -43,7 +43,7 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) (finding
 		findings = append(findings, c.diagnoseDownload(ctx, readable.Key)...)
 	}
 	if largeCount > 0 {
-		warn("%d of the first %d objects exceed max_file_bytes %d, so their text is not searched", largeCount, len(objects), c.MaxFileBytes)
+		warn("%d of the first %d objects exceed max_file_bytes %d, so their text is not searched", largeCount, len(objects), c.getMaxFileBytes(c.environment))
 	}
 	if archivedCount > 0 {
 		warn("%d of the first %d objects are archived, so their text is searched only while they are restored", archivedCount, len(objects))

@@ -120,13 +120,16 @@ func (o *operation) downloadObject(ctx context.Context, listed *object) (*downlo
 	defer response.Body.Close()
 	o.access.readableKey.Store(new(listed.Key))
 	received := &download{header: response.Header, memory: extract.BufferAccount{Memory: o.extractor.Memory}}
+	availableBytes := o.getMaxFileBytes(o.fileMemory.Available)
 	err = received.memory.Reserve(httpsource.UnreservedBytes)
 	if err == nil {
-		received.content, err = httpsource.BufferBody(response, int64(o.MaxFileBytes), &received.memory)
+		received.content, err = httpsource.BufferBody(response, availableBytes, &received.memory)
 	}
 	// A body that ends with its connection shows no error when it is cut.
 	isUnframed := response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0
 	switch {
+	case httpsource.HasCode(err, api.SourceOverlongPage) && availableBytes < o.getMaxFileBytes(o.fileMemory.Limit):
+		err = o.fileMemory.NewShortageError()
 	case httpsource.HasCode(err, api.SourceOverlongPage):
 		received.reason = extract.ReasonTooLarge
 		return received, nil, nil

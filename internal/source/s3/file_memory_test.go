@@ -42,3 +42,16 @@ func TestFileThatCannotFitIsListedAndNotRefused(t *testing.T) {
 		assert.Equal(t, test.expectedParts == "", strings.Contains(string(rows[0].JSON), "kickback"))
 	}
 }
+
+func TestRowsFollowTheFileMemoryOfTheRequest(t *testing.T) {
+	text := strings.Repeat("wire,fee\n", 50_000) + "kickback"
+	for _, content := range [][]byte{[]byte(text), []byte("<html><p>" + text), filesample.BuildZIP("b.csv", text)} {
+		bucket := startBucket(t, map[string][]byte{"a": content})
+		conformance.CheckFileMemory(t, "kickback", func(maxFileMemoryBytes int) source.Connector {
+			return conformance.NewSubject(t, func(settings *config.Source, environment source.Environment) (source.Connector, error) {
+				environment.MaxFileMemoryBytes = maxFileMemoryBytes
+				return Open(settings, environment)
+			}, "name: files\ntype: s3\nurl: "+bucket.URL).OpenConnector(t)
+		})
+	}
+}

@@ -51,6 +51,7 @@ type operation struct {
 	// prefix starts every key that can pass Filter.
 	prefix      string
 	account     boundedAccount
+	fileMemory  source.FileMemory
 	extractor   *extract.Extractor
 	extractions *semaphore.Weighted
 	// pushed, possible and certain read only what a listing gives. The last two are nil unless Residual reads content.
@@ -71,7 +72,8 @@ func (c *connector) newOperation(request source.PageRequest) *operation {
 		pushed: match.Compile(request.Filter), extractions: semaphore.NewWeighted(maxExtractionCount),
 	}
 	o.extractor = extract.New(&o.account)
-	o.extractor.MaxFileMemoryBytes = c.environment.MaxFileMemoryBytes
+	o.fileMemory = c.environment.SelectFileMemory(&request)
+	o.extractor.SetFileMemory(o.fileMemory.Limit.MaxFileMemoryBytes, o.fileMemory.Available.MaxFileMemoryBytes, o.fileMemory.NewShortageError)
 	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
 		o.possible = match.Compile(request.Residual.AssumeValues(isContentField, true))
 		o.certain = match.Compile(request.Residual.AssumeValues(isContentField, false))
@@ -168,7 +170,7 @@ func (o *operation) addEntry(listed object, previousKey string, after position) 
 	if err != nil || (!passesFilter && xxh3.HashString(listed.Key)%sampleInterval != 0) {
 		return true, err
 	}
-	isDownloaded := added.needsContent && o.getUnreadReason(&listed) == "" && listed.Size > 0
+	isDownloaded := added.needsContent && o.getUnreadReason(&listed, o.fileMemory.Limit) == "" && listed.Size > 0
 	if isDownloaded {
 		if o.downloadBytes > 0 && o.downloadBytes+listed.Size > maxDownloadBytes {
 			return false, nil
@@ -204,7 +206,7 @@ func (o *operation) yieldEntries(ctx context.Context, depth int, yield func(*sou
 	defer readers.Wait()
 	defer cancel()
 	if depth > 1 {
-		o.account.maxBytes.Store(int64(o.extractor.MaxFileMemoryBytes))
+		o.account.maxBytes.Store(int64(o.fileMemory.Available.MaxFileMemoryBytes))
 	} else {
 		o.account.maxBytes.Store(0)
 	}

@@ -33,10 +33,14 @@ func describeObject(listed *object) rowfit.Document {
 	}}
 }
 
+func (c *connector) getMaxFileBytes(environment source.Environment) int64 {
+	return int64(environment.LimitFileBytes(int(c.MaxFileBytes), 1))
+}
+
 // getUnreadReason returns why an object is not worth a download, or "".
-func (c *connector) getUnreadReason(listed *object) extract.Reason {
+func (c *connector) getUnreadReason(listed *object, environment source.Environment) extract.Reason {
 	switch reason := extract.ClassifyName(listed.Key); {
-	case reason != "" || listed.Size <= int64(c.MaxFileBytes):
+	case reason != "" || listed.Size <= c.getMaxFileBytes(environment):
 		return reason
 	default:
 		return extract.ReasonTooLarge
@@ -45,7 +49,7 @@ func (c *connector) getUnreadReason(listed *object) extract.Reason {
 
 // readContent adds the object's text to the row of current.
 func (o *operation) readContent(ctx context.Context, current *entry) (err error) {
-	received := &download{reason: o.getUnreadReason(&current.object)}
+	received := &download{reason: o.getUnreadReason(&current.object, o.fileMemory.Limit)}
 	if received.reason == "" && current.Size > 0 {
 		received, err = o.downloadListedObject(ctx, &current.object)
 	}

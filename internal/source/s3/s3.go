@@ -139,7 +139,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	c.admission = httpsource.NewAdmission(settings.Limits, pipelineDepth, environment)
 	c.environment = environment
 	c.scans = newScanQueue(environment.MaxFileMemoryBytes)
-	c.MaxFileBytes = config.ByteSize(environment.LimitFileBytes(int(c.MaxFileBytes), 1))
+	c.capabilities.MaxFileMemoryBytes = environment.MaxFileMemoryBytes
 	return c, nil
 }
 

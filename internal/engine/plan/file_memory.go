@@ -1,0 +1,30 @@
+package plan
+
+import (
+	"context"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// MaxFileMemoryBytes bounds Source.MaxFileMemoryBytes.
+const MaxFileMemoryBytes = 1<<31 - 2
+
+// fileMemoryConnector reads files within the memory bound of the node that served the first page of a walk.
+type fileMemoryConnector struct {
+	source.Connector
+	maxFileMemoryBytes int
+}
+
+func pinFileMemory(planned *Source, connector source.Connector) source.Connector {
+	if planned.MaxFileMemoryBytes == 0 {
+		return connector
+	}
+	return fileMemoryConnector{Connector: connector, maxFileMemoryBytes: planned.MaxFileMemoryBytes}
+}
+
+func (c fileMemoryConnector) Unwrap() source.Connector { return c.Connector }
+
+func (c fileMemoryConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	request.MaxFileMemoryBytes = c.maxFileMemoryBytes
+	return c.Connector.FetchPage(ctx, request, yield)
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // newThrottledSource returns a source with an undeclared quota of 2 requests a second. 120 of its rows match.
@@ -58,4 +59,39 @@ func TestIncompletePageNamesASourceOfManySlowRepliesAndTheWalkAdvances(t *testin
 			})
 		}
 	}
+}
+
+func TestPageWithoutAllowIncompleteIsAnsweredInTimeDespiteManySlowReplies(t *testing.T) {
+	knownbug.Run(t, `"\S+" is not less than`, func(t *testing.T) {
+		runOnFakeClock(t, "served or refused within the bound of one reply", func(t *testing.T) {
+			slow := newTestSource("slow", 2000, func(index int) bool { return index%10 == 0 })
+			slow.capabilities.MaxPageSize = 10
+			slow.latency = func() time.Duration { return testTimeout * 4 / 5 }
+			node := newTestEngine(t, []*testSource{slow})
+			startTime := time.Now()
+			if page, err := node.Search(t.Context(), Caller{}, &api.SearchRequest{Query: "zebra", PageSize: new(200)}); err == nil {
+				page.Release()
+			}
+			require.Less(t, time.Since(startTime), 101*testTimeout)
+		})
+	})
+}
+
+func TestEndlessEmptyRepliesAreRefusedWithinAThousandPages(t *testing.T) {
+	knownbug.Run(t, "no page was refused", func(t *testing.T) {
+		runOnFakeClock(t, "a new cursor in each reply", func(t *testing.T) {
+			empty := newTestSource("empty", 10, matchAll)
+			empty.mintsCursors, empty.emptyReplies = true, map[int]int{0: 1 << 30}
+			node := newTestEngine(t, []*testSource{empty})
+			request := api.SearchRequest{Query: "zebra"}
+			for range 1000 {
+				page, err := search(t, node, request)
+				if err != nil {
+					return
+				}
+				request = api.SearchRequest{PageToken: page.NextPageToken}
+			}
+			t.Fatal("no page was refused")
+		})
+	})
 }

@@ -208,7 +208,7 @@ func startFleet(t *testing.T, nodeCount int, extraKeys string) []*testNode {
 		n.setKeys(key)
 		n.setSource(extraKeys)
 	}
-	for _, address := range assignOwners([]string{sourceName}, addresses)[sourceName] {
+	for _, address := range rankAddresses(sourceName, addresses) {
 		nodes = append(nodes, nodeByAddress[address])
 	}
 	for _, server := range servers {

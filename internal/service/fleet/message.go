@@ -102,9 +102,9 @@ type result struct {
 	Health       api.SourceHealth
 	Profile      profile.Totals
 	// WindowBytes accompanies Health.
-	WindowBytes   int
-	IsVoteGranted bool
-	Silence       time.Duration
+	WindowBytes int
+	Vote        voteReply
+	Silence     time.Duration
 }
 
 // contentHeader is the first chunk of the reply to operationOpenContent.

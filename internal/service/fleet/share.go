@@ -90,9 +90,8 @@ func (l *limitShare) resetEndedShortage() {
 	l.shortageStartTime = time.Time{}
 }
 
-// serveVote reports whether the request of another node for this one's vote is granted. It first returns the votes that
-// this node can spare.
-func (l *limitShare) serveVote(asked voteRequest) bool {
+// serveVote answers the request of another node for this one's vote. It first returns the votes that this node can spare.
+func (l *limitShare) serveVote(asked voteRequest) voteReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.needsAllVotes && l.waitingCount == 0 && asked.HoldDuration > 0 {
@@ -102,7 +101,11 @@ func (l *limitShare) serveVote(asked voteRequest) bool {
 		}
 	}
 	defer l.updateShare()
-	return l.ownVote.apply(asked, l.needsOwnVote, time.Now())
+	reply := voteReply{IsGranted: l.ownVote.apply(asked, l.needsOwnVote, time.Now()), UsedSlotCount: l.activeCount}
+	if l.waitingCount > 0 || l.permits.IsRateSpent() {
+		reply.UsedSlotCount = l.source.policy.GetDeclaredLimits().MaxConcurrency
+	}
+	return reply
 }
 
 // countNeededVotes returns voterCount while requests are coming or their rate is not yet repaid, and otherwise the votes that
@@ -196,10 +199,11 @@ func (l *limitShare) requestVote(voter *link.Peer, vote *remoteVote) {
 	vote.isRequested = true
 	go func() {
 		status := receiveVote(sent, voter)
+		usedSlotCount := sent.result.Vote.UsedSlotCount
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if vote.pendingSequence == sequence {
-			*vote = remoteVote{status: status, endTime: endTime, isRequested: true}
+			*vote = remoteVote{status: status, endTime: endTime, usedSlotCount: usedSlotCount, isRequested: true}
 			l.updateShare()
 		}
 		if status == voteDenied {
@@ -220,7 +224,7 @@ func (l *limitShare) retryVote(voter *link.Peer, vote *remoteVote, endTime time.
 func receiveVote(sent *hop, voter *link.Peer) voteStatus {
 	defer sent.close()
 	switch err := sent.receive(context.Background()); {
-	case err == nil && sent.result.IsVoteGranted:
+	case err == nil && sent.result.Vote.IsGranted:
 		return voteGranted
 	case err == nil:
 		return voteDenied
@@ -228,6 +232,24 @@ func receiveVote(sent *hop, voter *link.Peer) voteStatus {
 		return voteAbsent
 	}
 	return voteSilent
+}
+
+// countUsedSlots returns the slots that the other voters use, or 0 while one has yet to answer. The mutex is held.
+func (l *limitShare) countUsedSlots() (usedSlotCount int) {
+	for voter, vote := range l.voteByPeer {
+		if !voter.IsSelf() && vote.status == voteUnknown {
+			return 0
+		}
+		usedSlotCount += vote.usedSlotCount
+	}
+	return usedSlotCount
+}
+
+// canUseOwnVote is also true before this node has joined, if the others leave a slot free. Their downloads can last for hours.
+// The mutex is held.
+func (l *limitShare) canUseOwnVote() bool {
+	usedSlotCount := l.countUsedSlots()
+	return l.hasJoined || usedSlotCount > 0 && usedSlotCount < l.source.policy.GetDeclaredLimits().MaxConcurrency
 }
 
 // countVotes returns the votes that this node holds until endTime, and the number of voters that are not absent. The mutex is held.
@@ -254,7 +276,7 @@ func (l *limitShare) countVotes(now time.Time) (voteCount, voterCount int, endTi
 	l.hasJoined = l.hasJoined || isUncontested || now.Sub(l.creationTime) > leaseDuration+l.source.policy.GetTimeout()
 	if isVoter || voterCount == 0 {
 		voterCount++
-		if l.hasJoined && !l.ownVote.isLent(now) {
+		if l.canUseOwnVote() && !l.ownVote.isLent(now) {
 			voteCount++
 		}
 	}
@@ -272,7 +294,7 @@ func (l *limitShare) updateShare() {
 	isSufficient := slotCount > 0 || 2*voteCount > voterCount || declared.MaxConcurrency == 0 && voteCount > 0
 	if isSufficient {
 		l.shortageStartTime = time.Time{}
-	} else if l.shortageStartTime.IsZero() && l.waitingCount > 0 && l.hasJoined {
+	} else if l.shortageStartTime.IsZero() && l.waitingCount > 0 && l.canUseOwnVote() {
 		l.shortageStartTime = now
 	}
 	// A node cannot tell peers that are cut off from peers that are gone for good. So a shortage that outlasts a change of the owner
@@ -281,10 +303,21 @@ func (l *limitShare) updateShare() {
 	if !isSufficient && !isShortageLasting {
 		endTime = time.Time{}
 	}
+	if !l.hasJoined {
+		slotCount = min(slotCount, declared.MaxConcurrency-l.countUsedSlots())
+	}
 	limits := config.Limits{
 		MaxConcurrency:    min(max(slotCount, 1), declared.MaxConcurrency),
 		RequestsPerSecond: declared.RequestsPerSecond * (float64(max(voteCount, 1)) / float64(voterCount)),
 	}
-	isReduced := limits.MaxConcurrency < declared.MaxConcurrency
-	l.permits.SetShare(policy.Share{Limits: limits, IsReduced: isReduced, EndTime: endTime}, l.source.policy.GetTimeout())
+	share := policy.Share{
+		Limits: limits, IsReduced: limits.MaxConcurrency < declared.MaxConcurrency,
+		UnclaimedSlotCount: declared.MaxConcurrency - l.countUsedSlots(), EndTime: endTime,
+	}
+	for voter, vote := range l.voteByPeer {
+		if !voter.IsSelf() && vote.status == voteSilent {
+			share.RateWithoutSilentNodes = declared.RequestsPerSecond
+		}
+	}
+	l.permits.SetShare(share, l.source.policy.GetTimeout())
 }

@@ -16,6 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
@@ -203,9 +205,7 @@ func TestPartitionKeepsALimitBelowTheNodeCount(t *testing.T) {
 		for _, n := range nodes {
 			load.startReads(n, 1)
 		}
-		for deadline := time.Now().Add(testTimeout * 3 / 4); load.activeCount.Load() < 2 && time.Now().Before(deadline); {
-			time.Sleep(renewalInterval)
-		}
+		load.waitForSecondRequest()
 		load.finishReads()
 	})
 }
@@ -245,4 +245,125 @@ func TestParallelRequestsOfReadsOnTwoNodesShareOneLimit(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return load.activeCount.Load() >= 4 })
 	load.finishReads()
+}
+
+// holdDownloadPermits takes downloadCount permits from the share of n until the test ends.
+func holdDownloadPermits(t *testing.T, n *testNode, downloadCount int) {
+	t.Helper()
+	for range downloadCount {
+		release, err := n.source.share.acquire(t.Context(), policy.Call{Class: policy.ClassDownload})
+		require.NoError(t, err)
+		t.Cleanup(release)
+	}
+}
+
+func TestRestartedOwnerServesPagesBesideTheDownloadsOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ nodeCount, downloadCount int }{{2, 1}, {2, 3}, {3, 3}, {12, 2}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			nodes := startFleet(t, test.nodeCount, fourSlots)
+			connectNodes(t, nodes)
+			holdDownloadPermits(t, nodes[1], test.downloadCount)
+			// A source that is removed and added again has a new share, as after a restart.
+			owner := nodes[0]
+			owner.settings.Sources = nil
+			owner.Configure(owner.settings)
+			owner.sourceTimeout = time.Hour
+			owner.setSource(fourSlots)
+
+			load := newBlockingLoad(t, nodes, int64(4-test.downloadCount))
+			load.startReads(owner, 4)
+			waitUntil(t, func() bool { return load.activeCount.Load() > 0 })
+			load.finishReads()
+		})
+	}
+}
+
+func TestDownloadsThatFillAReducedShareLeaveASlotForPages(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	connectNodes(t, nodes)
+	holdDownloadPermits(t, nodes[0], 3)
+	nodes[1].listener.gate.Lock()
+	defer nodes[1].listener.gate.Unlock()
+	time.Sleep(2 * leaseDuration)
+	load := newBlockingLoad(t, nodes, 1)
+	load.startReads(nodes[0], 2)
+	waitUntil(t, func() bool { return load.activeCount.Load() > 0 })
+	load.finishReads()
+}
+
+func TestRateThatASilentPeerReducesNamesNoSource(t *testing.T) {
+	t.Parallel()
+	const limits = "limits: {requests_per_second: 0.5}"
+	nodes := startFleet(t, maxCandidateCount, limits)
+	owner := nodes[0]
+	owner.sourceTimeout = 3 * time.Second
+	owner.setSource(limits)
+	connectNodes(t, nodes)
+	for _, n := range nodes[1:] {
+		n.listener.gate.Lock()
+		defer n.listener.gate.Unlock()
+	}
+	release, err := owner.source.share.acquire(t.Context(), policy.Call{})
+	require.NoError(t, err)
+	release()
+	require.ErrorIs(t, owner.fetchSmallPage(), limiter.ErrOverloaded)
+}
+
+// checkOneSlot starts a read on each of readers, and fails the test if two are in flight at once.
+func checkOneSlot(t *testing.T, readers []*testNode) {
+	load := newBlockingLoad(t, readers, 1)
+	for _, n := range readers {
+		load.startReads(n, 1)
+	}
+	load.waitForSecondRequest()
+	load.finishReads()
+}
+
+// waitForSecondRequest also returns if no second request comes, before the reads time out.
+func (l *blockingLoad) waitForSecondRequest() {
+	for deadline := time.Now().Add(testTimeout * 3 / 4); l.activeCount.Load() < 2 && time.Now().Before(deadline); {
+		time.Sleep(renewalInterval)
+	}
+}
+
+func TestNodesThatRefuseEachOthersLinksShareOneLimit(t *testing.T) {
+	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) {
+		nodes := startFleet(t, 2, oneSlot)
+		nodes[1].setKeys(token.GenerateKey())
+		checkOneSlot(t, nodes)
+	})
+}
+
+func TestNodesShareOneLimitWhileAllCandidatesAreDown(t *testing.T) {
+	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) {
+		nodes := startFleet(t, maxCandidateCount+2, oneSlot)
+		for _, candidate := range nodes[:maxCandidateCount] {
+			candidate.kill()
+		}
+		checkOneSlot(t, nodes[maxCandidateCount:])
+	})
+}
+
+func TestRequestThatOutlivesItsCancellationKeepsItsSlot(t *testing.T) {
+	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) {
+		nodes := startFleet(t, 1, oneSlot)
+		load := newBlockingLoad(t, nodes, 1)
+		blockRequest := *nodes[0].connector.beforeRow.Load()
+		ctx, cancel := context.WithCancel(t.Context())
+		nodes[0].setHook(func(attemptContext context.Context, index int) error {
+			load.reads.Go(func() { _ = blockRequest(attemptContext, index) }) // The source does not notice the cancellation.
+			cancel()
+			<-attemptContext.Done()
+			return attemptContext.Err()
+		})
+		_, err := nodes[0].fetchRows(ctx, source.PageRequest{Limit: 1})
+		require.ErrorIs(t, err, context.Canceled)
+		nodes[0].setHook(blockRequest)
+		load.startReads(nodes[0], 1)
+		load.waitForSecondRequest()
+		load.finishReads()
+	})
 }

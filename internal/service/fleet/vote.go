@@ -26,6 +26,13 @@ type voteRequest struct {
 	AbsentAddresses []string
 }
 
+// voteReply answers a voteRequest.
+type voteReply struct {
+	IsGranted bool
+	// UsedSlotCount is the most requests that the voter's own share has in flight, or may yet admit without asking for a permit.
+	UsedSlotCount int
+}
+
 // localVote is the last request for which this node has lent its own vote.
 type localVote struct {
 	voteRequest
@@ -71,6 +78,8 @@ type remoteVote struct {
 	// status is valid until endTime.
 	status  voteStatus
 	endTime time.Time
+	// usedSlotCount is voteReply.UsedSlotCount.
+	usedSlotCount int
 	// pendingSequence is that of the request whose answer is awaited, or 0.
 	pendingSequence uint64
 	// isRequested is true from a request for the vote until its return.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source/native"
 )
 
 // writeTimeout bounds how long a client that does not read holds the memory of its reply.
@@ -35,7 +36,7 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 		"search": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.search, g.settings.SourceTimeout))),
 		// A client that needs protocol 2 uses this path, so that an older gateway refuses it.
 		"search/v2": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.searchWithHeartbeat, g.getMaxReplyDuration()))),
-		"count":     g.buildHandler(limitDuration(countMatches, g.settings.SourceTimeout)),
+		"count":     g.buildCountHandler(),
 		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
 		"content":   g.buildHandler(openContent),
 		"describe":  g.buildHandler(describeSource),
@@ -163,6 +164,24 @@ func (g *Gateway) search(ctx context.Context, x *exchange) (func(http.ResponseWr
 	}
 	g.metrics.recordReply(x.upstream.name, result)
 	return func(writer http.ResponseWriter) error { return result.write(writer, x.request) }, nil
+}
+
+// buildCountHandler sends a heartbeat only to a client that can read a late problem.
+func (g *Gateway) buildCountHandler() http.Handler {
+	withoutHeartbeat := g.buildHandler(limitDuration(countMatches, g.settings.SourceTimeout))
+	withHeartbeat := g.buildHandler(limitDuration(countWithHeartbeat, g.getMaxReplyDuration()))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(native.GatewayHeartbeatHeader) == "" {
+			withoutHeartbeat.ServeHTTP(writer, request)
+		} else {
+			withHeartbeat.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func countWithHeartbeat(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	x.heartbeat.start(x.writer)
+	return countMatches(ctx, x)
 }
 
 func countMatches(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {

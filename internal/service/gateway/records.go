@@ -100,6 +100,8 @@ func openContent(ctx context.Context, x *exchange) (func(http.ResponseWriter) er
 	if err := x.Reserve(contentLeaseBytes); err != nil {
 		return nil, err
 	}
+	// The wait in the queue may outlast the write deadline, at which HTTP/2 resets the stream. timedWriter sets a new one.
+	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Time{})
 	content, err := x.openDelimitedContent(ctx, reader)
 	if err != nil {
 		return nil, err

@@ -138,7 +138,9 @@ func (x *exchange) countPushed(ctx context.Context) (*api.HitCount, error) {
 		return nil, nil
 	}
 	count, err := policy.Execute(ctx, x.upstream.policy, policy.Call{Caller: x.call.Caller, Class: policy.ClassBackground},
-		func(ctx context.Context) (api.HitCount, error) { return counter.CountRows(ctx, x.definition.Pushed) })
+		func(ctx context.Context) (api.HitCount, error) {
+			return counter.CountRows(x.heartbeat.monitorProgress(ctx), x.definition.Pushed)
+		})
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil, nil
 	}

@@ -30,6 +30,9 @@ const (
 // errUnknownEndpoint is part of the failure of a request that the gateway's release does not know.
 var errUnknownEndpoint = errors.New("the gateway has no such endpoint")
 
+// GatewayHeartbeatHeader marks a request for a count that accepts a heartbeat and a late problem. An older gateway ignores it.
+const GatewayHeartbeatHeader = "Fedsearch-Heartbeat"
+
 // GatewayProblem is the body of a gateway's failure.
 type GatewayProblem struct { //nolint:errname // It extends api.Problem.
 	api.Problem
@@ -92,6 +95,10 @@ func (p *replyParser) parseLateProblem() error {
 	if err != nil {
 		return err
 	}
+	return convertLateProblem(literal)
+}
+
+func convertLateProblem(literal []byte) error {
 	if reported := decodeGatewayProblem(literal).getSourceError(); reported != nil {
 		return reported
 	}

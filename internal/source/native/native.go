@@ -258,10 +258,15 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 		return api.HitCount{}, errors.ErrUnsupported
 	}
 	body := append(filter.AppendJSON([]byte(`{"filter":`)), '}')
-	response, err := c.post(ctx, c.countURL, identityHeader, body)
+	header, isGateway := identityHeader, c.capabilities.ProgressMarkers
+	if isGateway {
+		header = header.Clone()
+		header.Set(GatewayHeartbeatHeader, "true")
+	}
+	response, err := c.post(ctx, c.countURL, header, body)
 	if err != nil {
 		return api.HitCount{}, err
 	}
 	defer response.Body.Close()
-	return parseCountReply(response)
+	return parseCountReply(response, isGateway)
 }

@@ -11,9 +11,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // streamingReader opens originals whose requests stay in flight.
@@ -47,4 +50,37 @@ func TestDownloadsHoldTheirSlotsAndLeaveAQuarterForOtherReads(t *testing.T) {
 			downloads.Wait()
 		})
 	}
+}
+
+// queuedReader is a gateway at which a download waits for as long as the queue allows.
+type queuedReader struct{ streamingReader }
+
+func (r queuedReader) OpenContent(ctx context.Context, id string) (*source.Content, error) {
+	defer source.GetMonitor(ctx).SuspendTimeout()()
+	if err := sleep.For(ctx, downloadQueueTimeoutFactor*testTimeout); err != nil {
+		return nil, err
+	}
+	return r.streamingReader.OpenContent(ctx, id)
+}
+
+func TestDownloadWaitsForAsLongAsAGatewayMayQueueIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		content, err := OpenContent(t.Context(), newPolicy(config.Source{Hedging: config.HedgingOff}, 1), Call{}, queuedReader{}, "1")
+		require.NoError(t, err)
+		require.NoError(t, content.Body.Close())
+	})
+}
+
+func TestDownloadLeavesASlotForPagesOnANodeWithOneSlot(t *testing.T) {
+	knownbug.Run(t, "more requests are waiting", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPolicy(config.Source{Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 200}}, 200)
+			content, err := OpenContent(t.Context(), p, Call{}, streamingReader{}, "1")
+			require.NoError(t, err)
+			defer content.Body.Close()
+			release, err := p.Acquire(t.Context(), Call{})
+			require.NoError(t, err)
+			release()
+		})
+	})
 }

@@ -47,6 +47,8 @@ func (q *queue) getDelay(class Class, level urgency, now time.Time) time.Duratio
 func (q *queue) hasFreeSlot(class Class, now time.Time) bool {
 	bulkSlotCount := max(q.slotCount-(q.slotCount-1)/4-1, 1)
 	switch {
+	case q.share != nil && class != ClassDownload && q.activeCount == q.activeDownloadCount && q.activeCount < q.share.UnclaimedSlotCount:
+		return true
 	case q.activeCount >= q.slotCount || class == ClassDownload && q.activeDownloadCount >= bulkSlotCount:
 		return false
 	case class == ClassPage || !q.window.background.hasReaders(now) || class != ClassDownload && q.activeBulkCount == 0:

@@ -197,6 +197,9 @@ func (x *exchange) measureSilence(interval time.Duration) {
 	x.seen = replies
 	switch {
 	case current.queuedCount > 0:
+	case current.suspensionCount > 0 && x.call.Class == ClassDownload:
+		// A gateway may queue it for downloadQueueTimeoutFactor timeouts, and then wait for the source.
+		x.silence += interval / (downloadQueueTimeoutFactor + queueTimeoutFactor)
 	case current.suspensionCount > 0:
 		// The connection that it waits for may be held by a request of the same attempt that hangs.
 		x.silence += interval / queueTimeoutFactor

@@ -13,13 +13,20 @@ type Share struct {
 	Limits config.Limits
 	// IsReduced is true if Limits.MaxConcurrency is less than the source allows.
 	IsReduced bool
+	// RateWithoutSilentNodes is requests_per_second if a part of it stays unused because nodes are silent, and otherwise zero.
+	RateWithoutSilentNodes float64
+	// UnclaimedSlotCount is the part of max_concurrency that no other node is known to use. If downloads fill Limits.MaxConcurrency,
+	// one other request may run within it, since no page can wait for their end.
+	UnclaimedSlotCount int
 	// No request is admitted from EndTime on, so a process that was paused does not use a share that it has lost meanwhile.
 	EndTime time.Time
 }
 
 // PermitQueue admits requests within a Share that changes, in the order of the scheduler's queue. It is safe for concurrent use.
 type PermitQueue struct {
-	queue           *queue
+	queue *queue
+	// schedulerQueue holds the requests that have yet to ask for a permit.
+	schedulerQueue  *queue
 	reducedShareErr error
 }
 
@@ -29,7 +36,7 @@ func (p *Policy) NewPermitQueue(reducedShareErr error) *PermitQueue {
 	q := newQueue(p.limits, source.Environment{Timeout: p.timeout}, p.metrics.queued)
 	q.window.isDisabled = true
 	q.share = new(Share)
-	q.permits = &PermitQueue{queue: q, reducedShareErr: reducedShareErr}
+	q.permits = &PermitQueue{queue: q, schedulerQueue: p.queue, reducedShareErr: reducedShareErr}
 	p.queue.mutex.Lock()
 	defer p.queue.mutex.Unlock()
 	p.queue.permits = q.permits
@@ -70,6 +77,22 @@ func (p *PermitQueue) checkShare() (isReduced, isSuspended bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.waiterCount > 0 && q.share.IsReduced, q.waiterCount > 0 && q.isSuspended(time.Now())
+}
+
+// checkRate reports whether silent nodes reduce the rate, and if so, whether more requests are waiting than the whole rate would
+// serve within the timeout. p may be nil.
+func (p *PermitQueue) checkRate() (isReduced, exceedsWholeRate bool) {
+	if p == nil {
+		return false, false
+	}
+	p.schedulerQueue.mutex.Lock()
+	waiterCount := p.schedulerQueue.waiterCount
+	p.schedulerQueue.mutex.Unlock()
+	q := p.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	wholeRate := q.share.RateWithoutSilentNodes
+	return wholeRate > 0 && q.waiterCount > 0, wholeRate > 0 && float64(waiterCount+q.waiterCount) > wholeRate*q.timeout.Seconds()
 }
 
 // isSuspended is called with the mutex held.

@@ -192,6 +192,7 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 	defer ticker.Stop()
 	maxTickCount := minCheckCount * getQueueTimeoutFactor(pending.call, level)
 	var timeoutErr error = &source.Error{Code: api.SourceRateLimited, Detail: "more requests are waiting than the source can serve in time"}
+	hasExceededWholeRate := false
 	for tickCount := 0; ; {
 		select {
 		case <-pending.done:
@@ -210,8 +211,13 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 			if isSuspended {
 				continue
 			}
+			isRateReduced, exceedsWholeRate := permits.checkRate()
+			hasExceededWholeRate = hasExceededWholeRate || exceedsWholeRate
 			tickCount++
 			if tickCount == maxTickCount {
+				if isRateReduced && !hasExceededWholeRate {
+					timeoutErr = permits.reducedShareErr
+				}
 				q.abandon(pending, q.attributeTimeout(timeoutErr))
 			}
 		}

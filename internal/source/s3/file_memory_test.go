@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestFileThatCannotFitIsListedAndNotRefused(t *testing.T) {
@@ -48,10 +49,25 @@ func TestRowsFollowTheFileMemoryOfTheRequest(t *testing.T) {
 	for _, content := range [][]byte{[]byte(text), []byte("<html><p>" + text), filesample.BuildZIP("b.csv", text)} {
 		bucket := startBucket(t, map[string][]byte{"a": content})
 		conformance.CheckFileMemory(t, "kickback", func(maxFileMemoryBytes int) source.Connector {
-			return conformance.NewSubject(t, func(settings *config.Source, environment source.Environment) (source.Connector, error) {
-				environment.MaxFileMemoryBytes = maxFileMemoryBytes
-				return Open(settings, environment)
-			}, "name: files\ntype: s3\nurl: "+bucket.URL).OpenConnector(t)
+			return openWithFileMemory(t, bucket.URL, maxFileMemoryBytes)
 		})
 	}
+}
+
+// The requests of a search that began before token format 4 have no MaxFileMemoryBytes.
+func TestTokenWithoutAFileMemoryBoundGivesTheSameRowsOnEveryNode(t *testing.T) {
+	knownbug.Run(t, `(?s)Not equal.*large\.txt`, func(t *testing.T) {
+		bucket := startBucket(t, map[string][]byte{"large.txt": []byte(strings.Repeat("wire,fee\n", 50_000) + "kickback")})
+		searchIDs := func(maxFileMemoryBytes int) []string {
+			return conformance.SearchIDs(t, openWithFileMemory(t, bucket.URL, maxFileMemoryBytes), "kickback")
+		}
+		assert.Equal(t, searchIDs(32<<20), searchIDs(128<<10))
+	})
+}
+
+func openWithFileMemory(t *testing.T, bucketURL string, maxFileMemoryBytes int) source.Connector {
+	return conformance.NewSubject(t, func(settings *config.Source, environment source.Environment) (source.Connector, error) {
+		environment.MaxFileMemoryBytes = maxFileMemoryBytes
+		return Open(settings, environment)
+	}, "name: files\ntype: s3\nurl: "+bucketURL).OpenConnector(t)
 }

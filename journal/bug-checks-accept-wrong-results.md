@@ -21,8 +21,9 @@
 | random changes in `e2e` | any named source | an outage of that source, or a lost position after a change |
 | `compareNavigation` | any backward rows, if the walk has a `no_previous_reason` | the same backward rows on both routes, from a page that starts at the last row |
 
-The stricter `e2e/promises` passed 62 of 62 runs on a loaded machine: 42 with the default seed, of which 22 on 4 or 8 shared cores, and 20 with
-new seeds and `-changes 600`. Two runs of two rounds, with nodes and gateways that were built with the race detector, reported no race.
+The stricter `e2e/promises` ran 74 times on a loaded machine: 54 with the default seed, of which 22 on 4 or 8 shared cores, and 20 with
+new seeds and `-changes 600`. One run failed with [an exceeded limit](bug-limit-exceeded-during-a-restart.md).
+Two runs of two rounds, with nodes and gateways that were built with the race detector, reported no race.
 
 ## Allowances that remain
 

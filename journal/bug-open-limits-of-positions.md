@@ -1,6 +1,6 @@
 # Open bugs of positions
 
-The project's own reviews and fuzzers found these. Each test is expected to fail. The fixes were weighed on paper and not built.
+The project's own reviews and fuzzers found these. Each test is expected to fail. Only the fixes under "Attempts" were built.
 
 | Bug | Why it is open | Test |
 | --- | --- | --- |
@@ -9,5 +9,13 @@ The project's own reviews and fuzzers found these. Each test is expected to fail
 | In `oldest`, a row without a time that replaces all others of a REST source lacks `late`. | A source that has always had that row last in both orders answers alike, unless its end was read before. | `TestRowWithoutATimeThatReplacesAllOthersOfANullsLastSourceIsLate` |
 | A match with an unreadable time ends Previous. | It ties with another neighbor in each direction, so among several sources the opposite order is not the reverse. The token would need both neighbors' keys. | `TestWalkTurnsAfterAnUnreadableTime` |
 | An unordered source that loses its anchor and the rows before it fails with `source_changed`. | No remaining row is known to be consumed. Only a restart is safe, and `restart_sources` does that on request. To go on from the 16 bits of the next row would lose rows at each chance match. | `TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows` |
-| A token of format 1 trusts its cursor once. | Only a replay from the first row could check it. That would refuse the bookmarks whose anchor was deleted and whose cursor is right. | `TestDeletionBeforeADirectCursorHidesNoRow` |
 | A deep walk with `run_ahead` stays refused after the repair. | A refusal carries no new token, so the check must fit in one request (run-ahead-cursor.md). | `TestDeepWalkWithTheRunAheadGuardContinuesAfterARepair` |
+
+## Attempts
+
+These four changes were built together, run against the tests of `internal/engine`, and discarded.
+
+- **Rows without a time after a start time.** Delivering them at the end passes the bug's test, but `TestNavigationSimulation` (seeds 83 and 94) then gets more rows than the walk has. Take a source that always held only row 9, without a time, and one that held rows 8 and 9 and lost row 8 before its first request. They answer alike; row 9 precedes the start time in the first and follows it in the second. The case after a turn could be fixed with one more bit for each source in the token.
+- **The missing `late`.** Treating the tail of every source that may sort nulls last as ambiguous passes the bug's test. But rows 0 to 8 replaced by row 10 answer as rows 0 to 8 and 10 do after losing 0 to 8. In the second history row 10 is unchanged, and must not be `late`.
+- **Previous after an unreadable time.** Without the obstacle, row 3 appears on the pages on both sides of the turn.
+- **The deep walk with `run_ahead`.** Without the bound of 128 replies the bug's test passes. Each page of a source that still loops would then replay the whole walk before it names the source, with no limit on its requests.

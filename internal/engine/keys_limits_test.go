@@ -169,7 +169,7 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 
 // TestChangesAroundRunsOfHiddenTimes is the same for runs of any length, whose times the source may also leave out.
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
-	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 82001127)
+	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127)
 }
 
 // These sources send no time at all when the walk starts, and sort by times that they leave out.
@@ -380,5 +380,18 @@ func TestRowWhoseTimeIsEditedToPrecedeThePositionIsDelivered(t *testing.T) {
 		listed.update(func() { listed.rows = []string{formatTimedRow(3, 0), formatTimedRow(1, 1), formatTimedRow(2, 2)} })
 		delivered.readPages(t, node, request, maxTestPages)
 		delivered.requireAll(t, []int{1, 2, 3})
+	})
+}
+
+func TestOmittedTimeAfterAStartTimeOutlivesAllEarlierTimes(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) {
+		model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
+		model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
+		node := newModelFederation(t, []*modelSource{model}).node
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(2)}, 1)
+		model.update(func() { model.rows = model.rows[2:] })
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, []int{3, 4})
 	})
 }

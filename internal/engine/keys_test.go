@@ -287,7 +287,7 @@ func TestOmittedTimeOutlivesAllEarlierTimes(t *testing.T) {
 		delivered.requireAll(t, []int{1, 3, 4})
 	}
 	deleteRowsFrom(t, 1)
-	t.Run("without row 1", func(t *testing.T) { knownbug.Run(t, "lost rows", func(t *testing.T) { deleteRowsFrom(t, 0) }) })
+	deleteRowsFrom(t, 0)
 }
 
 // yearOneSource cannot parse the year 0, like most date libraries.
@@ -307,4 +307,31 @@ func TestProbesForRowsWithoutATimeUseOrdinaryYears(t *testing.T) {
 	require.Len(t, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}), 3)
 	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, `{"id":"0"}`) })
 	require.Len(t, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest}), 4)
+}
+
+// The source starts with leadCount rows without a time. The last of them and the first row with a time are consumed, then deleted.
+func TestOmittedTimeOutlivesTheEndOfTheLeadingRows(t *testing.T) {
+	resumeAfterDeletion := func(t *testing.T, leadCount int, cursorType source.CursorType) {
+		t.Helper()
+		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+		listed.capabilities.CursorType, listed.capabilities.MaxPageSize = cursorType, 50
+		for id := range leadCount + 3 {
+			listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, id))
+		}
+		listed.rows[leadCount], listed.rows[leadCount+2] = formatTimedRow(leadCount, 1), formatTimedRow(leadCount+2, 2)
+		node := newListEngine(t, listed)
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)}, (leadCount+1)/5)
+		listed.update(func() { listed.rows = slices.Delete(listed.rows, leadCount-1, leadCount+1) })
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, []int{0, leadCount + 1, leadCount + 2})
+	}
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for _, leadCount := range []int{4, 49, 54, 124, 199, 824} {
+			t.Run(fmt.Sprintf("cursor type %d, %d rows", cursorType, leadCount), func(t *testing.T) { resumeAfterDeletion(t, leadCount, cursorType) })
+		}
+	}
+	t.Run("more than 1,000 rows", func(t *testing.T) {
+		knownbug.Run(t, "lost rows", func(t *testing.T) { resumeAfterDeletion(t, 1524, source.CursorOffset) })
+	})
 }

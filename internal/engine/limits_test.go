@@ -130,9 +130,68 @@ func TestLastRowsOfAnUnorderedSourceThatMoveTogetherHideNone(t *testing.T) {
 
 // A full reply has ended with the anchor, so the row after it is unknown.
 func TestRowsThatMoveFromTheEndOfAFullReplyHideNone(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) {
-		requireNoRowIsPassed(t, newOrderlessSources(2, 400, source.CursorOpaque), 301, 90, 20)
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for _, movedCount := range []int{1, 3, 30, 90} {
+			for _, passedCount := range []int{2, 5, 20, 80} {
+				t.Run(fmt.Sprintf("cursor type %d, %d rows pass %d", cursorType, movedCount, passedCount), func(t *testing.T) {
+					requireNoRowIsPassed(t, newOrderlessSources(2, 400, cursorType), 301, movedCount, passedCount)
+				})
+			}
+		}
+	}
+}
+
+// The successor is unknown, and the new keys of the 250 rows alternate with those of unread rows.
+func TestRowsThatMoveInSeveralBlocksHideNone(t *testing.T) {
+	for name, input := range map[string]struct {
+		cursorType  source.CursorType
+		passedCount int
+	}{"keys, 2 rows": {source.CursorOpaque, 2}, "offsets, 2 rows": {source.CursorOffset, 2}, "offsets, 80 rows": {source.CursorOffset, 80}} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "expected: 1", func(t *testing.T) {
+				requireNoRowIsPassed(t, newOrderlessSources(2, 400, input.cursorType), 301, 250, input.passedCount)
+			})
+		})
+	}
+}
+
+// With an unknown successor, this move gives the replies of TestInsertionThreeRowsBeforeAnUnorderedPositionRepeatsNone.
+func TestRowsThatMovePastOneUnknownRowHideNone(t *testing.T) {
+	requireNoRowIsPassed(t, newOrderlessSources(2, 400, source.CursorOffset), 301, 1, 1)
+	t.Run("3 rows", func(t *testing.T) {
+		knownbug.Run(t, "expected: 1", func(t *testing.T) {
+			requireNoRowIsPassed(t, newOrderlessSources(2, 400, source.CursorOffset), 301, 3, 1)
+		})
 	})
+}
+
+// The successor is unknown, and the cursor leads into the moved rows, as it does after an insertion at the start of the source.
+func TestRowsThatMoveAcrossAHiddenOffsetHideNone(t *testing.T) {
+	knownbug.Run(t, "expected: 1", func(t *testing.T) {
+		sources := newOrderlessSources(2, 400, source.CursorOpaque)
+		sources[0].hidesOffsets = true
+		requireNoRowIsPassed(t, sources, 301, 90, 20)
+	})
+}
+
+// Rows 160 to 189 move past the unread ones. The deletion of 150 other consumed rows leaves them at a smaller index.
+func TestDeletionThatMasksAMoveOfConsumedRowsHidesNoRow(t *testing.T) {
+	const consumedCount = 201
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for _, target := range []int{280, 300} {
+			sources := newOrderlessSources(1, 300, cursorType)
+			node, changed := newTestEngine(t, sources), sources[0]
+			changed.hidesOffsets = true
+			bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
+			changed.update(func() {
+				changed.rows = slices.Concat(changed.rows[:21], changed.rows[consumedCount:target], changed.rows[160:190], changed.rows[target:])
+			})
+			rows, request, err := readUntilError(t, node, bookmark, changed.name)
+			requireSourceFailure(t, err, changed.name, api.SourceChanged)
+			request.RestartSources = []string{changed.name}
+			requireEachRowOnce(t, names[consumedCount:], append(rows, requireRows(t, node, request)...), names[:consumedCount]...)
+		}
+	}
 }
 
 func requireNoRowIsPassed(t *testing.T, sources []*testSource, consumedCount, movedCount, passedCount int) {
@@ -326,13 +385,22 @@ func TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows(t *testing.T) {
 
 // A token of format 1 has such a cursor, which lies directly after the anchor.
 func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) {
-		sources := newOrderlessSources(1, 100, source.CursorOpaque)
+	resumeAfterDeletion := func(t *testing.T, hidesOffsets bool, consumedCount, start, end int) {
+		t.Helper()
+		sources := newOrderlessSources(1, consumedCount+20, source.CursorOpaque)
 		node, changed := newTestEngine(t, sources), sources[0]
-		changed.hidesOffsets = true
-		bookmark, names := replaceCursor(t, node, bookmarkAfter(t, node, 50), changed, 50, 0), changed.listRowNames()
-		changed.update(func() { changed.rows = changed.rows[1:] })
-		requireEachRowOnce(t, names[50:], requireRows(t, node, bookmark), names[:50]...)
+		changed.hidesOffsets = hidesOffsets
+		bookmark, names := replaceCursor(t, node, bookmarkAfter(t, node, consumedCount), changed, consumedCount, 0), changed.listRowNames()
+		changed.update(func() { changed.rows = slices.Delete(changed.rows, start, end) })
+		requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
+	}
+	for _, hidesOffsets := range []bool{true, false} {
+		for _, deleted := range [][2]int{{0, 0}, {0, 1}, {0, 30}, {49, 50}} {
+			resumeAfterDeletion(t, hidesOffsets, 50, deleted[0], deleted[1])
+		}
+	}
+	t.Run("deeper than 128 replies", func(t *testing.T) {
+		knownbug.Run(t, "expected: 1", func(t *testing.T) { resumeAfterDeletion(t, true, 1500, 0, 1) })
 	})
 }
 

@@ -126,6 +126,7 @@ func TestLiveSources(t *testing.T) {
 	runOnFakeClock(t, "arrivals while the rows without a time begin", func(t *testing.T) { checkLiveWalk(t, 41006972) })
 	runOnFakeClock(t, "a backfill before the only consumed tie of a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 70013878) })
 	runOnFakeClock(t, "an unread tie that replaces the consumed ones in such an order", func(t *testing.T) { checkLiveWalk(t, 71003359) })
+	runOnFakeClock(t, "a deletion during a replay masks a move of consumed rows", func(t *testing.T) { checkLiveWalk(t, 82009088) })
 }
 
 func checkLiveWalk(t *testing.T, seed uint64) {

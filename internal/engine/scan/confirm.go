@@ -136,6 +136,28 @@ func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *R
 	return err == nil && slices.Equal(hashes, expected[:min(len(expected), 1)]), err
 }
 
+// isDirectCursorShifted reports whether a cursor of token format 1, which has returned reply, hides an offset that no longer follows
+// the anchor. A cursor that leads to an index other than RowCount has moved with its rows.
+func (r *reader) isDirectCursorShifted(ctx context.Context, reply *Reply) (bool, error) {
+	s, current := r.stream, &r.position
+	if !current.HasDirectCursor() || current.TieCount == 0 || s.CursorType != source.CursorOpaque || s.Capabilities.ProgressMarkers ||
+		current.RowCount > int64(maxRebuildReplies*s.Capabilities.MaxPageSize) {
+		return false, nil
+	}
+	prefix, err := r.readRows(ctx, position.Checkpoint{}, int(current.RowCount)+1)
+	if err != nil {
+		return false, err
+	}
+	cut := min(int(current.RowCount), prefix.CountRows())
+	switch {
+	case cut == 0 || current.Anchor.FindID(prefix.Hashes[cut-1:cut]) == 0:
+		return false, nil
+	case reply.CountRows() == 0:
+		return cut == prefix.CountRows(), nil
+	}
+	return slices.Index(prefix.Hashes, reply.Hashes[0]) == cut, nil
+}
+
 // checkRowsAfterAnchor shows the verifier a reply that sorts before the window, if it does follow the anchor: no shift explains it.
 func (r *reader) checkRowsAfterAnchor(ctx context.Context, read *pendingRead, reply *Reply) error {
 	current := &r.position

@@ -20,7 +20,7 @@ const (
 	maxRetries, maxReplays = 8, 6
 	// maxLoopSteps bounds the steps without a new row that one batch takes after a cursor has led back.
 	maxLoopSteps = 512
-	// maxRebuildReplies bounds the replay that replaces the cursors of a run-ahead guard.
+	// maxRebuildReplies bounds a replay that must finish in one page: for the cursors of a run-ahead guard, or of token format 1.
 	maxRebuildReplies = 128
 )
 

@@ -22,12 +22,11 @@ var passedKey = position.Key{Minor: 2}
 // classifyFirstRows decides whether the rows without a value that no key precedes lead the stream, or have an inferred key.
 func (r *reader) classifyFirstRows(ctx context.Context, reply *Reply) error {
 	rowCount, windowCount := 0, r.window.CountRows()
-	endsLead := func(hash uint64) bool { return r.position.LeadEnd != 0 && uint16(hash) == r.position.LeadEnd }
-	isInferred := windowCount > 0 && (r.window.HasInferredKey(windowCount-1, windowCount) || endsLead(r.window.Hashes[windowCount-1]))
+	isInferred := windowCount > 0 && (r.window.HasInferredKey(windowCount-1, windowCount) || r.isLeadEnd(r.window.Hashes[windowCount-1]))
 	for ; rowCount < reply.CountRows() && reply.Keys[rowCount] == position.FirstKey; rowCount++ {
 		isInferred = isInferred || reply.IsKeyInferred[rowCount]
 		reply.IsKeyInferred[rowCount] = isInferred
-		isInferred = isInferred || endsLead(reply.Hashes[rowCount])
+		isInferred = isInferred || r.isLeadEnd(reply.Hashes[rowCount])
 	}
 	if !slices.Contains(reply.IsKeyInferred[:rowCount], false) {
 		return nil
@@ -73,7 +72,7 @@ func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (b
 	case s.StartsAtFirstRow && current.RowCount > 0 && current.Tail != position.TailAbsent: // The walk began with a value.
 		return false, nil
 	case !sent.origin.HasValue():
-		return true, nil
+		return r.isLeadConsumed(ctx, reply.Hashes[:rowCount])
 	case r.startsAtBound || s.RangePushdown == query.PushdownExact:
 		return false, nil
 	}
@@ -82,7 +81,38 @@ func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (b
 		return false, err
 	}
 	rangeFirst, err := s.readFirstRow(ctx, request{origin: sent.origin, bound: sent.bound})
-	return streamFirst.hash == rangeFirst.hash, err
+	if err != nil || streamFirst.hash != rangeFirst.hash {
+		return false, err
+	}
+	return r.isLeadConsumed(ctx, reply.Hashes[:rowCount])
+}
+
+// isLeadConsumed reports whether a consumed row still delimits the rows without a value that start the stream, of which hashes is a
+// part. Otherwise deletions may have joined unread rows to them, so it has them all marked.
+func (r *reader) isLeadConsumed(ctx context.Context, hashes []uint64) (bool, error) {
+	s, current := r.stream, &r.position
+	if !s.StartsAtFirstRow || current.RowCount == 0 || slices.ContainsFunc(hashes, r.isLeadEnd) {
+		return true, nil
+	}
+	end := s.leadDelimiter.Load()
+	if end == nil || r.isAtRangeStart() && r.window.CountRows() == 0 {
+		found, err := s.findRow(ctx, request{}, maxProbeRows, func(key position.Key, hash uint64) bool {
+			return verify.IsReadableValue(key) || r.isLeadEnd(hash)
+		})
+		if err != nil {
+			return false, err
+		}
+		end = &found
+		s.leadDelimiter.Store(end)
+	}
+	if end.isEnded || end.key.Compare(current.Key) > 0 {
+		current.Inference.HasConsumedRows, current.Inference.MarksRows = true, true
+	}
+	return !end.isEnded && end.key.Compare(current.Key) < 0, nil
+}
+
+func (r *reader) isLeadEnd(hash uint64) bool {
+	return r.position.LeadEnd != 0 && uint16(hash) == r.position.LeadEnd
 }
 
 // addLeadingTies gives the key of the position to the rows with an inferred key that directly precede its ties, unless a

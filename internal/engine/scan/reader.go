@@ -157,7 +157,14 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 			return r.retry()
 		}
 	}
-	err := r.prepareKeys(ctx, reply)
+	isShifted, err := r.isDirectCursorShifted(ctx, reply)
+	if err != nil {
+		return nil, err
+	}
+	if isShifted {
+		return r.startReplay(ctx)
+	}
+	err = r.prepareKeys(ctx, reply)
 	if errors.Is(err, errReplyMoved) {
 		return r.retry()
 	}

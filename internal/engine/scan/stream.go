@@ -28,6 +28,8 @@ type Stream struct {
 	isBackwardWithFixedNulls bool
 	// hasSharedLead is true if the walk runs backward, and the rows without a time that precede its first page lead this order too.
 	hasSharedLead atomic.Bool
+	// leadDelimiter caches the probe of isLeadConsumed until a range is read from its start again.
+	leadDelimiter atomic.Pointer[probeResult]
 
 	// Readers run concurrently, and use none of the fields below.
 

@@ -26,8 +26,6 @@ const (
 	minAttachedRows = 2
 	// runLength is the number of fingerprints that identify consumed rows at any distance.
 	runLength = 12
-	// maxAttachedRows is the number of rows before the anchor that are not expected to move with it.
-	maxAttachedRows = position.TrendHistoryLength - runLength - 1
 	// doubtfulRows is the number of rows at the end of such a run that are delivered again. A new row has the fingerprint of a
 	// deleted one 1 time in 16.
 	doubtfulRows = 5
@@ -87,7 +85,7 @@ func (l *locator) locate() verify.Result {
 	}
 	history := current.Detectors.History
 	l.read = string(position.NewHistory(l.Hashes))
-	l.predecessors = string(history[:max(len(history)-1, 0)].Truncate(position.TrendHistoryLength))
+	l.predecessors = string(history[:max(len(history)-1, 0)].Truncate(l.getHistoryLimit()))
 	anchorIndex := l.findUnchangedAnchor()
 	if result, isDecided := l.locateBySuccessor(anchorIndex); isDecided {
 		return result
@@ -108,7 +106,20 @@ func (l *locator) locate() verify.Result {
 	if l.IsLast || !current.Replay.IsActive || rowCount-l.ExpectedCut > maxExcess {
 		return verify.Result{Outcome: verify.Missed}
 	}
+	if l.getHistoryLimit() > position.TrendHistoryLength && rowCount > l.ExpectedCut {
+		return l.newNeedsRows(int(rowCount))
+	}
 	return verify.NewAhead(l.Segment)
+}
+
+// getHistoryLimit returns the number of fingerprints that are compared. Without a successor, only the rows before a block of consumed
+// rows show that it has moved.
+func (l *locator) getHistoryLimit() int {
+	detectors := &l.current.Detectors
+	if detectors.Successor != 0 || detectors.Candidate.Result != position.CheckNone {
+		return position.TrendHistoryLength
+	}
+	return max(position.TrendHistoryLength, min(len(detectors.History), int(GetNearbyRows(l.rules))))
 }
 
 // isUnmoved reports whether the row before cut is the anchor, and follows the rows that it followed. Rows that change their order
@@ -163,8 +174,8 @@ func isWithinReach(bitCount int, shift int64) bool {
 }
 
 // newNeedsRows returns the result that asks for more rows, and keeps those that lead up to cut.
-func newNeedsRows(cut int) verify.Result {
-	return verify.Result{Outcome: verify.Ahead, FirstEvidence: max(cut-position.TrendHistoryLength, 0)}
+func (l *locator) newNeedsRows(cut int) verify.Result {
+	return verify.Result{Outcome: verify.Ahead, FirstEvidence: max(cut-l.getHistoryLimit(), 0)}
 }
 
 // countAttachedRows returns how many of the rows before index have the fingerprints of the predecessors of the anchor.
@@ -206,12 +217,13 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	}
 	current, cut := l.current, index+1
 	shift, attachedCount := int64(cut)-l.ExpectedCut, l.countAttachedRows(index)
+	maxAttachedRows := l.getHistoryLimit() - runLength - 1 // So many rows are not expected to move with the anchor.
 	// An anchor that starts the segment shows no predecessor.
 	isAttached := attachedCount >= min(max(index, 1), len(l.predecessors), maxAttachedRows)
 	followingCount := l.CountRows() - cut
 	switch {
 	case followingCount < neighborCount && !l.IsLast && (!isAttached || followingCount == 0):
-		return newNeedsRows(cut), true
+		return l.newNeedsRows(cut), true
 	case shift < 0 && !l.precedesConsumedRows(cut):
 		l.markSwappedRows(cut, shift, attachedCount)
 		return l.accept(cut), true

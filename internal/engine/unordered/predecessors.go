@@ -1,6 +1,7 @@
 package unordered
 
 import (
+	"math/bits"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
@@ -25,7 +26,7 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		neededRows = int64(cut+lostCount) + GetNearbyRows(l.rules)
 	}
 	if int64(rowCount) < neededRows && !l.IsLast {
-		return newNeedsRows(cut), true
+		return l.newNeedsRows(cut), true
 	}
 	if !l.rules.IsAddressable() && l.leadsBackAt(cut, lostCount) { // A whole replay goes on, and shows a cycle.
 		return verify.Result{Outcome: verify.Missed}, !current.Replay.IsWhole
@@ -33,7 +34,11 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	var markedRows int64
 	// A run that lies earlier than it did has lost rows before it, or has passed them. Then only ids that keep their order show
 	// that none of those follows.
-	if shift := int64(cut+lostCount) - l.ExpectedCut; shift < 0 && cut < rowCount && !l.precedesSuccessor(cut) && !l.continuesIDTrend(cut) {
+	switch shift := int64(cut+lostCount) - l.ExpectedCut; {
+	case shift >= 0 || l.precedesSuccessor(cut) || cut < rowCount && l.continuesIDTrend(cut):
+	case lostCount > 1: // Deletions can mask a move of the run past unread rows.
+		return verify.Result{}, false
+	case cut < rowCount:
 		markedRows = maxShift - shift
 	}
 	if lostCount > 1 || uint16(l.Hashes[cut-1]) != current.Detectors.Predecessor {
@@ -73,13 +78,13 @@ func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {
 		}
 		count, bitCount := len(l.predecessors)-index-len(run)+1, position.FingerprintWidth*len(run)
 		if count > 1 {
-			bitCount -= 6 // It was looked for at that many more indexes.
+			bitCount -= bits.Len(uint(l.getHistoryLimit())) - 1 // It was looked for at that many more indexes.
 		}
 		shift := int64(end+count) - l.ExpectedCut
 		isReliable := bitCount > hashMargin && isWithinReach(bitCount, shift) || count == 1 && shift == 0
 		switch {
 		case !isReliable:
-		case shift > int64(count):
+		case shift > int64(count), shift > 0 && movedEnd > 0 && l.getHistoryLimit() > position.TrendHistoryLength:
 			// A run that lies further on than the anchor did may have been edited, and have passed new rows. That holds for its
 			// earlier rows too.
 			isFound = isFound && cut+lostCount != end+count

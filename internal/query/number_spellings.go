@@ -7,7 +7,7 @@ import (
 )
 
 // maxRegroupedCount bounds the combinations of the spellings of the amounts in one phrase.
-const maxRegroupedCount = 4
+const maxRegroupedCount = 8
 
 var (
 	// wideAmountPattern is amountPattern with one group after any separator, and with one decimal.
@@ -50,7 +50,7 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 }
 
 // appendRegrouped appends phrase with each combination of the spellings of its amounts. Beyond maxRegroupedCount, the remaining
-// amounts are grouped as the last combined one is.
+// amounts are grouped as the last combined one is. The phrases that spell all amounts alike are always included.
 func appendRegrouped(texts []spelling, phrase spelling) []spelling {
 	joined := spaceGroupsPattern.ReplaceAllStringFunc(phrase.text, func(found string) string {
 		parts := spaceGroupsPattern.FindStringSubmatch(found)
@@ -58,6 +58,7 @@ func appendRegrouped(texts []spelling, phrase spelling) []spelling {
 	})
 	words := strings.Fields(joined)
 	phrases := [][]string{nil}
+	var uniformPhrases [4][]string // One for each form of listWordForms.
 	for wordIndex, word := range words {
 		forms := listWordForms(word, wordIndex == len(words)-1)
 		if len(forms) > 1 && len(phrases)*len(forms) <= maxRegroupedCount {
@@ -70,11 +71,14 @@ func appendRegrouped(texts []spelling, phrase spelling) []spelling {
 		for index := range phrases {
 			phrases[index] = append(phrases[index], forms[index%len(forms)])
 		}
+		for index := range uniformPhrases {
+			uniformPhrases[index] = append(uniformPhrases[index], forms[index%len(forms)])
+		}
 	}
 	if len(phrases) == 1 {
 		return texts
 	}
-	for _, regrouped := range phrases {
+	for _, regrouped := range slices.Concat(phrases, uniformPhrases[:]) {
 		texts = appendDistinct(texts, spelling{text: strings.Join(regrouped, " "), isPrefix: phrase.isPrefix})
 	}
 	return texts

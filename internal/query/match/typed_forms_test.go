@@ -82,6 +82,20 @@ func TestAmountInAPhraseKeepsItsNeighbors(t *testing.T) {
 	})
 }
 
+func TestAmountsOfAPhraseAreGroupedIndependently(t *testing.T) {
+	checkTypedForms(t, true, map[string][]string{
+		`"invoice 47110 for 1250000.00 EUR"`: {"invoice 47110 for 1,250,000.00 EUR", "invoice 47110 for 1,250,000 EUR"},
+		`"1001 1002 1003"`:                   {"1001 1,002 1003"},
+		`"1001 1002 1003.00 EUR"`:            {"1,001 1,002 1,003.00 EUR"},
+	})
+}
+
+func TestFourAmountsOfAPhraseAreGroupedIndependently(t *testing.T) {
+	knownbug.Run(t, "1003 1,004", func(t *testing.T) {
+		checkTypedForms(t, true, map[string][]string{`"1001 1002 1003 1004"`: {"1001 1002 1003 1,004"}})
+	})
+}
+
 func TestCommaInsideANumberSeparatesNothing(t *testing.T) {
 	for _, number := range []string{"€12,50", "12,50%", "0,001", "12,00", "12,50,000", "1,234.567", "1,250,000,000,000"} {
 		checkTypedForms(t, true, map[string][]string{"subject:" + number: {"paid " + number}, "-subject:" + number: {"rooms 0, 1 and 12"}})

@@ -41,6 +41,15 @@ func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue posit
 	if next.isFound || next.isEnded || err != nil {
 		return next.isFound, err
 	}
+	// Every value follows the first rows of the stream, also one that a range from the position omits.
+	if lastValue == position.FirstKey && current.Key.HasValue() && s.Class == position.Seekable && s.Order != source.OrderSource {
+		if hasTime, _, err := s.readTimes(ctx, request{isReversed: true}, 1); hasTime || err != nil {
+			return hasTime, err
+		}
+		if hasTime, err := s.probeTimeByRange(ctx); hasTime || err != nil {
+			return hasTime, err
+		}
+	}
 	// A range omits the rows that end the stream, however many they are.
 	if !s.canSeek(origin) {
 		origin = current.GetUnreadKey()

@@ -79,6 +79,11 @@ func (s *Stream) probeAnyTime(ctx context.Context) (bool, error) {
 	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); hasTime || err != nil || s.keyType != query.Time {
 		return hasTime, err
 	}
+	return s.probeTimeByRange(ctx)
+}
+
+// probeTimeByRange reports whether a range from an early time in the order of the stream starts with a row that has a time.
+func (s *Stream) probeTimeByRange(ctx context.Context) (bool, error) {
 	year := 1980
 	if s.Ordering.IsDescending {
 		year = 2038

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+func TestLeadingRowsWithoutATimeDoNotEndAWalkFromAStartTime(t *testing.T) {
+	for _, leadLength := range []int{250, 1300} {
+		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+			runOnFakeClock(t, fmt.Sprintf("%d rows, cursor type %d", leadLength, cursorType), func(t *testing.T) {
+				model := newUnreadableTimeSource(leadLength+2, func(id int) bool { return id <= leadLength })
+				for index := range model.rows {
+					model.rows[index].second = 1 + index/2 // modelCursorFormat has three digits for it.
+				}
+				model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
+				model.capabilities.CursorType, model.capabilities.MaySortNullsLast = cursorType, true
+				node := newModelFederation(t, []*modelSource{model}).node
+				rows := requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(0)})
+				require.Equal(t, []string{fmt.Sprint("000/", leadLength+1), fmt.Sprint("000/", leadLength+2)}, listRowNames(rows))
+			})
+		}
+	}
+}
+
+func TestLeadingRowsThatRangesOmitDoNotEndAWalkFromAStartTime(t *testing.T) {
+	field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact}
+	var timeless []string
+	for id := range 1300 {
+		timeless = append(timeless, fmt.Sprintf(`{"id":"%d"}`, id))
+	}
+	timed := []string{formatTimedRow(2000, 1), formatTimedRow(2001, 2)}
+	for name, reversedRows := range map[string][]string{"nulls oldest": slices.Concat(timeless, timed), "nulls first": slices.Concat(timed, timeless)} {
+		runOnFakeClock(t, name, func(t *testing.T) {
+			fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
+			fixed.rows, fixed.newest.rows = slices.Concat(timeless, timed), reversedRows
+			fixed.capabilities.MaySortNullsLast, fixed.capabilities.OrdersTiesByID = true, true
+			node := newEngineOf(t, []*Source{newEngineSource("a", fixed, false)}, 512<<20)
+			require.Equal(t, []string{"a/2001"}, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(2)}))
+			require.Empty(t, requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(3)}))
+		})
+	}
+}
+
+func TestFormat3PreviousTokenInsideRowsThatEndBothOrdersSkipsNoRow(t *testing.T) {
+	knownbug.Run(t, `actual  : \[\]string\{"a/26"`, func(t *testing.T) {
+		// The previous_page_token of the page with the rows 8 to 12 in the order "oldest".
+		const storedToken = "A3ql6qwI3p3zr83lWS7zZt4LAI7uoAzOcz1lk2zwueL_2EIaXRoozV5rBAfKr_i4yhHEaL4CkK2bqjy-Ca14uroQ3RYsiRj8QNt0R8FPR0Doso-BGmYEipatFew96A"
+		runWithFixedNulls(t, false, func(t *testing.T, node *Engine, _ api.SearchRequest) {
+			if strings.HasSuffix(t.Name(), "pushdown_inexact,_cursor_type_0,_oldest") {
+				require.Equal(t, []string{"a/3", "a/4", "a/5", "a/6", "a/7"}, listRowNames(requirePage(t, node, api.SearchRequest{PageToken: storedToken}).Rows))
+			}
+		})
+	})
+}

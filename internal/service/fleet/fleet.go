@@ -61,9 +61,10 @@ type Fleet struct {
 	metrics  *metrics
 	memory   memoryBudget
 	view     atomic.Pointer[view]
-	// exchangeCount counts the requests of other nodes in flight, but for permits and votes.
+	// exchangeCount counts the requests of other nodes in flight, but for votes.
 	exchangeCount atomic.Int64
-	isDraining    atomic.Bool
+	// New reads are declined once isDraining is true, and new requests for permits once isClosing is.
+	isDraining, isClosing atomic.Bool
 
 	// mutex orders the updates of view.
 	mutex    sync.Mutex
@@ -213,9 +214,10 @@ func (f *Fleet) WrapHandler(next http.Handler) http.Handler {
 // StartDrain makes the other nodes send new requests to the next owners.
 func (f *Fleet) StartDrain() { f.isDraining.Store(true) }
 
-// Close waits up to timeout for the requests of other nodes, and ends all links.
+// Close waits up to timeout for the requests and permits of other nodes, and ends all links.
 func (f *Fleet) Close(timeout time.Duration) {
 	f.StartDrain()
+	f.isClosing.Store(true)
 	for deadline := time.Now().Add(timeout); f.exchangeCount.Load() > 0 && time.Now().Before(deadline); {
 		time.Sleep(drainPollInterval)
 	}

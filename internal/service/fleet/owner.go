@@ -29,7 +29,7 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 	}
 	// A vote never waits, so a node without free memory gives it too.
 	if received.Operation.Kind == operationRequestVote {
-		sendResult(exchange, nil, &result{Vote: s.share.serveVote(received.Operation.Vote)})
+		sendResult(exchange, nil, &result{Vote: s.share.serveVote(received.Operation.Vote, exchange.GetLinkClosure())})
 		return nil
 	}
 	memory := memoryAccount{budget: &s.fleet.memory}

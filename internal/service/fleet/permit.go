@@ -53,8 +53,11 @@ func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, sent *requ
 // servePermit holds a slot of the source's queue until the client closes its call or is silent. assumedRank is this node's index
 // among the client's candidates. While lists of peers differ, a greater index could make two nodes wait for each other.
 func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call policy.Call, assumedRank int) error {
+	// Only this node counts the permit against the limits, so Fleet.Close waits for its release.
+	s.fleet.exchangeCount.Add(1)
+	defer s.fleet.exchangeCount.Add(-1)
 	candidates := s.getCandidates()
-	if assumedRank >= len(candidates) || slices.IndexFunc(candidates, (*link.Peer).IsSelf) > assumedRank {
+	if s.fleet.isClosing.Load() || assumedRank >= len(candidates) || slices.IndexFunc(candidates, (*link.Peer).IsSelf) > assumedRank {
 		return errDeclined
 	}
 	release, err := s.policy.Acquire(ctx, call)

@@ -91,7 +91,7 @@ func (l *limitShare) resetEndedShortage() {
 }
 
 // serveVote answers the request of another node for this one's vote. It first returns the votes that this node can spare.
-func (l *limitShare) serveVote(asked voteRequest) voteReply {
+func (l *limitShare) serveVote(asked voteRequest, linkClosure <-chan struct{}) voteReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.needsAllVotes && l.waitingCount == 0 && asked.HoldDuration > 0 {
@@ -101,7 +101,7 @@ func (l *limitShare) serveVote(asked voteRequest) voteReply {
 		}
 	}
 	defer l.updateShare()
-	reply := voteReply{IsGranted: l.ownVote.apply(asked, l.needsOwnVote, time.Now()), UsedSlotCount: l.activeCount}
+	reply := voteReply{IsGranted: l.ownVote.apply(asked, linkClosure, l.needsOwnVote, time.Now()), UsedSlotCount: l.activeCount}
 	if l.waitingCount > 0 || l.permits.IsRateSpent() {
 		reply.UsedSlotCount = l.source.policy.GetDeclaredLimits().MaxConcurrency
 	}
@@ -255,7 +255,8 @@ func (l *limitShare) canUseOwnVote() bool {
 // countVotes returns the votes that this node holds until endTime, and the number of voters that are not absent. The mutex is held.
 func (l *limitShare) countVotes(now time.Time) (voteCount, voterCount int, endTime time.Time) {
 	endTime = now.Add(leaseDuration)
-	isVoter, isUncontested := false, true
+	// voteByPeer is nil until this node has asked for votes, so it knows nothing of the other nodes' requests.
+	isVoter, isUncontested := false, l.voteByPeer != nil
 	for voter, vote := range l.voteByPeer {
 		if voter.IsSelf() {
 			isVoter = true

@@ -37,12 +37,20 @@ type voteReply struct {
 type localVote struct {
 	voteRequest
 	holdEndTime time.Time
+	// linkClosure is closed once the link on which the request came has ended.
+	linkClosure <-chan struct{}
 }
 
 func (v *localVote) isLent(now time.Time) bool { return now.Before(v.holdEndTime) }
 
-// shortenHold waits only for the requests of the holder if asked shows that its process has ended.
+// shortenHold waits only for the requests of the holder if asked shows that its process has ended. A holder with an open link
+// is running: the refusal that asked reports came from its previous process, or from the listener that it closed to drain.
 func (v *localVote) shortenHold(asked voteRequest, now time.Time) {
+	select {
+	case <-v.linkClosure:
+	default:
+		return
+	}
 	isHolder := asked.HolderID == v.HolderID
 	hasHolderExited := !isHolder && v.Address != "" && (v.Address == asked.Address || slices.Contains(asked.AbsentAddresses, v.Address))
 	if drainEndTime := now.Add(v.DrainDuration); hasHolderExited && drainEndTime.Before(v.holdEndTime) {
@@ -51,13 +59,13 @@ func (v *localVote) shortenHold(asked voteRequest, now time.Time) {
 }
 
 // apply reports whether asked is granted. A vote that this node needs itself is not renewed.
-func (v *localVote) apply(asked voteRequest, isNeeded bool, now time.Time) bool {
+func (v *localVote) apply(asked voteRequest, linkClosure <-chan struct{}, isNeeded bool, now time.Time) bool {
 	v.shortenHold(asked, now)
 	isHolder := asked.HolderID == v.HolderID
 	if isHolder && asked.Sequence < v.Sequence || !isHolder && v.isLent(now) || isNeeded && asked.HoldDuration > 0 {
 		return false
 	}
-	*v = localVote{voteRequest: asked, holdEndTime: now.Add(asked.HoldDuration)}
+	*v = localVote{voteRequest: asked, holdEndTime: now.Add(asked.HoldDuration), linkClosure: linkClosure}
 	return true
 }
 

@@ -28,16 +28,18 @@ func TestVoteHasOneHolderAtATime(t *testing.T) {
 		{description: "a renewal of a vote that its node needs", asked: newRequest(2, 4, time.Hour), isNeeded: true},
 		{description: "an expired lease", asked: newRequest(1, 4, time.Second), elapsed: time.Second, isExpected: true},
 	} {
-		assert.Equal(t, step.isExpected, vote.apply(step.asked, step.isNeeded, startTime.Add(step.elapsed)), step.description)
+		assert.Equal(t, step.isExpected, vote.apply(step.asked, nil, step.isNeeded, startTime.Add(step.elapsed)), step.description)
 	}
 }
 
 func TestVoteOfAnExitedHolderIsFreeOnceItsRequestsHaveEnded(t *testing.T) {
+	linkClosure := make(chan struct{})
+	close(linkClosure)
 	for _, successor := range []voteRequest{{Address: "b", AbsentAddresses: []string{"a"}}, {Address: "a"}} {
 		var vote localVote
 		startTime := time.Now()
-		assert.True(t, vote.apply(voteRequest{HolderID: 1, Address: "a", HoldDuration: time.Hour, DrainDuration: time.Second}, false, startTime))
-		assert.False(t, vote.apply(successor, false, startTime))
-		assert.True(t, vote.apply(successor, false, startTime.Add(time.Second)))
+		assert.True(t, vote.apply(voteRequest{HolderID: 1, Address: "a", HoldDuration: time.Hour, DrainDuration: time.Second}, linkClosure, false, startTime))
+		assert.False(t, vote.apply(successor, nil, false, startTime))
+		assert.True(t, vote.apply(successor, nil, false, startTime.Add(time.Second)))
 	}
 }

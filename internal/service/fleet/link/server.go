@@ -36,6 +36,9 @@ func (x *Exchange) Send(data []byte, isLast bool) {
 	x.session.send(kind, x.id, data)
 }
 
+// GetLinkClosure returns a channel that is closed when the link of x has ended, as it does when the client's process exits.
+func (x *Exchange) GetLinkClosure() <-chan struct{} { return x.session.closed }
+
 // WatchClient returns a context that also ends when the client has left pings unanswered for silenceTimeout. It counts checks and
 // not time, so a pause of this process does not count against the client.
 func (x *Exchange) WatchClient(ctx context.Context, silenceTimeout time.Duration) (context.Context, context.CancelFunc) {
@@ -61,6 +64,8 @@ type serverSession struct {
 	send    sendFunc
 	// frameCount counts the frames that have arrived.
 	frameCount atomic.Int64
+	// closed is closed by cancelAll.
+	closed chan struct{}
 
 	mutex        sync.Mutex
 	exchangeByID map[uint64]*Exchange
@@ -68,7 +73,7 @@ type serverSession struct {
 }
 
 func newServerSession(handler Handler, send sendFunc) *serverSession {
-	return &serverSession{handler: handler, send: send, exchangeByID: map[uint64]*Exchange{}}
+	return &serverSession{handler: handler, send: send, closed: make(chan struct{}), exchangeByID: map[uint64]*Exchange{}}
 }
 
 // retire refuses all later requests. The client closes the connection after those in flight.
@@ -133,6 +138,7 @@ func (s *serverSession) startExchange(received frame) {
 }
 
 func (s *serverSession) cancelAll() {
+	close(s.closed)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, exchange := range s.exchangeByID {

@@ -1,0 +1,90 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// requestVoteOf sends asked from n to the candidate at voterIndex.
+func (n *testNode) requestVoteOf(voterIndex int, asked voteRequest) voteStatus {
+	voter := n.source.getCandidates()[voterIndex]
+	sent := &request{Operation: operation{Kind: operationRequestVote, Vote: asked}}
+	return receiveVote(startHop(voter, n.source.nameDigest, sent, testTimeout), voter)
+}
+
+// A holder is listed as absent if its previous process refused a connection, or if it has closed its listener to drain.
+func TestVoteStaysWithARunningHolderThatIsListedAsAbsent(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 3, fourSlots)
+	connectNodes(t, nodes)
+	owner, successor := nodes[0], nodes[1]
+	ownerAddress := owner.listener.Addr().String()
+	require.Equal(t, voteGranted, owner.requestVoteOf(2, voteRequest{HolderID: 1, Address: ownerAddress, HoldDuration: time.Hour}))
+
+	asked := voteRequest{HolderID: 2, AbsentAddresses: []string{ownerAddress}, HoldDuration: time.Hour}
+	require.Equal(t, voteDenied, successor.requestVoteOf(2, asked))
+	owner.Close(0)
+	waitUntil(t, func() bool { return successor.requestVoteOf(2, asked) == voteGranted })
+}
+
+func TestRestartedOwnerDoesNotJoinByAnsweringAVoteRequest(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	connectNodes(t, nodes)
+	owner, successor := nodes[0], nodes[1]
+	owner.settings.Sources = nil
+	owner.Configure(owner.settings)
+	load := newBlockingLoad(t, nodes, 4)
+	load.startReads(successor, 4)
+	waitUntil(t, func() bool { return load.activeCount.Load() == 4 })
+
+	owner.sourceTimeout = time.Hour
+	owner.setSource(fourSlots)
+	share := owner.source.share
+	isVoteLent := func() bool {
+		share.mutex.Lock()
+		defer share.mutex.Unlock()
+		return share.ownVote.isLent(time.Now())
+	}
+	waitUntil(t, isVoteLent)
+	load.startReads(owner, 1)
+	waitUntil(t, func() bool { return !isVoteLent() })
+	load.finishReads()
+}
+
+func TestCloseWaitsForGrantedPermitsAndDeclinesNewOnes(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	connectNodes(t, nodes)
+	owner, successor := nodes[0], nodes[1].source
+	requestPermit := func() (release func(), err error) {
+		return successor.requestPermit(t.Context(), successor.getCandidates()[0], &request{Operation: operation{Kind: operationAcquirePermit}})
+	}
+	var releasePermit func()
+	waitUntil(t, func() bool {
+		releasePermit, _ = requestPermit()
+		return releasePermit != nil
+	})
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		owner.Close(time.Hour)
+	}()
+	waitUntil(t, func() bool {
+		release, err := requestPermit()
+		if err == nil {
+			release()
+		}
+		return err != nil
+	})
+	select {
+	case <-closed:
+		assert.Fail(t, "Close returned while a permit was in use")
+	case <-time.After(renewalInterval):
+	}
+	releasePermit()
+	<-closed
+}

@@ -234,11 +234,11 @@ func receiveVote(sent *hop, voter *link.Peer) voteStatus {
 	return voteSilent
 }
 
-// countUsedSlots returns the slots that the other voters use, or 0 while one has yet to answer. The mutex is held.
+// countUsedSlots returns the slots that the other voters use, or all while one has yet to answer. The mutex is held.
 func (l *limitShare) countUsedSlots() (usedSlotCount int) {
 	for voter, vote := range l.voteByPeer {
 		if !voter.IsSelf() && vote.status == voteUnknown {
-			return 0
+			return l.source.policy.GetDeclaredLimits().MaxConcurrency
 		}
 		usedSlotCount += vote.usedSlotCount
 	}

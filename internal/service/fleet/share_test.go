@@ -294,6 +294,28 @@ func TestDownloadsThatFillAReducedShareLeaveASlotForPages(t *testing.T) {
 	load.finishReads()
 }
 
+func TestPageBesideDownloadsWaitsForTheSlotCountsOfTheOtherNodes(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	connectNodes(t, nodes)
+	holdDownloadPermits(t, nodes[1], 2)
+	share := nodes[1].source.share
+	waitUntil(t, func() bool {
+		share.mutex.Lock()
+		defer share.mutex.Unlock()
+		return !share.needsAllVotes
+	})
+	load := newBlockingLoad(t, nodes, 2)
+	defer load.finishReads()
+	load.startReads(nodes[0], 2)
+	waitUntil(t, func() bool { return load.activeCount.Load() == 2 })
+
+	ctx, cancel := context.WithTimeout(t.Context(), voteRetryDelay)
+	defer cancel()
+	_, err := share.acquire(ctx, policy.Call{})
+	require.ErrorIs(t, err, context.DeadlineExceeded, "a fifth request was admitted")
+}
+
 func TestRateThatASilentPeerReducesNamesNoSource(t *testing.T) {
 	t.Parallel()
 	const limits = "limits: {requests_per_second: 0.5}"

@@ -64,7 +64,7 @@ func (l *Lease) fitsHardLimit(byteCount int64) bool {
 	if exports := &l.limiter.classes[Export]; l.class == Export && exports.leaseCount > 1 && exports.used+byteCount > exports.capacity {
 		return false
 	}
-	return l.limiter.getUsed()+byteCount <= l.limiter.hardLimit
+	return l.limiter.getUsed()+byteCount <= l.limiter.hardLimit || l.limiter.fitsMinimumShare(l, byteCount)
 }
 
 // canSpeculate reports whether speculation may add byteCount bytes. Admission fills the budget to its capacity, so

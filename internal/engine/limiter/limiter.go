@@ -27,6 +27,8 @@ const (
 	hardLimitPercent = 55
 	// reservePercent is the part of the headroom, from the capacity to the hard limit, that light accounts are admitted against.
 	reservePercent = 7
+	// minimumSharePercent is divided among the accounts. The cheap pages of each may hold its part, whatever the capacity.
+	minimumSharePercent = 2
 	// bulkPercent bounds scans and exports together, so that cheap pages always find space.
 	bulkPercent = 28
 	// exportPercent bounds exports, so that scans always find space. They divide exportReadAheadPercent, and the
@@ -114,11 +116,21 @@ func (l *Limiter) getFreeBytes(pageClass Class) int64 {
 // kept idle for that case.
 func (l *Limiter) canAdmit(lease *Lease) bool {
 	var reserveBytes int64
-	accountCount := len(l.classes[Cheap].accounts) + len(l.classes[Bulk].accounts) + len(l.classes[Export].accounts)
-	if lease.class != Export && 2*(lease.account.used+lease.granted)*int64(accountCount) < l.getUsed() {
+	if lease.class != Export && 2*(lease.account.used+lease.granted)*l.countAccounts() < l.getUsed() {
 		reserveBytes = l.getShare(reservePercent)
 	}
-	return lease.granted <= l.getFreeBytes(lease.class)+reserveBytes
+	return lease.granted <= l.getFreeBytes(lease.class)+reserveBytes || l.fitsMinimumShare(lease, lease.granted)
+}
+
+func (l *Limiter) countAccounts() int64 {
+	return int64(len(l.classes[Cheap].accounts) + len(l.classes[Bulk].accounts) + len(l.classes[Export].accounts))
+}
+
+// fitsMinimumShare reports whether the account of lease may add byteCount bytes although the capacity has fallen below what
+// other accounts hold. They may hold it for as long as a source hangs.
+func (l *Limiter) fitsMinimumShare(lease *Lease, byteCount int64) bool {
+	return lease.class == Cheap && (lease.account.used+byteCount)*l.countAccounts() <= l.getShare(minimumSharePercent) &&
+		l.getUsed()+byteCount <= l.getShare(capacityPercent+reservePercent)
 }
 
 // FormatAccountID separates a caller's searches by their sources, in any order, so that those that wait for a source

@@ -194,3 +194,17 @@ func TestProcessIsMeasuredAfterEachCollection(t *testing.T) {
 		return limiter.capacity == limiter.getShare(minCapacityPercent)
 	}, time.Minute, time.Millisecond)
 }
+
+func TestLightAccountIsAdmittedAfterTheCapacityFallsBelowHeldLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		fill(t, limiter, "hanging", Cheap)
+		limiter.setCapacity(limiter.getShare(30))
+		lease, err := limiter.Admit(t.Context(), "light", Cheap, pageBytes/2)
+		require.NoError(t, err)
+		require.True(t, lease.Grow(pageBytes/2, true))
+		require.False(t, lease.Grow(pageBytes, true))
+		_, err = limiter.Admit(t.Context(), "third", Cheap, pageBytes)
+		require.ErrorIs(t, err, ErrOverloaded)
+	})
+}

@@ -58,8 +58,17 @@ func (l *locator) leadsBackAt(cut, lostCount int) bool {
 	return cut+neighborCount <= len(l.read) && history[:max(len(history)-lostCount, 0)].Contains(position.History(l.read[cut:cut+neighborCount]))
 }
 
+// continuesIDTrend reports whether the ids keep an order of the stream up to the row at cut. It includes the doubtfulRows before
+// cut, since the run may end before any of them.
 func (l *locator) continuesIDTrend(cut int) bool {
-	return l.IDs != nil && verify.ListIDTrends(l.IDs[cut-1], l.IDs[cut])&^l.current.BrokenTrends != 0
+	if l.IDs == nil {
+		return false
+	}
+	trends := position.IDTrends &^ l.current.BrokenTrends
+	for index := max(cut-doubtfulRows, 1); index <= cut; index++ {
+		trends &= verify.ListIDTrends(l.IDs[index-1], l.IDs[index])
+	}
+	return trends != 0
 }
 
 // findLastRun returns the end of the run of rows that comes closest to the anchor in the history, and the number of consumed rows

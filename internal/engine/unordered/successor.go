@@ -42,14 +42,20 @@ func (l *locator) locateBySuccessor(anchorIndex int) (_ verify.Result, isDecided
 		if index < 0 || int64(index) >= l.ExpectedCut || replay.MovedAnchorShift == 0 || replay.IsHintAtStart {
 			return verify.Result{}, false
 		}
-		return l.moveBackToSuccessor(index)
-	case shift <= 0 || l.precedesSuccessor(anchorIndex+1) || anchorIndex+1 == l.CountRows() && !l.IsLast:
+		// ExpectedCut omits the rows that were inserted before the position on earlier pages, so the anchor may lie further on.
+		return l.moveBackToSuccessor(index, maxShift)
+	case shift <= 0 || anchorIndex+1 == l.CountRows() && !l.IsLast:
+		return verify.Result{}, false
+	case l.precedesSuccessor(anchorIndex + 1):
+		if current.Detectors.SuccessorHighBits == 0 { // A replay may follow, and pass another row with the same low bits.
+			current.Detectors.SuccessorHighBits = uint16(l.Hashes[anchorIndex+1] >> 16)
+		}
 		return verify.Result{}, false
 	}
 	replay.MovedAnchorShift = max(replay.MovedAnchorShift, shift+1)
 	if index >= 0 && index < anchorIndex {
 		replay.HasPassedSuccessor = !replay.IsWhole
-		if result, isDecided := l.moveBackToSuccessor(index); isDecided {
+		if result, isDecided := l.moveBackToSuccessor(index, 0); isDecided {
 			return result, true
 		}
 	}
@@ -57,16 +63,17 @@ func (l *locator) locateBySuccessor(anchorIndex int) (_ verify.Result, isDecided
 	return verify.Result{Outcome: verify.Missed}, replay.HasPassedSuccessor || index < anchorIndex && !hasSeenEarlierRows && !l.HasLedBack
 }
 
-// moveBackToSuccessor moves the position before the row at index, unless the row before that is unknown.
-func (l *locator) moveBackToSuccessor(index int) (_ verify.Result, isDecided bool) {
+// moveBackToSuccessor moves the position before the row at index, unless the row before that is unknown. It marks
+// extraMarkedRows beyond the rows up to the expected index of the anchor.
+func (l *locator) moveBackToSuccessor(index int, extraMarkedRows int64) (_ verify.Result, isDecided bool) {
 	current, lostCount := l.current, max(l.ExpectedCut-int64(index), 1)
 	switch {
 	case index > 0:
-		return l.moveBack(index, int(lostCount), lostCount-1), true
+		return l.moveBack(index, int(lostCount), lostCount-1+extraMarkedRows), true
 	case l.Start != verify.StartOfRange:
 		return verify.Result{}, false
 	}
-	markedRows := current.Repeats.RowCount + lostCount + current.Replay.MovedAnchorShift
+	markedRows := current.Repeats.RowCount + lostCount + current.Replay.MovedAnchorShift + extraMarkedRows
 	*current = Restart(current)
 	current.Repeats.RowCount = min(markedRows, position.MaxCount)
 	return verify.NewFound(0), true

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/sim/live"
+	"github.com/fedsearch/fedsearch/internal/sim/memsource"
+	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
+	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+// changeStep is a page of pageSize rows, and the changes that follow it.
+type changeStep struct {
+	pageSize int
+	changes  []live.Change
+}
+
+// checkDescendingWalk checks a walk of documents-11 of the preset live against the oracle, up to its end or its first error. It
+// returns the number of rows with may_repeat. That source is unordered and descending, so its new and edited rows precede all
+// others. Its cursors hide offsets.
+func checkDescendingWalk(t *testing.T, queryText string, steps ...changeStep) (markedCount int, _ error) {
+	t.Helper()
+	resolved, err := (&federation.Spec{Preset: federation.PresetLive}).Resolve()
+	require.NoError(t, err)
+	settings := resolved.Sources[11:12]
+	connector, err := memsource.Open(&settings[0])
+	require.NoError(t, err)
+	connector.Latency = 0
+	node := newEngineOf(t, []*Source{newEngineSource(connector.Name, connector, false)}, 512<<20)
+	checker, err := oracle.New(settings)
+	require.NoError(t, err)
+	compiled, err := checker.Compile(oracle.Definition{Query: queryText})
+	require.NoError(t, err)
+	for state, pageToken := compiled.NewState(), ""; !state.IsAtEnd; {
+		step := changeStep{pageSize: api.DefaultPageSize}
+		if len(steps) > 0 {
+			step, steps = steps[0], steps[1:]
+		}
+		request := compiled.BuildRequest(pageToken)
+		request.PageSize = &step.pageSize
+		page, err := search(t, node, *request)
+		if err != nil {
+			return markedCount, err
+		}
+		version := checker.GetVersion()
+		reply := &apiclient.Reply{Page: &apiclient.Page{PageInfo: page.PageInfo}, FirstVersion: version, LastVersion: version}
+		for _, row := range page.Rows {
+			reply.Page.Rows = append(reply.Page.Rows, apiclient.Row{Source: row.Source, ID: row.ID, FieldsDigest: apiclient.DigestFields(row.Fields), MayRepeat: row.MayRepeat})
+		}
+		next, violation := compiled.CheckReply(state, request, reply)
+		require.Nil(t, violation)
+		state, pageToken = next, page.NextPageToken
+		markedCount += len(selectRows(page.Rows, isMarked))
+		for _, change := range step.changes {
+			require.NoError(t, checker.ApplyChange(0, change))
+			require.NoError(t, connector.ApplyChanges(change))
+		}
+	}
+	return markedCount, nil
+}
+
+// Matches 65 and 125 have the same 16 low hash bits. The deletion detaches the anchor from its history, so the last shift starts a replay.
+func TestHashCollisionWithASuccessorThatFollowsItsAnchorIsIgnored(t *testing.T) {
+	markedCount, err := checkDescendingWalk(t, "custodian:bob",
+		changeStep{pageSize: 104}, changeStep{pageSize: 9},
+		changeStep{1, []live.Change{{Kind: live.Arrival, Count: 300}, {Kind: live.Deletion, Offset: 2260, Count: 30}}},
+		changeStep{10, []live.Change{{Kind: live.Edit, Offset: 1467, Count: 50}}})
+	require.NoError(t, err)
+	require.Less(t, markedCount, 100)
+}
+
+// The arrivals put the anchor 600 rows beyond the index at which a replay expects it.
+func TestRepeatsAfterAnEditedSuccessorAreMarkedDespiteEarlierArrivals(t *testing.T) {
+	_, err := checkDescendingWalk(t, "*",
+		changeStep{100, []live.Change{{Kind: live.Arrival, Count: 300}}},
+		changeStep{10, []live.Change{{Kind: live.Arrival, Count: 300}}}, changeStep{pageSize: 10},
+		changeStep{10, []live.Change{{Kind: live.Edit, Offset: 2869, Count: 1}, {Kind: live.Arrival, Count: 10}}})
+	require.NoError(t, err)
+}
+
+// The first new row, which follows the edited ones, has the fingerprint of the row that followed them before the edit.
+func TestFingerprintCollisionAfterEditedPredecessorsContinuesNoIDTrend(t *testing.T) {
+	_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 409}, changeStep{pageSize: 6},
+		changeStep{28, []live.Change{{Kind: live.Arrival, Count: 150}, {Kind: live.Edit, Offset: 2593, Count: 50}}})
+	requireSourceFailure(t, err, "documents-11", api.SourceChanged)
+}
+
+// Up to the end of the edited rows, the ids equal those after a deletion of the anchor and of all rows before the edited ones.
+func TestEditOfTheRowsAroundADeletedAnchorRepeatsNoRowUnmarked(t *testing.T) {
+	knownbug.Run(t, "got the row at index 4999", func(t *testing.T) {
+		_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 370},
+			changeStep{10, []live.Change{{Kind: live.Deletion, Offset: 2605, Count: 30}, {Kind: live.Arrival, Count: 150}, {Kind: live.Edit, Offset: 2580, Count: 50}}})
+		if err != nil {
+			requireSourceFailure(t, err, "documents-11", api.SourceChanged)
+		}
+	})
+}

@@ -90,13 +90,26 @@ func TestFingerprintCollisionAfterEditedPredecessorsContinuesNoIDTrend(t *testin
 	requireSourceFailure(t, err, "documents-11", api.SourceChanged)
 }
 
-// Up to the end of the edited rows, the ids equal those after a deletion of the anchor and of all rows before the edited ones.
-func TestEditOfTheRowsAroundADeletedAnchorRepeatsNoRowUnmarked(t *testing.T) {
-	knownbug.Run(t, "got the row at index 4999", func(t *testing.T) {
-		_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 370},
-			changeStep{10, []live.Change{{Kind: live.Deletion, Offset: 2605, Count: 30}, {Kind: live.Arrival, Count: 150}, {Kind: live.Edit, Offset: 2580, Count: 50}}})
-		if err != nil {
-			requireSourceFailure(t, err, "documents-11", api.SourceChanged)
-		}
-	})
+// checkEditAroundDeletedAnchor moves the rows on both sides of a deleted anchor before arrivalCount new rows. Up to the end of the
+// moved rows, the ids equal those after a deletion of all rows before them.
+func checkEditAroundDeletedAnchor(t *testing.T, arrivalCount int) {
+	t.Helper()
+	_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 370},
+		changeStep{10, []live.Change{{Kind: live.Deletion, Offset: 2605, Count: 30}, {Kind: live.Arrival, Count: arrivalCount}, {Kind: live.Edit, Offset: 2580, Count: 50}}})
+	require.NoError(t, err)
+}
+
+func TestEditAroundADeletedAnchorRepeatsNoRowUnmarked(t *testing.T) {
+	checkEditAroundDeletedAnchor(t, 150)
+}
+
+func TestRepeatsAfterMoreThanAThousandArrivalsAreMarked(t *testing.T) {
+	knownbug.Run(t, "got the row at index 4999", func(t *testing.T) { checkEditAroundDeletedAnchor(t, 1500) })
+}
+
+// The second arrival puts the edited rows 10 rows beyond the index that they had.
+func TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked(t *testing.T) {
+	_, err := checkDescendingWalk(t, "*", changeStep{180, []live.Change{{Kind: live.Arrival, Count: 300}}}, changeStep{pageSize: 10},
+		changeStep{10, []live.Change{{Kind: live.Edit, Offset: 2820, Count: 50}, {Kind: live.Arrival, Count: 140}}})
+	require.NoError(t, err)
 }

@@ -32,11 +32,13 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		return verify.Result{Outcome: verify.Missed}, !current.Replay.IsWhole
 	}
 	var markedRows int64
-	// A run that lies earlier than it did has lost rows before it, or has passed them. Then only ids that keep their order show
-	// that none of those follows.
+	// A run that lies earlier than it did has lost rows before it, or has passed them, alone or with the rows after it.
+	isContinued := l.precedesSuccessor(cut) || cut < rowCount && l.continuesIDTrend(cut)
 	switch shift := int64(cut+lostCount) - l.ExpectedCut; {
-	case shift >= 0 || l.precedesSuccessor(cut) || cut < rowCount && l.continuesIDTrend(cut):
-	case lostCount > 1: // Deletions can mask a move of the run past unread rows.
+	case shift >= 0 && lostCount > 1 && !isContinued && cut < rowCount: // Insertions can mask a move of the run past consumed rows.
+		markedRows = maxShift
+	case shift >= 0:
+	case lostCount > 1 && !isContinued: // Deletions can mask a move of the run past unread rows.
 		return verify.Result{}, false
 	case cut < rowCount:
 		markedRows = maxShift - shift

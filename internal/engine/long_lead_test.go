@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -61,4 +63,59 @@ func TestFormat3PreviousTokenInsideRowsThatEndBothOrdersSkipsNoRow(t *testing.T)
 			}
 		})
 	})
+}
+
+func TestPreviousPageOfUnchangedFixedPagesWithALeadIsNotRefused(t *testing.T) {
+	knownbug.Run(t, "source_changed: its rows moved during each attempt", checkPreviousPagesAfterLeadingRows)
+}
+
+func checkPreviousPagesAfterLeadingRows(t *testing.T) {
+	for _, timelessCount := range []int{3, 5, 6, 10, 12, 15, 16, 20, 21} {
+		for _, otherCount := range []int{0, 4} {
+			runOnFakeClock(t, fmt.Sprint(timelessCount, "_", otherCount), func(t *testing.T) {
+				var timeless, timed []string
+				for id := range timelessCount {
+					timeless = append(timeless, fmt.Sprintf(`{"id":"%d"}`, id))
+				}
+				for id := range 40 {
+					timed = append(timed, formatTimedRow(100+id, id/14))
+				}
+				field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact}
+				fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
+				fixed.rows, fixed.newest.rows = slices.Concat(timeless, timed), slices.Concat(timed, timeless)
+				capabilities := &fixed.capabilities
+				capabilities.MaySortNullsLast, capabilities.OrdersTiesByID = true, true
+				capabilities.CursorType, capabilities.FixedPageSize, capabilities.MaxPageSize = source.CursorPageNumber, true, 5
+				fixed.newest.capabilities = *capabilities
+				other := newListSource(pushedTimeField)
+				other.capabilities.OrdersTiesByID, other.rows = true, slices.Concat(timeless[:min(otherCount, timelessCount)], timed[:otherCount])
+				node := newEngineOf(t, []*Source{newEngineSource("a", other, false), newEngineSource("b", emptyLastPageSource{fixed}, false)}, 512<<20)
+				for _, pageSize := range []int{1, 3, 18, 51} {
+					page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
+					for page.NextPageToken != "" {
+						page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+						if page.PreviousPageToken != "" {
+							requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+// emptyLastPageSource returns a cursor after every full page, so its last page can be empty.
+type emptyLastPageSource struct{ fixedNullsSource }
+
+func (s emptyLastPageSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	rowCount := 0
+	next, err := s.fixedNullsSource.FetchPage(ctx, request, func(row *source.Row) error {
+		rowCount++
+		return yield(row)
+	})
+	if rowCount == request.Limit {
+		pageIndex, _ := strconv.Atoi(request.Cursor.Value)
+		next = source.NewCursor(strconv.Itoa(pageIndex + 1))
+	}
+	return next, err
 }

@@ -27,7 +27,8 @@ func formatQuotaSettings(mock *mockSource) string {
 }
 
 // measureRequestRate returns the requests per second that mock receives while disturb runs, and while users ask nodes for far more
-// than the quota. Every refusal must be rate_limited, and the quota must be spent on pages that are served.
+// than the quota. Every refusal must be rate_limited, and the quota must be spent on pages that are served. The lower bound
+// of the rate depends on the machine, so fleet.TestFleetUsesTheWholeQuota asserts it in virtual time.
 func measureRequestRate(t *testing.T, mock *mockSource, nodes []*process, userCount int, disturb func()) float64 {
 	t.Helper()
 	var users sync.WaitGroup
@@ -52,9 +53,10 @@ func measureRequestRate(t *testing.T, mock *mockSource, nodes []*process, userCo
 	startTime := time.Now()
 	startCount := mock.requestCount.Load()
 	disturb()
-	requestCount := float64(mock.requestCount.Load() - startCount)
-	rate := requestCount / time.Since(startTime).Seconds()
-	assert.GreaterOrEqual(t, float64(pageCount.Load()), 0.9*requestCount, "pages served")
+	rate := float64(mock.requestCount.Load()-startCount) / time.Since(startTime).Seconds()
+	isStopped.Store(true)
+	users.Wait()
+	assert.GreaterOrEqual(t, float64(pageCount.Load()), 0.9*float64(mock.requestCount.Load()-startCount), "pages served")
 	t.Logf("%.1f requests/s over %d connections", rate, mock.openedCount.Load())
 	return rate
 }
@@ -64,7 +66,7 @@ func TestFleetUsesAQuotaWithoutExceedingIt(t *testing.T) {
 	mock := startMockSource(t, 1_000_000)
 	nodes := startPeers(t, *fleetSize, formatQuotaSettings(mock))
 	rate := measureRequestRate(t, mock, nodes, 300, func() { time.Sleep(4 * time.Second) })
-	assert.InEpsilon(t, quotaRequestsPerSecond, rate, 0.1)
+	assert.LessOrEqual(t, rate, 1.1*quotaRequestsPerSecond)
 }
 
 func TestQuotaHoldsWhileTheOwnerChanges(t *testing.T) {
@@ -91,7 +93,7 @@ func TestQuotaHoldsWhileTheOwnerChanges(t *testing.T) {
 				disturb(owner)
 				time.Sleep(3 * time.Second)
 			})
-			assert.InEpsilon(t, quotaRequestsPerSecond, rate, 0.1)
+			assert.LessOrEqual(t, rate, 1.1*quotaRequestsPerSecond)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,9 @@ const maxPreconnectCount = 4
 
 // Endpoint is one node's end of all its links. It is safe for concurrent use.
 type Endpoint struct {
+	// DialContext opens the connections to other nodes. It may be replaced before the first link.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+
 	id              instanceID
 	handler         Handler
 	logger          *slog.Logger
@@ -40,6 +44,7 @@ type openLink struct {
 // NewEndpoint returns an endpoint whose incoming requests go to handler. SetCredentials must precede any link.
 func NewEndpoint(handler Handler, logger *slog.Logger) *Endpoint {
 	e := &Endpoint{handler: handler, logger: logger, links: map[*openLink]struct{}{}, preconnectSlots: make(chan struct{}, maxPreconnectCount)}
+	e.DialContext = new(net.Dialer).DialContext
 	_, _ = rand.Read(e.id[:]) // It never fails.
 	return e
 }

@@ -100,10 +100,13 @@ func (c *Credentials) buildTLSConfig(peerHeader http.Header) (*tls.Config, error
 type instanceID [16]byte
 
 // dial returns an authenticated connection to the node at address, and that node's id.
-func (c *Credentials) dial(ctx context.Context, address string) (*tls.Conn, instanceID, error) {
+func (e *Endpoint) dial(ctx context.Context, address string) (*tls.Conn, instanceID, error) {
+	c := e.credentials.Load()
 	var remoteID instanceID
 	deadline := time.Now().Add(handshakeTimeout)
-	socket, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	socket, err := e.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, remoteID, err
 	}

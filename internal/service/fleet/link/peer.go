@@ -214,7 +214,7 @@ func (p *Peer) connect() *clientSession {
 }
 
 func (p *Peer) runSession(ctx context.Context, session *clientSession, queue *batchwriter.Writer) error {
-	socket, remoteID, err := p.endpoint.credentials.Load().dial(ctx, p.address)
+	socket, remoteID, err := p.endpoint.dial(ctx, p.address)
 	p.isIncompatible.Store(errors.Is(err, errNoUpgrade))
 	if err != nil {
 		return err

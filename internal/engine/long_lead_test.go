@@ -66,10 +66,6 @@ func TestFormat3PreviousTokenInsideRowsThatEndBothOrdersSkipsNoRow(t *testing.T)
 }
 
 func TestPreviousPageOfUnchangedFixedPagesWithALeadIsNotRefused(t *testing.T) {
-	knownbug.Run(t, "source_changed: its rows moved during each attempt", checkPreviousPagesAfterLeadingRows)
-}
-
-func checkPreviousPagesAfterLeadingRows(t *testing.T) {
 	for _, timelessCount := range []int{3, 5, 6, 10, 12, 15, 16, 20, 21} {
 		for _, otherCount := range []int{0, 4} {
 			runOnFakeClock(t, fmt.Sprint(timelessCount, "_", otherCount), func(t *testing.T) {
@@ -93,10 +89,13 @@ func checkPreviousPagesAfterLeadingRows(t *testing.T) {
 				for _, pageSize := range []int{1, 3, 18, 51} {
 					page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
 					for page.NextPageToken != "" {
+						expected := listRowNames(page.Rows)
 						page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-						if page.PreviousPageToken != "" {
-							requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+						if len(page.Rows) == 0 && page.PreviousPageToken == "" {
+							continue
 						}
+						previous := requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+						require.Equal(t, expected, listRowNames(previous.Rows))
 					}
 				}
 			})

@@ -123,7 +123,6 @@ func (c *collector) addRow(row *source.Row) error {
 		return &oversizedError{acceptedRowCount: index}
 	}
 	c.scannedBytes += row.GetByteCount()
-	reply.hasMarkedRows = reply.hasMarkedRows || row.MayRepeat
 	needsMatch := !reply.request.isKeysOnly || stream.Class == position.Unordered
 	isMatch := needsMatch && !row.Excluded && (row.IsMatch || stream.matcher == nil || stream.matcher.Match(&row.Record))
 	if err := c.addKeys(row, isMatch); err != nil {
@@ -221,6 +220,9 @@ func (c *collector) addKeys(row *source.Row, isMatch bool) error {
 		c.idEnds = append(c.idEnds, int32(len(c.ids)))
 	}
 	reply.Hashes = append(reply.Hashes, xxh3.Hash(id))
+	if row.MayRepeat {
+		reply.markedHashes = append(reply.markedHashes, xxh3.Hash(id))
+	}
 	reply.byteCount += RowOverheadBytes + len(id)
 	if stream.readsKeys {
 		reply.Keys = append(reply.Keys, stream.readKey(&row.Record))

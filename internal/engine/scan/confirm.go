@@ -213,7 +213,7 @@ func (r *reader) checkTiesAreStable(ctx context.Context, reply *Reply) error {
 
 // countNewRows returns how many rows of the window of an unordered stream, from cut to end, precede any duplicate candidate.
 func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (int, error) {
-	if reply.hasMarkedRows { // A replay would discard the gateway's cursor, which alone knows which rows repeat.
+	if len(reply.markedHashes) > 0 { // A replay would discard the gateway's cursor, which alone knows which rows repeat.
 		r.position.BrokenTrends = position.AllTrends
 		r.position.Detectors = position.Detectors{}
 		r.recent = nil

@@ -125,6 +125,7 @@ func (r *reader) resolveRange() {
 	}
 	if hint.Origin != position.FirstKey && !r.stream.canSeek(hint.Origin) {
 		abandonRanges(&r.position)
+		r.hasStoredReplay = false // Only a turn stores a replay in such a range, and its replacement is an estimate that may miss.
 		if r.stream.hasSharedLead.Load() {
 			hint.Skip = r.position.TieCount
 		}

@@ -213,6 +213,7 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	rules, current := &r.stream.rules, &r.position
 	segment := r.getSegment(r.window.CountRows())
 	segment.IsLast = !reply.next.Valid
+	segment.MarkedHashes = r.listAcceptedRepeats(reply)
 	before := current.Proof
 	if !verify.CanVerify(rules, &before) {
 		return unordered.Locate(rules, current, &segment), nil
@@ -236,6 +237,15 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	return result, err
 }
 
+// listAcceptedRepeats returns the hashes of the rows of reply that may be consumed twice. That invalidates the digest of the ties,
+// which a seekable stream needs on each resume.
+func (r *reader) listAcceptedRepeats(reply *Reply) []uint64 {
+	if r.stream.Class != position.Ordered || r.stream.rules.IDTrends != 0 {
+		return nil
+	}
+	return reply.markedHashes
+}
+
 // arrive returns the batch of the rows after result.Cut, once the replies that result rests on are known to be consecutive.
 func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, result verify.Result) (*position.Batch, error) {
 	current, replyStart := &r.position, r.window.CountRows()-reply.CountRows()
@@ -254,7 +264,7 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 		current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), int64(result.Cut-result.FirstEvidence))
 		return r.retry()
 	}
-	if err := verify.CheckDistinctTies(&r.stream.rules, current, &r.window.Rows, result.Cut); err != nil {
+	if err := verify.CheckDistinctTies(&r.stream.rules, current, &r.window.Rows, result.Cut, r.listAcceptedRepeats(reply)); err != nil {
 		return nil, err
 	}
 	end := max(replyStart+reply.retainedEnd, result.Cut)

@@ -27,8 +27,8 @@ type Reply struct {
 	isRecovering bool
 	// isUnverified is true if a gateway has accepted the position in its source without proof.
 	isUnverified bool
-	// hasMarkedRows is true if a gateway has moved its position back, so that rows repeat without a loop.
-	hasMarkedRows bool
+	// markedHashes belong to the rows with MayRepeat. A gateway has moved its position back, so they repeat without a loop.
+	markedHashes []uint64
 	// endsWithUnreadableKey is true if the value that orders the last row could not be parsed.
 	endsWithUnreadableKey bool
 	// truncatedHashes belong to the rows beyond the end of the range.

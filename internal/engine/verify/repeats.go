@@ -28,15 +28,15 @@ func MarkRepeats(batch *position.Batch) {
 }
 
 // CheckDistinctTies returns a cursor_loop error if the rows from cut on, which follow current, repeat ties that have no order. A
-// cycle among such ties would otherwise never end.
-func CheckDistinctTies(rules *position.Rules, current *position.Position, rows *position.Rows, cut int) error {
+// cycle among such ties would otherwise never end. The rows with markedHashes may repeat consumed ties.
+func CheckDistinctTies(rules *position.Rules, current *position.Position, rows *position.Rows, cut int, markedHashes []uint64) error {
 	if !rules.HasKey || rules.OrdersTies(&current.Proof) {
 		return nil
 	}
 	start, end := findTies(rules, current.Key, rows)
 	detectors, isRepeat := current.Detectors, false
 	for index := cut; index < end && !isRepeat; index++ {
-		isRepeat = detectors.AddRank(current.TieCount+int64(index-cut), rows.Hashes[index])
+		isRepeat = detectors.AddRank(current.TieCount+int64(index-cut), rows.Hashes[index]) && !slices.Contains(markedHashes, rows.Hashes[index])
 	}
 	for ; start < rows.CountRows() && !isRepeat; start = end {
 		for end = start + 1; end < rows.CountRows() && rows.Keys[end] == rows.Keys[start]; {

@@ -42,6 +42,8 @@ type Segment struct {
 	RepeatedCount int64
 	// HasLedBack is true if an opaque cursor has given rows again, which explains a cut other than ExpectedCut.
 	HasLedBack bool
+	// MarkedHashes belong to the rows that a gateway has sent with MayRepeat, after it moved its own position back.
+	MarkedHashes []uint64
 }
 
 // Outcome says where a position lies in relation to a segment.
@@ -93,7 +95,7 @@ func Locate(rules *position.Rules, current *position.Position, segment *Segment)
 		return Result{}, err
 	}
 	if segment.Start == StartAfterAnchor {
-		if !leadsBackFrom(rules, &current.Proof, &segment.Rows) {
+		if !leadsBackFrom(rules, &current.Proof, segment) {
 			// Only token format 1 has such a cursor that is no keyset.
 			return Result{IsUnverified: !rules.HasStableCursors(), BreaksTieOrder: breaksTieOrder}, nil
 		}
@@ -151,13 +153,15 @@ func CheckLeadBack(rules *position.Rules, current *position.Position, rows *posi
 	return nil
 }
 
-// leadsBackFrom reports whether rows, which should follow the anchor of proof, start before it or hold it.
-func leadsBackFrom(rules *position.Rules, proof *position.Proof, rows *position.Rows) bool {
+// leadsBackFrom reports whether segment, which should follow the anchor of proof, starts before it or holds it without a mark.
+func leadsBackFrom(rules *position.Rules, proof *position.Proof, segment *Segment) bool {
+	rows := &segment.Rows
 	if rows.CountRows() == 0 {
 		return false
 	}
 	_, end := findTies(rules, proof.Key, rows)
-	return CanReplayFrom(rules, proof, rows) || proof.TieCount > 0 && !rules.HasFixedTies && proof.Anchor.FindID(rows.Hashes[:end]) >= 0
+	hasAnchor := proof.TieCount > 0 && !rules.HasFixedTies && proof.Anchor.FindID(rows.Hashes[:end]) >= 0
+	return CanReplayFrom(rules, proof, rows) || hasAnchor && proof.Anchor.FindID(segment.MarkedHashes) < 0
 }
 
 // findTies returns the bounds of the rows with key.

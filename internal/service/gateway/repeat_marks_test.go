@@ -12,12 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // checkMarksAfterTieInsertion consumes 3 of 20 ties that ids order, and inserts a tie before them. The rows after the anchor must
 // come once, without may_repeat.
-func checkMarksAfterTieInsertion(t *testing.T, isBehindGateway bool) {
+func checkMarksAfterTieInsertion(t *testing.T, isBehindGateway bool, pageSize int) {
 	const tieCount, consumedCount = 20, 23
 	var before []ticket
 	for index := range 3 * tieCount {
@@ -34,13 +33,17 @@ func checkMarksAfterTieInsertion(t *testing.T, isBehindGateway bool) {
 	node := newEngine(t, entry)
 	page := fetchPage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(consumedCount)})
 	current.Store(new(slices.Insert(slices.Clone(before), tieCount, ticket{"1199", before[tieCount].Time})))
-	page = fetchPage(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(100)})
+	var rows []api.Row
+	for page.NextPageToken != "" {
+		page = fetchPage(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: &pageSize})
+		rows = append(rows, page.Rows...)
+	}
 
 	var expectedIDs, unreadIDs, markedIDs []string
 	for _, row := range before[consumedCount:] {
 		expectedIDs = append(expectedIDs, row.ID)
 	}
-	for _, row := range page.Rows {
+	for _, row := range rows {
 		if row.ID <= before[consumedCount-1].ID {
 			continue
 		}
@@ -54,11 +57,13 @@ func checkMarksAfterTieInsertion(t *testing.T, isBehindGateway bool) {
 }
 
 func TestInsertedTieMarksNoRowAfterTheAnchor(t *testing.T) {
-	checkMarksAfterTieInsertion(t, false)
+	for _, pageSize := range []int{1, 2, 100} {
+		checkMarksAfterTieInsertion(t, false, pageSize)
+	}
 }
 
 func TestInsertedTieBehindAGatewayMarksNoRowAfterTheAnchor(t *testing.T) {
-	knownbug.Run(t, `17 rows after the anchor have may_repeat`, func(t *testing.T) {
-		checkMarksAfterTieInsertion(t, true)
-	})
+	for _, pageSize := range []int{1, 2, 100} {
+		checkMarksAfterTieInsertion(t, true, pageSize)
+	}
 }

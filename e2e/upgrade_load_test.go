@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -120,5 +122,10 @@ func TestEarlierReleaseAsksForAnotherNodeOnANewToken(t *testing.T) {
 	c := startReleasedCluster(t, `{source_count: 2}`)
 	upgraded := startServer(t, binaryPath, "serve", "--config", c.ConfigPath)
 	page := postJSON(t, upgraded+"/v1/search", api.SearchRequest{Query: "*"}).decodePage(t)
-	c.search(t, 0, api.SearchRequest{PageToken: page.NextPageToken}).decodeProblem(t, http.StatusServiceUnavailable, api.CodeTokenTooNew)
+	request := api.SearchRequest{PageToken: page.NextPageToken}
+	if strings.Contains(os.Getenv("FEDSEARCH_RELEASED_BINARY"), "dfc307c") { // It has the token format of this build.
+		require.Equal(t, postJSON(t, upgraded+"/v1/search", request).decodePage(t).Rows, c.search(t, 0, request).decodePage(t).Rows)
+		return
+	}
+	c.search(t, 0, request).decodeProblem(t, http.StatusServiceUnavailable, api.CodeTokenTooNew)
 }

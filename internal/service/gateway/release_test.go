@@ -37,6 +37,8 @@ var (
 type release struct {
 	path    string
 	isFirst bool
+	// hasCurrentFormat is true if the release writes the token format of this build.
+	hasCurrentFormat bool
 }
 
 func getRelease(t *testing.T) release {
@@ -44,7 +46,7 @@ func getRelease(t *testing.T) release {
 	if path == "" {
 		t.Skip("FEDSEARCH_RELEASED_BINARY is not set")
 	}
-	return release{path: path, isFirst: strings.Contains(path, "474762e")}
+	return release{path: path, isFirst: strings.Contains(path, "474762e"), hasCurrentFormat: strings.Contains(path, "dfc307c")}
 }
 
 // adaptEntry returns entry without the settings that r lacks.
@@ -206,7 +208,8 @@ func (r release) checkFullTokens(t *testing.T, entry string) {
 }
 
 func TestRollbackOfAGatewayToAnEarlierReleaseIsRefused(t *testing.T) {
-	earlier, kept, _ := getRelease(t).startGateways(t, addTimePushdown.Replace(serveCases(t)))
+	r := getRelease(t)
+	earlier, kept, _ := r.startGateways(t, addTimePushdown.Replace(serveCases(t)))
 	for _, hasCursor := range []bool{true, false} {
 		w := newWalk(newEngine(t, kept), "*", api.OrderInterleave, 30)
 		w.readRows(t, 30)
@@ -214,8 +217,10 @@ func TestRollbackOfAGatewayToAnEarlierReleaseIsRefused(t *testing.T) {
 			w.dropCursor(t, nil)
 		}
 		w.node = newEngine(t, earlier)
-		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
-		w.node = newEngine(t, kept)
+		if !r.hasCurrentFormat {
+			require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
+			w.node = newEngine(t, kept)
+		}
 		require.Len(t, w.readRows(t, math.MaxInt), caseCount)
 	}
 }
@@ -229,6 +234,10 @@ func TestNewTokenIsTooNewForAnEarlierRelease(t *testing.T) {
 		response, err := apiclient.PostJSON(t.Context(), http.DefaultClient, r.startNode(t, []string{entry})+"/v1/search", w.request)
 		require.NoError(t, err)
 		defer response.Body.Close()
+		if r.hasCurrentFormat {
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			return
+		}
 		var problem api.Problem
 		require.NoError(t, json.NewDecoder(response.Body).Decode(&problem))
 		require.Equal(t, api.CodeTokenTooNew, problem.Code)

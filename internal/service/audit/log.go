@@ -38,6 +38,8 @@ type Log struct {
 	writer io.Writer
 	// file is nil unless Open opened it. reader is the same file, and is nil unless that is regular and readable.
 	file, reader *os.File
+	// isRotated is true if the path of file may name another file.
+	isRotated atomic.Bool
 }
 
 // New returns a log that writes to writer and does not close it.
@@ -91,8 +93,20 @@ func (l *Log) Write(event *Event) error {
 	}
 }
 
+// MarkRotated makes each later write open the path of a regular file again. While that fails, lines go to the file that is open.
+func (l *Log) MarkRotated() {
+	if info, err := l.file.Stat(); err == nil && info.Mode().IsRegular() {
+		l.isRotated.Store(true)
+	}
+}
+
 // writeLine first terminates the fragment that a failed write has left.
 func (l *Log) writeLine(line []byte) error {
+	if l.isRotated.Load() {
+		if reopened, err := Open(l.file.Name()); err == nil {
+			return errors.Join(reopened.writeLine(line), reopened.Close())
+		}
+	}
 	if l.endsWithPartialLine() {
 		line = append([]byte{'\n'}, line...)
 	}

@@ -99,6 +99,22 @@ func TestSIGHUPReopensTheAuditLog(t *testing.T) {
 	assert.NotContains(t, node.readFile("log"), "zebra")
 }
 
+func TestSIGHUPReopensTheAuditLogDespiteAnInvalidConfiguration(t *testing.T) {
+	t.Parallel()
+	node := newProcess(t, authNone+"audit_log: audit.jsonl\nsources:\n"+startMockSource(t, 10).formatEntry("mail")).start()
+	node.writeConfig("sources: [")
+	node.waitForLog("reload failed", 1)
+	for rotation := range 2 {
+		require.NoError(t, os.Rename(filepath.Join(node.directory, "audit.jsonl"), filepath.Join(node.directory, "audit.1")))
+		rotatedContent := node.readFile("audit.1")
+		node.signal(syscall.SIGHUP)
+		node.waitForLog("reload failed", rotation+2)
+		node.mustFetchPage(firstPage)
+		require.Equal(t, rotatedContent, node.readFile("audit.1"))
+		assert.Contains(t, node.readFile("audit.jsonl"), `"query":"*"`)
+	}
+}
+
 func TestDrainAnswersRequestsInFlight(t *testing.T) {
 	t.Parallel()
 	source := startMockSource(t, endlessRowCount)

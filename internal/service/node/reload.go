@@ -74,6 +74,9 @@ func (n *node) watchFiles(ctx context.Context, loaded fileSet) {
 		}
 		loaded = fileSet{}
 		previous := n.current.Load()
+		if previous.backend.AuditLog != nil {
+			previous.backend.AuditLog.MarkRotated() // It serves the requests in flight, and all others if the reload fails.
+		}
 		next, err := n.rebuildGeneration(ctx, previous, loaded)
 		if err != nil {
 			n.reloadStatus.Set(0)

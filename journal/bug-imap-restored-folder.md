@@ -8,9 +8,14 @@ and the original was read again under new ids without a mark. The first fix refu
 - **Cost:** the cursor's spacing hint has 6 bits instead of 7. The pair takes 2 of the 3 folders that may grow.
 - **Tests:** `TestCopiedFolderDoesNotEndAWalk`, `TestCopiedFolderRepeatsNoRow`, and internal/source/imap/progress_model_test.go.
 
-Two bugs stay open:
+## A stored link got `source_changed`
 
-- A cursor without that bit gets `source_changed`, and repeats the original if two other finished folders have grown. Four sums cannot
-  identify more terms (`TestSecondCopyRepeatsNoRowBesideGrownFolders`).
-- A stored id of the original gets `source_changed`. "Archive was copied to Restored" and the reverse give the same id and server, and need
-  different values of `folder` (`TestIDOfCopiedFolderOpensItsMessage`).
+The same test found it. The id names a UIDVALIDITY that two folders have. The source downloads that UID from each folder that has assigned it, and
+answers if all hold the same bytes, since the original then does too. `folder` names them all. That costs one more download for each copy. Otherwise it
+still refuses: "Archive was copied to Restored" and the reverse give the same id and server, and need different messages (`TestIDOfCopiedFolderOpensItsMessage`).
+
+## A second copy repeated its original
+
+A cursor without the bit repeated the original if two other finished folders had grown, since four sums cannot identify more terms. Such a walk enters a
+folder only if the sums or the removal hash prove that it is unread, and otherwise gets `source_changed` (`TestSecondCopyRepeatsNoRowBesideGrownFolders`).
+The cost is that refusal for a new, non-empty folder, if folders share a UIDVALIDITY and more than 3 finished ones have grown.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // openRoutes returns connector, and one that reads it through a gateway.
@@ -42,6 +41,8 @@ func newCopyServer(hasCopy *atomic.Bool) scriptedServer {
 			return "* LIST () NIL Archive\r\n* LIST () NIL Sent\r\n* LIST () NIL Restored\r\n"
 		case words[0] == "LIST":
 			return "* LIST () NIL Archive\r\n* LIST () NIL Sent\r\n"
+		case strings.Contains(words[len(words)-1], "BODY.PEEK[]"):
+			return fmt.Sprintf("* 1 FETCH (UID %s BODY[]<0> \"zebra\")\r\n", words[2])
 		case words[0] == "STATUS":
 			return fmt.Sprintf("* STATUS %s (MESSAGES 2 UIDNEXT 3 UIDVALIDITY %d)\r\n", words[1], uidValidity)
 		case words[0] == "EXAMINE":
@@ -77,15 +78,6 @@ func TestCopiedFolderDoesNotEndAWalk(t *testing.T) {
 	}
 }
 
-func TestIDOfCopiedFolderOpensItsMessage(t *testing.T) {
-	knownbug.Run(t, "UIDVALIDITY of another", func(t *testing.T) {
-		var hasCopy atomic.Bool
-		hasCopy.Store(true)
-		reader := newCopyServer(&hasCopy).openFolder(t, "*", "").(source.RecordReader)
-		require.NoError(t, reader.FetchRecord(t.Context(), "7.1", func(*source.Row) error { return nil }))
-	})
-}
-
 // TestCopiedFolderRepeatsNoRow uses cursors without a trailer, as tokens up to format 3 hold them.
 func TestCopiedFolderRepeatsNoRow(t *testing.T) {
 	var hasCopy atomic.Bool
@@ -99,7 +91,11 @@ func TestCopiedFolderRepeatsNoRow(t *testing.T) {
 			remainder, err := readRemainder(t, route, request)
 			require.ErrorContains(t, err, "UIDVALIDITY of another")
 			assert.Subset(t, conformance.ListIDs(rows[index+1:]), conformance.ListIDs(remainder))
-			require.ErrorContains(t, route.(source.RecordReader).FetchRecord(t.Context(), "7.1", nil), "UIDVALIDITY of another")
+			require.NoError(t, route.(source.RecordReader).FetchRecord(t.Context(), "7.1", func(row *source.Row) error {
+				assert.Equal(t, "7.1", string(row.ID))
+				assert.JSONEq(t, `["Archive", "Restored"]`, string(row.GetValue(fieldFolder)))
+				return nil
+			}))
 			hasCopy.Store(false)
 			assert.Equal(t, conformance.ListIDs(rows[index+1:]), conformance.ListIDs(conformance.ReadRows(t, route, request)))
 		}

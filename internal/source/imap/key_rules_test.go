@@ -6,13 +6,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestStoredWalkKeepsItsTimes(t *testing.T) {
@@ -56,8 +58,45 @@ func TestWithheldDateSkipsNoMessage(t *testing.T) {
 	}
 }
 
+// TestDigestSeparatesAllSetsOfWithheldDates has more sets than 7 bits can separate.
 func TestDigestSeparatesAllSetsOfWithheldDates(t *testing.T) {
-	knownbug.Run(t, `Should not be`, func(t *testing.T) {
-		assert.NotEqual(t, encodeUndatedDigest(1), encodeUndatedDigest(uint64(maxSpacing)))
-	})
+	var arrivalMinute atomic.Int64
+	server := scriptedServer{uids: []uint32{5, 6, 7}, editReply: func(reply string) string {
+		minute := arrivalMinute.Load()
+		return replaceMessage6(fmt.Sprintf(`* 1 FETCH (UID 6 INTERNALDATE "20-Mar-2024 %02d:%02d:00 +0000")`, minute/60, minute%60))(reply)
+	}}
+	for _, folderName := range []string{"", "*"} {
+		arrivalMinute.Store(0)
+		connector := server.openFolder(t, folderName, "")
+		rows := conformance.ReadRows(t, connector, source.PageRequest{Order: source.OrderOldest, Limit: 1})
+		require.Len(t, rows, 3)
+		hashMinute := func(minute int) spacing {
+			arrival := time.Date(2024, time.March, 20, 0, minute, 0, 0, time.UTC)
+			return encodeUndatedDigest(xxh3.Hash(appendLittleEndian(nil, uint64(arrival.Unix()), timeBytes)))
+		}
+		for minute := 1; minute < 24*60; minute++ {
+			if hashMinute(minute) != hashMinute(0) {
+				continue
+			}
+			arrivalMinute.Store(int64(minute))
+			for _, row := range rows {
+				conformance.RequireFailure(t, connector, source.PageRequest{Order: source.OrderOldest, Cursor: source.NewCursor(row.Cursor)}, api.SourceChanged, "withholds")
+			}
+		}
+		require.Positive(t, arrivalMinute.Load(), "no arrival time has a colliding 7-bit digest")
+	}
+}
+
+func TestStoredLocationAmongCopiesRepeatsNone(t *testing.T) {
+	connector := scriptedServer{uids: []uint32{1, 2, 3, 4, 5}}.openFolder(t, "*", "")
+	for _, order := range []source.Order{source.OrderOldest, source.OrderNewest} {
+		rows := conformance.ReadRows(t, connector, source.PageRequest{Order: order, Limit: 1})
+		require.Len(t, rows, 5)
+		layout := cursorLayout{hasFolders: true}
+		stored, _, err := layout.decodeTimeCursor(rows[4].Cursor)
+		require.NoError(t, err)
+		stored.location = layout.parseID(string(rows[0].ID))
+		request := source.PageRequest{Order: order, Limit: 1, Cursor: source.NewCursor(string(layout.encodeTimeCursor(stored, 0)))}
+		assert.Equal(t, conformance.ListIDs(rows[1:]), conformance.ListIDs(conformance.ReadRows(t, connector, request)))
+	}
 }

@@ -33,19 +33,6 @@ func TestWalkSurvivesMovesIntoManyFolders(t *testing.T) {
 	})
 }
 
-func TestMovedCopyComesOnce(t *testing.T) {
-	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
-		f := fixture{testserver.StartDovecot(t).MailServer}
-		f.CreateMailbox(t, "A", nil)
-		f.CreateMailbox(t, "B", generateMessages("copy", 1))
-		f.CreateMailbox(t, "C", generateMessages("copy", 1))
-		connector := openConnector(t, f.FormatEntry("*"))
-		rowsByOrder, _ := startWalks(t, connector, 1)
-		f.moveMessages(t, "C", "A", 1)
-		assert.Len(t, conformance.ReadRows(t, connector, newResumeRequest(source.OrderOldest, rowsByOrder[source.OrderOldest])), 1)
-	})
-}
-
 func TestServerSearchOfTextLosesNoMatch(t *testing.T) {
 	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
 		entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"From: a@x.example\r\nContent-Type: text/html\r\n\r\nze<b>bra</b>\r\n"})

@@ -35,6 +35,10 @@ type message struct {
 	// locator is set for a located message, and sectionNames lists the sections that it names.
 	locator      string
 	sectionNames []string
+	// mayRepeat is true if the walk may have delivered the message before.
+	mayRepeat bool
+	// folderCopies, if set, is the result of findFolderCopies. The row names all of them, and has the id from before the copy.
+	folderCopies []folder
 
 	state      messageState
 	folderName string
@@ -46,6 +50,17 @@ type message struct {
 }
 
 func (m *message) isFinished() bool { return m.state == stateBuilt || m.state == stateGone }
+
+// describeFolder returns the folder key in the row's id, and the values of its field folder.
+func (m *message) describeFolder() (key uint32, names []string) {
+	if len(m.folderCopies) == 0 {
+		return m.folderKey, []string{m.folderName}
+	}
+	for _, copied := range m.folderCopies {
+		names = append(names, copied.name)
+	}
+	return m.folderCopies[0].alternateKey, names
+}
 
 func listFolderKeys(messages []*message) (keys []uint32) {
 	for _, current := range messages {
@@ -155,7 +170,8 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	if parsed.usesStructure && o.readsAttachments && !isCut {
 		content.UnsearchableParts = append(content.UnsearchableParts, "message: too large")
 	}
-	document := rowfit.Document{ID: o.layout.formatID(built.owner, built.folderKey, built.uid), Time: parsed.time}
+	folderKey, folderNames := built.describeFolder()
+	document := rowfit.Document{ID: o.layout.formatID(built.owner, folderKey, built.uid), Time: parsed.time}
 	if !built.keyTime.IsZero() {
 		// The two differ only if the server has sent the message once and not the other time.
 		document.Time = built.keyTime
@@ -163,7 +179,7 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	otherParties := parsed.root.ListOtherParties(content.Text)
 	document.Members = slices.Concat(parsed.root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties), content.ListMembers(o.Residual))
 	if o.layout.hasFolders {
-		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: []string{built.folderName}, IsScalar: true},
+		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: folderNames, IsScalar: true},
 			built.owner.getCustodian())
 	}
 	document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: parsed.unsearchedFields})

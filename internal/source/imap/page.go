@@ -72,7 +72,7 @@ func yieldRows(messages []*message, yield func(*source.Row) error) error {
 		if current.state == stateGone {
 			continue
 		}
-		current.row.Cursor = current.cursor
+		current.row.Cursor, current.row.MayRepeat = current.cursor, current.mayRepeat
 		if err := yield(&current.row); err != nil {
 			return err
 		}

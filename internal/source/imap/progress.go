@@ -123,7 +123,7 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 	if index := p.findUnreadIndex(position.folderKey, folders); index >= 0 {
 		next.folderKey = folders[index].key
 		next.progress = p
-		if p.sums.hasFolderKey(folders[index].alternateKey, folders[:index]) {
+		if p.sums.hasFolderKey(folders[index].alternateKey, folders[:index]) || p.mayHaveReadFolder(folders, index) {
 			return position, nil, errFolderCopied
 		}
 		return next, &folders[index], nil
@@ -157,6 +157,23 @@ func (p progress) findUnreadIndex(folderKey uint32, folders []folder) int {
 		return index
 	}
 	return slices.IndexFunc(folders, func(f folder) bool { return f.key > folderKey && !f.sharesUIDValidity() })
+}
+
+// mayHaveReadFolder reports whether a walk without hasUniqueStart may have read folders[index] under its alternateKey. Either sums
+// proves that only the folders before it were read, or removals that it has had its key since the start.
+func (p progress) mayHaveReadFolder(folders []folder, index int) bool {
+	next := &folders[index]
+	if p.hasUniqueStart || next.alternateKey == 0 || next.messageCount == 0 || !p.hasTrailer && !next.sharesUIDValidity() {
+		return false
+	}
+	for _, unread := range folders[index:] {
+		p.removals = (p.removals - unread.getRemovalHash()) & p.getRemovalMask()
+	}
+	if !p.hasRemovals(slices.Concat(folders[:index], folders[index+1:])) {
+		return false
+	}
+	_, _, isSolved := p.sums.findGrownFolder(folders[:index])
+	return !isSolved
 }
 
 // suspendCopies records the folder of current and its copies as finished at current.uid, so that the second pass reads the remainder

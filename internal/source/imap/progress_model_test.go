@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // modelFolder holds a number for the message at each UID, or 0 if that was removed.
@@ -120,22 +118,20 @@ func TestCopyOfFinishedFolderRepeatsNoRowBesideGrownFolders(t *testing.T) {
 }
 
 func TestSecondCopyRepeatsNoRowBesideGrownFolders(t *testing.T) {
-	knownbug.Run(t, `delivery count of message`, func(t *testing.T) {
-		for index := range 5 {
-			model := newMailboxModel(7, 3)
-			model.copyFolder(model.folders[6], "Earlier")
-			for model.deliveryCounts[16] == 0 {
-				_, err := model.readUIDs(t, 1)
-				require.NoError(t, err)
-			}
-			for _, grown := range model.folders[:3] {
-				model.appendMessage(grown)
-			}
-			model.copyFolder(model.folders[index], "Restored")
-			_, _ = model.readUIDs(t, 1000) // A refusal is acceptable, and a repeat before it is not.
-			require.Equal(t, 1, model.deliveryCounts[3*index+1], "delivery count of message %d", 3*index+1)
+	for index := range 5 {
+		model := newMailboxModel(7, 3)
+		model.copyFolder(model.folders[6], "Earlier")
+		for model.deliveryCounts[16] == 0 {
+			_, err := model.readUIDs(t, 1)
+			require.NoError(t, err)
 		}
-	})
+		for _, grown := range model.folders[:3] {
+			model.appendMessage(grown)
+		}
+		model.copyFolder(model.folders[index], "Restored")
+		_, _ = model.readUIDs(t, 1000) // A refusal is acceptable, and a repeat before it is not.
+		require.Equal(t, 1, model.deliveryCounts[3*index+1], "delivery count of message %d", 3*index+1)
+	}
 }
 
 // applyRandomChange copies or creates a folder, appends a message, or moves one that has not been delivered.

@@ -41,6 +41,9 @@ func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*sour
 		return err
 	}
 	fetched, err := r.fetchRows(ctx, []*message{{location: target, owner: owner}})
+	if errors.Is(err, errFolderCopied) {
+		fetched, err = r.fetchCopiedRow(ctx, owner, target)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -51,6 +54,16 @@ func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*sour
 	}
 }
 
+// fetchCopiedRow is fetchRows for the message at target, whose folder has another key because of a copy.
+func (r *request) fetchCopiedRow(ctx context.Context, owner mailbox, target location) ([]*message, error) {
+	copies, err := r.findFolderCopies(ctx, owner, target)
+	if err != nil {
+		return nil, err
+	}
+	target.folderKey = copies[0].key
+	return r.fetchRows(ctx, []*message{{location: target, owner: owner, folderCopies: copies}})
+}
+
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	reader := &contentReader{ctx: ctx, request: c.newRequest(source.PageRequest{}), target: c.layout.parseID(id)}
 	reader.request.readsRecord = true
@@ -59,7 +72,15 @@ func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content
 	if err != nil {
 		return nil, err
 	}
-	if err := reader.fetchChunk(); err != nil {
+	err = reader.fetchChunk()
+	if errors.Is(err, errFolderCopied) {
+		var copies []folder
+		if copies, err = reader.request.findFolderCopies(ctx, reader.owner, reader.target); err == nil {
+			reader.target.folderKey = copies[0].key
+			err = reader.fetchChunk()
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	// RFC822.SIZE is only an estimate on Exchange.

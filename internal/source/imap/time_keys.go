@@ -52,7 +52,9 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 	if err != nil {
 		return result, err
 	}
-	if err := o.checkUIDValidity(folders, w.after.folderKey); err != nil {
+	// Otherwise hasSameUndatedDigest compares the UIDVALIDITY.
+	hasPlainUIDValidity := o.trustsDates() || w.spacing <= encodeUndatedDigest(0)
+	if err := o.checkUIDValidity(folders, w.after.folderKey); err != nil && hasPlainUIDValidity {
 		return result, err
 	}
 	if !w.layout.hasFolders {

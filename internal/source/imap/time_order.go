@@ -29,6 +29,10 @@ type timeWalk struct {
 	// after and spacing are those of the cursor, if the request has one.
 	after   timeKey
 	spacing spacing
+	// copies is set if the cursor is among the copies of a message. after then precedes all of them.
+	copies *copyProgress
+	// storedLocation is that of the cursor, with any digest in it.
+	storedLocation location
 	// start and end are the first and the last time to deliver, in the direction of the walk.
 	start, end int64
 	// queryTimes is the range that the query allows, without the bounds of this request.
@@ -77,8 +81,7 @@ func (r *request) newTimeWalk() (*timeWalk, error) {
 	if !r.Cursor.Valid {
 		return w, nil
 	}
-	var err error
-	w.after, w.spacing, err = r.layout.decodeTimeCursor(r.Cursor.Value)
+	err := w.readCursor(r.Cursor.Value)
 	if w.isLater(w.after.unixTime, w.start) {
 		w.start = w.after.unixTime
 	}
@@ -91,6 +94,9 @@ func (w *timeWalk) isLater(unixTime, other int64) bool { return w.direction*(uni
 // sortKeys returns those of keys that lie after the cursor and up to horizon, in order.
 func (w *timeWalk) sortKeys(keys []timeKey, horizon int64) []timeKey {
 	keys = slices.DeleteFunc(keys, func(key timeKey) bool {
+		if !w.layout.hasFolders {
+			key.folderKey = w.after.folderKey // That may hold a digest.
+		}
 		return w.isLater(w.start, key.unixTime) || w.isLater(key.unixTime, horizon) || (w.Cursor.Valid && int(w.direction)*key.compare(w.after) <= 0)
 	})
 	slices.SortFunc(keys, func(a, b timeKey) int { return int(w.direction) * a.compare(b) })
@@ -119,7 +125,7 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	if err == nil && w.spacing != 0 && len(found.keys) < r.Limit && found.horizon != w.end {
 		found, err = w.mergeKeys(ctx, mailboxes, false)
 	}
-	if found.isExhaustive && w.spacing != 0 && w.spacing != w.estimateSpacing(found) {
+	if found.isExhaustive && !w.hasSameUndatedDigest(found) {
 		return page{}, errDatesChanged
 	}
 	return w.buildPage(found, mailboxes), err
@@ -146,20 +152,31 @@ func (w *timeWalk) mergeKeys(ctx context.Context, mailboxes []mailbox, usesSpaci
 
 // buildPage returns the first messages of found. mailboxes is in the order of their keys.
 func (w *timeWalk) buildPage(found keyRange, mailboxes []mailbox) (result page) {
-	matchSpacing := w.estimateSpacing(found)
-	for index, key := range found.keys[:min(len(found.keys), w.Limit+1)] {
-		ownerIndex, _ := slices.BinarySearchFunc(mailboxes, key.mailboxKey, func(listed mailbox, key uint64) int { return cmp.Compare(listed.key, key) })
-		listed := &message{location: key.location, owner: mailboxes[ownerIndex], keyTime: time.Unix(key.unixTime, 0)}
-		// A cursor after all copies of a message still follows it when the message is moved.
-		later := found.keys[index+1:]
-		if w.layout.hasFolders && (len(later) == 0 || later[0].unixTime != key.unixTime || later[0].identity != key.identity) {
-			key.location = w.getLastKey(key.unixTime, 0).location
+	for keys := found.keys; len(keys) > 0 && len(result.messages) <= w.Limit; {
+		copies := keys[:countCopies(keys, keys[0])]
+		keys = keys[len(copies):]
+		ownerIndex, _ := slices.BinarySearchFunc(mailboxes, copies[0].mailboxKey, func(listed mailbox, key uint64) int { return cmp.Compare(listed.key, key) })
+		delivered := newCopyProgress(copies)
+		if w.copies != nil && countCopies(copies, w.after) > 0 {
+			copies, delivered, _ = w.selectRemainingCopies(found)
 		}
-		listed.cursor = w.layout.encodeTimeCursor(key, matchSpacing)
-		result.messages = append(result.messages, listed)
+		for index, key := range copies[:min(len(copies), w.Limit+1)] {
+			listed := &message{location: key.location, owner: mailboxes[ownerIndex], keyTime: time.Unix(key.unixTime, 0), mayRepeat: delivered.mayRepeat}
+			delivered = delivered.addDelivery(key)
+			if w.layout.hasFolders && index+1 < len(copies) {
+				listed.cursor = w.encodeCopyCursor(key, delivered, found)
+			} else {
+				// A cursor after all copies of a message still follows it when it is moved to another mailbox.
+				if len(keys) == 0 || keys[0].unixTime != key.unixTime || keys[0].identity != key.identity {
+					key.mailboxKey = w.getLastKey(key.unixTime, 0).mailboxKey
+				}
+				listed.cursor = w.encodeCursor(key, found)
+			}
+			result.messages = append(result.messages, listed)
+		}
 	}
 	if found.horizon != w.end {
-		result.next = source.NewCursor(string(w.layout.encodeTimeCursor(w.getLastKey(found.horizon, found.uidValidity), matchSpacing)))
+		result.next = source.NewCursor(string(w.encodeCursor(w.getLastKey(found.horizon, found.uidValidity), found)))
 	}
 	result.truncate(w.Limit)
 	return result

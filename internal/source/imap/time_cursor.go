@@ -1,0 +1,76 @@
+package imap
+
+import (
+	"math"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A cursor of a time order cannot grow, since the entry of a gateway states its size. Beside the 7 bits of encodeUndatedDigest,
+// it therefore holds getWideDigest as an XOR with a value that the next request knows: the UIDVALIDITY of the only folder, the UID
+// that follows all copies, or a copyProgress. A cursor with a copyProgress is one byte shorter.
+
+// getWideDigest returns 0 if no date is withheld.
+func (r keyRange) getWideDigest() uint32 { return uint32(r.undatedDigest >> 32) }
+
+// encodeCursor returns the cursor after key and its copies.
+func (w *timeWalk) encodeCursor(key timeKey, found keyRange) []byte {
+	switch last := w.getLastKey(key.unixTime, 0); {
+	case w.layout.hasFolders:
+		key.folderKey, key.uid = last.folderKey, last.uid^found.getWideDigest()
+	case key.unixTime <= math.MaxUint32: // A later time displaces the spacing, which signals the XOR.
+		key.folderKey ^= found.getWideDigest()
+	}
+	return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))
+}
+
+// encodeCopyCursor returns the cursor after key, which further copies follow. It is a location in a walk with earlier key rules,
+// and after a stored location among these copies, since found then lacks the delivered ones.
+func (w *timeWalk) encodeCopyCursor(key timeKey, delivered copyProgress, found keyRange) []byte {
+	if w.KeyRules != source.KeyRulesCurrent || w.Cursor.Valid && w.copies == nil && countCopies([]timeKey{key}, w.after) > 0 {
+		return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))
+	}
+	key.location = delivered.xorDigests(found.getWideDigest()).encodeLocation(key.mailboxKey)
+	return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))[1:]
+}
+
+// readCursor sets after, spacing, copies and storedLocation.
+func (w *timeWalk) readCursor(cursor string) (err error) {
+	isAmongCopies := w.layout.hasFolders && len(cursor)+1 == w.capabilities.MaxTimeCursorBytes
+	if isAmongCopies {
+		cursor = "\x00" + cursor
+	}
+	w.after, w.spacing, err = w.layout.decodeTimeCursor(cursor)
+	w.storedLocation = w.after.location
+	switch last := w.getLastKey(0, 0); {
+	case isAmongCopies:
+		w.copies = new(decodeCopyProgress(w.storedLocation))
+		w.after.folderKey, w.after.uid = ^last.folderKey, ^last.uid
+	case w.layout.hasFolders && w.after.folderKey == last.folderKey:
+		w.after.uid = last.uid
+	}
+	return err
+}
+
+// selectRemainingCopies applies copyProgress.selectRemaining to the copies among which the cursor is.
+func (w *timeWalk) selectRemainingCopies(found keyRange) (_ []timeKey, _ copyProgress, isExact bool) {
+	return w.copies.xorDigests(found.getWideDigest()).selectRemaining(found.keys[:countCopies(found.keys, w.after)])
+}
+
+// hasSameUndatedDigest reports whether the server withholds the dates that it did for the cursor. found must be exhaustive.
+// A cursor of an earlier release has a wide digest of 0.
+func (w *timeWalk) hasSameUndatedDigest(found keyRange) bool {
+	stored, actual := uint32(0), found.getWideDigest()
+	switch last := w.getLastKey(0, 0); {
+	case !w.Cursor.Valid:
+	case w.copies != nil:
+		if _, _, isExact := w.selectRemainingCopies(found); !isExact && actual != 0 {
+			return false
+		}
+	case !w.layout.hasFolders && w.spacing > encodeUndatedDigest(0):
+		stored = w.storedLocation.folderKey ^ found.uidValidity
+	case w.layout.hasFolders && w.storedLocation.folderKey == last.folderKey:
+		stored = w.storedLocation.uid ^ last.uid
+	}
+	return (stored == 0 || stored == actual) && (w.spacing == 0 || w.spacing == encodeUndatedDigest(found.undatedDigest))
+}

@@ -2,11 +2,15 @@ package engine
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 )
 
@@ -19,7 +23,11 @@ const (
 	// exportReadAhead is the number of rows that an export requests beyond its current page. At a round trip of
 	// 300 ms it allows 200,000 rows a second.
 	exportReadAhead = 60_000
+	// exportSpaceTimeout bounds the wait for the memory of other exports. Another node may have space.
+	exportSpaceTimeout = time.Minute
 )
+
+var errExportSpace = errors.New("other exports hold the memory that this one needs")
 
 // exportJob is one call of Engine.Export.
 type exportJob struct {
@@ -28,6 +36,8 @@ type exportJob struct {
 	cancel  context.CancelFunc
 	// pageStartTime belongs to the page that is being read.
 	pageStartTime time.Time
+	// spaceDeadline is zero unless the export has waited for memory since its last page.
+	spaceDeadline time.Time
 }
 
 func (j *exportJob) isCheckpointDue() bool {
@@ -48,24 +58,64 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 	if err != nil {
 		return err
 	}
-	run, err := current.start(ctx, merge.Options{AllowIncomplete: request.AllowIncomplete, ReadAhead: exportReadAhead, IsCheckpointDue: job.isCheckpointDue})
-	if err != nil {
-		return err
+	for {
+		run, err := current.start(ctx, merge.Options{AllowIncomplete: request.AllowIncomplete, ReadAhead: exportReadAhead, IsCheckpointDue: job.isCheckpointDue})
+		if err != nil {
+			return err
+		}
+		err = job.emitPages(run)
+		neededBytes := run.prefetcher.GetRefusedSize()
+		if !errors.Is(err, errExportSpace) {
+			return err
+		}
+		if _, err := job.waitForPage(run.pageToken, func() (*Page, error) { return nil, job.waitForSpace(ctx, e.limiter, neededBytes) }); err != nil {
+			return err
+		}
+		current, err = e.openWalk(caller, &api.SearchRequest{PageToken: run.pageToken})
+		if err != nil {
+			return err
+		}
 	}
+}
+
+// emitPages emits the pages of run, and releases its memory. After errExportSpace, run.pageToken resumes the export.
+func (j *exportJob) emitPages(run *walkRun) error {
 	defer run.prefetcher.Close()
 	for {
-		page, err := job.waitForPage(run.pageToken, func() (*Page, error) { return run.readPage(exportPageSize) })
+		page, err := j.waitForPage(run.pageToken, func() (*Page, error) { return readExportPage(run) })
 		if err != nil {
 			return err
 		}
 		if page.StopReason == api.StopEnd || page.StopReason == api.StopUnavailable {
-			return job.emitLastPage(run, page)
+			return j.emitLastPage(run, page)
 		}
-		if err := emit(page); err != nil {
+		if err := j.emit(page); err != nil {
 			return err
 		}
+		j.spaceDeadline = time.Time{}
 		run.prefetcher.ReleaseRows(&run.lastMerged)
 	}
+}
+
+func readExportPage(run *walkRun) (*Page, error) {
+	page, err := run.readPage(exportPageSize)
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Code == api.CodeOverloaded && run.prefetcher.GetRefusedSize() > 0 {
+		return nil, errExportSpace
+	}
+	return page, err
+}
+
+// waitForSpace returns nil once the other exports leave neededBytes. The jitter keeps two that have failed together from restarting together.
+func (j *exportJob) waitForSpace(ctx context.Context, memory *limiter.Limiter, neededBytes int64) error {
+	if j.spaceDeadline.IsZero() {
+		j.spaceDeadline = time.Now().Add(exportSpaceTimeout)
+	}
+	for time.Now().Before(j.spaceDeadline) {
+		if err := sleep.For(ctx, limiter.MaxWait/2+rand.N(limiter.MaxWait)); err != nil || memory.HasExportSpace(neededBytes) {
+			return err
+		}
+	}
+	return newOverloadedProblem()
 }
 
 // openWalk also accepts drop_sources with a query, since an export that has failed before its first checkpoint has no token.

@@ -62,18 +62,18 @@ func TestIncompletePageNamesASourceOfManySlowRepliesAndTheWalkAdvances(t *testin
 }
 
 func TestPageWithoutAllowIncompleteIsAnsweredInTimeDespiteManySlowReplies(t *testing.T) {
-	knownbug.Run(t, `"\S+" is not less than`, func(t *testing.T) {
-		runOnFakeClock(t, "served or refused within the bound of one reply", func(t *testing.T) {
-			slow := newTestSource("slow", 2000, func(index int) bool { return index%10 == 0 })
-			slow.capabilities.MaxPageSize = 10
-			slow.latency = func() time.Duration { return testTimeout * 4 / 5 }
-			node := newTestEngine(t, []*testSource{slow})
-			startTime := time.Now()
-			if page, err := node.Search(t.Context(), Caller{}, &api.SearchRequest{Query: "zebra", PageSize: new(200)}); err == nil {
-				page.Release()
-			}
-			require.Less(t, time.Since(startTime), 101*testTimeout)
-		})
+	runOnFakeClock(t, "refused within the bound of one reply", func(t *testing.T) {
+		slow := newTestSource("slow", 2000, func(index int) bool { return index%10 == 0 })
+		slow.capabilities.MaxPageSize = 10
+		slow.latency = func() time.Duration { return testTimeout * 4 / 5 }
+		node := newTestEngine(t, []*testSource{slow})
+		startTime := time.Now()
+		_, err := node.Search(t.Context(), Caller{}, &api.SearchRequest{Query: "zebra", PageSize: new(200)})
+		require.Less(t, time.Since(startTime), 101*testTimeout)
+		require.ErrorContains(t, err, "timeout: the page has waited over 8m20s")
+
+		require.Len(t, requireWalk(t, node, api.SearchRequest{Query: "zebra", PageSize: new(50)}), 200)
+		checkExport(t, node, "", "zebra", 200)
 	})
 }
 

@@ -12,6 +12,8 @@ type Lease struct {
 	granted int64
 	// admitted is the first value of granted.
 	admitted int64
+	// refusedSize is the size that an export needed when the other exports left no space for it, or zero.
+	refusedSize int64
 }
 
 // GetSize returns the bytes that the lease holds.
@@ -19,6 +21,21 @@ func (l *Lease) GetSize() int64 {
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
 	return l.granted
+}
+
+// GetRefusedSize returns the size that an export needed when the other exports left no space for it, or zero.
+func (l *Lease) GetRefusedSize() int64 {
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	return l.refusedSize
+}
+
+// HasExportSpace reports whether the running exports leave byteCount bytes for another.
+func (l *Limiter) HasExportSpace(byteCount int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	exports := &l.classes[Export]
+	return exports.leaseCount == 0 || exports.used+byteCount <= exports.capacity
 }
 
 // GetExportShare returns the bytes that one export should hold. That is an equal part of the read-ahead, counting the queued exports,
@@ -62,6 +79,7 @@ func (l *Lease) Grow(byteCount int64, isNeeded bool) bool {
 // within their class, and one that cannot resumes later from its checkpoint. A single export must always progress.
 func (l *Lease) fitsHardLimit(byteCount int64) bool {
 	if exports := &l.limiter.classes[Export]; l.class == Export && exports.leaseCount > 1 && exports.used+byteCount > exports.capacity {
+		l.refusedSize = l.granted + byteCount
 		return false
 	}
 	return l.limiter.getUsed()+byteCount <= l.limiter.hardLimit || l.limiter.fitsMinimumShare(l, byteCount)

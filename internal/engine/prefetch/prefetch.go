@@ -225,6 +225,14 @@ func (p *Prefetcher) GetRequestCount() int {
 	return p.requestCount
 }
 
+// GetRefusedSize is limiter.Lease.GetRefusedSize, or zero before the admission.
+func (p *Prefetcher) GetRefusedSize() int64 {
+	if p.lease == nil {
+		return 0
+	}
+	return p.lease.GetRefusedSize()
+}
+
 // GetFailure returns the failure of the source at index, if one has occurred by now.
 func (p *Prefetcher) GetFailure(index int) error {
 	p.mutex.Lock()

@@ -179,20 +179,25 @@ func (w *worker) readBatch(demand position.Demand) (batch *position.Batch, err e
 	return batch, err
 }
 
-// checkWaitDuration fails a source that has held back a page with allow_incomplete for too long, over any number of replies. It never
-// interrupts a wait, so each page consumes a batch, and the walk advances. The caller holds the mutex.
+// checkWaitDuration fails a source that has held back a page for too long, over any number of replies. It never interrupts a wait, so
+// each page with allow_incomplete consumes a batch, and the walk advances. The caller holds the mutex.
 func (w *worker) checkWaitDuration() error {
 	options := &w.prefetcher.options
-	if !options.AllowIncomplete || options.IsExport || w.failure != nil || len(w.batches) > 0 {
+	if options.IsExport || w.failure != nil || len(w.batches) > 0 || options.AllowIncomplete && !w.hasAdvanced {
 		return nil
 	}
-	if !w.hasAdvanced || w.waitDuration < w.policy.GetMaxIncompleteWait() {
+	maxWait := w.policy.GetMaxPageWait(options.AllowIncomplete)
+	if w.waitDuration < maxWait {
 		return nil
 	}
 	if w.start(); !w.isRunning {
 		return nil
 	}
-	w.failure = source.Errorf(api.SourceTimeout, "the page has waited over %v for the replies of this source", w.policy.GetMaxIncompleteWait())
+	advice := ""
+	if !options.AllowIncomplete {
+		advice = "; allow_incomplete keeps the progress of its scan, and an export waits for as long as it takes"
+	}
+	w.failure = source.Errorf(api.SourceTimeout, "the page has waited over %v for the replies of this source%s", maxWait, advice)
 	w.policy.RecordFailure(api.SourceTimeout)
 	return w.failure
 }

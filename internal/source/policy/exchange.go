@@ -156,14 +156,16 @@ func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
 	}
 }
 
-// GetMaxIncompleteWait returns how long a page with allow_incomplete waits for a source that is not silent.
-func (p *Policy) GetMaxIncompleteWait() time.Duration { return incompleteDurationFactor * p.timeout }
+// GetMaxPageWait returns how long a page waits for a source that is not silent.
+func (p *Policy) GetMaxPageWait(allowIncomplete bool) time.Duration {
+	if allowIncomplete {
+		return incompleteDurationFactor * p.timeout
+	}
+	return maxDurationFactor * p.timeout
+}
 
 func (r *read) getMaxDuration() time.Duration {
-	if r.call.AllowIncomplete && r.call.Class != ClassBackground {
-		return r.policy.GetMaxIncompleteWait()
-	}
-	return maxDurationFactor * r.policy.timeout
+	return r.policy.GetMaxPageWait(r.call.AllowIncomplete && r.call.Class != ClassBackground)
 }
 
 // getInterval returns the time until the next check. A request that is answered as usual needs none.

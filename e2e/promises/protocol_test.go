@@ -121,7 +121,13 @@ func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 	default:
 		writer.Header().Set("Content-Type", "application/json")
+		start := time.Now()
 		fault.writeReply(request.Context(), writer, body)
+		if fault == faultHang {
+			s.logMutex.Lock()
+			defer s.logMutex.Unlock()
+			s.hungRequests = append(s.hungRequests, interval{start, time.Now()})
+		}
 	}
 }
 

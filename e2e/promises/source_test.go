@@ -73,6 +73,8 @@ type source struct {
 	requests []sourceRequest
 	// outages holds the injected faults of the source and of its gateway.
 	outages []outage
+	// hungRequests holds the requests that were never answered. They outlast the fault by up to their timeout.
+	hungRequests []interval
 	// protocolErrors describes the requests that docs/sources/native.md does not allow.
 	protocolErrors []string
 }
@@ -104,6 +106,15 @@ func (s *source) hasOutage(period interval, code api.SourceCode) bool {
 		period.start = period.start.Add(-hangRecoveryTime)
 	}
 	return slices.ContainsFunc(s.outages, func(o outage) bool { return o.overlaps(period) && slices.Contains(o.codes, code) })
+}
+
+// hasHungRequest reports whether a hung request explains a timeout in period. A page that starts after the end of such a request
+// must wait for at least as long as that is past. The faults must have ended.
+func (s *source) hasHungRequest(period interval) bool {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	period.start = period.start.Add(-period.end.Sub(period.start))
+	return slices.ContainsFunc(s.hungRequests, period.overlaps)
 }
 
 // drawSource fixes the role of a source by its index, so that every seed has each role, and draws the rest.

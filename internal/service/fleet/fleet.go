@@ -76,7 +76,9 @@ type view struct {
 	addresses       []string
 	peerByAddress   map[string]*link.Peer
 	candidatesByKey map[string][]*link.Peer
-	sourceByDigest  map[settingsDigest]*Source
+	// reservesByKey holds, for a source with limits, the nodes that follow its candidates.
+	reservesByKey  map[string][]*link.Peer
+	sourceByDigest map[settingsDigest]*Source
 }
 
 // settingsDigest identifies a source's settings together with the layout of the messages.
@@ -148,7 +150,7 @@ func (f *Fleet) updateView(addresses []string) {
 	previous := f.view.Load()
 	next := &view{
 		addresses: addresses, peerByAddress: map[string]*link.Peer{},
-		candidatesByKey: map[string][]*link.Peer{}, sourceByDigest: map[settingsDigest]*Source{},
+		candidatesByKey: map[string][]*link.Peer{}, reservesByKey: map[string][]*link.Peer{}, sourceByDigest: map[settingsDigest]*Source{},
 	}
 	for _, address := range addresses {
 		next.peerByAddress[address] = previous.peerByAddress[address]
@@ -169,7 +171,7 @@ func (f *Fleet) updateView(addresses []string) {
 		// The owner of a source with limits must not depend on the other sources, which differ between nodes during a reload.
 		for _, served := range f.settings.Sources {
 			if served.hasLimits {
-				next.candidatesByKey[served.placementKey] = next.listPeers(rankAddresses(served.placementKey, addresses))
+				next.setRanking(served.placementKey, rankAddresses(served.placementKey, addresses))
 			}
 		}
 	}
@@ -180,6 +182,15 @@ func (f *Fleet) updateView(addresses []string) {
 			peer.Retire()
 		}
 	}
+}
+
+func (v *view) setRanking(key string, addresses []string) {
+	v.candidatesByKey[key] = v.listPeers(addresses)
+	var reserves []*link.Peer
+	for _, address := range addresses[len(v.candidatesByKey[key]):] {
+		reserves = append(reserves, v.peerByAddress[address])
+	}
+	v.reservesByKey[key] = reserves
 }
 
 func (v *view) listPeers(addresses []string) []*link.Peer {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,15 +18,42 @@ func (s *Source) acquirePermit(ctx context.Context, call policy.Call) (release f
 	if call.IsLastAttempt && !call.IsContinuation && !call.IsExtraSlot || !s.hasLimits {
 		return func() {}, nil // The node that asked for a relay holds the permit.
 	}
+	hasRunningCandidate := false
 	for rank, candidate := range s.getCandidates() {
 		// A node that has just refused is dialed again, so that no request passes an owner that has restarted.
 		if !candidate.IsSelf() && !candidate.IsSilent(exclusiveSilenceTimeout) {
-			release, err := s.requestPermit(ctx, candidate, &request{Call: call, Operation: operation{Kind: operationAcquirePermit, Rank: rank}})
+			release, err := s.requestPermit(ctx, candidate, call, rank)
+			if !isHopFailure(err) {
+				return release, err
+			}
+			hasRunningCandidate = hasRunningCandidate || errors.Is(err, errDeclined)
+		}
+		if candidate.IsSelf() {
+			return s.share.acquire(ctx, call)
+		}
+	}
+	if hasRunningCandidate {
+		return s.share.acquire(ctx, call)
+	}
+	return s.acquireReservePermit(ctx, call)
+}
+
+func (s *Source) getReserves() []*link.Peer { return s.fleet.view.Load().reservesByKey[s.placementKey] }
+
+// acquireReservePermit makes the first running node of all hold the limits while every candidate is down.
+func (s *Source) acquireReservePermit(ctx context.Context, call policy.Call) (release func(), err error) {
+	reserves := s.getReserves()
+	for _, reserve := range reserves {
+		reserve.Ping(exclusiveSilenceTimeout) // All silent nodes together cost one timeout.
+	}
+	for index, reserve := range reserves {
+		if s.isAvailable(reserve) {
+			release, err := s.requestPermit(ctx, reserve, call, maxCandidateCount+index)
 			if !isHopFailure(err) {
 				return release, err
 			}
 		}
-		if candidate.IsSelf() {
+		if reserve.IsSelf() {
 			break
 		}
 	}
@@ -34,9 +62,12 @@ func (s *Source) acquirePermit(ctx context.Context, call policy.Call) (release f
 
 // requestPermit has a permit confirmed if it may be older than leaseDuration. Otherwise a node that was paused could use one
 // that the owner has revoked.
-func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, sent *request) (release func(), err error) {
+func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, call policy.Call, rank int) (release func(), err error) {
+	if s.policy.GetDeclaredLimits().MaxConcurrency > 0 && !call.IsContinuation {
+		defer s.share.permits.StartRemoteWait()()
+	}
 	sendTime := time.Now()
-	permit := startHop(owner, s.nameDigest, sent, exclusiveSilenceTimeout)
+	permit := startHop(owner, s.nameDigest, &request{Call: call, Operation: operation{Kind: operationAcquirePermit, Rank: rank}}, exclusiveSilenceTimeout)
 	for {
 		if err := permit.receive(ctx); err != nil {
 			permit.close()
@@ -57,6 +88,9 @@ func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call 
 	s.fleet.exchangeCount.Add(1)
 	defer s.fleet.exchangeCount.Add(-1)
 	candidates := s.getCandidates()
+	if assumedRank >= maxCandidateCount {
+		candidates = slices.Concat(candidates, s.getReserves())
+	}
 	if s.fleet.isClosing.Load() || assumedRank >= len(candidates) || slices.IndexFunc(candidates, (*link.Peer).IsSelf) > assumedRank {
 		return errDeclined
 	}

@@ -5,11 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
@@ -105,4 +107,23 @@ func TestNodeGrantsNoPermitToOneThatRanksItEarlier(t *testing.T) {
 	permit := startHop(nodes[0].source.getCandidates()[1], nodes[0].source.nameDigest, sent, testTimeout)
 	defer permit.close()
 	require.ErrorIs(t, permit.receive(t.Context()), errDeclined)
+}
+
+func TestQueueThatWaitsForAnotherNodesPermitNamesNoSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The first node lacks votes for over 2 s. The second queues the reads of nodes that do not list the first.
+		f := startVirtualFleet(t, 4, oneSlot, time.Second)
+		f.silenceNode(2)
+		f.silenceNode(3)
+		var reads sync.WaitGroup
+		for range 2 {
+			reads.Go(func() {
+				if _, err := readRows(t.Context(), f.nodes[1].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1}); err != nil {
+					assert.ErrorIs(t, err, limiter.ErrOverloaded)
+				}
+			})
+		}
+		reads.Wait()
+		assert.Positive(t, f.nodes[1].connector.requestCount.Load())
+	})
 }

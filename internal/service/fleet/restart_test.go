@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // requestVoteOf sends asked from n to the candidate at voterIndex.
@@ -61,7 +63,7 @@ func TestCloseWaitsForGrantedPermitsAndDeclinesNewOnes(t *testing.T) {
 	connectNodes(t, nodes)
 	owner, successor := nodes[0], nodes[1].source
 	requestPermit := func() (release func(), err error) {
-		return successor.requestPermit(t.Context(), successor.getCandidates()[0], &request{Operation: operation{Kind: operationAcquirePermit}})
+		return successor.requestPermit(t.Context(), successor.getCandidates()[0], policy.Call{}, 0)
 	}
 	var releasePermit func()
 	waitUntil(t, func() bool {

@@ -9,12 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
@@ -360,32 +362,60 @@ func TestNodesThatRefuseEachOthersLinksShareOneLimit(t *testing.T) {
 }
 
 func TestNodesShareOneLimitWhileAllCandidatesAreDown(t *testing.T) {
-	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) {
-		nodes := startFleet(t, maxCandidateCount+2, oneSlot)
-		for _, candidate := range nodes[:maxCandidateCount] {
-			candidate.kill()
-		}
-		checkOneSlot(t, nodes[maxCandidateCount:])
+	for _, injectFault := range []func(*virtualFleet, int){(*virtualFleet).killNode, (*virtualFleet).silenceNode} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startVirtualFleet(t, maxCandidateCount+30, oneSlot, 5*time.Second)
+			var readers []*testNode
+			for index, n := range f.nodes {
+				if index >= maxCandidateCount && index%10 == 0 {
+					readers = append(readers, n)
+				} else {
+					injectFault(f, index)
+				}
+			}
+			var activeCount atomic.Int64
+			var reads sync.WaitGroup
+			for _, n := range readers {
+				n.setHook(func(ctx context.Context, _ int) error {
+					assert.LessOrEqual(t, activeCount.Add(1), int64(1), "requests in flight")
+					defer activeCount.Add(-1)
+					return sleep.For(ctx, 100*time.Millisecond)
+				})
+				for range 3 {
+					reads.Go(func() { assert.NoError(t, n.fetchSmallPage()) })
+				}
+			}
+			reads.Wait()
+		})
+	}
+}
+
+// checkSlotOfUnfinishedRequest reads from a source that needs sourceLatency for a request, and does not notice its cancellation.
+func checkSlotOfUnfinishedRequest(t *testing.T, callerTimeout, sourceLatency time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startVirtualFleet(t, 1, oneSlot, testTimeout).nodes[0]
+		var activeCount atomic.Int64
+		n.setHook(func(ctx context.Context, _ int) error {
+			activeCount.Add(1)
+			time.AfterFunc(sourceLatency-time.Millisecond, func() { activeCount.Add(-1) })
+			return sleep.For(ctx, sourceLatency)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
+		defer cancel()
+		_, err := n.fetchRows(ctx, source.PageRequest{Limit: 1})
+		require.Error(t, err)
+		n.setHook(func(context.Context, int) error {
+			assert.LessOrEqual(t, activeCount.Add(1), int64(1), "requests in flight")
+			return nil
+		})
+		require.NoError(t, n.fetchSmallPage())
 	})
 }
 
 func TestRequestThatOutlivesItsCancellationKeepsItsSlot(t *testing.T) {
-	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) {
-		nodes := startFleet(t, 1, oneSlot)
-		load := newBlockingLoad(t, nodes, 1)
-		blockRequest := *nodes[0].connector.beforeRow.Load()
-		ctx, cancel := context.WithCancel(t.Context())
-		nodes[0].setHook(func(attemptContext context.Context, index int) error {
-			load.reads.Go(func() { _ = blockRequest(attemptContext, index) }) // The source does not notice the cancellation.
-			cancel()
-			<-attemptContext.Done()
-			return attemptContext.Err()
-		})
-		_, err := nodes[0].fetchRows(ctx, source.PageRequest{Limit: 1})
-		require.ErrorIs(t, err, context.Canceled)
-		nodes[0].setHook(blockRequest)
-		load.startReads(nodes[0], 1)
-		load.waitForSecondRequest()
-		load.finishReads()
-	})
+	checkSlotOfUnfinishedRequest(t, time.Millisecond, testTimeout-time.Second)
+}
+
+func TestRequestThatOutlivesItsTimeoutKeepsItsSlot(t *testing.T) {
+	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) { checkSlotOfUnfinishedRequest(t, time.Hour, 2*testTimeout) })
 }

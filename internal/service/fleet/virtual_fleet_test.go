@@ -66,7 +66,9 @@ func (f *virtualFleet) startNode(index int) {
 	listener := &pipeListener{sockets: make(chan net.Conn)}
 	listener.ctx, listener.cancel = context.WithCancel(f.t.Context())
 	n := &testNode{t: f.t, sourceTimeout: f.sourceTimeout, Fleet: New(Options{MemoryLimit: 256 << 20, Logger: slog.New(slog.DiscardHandler)})}
-	n.endpoint.DialContext = func(_ context.Context, _, address string) (net.Conn, error) { return f.connectTo(listener, address) }
+	n.endpoint.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return f.connectTo(ctx, listener, address)
+	}
 	n.settings.Peers.Addresses = f.addresses
 	n.setKeys(f.key)
 	n.setSource(f.extraKeys)
@@ -82,7 +84,13 @@ func (f *virtualFleet) getListener(address string) *pipeListener {
 
 func (f *virtualFleet) killNode(index int) { f.getListener(f.addresses[index]).cancel() }
 
-func (f *virtualFleet) connectTo(origin *pipeListener, address string) (net.Conn, error) {
+// silenceNode makes each dial of the node time out.
+func (f *virtualFleet) silenceNode(index int) {
+	f.killNode(index)
+	f.listenerByAddress.Store(f.addresses[index], &pipeListener{ctx: f.t.Context()})
+}
+
+func (f *virtualFleet) connectTo(ctx context.Context, origin *pipeListener, address string) (net.Conn, error) {
 	target := f.getListener(address)
 	clientEnd, serverEnd := net.Pipe()
 	context.AfterFunc(origin.ctx, func() { _ = clientEnd.Close() })
@@ -92,5 +100,7 @@ func (f *virtualFleet) connectTo(origin *pipeListener, address string) (net.Conn
 		return clientEnd, nil
 	case <-target.ctx.Done():
 		return nil, syscall.ECONNREFUSED
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }

@@ -37,6 +37,8 @@ type outage struct {
 	hasTimedOut  bool
 	// After hangEndTime the source may have recovered unseen.
 	hangEndTime time.Time
+	// confirmationTime is when a read last ended, or a probe was last found waiting, because of this outage.
+	confirmationTime time.Time
 }
 
 func (b *breaker) recordEvent(sendTime time.Time, isDelivery bool) {
@@ -110,16 +112,22 @@ func (x *exchange) checkBreaker() bool {
 		b.outage.overdueCount++
 	}
 	x.isCounted = true
+	now := time.Now()
 	if x.sourceSilence >= p.timeout {
 		b.outage.hasTimedOut = true
+		b.outage.confirmationTime = now
 	}
+	// The source may have recovered while no request was sent, so a read waits for at least as long as that gap has lasted.
+	isConfirmed := now.Sub(b.outage.confirmationTime)-x.sourceSilence <= x.sourceSilence
 
 	// A source hangs once it has been silent for a whole timeout, and to more reads than a few slow queries would explain.
-	now := time.Now()
-	if x.sourceSilence >= p.timeout && b.outage.overdueCount >= minSampleCount || now.Before(b.outage.hangEndTime) {
+	isHanging := x.sourceSilence >= p.timeout && b.outage.overdueCount >= minSampleCount || isConfirmed && now.Before(b.outage.hangEndTime)
+	if isHanging {
 		b.outage.hangEndTime = now.Add(p.timeout)
+	}
+	if isHanging || isConfirmed && x.call.AllowIncomplete {
+		b.outage.confirmationTime = now
 		return true
 	}
-	hasFailedWalk := x.call.HasTimedOut && x.sourceSilence >= scale(b.probeLatency, overdueFactor)
-	return x.call.AllowIncomplete && (b.outage.hasTimedOut || hasFailedWalk)
+	return x.call.AllowIncomplete && x.call.HasTimedOut && x.sourceSilence >= scale(b.probeLatency, overdueFactor)
 }

@@ -183,3 +183,17 @@ func TestScansYieldToCheapRequests(t *testing.T) {
 		assert.Greater(t, float64(scanCount.Load()), 0.7*2*float64(duration/scanWork), "scans use most of the source")
 	})
 }
+
+func TestEarlierTimeoutDoesNotCutShortASourceThatHasRecovered(t *testing.T) {
+	for _, call := range []Call{{}, {AllowIncomplete: true}} {
+		for _, idleDuration := range []time.Duration{2 * time.Second, time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				p := newTrainedPolicy(config.HedgingOff, roundTrip)
+				executeConcurrently(t, p, call, newFakeSource(reply{latency: never}), minSampleCount)
+				time.Sleep(idleDuration)
+				assert.Equal(t, outcome{elapsed: time.Second}, execute(t, p, call, newFakeSource(reply{latency: time.Second})), "%+v after %v", call, idleDuration)
+				time.Sleep(testTimeout)
+			})
+		}
+	}
+}

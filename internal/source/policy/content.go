@@ -29,13 +29,13 @@ func OpenContent(ctx context.Context, p *Policy, call Call, reader source.Record
 	call.Class = ClassDownload
 	opened, err := Execute(ctx, p, call, func(attemptContext context.Context) (openedContent, error) {
 		bodyContext, cancel := context.WithCancel(context.WithoutCancel(attemptContext))
-		context.AfterFunc(ctx, cancel)
 		detach := context.AfterFunc(attemptContext, cancel)
 		defer detach()
 		content, err := reader.OpenContent(bodyContext, id)
 		if err != nil {
 			cancel()
 		}
+		context.AfterFunc(ctx, cancel)
 		return openedContent{content}, err
 	})
 	return opened.Content, err

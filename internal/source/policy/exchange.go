@@ -88,7 +88,7 @@ func (r *read) runExchange(ctx context.Context, admitted grant) result {
 }
 
 func (x *exchange) startRequest(admitted grant, isHedge bool) *request {
-	started := &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time}
+	started := &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time, applyCancellation: func() {}}
 	if x.policy.limits.MaxConcurrency > 0 {
 		started.ownSlot = make(chan struct{}, 1)
 	}

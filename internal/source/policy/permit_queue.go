@@ -2,6 +2,7 @@ package policy
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -28,6 +29,8 @@ type PermitQueue struct {
 	// schedulerQueue holds the requests that have yet to ask for a permit.
 	schedulerQueue  *queue
 	reducedShareErr error
+	// remoteWaiterCount counts the requests that hold a slot of schedulerQueue and wait for the permit of another node.
+	remoteWaiterCount atomic.Int64
 }
 
 // NewPermitQueue returns a queue without a share. A read of p that times out in either queue while the share is reduced fails with
@@ -61,6 +64,12 @@ func (p *PermitQueue) Acquire(ctx context.Context, call Call) (release func(), e
 	return p.queue.acquirePermit(ctx, call)
 }
 
+// StartRemoteWait records that a slot is unused while its request waits for another node. That counts as a reduced share.
+func (p *PermitQueue) StartRemoteWait() (endWait func()) {
+	p.remoteWaiterCount.Add(1)
+	return func() { p.remoteWaiterCount.Add(-1) }
+}
+
 // IsRateSpent reports whether the requests so far have used the share's rate beyond the present.
 func (p *PermitQueue) IsRateSpent() bool {
 	p.queue.mutex.Lock()
@@ -76,7 +85,7 @@ func (p *PermitQueue) checkShare() (isReduced, isSuspended bool) {
 	q := p.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.waiterCount > 0 && q.share.IsReduced, q.waiterCount > 0 && q.isSuspended(time.Now())
+	return q.waiterCount > 0 && q.share.IsReduced || p.remoteWaiterCount.Load() > 0, q.waiterCount > 0 && q.isSuspended(time.Now())
 }
 
 // checkRate reports whether silent nodes reduce the rate, and if so, whether more requests are waiting than the whole rate would

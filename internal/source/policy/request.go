@@ -20,6 +20,8 @@ type request struct {
 	releasePermit func()
 	// ownSlot holds a value while a request of the connector uses the slot of grant. It is nil without max_concurrency.
 	ownSlot chan struct{}
+	// applyCancellation ends the context of the attempt if delayCancellation has kept it alive.
+	applyCancellation func()
 
 	mutex                                 sync.Mutex
 	sendTime, lastSendTime, firstByteTime time.Time
@@ -108,6 +110,8 @@ func (r *request) callAttempt(ctx context.Context) (value any, err error) {
 	p.metrics.requests.Inc()
 	p.metrics.inFlight.Inc()
 	defer p.metrics.inFlight.Dec()
+	ctx, stop := r.delayCancellation(ctx)
+	defer stop()
 	return r.read.attempt(ctx)
 }
 
@@ -126,6 +130,7 @@ func (r *request) updateQueuedCount(change int) {
 
 // RecordBytes implements source.Monitor.
 func (r *request) RecordBytes(byteCount int) {
+	r.applyCancellation()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if byteCount <= 0 || r.hasEnded {
@@ -145,6 +150,7 @@ func (r *request) RecordBytes(byteCount int) {
 
 // RecordProgress implements source.Monitor.
 func (r *request) RecordProgress() {
+	r.applyCancellation()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stepCount++
@@ -152,6 +158,7 @@ func (r *request) RecordProgress() {
 
 // AdmitRequest implements source.Monitor.
 func (r *request) AdmitRequest(ctx context.Context) error {
+	r.applyCancellation()
 	r.mutex.Lock()
 	r.admittedCount++
 	isFirst := r.admittedCount == 1

@@ -59,8 +59,8 @@ func TestExportThatWaitsTooLongForMemoryIsRefused(t *testing.T) {
 				})
 			}()
 		}
-		assert.ErrorContains(t, <-results, string(api.CodeOverloaded))
-		assert.NoError(t, <-results)
+		require.ErrorContains(t, <-results, string(api.CodeOverloaded))
+		require.NoError(t, <-results)
 		time.Sleep(time.Minute)
 	})
 }

@@ -5,8 +5,11 @@
   without `may_repeat`. The page lists the source in `unverified_sources`.
 - **Cause:** A replay accepts the first run of predecessors. It marked few rows if the rows after a deleted anchor had moved with that
   run, or if arrivals had pushed the run to its expected index.
-- **Fix:** Both cases mark 1,000 more rows. Of 16,000 random walks, 9 still had a violation, against 28 with 311a144. Those 9 were not traced.
-- **Cost:** About 1,000 new rows have the mark when the anchor and earlier rows were only deleted.
-- **Open:** More than 1,000 arrivals between the moved rows and the consumed ones outlast the marks. Marks without an end were not tried.
-- **Test:** `TestEditAroundADeletedAnchorRepeatsNoRowUnmarked`, `TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked`.
-  `TestRepeatsAfterMoreThanAThousandArrivalsAreMarked` is expected to fail.
+- **First fix:** Both cases marked 1,000 more rows. Of 16,000 random walks, 10 still had a violation. In 9, more rows had arrived between the moved
+  rows and the consumed ones than were marked. In seed 102462, arrivals had put an edited anchor at exactly its old index.
+- **Fix:** No count bounds the arrivals, so all remaining rows are marked once the position has moved back to rows at another index. While the ids keep
+  an order, or the times rise, the marks start only where that order breaks. The same applies to an anchor that a replay finds with other content and
+  after another first row.
+- **Cost:** In a source without such an order, a deleted or edited anchor together with a shift marks all remaining rows.
+- **Test:** `TestEditAroundADeletedAnchorRepeatsNoRowUnmarked`, `TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked`,
+  `TestRepeatsAfterMoreThanAThousandArrivalsAreMarked`. The random search is `TestRandomChangesOfADescendingSource`.

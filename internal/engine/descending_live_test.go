@@ -9,9 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/live"
 	"github.com/fedsearch/fedsearch/internal/sim/memsource"
-	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // changeStep is a page of pageSize rows, and the changes that follow it.
@@ -48,11 +46,7 @@ func checkDescendingWalk(t *testing.T, queryText string, steps ...changeStep) (m
 			return markedCount, err
 		}
 		version := checker.GetVersion()
-		reply := &apiclient.Reply{Page: &apiclient.Page{PageInfo: page.PageInfo}, FirstVersion: version, LastVersion: version}
-		for _, row := range page.Rows {
-			reply.Page.Rows = append(reply.Page.Rows, apiclient.Row{Source: row.Source, ID: row.ID, FieldsDigest: apiclient.DigestFields(row.Fields), MayRepeat: row.MayRepeat})
-		}
-		next, violation := compiled.CheckReply(state, request, reply)
+		next, violation := compiled.CheckReply(state, request, newOracleReply(page, version, version))
 		require.Nil(t, violation)
 		state, pageToken = next, page.NextPageToken
 		markedCount += len(selectRows(page.Rows, isMarked))
@@ -87,7 +81,7 @@ func TestRepeatsAfterAnEditedSuccessorAreMarkedDespiteEarlierArrivals(t *testing
 func TestFingerprintCollisionAfterEditedPredecessorsContinuesNoIDTrend(t *testing.T) {
 	_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 409}, changeStep{pageSize: 6},
 		changeStep{28, []live.Change{{Kind: live.Arrival, Count: 150}, {Kind: live.Edit, Offset: 2593, Count: 50}}})
-	requireSourceFailure(t, err, "documents-11", api.SourceChanged)
+	require.NoError(t, err)
 }
 
 // checkEditAroundDeletedAnchor moves the rows on both sides of a deleted anchor before arrivalCount new rows. Up to the end of the
@@ -104,7 +98,7 @@ func TestEditAroundADeletedAnchorRepeatsNoRowUnmarked(t *testing.T) {
 }
 
 func TestRepeatsAfterMoreThanAThousandArrivalsAreMarked(t *testing.T) {
-	knownbug.Run(t, "got the row at index 4999", func(t *testing.T) { checkEditAroundDeletedAnchor(t, 1500) })
+	checkEditAroundDeletedAnchor(t, 1500)
 }
 
 // The second arrival puts the edited rows 10 rows beyond the index that they had.

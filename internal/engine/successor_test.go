@@ -54,3 +54,24 @@ func TestLongBlockThatMovesInAnOffsetSourceHidesNoRow(t *testing.T) {
 		requireNoRowIsPassed(t, sources, 3050, 2000, 20)
 	})
 }
+
+func TestSourceThatKeepsLosingItsPositionIsRefused(t *testing.T) {
+	sources := newDeepOrderlessSource(200)
+	node, changed := newTestEngine(t, sources), sources[0]
+	request := bookmarkAfter(t, node, 100)
+	for range 100 {
+		changed.update(func() {
+			for index := range changed.rows {
+				changed.rows[index].key += 10_000
+			}
+		})
+		page, err := search(t, node, request)
+		if err != nil {
+			requireSourceFailure(t, err, changed.name, api.SourceChanged)
+			return
+		}
+		require.Len(t, selectRows(page.Rows, isMarked), len(page.Rows))
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+	}
+	require.FailNow(t, "no page was refused")
+}

@@ -52,6 +52,9 @@ func Locate(rules *position.Rules, current *position.Position, segment *verify.S
 	if result.Outcome == verify.Found {
 		Pass(current, segment.Hashes[:result.Cut])
 	}
+	if rules.Class == position.Unordered {
+		renewUnboundedMarks(current)
+	}
 	return result
 }
 
@@ -59,6 +62,7 @@ func Locate(rules *position.Rules, current *position.Position, segment *verify.S
 func Pass(current *position.Position, hashes []uint64) {
 	candidate := &current.Detectors.Candidate
 	passSuccessor(current, hashes)
+	passFirstRow(current, hashes)
 	for index := 0; index < len(hashes) && candidate.Result == position.CheckNew && current.Replay.IsActive; index++ {
 		if uint32(hashes[index]) == candidate.Hash {
 			candidate.Result = position.CheckRepeat
@@ -79,6 +83,7 @@ func (l *locator) locate() verify.Result {
 	}
 	switch {
 	case l.ExpectedCut > 0 && l.ExpectedCut <= rowCount && l.isUnmoved(int(l.ExpectedCut)):
+		l.markAfterEditedAnchor()
 		return l.accept(int(l.ExpectedCut))
 	case !current.Replay.IsActive && l.ExpectedCut > rowCount && !l.IsLast:
 		return verify.Result{Outcome: verify.Ahead, FirstEvidence: max(int(rowCount)-maxShift, 0)}

@@ -118,6 +118,9 @@ func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
 		markedRows += int64(max(minNeighborCount, lostCount/2)) // New rows may lie among those that come again, now or later.
 	}
 	current.Repeats = position.Repeats{RowCount: min(markedRows, position.MaxCount), AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)}
+	if isShifted := int64(cut+lostCount) != l.ExpectedCut; isShifted || markedRows >= maxShift {
+		markUnlessOrdered(current)
+	}
 	history := current.Detectors.History
 	current.Detectors = position.Detectors{History: history[:max(len(history)-lostCount, 0)], FirstRow: current.Detectors.FirstRow, Candidate: current.Detectors.Candidate}
 	if len(history) <= lostCount {

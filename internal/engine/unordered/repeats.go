@@ -89,7 +89,7 @@ func (c *RepeatCheck) CountNewRows(start *position.Position, rowCount int) (newC
 		newCount, err = c.findKnownRun(start, clearedCount, newCount)
 	}
 	if newCount > 0 {
-		start.BrokenTrends = c.current.BrokenTrends
+		setBrokenTrends(start, c.current.BrokenTrends)
 	}
 	return newCount, err
 }
@@ -112,7 +112,7 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 		current.BrokenTrends = position.AllTrends &^ kept
 		repeatsRank := !current.HasIDTrend() && current.Detectors.AddRank(current.TieCount, hash)
 		// Marks that never end cannot stand in for this guard.
-		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < position.MaxCount/2
+		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < minUnboundedMarks
 		if repeatsRank && !isProven && !isMarked {
 			return false, c.newCycleError()
 		}

@@ -69,12 +69,12 @@ func (l *locator) moveBackToSuccessor(index int, extraMarkedRows int64) (_ verif
 	current, lostCount := l.current, max(l.ExpectedCut-int64(index), 1)
 	switch {
 	case index > 0:
-		return l.moveBack(index, int(lostCount), lostCount-1+extraMarkedRows), true
+		result := l.moveBack(index, int(lostCount), lostCount-1+extraMarkedRows)
+		markUnlessOrdered(current)
+		return result, true
 	case l.Start != verify.StartOfRange:
 		return verify.Result{}, false
 	}
-	markedRows := current.Repeats.RowCount + lostCount + current.Replay.MovedAnchorShift + extraMarkedRows
-	*current = Restart(current)
-	current.Repeats.RowCount = min(markedRows, position.MaxCount)
+	*current = RestartWithMarks(current)
 	return verify.NewFound(0), true
 }

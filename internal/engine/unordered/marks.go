@@ -1,0 +1,77 @@
+package unordered
+
+import (
+	"cmp"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+)
+
+// Fingerprints cover only ids. So a position that was moved back to rows at another index may have followed an edit of those
+// rows to the head of the stream, and any number of new rows can then precede the consumed ones.
+
+const (
+	// maxRepeatFactor and minRepeatBudget bound the consumed rows that a stream gives up, so that every walk ends.
+	maxRepeatFactor, minRepeatBudget = 8, 1000
+	// minUnboundedMarks is the least Repeats.RowCount that stands for all remaining rows. It exceeds the rows of any reply.
+	minUnboundedMarks = 1 << 14
+)
+
+// showsReturnToConsumedRows reports whether a stream with brokenTrends keeps an order that earlier rows would break after a block
+// at its head. Falling times do not, since an edit gives the block the latest time.
+func showsReturnToConsumedRows(brokenTrends position.Trends) bool {
+	return brokenTrends&position.IDTrends != position.IDTrends || brokenTrends&position.TimeTrends == position.TimesFall
+}
+
+// markUnlessOrdered marks all remaining rows of current, which was moved back, unless an order will show a consumed one.
+func markUnlessOrdered(current *position.Position) {
+	if !showsReturnToConsumedRows(current.BrokenTrends) {
+		current.Repeats.RowCount = position.MaxCount
+	}
+}
+
+// renewUnboundedMarks keeps the marks of all remaining rows from running out, with a count that takes fewer bits than MaxCount.
+func renewUnboundedMarks(current *position.Position) {
+	if current.Repeats.RowCount >= minUnboundedMarks {
+		current.Repeats.RowCount = min(2*minUnboundedMarks+current.RowCount, position.MaxCount)
+	}
+}
+
+// setBrokenTrends records brokenTrends in current. If current was moved back and loses its last order, all remaining rows are marked.
+func setBrokenTrends(current *position.Position, brokenTrends position.Trends) {
+	reliesOnOrder := current.Repeats.AnchorDigest != 0 && showsReturnToConsumedRows(current.BrokenTrends)
+	current.BrokenTrends = brokenTrends
+	if reliesOnOrder {
+		markUnlessOrdered(current)
+	}
+}
+
+// passFirstRow clears Detectors.FirstRow if a replay starts with hashes, and with another row.
+func passFirstRow(current *position.Position, hashes []uint64) {
+	if current.Replay.IsActive && !current.Hint.Cursor.Valid && len(hashes) > 0 && uint16(hashes[0]) != current.Detectors.FirstRow {
+		current.Detectors.FirstRow = 0
+	}
+}
+
+// markAfterEditedAnchor handles an anchor that a replay finds at its index, but with other content and after another first row. It
+// may have moved to the head, and follow as many new rows as it has passed.
+func (l *locator) markAfterEditedAnchor() {
+	current, signature := l.current, l.GetSignature(int(l.ExpectedCut)-1)
+	passFirstRow(current, l.Hashes)
+	isEdited := (signature.Bits^current.Anchor.Bits)&signature.GetMask()&current.Anchor.GetMask() != 0
+	if isEdited && current.Replay.IsActive && current.Detectors.FirstRow == 0 {
+		current.Repeats.AnchorDigest = cmp.Or(current.Repeats.AnchorDigest, position.AddToDigest(0, current.Anchor.Bits))
+		markUnlessOrdered(current)
+	}
+}
+
+// CanRestart reports whether current has given up few enough consumed rows to read its stream again.
+func CanRestart(current *position.Position) bool {
+	return current.RowCount-current.TieCount <= maxRepeatFactor*current.TieCount+minRepeatBudget
+}
+
+// RestartWithMarks returns the position before the first row of a stream in which current was not found. All rows are marked.
+func RestartWithMarks(current *position.Position) position.Position {
+	restarted := Restart(current)
+	restarted.Repeats.RowCount = position.MaxCount
+	return restarted
+}

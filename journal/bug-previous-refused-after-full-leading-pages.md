@@ -1,8 +1,8 @@
-# Open: Previous is refused on an unchanged source with page numbers
+# Previous was refused on an unchanged source with page numbers
 
 - **Found by:** an independent test of the reader's fixes.
-- **How it showed:** A false `source_changed`, if rows without a time start both orders and their number is a multiple of the page size. 311a144 passes the walk that showed it, so it is probably a regression.
-- **Cause:** Not traced. The range of those rows ends with an empty page.
-- **Fix:** None tried. The fixes for rows without a time stay, because the faults that they removed gave wrong rows, and this one refuses by name.
+- **How it showed:** A false `source_changed`, if rows without a time start both orders and fill whole pages.
+- **Cause:** A turn stores a replay in the range of those rows. A source that cannot select that range replaced the replay by an estimated offset, and a miss of that estimate counted as a failure of the stored replay.
+- **Fix:** The estimate is an ordinary hint, so a miss starts a replay.
 - **Cost:** None.
-- **Test:** `TestPreviousPageOfUnchangedFixedPagesWithALeadIsNotRefused`, expected to fail
+- **Test:** `TestPreviousPageOfUnchangedFixedPagesWithALeadIsNotRefused`

@@ -158,27 +158,39 @@ func requireModelOrder(t *testing.T, model *modelSource, order api.Order, pageSi
 
 // TestChangesAroundUnreadableTimes requires that a walk from any time gives every unchanged row, and marks every repeat.
 func TestChangesAroundUnreadableTimes(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
-		model := newModelSource(random, 40, true)
-		for range pick(random, 1, 1, 2, 5) {
-			model.rows[random.IntN(len(model.rows))].hidesTime = true
-		}
-		checkHiddenTimes(t, random, model)
-	}, 71000529, 71000637, 72009003, 74007896)
+	runRandomCases(t, 5, checkUnreadableTimes, 71000529, 71000637, 72009003, 74007896)
+}
+
+// These sources reorder a run of more than 10 replies, as in TestTieThatMovesAheadInAVeryLongRunIsMarked.
+func TestRandomMoveInAVeryLongRunIsMarked(t *testing.T) {
+	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 92008812: checkRunsOfHiddenTimes} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { check(t, newRandom(seed)) })
+			})
+		})
+	}
+}
+
+func checkUnreadableTimes(t *testing.T, random *rand.Rand) {
+	model := newModelSource(random, 40, true)
+	for range pick(random, 1, 1, 2, 5) {
+		model.rows[random.IntN(len(model.rows))].hidesTime = true
+	}
+	checkHiddenTimes(t, random, model)
 }
 
 // TestChangesAroundRunsOfHiddenTimes is the same for runs of any length, whose times the source may also leave out.
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
-	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127)
+	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127,
+		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92010992, 92013081, 92019797, 92031615)
 }
 
 // These sources send no time at all when the walk starts, and sort by times that they leave out.
 func TestSourceThatOmitsEveryTimeLosesNoRow(t *testing.T) {
-	for _, seed := range []uint64{82001148, 83000150} {
+	for _, seed := range []uint64{82001148, 83000150, 91002721, 91008913} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			knownbug.Run(t, "lost rows", func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(seed)) })
-			})
+			synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(seed)) })
 		})
 	}
 }
@@ -219,7 +231,7 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 		federation.applyRandomChanges(random, page)
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
-	for _, row := range initialRows { // TestUnreadableTimeAmongReorderedTies shows this open bug.
+	for _, row := range initialRows { // TestSecondUnreadableTimeAmongReorderedTies shows this open bug.
 		if id := fmt.Sprint(row.id); row.hidesTime && delivered.isUnverified && !model.ranksByID && model.hasChangedTies[row.second] {
 			delete(model.isUnchanged, id)
 			delivered.unmarkedRepeats = slices.DeleteFunc(delivered.unmarkedRepeats, func(repeated string) bool { return repeated == id })
@@ -312,16 +324,29 @@ func TestFalselyDeclaredOrderOfTiesHidesNoRow(t *testing.T) {
 
 // Row 3 ties with row 2 in the source, which declares no order of ties. Once it precedes that row, it seems to follow row 1.
 func TestUnreadableTimeAmongReorderedTies(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
-		model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
-		model.capabilities.OrdersTiesByID, model.rows[2].second = false, 2
-		node := newModelFederation(t, []*modelSource{model}).node
-		var delivered deliveries
-		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)}, 1)
-		model.update(func() { model.rows[1], model.rows[2] = model.rows[2], model.rows[1]; model.rows[1].rank = 0 })
-		delivered.readPages(t, node, request, maxTestPages)
-		delivered.requireAll(t, model.listUnchangedMatchIDs())
-	})
+	for _, startTime := range []string{"", formatSecond(1)} {
+		swapUnreadableTie(t, startTime, 3)
+	}
+}
+
+// The token does not say which rows with an unreadable time were consumed.
+func TestSecondUnreadableTimeAmongReorderedTies(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) { swapUnreadableTie(t, "", 5, 2) })
+}
+
+// swapUnreadableTie consumes the rows before the one with tiedID, and swaps that row with the last of them. Its time is unreadable,
+// as are those of earlierIDs.
+func swapUnreadableTie(t *testing.T, startTime string, tiedID int, earlierIDs ...int) {
+	t.Helper()
+	model := newUnreadableTimeSource(tiedID+1, func(id int) bool { return id == tiedID || slices.Contains(earlierIDs, id) })
+	ties := model.rows[tiedID-2:]
+	model.capabilities.OrdersTiesByID, ties[1].second = false, ties[0].second
+	node := newModelFederation(t, []*modelSource{model}).node
+	var delivered deliveries
+	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: startTime, PageSize: new(tiedID - 1)}, 1)
+	model.update(func() { ties[0], ties[1] = ties[1], ties[0]; ties[0].rank = 0 })
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, model.listUnchangedMatchIDs())
 }
 
 // A row whose content the source withholds has no time, and passes any condition on it.
@@ -345,16 +370,20 @@ func (s withholdingSource) FetchPage(ctx context.Context, request source.PageReq
 	return source.Cursor{}, cmp.Or(err, yield(&withheld))
 }
 
-// walkPastRowsThatRangesOmit walks a source of 60 rows, of which those with the ids 2 and 40 have no time.
-func walkPastRowsThatRangesOmit(t *testing.T, pushdown query.Pushdown, order api.Order) {
-	t.Helper()
+// newOmittingSource returns a source of 60 rows, of which those with timelessIDs have no time, so that ranges omit them.
+func newOmittingSource(pushdown query.Pushdown, timelessIDs ...int) *listSource {
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pushdown})
 	for id := range 60 {
 		listed.rows = append(listed.rows, formatTimedRow(id, id))
-		if id == 2 || id == 40 {
+		if slices.Contains(timelessIDs, id) {
 			listed.rows[id] = fmt.Sprintf(`{"id":"%d","time":null}`, id)
 		}
 	}
+	return listed
+}
+
+func walkPastRowsThatRangesOmit(t *testing.T, listed *listSource, order api.Order) {
+	t.Helper()
 	var delivered deliveries
 	delivered.readPages(t, newListEngine(t, listed), api.SearchRequest{Query: "*", Order: order, PageSize: new(5)}, maxTestPages)
 	delivered.requireAll(t, newRandom(0).Perm(60))
@@ -362,12 +391,36 @@ func walkPastRowsThatRangesOmit(t *testing.T, pushdown query.Pushdown, order api
 
 func TestRowsThatExactRangesOmitEndTheirSource(t *testing.T) {
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
-		walkPastRowsThatRangesOmit(t, query.PushdownExact, order)
+		walkPastRowsThatRangesOmit(t, newOmittingSource(query.PushdownExact, 2, 40), order)
 	}
 }
 
 func TestRowsThatInexactRangesOmitAreDelivered(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) { walkPastRowsThatRangesOmit(t, query.PushdownInexact, api.OrderOldest) })
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+			listed := newOmittingSource(query.PushdownInexact, 2, 40, 57)
+			listed.capabilities.CursorType, listed.capabilities.MaxPageSize = cursorType, 7
+			walkPastRowsThatRangesOmit(t, listed, order)
+		}
+	}
+}
+
+// The end of a source that may sort nulls last is read without a range, and opaque cursors lead there through every row.
+func TestRowThatARangeHasOmittedIsReported(t *testing.T) {
+	listed := newOmittingSource(query.PushdownInexact, 40)
+	listed.capabilities.MaySortNullsLast = true
+	node := newListEngine(t, listed)
+	page, err := search(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)})
+	for err == nil && page.NextPageToken != "" {
+		page, err = search(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	}
+	requireSourceFailure(t, err, "a", api.SourceInvalidResponse)
+}
+
+func TestRowThatInexactRangesOmitAfterTheFirstPageIsDelivered(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) {
+		walkPastRowsThatRangesOmit(t, newOmittingSource(query.PushdownInexact, 40), api.OrderOldest)
+	})
 }
 
 func TestRowWhoseTimeIsEditedToPrecedeThePositionIsDelivered(t *testing.T) {
@@ -384,14 +437,12 @@ func TestRowWhoseTimeIsEditedToPrecedeThePositionIsDelivered(t *testing.T) {
 }
 
 func TestOmittedTimeAfterAStartTimeOutlivesAllEarlierTimes(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
-		model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
-		model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
-		node := newModelFederation(t, []*modelSource{model}).node
-		var delivered deliveries
-		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(2)}, 1)
-		model.update(func() { model.rows = model.rows[2:] })
-		delivered.readPages(t, node, request, maxTestPages)
-		delivered.requireAll(t, []int{3, 4})
-	})
+	model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
+	model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
+	node := newModelFederation(t, []*modelSource{model}).node
+	var delivered deliveries
+	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(2)}, 1)
+	model.update(func() { model.rows = model.rows[2:] })
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, []int{3, 4})
 }

@@ -332,6 +332,9 @@ func TestOmittedTimeOutlivesTheEndOfTheLeadingRows(t *testing.T) {
 		}
 	}
 	t.Run("more than 1,000 rows", func(t *testing.T) {
-		knownbug.Run(t, "lost rows", func(t *testing.T) { resumeAfterDeletion(t, 1524, source.CursorOffset) })
+		for _, leadCount := range []int{1499, 1524} {
+			resumeAfterDeletion(t, leadCount, source.CursorOffset)
+			resumeAfterDeletion(t, leadCount, source.CursorOpaque)
+		}
 	})
 }

@@ -394,7 +394,7 @@ func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
 		}
 	}
 	t.Run("deeper than 128 replies", func(t *testing.T) {
-		knownbug.Run(t, "expected: 1", func(t *testing.T) { resumeAfterDeletion(t, true, 1500, 0, 1) })
+		resumeAfterDeletion(t, true, 1500, 0, 1)
 	})
 }
 

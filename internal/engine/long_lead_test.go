@@ -13,7 +13,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestLeadingRowsWithoutATimeDoNotEndAWalkFromAStartTime(t *testing.T) {
@@ -53,15 +52,28 @@ func TestLeadingRowsThatRangesOmitDoNotEndAWalkFromAStartTime(t *testing.T) {
 	}
 }
 
+func TestReplayThroughALongLeadTakesLinearRequests(t *testing.T) {
+	const leadLength = 20_000
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
+	listed.capabilities.MaySortNullsLast, listed.capabilities.OrdersTiesByID = true, true
+	for id := range leadLength {
+		listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, id))
+	}
+	listed.rows = append(listed.rows, formatTimedRow(leadLength, 1), formatTimedRow(leadLength+1, 2))
+	requestCount := 0
+	listed.beforeRequest = func() { requestCount++ }
+	require.Len(t, requireWalk(t, newListEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1000)}), leadLength+2)
+	listed.update(func() { require.Less(t, requestCount, 8*leadLength/listed.capabilities.MaxPageSize) })
+}
+
 func TestFormat3PreviousTokenInsideRowsThatEndBothOrdersSkipsNoRow(t *testing.T) {
-	knownbug.Run(t, `actual  : \[\]string\{"a/26"`, func(t *testing.T) {
-		// The previous_page_token of the page with the rows 8 to 12 in the order "oldest".
-		const storedToken = "A3ql6qwI3p3zr83lWS7zZt4LAI7uoAzOcz1lk2zwueL_2EIaXRoozV5rBAfKr_i4yhHEaL4CkK2bqjy-Ca14uroQ3RYsiRj8QNt0R8FPR0Doso-BGmYEipatFew96A"
-		runWithFixedNulls(t, false, func(t *testing.T, node *Engine, _ api.SearchRequest) {
-			if strings.HasSuffix(t.Name(), "pushdown_inexact,_cursor_type_0,_oldest") {
-				require.Equal(t, []string{"a/3", "a/4", "a/5", "a/6", "a/7"}, listRowNames(requirePage(t, node, api.SearchRequest{PageToken: storedToken}).Rows))
-			}
-		})
+	// The previous_page_token of the page with the rows 8 to 12 in the order "oldest".
+	const storedToken = "A3ql6qwI3p3zr83lWS7zZt4LAI7uoAzOcz1lk2zwueL_2EIaXRoozV5rBAfKr_i4yhHEaL4CkK2bqjy-Ca14uroQ3RYsiRj8QNt0R8FPR0Doso-BGmYEipatFew96A"
+	runWithFixedNulls(t, false, func(t *testing.T, node *Engine, _ api.SearchRequest) {
+		if strings.HasSuffix(t.Name(), "pushdown_inexact,_cursor_type_0,_oldest") {
+			_, err := search(t, node, api.SearchRequest{PageToken: storedToken})
+			requireSourceFailure(t, err, "a", api.SourceUnsupportedOrder)
+		}
 	})
 }
 

@@ -1,6 +1,10 @@
 package position
 
-import "github.com/fedsearch/fedsearch/internal/source"
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
 
 // Demand says how far a stream reads. Its counts start at the stream's start position.
 type Demand struct {
@@ -124,6 +128,9 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 	position.RowCount += int64(rowCount - start)
 	position.Inference.HasConsumedRows = position.Inference.HasConsumedRows || b.Rules.HasKey && b.HasInferredKey(start, rowCount)
 	if b.Rules.HasKey && b.Keys[last] != position.Key {
+		if position.Key == FirstKey {
+			b.recordLeadEnd(&position.Proof)
+		}
 		start = last
 		for start > 0 && b.Keys[start-1] == b.Keys[last] {
 			start--
@@ -147,6 +154,15 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 	position.Replay = Replay{}
 	position.Hint = b.getHint(&position.Proof, rowCount)
 	return position
+}
+
+// recordLeadEnd sets the LeadEnd of proof, whose key is FirstKey. A later row of the batch has another key.
+func (b *Batch) recordLeadEnd(proof *Proof) {
+	if end := slices.IndexFunc(b.Keys, func(key Key) bool { return key != FirstKey }); end > 0 {
+		proof.LeadEnd = uint16(b.Hashes[end-1])
+	} else if proof.TieCount > 0 {
+		proof.LeadEnd = uint16(proof.Anchor.Bits)
+	}
 }
 
 // getHint returns the last cursor that is stable, or from which a resume reads enough consumed rows again. Only these show a

@@ -121,6 +121,9 @@ func (r *reader) probeRow(ctx context.Context, index int64) (isBefore bool, err 
 	if err != nil || reply.CountRows() == 0 {
 		return false, err
 	}
+	if unreadKey := r.position.UnreadKey; unreadKey.HasValue() && reply.Keys[0].GetSuccessor().Compare(unreadKey) >= 0 {
+		return false, nil // Rows that were taken for the tail may precede it.
+	}
 	if r.stream.HasKey && !verify.IsReadableValue(reply.Keys[0]) {
 		if r.position.Key.HasValue() || reply.Keys[0] == verify.UnreadableKey { // Such a row may lie on either side.
 			return false, nil

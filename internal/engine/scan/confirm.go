@@ -137,12 +137,14 @@ func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *R
 }
 
 // isDirectCursorShifted reports whether a cursor of token format 1, which has returned reply, hides an offset that no longer follows
-// the anchor. A cursor that leads to an index other than RowCount has moved with its rows.
+// the anchor. A cursor that leads to an index other than RowCount has moved with its rows. One that is too deep to check counts as shifted.
 func (r *reader) isDirectCursorShifted(ctx context.Context, reply *Reply) (bool, error) {
 	s, current := r.stream, &r.position
-	if !current.HasDirectCursor() || current.TieCount == 0 || s.CursorType != source.CursorOpaque || s.Capabilities.ProgressMarkers ||
-		current.RowCount > int64(maxRebuildReplies*s.Capabilities.MaxPageSize) {
+	if !current.HasDirectCursor() || current.TieCount == 0 || s.CursorType != source.CursorOpaque || s.Capabilities.ProgressMarkers {
 		return false, nil
+	}
+	if current.RowCount > int64(maxRebuildReplies*s.Capabilities.MaxPageSize) { // Only a replay can take several pages.
+		return true, nil
 	}
 	prefix, err := r.readRows(ctx, position.Checkpoint{}, int(current.RowCount)+1)
 	if err != nil {

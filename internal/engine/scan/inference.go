@@ -7,6 +7,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A row without a readable value takes the key of the row before it, which is only a lower bound of the value that the source sorts
@@ -72,7 +73,7 @@ func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (b
 	case s.StartsAtFirstRow && current.RowCount > 0 && current.Tail != position.TailAbsent: // The walk began with a value.
 		return false, nil
 	case !sent.origin.HasValue():
-		return r.isLeadConsumed(ctx, reply.Hashes[:rowCount])
+		return r.isLeadConsumed(ctx, reply, rowCount)
 	case r.startsAtBound || s.RangePushdown == query.PushdownExact:
 		return false, nil
 	}
@@ -84,21 +85,32 @@ func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (b
 	if err != nil || streamFirst.hash != rangeFirst.hash {
 		return false, err
 	}
-	return r.isLeadConsumed(ctx, reply.Hashes[:rowCount])
+	return r.isLeadConsumed(ctx, reply, rowCount)
 }
 
-// isLeadConsumed reports whether a consumed row still delimits the rows without a value that start the stream, of which hashes is a
-// part. Otherwise deletions may have joined unread rows to them, so it has them all marked.
-func (r *reader) isLeadConsumed(ctx context.Context, hashes []uint64) (bool, error) {
-	s, current := r.stream, &r.position
-	if !s.StartsAtFirstRow || current.RowCount == 0 || slices.ContainsFunc(hashes, r.isLeadEnd) {
+// isLeadConsumed reports whether a consumed row still delimits the rows without a value that start the stream, which include the first
+// rowCount of reply. Otherwise deletions may have joined unread rows to them, so it has them all marked.
+func (r *reader) isLeadConsumed(ctx context.Context, reply *Reply, rowCount int) (bool, error) {
+	s, current, hashes := r.stream, &r.position, reply.Hashes[:rowCount]
+	hasReadRange := current.TieCount > 0 || current.Repeats.RestartCount > 0
+	if !s.StartsAtFirstRow && (s.IsBackward || !hasReadRange) || current.RowCount == 0 || slices.ContainsFunc(hashes, r.isLeadEnd) {
 		return true, nil
 	}
 	end := s.leadDelimiter.Load()
-	if end == nil || r.isAtRangeStart() && r.window.CountRows() == 0 {
+	if end == nil || r.window.CountRows() == 0 {
+		hasPassedRows := false
 		found, err := s.findRow(ctx, request{}, maxProbeRows, func(key position.Key, hash uint64) bool {
-			return verify.IsReadableValue(key) || r.isLeadEnd(hash)
+			hasPassedRows = hasPassedRows || hash == hashes[0]
+			return r.isLeadDelimiter(key, hash)
 		})
+		if err != nil || found.isFound && !verify.IsReadableValue(found.key) && !hasPassedRows { // A stored cursor lies after the delimiter.
+			return false, err
+		}
+		end = &found
+		s.leadDelimiter.Store(end)
+	}
+	if !end.isFound && !end.isEnded {
+		found, err := r.probeLongLead(ctx, reply, rowCount)
 		if err != nil {
 			return false, err
 		}
@@ -108,11 +120,53 @@ func (r *reader) isLeadConsumed(ctx context.Context, hashes []uint64) (bool, err
 	if end.isEnded || end.key.Compare(current.Key) > 0 {
 		current.Inference.HasConsumedRows, current.Inference.MarksRows = true, true
 	}
-	return !end.isEnded && end.key.Compare(current.Key) < 0, nil
+	return !end.isEnded && (end.key.Compare(current.Key) < 0 || r.delimitsLeadByAnchor() && end.key == current.Key), nil
+}
+
+// probeLongLead seeks the delimiter of more than maxProbeRows leading rows. Each page of a replay through them would repeat that, so
+// it waits until the first rowCount rows of reply end them, unless the position has already been moved back among them.
+func (r *reader) probeLongLead(ctx context.Context, reply *Reply, rowCount int) (probeResult, error) {
+	inference := r.position.Inference
+	isMovedBack := inference.HasConsumedRows && inference.MarksRows && (inference.HasLeadingTies || r.position.TieCount == 0)
+	if !isMovedBack && rowCount == reply.CountRows() {
+		next, err := r.findKeyAfter(ctx, reply, position.FirstKey, 1, hasAnyValue)
+		if err != nil || !next.isFound && !next.isEnded {
+			return probeResult{}, err
+		}
+	}
+	return r.stream.findRow(ctx, request{}, position.MaxCount, r.isLeadDelimiter)
+}
+
+// delimitsLeadByAnchor reports whether the walk has started after the leading rows, so that it has no LeadEnd.
+func (r *reader) delimitsLeadByAnchor() bool {
+	return !r.stream.StartsAtFirstRow && r.position.TieCount > 0 && !r.position.Inference.HasLeadingTies
+}
+
+func (r *reader) isLeadDelimiter(key position.Key, hash uint64) bool {
+	if r.delimitsLeadByAnchor() && (key == r.position.Key || !verify.IsReadableValue(key)) {
+		return r.isLeadEnd(hash) || r.position.Anchor.FindID([]uint64{hash}) == 0
+	}
+	return verify.IsReadableValue(key) || r.isLeadEnd(hash)
 }
 
 func (r *reader) isLeadEnd(hash uint64) bool {
 	return r.position.LeadEnd != 0 && uint16(hash) == r.position.LeadEnd
+}
+
+// adoptUnreadTies sets HasLeadingTies if a row of reply with an unreadable value directly precedes ties in no order, and the stream
+// has consumed no such row. It may be a tie that has passed them. The keys of reply are yet to be assigned.
+func (r *reader) adoptUnreadTies(reply *Reply) {
+	s, current := r.stream, &r.position
+	// Without a declared order of ties, the walk has not turned inside this run.
+	hasReadRunStart := s.tracksInferredRows() || s.HasStartTime && s.rules.IDTrends == 0 && s.KeyRules == source.KeyRulesCurrent
+	if !s.HasKey || s.rules.OrdersTies(&current.Proof) || !hasReadRunStart || current.Inference.HasConsumedRows ||
+		!current.Key.HasValue() || current.TieCount == 0 {
+		return
+	}
+	start := slices.IndexFunc(reply.Keys, func(key position.Key) bool { return key.Compare(current.Key) >= 0 })
+	if start > 0 && reply.Keys[start-1] == verify.UnreadableKey {
+		current.Inference.HasLeadingTies = true
+	}
 }
 
 // addLeadingTies gives the key of the position to the rows with an inferred key that directly precede its ties, unless a
@@ -188,6 +242,15 @@ func (s *Stream) findTailRow(ctx context.Context, hashes []uint64) (int, error) 
 	return slices.Index(hashes, first.hash), nil
 }
 
+// completeUnreadKey records that every time is unread, if the stream has consumed only rows of its tail.
+func (s *Stream) completeUnreadKey() {
+	current := &s.position
+	hasOnlyTail := s.HasKey && current.Key == position.LastKey && current.TieCount > 0 && current.TieCount == current.RowCount
+	if hasOnlyTail && s.StartsAtFirstRow && s.keyType == query.Time && !s.rules.CanSeekTail && !current.UnreadKey.HasValue() {
+		current.UnreadKey = position.StartAfter(position.FirstKey, s.Ordering.IsDescending).Key
+	}
+}
+
 // checkTailPosition moves a position in the tail back if reply, whose keys are yet to be assigned, shows that an unread value
 // follows rows that were taken for the tail. The result is then errReplyMoved.
 func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
@@ -215,6 +278,7 @@ func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
 			}
 		}
 		leaveTail(current, key)
+		r.hasStoredReplay = false // It has sought another position.
 		r.closeWindow()
 		return errReplyMoved
 	}

@@ -70,10 +70,14 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	if err != nil {
 		return err
 	}
+	r.adoptUnreadTies(reply)
 	reply.endsWithUnreadableKey = !verify.IsReadableValue(reply.Keys[len(reply.Keys)-1])
 	if index := verify.AssignKeys(&reply.Rows, previous, tailStart); index >= 0 {
 		return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
 			index+1, r.position.RowCount, s.Order, s.Ordering)
+	}
+	if err := r.checkOmittedRows(ctx, reply); err != nil {
+		return err
 	}
 	if err := r.classifyFirstRows(ctx, reply); err != nil {
 		return err
@@ -179,9 +183,7 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 		isLeading, err = r.isValueAhead(ctx, reply, position.FirstKey)
 	}
 	if !isLeading && err == nil && startsWalk && s.rules.CanSeekTail {
-		var tailStart int
-		tailStart, err = s.findTailRow(ctx, reply.Hashes)
-		isLeading = tailStart > 0
+		isLeading, err = s.probeHiddenTimes(ctx, reply.Hashes)
 	}
 	if isLeading {
 		return position.FirstKey, err

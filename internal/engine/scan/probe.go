@@ -133,10 +133,15 @@ func (s *Stream) probeOppositeOrder(ctx context.Context) (position.Tail, error) 
 	if hasTime, _, err := s.readTimes(ctx, request{}, 1); hasTime || err != nil {
 		return position.TailPresent, err
 	}
-	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); hasTime || err != nil {
-		return position.TailAbsent, err
+	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); !hasTime {
+		return position.TailAmbiguous, err
 	}
-	return position.TailAmbiguous, nil
+	if s.Capabilities.MaySortNullsLast { // Blank values may lead this order, and null values end it.
+		if hasSharedLead, err := s.probeSharedLead(ctx); !hasSharedLead {
+			return position.TailPresent, err
+		}
+	}
+	return position.TailAbsent, nil
 }
 
 // probeOmittedRows reports whether every range omits some rows, wherever the source sorts them, unless they may lead the stream.
@@ -153,6 +158,19 @@ func (s *Stream) probeOmittedRows(ctx context.Context) (bool, error) {
 	}
 	ranged, err := s.readFirstRow(ctx, request{origin: position.ClampTimeKey(position.LastKey, s.Ordering.IsDescending)})
 	return ranged.hash != selected.hash, err
+}
+
+// probeHiddenTimes reports whether the filter of the tail omits some rows of a stream that sends no time and starts with firstHashes.
+func (s *Stream) probeHiddenTimes(ctx context.Context, firstHashes []uint64) (bool, error) {
+	if tailStart, err := s.findTailRow(ctx, firstHashes); tailStart > 0 || err != nil {
+		return true, err
+	}
+	ranged, err := s.readFirstRow(ctx, request{origin: s.getEarlyTimeKey()})
+	if !ranged.isFound {
+		return false, err
+	}
+	tailStart, err := s.findTailRow(ctx, []uint64{ranged.hash})
+	return tailStart > 0, err
 }
 
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
@@ -44,6 +45,12 @@ type Reply struct {
 
 // Release returns the memory of a reply that is not used, such as one that lost a hedge.
 func (r *Reply) Release() { r.transport.Release(r.byteCount) }
+
+// mayMatch reports whether the row at index is a match, or was not retained.
+func (r *Reply) mayMatch(index int) bool {
+	isRetained := index >= r.firstRetained && index < r.retainedEnd
+	return !isRetained || slices.ContainsFunc(r.matches, func(match position.Match) bool { return match.Index == index })
+}
 
 // truncateRows makes r end its range after rowCount rows.
 func (r *Reply) truncateRows(rowCount int) {

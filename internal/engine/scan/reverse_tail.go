@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A walk turns around by reading the opposite order. That is its reverse only if the rows without a time change ends with the order,
@@ -47,6 +49,9 @@ func (s *Stream) learnSharedLead(ctx context.Context, isAtEitherEnd bool) error 
 	if !s.needsLeadProbe || !isAtEitherEnd {
 		return nil
 	}
+	if err := s.checkTurnInsideTail(ctx); err != nil {
+		return err
+	}
 	hasSharedLead, err := s.probeSharedLead(ctx)
 	s.hasSharedLead.Store(hasSharedLead)
 	s.needsLeadProbe = err != nil
@@ -56,6 +61,21 @@ func (s *Stream) learnSharedLead(ctx context.Context, isAtEitherEnd bool) error 
 		s.ranges = []*keyRange{s.newOpenRange(s.position)}
 	}
 	return err
+}
+
+// checkTurnInsideTail refuses a backward position whose anchor should lead this order, but follows its rows with a time. Token
+// format 3 offered previous pages among rows that end both orders.
+func (s *Stream) checkTurnInsideTail(ctx context.Context) error {
+	if s.KeyRules == source.KeyRulesCurrent || s.position.Key != position.FirstKey || s.position.TieCount == 0 {
+		return nil
+	}
+	if hasTime, _, err := s.readTimes(ctx, request{}, 1); !hasTime {
+		return err
+	}
+	if hasTime, _, err := s.readTimes(ctx, request{isReversed: true}, 1); !hasTime {
+		return err
+	}
+	return source.Errorf(api.SourceUnsupportedOrder, "this previous page lies among rows without a time, which start neither of its time orders; use the page's bookmark")
 }
 
 // probeSharedLead reports whether the same rows without a time precede those with one in both orders.
@@ -84,13 +104,17 @@ func (s *Stream) probeAnyTime(ctx context.Context) (bool, error) {
 
 // probeTimeByRange reports whether a range from an early time in the order of the stream starts with a row that has a time.
 func (s *Stream) probeTimeByRange(ctx context.Context) (bool, error) {
+	hasTime, _, err := s.readTimes(ctx, request{origin: s.getEarlyTimeKey()}, 1)
+	return hasTime, err
+}
+
+// getEarlyTimeKey returns a key that precedes ordinary times in the order of the stream, and whose year every API accepts.
+func (s *Stream) getEarlyTimeKey() position.Key {
 	year := 1980
 	if s.Ordering.IsDescending {
 		year = 2038
 	}
-	origin := position.NewTimeKey(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC), s.Ordering.IsDescending)
-	hasTime, _, err := s.readTimes(ctx, request{origin: origin}, 1)
-	return hasTime, err
+	return position.NewTimeKey(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC), s.Ordering.IsDescending)
 }
 
 // keepSharedLead reduces reply to its rows without a time, which are the tail of a stream that hasSharedLead.

@@ -28,7 +28,7 @@ type Stream struct {
 	isBackwardWithFixedNulls bool
 	// hasSharedLead is true if the walk runs backward, and the rows without a time that precede its first page lead this order too.
 	hasSharedLead atomic.Bool
-	// leadDelimiter caches the probe of isLeadConsumed until a range is read from its start again.
+	// leadDelimiter caches the probe of isLeadConsumed until a reader opens another window.
 	leadDelimiter atomic.Pointer[probeResult]
 
 	// Readers run concurrently, and use none of the fields below.
@@ -80,6 +80,7 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	if !s.HasKey {
 		s.position.Key = earliest
 	}
+	s.completeUnreadKey()
 	if s.Capabilities.ProgressMarkers && s.Class == position.Unordered { // A marker's id is a hash, and the gateway follows the trends itself.
 		s.position.BrokenTrends |= position.IDTrends
 	}
@@ -230,6 +231,7 @@ func (s *Stream) joinBatch(head *keyRange, batch *position.Batch, endsRange bool
 		if s.HasKey {
 			joined.BrokenTrends |= s.position.BrokenTrends
 			joined.Tail = cmp.Or(joined.Tail, s.position.Tail)
+			joined.LeadEnd = cmp.Or(joined.LeadEnd, s.position.LeadEnd)
 			joined.Inference.HasConsumedRows = joined.Inference.HasConsumedRows || s.position.Inference.HasConsumedRows
 			joined.Inference.MarksRows = joined.Inference.MarksRows || s.position.Inference.MarksRows
 		}

@@ -105,6 +105,9 @@ func (r *tieRun) locateInsideRun(wasOrdered bool) Result {
 	expectedCut := r.segment.ExpectedCut
 	switch {
 	case !wasOrdered && r.current.TieCount > 0 && r.isAnchorBefore(expectedCut):
+		if r.contradictsDigest(expectedCut) {
+			break
+		}
 		result := r.accept(int(expectedCut))
 		if r.isEnded && r.rules.NeedsRunCheck(r.current) {
 			result.RunEnd = r.end
@@ -117,6 +120,12 @@ func (r *tieRun) locateInsideRun(wasOrdered bool) Result {
 		return NewAhead(r.segment)
 	}
 	return Result{Outcome: Missed}
+}
+
+// contradictsDigest reports whether the segment holds as many ties before cut as were consumed, and they are other rows.
+func (r *tieRun) contradictsDigest(cut int64) bool {
+	first, digest := cut-r.current.TieCount, r.current.TieDigest
+	return first >= int64(r.start) && digest != position.UnknownDigest && position.AddToDigest(0, r.segment.Hashes[first:cut]...) != digest
 }
 
 func (r *tieRun) canCompareIDs() bool {
@@ -197,7 +206,9 @@ func (r *tieRun) followsInferredKey(cut int) bool {
 // markInferredRows is called when the ties have changed. A consumed row without a value may then have a greater key.
 func (r *tieRun) markInferredRows() {
 	inference := &r.current.Inference
-	mayHaveConsumedRows := inference.HasConsumedRows || r.current.Key == position.FirstKey || r.segment.HasInferredKey(r.start, r.end)
+	// A value that is inserted among the leading rows turns the later ones into such rows, or into the tail.
+	inference.HasConsumedRows = inference.HasConsumedRows || r.rules.HasKey && r.current.Key == position.FirstKey
+	mayHaveConsumedRows := inference.HasConsumedRows || r.current.LeadEnd != 0 || r.segment.HasInferredKey(r.start, r.end)
 	inference.MarksRows = inference.MarksRows || r.rules.HasKey && mayHaveConsumedRows
 }
 

@@ -1,0 +1,65 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A source may sort a row without a readable value among the others, and yet omit it from every range. Unless a filter selects
+// such rows, only a reply without a range shows them.
+
+// checkOmittedRows stops the use of ranges if they omit the first such row of reply, whose keys are assigned. It refuses the page
+// if a range has already passed over that row.
+func (r *reader) checkOmittedRows(ctx context.Context, reply *Reply) error {
+	s, current := r.stream, &r.position
+	if s.Class != position.Seekable || s.rules.CanSeekTail || reply.request.origin != position.FirstKey || current.Inference.HasConsumedRows ||
+		current.Key == position.LastKey {
+		return nil
+	}
+	for index, key := range reply.Keys {
+		isPassed := key.Compare(current.Key) < 0
+		if !reply.IsKeyInferred[index] || !s.canSeek(key) || isPassed && (!s.tracksInferredRows() || !reply.isAmongValues(index) || !reply.mayMatch(index)) {
+			continue
+		}
+		if !slices.Contains(reply.IsKeyInferred[:index], false) && r.window.CountRows() == 0 { // It may lead the stream.
+			continue
+		}
+		isOmitted, err := s.probeOmittedRow(ctx, key, reply.Hashes[index])
+		if !isOmitted {
+			return err
+		}
+		if !isPassed {
+			current.Estimates.IsRangeLoose = true
+			return nil
+		}
+		if err := r.checkReplyEnd(ctx, reply); err != nil {
+			return err
+		}
+		return source.Errorf(api.SourceInvalidResponse,
+			"its ranges on %q omit rows without that value which it sorts among the others, so this search has missed some; do not push that field down", s.Ordering.Field)
+	}
+	return nil
+}
+
+// isAmongValues reports whether r has a readable value on each side of the row at index. A shift between replies cannot cause that.
+func (r *Reply) isAmongValues(index int) bool {
+	next := slices.Index(r.IsKeyInferred[index:], false)
+	return slices.Contains(r.IsKeyInferred[:index], false) && next > 0 && r.Keys[index+next].HasValue()
+}
+
+// probeOmittedRow reports whether the range from key lacks the row with hash, whose inferred key that is.
+func (s *Stream) probeOmittedRow(ctx context.Context, key position.Key, hash uint64) (bool, error) {
+	found, err := s.findRow(ctx, request{origin: key}, position.MaxCount, func(rowKey position.Key, rowHash uint64) bool {
+		return rowHash == hash || rowKey.Compare(key) > 0
+	})
+	return found.isEnded || found.isFound && found.hash != hash, err
+}
+
+// tracksInferredRows reports whether position.Inference.HasConsumedRows covers every row before the position.
+func (s *Stream) tracksInferredRows() bool {
+	return s.StartsAtFirstRow && s.KeyRules == source.KeyRulesCurrent
+}

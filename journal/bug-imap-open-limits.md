@@ -5,8 +5,6 @@ while fixing large messages, and the others come from the project's manual.
 
 - **Moves into many finished folders end an interleave** (`TestWalkSurvivesMovesIntoManyFolders`). To go on, the cursor must give the last read UID of
   every finished folder. With more folders than it has bits, two histories share a cursor and a final server, and need different rows.
-- **`server_search: text` and `trust_server_dates` lose matches** (`TestServerSearchOfTextLosesNoMatch`, `TestTrustedServerDatesLoseNoMatch`). Markup can split
-  a word anywhere, and nothing tells which dates a server failed to read. The only fix is to download what the server would exclude, which is the default.
 - **A bare UID opens another message after a new UIDVALIDITY** (`TestIDOfReplacedFolderOpensNoOtherMessage`). The request for the old message equals that for the
   new one. Other ids would break stored exports and tokens. Exports compare the Message-ID before they save an original.
 - **A query that does not read the body shows a malformed part as the server describes it** (`TestRowOfHeaderQueryShowsMalformedPart`). No match depends on that.

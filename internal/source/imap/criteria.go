@@ -91,8 +91,8 @@ type criteriaBuilder struct {
 	layout          cursorLayout
 	usesArrival     bool
 	allowsSubstring bool
-	// trimsAddresses leaves out the last letter of an address, which Dovecot drops from an encoded word in some charsets.
-	trimsAddresses bool
+	// searchesDateText selects buildDateTextKey.
+	searchesDateText bool
 	// isSearchable says which predicates on the header get a key.
 	isSearchable func(*query.Predicate) bool
 }
@@ -100,13 +100,19 @@ type criteriaBuilder struct {
 // buildKey returns one search key for a superset of the matches of filter, which has no NOT.
 func (b criteriaBuilder) buildKey(filter query.Filter) string {
 	var operands []string
+	times := allTimes
 	for _, child := range filter.Children {
 		switch {
+		case b.searchesDateText && filter.Kind == query.KindAnd && child.Kind == query.KindPredicate && isTimePredicate(child.Predicate):
+			times = times.narrow(child.Predicate) // Only both bounds together give a key.
 		case filter.Kind != query.KindOr || !isCoveredByText(child, filter.Children):
 			operands = append(operands, b.buildKey(child))
 		case child.Predicate.Field == email.FieldAttachmentText:
 			operands = append(operands, attachmentKey)
 		}
+	}
+	if times != allTimes {
+		operands = append(operands, buildDateTextKey(times))
 	}
 	switch predicate := filter.Predicate; {
 	case filter.Kind == query.KindAnd:
@@ -130,6 +136,9 @@ func (b criteriaBuilder) buildKey(filter query.Filter) string {
 func (b criteriaBuilder) buildTimeKey(times timeRange) string {
 	if b.usesArrival {
 		return b.buildDateKey(times)
+	}
+	if b.searchesDateText {
+		return buildDateTextKey(times)
 	}
 	return buildOr(b.buildDateKey(times), undatedKey)
 }
@@ -242,9 +251,6 @@ func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 	if !b.isSearchable(predicate) {
 		return ""
 	}
-	if b.trimsAddresses && len(words) > 1 && strings.Contains(predicate.Value, "@") {
-		words[len(words)-1] = trimLastLetters(words[len(words)-1])
-	}
 	var keys []string
 	if readsJournalReports(predicate) {
 		// One word for each of the many fields keeps the key short. Of an address only the first is selective.
@@ -259,16 +265,6 @@ func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 		keys = append(keys, buildWordsKey("HEADER "+name+" ", words))
 	}
 	return buildOr(keys...)
-}
-
-// trimLastLetters returns the distinct spellings without their last letters. A spelling of one letter is unchanged.
-func trimLastLetters(spellings []string) (trimmed []string) {
-	for _, text := range spellings {
-		letters := []rune(text)
-		trimmed = append(trimmed, string(letters[:max(1, len(letters)-1)]))
-	}
-	slices.Sort(trimmed)
-	return slices.Compact(trimmed)
 }
 
 // undecodedMarkers lists texts that Dovecot finds in a field that it fails to decode. It leaves a malformed encoded word as it is,

@@ -106,7 +106,7 @@ func (d *download) waitForParsers(pipelineErr error) error {
 // server could also select by size, but Dovecot then rewrites the file list of a Maildir for every page.
 func (d *download) newStartStep(target *folder, group messageGroup, isIsolated bool) step {
 	body := section{name: firstPartSection, maxBytes: smallMessageBytes}
-	commonItems := "BODYSTRUCTURE " + formatHeaderItems(rowFieldNames) + " "
+	commonItems := "BODYSTRUCTURE " + d.formatFieldItems(rowFieldNames) + " "
 	if d.readsBody {
 		body.name = textSection
 		commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "

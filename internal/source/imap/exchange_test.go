@@ -98,6 +98,9 @@ func TestServerWithoutUTF8Search(t *testing.T) {
 			},
 		}.openFolder(t, "", "server_search: text")
 		conformance.CheckSearches(t, connector, map[string]string{"from:smith": "6", "smith": "6"})
+		format1Request := conformance.NewRequest(t, connector, "smith")
+		format1Request.Order, format1Request.KeepsSourceOrder = source.OrderSource, true
+		assert.Equal(t, []string{"6"}, conformance.ListIDs(conformance.ListMatches(t, connector, format1Request)))
 		assert.Positive(t, refusalCount.Load())
 		request := source.PageRequest{Filter: conformance.NewRequest(t, connector, "from:smith").Filter}
 		assert.Len(t, conformance.ReadRows(t, connector, request), 1, "the headers are filtered before any body is downloaded")

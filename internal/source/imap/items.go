@@ -14,11 +14,12 @@ const (
 	maxHeaderBytes = 1 << 20
 
 	// The keys of fetchedItems.sections.
-	headerSection     = "HEADER.FIELDS"
-	rawHeaderSection  = "HEADER"
-	textSection       = "TEXT"
-	firstPartSection  = "1"
-	secondPartSection = "2"
+	headerSection      = "HEADER.FIELDS"
+	otherFieldsSection = "HEADER.FIELDS.NOT"
+	rawHeaderSection   = "HEADER"
+	textSection        = "TEXT"
+	firstPartSection   = "1"
+	secondPartSection  = "2"
 )
 
 // formatSectionItem uses BODY.PEEK, which does not set \Seen.
@@ -68,7 +69,7 @@ func (f *fetchedItems) hasHeader() bool { return f.hasArrival && f.sections[head
 
 // parseHeader returns the message without its body.
 func (f *fetchedItems) parseHeader() *email.Part {
-	header, _ := email.ParseHeader(f.sections[headerSection])
+	header, _ := email.ParseHeader(f.joinFields())
 	return email.NewPart(header, nil)
 }
 

@@ -33,20 +33,6 @@ func TestWalkSurvivesMovesIntoManyFolders(t *testing.T) {
 	})
 }
 
-func TestServerSearchOfTextLosesNoMatch(t *testing.T) {
-	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
-		entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"From: a@x.example\r\nContent-Type: text/html\r\n\r\nze<b>bra</b>\r\n"})
-		assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry+"server_search: text"), "zebra"), 1)
-	})
-}
-
-func TestTrustedServerDatesLoseNoMatch(t *testing.T) {
-	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
-		entry := testserver.StartCyrus(t).CreateMailbox(t, "A", []string{"Date: 1 March 2002 08:00:00 +0000\r\n\r\nbody\r\n"})
-		assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry+"trust_server_dates: true"), "time:2002-03-01"), 1)
-	})
-}
-
 func TestIDOfReplacedFolderOpensNoOtherMessage(t *testing.T) {
 	knownbug.Run(t, `An error is expected but got nil`, func(t *testing.T) {
 		server := testserver.StartDovecot(t)
@@ -64,20 +50,5 @@ func TestRowOfHeaderQueryShowsMalformedPart(t *testing.T) {
 		message := formatMultipart("a", "Content-Type: text/plain\r\nContent-Transfer-Encoding: base64;\r\n\r\n"+encodeBase64("zebra"))
 		connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", []string{message}))
 		assert.Equal(t, []string{"zebra"}, listMember(t, conformance.ReadRows(t, connector, source.PageRequest{}), "text"))
-	})
-}
-
-func TestAddressSplitAcrossEncodedWordsIsFound(t *testing.T) {
-	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
-		const message = "From: =?windows-1258?q?dan?= =?windows-1258?q?a=40north.example?=\r\n\r\nbody\r\n"
-		entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{message})
-		assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry), "from:dana@north.example"), 1)
-	})
-}
-
-func TestFieldWithASpaceBeforeItsColonIsFound(t *testing.T) {
-	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
-		entry := testserver.StartCyrus(t).CreateMailbox(t, "A", []string{"Subject: a\r\nFrom : dana@north.example\r\n\r\nbody\r\n"})
-		assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry), "from:dana@north.example"), 1)
 	})
 }

@@ -146,7 +146,7 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 // dependsOnBody reports whether the body of root can decide whether it passes the residual filter.
 func (r *request) dependsOnBody(root *email.Part, items *fetchedItems) bool {
 	return r.readsBody || (r.readsJournalReports && root.IsJournalReport()) ||
-		(r.residual != nil && email.NeedsBodyCharset(string(items.sections[headerSection])))
+		(r.residual != nil && email.NeedsBodyCharset(string(items.joinFields())))
 }
 
 // getMaxTextBytes bounds the text that is searched of one message, which may be far longer than its row.

@@ -28,9 +28,8 @@ const (
 const (
 	searchNone    = "none"
 	searchHeaders = "headers"
-	// searchText saves the download of most messages in a search for a word. It is not the default because a server
-	// matches the HTML source and its own decoding of a charset, and so loses matches. Turn it on for plain-text
-	// mail on a server without stemming. See journal/connector-pushdown.md.
+	// searchText also filters by the subject before a download. The server is asked for words only with request.acceptsOmissions,
+	// since it matches the HTML source and its own decoding of a charset.
 	searchText = "text"
 )
 
@@ -56,9 +55,8 @@ type options struct {
 
 	ServerSearch string `yaml:"server_search"`
 	TimeSource   string `yaml:"time_source"`
-	// TrustServerDates saves the download of every Date header on a server other than Dovecot. It is off because Cyrus
-	// takes the arrival time for a header that it cannot read, and so loses matches. Turn it on for a server that
-	// holds only well-formed mail. See journal/imap-folders.md.
+	// TrustServerDates saves the download of every Date header on a server other than Dovecot. It requires that the server's
+	// SEARCH finds substrings of that header, or none at all.
 	TrustServerDates bool `yaml:"trust_server_dates"`
 	// SearchWindow bounds the messages of one SEARCH command, and so the time for which the server is silent.
 	SearchWindow       int             `yaml:"search_window"`

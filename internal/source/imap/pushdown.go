@@ -26,19 +26,27 @@ func (o *operation) trustsDates() bool {
 	return o.options.TimeSource == timeFromArrival || o.isDovecot || o.options.TrustServerDates
 }
 
-// trustsHeaderSearch reports whether the server finds every message that satisfies predicate, which reads the header.
+// searchesDateText reports whether a search by date uses buildDateTextKey, because the server's reading of a date is unknown.
+func (o *operation) searchesDateText() bool {
+	return o.options.TimeSource == timeFromDate && !o.isDovecot && !o.acceptsOmissions
+}
+
+// trustsHeaderSearch reports whether the server may exclude a message that fails predicate, which reads the header.
 //
 // Cyrus searches only the addresses that it can parse. Dovecot searches the text of a field, but decodes fewer charsets than package
-// email, and drops the last letter in some. Those occur in names and subjects; buildUndecodedKey covers an encoded address.
-func (s *session) trustsHeaderSearch(predicate *query.Predicate) bool {
+// email, and in some drops the last letter of each encoded word. No search key reveals such a word, so only a Message-ID is safe.
+func (o *operation) trustsHeaderSearch(predicate *query.Predicate) bool {
+	if !o.acceptsOmissions {
+		return o.isDovecot && predicate.Field == email.FieldMessageID && !strings.Contains(predicate.Value, "=?")
+	}
 	isText := predicate.Field == email.FieldSubject || strings.HasSuffix(predicate.Field, email.NameSuffix)
-	return s.isDovecot && (!isText || strings.Contains(predicate.Value, "@"))
+	return o.isDovecot && (!isText || strings.Contains(predicate.Value, "@"))
 }
 
 func (o *operation) newCriteriaBuilder(allowsSubstring bool) criteriaBuilder {
 	return criteriaBuilder{
 		layout: o.layout, usesArrival: o.options.TimeSource == timeFromArrival, allowsSubstring: allowsSubstring, isSearchable: o.trustsHeaderSearch,
-		trimsAddresses: !o.NeedsFormat1Rows(),
+		searchesDateText: o.searchesDateText(),
 	}
 }
 
@@ -81,6 +89,10 @@ func listPredicates(filter query.Filter) (predicates []*query.Predicate) {
 		predicates = append(predicates, listPredicates(child)...)
 	}
 	return predicates
+}
+
+func removeBodyPredicates(filter query.Filter) query.Filter {
+	return keepPredicates(filter, func(predicate *query.Predicate) bool { return !isBodyPredicate(predicate) })
 }
 
 func searchesBodies(filter query.Filter) bool {
@@ -140,14 +152,14 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 		return query.Filter{Kind: query.KindPredicate, Predicate: &predicate}
 	}))
 	slices.Sort(fieldNames)
-	commands := o.listFetchCommands(current.matches, formatHeaderItems(slices.Compact(fieldNames)), false)
+	commands := o.listFetchCommands(current.matches, o.formatFieldItems(slices.Compact(fieldNames)), false)
 	keepsJournalReports := slices.ContainsFunc(listPredicates(current.filter), readsJournalReports)
 	var row record.Record
 	isExcluded := map[uint32]bool{}
 	fetching := newFetchStep(current.folder, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
 		defer o.releaseItems(items)
 		// The charset of an 8-bit header follows from the body.
-		if raw := items.sections[headerSection]; !items.hasHeader() || email.NeedsBodyCharset(string(raw)) || len(raw) >= maxHeaderBytes {
+		if raw := items.joinFields(); !items.hasHeader() || email.NeedsBodyCharset(string(raw)) || len(raw) >= maxHeaderBytes {
 			return nil
 		}
 		root := items.parseHeader()

@@ -166,6 +166,7 @@ func (c *contentReader) fetchChunk() error {
 // CountRows gives no count where that would read the text of every message, or open every mailbox.
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
 	r := c.newRequest(source.PageRequest{Filter: filter})
+	r.acceptsOmissions = true
 	mailboxes, err := r.listMailboxes(ctx, filter)
 	if err != nil {
 		return api.HitCount{}, err

@@ -31,12 +31,18 @@ type request struct {
 	readsBody, readsAttachments, readsJournalReports bool
 	// readsRecord is true if the request names a message by its id.
 	readsRecord bool
+	// acceptsOmissions is true if the server's own search decides, although it can omit a match: in an estimate, and in a walk
+	// whose row order depends on it.
+	acceptsOmissions bool
 }
 
 func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 	r := &request{
 		connector: c, PageRequest: pageRequest, account: &detachableAccount{account: pageRequest.Memory},
-		readsAttachments: email.ReadsAttachments(pageRequest.Residual),
+		readsAttachments: email.ReadsAttachments(pageRequest.Residual), acceptsOmissions: pageRequest.NeedsFormat1Rows(),
+	}
+	if !r.acceptsOmissions && searchesBodies(r.Filter) {
+		r.Filter = removeBodyPredicates(r.Filter)
 	}
 	fields := pageRequest.Residual.ListFields()
 	r.readsBody = r.readsAttachments || slices.ContainsFunc(fields, func(name string) bool { return slices.Contains(bodyFields, name) })

@@ -100,9 +100,11 @@ func TestRoundTripsOfWarmMailboxes(t *testing.T) {
 		rowCount := 0
 		for pageIndex := 0; pageIndex == 0 || request.Cursor.Valid; pageIndex++ {
 			rows, next, roundTripCount := fetchProfiledRows(t, opened, request)
-			maxRoundTripCount := 2
-			if order == source.OrderNewest && (pageIndex == 0 || !next.Valid) {
-				maxRoundTripCount++ // These pages search the whole remainder.
+			maxRoundTripCount := 3 // The search, the header fields and the rows.
+			if order == source.OrderNewest && pageIndex == 0 {
+				maxRoundTripCount++ // This page searches the whole remainder.
+			} else if order == source.OrderNewest && !next.Valid {
+				maxRoundTripCount += 2 // This page searches again, and fetches the header fields of the remainder.
 			}
 			assert.LessOrEqual(t, roundTripCount, maxRoundTripCount, "page %d in order %s", pageIndex, order)
 			located, _, roundTripCount := fetchProfiledRows(t, opened, withLocators(request, rows))

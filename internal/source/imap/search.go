@@ -185,7 +185,7 @@ func (o *operation) listSearchSteps(segments []*segment) (steps []step) {
 		wholeKey := o.buildServerKey(current.filter, builder, acceptAny)
 		hasUntrusted := slices.ContainsFunc(listPredicates(current.filter), isUntrusted)
 		hasWords := wholeKey != wordlessKey && wholeKey != ""
-		current.needsHeaders = (!o.trustsDates() && isNarrowedBy(current.filter, isTimePredicate)) ||
+		current.needsHeaders = ((!o.trustsDates() || o.searchesDateText()) && isNarrowedBy(current.filter, isTimePredicate)) ||
 			((!hasWords || hasUntrusted) && isNarrowedBy(current.filter, isHeaderPredicate))
 		steps = append(steps, o.newSegmentStep(current, wordlessKey, current.isSaved, &current.matches))
 		if hasWords {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
@@ -70,7 +69,7 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 			return result, err
 		}
 	}
-	if err := k.applyFilter(segments); err != nil {
+	if err := o.refineSegments(segments); err != nil {
 		return result, err
 	}
 	keys, err := k.fetchKeys(segments)
@@ -80,8 +79,8 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 	return result, err
 }
 
-// listSegments returns the searches for the messages from the start of the walk to horizon. They leave the predicates on the
-// body to applyFilter. With isShort they also fetch the keys, if the server can do that in the same round trip.
+// listSegments returns the searches for the messages from the start of the walk to horizon.
+// With isShort they also fetch the keys, if the server can do that in the same round trip.
 func (k *keySearch) listSegments(folders []folder, horizon int64, isShort bool) []*segment {
 	o := k.operation
 	dateKey := ""
@@ -90,9 +89,8 @@ func (k *keySearch) listSegments(folders []folder, horizon int64, isShort bool) 
 	}
 	segments := o.listWholeFolders(folders, k.untimedFilter)
 	for _, current := range segments {
-		current.filter = keepPredicates(current.filter, func(predicate *query.Predicate) bool { return !isBodyPredicate(predicate) })
 		current.dateKey = dateKey
-		current.isSaved = isShort && o.canSave() && !searchesBodies(k.untimedFilter)
+		current.isSaved = isShort && o.canSave()
 	}
 	return segments
 }
@@ -127,8 +125,12 @@ func (k *keySearch) shortenPeriod(folders []folder, remainder []*segment) (segme
 // of their dates, and returns the time at which enough messages have passed.
 func (k *keySearch) chooseHorizon(segments []*segment) (int64, error) {
 	targetCount := k.Limit
-	if searchesBodies(k.untimedFilter) || slices.ContainsFunc(segments, func(current *segment) bool { return current.needsHeaders }) {
-		targetCount = max(targetCount, k.options.SearchWindow)
+	if slices.ContainsFunc(segments, func(current *segment) bool { return current.needsHeaders }) {
+		windowCount := 1
+		if k.Cursor.Valid { // The matches are too sparse for the spacing of the cursor.
+			windowCount = maxWindowCount
+		}
+		targetCount = max(targetCount, windowCount*k.options.SearchWindow)
 	}
 	matchCount := countMatches(segments)
 	if matchCount <= 2*targetCount+maxSurplusKeyCount {
@@ -153,22 +155,6 @@ func (k *keySearch) chooseHorizon(segments []*segment) (int64, error) {
 		return k.roundHorizon(keys[index].unixTime), err
 	}
 	return k.end, err
-}
-
-// applyFilter applies what listSegments has left out, and what the server could not apply.
-func (k *keySearch) applyFilter(segments []*segment) error {
-	o := k.operation
-	segments = slices.DeleteFunc(slices.Clone(segments), func(current *segment) bool { return len(current.matches) == 0 })
-	if searchesBodies(k.untimedFilter) {
-		selector := newSelector(k.untimedFilter, k.layout)
-		for _, current := range segments {
-			*current = segment{folder: current.folder, uids: wire.NewSet(current.matches), filter: selector.specializeFilter(o.mailbox, current.folder)}
-		}
-		if err := o.runSteps(o.listSearchSteps(segments)...); err != nil {
-			return err
-		}
-	}
-	return o.refineSegments(segments)
 }
 
 func (k *keySearch) formatKeyItems() string {

@@ -188,8 +188,6 @@ func (w *timeWalk) estimateSpacing(found keyRange) spacing {
 	switch keyCount := len(found.keys); {
 	case found.isExhaustive:
 		return encodeUndatedDigest(found.undatedDigest)
-	case searchesBodies(w.Filter):
-		return 0 // The work of such a search depends on the number of messages, and not on that of the matches.
 	case found.horizon == w.end && keyCount <= w.Limit+maxMarginKeyCount:
 		return maxSpacing // The next request searches to the end too, so the last page needs no second search.
 	case keyCount < minKeyCount:

@@ -5,4 +5,4 @@
 - **Cause:** Only single reads had a timeout.
 - **Fix:** A page with `allow_incomplete` names a source with `timeout` once it has waited 20 times `source_timeout` for it in all. It does so only after a batch that has advanced the position, so the walk advances. Any other page is refused, with that source named, after 100 times `source_timeout`.
 - **Cost:** Such a walk has more pages. A clock may not choose the rows of a complete page, so its refusal repeats for as long as the source is that slow. The walk then advances with `allow_incomplete`, a smaller page, an export or a higher `source_timeout`.
-- **Test:** `TestIncompletePageNamesASourceOfManySlowRepliesAndTheWalkAdvances`, `TestPageWithoutAllowIncompleteIsAnsweredInTimeDespiteManySlowReplies`. `TestEndlessEmptyRepliesAreRefusedWithinAThousandPages` is marked as expected to fail.
+- **Test:** `TestIncompletePageNamesASourceOfManySlowRepliesAndTheWalkAdvances`, `TestPageWithoutAllowIncompleteIsAnsweredInTimeDespiteManySlowReplies`.

@@ -202,8 +202,9 @@ func requireNoRowIsPassed(t *testing.T, sources []*testSource, consumedCount, mo
 
 func TestCycleOfAnOrderlessSourceAmongSixtyRepeatsRowsUntilTheGuard(t *testing.T) {
 	const cycleStart, cycleEnd = 40, 140
-	runOnFakeClock(t, "opaque cursors", func(t *testing.T) {
+	runOnFakeClock(t, "fixed pages", func(t *testing.T) {
 		sources := newOrderlessSources(60, 150, source.CursorOpaque)
+		sources[1].capabilities.FixedPageSize = true
 		node, faulty := newTestEngine(t, sources), sources[1]
 		faulty.intercept = goBackAt(cycleStart, cycleEnd)
 		rows, _, err := readUntilError(t, node, api.SearchRequest{Query: "*"}, faulty.name)
@@ -355,18 +356,18 @@ func TestChangeBeforeThePositionOfASourceWithoutASlot(t *testing.T) {
 	}
 }
 
-func TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-		sources := newOrderlessSources(60, 150, source.CursorOpaque)
-		sources[1].intercept = goBackAt(40, 140)
-		rows, _, err := readUntilError(t, newTestEngine(t, sources), api.SearchRequest{Query: "*"}, faultyName)
-		requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
-		var delivered deliveries
-		for _, row := range rows {
-			delivered.addRow(row)
-		}
-		delivered.requireAll(t, nil)
-	})
+func TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow(t *testing.T) { checkCycleAmongSixty(t, false) }
+
+func checkCycleAmongSixty(t *testing.T, hasFixedPages bool) {
+	sources := newOrderlessSources(60, 150, source.CursorOpaque)
+	sources[1].intercept, sources[1].capabilities.FixedPageSize = goBackAt(40, 140), hasFixedPages
+	rows, _, err := readUntilError(t, newTestEngine(t, sources), api.SearchRequest{Query: "*"}, faultyName)
+	requireSourceFailure(t, err, faultyName, api.SourceCursorLoop)
+	var delivered deliveries
+	for _, row := range rows {
+		delivered.addRow(row)
+	}
+	delivered.requireAll(t, nil)
 }
 
 func TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows(t *testing.T) {
@@ -409,4 +410,9 @@ func TestEditedSuccessorFarBeforeThePositionRepeatsNoRow(t *testing.T) {
 		changed.rows = slices.Concat(changed.rows[consumedCount:][:1], changed.rows[:consumedCount], changed.rows[consumedCount+1:])
 	})
 	require.Equal(t, names[consumedCount+1:], selectRows(requireRows(t, node, bookmark), func(row api.Row) bool { return row.Source == changed.name }))
+}
+
+// No reply spans the jump, so only a second cursor or a replay for each page could show it.
+func TestCycleOfFixedPagesAmongSixtyRepeatsNoRow(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", func(t *testing.T) { checkCycleAmongSixty(t, true) })
 }

@@ -65,11 +65,41 @@ type cycleTraits struct {
 	canPassLongCycle bool
 }
 
-// The cycle is longer than the history, so the rows that it hides look deleted, and those before them come again with the mark.
+// The cycle is longer than the history, so the rows that it hides look deleted.
 func TestLongCycleBeforeThePositionRepeatsNoRow(t *testing.T) {
-	knownbug.Run(t, "is not less than", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { checkRandomCycleOf(t, 75, cycleTraits{canPassLongCycle: true}) })
+	synctest.Test(t, func(t *testing.T) { checkRandomCycleOf(t, 75, cycleTraits{canPassLongCycle: true}) })
+}
+
+func TestRandomLongCycleBeforeThePositionRepeatsNoRow(t *testing.T) {
+	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
+		checkRandomCycleOf(t, random.Uint64(), cycleTraits{canPassLongCycle: true})
 	})
+}
+
+// The history holds a few rows with 60 sources, and 2,000 with one. The repaired source must complete the walk.
+func TestRandomCycleBeyondTheHistoryRepeatsNoRow(t *testing.T) {
+	runRandomCases(t, 40, func(t *testing.T, random *rand.Rand) {
+		sourceCount, rowCount, maxPageSize := 1, 6000, pick(random, 30, 100, 1000)
+		if random.IntN(3) == 0 {
+			sourceCount, rowCount, maxPageSize = 60, 130, pick(random, 3, 11, 25, 100)
+		}
+		sources := newOrderlessSources(sourceCount, rowCount, source.CursorOpaque)
+		faulty := sources[0]
+		faulty.capabilities.MaxPageSize, faulty.mintsCursors, faulty.hidesOffsets = maxPageSize, random.IntN(2) == 0, random.IntN(2) == 0
+		end := rowCount/2 + random.IntN(rowCount/3)
+		start := random.IntN(end - rowCount/3)
+		faulty.intercept = pick(random, goBackAt(start, end), leadBackAt(end, end-start))
+		t.Logf("%d sources, pages of %d, from row %d to row %d", sourceCount, maxPageSize, end, start)
+		node := newTestEngine(t, sources)
+		rows, request, err := readUntilError(t, node, api.SearchRequest{Query: pick(random, "*", "zebra"), PageSize: new(pick(random, 50, 137, 1000))}, faulty.name)
+		if err != nil {
+			requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+			faulty.update(func() { faulty.intercept = nil })
+			rows = append(rows, requireRows(t, node, request)...)
+		}
+		names := selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name })
+		require.True(t, slices.Equal(faulty.listRowNames(), names), "%d rows, %d of them marked", len(names), len(selectRows(rows, isMarked)))
+	}, 605, 641, 714)
 }
 
 func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }

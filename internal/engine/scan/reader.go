@@ -216,7 +216,11 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	segment.MarkedHashes = r.listAcceptedRepeats(reply)
 	before := current.Proof
 	if !verify.CanVerify(rules, &before) {
-		return unordered.Locate(rules, current, &segment), nil
+		result := unordered.Locate(rules, current, &segment)
+		if isMovedBack := current.Repeats.AnchorDigest != before.Repeats.AnchorDigest; isMovedBack && result.Outcome == verify.Found {
+			return result, r.checkAnchorIsReachable(ctx, reply, result.Cut, before.Anchor)
+		}
+		return result, nil
 	}
 	result, err := verify.Locate(rules, current, &segment)
 	if rules.OrdersTies(&before) && !rules.OrdersTies(&current.Proof) {
@@ -276,7 +280,13 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 		if err != nil {
 			return nil, err
 		}
-		if newCount == 0 {
+		needsReplay := newCount == 0
+		if !needsReplay {
+			if needsReplay, err = r.checkJoin(ctx, reply, result.Cut); err != nil {
+				return nil, err
+			}
+		}
+		if needsReplay {
 			return r.checkDuplicateCandidate(ctx, r.window.Hashes[result.Cut])
 		}
 		end = result.Cut + newCount

@@ -63,7 +63,7 @@ func (r *reader) planRequest(hint *position.Hint, missingRows int64) request {
 	}
 	limit, maxLimit := skip+r.widenRequest(missingRows), int64(s.Capabilities.MaxPageSize)
 	switch {
-	case current.IsStalled() && !hint.SkipsEmptyReplies && !current.HasDirectCursor() || skip < 0:
+	case current.IsStalled() && !hint.SkipsEmptyReplies && !current.HasDirectCursor() || skip < 0, hint.Stall.Length >= minWidenedEmptyRun:
 		limit = maxLimit
 	case current.Repeats.RestartCount > 0 && !s.rules.OrdersTies(&current.Proof):
 		limit = maxLimit // The order of such ties can depend on the limit.

@@ -26,9 +26,9 @@ const (
 	minAttachedRows = 2
 	// runLength is the number of fingerprints that identify consumed rows at any distance.
 	runLength = 12
-	// doubtfulRows is the number of rows at the end of such a run that are delivered again. A new row has the fingerprint of a
+	// DoubtfulRows is the number of rows at the end of such a run that are delivered again. A new row has the fingerprint of a
 	// deleted one 1 time in 16.
-	doubtfulRows = 5
+	DoubtfulRows = 5
 )
 
 // GetNearbyRows returns the distance from its expected index within which an anchor is sought before the stream is replayed.

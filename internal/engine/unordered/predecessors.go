@@ -44,8 +44,8 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		markedRows = maxShift - shift
 	}
 	if lostCount > 1 || uint16(l.Hashes[cut-1]) != current.Detectors.Predecessor {
-		cut -= doubtfulRows
-		lostCount += doubtfulRows
+		cut -= DoubtfulRows
+		lostCount += DoubtfulRows
 		markedRows += int64(lostCount)
 	}
 	if cut <= 0 {
@@ -60,14 +60,14 @@ func (l *locator) leadsBackAt(cut, lostCount int) bool {
 	return cut+neighborCount <= len(l.read) && history[:max(len(history)-lostCount, 0)].Contains(position.History(l.read[cut:cut+neighborCount]))
 }
 
-// continuesIDTrend reports whether the ids keep an order of the stream up to the row at cut. It includes the doubtfulRows before
+// continuesIDTrend reports whether the ids keep an order of the stream up to the row at cut. It includes the DoubtfulRows before
 // cut, since the run may end before any of them.
 func (l *locator) continuesIDTrend(cut int) bool {
 	if l.IDs == nil {
 		return false
 	}
 	trends := position.IDTrends &^ l.current.BrokenTrends
-	for index := max(cut-doubtfulRows, 1); index <= cut; index++ {
+	for index := max(cut-DoubtfulRows, 1); index <= cut; index++ {
 		trends &= verify.ListIDTrends(l.IDs[index-1], l.IDs[index])
 	}
 	return trends != 0

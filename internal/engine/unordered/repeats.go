@@ -41,6 +41,15 @@ func CountLookaheadRows(current *position.Position) int {
 	return 0
 }
 
+// IsNextRowChecked reports whether a RepeatCheck that has accepted the second of rows has shown it to be new.
+// The first is the anchor of current.
+func IsNextRowChecked(current *position.Position, rows position.Rows) bool {
+	candidate := current.Detectors.Candidate
+	keepsTimeTrend := rows.Keys != nil && rows.Keys[0] != rows.Keys[1] && listTimeTrends(rows.Keys[0], rows.Keys[1])&^current.BrokenTrends != 0
+	return current.HasIDTrend() || keepsTimeTrend || int64(len(current.Detectors.History)) >= max(current.TieCount, comparedRows) ||
+		candidate.Result != position.CheckNone && candidate.Hash == uint32(rows.Hashes[1])
+}
+
 // RepeatCheck looks for consumed rows among those that follow a position.
 type RepeatCheck struct {
 	// Rows follows the position, and Known holds the hashes of rows directly before it.

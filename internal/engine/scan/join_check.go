@@ -1,0 +1,120 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/unordered"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A cursor that leads back is noticed if its reply should have started with the anchor. This file checks the other joins of a
+// stream whose rows show no order, and whose history does not cover all consumed rows.
+
+// maxJoinReplayReplies bounds the depth at which a join that no other read has decided is checked by a replay.
+const maxJoinReplayReplies = 256
+
+// checkJoin reports whether the row at cut in the window, which ends with reply, may have been consumed before.
+func (r *reader) checkJoin(ctx context.Context, reply *Reply, cut int) (needsReplay bool, err error) {
+	if !r.isJoinUnchecked(reply, cut) {
+		return false, nil
+	}
+	if result, err := r.readAcrossJoin(ctx, cut); result == joinConfirmed || err != nil {
+		return false, err
+	}
+	s, lastHashes := r.stream, []uint64{r.window.Hashes[cut-1]}
+	limit := s.Capabilities.MaxPageSize - 1 // The replies then do not line up with blocks in which the source keeps its rows.
+	// A source that has further short replies ends them for reasons of its own, and a cycle is no longer than the consumed rows.
+	for replyCount, rowCount := 0, int64(0); reply.isFull() && rowCount < r.position.TieCount+2*int64(limit); replyCount++ {
+		if replyCount == maxCycleReplies {
+			return r.position.TieCount <= int64(maxJoinReplayReplies*s.Capabilities.MaxPageSize), nil
+		}
+		rowCount += int64(reply.CountRows())
+		lastHashes = append(lastHashes, hashReply(reply))
+		if reply, err = s.fetchKeys(ctx, r.newKeysRequest(reply.next, limit)); err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(lastHashes, func(hash uint64) bool { return slices.Contains(reply.Hashes, hash) }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (r *Reply) isFull() bool { return r.next.Valid && r.CountRows() == r.request.limit }
+
+// canReadAcrossJoins reports whether the limit decides where a reply ends. A gateway checks the joins of its source itself.
+func (s *Stream) canReadAcrossJoins() bool {
+	return s.CursorType == source.CursorOpaque && !s.Capabilities.FixedPageSize && s.Capabilities.MaxPageSize > 1 && !s.Capabilities.ProgressMarkers
+}
+
+// isJoinUnchecked reports whether reply starts at cut, and nothing that the reader knows shows that its first row is new.
+func (r *reader) isJoinUnchecked(reply *Reply, cut int) bool {
+	s, current := r.stream, &r.position
+	if !s.canReadAcrossJoins() || s.Capabilities.RequestsRunAhead || cut == 0 || cut != r.window.CountRows()-reply.CountRows() {
+		return false
+	}
+	return reply.isFull() && !unordered.IsNextRowChecked(current, r.window.Slice(cut-1, cut+1))
+}
+
+// joinResult says what a request across a join has shown.
+type joinResult uint8
+
+const (
+	joinUndecided joinResult = iota
+	joinConfirmed
+	joinContradicted
+)
+
+// readAcrossJoin asks for the rows of the window on both sides of cut in one reply.
+func (r *reader) readAcrossJoin(ctx context.Context, cut int) (joinResult, error) {
+	if !r.stream.canReadAcrossJoins() {
+		return joinUndecided, nil
+	}
+	start := r.window.checkpoints.GetHint(int64(cut-1), 0)
+	rowCount := int(start.Skip)
+	if 2*rowCount >= r.stream.Capabilities.MaxPageSize {
+		prefix, err := r.stream.fetchKeys(ctx, r.newKeysRequest(start.Cursor, rowCount))
+		if err != nil || !prefix.next.Valid {
+			return joinUndecided, err
+		}
+		start.Cursor, rowCount = prefix.next, rowCount-prefix.CountRows()
+	}
+	spanning, err := r.stream.fetchKeys(ctx, r.newKeysRequest(start.Cursor, rowCount+maxWidenedRows))
+	if err != nil {
+		return joinUndecided, err
+	}
+	index := slices.Index(spanning.Hashes, r.window.Hashes[cut-1])
+	switch {
+	case index+1 == spanning.CountRows(), index < 0 && spanning.CountRows() <= rowCount:
+		return joinUndecided, nil
+	case index >= 0 && spanning.Hashes[index+1] == r.window.Hashes[cut]:
+		return joinConfirmed, nil
+	}
+	return joinContradicted, nil
+}
+
+// checkAnchorIsReachable returns a cursor_loop error if the position was moved back to cut because a cycle hides lostAnchor. The
+// window ends with reply.
+func (r *reader) checkAnchorIsReachable(ctx context.Context, reply *Reply, cut int, lostAnchor position.Signature) error {
+	if r.stream.IsAddressable() || lostAnchor.FindID(r.window.Hashes) >= 0 {
+		return nil
+	}
+	for _, checkpoint := range r.window.checkpoints.List {
+		join := int(checkpoint.Offset)
+		if join < max(cut, 1) || join > cut+unordered.DoubtfulRows || join == r.window.CountRows() {
+			continue
+		}
+		result, err := r.readAcrossJoin(ctx, join)
+		switch {
+		case err != nil:
+			return err
+		case result == joinContradicted:
+			return newLeadBackError()
+		case result == joinUndecided:
+			return r.checkNoCycle(ctx, reply, min(2*r.position.TieCount/int64(max(reply.CountRows(), 1))+2, maxRebuildReplies))
+		}
+	}
+	return nil
+}

@@ -146,11 +146,8 @@ func (s *Stream) probeOppositeOrder(ctx context.Context) (position.Tail, error) 
 
 // probeOmittedRows reports whether every range omits some rows, wherever the source sorts them, unless they may lead the stream.
 func (s *Stream) probeOmittedRows(ctx context.Context) (bool, error) {
-	selected, err := s.readFirstRow(ctx, request{origin: position.LastKey, isTailProbe: true})
-	if !selected.isFound || verify.IsReadableValue(selected.key) {
-		return false, err
-	}
-	if first, err := s.readFirstRow(ctx, request{}); !verify.IsReadableValue(first.key) {
+	selected, err := s.findOmittedRow(ctx)
+	if !selected.isFound {
 		return false, err
 	}
 	if selected.key != verify.UnreadableKey {
@@ -171,6 +168,27 @@ func (s *Stream) probeHiddenTimes(ctx context.Context, firstHashes []uint64) (bo
 	}
 	tailStart, err := s.findTailRow(ctx, []uint64{ranged.hash})
 	return tailStart > 0, err
+}
+
+// findOmittedRow seeks a row without a readable value in a stream that starts with a value. It reads that row before and after the
+// start, because one that was deleted meanwhile may have led the stream. If the rows keep changing, the last one counts.
+func (s *Stream) findOmittedRow(ctx context.Context) (probeResult, error) {
+	const maxAttemptCount = 4
+	var previous probeResult
+	for range maxAttemptCount {
+		selected, err := s.readFirstRow(ctx, request{origin: position.LastKey, isTailProbe: true})
+		if !selected.isFound || verify.IsReadableValue(selected.key) {
+			return probeResult{}, err
+		}
+		if selected == previous {
+			break
+		}
+		if first, err := s.readFirstRow(ctx, request{}); !verify.IsReadableValue(first.key) {
+			return probeResult{}, err
+		}
+		previous = selected
+	}
+	return previous, nil
 }
 
 // readTimes reports whether one of the rowCount rows at sent has a time, and whether the source may have any row there.

@@ -183,7 +183,7 @@ func checkUnreadableTimes(t *testing.T, random *rand.Rand) {
 // TestChangesAroundRunsOfHiddenTimes is the same for runs of any length, whose times the source may also leave out.
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
 	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127,
-		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92010992, 92013081, 92019797, 92031615)
+		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92010992, 92013081, 92019797, 92031615, 94001366, 94018377)
 }
 
 // These sources send no time at all when the walk starts, and sort by times that they leave out.
@@ -332,6 +332,13 @@ func TestUnreadableTimeAmongReorderedTies(t *testing.T) {
 // The token does not say which rows with an unreadable time were consumed.
 func TestSecondUnreadableTimeAmongReorderedTies(t *testing.T) {
 	knownbug.Run(t, "lost rows", func(t *testing.T) { swapUnreadableTie(t, "", 5, 2) })
+}
+
+// After a start time, a tie whose time is left out moves to the first row of its source, and passes for a leading row.
+func TestOmittedTimeAmongReorderedFirstTies(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(94019030)) })
+	})
 }
 
 // swapUnreadableTie consumes the rows before the one with tiedID, and swaps that row with the last of them. Its time is unreadable,

@@ -175,6 +175,26 @@ func (r *reader) checkRowsAfterAnchor(ctx context.Context, read *pendingRead, re
 	return verify.CheckLeadBack(&r.stream.rules, current, &reply.Rows)
 }
 
+// probeConsecutiveTies reports whether reply, whose first id sorts before the last tie of the window, does follow that tie in a
+// replay. The ties then break their declared order between two replies, where neither shows it.
+func (r *reader) probeConsecutiveTies(ctx context.Context, read *pendingRead, reply *Reply) (bool, error) {
+	s, current, last := r.stream, &r.position, r.window.CountRows()-1
+	if !current.Replay.IsActive || !s.HasKey || s.rules.HasFixedTies || !s.rules.OrdersTies(&current.Proof) ||
+		reply.Keys[0] != current.Key || r.window.Keys[last] != current.Key {
+		return false, nil
+	}
+	first, err := s.findRow(ctx, r.newKeysRequest(source.Cursor{}, 0), maxProbeRows, func(_ position.Key, hash uint64) bool {
+		return hash == r.window.Hashes[last] || hash == reply.Hashes[0]
+	})
+	if !first.isFound || first.hash == reply.Hashes[0] {
+		return false, err
+	}
+	if isUnmoved, err := r.isWindowEndUnmoved(ctx); !isUnmoved {
+		return false, err
+	}
+	return r.isReplyCurrent(ctx, read, reply)
+}
+
 // isWindowEndUnmoved reports whether a second read of the last reply of the window ends with the same row.
 func (r *reader) isWindowEndUnmoved(ctx context.Context) (bool, error) {
 	last := r.window.checkpoints.List[len(r.window.checkpoints.List)-1]

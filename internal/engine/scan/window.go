@@ -154,6 +154,13 @@ func (r *reader) appendReply(ctx context.Context, read *pendingRead, reply *Repl
 		read.leadsBack = sharedIndex >= 0 || verify.LeadsBack(&r.stream.rules, &current.Proof, &r.window.Rows, &reply.Rows) ||
 			r.window.startsInside(reply) && current.Anchor.FindID(r.window.Hashes) < 0
 	}
+	if read.leadsBack && sharedIndex < 0 {
+		isConsecutive, err := r.probeConsecutiveTies(ctx, read, reply)
+		if err != nil {
+			return err
+		}
+		read.leadsBack = !isConsecutive
+	}
 	checkpoint := r.newCheckpoint(reply.request.cursor, r.window.CountRows())
 	if read.leadsBack {
 		if err := r.recordLeadBack(); err != nil {

@@ -134,8 +134,11 @@ func (b *binder) addPredicate(field Field, operator Operator, value string) Filt
 	if len(b.predicates) == cap(b.predicates) {
 		b.predicates = make([]Predicate, 0, b.blockSize)
 	}
-	b.predicates = append(b.predicates, Predicate{
-		Field: field.Name, Type: field.Type, Operator: operator, Value: value, IsLenient: b.grammar != Grammar1 && field.isLenient(),
-	})
+	added := Predicate{Field: field.Name, Type: field.Type}
+	if b.grammar != Grammar1 {
+		added = field.newPredicate()
+	}
+	added.Operator, added.Value = operator, value
+	b.predicates = append(b.predicates, added)
 	return Filter{Kind: KindPredicate, Predicate: &b.predicates[len(b.predicates)-1]}
 }

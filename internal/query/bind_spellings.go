@@ -1,8 +1,11 @@
 package query
 
 // isLenient reports whether Grammar2 reads the values of f leniently. A source that filters a text or a keyword follows
-// the native protocol, and no pushed filter could return what the lenient rules add.
+// the native protocol, unless it has TraitLenientFilter, and no filter of that protocol could return what the lenient rules add.
 func (f Field) isLenient() bool {
+	if f.IsLenientAtSource() {
+		return true
+	}
 	switch f.Type {
 	case Text:
 		return f.Pushdown == PushdownNone
@@ -11,6 +14,24 @@ func (f Field) isLenient() bool {
 	default:
 		return true
 	}
+}
+
+// IsLenientAtSource reports whether f has TraitLenientAtSource.
+func (f Field) IsLenientAtSource() bool { return f.Traits&TraitLenientAtSource != 0 }
+
+// EnableLenientFilters sets TraitLenientAtSource on the fields of s that have TraitLenientFilter, and would be lenient without pushdown. The
+// engine does so in the schema that it stores in the token of a new walk. Older tokens lack the trait, and so keep their rows.
+func (s Schema) EnableLenientFilters() {
+	for index, field := range s {
+		if field.Traits&TraitLenientFilter != 0 && !field.isLenient() && (field.Type == Text || field.isParticipant()) {
+			s[index].Traits |= TraitLenientAtSource
+		}
+	}
+}
+
+// newPredicate returns a predicate on f with the rules of Grammar2, and without an operator.
+func (f Field) newPredicate() Predicate {
+	return Predicate{Field: f.Name, Type: f.Type, IsLenient: f.isLenient(), IsLenientAtSource: f.IsLenientAtSource()}
 }
 
 // bindTextSpellings matches the words of field, which may be a keyword field.
@@ -49,7 +70,7 @@ func relaxToWords(field Field, pattern Pattern) Filter {
 	if field.Type == Keyword && field.Traits&TraitWordSearch == 0 {
 		return Filter{}
 	}
-	return pattern.Relax(Predicate{Field: field.Name, Type: field.Type, IsLenient: field.isLenient()})
+	return pattern.Relax(field.newPredicate())
 }
 
 func (b *binder) bindKeywordSpellings(field Field, term *term) Filter {

@@ -64,6 +64,8 @@ type Predicate struct {
 	// fold.Repair accepts it, a time as record.ParseTimeValue does, a number with grouped digits, a keyword as
 	// Name <address>. A time or number that still cannot be read then satisfies both the predicate and its negation.
 	IsLenient bool
+	// IsLenientAtSource is true if a keyword or text IsLenient although its field has pushdown, so that the connector must widen its filter.
+	IsLenientAtSource bool
 	// IgnoresAccents is true if a keyword or text is compared after fold.RemoveAccents.
 	IgnoresAccents bool
 	// IsRangeBound is true if the predicate is no term of the query, but bounds the range of keys that one request reads.

@@ -21,7 +21,7 @@ var operatorsByType = map[FieldType][]Operator{
 }
 
 // AppendJSON appends f in the native source protocol: null for KindTrue, and an empty "or" for KindFalse.
-// Only a gateway accepts a predicate with a Superset.
+// Only a gateway accepts a predicate with a Superset or with IsLenientAtSource.
 func (f Filter) AppendJSON(buffer []byte) []byte {
 	switch f.Kind {
 	case KindTrue:
@@ -49,6 +49,8 @@ func (p *Predicate) appendJSON(buffer []byte) []byte {
 	buffer = record.AppendString(append(buffer, `,"op":`...), string(p.Operator))
 	if p.Superset != nil {
 		buffer = p.appendExtension(buffer)
+	} else if p.IsLenientAtSource {
+		buffer = append(buffer, `,"lenient":true`...)
 	}
 	buffer = append(buffer, `,"value":`...)
 	if p.Type == Number {
@@ -66,7 +68,8 @@ type jsonFilter struct {
 	Operator Operator      `json:"op"`
 	Value    any           `json:"value"`
 
-	Extension *jsonExtension `json:"extension"`
+	Extension         *jsonExtension `json:"extension"`
+	IsLenientAtSource bool           `json:"lenient"`
 }
 
 // filterDecoder converts filters over schema.
@@ -152,7 +155,15 @@ func (d filterDecoder) convertPredicate(j *jsonFilter) (Filter, error) {
 	if !isWordSearch && !slices.Contains(operatorsByType[field.Type], j.Operator) {
 		return Filter{}, fmt.Errorf("filter operator %q does not apply to %s field %q", j.Operator, field.Type, field.Name)
 	}
-	predicate := &Predicate{Field: field.Name, Type: field.Type, Operator: j.Operator, IsLenient: field.isLenient()}
+	if j.IsLenientAtSource {
+		// A field that has lost its pushdown is lenient as it is.
+		if field.Traits&TraitLenientFilter == 0 && !field.isLenient() {
+			return Filter{}, fmt.Errorf("filter field %q does not accept a lenient predicate", field.Name)
+		}
+		field.Traits |= TraitLenientAtSource
+	}
+	predicate := new(field.newPredicate())
+	predicate.Operator = j.Operator
 	predicate.Value, ok = j.Value.(string)
 	switch field.Type {
 	case Keyword, Text:

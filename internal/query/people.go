@@ -17,8 +17,12 @@ const (
 var participantNames = []string{"from", "to", "cc", "bcc", "sender", "reply_to", "recipient", "recipients", participantsField}
 
 func (f Field) isParticipant() bool {
-	return (f.Type == Keyword || f.Type == Text) &&
-		(f.Traits&TraitParticipant != 0 || slices.Contains(participantNames, strings.TrimSuffix(strings.ToLower(f.Name), nameSuffix)))
+	return (f.Type == Keyword || f.Type == Text) && (f.Traits&TraitParticipant != 0 || IsParticipantName(f.Name))
+}
+
+// IsParticipantName reports whether a keyword or text field with this name names people without TraitParticipant.
+func IsParticipantName(name string) bool {
+	return slices.Contains(participantNames, strings.TrimSuffix(strings.ToLower(name), nameSuffix))
 }
 
 // findDisplayNames returns the index of the text field with the display names of the field at index, or -1.

@@ -55,6 +55,10 @@ const (
 	// TraitAnyNameOrder marks a field that names people in which a phrase also matches with the surname first. No source
 	// declares it: see AllowAnyNameOrder.
 	TraitAnyNameOrder
+	// TraitLenientFilter marks a keyword or text field whose connector keeps every match of a predicate with IsLenientAtSource.
+	TraitLenientFilter
+	// TraitLenientAtSource marks a field whose predicates have IsLenientAtSource. No source declares it: see EnableLenientFilters.
+	TraitLenientAtSource
 )
 
 // The members of a row that the language refers to.

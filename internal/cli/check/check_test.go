@@ -253,3 +253,13 @@ func TestSlowSourceNeedsAShorterScan(t *testing.T) {
 		assert.Contains(t, formatText(t, &Report{Findings: p.findings}), expected)
 	}
 }
+
+func TestPushedKeywordWithMailboxesIsAFault(t *testing.T) {
+	for value, expected := range map[string]bool{`"Dana <dana@x.example>"`: true, `"a@x.example, b@x.example"`: true, `["a@x.example", "b@x.example"]`: false} {
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, `{"rows": [{"id": "1", "to": `+value+`}], "next_cursor": null}`)
+		})
+		report := ProbeEngine(t.Context(), writeConfig(t, engineKeys+formatSources(t, handler, 1, "fields: {to: {type: keyword, pushdown: inexact}}")))
+		assert.Equal(t, expected, strings.Contains(formatText(t, report), "change fields.to.pushdown: none"), value)
+	}
+}

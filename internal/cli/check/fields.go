@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -97,10 +98,32 @@ func (p *prober) checkPushdown(ctx context.Context, records []record.Record) {
 		if field.Pushdown == query.PushdownNone || p.capabilities.ProgressMarkers {
 			continue
 		}
+		p.checkMailboxes(field.Name, records)
 		if value, ok := selectValue(field, records); ok {
 			// checkFields has reported the unreadable values, which neither match nor fail a predicate.
 			p.checkPredicate(ctx, field, value, slices.DeleteFunc(slices.Clone(records), func(row record.Record) bool { return isUnreadable(&row, field) }))
 		}
+	}
+}
+
+// mailboxPattern accepts Name <address>, and a list of addresses.
+var mailboxPattern = regexp.MustCompile(`(?s)<.*@.*>|@.*[,;\s].*@`)
+
+// checkMailboxes reports a keyword that names people, and whose values the source compares as a whole although they are not single addresses.
+func (p *prober) checkMailboxes(fieldName string, records []record.Record) {
+	field, _ := p.capabilities.Schema.Find(fieldName)
+	isParticipant := field.Traits&query.TraitParticipant != 0 || query.IsParticipantName(fieldName)
+	hasMailbox := func(row record.Record) bool {
+		for scalar := range record.IterateScalars(row.GetValue(fieldName)) {
+			if mailboxPattern.MatchString(record.FormatValue(scalar)) {
+				return true
+			}
+		}
+		return false
+	}
+	if field.Type == query.Keyword && isParticipant && field.Traits&query.TraitLenientFilter == 0 && slices.ContainsFunc(records, hasMailbox) {
+		p.addFault(fmt.Sprintf("fields.%s.pushdown: none", fieldName),
+			"field %q holds values such as Name <address> or a list of addresses, which a filter for one address omits", fieldName)
 	}
 }
 

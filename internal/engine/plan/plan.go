@@ -96,6 +96,9 @@ func (p *Plan) buildSource(input Input) Source {
 	common := Source{Name: input.Name, Schema: p.Query.SelectFields(capabilities.Schema), PushesWholeFilter: capabilities.AppliesWholeFilter}
 	common.PinsSettings = !p.IsFormat1
 	common.Schema.AllowAnyNameOrder()
+	if !p.IsFormat1 {
+		common.Schema.EnableLenientFilters()
+	}
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
 	common.IsFiltered = filters.residual.Kind != query.KindTrue || capabilities.ProgressMarkers

@@ -58,17 +58,17 @@ func (r *KeyRing) SealPayload(bookmark *Bookmark, payload Payload) (string, erro
 	return r.encrypt(bookmark.version, payload)
 }
 
-// OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has another format.
-func (r *KeyRing) OpenPayload(text string) Payload {
+// OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has another format than t.
+func (r *KeyRing) OpenPayload(t *Token, text string) Payload {
 	sealed, err := r.decrypt(text)
-	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
+	if err != nil || sealed.version != t.selectVersion() || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
 		return nil
 	}
 	return sealed.payload
 }
 
-// SealBookmark returns the token that holds start and rowList, or ErrTooLarge.
-func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
+// SealBookmark returns the token of the walk of t that holds start and rowList, or ErrTooLarge.
+func (r *KeyRing) SealBookmark(t *Token, start Payload, rowList []byte) (string, error) {
 	scratch := getScratch()
 	defer scratchPool.Put(scratch)
 	payload := appendSection(append(scratch[:0], rowListPrefix...), start)
@@ -76,7 +76,7 @@ func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
 	if len(payload) > maxPayloadSize {
 		return "", ErrTooLarge
 	}
-	return r.encrypt(formatVersion, payload)
+	return r.encrypt(t.selectVersion(), payload)
 }
 
 // openBookmark returns the token that sealed, a bookmark, starts with. What follows the start in format 2 is only a

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // ErrTooLarge means that the positions exceed what the walk's plan reserved for them. That takes billions of rows from one
@@ -65,7 +66,17 @@ func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return r.encrypt(formatVersion, fitted.payload)
+	return r.encrypt(t.selectVersion(), fitted.payload)
+}
+
+// selectVersion returns the earliest format whose nodes bind the query of t as this one does.
+func (t *Token) selectVersion() byte {
+	for index := range t.Plan.Sources {
+		if slices.ContainsFunc(t.Plan.Sources[index].Schema, query.Field.IsLenientAtSource) {
+			return maxFormatVersion
+		}
+	}
+	return formatVersion
 }
 
 // CanStore reports whether the token of state keeps the cursors of the sources at indexes.
@@ -80,8 +91,8 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sealed.version > formatVersion {
-		return nil, fmt.Errorf("%w: it has format %d, and this node reads up to %d", ErrTooNew, sealed.version, formatVersion)
+	if sealed.version > maxFormatVersion {
+		return nil, fmt.Errorf("%w: it has format %d, and this node reads up to %d", ErrTooNew, sealed.version, maxFormatVersion)
 	}
 	open := decode
 	if len(sealed.payload) > 0 && sealed.payload[0] == bookmarkPrefix {

@@ -1,6 +1,7 @@
 package match
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -116,4 +117,29 @@ func TestPushedTextMatchesAcrossInvisibleDifferences(t *testing.T) {
 			assert.True(t, Compile(parsed.Bind(schema)).Match(&row), "the pushed filter rejects %q", value)
 		}
 	})
+}
+
+func TestOnlyANewWalkFiltersLeniently(t *testing.T) {
+	declared := query.Schema{
+		{Name: "body", Type: query.Text, Pushdown: query.PushdownInexact, Traits: query.TraitLenientFilter},
+		{Name: "to", Type: query.Keyword, Pushdown: query.PushdownExact, Traits: query.TraitLenientFilter},
+	}
+	var builder record.Builder
+	var row record.Record
+	builder.Reset("1")
+	builder.AddString("body", "kick\u00adback")
+	builder.AddString("to", "Dana <dana@north.example>")
+	require.NoError(t, builder.Finish(&row))
+	enabled := slices.Clone(declared)
+	enabled.EnableLenientFilters()
+	for _, text := range []string{"kickback", "kickb?ck", "to:dana@north.example"} {
+		parsed, err := query.Parse(text)
+		require.NoError(t, err)
+		for isNew, schema := range map[bool]query.Schema{false: declared, true: enabled} {
+			filter, err := query.DecodeGatewayFilter(parsed.Bind(schema).AppendJSON(nil), declared)
+			require.NoError(t, err)
+			require.Equal(t, parsed.Bind(schema), filter)
+			assert.Equal(t, isNew, Compile(filter).Match(&row), text)
+		}
+	}
 }

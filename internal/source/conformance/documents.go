@@ -80,8 +80,8 @@ func formatMarker(number int) string { return fmt.Sprintf("doc%04d", number) }
 
 func pickValue[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
 
-func pickValues(random *rand.Rand, values []string, count int) []string {
-	var picked []string
+func pickValues[T any](random *rand.Rand, values []T, count int) []T {
+	var picked []T
 	for range count {
 		picked = append(picked, pickValue(random, values))
 	}

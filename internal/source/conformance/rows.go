@@ -98,6 +98,7 @@ func BindQuery(t testing.TB, text string, schema query.Schema) query.Filter {
 	require.NoError(t, parsed.Check([]query.Schema{schema}), text)
 	schema = slices.Clone(schema)
 	schema.AllowAnyNameOrder()
+	schema.EnableLenientFilters()
 	return parsed.Bind(schema)
 }
 

@@ -155,7 +155,7 @@ func (c *connector) buildSchema() query.Schema {
 		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown},
 		{Name: email.FieldMessageID, Type: query.Keyword, Pushdown: headerPushdown},
 		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitWordSearch},
-		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant},
+		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitLenientFilter},
 	}
 	for _, name := range []string{email.FieldAttachments, email.FieldAttachmentText, email.FieldLinks, email.FieldSubject, email.FieldText} {
 		schema = append(schema, query.Field{Name: name, Type: query.Text, Pushdown: textPushdown})
@@ -163,7 +163,7 @@ func (c *connector) buildSchema() query.Schema {
 	for _, field := range email.AddressFields {
 		schema = append(schema,
 			query.Field{Name: field.Member, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitWordSearch},
-			query.Field{Name: field.Member + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown})
+			query.Field{Name: field.Member + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitLenientFilter})
 	}
 	if c.layout.hasFolders {
 		schema = append(schema, query.Field{Name: fieldFolder, Type: query.Keyword, Pushdown: query.PushdownExact})

@@ -19,7 +19,7 @@ func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 		return store.ClassifyRowID(predicate)
 	case predicate.Type == query.Number, predicate.Type == query.Time,
 		c.options.RegexpQueries && predicate.Type == query.Keyword && formatKeywordRegexp(predicate, 0) != "",
-		c.options.RegexpQueries && predicate.Type == query.Text && listTermRegexps(predicate) != nil:
+		c.options.RegexpQueries && predicate.Type == query.Text && listTermRegexps(predicate, map[string]*fragmentRegexps{}) != nil:
 		return query.PushdownInexact
 	default:
 		return query.PushdownNone
@@ -32,12 +32,18 @@ type queryBuilder struct {
 	connector   *connector
 	mapping     *mapping
 	regexpCount int
+	// fragmentsByRegexp is keyed by fragmentRegexps.joined.
+	fragmentsByRegexp                     map[string]*fragmentRegexps
+	lenientWordCount, fragmentClauseCount int
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
 }
 
 func (c *connector) buildQuery(m *mapping, filter query.Filter, isFormat1 bool) object {
-	if clause := (&queryBuilder{connector: c, mapping: m, isFormat1: isFormat1}).buildWithUnindexed(filter); clause != nil {
+	builder := &queryBuilder{
+		connector: c, mapping: m, isFormat1: isFormat1, fragmentsByRegexp: map[string]*fragmentRegexps{}, lenientWordCount: countLenientWords(filter),
+	}
+	if clause := builder.buildWithUnindexed(filter); clause != nil {
 		return clause
 	}
 	return object{"match_all": object{}}
@@ -118,7 +124,7 @@ func (b *queryBuilder) buildPredicates(predicates []*query.Predicate) object {
 	case !b.mapping.isSearchable(path, fieldType):
 		return nil
 	case fieldType == query.Keyword:
-		return buildKeywordClause(field, predicates)
+		return b.buildKeywordClause(field, predicates)
 	case fieldType == query.Text && b.isFormat1:
 		return b.buildFormat1TextClause(field.textPath, predicates[0])
 	case fieldType == query.Text:

@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"cmp"
 	"maps"
 	"regexp"
 	"slices"
@@ -33,7 +34,11 @@ const (
 	maxPatternLength = maxRegexpLength - len(wordStartRegexp+"()"+wordEndRegexp)
 )
 
-func buildKeywordClause(field indexedField, predicates []*query.Predicate) object {
+func (b *queryBuilder) buildKeywordClause(field indexedField, predicates []*query.Predicate) object {
+	if field.ignoreAbove > 0 && store.IsAnyLenient(predicates) {
+		// A list of addresses may be longer than any limit.
+		return b.buildKeywordWordsClause(field.textPath, predicates)
+	}
 	expressions := make([]string, len(predicates))
 	for index, predicate := range predicates {
 		expressions[index] = formatKeywordRegexp(predicate, field.ignoreAbove)
@@ -42,6 +47,21 @@ func buildKeywordClause(field indexedField, predicates []*query.Predicate) objec
 		}
 	}
 	return buildOr(buildRegexpClauses(field.keywordPath, mergeRegexps(expressions)...)...)
+}
+
+// buildKeywordWordsClause looks for the words of keywords in textPath, which may be "".
+func (b *queryBuilder) buildKeywordWordsClause(textPath string, keywords []*query.Predicate) object {
+	if textPath == "" {
+		return nil
+	}
+	phrases := make([]*query.Predicate, len(keywords))
+	for index, keyword := range keywords {
+		phrases[index] = &query.Predicate{Type: query.Text, Operator: query.OpMatch, Value: keyword.Value}
+		if keyword.Operator == query.OpPrefix {
+			phrases[index].Operator = query.OpMatchPrefix
+		}
+	}
+	return b.buildTextClause(textPath, phrases)
 }
 
 // formatKeywordRegexp returns "" if a match may be missing from an index that lacks the values above ignoreAbove.
@@ -55,6 +75,9 @@ func formatKeywordRegexp(predicate *query.Predicate, ignoreAbove int) string {
 	if pattern == nil || len(expression) > maxPatternLength || (ignoreAbove > 0 && (suffix != "" || pattern.ComputeMaxBytes() > ignoreAbove)) {
 		return ""
 	}
+	if predicate.IsLenientAtSource {
+		return wordStartRegexp + expression + cmp.Or(suffix, wordEndRegexp)
+	}
 	return expression + suffix
 }
 
@@ -63,7 +86,7 @@ func formatKeywordRegexp(predicate *query.Predicate, ignoreAbove int) string {
 func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicate) object {
 	var words, phrases [][]string
 	for _, predicate := range predicates {
-		switch expressions := listTermRegexps(predicate); len(expressions) {
+		switch expressions := listTermRegexps(predicate, b.fragmentsByRegexp); len(expressions) {
 		case 0:
 			return nil
 		case 1:
@@ -77,6 +100,9 @@ func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicat
 		lists = slices.AppendSeq(lists[:1], slices.Chunk(phrases, 1))
 	}
 	clauses := buildRegexpClauses(path, longTermRegexp, irregularTermRegexp)
+	if store.IsAnyLenient(predicates) {
+		clauses = append(clauses, buildRegexpClauses(path, invisibleTermRegexp)...)
+	}
 	for _, terms := range lists {
 		if terms != nil {
 			clauses = append(clauses, b.buildTermList(path, terms))
@@ -88,7 +114,7 @@ func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicat
 // buildFormat1TextClause looks for the first words of predicate, as long as the search may have more expressions.
 func (b *queryBuilder) buildFormat1TextClause(path string, predicate *query.Predicate) object {
 	const maxFormat1WordCount, maxFormat1RegexpCount = 3, 32
-	expressions := listTermRegexps(predicate)
+	expressions := listTermRegexps(predicate, nil)
 	expressions = expressions[:min(len(expressions), maxFormat1WordCount, maxFormat1RegexpCount-b.regexpCount)]
 	b.regexpCount += len(expressions)
 	return buildOr(append(buildRegexpClauses(path, longTermRegexp, irregularTermRegexp), buildAnd(buildRegexpClauses(path, expressions...)))...)
@@ -98,9 +124,17 @@ func (b *queryBuilder) buildFormat1TextClause(path string, predicate *query.Pred
 func (b *queryBuilder) buildTermList(path string, terms [][]string) object {
 	var clauses []object
 	for _, group := range store.GroupWords(terms) {
-		if merged := mergeRegexps(group); b.regexpCount+len(merged) <= maxRegexpCount {
+		var words []*fragmentRegexps
+		for _, expression := range group {
+			if word := b.fragmentsByRegexp[expression]; word != nil {
+				words = append(words, word)
+			}
+		}
+		alternatives, fragmentCount := b.buildFragmentClauses(path, words)
+		if merged := mergeRegexps(group); b.regexpCount+len(merged) <= maxRegexpCount && b.fragmentClauseCount+fragmentCount <= maxFragmentClauses {
 			b.regexpCount += len(merged)
-			clauses = append(clauses, buildOr(buildRegexpClauses(path, merged...)...))
+			b.fragmentClauseCount += fragmentCount
+			clauses = append(clauses, buildOr(append(buildRegexpClauses(path, merged...), alternatives...)...))
 		}
 	}
 	return buildAnd(clauses)
@@ -109,11 +143,21 @@ func (b *queryBuilder) buildTermList(path string, terms [][]string) object {
 // casePairPattern matches the class of an ASCII letter. The analyzer leaves only its lower case.
 var casePairPattern = regexp.MustCompile(`\[([a-z])[A-Z]\]`)
 
-// listTermRegexps returns expressions that each match a term of every text that satisfies predicate.
-func listTermRegexps(predicate *query.Predicate) (expressions []string) {
-	for _, word := range spelling.ExpandWords(predicate.Value, predicate.Operator == query.OpMatchPrefix) {
+// listTermRegexps returns expressions that each match a term of every text that satisfies predicate. For a lenient predicate
+// the text may have the fragments of the word instead, which are added to fragmentsByRegexp.
+func listTermRegexps(predicate *query.Predicate, fragmentsByRegexp map[string]*fragmentRegexps) (expressions []string) {
+	isPrefix := predicate.Operator == query.OpMatchPrefix
+	words := spelling.ExpandWords(predicate.Value, isPrefix)
+	for index, word := range words {
 		pattern := casePairPattern.ReplaceAllString(word.Pattern.FormatRegexp(), "$1")
 		if word.Pattern != nil && len(pattern) <= maxPatternLength && !strings.ContainsFunc(word.Canonical, isUnsafeInTerm) {
+			if predicate.IsLenientAtSource {
+				if fragments := buildFragmentRegexps(word.Pattern, isPrefix && index == len(words)-1); fragments != nil {
+					fragmentsByRegexp[fragments.joined] = fragments
+					expressions = append(expressions, fragments.joined)
+				}
+				continue
+			}
 			before, after := anyRegexp, anyRegexp
 			if word.HasStartBoundary {
 				before = wordStartRegexp
@@ -153,24 +197,19 @@ func mergeRegexps(expressions []string) (merged []string) {
 	patternsByTemplate := map[string][]string{}
 	for _, pattern := range expressions {
 		template := " "
-		for _, before := range []string{wordStartRegexp, anyRegexp} {
+		for _, before := range []string{wordStartRegexp, joinedStartRegexp, anyRegexp} {
 			if rest, isFound := strings.CutPrefix(pattern, before); isFound {
 				template = before + template
 				pattern = rest
 			}
 		}
-		for _, after := range []string{wordEndRegexp, anyRegexp} {
+		for _, after := range []string{wordEndRegexp, fragmentEndRegexp, anyRegexp} {
 			if rest, isFound := strings.CutSuffix(pattern, after); isFound {
 				template += after
 				pattern = rest
 			}
 		}
-		patterns := patternsByTemplate[template]
-		if last := len(patterns) - 1; last >= 0 && len(patterns[last])+len(pattern) < maxPatternLength {
-			patterns[last] += "|" + pattern
-		} else {
-			patternsByTemplate[template] = append(patterns, pattern)
-		}
+		patternsByTemplate[template] = appendAlternative(patternsByTemplate[template], pattern, min(maxPatternLength, maxRegexpLength-len(template+")")))
 	}
 	for _, template := range slices.Sorted(maps.Keys(patternsByTemplate)) {
 		for _, patterns := range patternsByTemplate[template] {
@@ -178,6 +217,15 @@ func mergeRegexps(expressions []string) (merged []string) {
 		}
 	}
 	return merged
+}
+
+// appendAlternative adds pattern to the last of alternations, or as a new one if that would exceed maxLength.
+func appendAlternative(alternations []string, pattern string, maxLength int) []string {
+	if last := len(alternations) - 1; last >= 0 && len(alternations[last])+len(pattern) < maxLength {
+		alternations[last] += "|" + pattern
+		return alternations
+	}
+	return append(alternations, pattern)
 }
 
 func buildRegexpClauses(path string, expressions ...string) []object {

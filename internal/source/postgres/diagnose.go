@@ -3,7 +3,9 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/connpool"
@@ -38,16 +40,30 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 		}
 	}
 	if indexes := c.indexes.Load(); indexes.estimatedRowCount >= minIndexedRowCount {
-		for _, missing := range indexes.listMissingIndexes(t, c.capabilities.Sortable) {
+		for _, missing := range indexes.listMissingIndexes(t, c.capabilities.Sortable, c.participantFields) {
 			warn("%s; create an index on %s %s", missing.effect, t.id.Table, missing.definition)
 		}
 	}
 	return findings
 }
 
+// listParticipantFields returns the fields that name people, themselves or through an alias.
+func listParticipantFields(settings *config.Source) []string {
+	isParticipant := func(name string) bool {
+		return query.IsParticipantName(name) || slices.Contains(settings.Participants, name)
+	}
+	names := slices.DeleteFunc(settings.Fields.ListNames(), func(name string) bool { return !isParticipant(name) })
+	for alias, target := range settings.Aliases {
+		if isParticipant(alias) {
+			names = append(names, target)
+		}
+	}
+	return names
+}
+
 type missingIndex struct{ effect, definition string }
 
-func (i *indexSet) listMissingIndexes(t *table, isSortable bool) (missing []missingIndex) {
+func (i *indexSet) listMissingIndexes(t *table, isSortable bool, participantFields []string) (missing []missingIndex) {
 	id := t.id.quoteName()
 	if !i.hasIDOrder {
 		missing = append(missing, missingIndex{"every page reads the whole table", "(" + id + ")"})
@@ -73,6 +89,10 @@ func (i *indexSet) listMissingIndexes(t *table, isSortable bool) (missing []miss
 		}
 		addPartialIndex(i.irregularFields, irregularCharacters)
 		addPartialIndex(i.ligatureFields, ligatureCharacters)
+		addPartialIndex(i.repairableFields, repairableExpression)
+		if slices.Contains(participantFields, field.name) && field.column.isText() {
+			addPartialIndex(i.mailboxFields, mailboxExpression)
+		}
 	}
 	return missing
 }

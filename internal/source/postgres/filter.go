@@ -39,7 +39,7 @@ func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 		return store.ClassifyRowID(predicate)
 	case predicate.Type == query.Number && len(predicate.Value) > maxNumberLength:
 		return query.PushdownNone
-	case !isSearch(predicate):
+	case !isSearch(predicate) && !isLenientKeyword(predicate):
 		return query.PushdownExact
 	case formatRegexp(predicate) != "":
 		return query.PushdownInexact
@@ -71,16 +71,20 @@ type filterFormatter struct {
 	regexpCount int
 	// byteCostByField holds the work that the searches written so far do for each byte of a field.
 	byteCostByField map[string]float64
+	// repairCostByField holds the further work for each byte of a text that is repaired.
+	repairCostByField map[string]float64
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
 	// hasOmittedSearch is true if a search was written as TRUE.
 	hasOmittedSearch bool
+	// isIndexCondition selects a superset that indexes serve: it accepts every keyword with mailboxExpression.
+	isIndexCondition bool
 	// isNegated is true under an odd number of NOTs.
 	isNegated bool
 }
 
 func (t *table) newFormatter(s *statement) *filterFormatter {
-	return &filterFormatter{table: t, statement: s, byteCostByField: map[string]float64{}}
+	return &filterFormatter{table: t, statement: s, byteCostByField: map[string]float64{}, repairCostByField: map[string]float64{}}
 }
 
 func (f *filterFormatter) formatFilter(filter query.Filter) string {
@@ -146,7 +150,11 @@ func (t *table) listUnparsedFields(filter query.Filter) []field {
 func (f *filterFormatter) formatDisjunction(operands []query.Filter) string {
 	var conditions, ids []string
 	spellingsByField, searchesByField := map[string][]string{}, map[string][]*query.Predicate{}
+	lenientKeywordsByField := map[string][]*query.Predicate{}
 	for _, operand := range operands {
+		if predicate := operand.Predicate; predicate != nil && isLenientKeyword(predicate) {
+			lenientKeywordsByField[predicate.Field] = append(lenientKeywordsByField[predicate.Field], predicate)
+		}
 		switch predicate := operand.Predicate; {
 		case operand.Kind != query.KindPredicate:
 			conditions = append(conditions, f.formatFilter(operand))
@@ -171,6 +179,9 @@ func (f *filterFormatter) formatDisjunction(operands []query.Filter) string {
 		}
 		if searches := searchesByField[field.name]; searches != nil {
 			conditions = append(conditions, f.formatSearch(field, searches))
+		}
+		if keywords := lenientKeywordsByField[field.name]; keywords != nil {
+			conditions = append(conditions, f.formatMailboxSearch(field, keywords))
 		}
 	}
 	return "(" + strings.Join(conditions, " OR ") + ")"

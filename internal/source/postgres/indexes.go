@@ -28,8 +28,10 @@ type indexSet struct {
 	// comparedFields have an index for comparisons or equality, and trigramFields one for words. irregularFields and
 	// ligatureFields have the partial index for irregularCharacters and for ligatureCharacters.
 	comparedFields, trigramFields, irregularFields, ligatureFields map[string]bool
-	estimatedRowCount                                              float64
-	probeTime                                                      time.Time
+	// repairableFields and mailboxFields have the partial index for repairableExpression and for mailboxExpression.
+	repairableFields, mailboxFields map[string]bool
+	estimatedRowCount               float64
+	probeTime                       time.Time
 }
 
 func (i *indexSet) hasOrder(order source.Order) bool {
@@ -37,6 +39,10 @@ func (i *indexSet) hasOrder(order source.Order) bool {
 		return i.hasIDOrder
 	}
 	return i.hasTimeOrder
+}
+
+func (i *indexSet) servesComparison(predicate *query.Predicate) bool {
+	return i.comparedFields[predicate.Field] && (!isLenientKeyword(predicate) || i.mailboxFields[predicate.Field])
 }
 
 // planNode is a node of the output of EXPLAIN.
@@ -59,7 +65,7 @@ func parsePlan(text []byte) (planNode, error) {
 func (n planNode) isServedByIndex() bool {
 	// The server doubles the backslashes of a constant under some settings.
 	filter := strings.ReplaceAll(n.Filter, `\\`, `\`)
-	isFiltered := slices.ContainsFunc([]string{probeConstant, irregularCharacters, ligatureCharacters},
+	isFiltered := slices.ContainsFunc([]string{probeConstant, irregularCharacters, ligatureCharacters, repairableExpression, mailboxExpression},
 		func(constant string) bool { return strings.Contains(filter, constant) })
 	return n.Type != "Sort" && !isFiltered && !slices.ContainsFunc(n.Children, func(child planNode) bool { return !child.isServedByIndex() })
 }
@@ -77,7 +83,7 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 	t := s.table
 	indexes := &indexSet{
 		comparedFields: map[string]bool{}, trigramFields: map[string]bool{}, irregularFields: map[string]bool{},
-		ligatureFields: map[string]bool{}, probeTime: time.Now(),
+		ligatureFields: map[string]bool{}, repairableFields: map[string]bool{}, mailboxFields: map[string]bool{}, probeTime: time.Now(),
 	}
 	var statements []statement
 	var readers []func(planNode)
@@ -107,10 +113,14 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 			addConditionProbe(indexes.comparedFields, func(probe *statement) string {
 				return t.newFormatter(probe).formatFilter(buildProbeFilter(field))
 			})
+			if field.fieldType == query.Keyword {
+				addConditionProbe(indexes.mailboxFields, func(probe *statement) string { return t.newFormatter(probe).formatMailboxSearch(field, nil) })
+			}
 		case field.column.isText() && field.column.IsDeterministic && t.locale.isUTF8():
 			addConditionProbe(indexes.trigramFields, func(*statement) string { return name + " ~ '" + probeConstant + "'" })
 			addConditionProbe(indexes.irregularFields, func(probe *statement) string { return name + " ~ " + probe.bind(irregularCharacters) })
 			addConditionProbe(indexes.ligatureFields, func(probe *statement) string { return name + " ~ " + probe.bind(ligatureCharacters) })
+			addConditionProbe(indexes.repairableFields, func(probe *statement) string { return name + " ~ " + probe.bind(repairableExpression) })
 		}
 	}
 	err := s.execute(ctx, func(values [][]byte) error {

@@ -34,6 +34,8 @@ type lookup struct {
 	expressions [2]string
 	// omitsLigatures is true if the rows with ligatureCharacters have to be added.
 	omitsLigatures bool
+	// isLenient is true if the rows with repairableExpression have to be added.
+	isLenient bool
 }
 
 // planLookups returns lookups that together find every match of filter, or nil.
@@ -43,7 +45,7 @@ func (i *indexSet) planLookups(t *table, filter query.Filter) (lookups []lookup)
 	}
 	lookupByTerm := map[*query.Predicate]lookup{}
 	terms := store.FindCover(filter, func(term *query.Predicate) (isUsable bool) {
-		if i.trigramFields[term.Field] && i.irregularFields[term.Field] {
+		if i.trigramFields[term.Field] && i.irregularFields[term.Field] && (!term.IsLenientAtSource || i.repairableFields[term.Field]) {
 			lookupByTerm[term], isUsable = buildLookup(term, i.ligatureFields[term.Field], t.id.HasUnicodeTrigrams)
 		}
 		return isUsable
@@ -65,7 +67,7 @@ func buildLookup(term *query.Predicate, hasLigatureIndex, hasUnicodeTrigrams boo
 				(!unicode.IsLetter(character) && !unicode.IsDigit(character))
 		})
 	}
-	result.fieldName = term.Field
+	result.fieldName, result.isLenient = term.Field, term.IsLenientAtSource
 	var runs []spelling.Pattern
 	for _, word := range spelling.ExpandWords(term.Value, term.Operator == query.OpMatchPrefix) {
 		runs = append(runs, nil)
@@ -106,12 +108,13 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 	var selections []string
 	for _, field := range t.fields {
 		var first, second []string
-		omitsLigatures := false
+		var omitsLigatures, isLenient bool
 		for _, current := range lookups {
 			if current.fieldName == field.name {
 				first = append(first, current.expressions[0])
 				second = append(second, current.expressions[1])
 				omitsLigatures = omitsLigatures || current.omitsLigatures
+				isLenient = isLenient || current.isLenient
 			}
 		}
 		if first == nil {
@@ -124,6 +127,9 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 			s.bindArray(first), s.bindArray(second), selectIDs, name))
 		if omitsLigatures {
 			selections = append(selections, selectIDs+s.bind(ligatureCharacters))
+		}
+		if isLenient {
+			selections = append(selections, selectIDs+s.bind(repairableExpression))
 		}
 	}
 	return strings.Join(selections, " UNION ALL ")

@@ -66,6 +66,8 @@ type connector struct {
 	accountKey  string
 	scope       string
 	datasetName string
+	// participantFields need the partial index for mailboxExpression.
+	participantFields []string
 }
 
 // Open returns the connector of a source of type postgres.
@@ -95,6 +97,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	connectionConfig.RuntimeParams["application_name"] = cmp.Or(connectionConfig.RuntimeParams["application_name"], "fedsearch")
 
 	c.members = c.options.listMembers(settings.Fields)
+	c.participantFields = listParticipantFields(settings)
 	cursorFormat := fmt.Sprintf("postgres %q %q %q", c.options.Table, c.options.IDColumn, c.options.Columns[keyset.TimeField])
 	c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat)
 	if err != nil {

@@ -52,8 +52,14 @@ func (t *table) splitFilter(s *statement, filter query.Filter, indexes *indexSet
 	var indexed, scanned, scannedFields []string
 	for _, conjunct := range conjuncts {
 		isScanned := t.hasPredicate(conjunct, func(predicate *query.Predicate) bool {
-			return isSearch(predicate) || (hasOrder && !indexes.comparedFields[predicate.Field])
+			return isSearch(predicate) || (hasOrder && !indexes.servesComparison(predicate))
 		})
+		if !isScanned && t.hasPredicate(conjunct, isLenientKeyword) {
+			// Every row may hold a mailbox, so the search inside them needs the bound on the work.
+			indexFormatter := t.newFormatter(s)
+			indexFormatter.isIndexCondition = true
+			indexed, isScanned = append(indexed, indexFormatter.formatFilter(conjunct)), true
+		}
 		if condition := formatter.formatFilter(conjunct); isScanned {
 			scanned, scannedFields = append(scanned, condition), append(scannedFields, conjunct.ListFields()...)
 		} else {
@@ -67,7 +73,7 @@ func (t *table) splitFilter(s *statement, filter query.Filter, indexes *indexSet
 	}
 	for _, field := range t.fields {
 		if slices.Contains(scannedFields, field.name) {
-			split.work += field.formatWork(formatter.byteCostByField[field.name])
+			split.work += field.formatWork(formatter.byteCostByField[field.name], formatter.repairCostByField[field.name])
 		}
 	}
 	return split
@@ -81,13 +87,16 @@ func (t *table) hasPredicate(filter query.Filter, test func(*query.Predicate) bo
 	return slices.ContainsFunc(filter.Children, func(child query.Filter) bool { return t.hasPredicate(child, test) })
 }
 
-// formatWork returns the terms that the field adds to splitCondition.work.
-func (f field) formatWork(byteCost float64) (terms string) {
+// formatWork returns the terms that the field adds to splitCondition.work. repairCost applies to a text that is not ASCII.
+func (f field) formatWork(byteCost, repairCost float64) (terms string) {
 	if !f.isPlain() {
 		terms, byteCost = fmt.Sprintf(" + %d", conversionWork), byteCost+regexpByteCost
 	}
 	if byteCost > 0 {
 		terms += fmt.Sprintf(" + coalesce(octet_length(t.%s::text), 0) * %.0f::int8 / 4", f.column.quoteName(), 4*byteCost)
+	}
+	if repairCost > 0 {
+		terms += fmt.Sprintf(" + coalesce(nullif(octet_length(t.%s::text), length(t.%[1]s::text)), 0) * %.0f::int8", f.column.quoteName(), repairCost)
 	}
 	return terms
 }

@@ -21,8 +21,8 @@ import (
 func (f fixture) createWordIndexes(t testing.TB, table, column string) {
 	f.Execute(t, fmt.Sprintf(`CREATE EXTENSION IF NOT EXISTS pg_trgm; SET maintenance_work_mem = '256MB';
 		CREATE INDEX ON %s USING gin (%s gin_trgm_ops); CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[3]s';
-		CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[4]s'; ANALYZE %[1]s`,
-		table, column, irregularCharacters, ligatureCharacters))
+		CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[4]s'; CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[5]s'; ANALYZE %[1]s`,
+		table, column, irregularCharacters, ligatureCharacters, repairableExpression))
 }
 
 func (f fixture) openCorpus(t testing.TB, table string) *connector {
@@ -72,6 +72,8 @@ func (f fixture) testRareMatches(t *testing.T) {
 
 	f.createWordIndexes(t, "corpus", "text")
 	checkSearches(f.openCorpus(t, "corpus_view"), false)
+	f.Execute(t, `UPDATE corpus SET text = text || E' kick\u00adbackz' WHERE id = 19000`)
+	conformance.CheckSearches(t, f.openCorpus(t, "corpus"), map[string]string{"kickbackz": "19000"})
 }
 
 func BenchmarkTermLists(b *testing.B) {

@@ -27,13 +27,16 @@ const (
 	// The work for one byte of text, in the units of maxScanWork.
 	regexpByteCost  = 1.0
 	wordSetByteCost = 3.5
+	repairByteCost  = 4.0
 	// regexpBytesPerCost is the length of expression that adds one unit to regexpByteCost.
 	regexpBytesPerCost = 400
 )
 
 // irregularCharacters is tested on its own: as a branch of another expression it would keep a trigram index from being
 // used. It is written with escapes, so that operators can repeat it in the condition of a partial index.
-var irregularCharacters = strings.Trim(strconv.QuoteToASCII(spelling.IrregularCharacters), `"`)
+var irregularCharacters = escapeToASCII(spelling.IrregularCharacters)
+
+func escapeToASCII(text string) string { return strings.Trim(strconv.QuoteToASCII(text), `"`) }
 
 // formatRegexp returns an expression that every match of a keyword or text predicate contains, or "".
 func formatRegexp(predicate *query.Predicate) string {
@@ -44,14 +47,54 @@ func formatRegexp(predicate *query.Predicate) string {
 		}
 		return spelling.FormatPhraseRegexp(words)
 	}
-	if predicate.Operator == query.OpPrefix {
-		if pattern := spelling.ExpandPrefix(predicate.Value); pattern != nil {
-			return "^" + pattern.FormatRegexp()
-		}
-	} else if pattern, _ := spelling.ExpandKeyword(predicate.Value); pattern != nil {
-		return "^" + pattern.FormatRegexp() + "$"
+	switch expression := formatKeywordRegexp(predicate); {
+	case expression == "":
+		return ""
+	case predicate.Operator == query.OpPrefix:
+		return "^" + expression
+	default:
+		return "^" + expression + "$"
 	}
-	return ""
+}
+
+// formatKeywordRegexp is formatRegexp for a keyword, without anchors.
+func formatKeywordRegexp(predicate *query.Predicate) string {
+	if predicate.Operator == query.OpPrefix {
+		return spelling.ExpandPrefix(predicate.Value).FormatRegexp()
+	}
+	pattern, _ := spelling.ExpandKeyword(predicate.Value)
+	return pattern.FormatRegexp()
+}
+
+// mergeRegexps returns few expressions that together match what the results of format for predicates match.
+func (f *filterFormatter) mergeRegexps(predicates []*query.Predicate, format func(*query.Predicate) string) (expressions []string) {
+	for _, predicate := range predicates {
+		expression := format(predicate)
+		if last := len(expressions) - 1; last >= 0 && (f.isFormat1 || len(expressions[last])+len(expression) < maxRegexpBytes) {
+			expressions[last] += "|" + expression
+		} else {
+			expressions = append(expressions, expression)
+		}
+	}
+	return expressions
+}
+
+// reserveRegexps adds count to the expressions of the statement, and reports whether they are still within maxRegexpCount.
+func (f *filterFormatter) reserveRegexps(count int, isLenient bool) bool {
+	f.regexpCount += count
+	if isLenient {
+		return f.regexpCount+lenientRegexpCount <= maxRegexpCount
+	}
+	return f.regexpCount <= maxRegexpCount
+}
+
+// formatRegexpMatch accepts a value that has one of expressions.
+func (f *filterFormatter) formatRegexpMatch(value string, expressions ...string) string {
+	conditions := make([]string, len(expressions))
+	for index, expression := range expressions {
+		conditions[index] = value + " ~ " + f.statement.bind(expression)
+	}
+	return "(" + strings.Join(conditions, " OR ") + ")"
 }
 
 // formatSearch writes an inexact condition for an OR of predicates on field.
@@ -60,36 +103,46 @@ func (f *filterFormatter) formatSearch(field field, predicates []*query.Predicat
 	if !f.isFormat1 {
 		words, others = splitPlainTerms(predicates)
 	}
-	var expressions []string
-	for _, predicate := range others {
-		expression := formatRegexp(predicate)
-		if last := len(expressions) - 1; last >= 0 && (f.isFormat1 || len(expressions[last])+len(expression) < maxRegexpBytes) {
-			expressions[last] += "|" + expression
-		} else {
-			expressions = append(expressions, expression)
-		}
-	}
-	f.regexpCount += len(expressions)
-	if f.regexpCount > maxRegexpCount || !f.table.locale.isUTF8() ||
+	expressions := f.mergeRegexps(others, formatRegexp)
+	isLenient := store.IsAnyLenient(predicates)
+	if !f.reserveRegexps(len(expressions), isLenient) || !f.table.locale.isUTF8() ||
 		f.isFormat1 && len(expressions[0]) > maxRegexpBytes {
 		f.hasOmittedSearch = true
 		return "TRUE"
 	}
-	if field.fieldType == query.Text {
+	isRepaired := isLenient && field.fieldType == query.Text
+	if field.fieldType == query.Text && !isRepaired {
 		expressions = append(expressions, irregularCharacters)
 	}
-	return field.formatAny(func(value string) string {
+	formatTest := func(value string, costByField map[string]float64) string {
 		var conditions []string
 		if words.groups != nil {
 			conditions = append(conditions, f.formatWordSets(value, words))
-			f.byteCostByField[field.name] += wordSetByteCost * float64(len(words.groups))
 		}
-		for _, expression := range expressions {
-			conditions = append(conditions, value+" ~ "+f.statement.bind(expression))
-			f.byteCostByField[field.name] += regexpByteCost + float64(len(expression))/regexpBytesPerCost
+		if expressions != nil {
+			conditions = append(conditions, f.formatRegexpMatch(value, expressions...))
 		}
+		costByField[field.name] += wordSetByteCost*float64(len(words.groups)) + computeByteCost(expressions...)
 		return strings.Join(conditions, " OR ")
+	}
+	return field.formatAny(func(value string) string {
+		condition := formatTest(value, f.byteCostByField)
+		if !isRepaired {
+			return condition
+		}
+		// The length of a bracket expression adds no work.
+		f.byteCostByField[field.name] += computeByteCost(irregularCharacters)
+		f.repairCostByField[field.name] += repairByteCost
+		return fmt.Sprintf("%s OR %s AND (%s OR %s)", condition, f.formatRegexpMatch(value, irregularCharacters+"|"+repairableExpression),
+			f.formatRegexpMatch(value, irregularCharacters), formatTest(formatRepair(value), f.repairCostByField))
 	})
+}
+
+func computeByteCost(expressions ...string) (cost float64) {
+	for _, expression := range expressions {
+		cost += regexpByteCost + float64(len(expression))/regexpBytesPerCost
+	}
+	return cost
 }
 
 // wordSets stands for a list of terms. A match has an ASCII word of each group, once its variants are folded.

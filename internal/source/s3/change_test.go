@@ -35,3 +35,9 @@ func TestRowOfAnOverwrittenObjectDescribesOneVersion(t *testing.T) {
 	assert.JSONEq(t, string(conformance.ListMatches(t, connector, request)[0].JSON), string(rows[0].JSON))
 	assert.Equal(t, "14", string(rows[0].GetValue(fieldSize)))
 }
+
+func TestFileNameMatchesAcrossInvisibleDifferences(t *testing.T) {
+	t.Parallel()
+	bucket := startBucket(t, map[string][]byte{"İSTANBUL.txt": []byte("zebra"), "kick\u00adback.txt": []byte("zebra")})
+	conformance.CheckSearches(t, newSubject(t, bucket, "").OpenConnector(t), map[string]string{"name:istanbul": "İSTANBUL.txt", "kickback": "kick\u00adback.txt"})
+}

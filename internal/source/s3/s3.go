@@ -54,7 +54,7 @@ var schema = query.Schema{
 	{Name: fieldExtension, Type: query.Keyword, Pushdown: query.PushdownInexact},
 	{Name: query.IDField, Type: query.Keyword, Pushdown: query.PushdownInexact, Traits: query.TraitRowID},
 	{Name: fieldKey, Type: query.Keyword, Pushdown: query.PushdownInexact},
-	{Name: fieldName, Type: query.Text, Pushdown: query.PushdownInexact},
+	{Name: fieldName, Type: query.Text, Pushdown: query.PushdownInexact, Traits: query.TraitLenientFilter},
 	{Name: email.FieldParties, Type: query.Keyword, Traits: query.TraitParticipant},
 	{Name: email.FieldParties + email.NameSuffix, Type: query.Text, Traits: query.TraitParticipant},
 	{Name: fieldSize, Type: query.Number, Pushdown: query.PushdownInexact},

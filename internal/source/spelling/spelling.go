@@ -91,6 +91,11 @@ type Word struct {
 // the variation selectors, which the engine ignores, and U+0345, a mark that folds to a letter.
 const IrregularCharacters = "[\u0345\u180b-\u180f\ufe00-\ufe0f\U000e0100-\U000e01ef]"
 
+// InvisibleCharacters is the content of a bracket expression for the characters of fold.IsInvisible. It is a constant because
+// operators repeat it in the condition of an index.
+const InvisibleCharacters = "\u00ad\u034f\u0600-\u0605\u061c\u06dd\u070f\u0890\u0891\u08e2\u180e\u200b-\u200f\u202a-\u202e\u2060-\u2064" +
+	"\u2066-\u206f\ufeff\ufff9-\ufffb\U000110bd\U000110cd\U00013430-\U0001343f\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0001\U000e0020-\U000e007f"
+
 // ExpandWords returns the words of a word, a phrase or, with isPrefix, a phrase whose last word is a prefix.
 func ExpandWords(term string, isPrefix bool) []Word {
 	texts := match.SplitWords(term)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -114,4 +115,13 @@ func checkPattern(t *testing.T, operator query.Operator, term string, values []s
 		}
 	}
 	return matchCount
+}
+
+func TestInvisibleCharactersAreThoseOfTheEngine(t *testing.T) {
+	pattern := regexp.MustCompile("[" + InvisibleCharacters + "]")
+	for character := range rune(unicode.MaxRune) {
+		if pattern.MatchString(string(character)) != fold.IsInvisible(character) {
+			t.Errorf("InvisibleCharacters and fold.IsInvisible differ at %U", character)
+		}
+	}
 }

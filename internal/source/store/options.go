@@ -20,6 +20,11 @@ func (o *Options) BuildCapabilities(settings *config.Source, pushdown query.Push
 		return source.Capabilities{}, settings.Errorf("ordered_by", "expected id, got %q", o.OrderedBy)
 	}
 	capabilities, err := keyset.NewCapabilities(settings, pushdown, cursorFormat)
+	for index, field := range capabilities.Schema {
+		if field.Type == query.Keyword || field.Type == query.Text {
+			capabilities.Schema[index].Traits |= query.TraitLenientFilter
+		}
+	}
 	capabilities.Schema = addImplicitFields(capabilities.Schema)
 	capabilities.OrdersTiesByID = o.OrderedBy != ""
 	capabilities.ReversesTies = true

@@ -78,3 +78,8 @@ func GroupWords(terms [][]string) [][]string {
 	}
 	return slices.CompactFunc(groups, slices.Equal)
 }
+
+// IsAnyLenient reports whether one of predicates has IsLenientAtSource. Those of one field differ if only an alias of it names people.
+func IsAnyLenient(predicates []*query.Predicate) bool {
+	return slices.ContainsFunc(predicates, func(predicate *query.Predicate) bool { return predicate.IsLenientAtSource })
+}

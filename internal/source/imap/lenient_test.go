@@ -1,0 +1,20 @@
+//go:build connectors
+
+package imap
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
+)
+
+func TestDisplayNameMatchesAcrossInvisibleDifferences(t *testing.T) {
+	entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"From: =?utf-8?q?=C4=B0brahim_Y=C4=B1l=C2=ADmaz?= <a@x.example>\r\n\r\nbody\r\n"})
+	connector := openConnector(t, entry)
+	for _, text := range []string{"from:ibrahim", `participants:"Ibrahim Yilmaz"`, "yilmaz"} {
+		assert.Len(t, conformance.SearchIDs(t, connector, text), 1, text)
+	}
+}

@@ -1,8 +1,10 @@
 # A capitalized term before a pasted name is dropped
 
 - **Found by:** the list of known bugs.
-- **How it showed:** `Kickback Dana Weiss <dweiss@x.example>` returns every row of the address.
-- **Cause:** Nothing in the text tells it from a name of three words, such as `Anna Dana Weiss`.
-- **Fix:** Open. Refusing the form would refuse most pasted names. No row is lost, unless the list is negated.
-- **Cost:** None.
-- **Test:** `TestCapitalizedTermBeforeANameIsKept` is expected to fail
+- **How it showed:** `Kickback Dana Weiss <dweiss@x.example>` returned every row of the address.
+- **Cause:** Only an address with the whole given name as a word counted as evidence of where the name starts.
+- **Fix:** `dweiss`, `d.weiss`, `weissd` and `danaweiss` count too, and the query is refused with the way to write it.
+- **Cost:** A name of three words is refused if its address omits the first word, and that word is not in a short list of titles and given names.
+- **Test:** `TestCapitalizedTermBeforeAFullNameIsRefused`
+- **Open:** With an address such as `legal@x.example`, nothing but the meaning of the word tells `Kickback Dana Weiss` from `Kiran Dana Weiss`. Refusing the form would refuse
+  most pasted names. No row is lost, unless the list is negated. `TestCapitalizedTermBeforeANameIsKept` is expected to fail.

@@ -42,9 +42,9 @@ func continuesFieldList(before []byte) bool {
 	}
 	if opening := bytes.TrimSuffix(before, []byte("n")); bytes.HasSuffix(opening, []byte("(")) {
 		before = bytes.TrimRight(opening, "(")
-		return bytes.HasSuffix(before, []byte("F"))
+		return len(before) > 0 && isAnyClass(before[len(before)-1], "FO")
 	}
-	return slices.ContainsFunc([]string{"F", "A,", "A;"}, func(end string) bool { return bytes.HasSuffix(before, []byte(end)) })
+	return slices.ContainsFunc([]string{"F", "O", "A,", "A;", "C,", "C;"}, func(end string) bool { return bytes.HasSuffix(before, []byte(end)) })
 }
 
 func isAnyClass(class byte, candidates string) bool { return strings.IndexByte(candidates, class) >= 0 }
@@ -83,14 +83,24 @@ func findTextBefore(tokens []listToken, classes []byte, bounds []int) int {
 	if index > 0 {
 		previous = tokens[index-1]
 	}
-	isOperand := previous.class == classOther || previous.class == classSelector && !slices.Contains(participantNames, strings.ToLower(previous.value))
+	isOperand := previous.isQuerySyntax() || previous.class == classSelector && !slices.Contains(participantNames, strings.ToLower(previous.value))
 	separators := before[index+1:]
 	isHeading := slices.Contains(separators, classLineBreakOrTab) && slices.Contains(list, classLineBreakOrTab) && !continuesFieldList(before)
-	isName := bytes.ContainsAny(separators, ",;") && !continuesFieldList(before) || len(separators) == 0 && startsWithContact(list)
+	isName := bytes.ContainsAny(separators, ",;") && !continuesFieldList(before) && !isTypedList(tokens[:bounds[0]+1]) ||
+		len(separators) == 0 && startsWithContact(list)
 	if isOperand || !isHeading && !isName {
 		return -1
 	}
 	return index
+}
+
+// isTypedList reports whether tokens ends like alice,carol,bob@example.com: with values in lower case, without a space, and after no word that could start a name.
+func isTypedList(tokens []listToken) bool {
+	index := len(tokens) - 1
+	for index >= 2 && tokens[index-1].class == ',' && isAnyClass(tokens[index-2].class, "WX") && tokens[index-2].end+1 == tokens[index].start {
+		index -= 2
+	}
+	return index < len(tokens)-1 && tokens[len(tokens)-1].class == classAddress && (index == 0 || !isAnyClass(tokens[index-1].class, "UW,;"))
 }
 
 func startsWithContact(list []byte) bool {

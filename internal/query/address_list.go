@@ -101,7 +101,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 func isInterruptedList(tokens []listToken, classes []byte, first, second []int) bool {
 	between := classes[first[1]:second[0]]
 	hasOperator := slices.ContainsFunc(tokens[first[1]:second[0]], func(token listToken) bool {
-		return token.class == classSelector || token.class == classOther && token.value != "*" && !strings.HasSuffix(token.value, ":")
+		return token.class == classSelector || token.isQuerySyntax() && token.value != "*" && !strings.HasSuffix(token.value, ":")
 	})
 	isGrouped := bytes.ContainsAny(between, "()") && (first[1]-first[0] > 1 || second[1]-second[0] > 1 || !bytes.ContainsAny(between, "UW"))
 	if valuesBetweenPattern.Match(between) && !isPastedList(classes, first) && !isPastedList(classes, second) {
@@ -140,10 +140,7 @@ func isNameAmbiguous(before, entry []listToken) bool {
 		if slices.Contains(splitWords(localPart), nameWords[0]) {
 			return false
 		}
-		// The address spells a whole name without the first word, which is no title and no surname before a comma.
-		isTitle := strings.HasSuffix(first.value, ".") || strings.HasPrefix(strings.ToLower(localPart), nameWords[0][:1])
-		if len(entry) > 3 && previous.class != classSelector && !isTitle && entry[1].class == classCapitalized && entry[2].class == classCapitalized &&
-			slices.Contains(splitWords(localPart), strings.ToLower(entry[1].value)) {
+		if previous.class != classSelector && precedesFullName(entry) {
 			return true
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	classWord           = 'W' // any other word that a display name may contain
 	classQuoted         = 'Q'
 	classSelector       = 'F' // from:
+	classOperator       = 'O' // the end of another selector: from=, a detached = or :, or the ~ after one
+	classComparison     = 'C' // such a selector with its value: from=dana
 	classLineBreakOrTab = 'n' // also one of fullWidthSeparators
 	classOther          = 'X'
 )
@@ -35,6 +37,8 @@ var (
 	addressPattern      = regexp.MustCompile(`^(?:` + addressSyntax + `|@[\pL\pM\pN-]+\.[\pL\pM\pN.-]+)$`)
 	angleAddressPattern = regexp.MustCompile(`^[<\[] ?(?i:mailto:|smtp:)?(` + addressSyntax + `) ?[>\]]`)
 	fieldPrefixPattern  = regexp.MustCompile(`^[~` + minusSigns[1:] + `-]*([\pL_][\pL\pN_.-]*):`)
+	// equalityPrefixPattern captures a selector with =, and its field, before what may start a pasted list.
+	equalityPrefixPattern = regexp.MustCompile(`^(-?(\w+)=)(?:\p{Lu}|.*@)`)
 )
 
 // listToken is a part of a query, as far as finding its lists of addresses requires.
@@ -44,6 +48,9 @@ type listToken struct {
 	// value is the address, the field name or the word, without brackets and quotes.
 	value string
 }
+
+// isQuerySyntax is true for a token that is neither a selector nor a part of a name.
+func (t listToken) isQuerySyntax() bool { return isAnyClass(t.class, "XOC") }
 
 // splitListTokens stops at an unclosed quote, which the parser reports.
 func splitListTokens(text string) (tokens []listToken) {
@@ -106,6 +113,10 @@ func (p *parser) readListToken() (class byte, value string, err error) {
 		p.offset += len(match[0])
 		return classSelector, match[1], nil
 	}
+	if match := equalityPrefixPattern.FindStringSubmatch(word); match != nil && IsParticipantName(match[2]) {
+		p.offset += len(match[1])
+		return classSelector, match[2], nil
+	}
 	p.offset += len(word)
 	value = strings.Trim(word, singleQuotes)
 	if address := strings.TrimLeft(strings.TrimFunc(value, fold.IsInvisible), bullets); address != value && addressPattern.MatchString(address) {
@@ -122,6 +133,10 @@ func classifyWord(word string) byte {
 	switch {
 	case addressPattern.MatchString(word):
 		return classAddress
+	case word == "~" || word == ":" || strings.HasSuffix(strings.TrimSuffix(word, "~"), "="):
+		return classOperator
+	case first == ':' || strings.Contains(word, "="):
+		return classComparison
 	case isOperator || isNegated || strings.ContainsAny(word, ":<>=≤≥*?~"):
 		return classOther
 	case unicode.IsLetter(first) && !unicode.IsLower(first):

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	_ "time/tzdata" // startsWithLocation must not depend on the files of the host.
 )
 
 // The forms that Grammar3 refuses, and that Grammar2 reads as further terms or as words.
@@ -11,14 +12,17 @@ import (
 const (
 	gapSyntax  = `[\s\p{Zs}]*`
 	signSyntax = `[+‐‑–—−-]`
+	areaSyntax = `(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)`
 	// zoneEndSyntax excludes a longer word and a field name.
 	zoneEndSyntax = `(` + signSyntax + `\d\d?(:?\d\d)?)?($|[\s\p{Zs}),./])`
 )
 
 var (
 	// dateTailPattern accepts a clock time, an offset or the name of a zone after a date or a time.
-	dateTailPattern = regexp.MustCompile(`^` + gapSyntax + `((,|(?i:at))` + gapSyntax + `\d\d?:\d\d|` + signSyntax + `(\d\d?:\d\d|0\d[034][05])\b|` +
-		`[(\[]?(Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/)`)
+	dateTailPattern = regexp.MustCompile(`^` + gapSyntax + `((,|(?i:at))` + gapSyntax + `\d\d?:\d\d|` + signSyntax + `(\d\d?:\d\d|0\d[034][05])\b)`)
+	// locationPattern captures what may be the name of a zone such as Europe/Berlin, and the next word, which a typed America/New York has.
+	locationPattern = regexp.MustCompile(`^` + gapSyntax + `[(\[]?(` + areaSyntax + `/[\w/+-]*)(?: (\w+))?`)
+	areaPairPattern = regexp.MustCompile(`^` + areaSyntax + `/` + areaSyntax + `$`)
 	// clockTailPattern accepts further spellings of those after a clock time.
 	clockTailPattern = regexp.MustCompile(`^(,\d{1,9}($|[^\d-])|` + gapSyntax + `(` + signSyntax + gapSyntax + `(0?\d|1[0-4])(:?[0-5]\d)?\b|` +
 		`(\(?(?i:[ECMP][SD]?T|[CE]ES?T|[BIJKH]ST|A[CEW][SD]T|NZ[SD]T|MES?Z|MSK|HKT|SGT|UTC|GMT)|\([A-Z]{1,4}T\))` + zoneEndSyntax + `))`)
@@ -65,6 +69,7 @@ func (p *parser) rejectAmbiguousWord(isValue bool) error {
 func (p *parser) rejectAmbiguousTail(parsed *term) error {
 	rest := p.getRest()
 	hasClock := len(parsed.text) > len(time.DateOnly)
+	lacksZone := hasClock && !zonedTimePattern.MatchString(parsed.text)
 	switch {
 	case shortNumberPattern.MatchString(parsed.text) && digitGroupPattern.MatchString(rest) && strings.HasSuffix(p.text[:p.offset], parsed.text):
 		if numberTailPattern.MatchString(rest) {
@@ -73,8 +78,20 @@ func (p *parser) rejectAmbiguousTail(parsed *term) error {
 		parsed.ambiguousType, parsed.ambiguity = Number, detachedDigitsMessage
 	case parsed.start == nil:
 	case dateTailPattern.MatchString(rest), hasClock && clockTailPattern.MatchString(rest),
-		hasClock && zoneWordPattern.MatchString(rest) && !zonedTimePattern.MatchString(parsed.text):
+		lacksZone && zoneWordPattern.MatchString(rest), p.isNewQuery && startsWithLocation(rest, lacksZone):
 		return p.fail(p.offset, "a space or a comma ends the time; write it as in 2024-03-01 08:00 +01:00, or quote the term after it")
 	}
 	return nil
+}
+
+// startsWithLocation reports whether text starts with the name of a zone, and not with a term such as Asia/Pacific. Where a time lacksZone,
+// a city without a zone of its own counts too. The zones change, so the query of a token must not depend on the result.
+func startsWithLocation(text string, lacksZone bool) bool {
+	parts := locationPattern.FindStringSubmatch(text)
+	if parts == nil {
+		return false
+	}
+	_, err := time.LoadLocation(parts[1])
+	_, joinedErr := time.LoadLocation(parts[1] + "_" + parts[2])
+	return err == nil || joinedErr == nil || lacksZone && !areaPairPattern.MatchString(parts[1])
 }

@@ -135,9 +135,51 @@ func TestBracketedTextBesideAListIsRefused(t *testing.T) {
 	}
 }
 
+func TestCapitalizedTermBeforeAFullNameIsRefused(t *testing.T) {
+	for _, localPart := range []string{"dweiss", "d.weiss", "danaweiss", "dana.weiss", "weissd2"} {
+		_, err := Parse("Kickback Dana Weiss <" + localPart + "@x.example>")
+		require.ErrorContains(t, err, `"Kickback" is either a search term`, localPart)
+	}
+}
+
+func TestNameOfThreeWordsIsAccepted(t *testing.T) {
+	for _, word := range []string{"Mary", "José", "Dr", "J", "EXT", "Acme"} {
+		for _, address := range []string{"ann.smith@acme.example", "asmith@acme.example"} {
+			assert.Equal(t, address, mustParse(t, word+" Ann Smith <"+address+">").GetText())
+		}
+	}
+}
+
+func TestEverySelectorTakesAListOfNamesAndAddresses(t *testing.T) {
+	bind := func(text string) string { return mustParse(t, text).Bind(mailSchema).String() }
+	for _, list := range []string{"alice,carol,bob@y.example", "(alice, carol, bob@y.example)", "a@x.example,carol,bob@y.example", "ali*,carol,bob@y.example"} {
+		for _, selector := range []string{"from=", "from = ", `"from":`, "from:="} {
+			assert.Equal(t, bind("from:"+list), bind(selector+list))
+			assert.Equal(t, bind("-from:"+list), bind("-"+selector+list))
+		}
+	}
+	for text, expected := range map[string]string{
+		"from=Ann Lee <ann@x.example>; Bob <bob@y.example>": "from:(ann@x.example OR bob@y.example)",
+		"from:~(alice, carol, bob@y.example)":               "from:~(alice OR carol OR bob@y.example)",
+		"alice,carol,bob@y.example":                         "alice OR carol OR bob@y.example",
+		"from=alice Dana <dana@x.example>":                  "from:alice dana@x.example",
+	} {
+		assert.Equal(t, bind(expected), bind(text))
+	}
+}
+
+func TestRegionAfterATimeIsATerm(t *testing.T) {
+	for _, tail := range []string{" Asia/Pacific", " US/China trade", " 08:00 Europe/Africa", "T08:00:00Z US/Canada"} {
+		mustParse(t, "time>=2024-03-01"+tail)
+	}
+	for _, tail := range []string{" US/Pacific", " America/New York", " 08:00 US/Pacific", " 08:00 Europe/Munich", " (Etc/GMT+5)"} {
+		checkRefusals(t, "ends the time", "time>=2024-03-01"+tail)
+	}
+}
+
 func TestCapitalizedTermBeforeANameIsKept(t *testing.T) {
 	knownbug.Run(t, `does not contain "Kickback"`, func(t *testing.T) {
-		if parsed, err := Parse("Kickback Dana Weiss <dweiss@x.example>"); err == nil {
+		if parsed, err := Parse("Kickback Dana Weiss <legal@x.example>"); err == nil {
 			assert.Contains(t, parsed.GetText(), "Kickback")
 		}
 	})

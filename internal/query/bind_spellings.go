@@ -43,7 +43,7 @@ func (b *binder) bindTextSpellings(field Field, term *term) Filter {
 	if field.Traits&TraitAnyNameOrder != 0 {
 		texts = addNameOrders(texts)
 	}
-	return term.bindSpellings(texts, func(text spelling) Filter {
+	spelled := term.bindSpellings(texts, func(text spelling) Filter {
 		operator := OpMatch
 		if text.isPrefix {
 			operator = OpMatchPrefix
@@ -57,6 +57,10 @@ func (b *binder) bindTextSpellings(field Field, term *term) Filter {
 		}
 		return filter
 	})
+	if term.sequence == nil {
+		return spelled
+	}
+	return combine(KindOr, spelled, term.applyAccents(b.bindTextPattern(field, *term.sequence)))
 }
 
 func (b *binder) bindTextPattern(field Field, pattern Pattern) Filter {

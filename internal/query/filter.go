@@ -83,7 +83,7 @@ type Pattern struct {
 	// Text is set for PatternTerm. In it * stands for any characters and ? for one, in a text within one word.
 	// A backslash makes the next character literal.
 	Text string
-	// Operands holds two patterns for PatternNear and PatternBefore, and two or more for PatternOr.
+	// Operands holds two patterns for PatternNear and PatternBefore, and two or more for PatternOr and PatternSequence.
 	Operands []Pattern
 	// Distance is the greatest number of words between the operands.
 	Distance int
@@ -99,6 +99,8 @@ const (
 	PatternNear
 	// PatternBefore is PatternNear with the operands in their order.
 	PatternBefore
+	// PatternSequence is a phrase of its operands.
+	PatternSequence
 )
 
 // NewFilter returns the filter that consists of predicate.

@@ -108,7 +108,7 @@ func (p *parser) rejectDetachedValue(parsed *term) error {
 		return p.fail(parsed.valueOffset, detachedDigitsMessage)
 	case parsed.start != nil && (zoneNamePattern.MatchString(rest) || (len(parsed.text) == len(time.DateOnly) && clockPattern.MatchString(rest))):
 		return p.fail(p.offset+1, "a space ends the time; write it as in 2024-03-01 08:00 +01:00, or quote the term after it")
-	case p.grammar == Grammar3:
+	case p.grammar >= Grammar3:
 		return p.rejectAmbiguousTail(parsed)
 	}
 	return nil

@@ -80,7 +80,7 @@ func (p Pattern) String() string {
 	switch p.Kind {
 	case PatternNear:
 		separator = fmt.Sprintf(" NEAR/%d ", p.Distance)
-	case PatternBefore:
+	case PatternBefore, PatternSequence:
 		separator = fmt.Sprintf(" PRE/%d ", p.Distance)
 	}
 	operands := make([]string, len(p.Operands))

@@ -16,7 +16,7 @@ var (
 // hasWildcard reports whether an unquoted value has a wildcard. The question mark of a URL is none.
 func (g Grammar) hasWildcard(text string) bool {
 	return strings.Contains(text, "*") ||
-		(strings.Contains(text, "?") && (!strings.ContainsAny(text, "/=") || g == Grammar3 && !urlPattern.MatchString(text)))
+		(strings.Contains(text, "?") && (!strings.ContainsAny(text, "/=") || g >= Grammar3 && !urlPattern.MatchString(text)))
 }
 
 func isWordPart(character rune) bool { return IsWordCharacter(character) || unicode.IsMark(character) }
@@ -77,6 +77,10 @@ func SplitGlob(glob string) (fragments []string, wildcards []byte) {
 // Relax returns a filter of OpMatch and OpMatchPrefix that every value with the pattern satisfies. template gives its
 // predicates their field and their rules.
 func (p Pattern) Relax(template Predicate) Filter {
+	const maxSequenceOperands = 8
+	if p.Kind == PatternSequence {
+		p.Operands = p.Operands[:min(len(p.Operands), maxSequenceOperands)]
+	}
 	var operands []Filter
 	for _, operand := range p.Operands {
 		operands = append(operands, operand.Relax(template))

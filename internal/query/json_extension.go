@@ -25,7 +25,7 @@ type jsonPattern struct {
 }
 
 var (
-	patternKindNames         = []string{PatternTerm: "term", PatternOr: "or", PatternNear: "near", PatternBefore: "before"}
+	patternKindNames         = []string{PatternTerm: "term", PatternOr: "or", PatternNear: "near", PatternBefore: "before", PatternSequence: "sequence"}
 	extensionOperatorsByType = map[FieldType][]Operator{
 		Keyword: {OpEqual, OpPrefix, OpPattern, OpIdentical},
 		Text:    {OpMatch, OpMatchPrefix, OpPattern},
@@ -70,7 +70,7 @@ func (j *jsonPattern) convertPattern(depth int) (_ Pattern, isValid bool) {
 	switch pattern.Kind {
 	case PatternTerm:
 		return pattern, len(j.Operands) == 0
-	case PatternOr:
+	case PatternOr, PatternSequence:
 		return pattern, len(j.Operands) > 0
 	default:
 		return pattern, len(j.Operands) == 2

@@ -31,6 +31,9 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 		return texts
 	}
 	texts = appendRegrouped(texts, literal)
+	if t.grammar >= Grammar4 && len(texts) > 1 {
+		t.sequence = buildAmountSequence(literal)
+	}
 	if len(texts) > 1 || isQuoted || t.field == "" {
 		return texts
 	}
@@ -52,15 +55,9 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 // appendRegrouped appends phrase with each combination of the spellings of its amounts. Beyond maxRegroupedCount, the remaining
 // amounts are grouped as the last combined one is. The phrases that spell all amounts alike are always included.
 func appendRegrouped(texts []spelling, phrase spelling) []spelling {
-	joined := spaceGroupsPattern.ReplaceAllStringFunc(phrase.text, func(found string) string {
-		parts := spaceGroupsPattern.FindStringSubmatch(found)
-		return parts[1] + strings.Join(strings.Fields(parts[2]), ",")
-	})
-	words := strings.Fields(joined)
 	phrases := [][]string{nil}
 	var uniformPhrases [4][]string // One for each form of listWordForms.
-	for wordIndex, word := range words {
-		forms := listWordForms(word, wordIndex == len(words)-1)
+	for _, forms := range listPhraseForms(phrase.text) {
 		if len(forms) > 1 && len(phrases)*len(forms) <= maxRegroupedCount {
 			copies := make([][]string, len(phrases)*len(forms))
 			for index := range copies {
@@ -82,6 +79,37 @@ func appendRegrouped(texts []spelling, phrase spelling) []spelling {
 		texts = appendDistinct(texts, spelling{text: strings.Join(regrouped, " "), isPrefix: phrase.isPrefix})
 	}
 	return texts
+}
+
+// buildAmountSequence returns the pattern of every combination of the spellings of the amounts in phrase, or nil if appendRegrouped lists them all.
+func buildAmountSequence(phrase spelling) *Pattern {
+	formsByWord := slices.DeleteFunc(listPhraseForms(phrase.text), func(forms []string) bool { return !strings.ContainsFunc(forms[0], IsWordCharacter) })
+	sequence, combinationCount := &Pattern{Kind: PatternSequence}, 1
+	for index, forms := range formsByWord {
+		combinationCount = min(combinationCount*len(forms), maxRegroupedCount+1)
+		var spellings []spelling
+		for _, form := range forms {
+			spellings = append(spellings, spelling{text: form, isPrefix: phrase.isPrefix && index == len(formsByWord)-1})
+		}
+		word := term{readings: readings{texts: addRepairedSpellings(spellings)}}
+		sequence.Operands = append(sequence.Operands, word.buildTextPattern())
+	}
+	if combinationCount <= maxRegroupedCount {
+		return nil
+	}
+	return sequence
+}
+
+// listPhraseForms returns listWordForms for each word of phrase. A number whose groups are separated by spaces is one word.
+func listPhraseForms(phrase string) (formsByWord [][]string) {
+	words := strings.Fields(spaceGroupsPattern.ReplaceAllStringFunc(phrase, func(found string) string {
+		parts := spaceGroupsPattern.FindStringSubmatch(found)
+		return parts[1] + strings.Join(strings.Fields(parts[2]), ",")
+	}))
+	for index, word := range words {
+		formsByWord = append(formsByWord, listWordForms(word, index == len(words)-1))
+	}
+	return formsByWord
 }
 
 // listWordForms returns word or, if it is an amount, pairs of its ungrouped and its grouped spelling.

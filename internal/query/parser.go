@@ -20,8 +20,10 @@ import (
 //	primary = [ "~" ] [ selector [ "~" ] ] ( "(" or ")" | value { "," value } )
 type parser struct {
 	lexer
-	grammar Grammar
-	terms   []*term
+	// isNewQuery is false for the query of a token. needsGrammar4 is true once a term has a sequence.
+	isNewQuery, needsGrammar4 bool
+	grammar                   Grammar
+	terms                     []*term
 	// termCount also counts the operands of proximity operators, which leave terms.
 	termCount int
 }
@@ -49,6 +51,8 @@ const (
 	Grammar2
 	// Grammar3 has the syntax of Grammar2. It has more readings of a value, and refuses more ambiguous forms.
 	Grammar3
+	// Grammar4 differs from Grammar3 only for a phrase with more amounts than maxRegroupedCount covers.
+	Grammar4
 )
 
 // Parse parses a new query: text in the current grammar, which may also hold pasted lists of addresses. Its error is an *Error.
@@ -60,9 +64,13 @@ func Parse(text string) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := Grammar3.Parse(rewritten.text)
+	p := parser{lexer: lexer{text: rewritten.text}, grammar: Grammar4, isNewQuery: true}
+	parsed, err := p.parseQuery()
 	if err != nil {
 		return nil, rewritten.relocateError(err)
+	}
+	if !p.needsGrammar4 {
+		parsed.grammar = Grammar3
 	}
 	parsed.rewrittenText = rewritten
 	return parsed, nil
@@ -70,10 +78,14 @@ func Parse(text string) (*Query, error) {
 
 // Parse parses the query of a token. Its error is an *Error.
 func (g Grammar) Parse(text string) (*Query, error) {
-	if err := checkCharacters(text); err != nil {
+	p := parser{lexer: lexer{text: text}, grammar: g}
+	return p.parseQuery()
+}
+
+func (p *parser) parseQuery() (*Query, error) {
+	if err := checkCharacters(p.text); err != nil {
 		return nil, err
 	}
-	p := parser{lexer: lexer{text: text}, grammar: g}
 	p.skipSpace()
 	if p.isAtEnd() {
 		return nil, p.fail(0, "query is empty; * matches every row")
@@ -85,7 +97,7 @@ func (g Grammar) Parse(text string) (*Query, error) {
 	if !p.isAtEnd() {
 		return nil, p.fail(p.offset, "unmatched closing parenthesis")
 	}
-	return &Query{rewrittenText: rewrittenText{text: text}, grammar: g, root: root, terms: p.terms}, nil
+	return &Query{rewrittenText: rewrittenText{text: p.text}, grammar: p.grammar, root: root, terms: p.terms}, nil
 }
 
 func checkCharacters(text string) error {
@@ -232,7 +244,7 @@ func (p *parser) parsePrimary(current scope) (node, error) {
 	if err := p.rejectForeignOperator(&current, hasSelector); err != nil {
 		return node{}, err
 	}
-	if p.grammar == Grammar3 {
+	if p.grammar >= Grammar3 {
 		if err := p.rejectAmbiguousWord(hasSelector); err != nil {
 			return node{}, err
 		}
@@ -246,7 +258,7 @@ func (p *parser) acceptTilde(current *scope) {
 	if p.grammar == Grammar1 || !after.accept("~") {
 		return
 	}
-	startsWithDigit := p.grammar == Grammar3 && unicode.IsDigit(after.peekCharacter()) && strings.ContainsFunc(after.peekWord(), unicode.IsLetter)
+	startsWithDigit := p.grammar >= Grammar3 && unicode.IsDigit(after.peekCharacter()) && strings.ContainsFunc(after.peekWord(), unicode.IsLetter)
 	if next := after.peekCharacter(); startsWithDigit || unicode.IsLetter(next) || isQuote(next) || strings.ContainsRune("(*?@", next) {
 		p.lexer = after
 		current.ignoresAccents = true

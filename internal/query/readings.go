@@ -27,6 +27,8 @@ type readings struct {
 	// proximity is set, and replaces the literal, for a term such as a NEAR/5 b. operands lists its terms.
 	proximity *Pattern
 	operands  []*term
+	// sequence is set if texts lacks some combinations of the spellings of a phrase's amounts. It matches all of them.
+	sequence *Pattern
 }
 
 // spelling is one string that satisfies a term.
@@ -125,7 +127,7 @@ func (t *term) listTexts(isQuoted bool) []spelling {
 		return texts
 	}
 	texts := append(t.textStorage[:0], literal)
-	if t.grammar == Grammar3 && t.start == nil {
+	if t.grammar >= Grammar3 && t.start == nil {
 		return t.addNumberSpellings(texts, isQuoted)
 	}
 	if first, _ := utf8.DecodeRuneInString(literal.text); !literal.isPrefix && t.start == nil && (first <= '9' || first >= utf8.RuneSelf) {
@@ -185,6 +187,9 @@ func (t *term) buildTextPattern() Pattern {
 	union := Pattern{Kind: PatternOr}
 	for _, text := range t.texts {
 		union.Operands = append(union.Operands, Pattern{Text: text.toGlob()})
+	}
+	if t.sequence != nil {
+		union.Operands = append(union.Operands, *t.sequence)
 	}
 	if len(union.Operands) == 1 {
 		return union.Operands[0]

@@ -33,7 +33,7 @@ func (p *parser) parseValues(current scope) (node, error) {
 	var operands []node
 	for {
 		valueScope := current
-		if p.grammar == Grammar3 && len(operands) > 0 {
+		if p.grammar >= Grammar3 && len(operands) > 0 {
 			p.acceptTilde(&valueScope)
 		}
 		operand, err := p.parseValue(valueScope, allowsList)
@@ -92,7 +92,7 @@ func (p *parser) parseValue(current scope, allowsList bool) (node, error) {
 		return node{}, p.fail(read.offset, singleQuotesMessage)
 	default:
 		read.followsTilde = current.ignoresAccents && (strings.HasSuffix(p.text[:read.offset], ":~") ||
-			p.grammar == Grammar3 && current.selector.field != "" && p.text[read.offset-1] == '~')
+			p.grammar >= Grammar3 && current.selector.field != "" && p.text[read.offset-1] == '~')
 		read.text, read.isPrefix = strings.CutSuffix(p.readWord(current.selector.field != "", allowsList), "*")
 		if p.offset == read.offset {
 			return node{}, p.fail(read.offset, "missing value before %c", first)
@@ -115,7 +115,7 @@ func (p *parser) readWord(hasField, allowsList bool) string {
 		p.offset += len(timestamp)
 		return timestamp
 	}
-	if p.grammar == Grammar3 {
+	if p.grammar >= Grammar3 {
 		p.offset += len(noBreakGroupsPattern.FindString(rest))
 	}
 	p.offset += len(p.peekWord())
@@ -159,7 +159,7 @@ func isDigit(character byte) bool { return character-'0' <= 9 }
 // addTerm appends the term of Grammar2 that has read as its value.
 func (p *parser) addTerm(current scope, read value) (*term, error) {
 	p.termCount++
-	if p.grammar == Grammar3 && !read.isQuoted && strings.Count(read.text, ",") >= MaxTerms-1 {
+	if p.grammar >= Grammar3 && !read.isQuoted && strings.Count(read.text, ",") >= MaxTerms-1 {
 		return nil, p.fail(read.offset, tooManyTermsMessage, MaxTerms)
 	}
 	if p.termCount > MaxTerms {
@@ -169,6 +169,7 @@ func (p *parser) addTerm(current scope, read value) (*term, error) {
 	parsed.ignoresAccents = current.ignoresAccents
 	parsed.grammar = p.grammar
 	parsed.addReadings(read)
+	p.needsGrammar4 = p.needsGrammar4 || parsed.sequence != nil
 	if parsed.field == "" && !parsed.hasWord {
 		return nil, p.fail(read.offset, noWordMessage, read.text)
 	}

@@ -116,7 +116,7 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 		}
 	}
 	buffer := appendSection(nil, []byte(walkPlan.QueryText))
-	grammarAndOrder := packFlags(walkPlan.Query.GetGrammar() == query.Grammar3)*len(orders) + slices.Index(orders, walkPlan.Order)
+	grammarAndOrder := int(max(walkPlan.Query.GetGrammar(), query.Grammar2)-query.Grammar2)*len(orders) + slices.Index(orders, walkPlan.Order)
 	buffer = appendInteger(buffer, grammarAndOrder<<1|packFlags(walkPlan.HasAllSources))
 	buffer = appendInteger(buffer, len(schemas))
 	for _, schema := range schemas {
@@ -198,7 +198,7 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	}
 	reader := textReader{text: text}
 	walkPlan := &plan.Plan{QueryText: reader.readSection(), IsFormat1: isFormat1}
-	flags := reader.readInteger(2 * len(orders) << 1)
+	flags := reader.readInteger(int(query.Grammar4-query.Grammar1) * len(orders) << 1)
 	walkPlan.Order = orders[flags>>1%len(orders)]
 	walkPlan.HasAllSources = flags&1 != 0
 	schemas := reader.readSchemas()
@@ -209,11 +209,9 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	for index := range walkPlan.Sources {
 		walkPlan.Sources[index].Schema = schemas[reader.readInteger(len(schemas))]
 	}
-	grammar := query.Grammar2
+	grammar := query.Grammar2 + query.Grammar(flags>>1/len(orders))
 	if isFormat1 {
 		grammar = query.Grammar1
-	} else if flags>>1 >= len(orders) {
-		grammar = query.Grammar3
 	}
 	for _, column := range selectColumns(walkPlan) {
 		for index := range walkPlan.Sources {

@@ -71,6 +71,9 @@ func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
 
 // selectVersion returns the earliest format whose nodes bind the query of t as this one does.
 func (t *Token) selectVersion() byte {
+	if t.Plan.Query.GetGrammar() > query.Grammar3 {
+		return maxFormatVersion
+	}
 	for index := range t.Plan.Sources {
 		if slices.ContainsFunc(t.Plan.Sources[index].Schema, query.Field.IsLenientAtSource) {
 			return maxFormatVersion

@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -124,6 +125,12 @@ func (p *textPattern) appendSpans(spans []span, words []byte) []span {
 		for _, operand := range p.operands {
 			spans = operand.appendSpans(spans, words)
 		}
+	case query.PatternSequence:
+		matches := p.operands[0].appendSpans(nil, words)
+		for index := 1; index < len(p.operands) && len(matches) > 0; index++ {
+			matches = joinAdjacentSpans(matches, p.operands[index].appendSpans(nil, words))
+		}
+		spans = append(spans, matches...)
 	default:
 		if left := p.operands[0].appendSpans(nil, words); len(left) > 0 {
 			right := p.operands[1].appendSpans(nil, words)
@@ -133,6 +140,21 @@ func (p *textPattern) appendSpans(spans []span, words []byte) []span {
 		}
 	}
 	return spans
+}
+
+// joinAdjacentSpans returns the distinct spans that consist of one of heads and, directly after it, one of tails.
+func joinAdjacentSpans(heads, tails []span) []span {
+	lastsByFirst := map[int][]int{}
+	for _, tail := range tails {
+		lastsByFirst[tail.first] = append(lastsByFirst[tail.first], tail.last)
+	}
+	joined := map[span]bool{}
+	for _, head := range heads {
+		for _, last := range lastsByFirst[head.last+1] {
+			joined[span{first: head.first, last: last}] = true
+		}
+	}
+	return slices.Collect(maps.Keys(joined))
 }
 
 // appendNearSpans appends each of candidates that has one of partners before or after it, with at most distance words

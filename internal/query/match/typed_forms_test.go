@@ -92,8 +92,12 @@ func TestAmountsOfAPhraseAreGroupedIndependently(t *testing.T) {
 }
 
 func TestFourAmountsOfAPhraseAreGroupedIndependently(t *testing.T) {
-	knownbug.Run(t, "1003 1,004", func(t *testing.T) {
-		checkTypedForms(t, true, map[string][]string{`"1001 1002 1003 1004"`: {"1001 1002 1003 1,004"}})
+	checkTypedForms(t, true, map[string][]string{
+		`"1001 1002 1003 1004"`: {"1001 1002 1003 1,004", "1001 1001 1002 1,003 1004"}, `"1001.00 - 1002.00 / 1003.00 EU"*`: {"1,001 1002.00 1,003.00 EUR"},
+		`~"1001 1002 1003 1004 zurich" NEAR/1 paid`: {"1001 1002 1003 1,004 Zürich was paid"}, `"1001 1002 1003 円 1004"`: {"1001 1002 1003円1,004"},
+	})
+	checkTypedForms(t, false, map[string][]string{
+		`"1001 1002 1003 1004"`: {"1001 1002 1003 x 1,004", "1001 1002 1,004 1003", "1001 1002 1003 1,0045"}, `"4111 1111 1111 1111"`: {"4111 1111 1111"},
 	})
 }
 
@@ -138,7 +142,8 @@ func TestOnlyANewWalkFiltersLeniently(t *testing.T) {
 		for isNew, schema := range map[bool]query.Schema{false: declared, true: enabled} {
 			filter, err := query.DecodeGatewayFilter(parsed.Bind(schema).AppendJSON(nil), declared)
 			require.NoError(t, err)
-			require.Equal(t, parsed.Bind(schema), filter)
+			pushed, _ := query.Split(filter, func(*query.Predicate) query.Pushdown { return query.PushdownInexact }, false)
+			assert.Equal(t, isNew, pushed.Predicate.IsLenientAtSource, text)
 			assert.Equal(t, isNew, Compile(filter).Match(&row), text)
 		}
 	}

@@ -3,6 +3,6 @@
 - **Found by:** an independent test of the fixes to queries and stores.
 - **How it showed:** `NOT closed<2020-01-01` lost a document with `closed: [null]`.
 - **Cause:** Only a single null was recognized.
-- **Fix:** An array of nulls is a missing value. It stays open for a null beside a time: the doc values are sorted, and only the cluster can parse the `null_value` to say which of them it is.
+- **Fix:** The connector removes the `null_value` once for each null. If it cannot parse that value, the row holds the array in `unparsed_values`.
 - **Cost:** None.
-- **Test:** `TestIrregularDocuments/ArrayOfNulls`; `TestNullBesideATimeIsNoTime` is expected to fail
+- **Test:** `TestIrregularDocuments/ArrayOfNulls`, `TestNullBesideATimeIsNoTime`

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
 	"github.com/fedsearch/fedsearch/internal/source/store"
@@ -42,9 +44,9 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	if err != nil {
 		return nil, err
 	}
-	var addHits func(int, *scan.Definition, *api.SourceExplanation)
-	if request.Count {
-		addHits = func(index int, definition *scan.Definition, entry *api.SourceExplanation) {
+	addHits := func(index int, definition *scan.Definition, entry *api.SourceExplanation) {
+		removeUnpushedPredicates(ctx, definition, entry)
+		if request.Count {
 			current.countHits(ctx, index, definition, entry)
 		}
 	}
@@ -152,6 +154,25 @@ func (w *openedWalk) explainOtherSources() []api.SourceExplanation {
 		entries = append(entries, entry)
 	}
 	return entries
+}
+
+// removeUnpushedPredicates removes from entry what the connector does not send. If the source does not answer, the planned filter remains.
+func removeUnpushedPredicates(ctx context.Context, definition *scan.Definition, entry *api.SourceExplanation) {
+	const timeout = 2 * time.Second
+	explainer, canExplain := source.As[source.PushdownExplainer](definition.Connector)
+	if !canExplain || entry.PushedFilter == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if isPushed, err := explainer.LoadPushdownTest(ctx); err == nil {
+		entry.PushedFilter = definition.Pushed.MapPredicates(func(leaf query.Filter) query.Filter {
+			if isPushed(leaf.Predicate) {
+				return leaf
+			}
+			return query.NewConstant(true) // No inexact predicate lies under a NOT.
+		}).String()
+	}
 }
 
 // countHits sets the hit count of entry, if the source can count the matches or the walk has. It is never extrapolated from

@@ -33,6 +33,12 @@ type PredicateClassifier interface {
 	ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 }
 
+// PushdownExplainer is implemented by a connector that omits some inexact predicates, depending on the state of its server.
+type PushdownExplainer interface {
+	// LoadPushdownTest returns a function that is false for those predicates.
+	LoadPushdownTest(ctx context.Context) (isPushed func(*query.Predicate) bool, err error)
+}
+
 // Counter is implemented by a connector that can count the rows that match a pushed filter.
 type Counter interface {
 	// CountRows returns errors.ErrUnsupported if this source gives no count.

@@ -46,7 +46,7 @@ type dateField struct {
 	path, nestedPath                string
 	hasMilliseconds, hasNanoseconds bool
 	// Each of these is true if it holds for some index.
-	lacksIndex, lacksDocValues, hasOtherNestedPath bool
+	lacksIndex, lacksDocValues, hasOtherNestedPath, ignoresMalformed bool
 }
 
 // describeDate returns nil if no index maps path, or one maps it as another type.
@@ -65,6 +65,7 @@ func describeDate(indexes []indexDescription, path string) (date *dateField) {
 		date.hasNanoseconds = date.hasNanoseconds || found.Type == "date_nanos"
 		date.lacksIndex = date.lacksIndex || isFalse(found.Index)
 		date.lacksDocValues = date.lacksDocValues || isFalse(found.DocValues)
+		date.ignoresMalformed = date.ignoresMalformed || found.IgnoreMalformed || index.Settings.Index.Mapping.IgnoreMalformed
 		date.hasOtherNestedPath = date.hasOtherNestedPath || nestedPath != date.nestedPath
 	}
 	return date
@@ -92,6 +93,18 @@ func (d *dateField) isSortable() bool {
 
 // hasDocValues is true if a hit can show the doc values. Those of a nested object belong to other documents.
 func (d *dateField) hasDocValues() bool { return d.isSortable() && d.nestedPath == "" }
+
+// buildInnerHitsClause asks for the earliest times of a nested date, or is nil. The cluster returns no "fields" for a path with a malformed value.
+func (d *dateField) buildInnerHitsClause() object {
+	const maxInnerResultWindow = 100 // The default of index.max_inner_result_window.
+	if !d.ignoresMalformed || !d.isSortable() {
+		return nil
+	}
+	return object{"nested": object{"path": d.nestedPath, "ignore_unmapped": true, "query": object{"exists": object{"field": d.path}}, "inner_hits": object{
+		"name": d.path, "size": maxInnerResultWindow, "_source": false, "sort": object{d.path: object{"order": "asc", "unmapped_type": "date"}},
+		"docvalue_fields": []object{{"field": d.path, "format": timeFormat}},
+	}}}
+}
 
 // clampTime replaces a year with a sign, which RFC 3339 lacks, by the nearest time that it has.
 func clampTime(value json.RawMessage) json.RawMessage {

@@ -28,11 +28,21 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 		findings = append(findings, source.Finding{Message: fmt.Sprintf(format, arguments...)})
 	}
 	for _, member := range c.members {
-		if member.fieldType != 0 && !m.isSearchable(member.path, member.fieldType) {
+		switch {
+		case member.fieldType == 0:
+		case !m.isSearchable(member.path, member.fieldType):
 			warn("a search on field %q reads every document, because %q is not %s in every index",
 				member.name, member.path, requiredMappingByFieldType[member.fieldType])
-		} else if member.fieldType != 0 && m.mayBeMappedLate[member.path] {
+		case m.mayBeMappedLate[member.path]:
 			warn("a search on field %q reads every document that lacks %q, because an index sets \"dynamic\"", member.name, member.path)
+		case c.mayBeUnindexed(m, member.path, member.fieldType):
+			count, err := c.countDocuments(ctx, appendMissingClause(nil, member.path, member.path, true)[0])
+			if err != nil {
+				return append(findings, source.Finding{IsFault: true, Message: err.Error()})
+			}
+			if count > int64(c.capabilities.MaxPageSize) {
+				warn("a search on field %q reads the %d documents that lack %q; set trust_ignore_above if its ignore_above was never raised", member.name, count, member.path)
+			}
 		}
 	}
 	if path := c.findPath(source.TimeField); c.capabilities.Sortable && !m.dateByPath[path].isSortable() {

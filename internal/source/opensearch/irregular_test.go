@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
@@ -154,24 +155,35 @@ func checkMappedSearch(t *testing.T, fieldType, value, text string, mappings ...
 }
 
 func TestKeywordIndexedUnderALowerIgnoreAboveMatches(t *testing.T) {
+	checkMappedSearch(t, "keyword", `"kickback"`, "value:kickback", `{"type": "keyword", "ignore_above": 5}`, `{"type": "keyword"}`)
+}
+
+func TestArrayElementIndexedUnderALowerIgnoreAboveMatches(t *testing.T) {
 	knownbug.Run(t, `Messages:\s+value:kickback`, func(t *testing.T) {
-		checkMappedSearch(t, "keyword", `"kickback"`, "value:kickback", `{"type": "keyword", "ignore_above": 5}`, `{"type": "keyword"}`)
+		checkMappedSearch(t, "keyword", `["a", "kickback"]`, "value:kickback", `{"type": "keyword", "ignore_above": 5}`, `{"type": "keyword"}`)
 	})
 }
 
 func TestNullBesideATimeIsNoTime(t *testing.T) {
-	knownbug.Run(t, `Messages:\s+NOT value<2020`, func(t *testing.T) {
-		checkMappedSearch(t, "time", `[null, "2024-03-01"]`, "NOT value<2020-01-01", `{"type": "date", "null_value": "1970-01-01"}`)
-	})
+	f := fixture{testserver.StartOpenSearch(t)}
+	for index, options := range []string{`"1970-01-01"`, `"1970-01-01", "doc_values": false`, `"01/01/1970", "format": "dd/MM/yyyy||date"`} {
+		name := fmt.Sprint("nulls", index)
+		f.createIndex(t, name, `"value": {"type": "date", "null_value": `+options+`}`,
+			`{"id": 1, "value": [null, "2024-03-01"]}`, `{"id": 2, "value": [null, "1970-01-01", null]}`)
+		connector := f.newSubject(t, "id_field: id\nfields: {value: {type: time}}\nindex: "+name).OpenConnector(t)
+		conformance.CheckSearches(t, connector, map[string]string{"NOT value<2020-01-01": "1", "value<2020-01-01": "2", "value:2024-03-01": "1"})
+	}
 }
 
 func TestExplanationOmitsAConditionThatIsNotPushed(t *testing.T) {
-	knownbug.Run(t, "Should be empty, but was body:zebra", func(t *testing.T) {
-		f := fixture{testserver.StartOpenSearch(t)}
-		f.createIndex(t, "stemmed", `"body": {"type": "text", "analyzer": "english"}`, `{"id": 1}`)
-		subject := f.newSubject(t, "index: stemmed\nid_field: id\nfields: {body: {type: text}}")
-		assert.Empty(t, conformance.ExplainQuery(t, subject, "zebra").PushedFilter)
-	})
+	f := fixture{testserver.StartOpenSearch(t)}
+	f.createIndex(t, "stemmed", `"body": {"type": "text", "analyzer": "english"}`, `{"id": 1}`)
+	subject := f.newSubject(t, "index: stemmed\nid_field: id\nfields: {body: {type: text}}")
+	opened := subject.OpenConnector(t)
+	conformance.CheckSearches(t, opened, map[string]string{"*": "1"})
+	subject.Open = func(*config.Source, source.Environment) (source.Connector, error) { return opened, nil }
+	assert.Empty(t, conformance.ExplainQuery(t, subject, "zebra").PushedFilter)
+	assert.Equal(t, "id:1", conformance.ExplainQuery(t, subject, "zebra id:1").PushedFilter)
 }
 
 const (
@@ -197,10 +209,12 @@ func (f fixture) testNestedTimeOrder(t *testing.T) {
 }
 
 func TestNestedTimeBesideAMalformedOneIsShown(t *testing.T) {
-	knownbug.Run(t, `"" does not contain "2024-03-01"`, func(t *testing.T) {
-		f := fixture{testserver.StartOpenSearch(t)}
-		f.createIndex(t, "nested", nestedTimeProperties, `{"id": 1, "events": [{"at": "2024-03-01"}, {"at": "n/a"}]}`)
-		rows := conformance.ReadRows(t, f.newSubject(t, nestedTimeKeys).OpenConnector(t), source.PageRequest{})
-		assert.Contains(t, string(rows[0].GetValue("time")), "2024-03-01")
-	})
+	f := fixture{testserver.StartOpenSearch(t)}
+	f.createIndex(t, "nested", nestedTimeProperties, `{"id": 1, "events": [{"at": "2024-03-01"}, {"at": "n/a"}]}`, `{"id": 2}`,
+		`{"id": 3, "events": [{"at": "2024-02-01"}]}`, `{"id": 4, "events": [{"at": "2024-01-01 08:00"}, {"at": "2024-04-01"}]}`, `{"id": 5, "events": {"at": "n/a"}}`)
+	rows := conformance.ReadRows(t, f.newSubject(t, nestedTimeKeys).OpenConnector(t), source.PageRequest{})
+	assert.Contains(t, string(rows[0].GetValue("time")), "2024-03-01")
+	connector := f.newSubject(t, nestedTimeKeys).OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"time<2024-01-15": "1 4 5", "unsearchable:true": "1 4 5"})
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2024-02-15"}, []string{"1", "4"})
 }

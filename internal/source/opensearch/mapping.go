@@ -27,7 +27,7 @@ const (
 	maxMappingAge = time.Minute
 
 	mappingParameters = "expand_wildcards=all&filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid," +
-		"*.settings.index.mapping.ignore_above,*.settings.index.mode,*.settings.index.max_result_window"
+		"*.settings.index.mapping.ignore_above,*.settings.index.mapping.ignore_malformed,*.settings.index.mode,*.settings.index.max_result_window"
 
 	// logsIgnoreAbove is the default of index.mapping.ignore_above in Elasticsearch's index mode logsdb.
 	logsIgnoreAbove = 8191
@@ -35,13 +35,15 @@ const (
 
 // property is the part of a field's mapping that decides what a query on it matches.
 type property struct {
-	Type        string          `json:"type"`
-	Analyzer    string          `json:"analyzer"`
-	Normalizer  string          `json:"normalizer"`
-	IgnoreAbove *int            `json:"ignore_above"`
-	Index       *bool           `json:"index"`
-	Value       json.RawMessage `json:"value"`
-	DocValues   *bool           `json:"doc_values"`
+	Type            string          `json:"type"`
+	Analyzer        string          `json:"analyzer"`
+	Normalizer      string          `json:"normalizer"`
+	IgnoreAbove     *int            `json:"ignore_above"`
+	Index           *bool           `json:"index"`
+	Value           json.RawMessage `json:"value"`
+	NullValue       json.RawMessage `json:"null_value"`
+	IgnoreMalformed bool            `json:"ignore_malformed"`
+	DocValues       *bool           `json:"doc_values"`
 	// Derived and Runtime are what OpenSearch and Elasticsearch call the fields that a script computes.
 	Derived    map[string]json.RawMessage `json:"derived"`
 	Runtime    map[string]json.RawMessage `json:"runtime"`
@@ -62,7 +64,8 @@ type indexDescription struct {
 			} `json:"analysis"`
 			Mapping struct {
 				// IgnoreAbove is a number in quotes.
-				IgnoreAbove json.Number `json:"ignore_above"`
+				IgnoreAbove     json.Number `json:"ignore_above"`
+				IgnoreMalformed bool        `json:"ignore_malformed,string"`
 			} `json:"mapping"`
 			Mode            string `json:"mode"`
 			MaxResultWindow int    `json:"max_result_window,string"`
@@ -93,6 +96,8 @@ type mapping struct {
 	computedPaths map[string]bool
 	// constants holds the value of each constant_keyword, by index name and path.
 	constants map[[2]string]json.RawMessage
+	// nullValues holds the null_value of each date in the same way.
+	nullValues map[[2]string]json.RawMessage
 	// mayBeMappedLate holds the paths that some index may have accepted in documents before it mapped them.
 	mayBeMappedLate map[string]bool
 	// indexNames lists the indexes that had a mapping.
@@ -164,6 +169,7 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 		constants: map[[2]string]json.RawMessage{}, sortPath: c.options.IDField, compareIDs: strings.Compare, loadTime: time.Now(),
 	}
 	m.mayBeMappedLate = map[string]bool{}
+	m.nullValues = map[[2]string]json.RawMessage{}
 	m.indexNames = slices.DeleteFunc(slices.Sorted(maps.Keys(indexByName)), func(name string) bool { return indexByName[name].isEmpty() })
 	m.maxResultWindow = maxResultWindow
 	for _, index := range indexes {
@@ -186,6 +192,11 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 		m.mayBeMappedLate[member.path] = slices.ContainsFunc(indexes, func(index indexDescription) bool { return index.hasDynamicSetting(member.path) })
 		if member.fieldType == query.Time {
 			m.dateByPath[member.path] = describeDate(indexes, member.path)
+			for name, index := range indexByName {
+				if found, _ := index.findProperty(member.path); found.NullValue != nil {
+					m.nullValues[[2]string{name, member.path}] = found.NullValue
+				}
+			}
 		}
 		if date := m.getDate(member); member.name == "id" || (date != nil && date.hasDocValues()) {
 			continue

@@ -56,6 +56,8 @@ type options struct {
 	RegexpQueries bool `yaml:"regexp_queries"`
 	// SourceFiltering has the cluster send only the members of a row, which saves bytes where documents hold much else. See filteringMode.
 	SourceFiltering bool `yaml:"source_filtering"`
+	// TrustIgnoreAbove declares that no document was indexed under a lower ignore_above than the mapping has.
+	TrustIgnoreAbove bool `yaml:"trust_ignore_above"`
 }
 
 // member is one member of a row, other than its id.

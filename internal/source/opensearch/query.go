@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -35,15 +36,32 @@ type queryBuilder struct {
 	// fragmentsByRegexp is keyed by fragmentRegexps.joined.
 	fragmentsByRegexp                     map[string]*fragmentRegexps
 	lenientWordCount, fragmentClauseCount int
+	// searchesKeywordWords holds the text paths that are searched in place of a keyword.
+	searchesKeywordWords map[string]bool
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
 }
 
-func (c *connector) buildQuery(m *mapping, filter query.Filter, isFormat1 bool) object {
-	builder := &queryBuilder{
+func (c *connector) newQueryBuilder(m *mapping, filter query.Filter, isFormat1 bool) *queryBuilder {
+	return &queryBuilder{
 		connector: c, mapping: m, isFormat1: isFormat1, fragmentsByRegexp: map[string]*fragmentRegexps{}, lenientWordCount: countLenientWords(filter),
+		searchesKeywordWords: map[string]bool{},
 	}
-	if clause := builder.buildWithUnindexed(filter); clause != nil {
+}
+
+func (c *connector) LoadPushdownTest(ctx context.Context) (isPushed func(*query.Predicate) bool, err error) {
+	m, err := c.getMapping(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return func(predicate *query.Predicate) bool {
+		filter := query.NewFilter(*predicate)
+		return !isMatchAll(c.newQueryBuilder(m, filter, false).buildClause(filter))
+	}, nil
+}
+
+func (c *connector) buildQuery(m *mapping, filter query.Filter, isFormat1 bool) object {
+	if clause := c.newQueryBuilder(m, filter, isFormat1).buildWithUnindexed(filter); clause != nil {
 		return clause
 	}
 	return object{"match_all": object{}}

@@ -59,6 +59,8 @@ type hit struct {
 	Fields  map[string][]json.RawMessage `json:"fields"`
 	Ignored []string                     `json:"_ignored"`
 	Sort    []json.RawMessage            `json:"sort"`
+	// InnerHits holds the nested objects that have a time, by its path.
+	InnerHits map[string]struct{ Hits struct{ Hits []hit } } `json:"inner_hits"`
 }
 
 // hitBody bounds the bytes of each hit of a reply, and charges memory for the largest.

@@ -2,6 +2,8 @@ package opensearch
 
 import (
 	"encoding/json"
+	"maps"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -85,6 +87,7 @@ func (c *connector) selectMembers(request source.PageRequest) []member {
 func (c *connector) addProjection(body object, m *mapping, request source.PageRequest, filtersSource bool) {
 	var paths []string
 	var docValues, fields []object
+	innerHitsByPath := map[string]object{}
 	readsSource := false // Filtering _source rewrites its numbers, which only a date is safe from.
 	for _, member := range c.selectMembers(request) {
 		paths, readsSource = append(paths, member.path), readsSource || m.getDate(member) == nil
@@ -95,7 +98,13 @@ func (c *connector) addProjection(body object, m *mapping, request source.PageRe
 			docValues = append(docValues, object{"field": member.path, "format": timeFormat})
 		case date != nil:
 			fields = append(fields, object{"field": member.path, "format": timeFormat})
+			if clause := date.buildInnerHitsClause(); clause != nil {
+				innerHitsByPath[member.path] = clause
+			}
 		}
+	}
+	if len(innerHitsByPath) > 0 {
+		body["query"] = object{"bool": object{"filter": body["query"], "should": slices.Collect(maps.Values(innerHitsByPath))}}
 	}
 	if docValues != nil {
 		body["docvalue_fields"] = docValues

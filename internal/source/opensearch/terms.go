@@ -54,6 +54,7 @@ func (b *queryBuilder) buildKeywordWordsClause(textPath string, keywords []*quer
 	if textPath == "" {
 		return nil
 	}
+	b.searchesKeywordWords[textPath] = true
 	phrases := make([]*query.Predicate, len(keywords))
 	for index, keyword := range keywords {
 		phrases[index] = &query.Predicate{Type: query.Text, Operator: query.OpMatch, Value: keyword.Value}

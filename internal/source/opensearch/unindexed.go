@@ -49,18 +49,33 @@ func (b *queryBuilder) buildWithUnindexed(filter query.Filter) object {
 func (b *queryBuilder) appendUnindexedClause(clauses []object, name string) []object {
 	declared, _ := b.connector.capabilities.Schema.Find(name)
 	path := b.connector.findPath(name)
-	indexedPath := path
+	mayBeUnindexed := b.connector.mayBeUnindexed(b.mapping, path, declared.Type)
 	switch field := b.mapping.fieldByPath[path]; {
 	case !b.mapping.isSearchable(path, declared.Type):
 		return clauses
 	case declared.Type == query.Keyword:
-		indexedPath = field.keywordPath
+		if b.searchesKeywordWords[field.textPath] {
+			clauses = appendMissingClause(clauses, path, field.textPath, mayBeUnindexed)
+		}
+		return appendMissingClause(clauses, path, field.keywordPath, mayBeUnindexed)
 	case declared.Type == query.Text:
-		indexedPath = field.textPath
+		return appendMissingClause(clauses, path, field.textPath, mayBeUnindexed)
+	default:
+		return appendMissingClause(clauses, path, path, mayBeUnindexed)
 	}
+}
+
+// mayBeUnindexed reports whether a document can hold path although an exists query does not find it. A keyword may have had a lower
+// ignore_above, of which the cluster keeps no record.
+func (c *connector) mayBeUnindexed(m *mapping, path string, fieldType query.FieldType) bool {
+	return m.mayBeMappedLate[path] || fieldType == query.Keyword && m.fieldByPath[path].typeName == "keyword" && !c.options.TrustIgnoreAbove
+}
+
+// appendMissingClause appends a clause for the documents that may hold path, and have no value in indexedPath.
+func appendMissingClause(clauses []object, path, indexedPath string, mayBeUnindexed bool) []object {
 	conditions := object{"must_not": object{"exists": object{"field": indexedPath}}}
 	switch {
-	case b.mapping.mayBeMappedLate[path]:
+	case mayBeUnindexed:
 	case indexedPath != path: // A multi-field can be added at any time.
 		conditions["filter"] = object{"exists": object{"field": path}}
 	default:

@@ -22,16 +22,14 @@ func (r *hitReader) addMember(member member, current *hit) {
 	}
 	stored := joinValues(values)
 	if r.mapping.getDate(member) != nil {
-		values = current.Fields[member.path]
+		values = current.listTimes(member.path)
+		isUnparsed := slices.Contains(current.Ignored, member.path) || current.Fields[member.path] == nil
 		// The cluster indexes a null as the mapping's null_value. Only the time by which it sorts must show that.
-		if len(values) > 0 && onlyNullsPattern.Match(stored) && member.name != source.TimeField {
-			values = nil
-		}
-		for index, value := range values {
-			values[index] = clampTime(value)
+		if member.name != source.TimeField {
+			values = removeNullValues(values, stored, r.mapping.nullValues[[2]string{current.Index, member.path}])
 		}
 		// The cluster has not parsed a value that ignore_malformed dropped, or one in an index that does not map the path.
-		if (len(values) == 0 || slices.Contains(current.Ignored, member.path)) && !isBlank(stored) {
+		if (len(values) == 0 || isUnparsed) && !isBlank(stored) {
 			r.builder.AddUnreadableValue(member.name, member.fieldType, stored)
 			r.builder.AddUnparsedValue(member.name, stored)
 		}
@@ -46,6 +44,48 @@ func (r *hitReader) addMember(member member, current *hit) {
 	if len(values) > 0 {
 		r.builder.AddMember(member.name, joinValues(values))
 	}
+}
+
+// listTimes returns the values of the date at path, as the cluster has parsed them.
+func (h *hit) listTimes(path string) []json.RawMessage {
+	values := slices.Clone(h.Fields[path])
+	if values == nil {
+		for _, nested := range h.InnerHits[path].Hits.Hits {
+			values = append(values, nested.Fields[path]...)
+		}
+	}
+	for index, value := range values {
+		values[index] = clampTime(value)
+	}
+	return values
+}
+
+// stringOrNullPattern finds the nulls of a JSON text, and the strings, which may contain that word.
+var stringOrNullPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|null`)
+
+// removeNullValues removes nullValue from times once for each null in stored. It returns nil if that time is not among them, as in a custom date format.
+func removeNullValues(times []json.RawMessage, stored []byte, nullValue json.RawMessage) []json.RawMessage {
+	if onlyNullsPattern.Match(stored) {
+		return nil
+	}
+	if nullValue == nil {
+		return times
+	}
+	nullTime, isParsed, _ := record.ParseTimeValue(bytes.Trim(nullValue, `"`))
+	for _, element := range stringOrNullPattern.FindAll(stored, -1) {
+		if element[0] == '"' {
+			continue
+		}
+		index := slices.IndexFunc(times, func(value json.RawMessage) bool {
+			parsed, _ := record.ParseTime(bytes.Trim(value, `"`))
+			return isParsed && parsed.Equal(nullTime)
+		})
+		if index < 0 {
+			return nil
+		}
+		times = slices.Delete(times, index, index+1)
+	}
+	return times
 }
 
 func isBlank(value []byte) bool {

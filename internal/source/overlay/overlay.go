@@ -106,6 +106,18 @@ func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 	return classifier.ClassifyPredicate(c.translateFilter(query.NewFilter(*predicate)).Predicate)
 }
 
+func (c *connector) LoadPushdownTest(ctx context.Context) (func(*query.Predicate) bool, error) {
+	explainer, canExplain := source.As[source.PushdownExplainer](c.Connector)
+	if !canExplain {
+		return nil, errors.ErrUnsupported
+	}
+	isPushed, err := explainer.LoadPushdownTest(ctx)
+	return func(predicate *query.Predicate) bool {
+		inner := c.translateFilter(query.NewFilter(*predicate))
+		return inner.Kind != query.KindPredicate || isPushed(inner.Predicate)
+	}, err
+}
+
 func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	request.Filter, request.Residual = c.translateFilter(request.Filter), c.translateFilter(request.Residual)
 	if request.Filter.Kind == query.KindFalse || request.Residual.Kind == query.KindFalse {

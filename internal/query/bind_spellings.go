@@ -23,7 +23,7 @@ func (f Field) IsLenientAtSource() bool { return f.Traits&TraitLenientAtSource !
 // engine does so in the schema that it stores in the token of a new walk. Older tokens lack the trait, and so keep their rows.
 func (s Schema) EnableLenientFilters() {
 	for index, field := range s {
-		if field.Traits&TraitLenientFilter != 0 && !field.isLenient() && (field.Type == Text || field.isParticipant()) {
+		if field.Traits&TraitLenientFilter != 0 && field.Pushdown != PushdownNone && (field.Type != Keyword || field.isParticipant()) {
 			s[index].Traits |= TraitLenientAtSource
 		}
 	}

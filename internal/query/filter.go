@@ -65,6 +65,7 @@ type Predicate struct {
 	// Name <address>. A time or number that still cannot be read then satisfies both the predicate and its negation.
 	IsLenient bool
 	// IsLenientAtSource is true if a keyword or text IsLenient although its field has pushdown, so that the connector must widen its filter.
+	// For a time it means that the source must not round the value.
 	IsLenientAtSource bool
 	// IgnoresAccents is true if a keyword or text is compared after fold.RemoveAccents.
 	IgnoresAccents bool

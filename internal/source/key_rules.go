@@ -10,3 +10,7 @@ const (
 	KeyRulesFormat3 KeyRules = "format3"
 	KeyRulesFormat1 KeyRules = "format1"
 )
+
+// KeyRulesTruncatedTime is KeyRulesCurrent, except that PostgreSQL truncates a text time instead of rounding it. Only a source whose
+// time has query.TraitLenientAtSource gets it.
+const KeyRulesTruncatedTime KeyRules = "truncated_time"

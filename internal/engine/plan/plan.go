@@ -207,6 +207,8 @@ func (p *Plan) getKeyRules(planned *Source) source.KeyRules {
 		return source.KeyRulesFormat1
 	case !planned.PinsSettings:
 		return source.KeyRulesFormat3
+	case slices.ContainsFunc(planned.Schema, func(field query.Field) bool { return field.Type == query.Time && field.IsLenientAtSource() }):
+		return source.KeyRulesTruncatedTime
 	}
 	return source.KeyRulesCurrent
 }

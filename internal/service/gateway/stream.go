@@ -60,7 +60,7 @@ func (x *exchange) defineStream() error {
 func applyGrammar1(filter query.Filter) query.Filter {
 	return filter.MapPredicates(func(leaf query.Filter) query.Filter {
 		strict := *leaf.Predicate
-		strict.IsLenient = false
+		strict.IsLenient, strict.IsLenientAtSource = false, false
 		return query.NewFilter(strict)
 	})
 }

@@ -115,7 +115,9 @@ func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicat
 // buildFormat1TextClause looks for the first words of predicate, as long as the search may have more expressions.
 func (b *queryBuilder) buildFormat1TextClause(path string, predicate *query.Predicate) object {
 	const maxFormat1WordCount, maxFormat1RegexpCount = 3, 32
-	expressions := listTermRegexps(predicate, nil)
+	strict := *predicate
+	strict.IsLenientAtSource = false
+	expressions := listTermRegexps(&strict, nil)
 	expressions = expressions[:min(len(expressions), maxFormat1WordCount, maxFormat1RegexpCount-b.regexpCount)]
 	b.regexpCount += len(expressions)
 	return buildOr(append(buildRegexpClauses(path, longTermRegexp, irregularTermRegexp), buildAnd(buildRegexpClauses(path, expressions...)))...)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/source/keyset"
@@ -110,7 +111,7 @@ func (f fixture) openCorpus(t testing.TB) source.Connector {
 	return f.newSubject(t, "index: corpus\nid_field: id\n"+testserver.CorpusFieldsYAML).OpenConnector(t)
 }
 
-// testTermLists expects the cluster to return the matches and no other row.
+// testTermLists expects the cluster to return the matches and no other row, except the few whose terms could be fragments of a split word.
 func (f fixture) testTermLists(t *testing.T) {
 	rows, terms := testserver.GenerateCorpus(0, 1000), testserver.ListRareTerms()
 	rows[7].Text += " " + terms[198] + " " + strings.ToUpper(terms[199])
@@ -123,6 +124,12 @@ func (f fixture) testTermLists(t *testing.T) {
 			operands[index] = fmt.Sprintf(format, terms[index], terms[index+1])
 		}
 		request := conformance.NewRequest(t, connector, strings.Join(operands, " OR "))
+		assert.Equal(t, []string{"7"}, conformance.SearchIDs(t, connector, strings.Join(operands, " OR ")), format)
+		assert.Less(t, len(conformance.ReadRows(t, connector, request)), len(rows)/50, format)
+		request.Filter = request.Filter.MapPredicates(func(leaf query.Filter) query.Filter {
+			leaf.Predicate.IsLenientAtSource = false
+			return leaf
+		})
 		assert.Equal(t, []string{"7"}, conformance.ListIDs(conformance.ReadRows(t, connector, request)), format)
 	}
 	request := conformance.NewRequest(t, connector, "zebra")

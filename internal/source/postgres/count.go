@@ -34,11 +34,14 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 		if err != nil {
 			return api.HitCount{}, err
 		}
+		t := s.table.selectTimeRule(s.table.hasPredicate(filter, func(predicate *query.Predicate) bool {
+			return predicate.Type == query.Time && predicate.IsLenientAtSource
+		}))
 		var results [][]byte
 		err = s.execute(ctx, func(values [][]byte) error {
 			results = append(results, append([]byte(nil), values[0]...))
 			return nil
-		}, append(s.table.buildCountStatements(indexes, filter), s.table.verification)...)
+		}, append(t.buildCountStatements(indexes, filter), s.table.verification)...)
 		if err != nil {
 			return api.HitCount{}, err
 		}

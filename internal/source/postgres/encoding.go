@@ -10,8 +10,21 @@ import (
 // A server that is not in UTF-8 fails a statement on a byte that has no Unicode character, and on a JSON escape that has no
 // character in its encoding. Statements therefore mask both, and rowReader unmasks them.
 
-// undefinedBytesByEncoding holds, as the content of a bracket expression, the bytes that a single-byte encoding cannot convert.
+// undefinedBytesByEncoding holds, as the content of a bracket expression, the codes that an encoding cannot convert. It lacks
+// the four-byte codes of EUC_TW, which exceed the greatest character of an expression.
 var undefinedBytesByEncoding = map[string]string{
+	"EUC_JP": `\xa2af-\xa2b9\xa2c2-\xa2c9\xa2d1-\xa2db\xa2eb-\xa2f1\xa2fa-\xa2fd\xa3a1-\xa3af\xa3ba-\xa3c0\xa3db-\xa3e0\xa3fb-\xa3fe` +
+		`\xa4f4-\xa4fe\xa5f7-\xa5fe\xa6b9-\xa6c0\xa6d9-\xa6fe\xa7c2-\xa7d0\xa7f2-\xa7fe\xa8c1-\xacfe\xadbf\xadd7-\xadde\xadfd-\xaffe` +
+		`\xcfd4-\xcffe\xf4a7-\x8fa2ae\x8fa2b7\x8fa2ba-\x8fa2c1\x8fa2c5-\x8fa2ea\x8fa2f2-\x8fa6e0\x8fa6e6\x8fa6e8\x8fa6eb\x8fa6ed-\x8fa6f0` +
+		`\x8fa6fd-\x8fa7c1\x8fa7cf-\x8fa7f1\x8fa8a1-\x8fa8fe\x8fa9a3\x8fa9a5\x8fa9a7\x8fa9aa\x8fa9ae\x8fa9b1-\x8fa9c0\x8fa9d1-\x8fa9fe` +
+		`\x8faab9\x8faaf8-\x8faafe\x8fabbc\x8fabc4\x8fabf8-\x8faffe\x8fede4-\x8ff3f2\x8ff5a1-\x8ffefe`,
+	"EUC_CN": `\xa2a1-\xa2b0\xa2e3-\xa2e4\xa2ef-\xa2f0\xa2fd-\xa2fe\xa4f4-\xa4fe\xa5f7-\xa5fe\xa6b9-\xa6c0\xa6d9-\xa6fe\xa7c2-\xa7d0` +
+		`\xa7f2-\xa7fe\xa8bb-\xa8c4\xa8ea-\xa9a3\xa9f0-\xaffe\xd7fa-\xd7fe\xf8a1-\xfefe`,
+	"EUC_KR": `\xa2e9-\xa2fe\xa5ab-\xa5af\xa5ba-\xa5c0\xa5d9-\xa5e0\xa5f9-\xa5fe\xa6e5-\xa6fe\xa7f0-\xa7fe\xa8a5\xa8a7\xa8b0\xaaf4-\xaafe` +
+		`\xabf7-\xabfe\xacc2-\xacd0\xacf2-\xaffe\xc9a1-\xc9fe\xfea1-\xfefe`,
+	"EUC_TW": `\x80a1-\xa0fe\xa1ba-\xa1bd\xa2a4\xa2a6\xa3cf-\xa3fe\xa4be\xa4c0\xa5f1-\xa5fe\xa6bf-\xc1fe\xc2c2-\xc3fe\xfdcc-\xfffe`,
+	"EUC_JIS_2004": `\xa4fc-\xa4fe\xa8df-\xa8e6\xa8fd-\xa8fe\xacf4-\xacfc\xadd8-\xadde\xadf0-\xadf2\xadf4-\xadf7\xadfa-\xadfc\x8fa2a1-\x8fa2fe` +
+		`\x8fa6a1-\x8fa7fe\x8fa9a1-\x8fabfe\x8fb0a1-\x8fedfe\x8ffef7-\x8ffefe`,
 	"ISO_8859_6": `\xa1-\xa3\xa5-\xab\xae-\xba\xbc-\xbe\xc0\xdb-\xdf\xf3-\xff`,
 	"ISO_8859_7": `\xae\xd2\xff`,
 	"ISO_8859_8": `\xa1\xbf-\xde\xfb\xfc\xff`,

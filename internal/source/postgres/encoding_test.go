@@ -65,8 +65,30 @@ func TestUndefinedByteBlocksNoRow(t *testing.T) {
 }
 
 func TestUndefinedMultibyteCharacterBlocksNoRow(t *testing.T) {
-	knownbug.Run(t, "SQLSTATE 22P05", func(t *testing.T) {
-		connector := fixture{testserver.StartPostgres(t)}.openEncodedTable(t, "EUC_JP", `VALUES (1, E'\xa9\xa1 zebra')`)
-		conformance.CheckSearches(t, connector, map[string]string{"zebra": "1"})
-	})
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE FUNCTION convert_code(code int, encoding text) RETURNS text LANGUAGE plpgsql AS $$
+		BEGIN RETURN convert_from(decode(to_hex(code), 'hex'), encoding);
+		EXCEPTION WHEN untranslatable_character THEN RETURN U&'\fffd'; WHEN character_not_in_repertoire THEN RETURN NULL; END $$`)
+	for _, encoding := range []string{"EUC_JP", "EUC_JIS_2004", "EUC_CN", "EUC_KR", "EUC_TW"} {
+		t.Run(encoding, func(t *testing.T) {
+			var allCodes, expected string
+			require.NoError(t, f.Connect(t, "postgres").QueryRow(t.Context(), `SELECT string_agg(to_hex(code), ''), string_agg(converted, '')
+				FROM unnest(ARRAY[0, 143]) AS a, generate_series(128, 255) AS b, generate_series(161, 254) AS c,
+				LATERAL (SELECT a * 65536 + b * 256 + c) AS t(code), convert_code(code, $1) AS converted WHERE converted IS NOT NULL`, encoding).Scan(&allCodes, &expected))
+			connector := f.openEncodedTable(t, encoding, fmt.Sprintf(`VALUES (1, convert_from('\x%s', '%s') || ' zebra')`, allCodes, encoding))
+			conformance.CheckSearches(t, connector, map[string]string{"zebra": "1", "-tag:café": "1", "unsearchable_parts:body*": "1"})
+			assert.Equal(t, `"`+expected+` zebra"`, string(conformance.ReadRows(t, connector, source.PageRequest{})[0].GetValue("body")))
+		})
+	}
+}
+
+func TestUndefinedCharacterInAnIDOrOfFourBytesBlocksNoRow(t *testing.T) {
+	for encoding, row := range map[string]string{"WIN1252": `E'a\x81', 'zebra'`, "EUC_TW": `1, E'\x8e\xa2\xfe\xfe zebra'`} {
+		t.Run(encoding, func(t *testing.T) {
+			knownbug.Run(t, "SQLSTATE 22P05", func(t *testing.T) {
+				connector := fixture{testserver.StartPostgres(t)}.openEncodedTable(t, encoding, "VALUES ("+row+")")
+				assert.Len(t, conformance.SearchIDs(t, connector, "zebra"), 1)
+			})
+		})
+	}
 }

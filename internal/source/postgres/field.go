@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/source/keyset"
 )
 
 // scalarsPath selects the scalars of a JSON value at any depth. In the text of an object, an escape such as \n would
@@ -19,6 +18,8 @@ type field struct {
 	member
 	column column
 	locale locale
+	// roundsTime is true for the field by which rows sort, unless the walk has source.KeyRulesTruncatedTime.
+	roundsTime bool
 }
 
 func (f field) isJSON() bool { return f.column.hasType("json", "jsonb") }
@@ -46,8 +47,8 @@ func (f field) formatCast(value string) string {
 	switch {
 	case f.fieldType == query.Time && f.column.isTemporal(), f.fieldType == query.Number && f.column.isInteger():
 		return value
-	case f.isParsed() && f.fieldType == query.Time && f.name != keyset.TimeField:
-		// The cast rounds to microseconds. Stored cursors hold the rounded value of the field by which rows sort.
+	case f.isParsed() && f.fieldType == query.Time && !f.roundsTime:
+		// The cast rounds to microseconds.
 		return fmt.Sprintf(`CASE WHEN %s THEN regexp_replace(%s::text, $re$(\.[0-9]{6})[0-9]+$re$, $re$\1$re$)::timestamptz END`, f.formatValidity(value), value)
 	case f.isParsed():
 		return fmt.Sprintf("CASE WHEN %s THEN %s::text::%s END", f.formatValidity(value), value, sqlTypeByFieldType[f.fieldType])

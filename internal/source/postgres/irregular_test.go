@@ -83,13 +83,37 @@ func checkEndOfDay(t *testing.T, fieldName string) {
 	f := fixture{testserver.StartPostgres(t)}
 	f.Execute(t, "CREATE TABLE tasks AS SELECT 1 AS id, '2024-03-01T23:59:59.9999999Z'::text AS "+fieldName)
 	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {"+fieldName+": {type: time}}").OpenConnector(t)
-	conformance.CheckSearches(t, connector, map[string]string{fieldName + ":2024-03-01": "1", fieldName + ":2024-03-02": ""})
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: fieldName + ":2024-03-01"}, []string{"1"})
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: fieldName + ":2024-03-02"}, nil)
 }
 
 func TestTextTimeIsNotRoundedIntoTheNextDay(t *testing.T) { checkEndOfDay(t, "due") }
 
 func TestSortedTextTimeIsNotRoundedIntoTheNextDay(t *testing.T) {
-	knownbug.Run(t, `Messages:\s+time:2024-03-01`, func(t *testing.T) { checkEndOfDay(t, "time") })
+	checkEndOfDay(t, "time")
+}
+
+func TestWalkKeepsOneRuleForTheFractionOfATextTime(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE tasks (id, time) AS VALUES (1, '2024-04-01'), (2, '2024-03-31T23:59:59.9999999Z'), (3, '2024-04-01'), (4, '2024-03-31 23:59:59.9999996')`)
+	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {time: {type: time}}").OpenConnector(t)
+	for text, expected := range map[string]string{"time>2024-01-01": "1 2 3 4", "time:2024-03-31 OR id:*9": "2 4", "NOT time:2024-03-31": "1 3"} {
+		for _, request := range []api.SearchRequest{{Order: api.OrderOldest}, {Order: api.OrderNewest}, {Order: api.OrderNewest, StartTime: "2030-01-01"}} {
+			request.Query = text
+			conformance.CheckWalks(t, connector, request, strings.Fields(expected))
+		}
+	}
+	storedOrder := conformance.ReadRows(t, connector, source.PageRequest{Order: source.OrderOldest})
+	assert.Equal(t, strings.Fields("1 2 3 4"), conformance.ListIDs(storedOrder), "order of a token of format 4")
+}
+
+func TestStartTimeDoesNotRoundATextTime(t *testing.T) {
+	knownbug.Run(t, "elements differ", func(t *testing.T) {
+		f := fixture{testserver.StartPostgres(t)}
+		f.Execute(t, "CREATE TABLE tasks (id, time) AS VALUES (1, '2024-03-01T23:59:59.9999999Z')")
+		connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {time: {type: time}}").OpenConnector(t)
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2024-03-02"}, nil)
+	})
 }
 
 func TestBinaryColumnIsListedAsUnsearchable(t *testing.T) {

@@ -103,6 +103,11 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err != nil {
 		return nil, err
 	}
+	for index, field := range c.capabilities.Schema {
+		if field.Name == source.TimeField && field.Type == query.Time {
+			c.capabilities.Schema[index].Traits |= query.TraitLenientFilter
+		}
+	}
 	c.capabilities.HasLocators = true
 	c.capabilities.ReportsStreamFormat = true
 	c.accountKey = fmt.Sprintf("postgres %s %d", connectionConfig.Host, connectionConfig.Port)
@@ -193,18 +198,19 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		if err := s.reportStreamFormat(ctx, &request); err != nil {
 			return source.Cursor{}, err
 		}
+		t := s.table.selectTimeRule(request.KeyRules == source.KeyRulesTruncatedTime)
 		var selection statement
 		if ids != nil {
-			selection = s.table.buildLocatorStatement(request, slices.Clone(ids))
+			selection = t.buildLocatorStatement(request, slices.Clone(ids))
 		} else {
 			indexes, err := s.loadIndexes(ctx)
 			if err != nil {
 				return source.Cursor{}, err
 			}
-			selection = s.table.buildPageStatement(indexes, request, after)
+			selection = t.buildPageStatement(indexes, request, after)
 		}
-		reader := rowReader{table: s.table, fields: s.table.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, s.table.compareIDs), emit: emit}
-		if len(s.table.listUnparsedFields(request.Filter)) > 0 {
+		reader := rowReader{table: t, fields: t.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, t.compareIDs), emit: emit}
+		if len(t.listUnparsedFields(request.Filter)) > 0 {
 			reader.matcher = match.Compile(request.Filter)
 		}
 		if err := s.readPage(ctx, &reader, selection); err != nil {

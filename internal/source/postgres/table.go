@@ -102,6 +102,19 @@ func (t *table) findField(name string) field {
 	return t.fields[slices.IndexFunc(t.fields, func(f field) bool { return f.name == name })]
 }
 
+// selectTimeRule returns t or, with isTruncated, a copy in which no field rounds its time.
+func (t *table) selectTimeRule(isTruncated bool) *table {
+	if !isTruncated {
+		return t
+	}
+	copied := *t
+	copied.fields = slices.Clone(t.fields)
+	for index := range copied.fields {
+		copied.fields[index].roundsTime = false
+	}
+	return &copied
+}
+
 func (s *session) describeTable(ctx context.Context) (*table, error) {
 	options := s.connector.options
 	describe := statement{text: describeColumns}
@@ -153,7 +166,7 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 			return nil, source.Errorf(api.SourceInvalidResponse, "field %q is a time, but its column has the type %s; "+
 				"convert it in a view", member.name, described.TypeName)
 		}
-		t.fields = append(t.fields, field{member: member, column: described, locale: t.locale})
+		t.fields = append(t.fields, field{member: member, column: described, locale: t.locale, roundsTime: member.name == source.TimeField})
 	}
 	return t, nil
 }

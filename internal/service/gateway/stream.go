@@ -114,6 +114,7 @@ func (x *exchange) count(ctx context.Context) (*api.HitCount, error) {
 	}
 	x.request.Limit = native.GatewayPageSize
 	x.request.Locators = nil
+	x.definition.KeepsSourceOrder = false // It would select the narrower filters of token format 1.
 	x.connector.omitsContent = true
 	sample, err := x.search(ctx, config.MinScanRequests)
 	if err != nil {

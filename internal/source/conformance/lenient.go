@@ -30,9 +30,9 @@ var (
 // GenerateLenientValues returns count pairs of a text and a keyword that names people, most of which match only by the lenient rules.
 func GenerateLenientValues(random *rand.Rand, count int) (texts, keywords []string) {
 	for range count {
-		var text string
+		var text strings.Builder
 		for _, word := range pickValues(random, lenientWords, 1+random.IntN(3)) {
-			text += respellWord(random, word) + pickValue(random, wordSeparators)
+			text.WriteString(respellWord(random, word) + pickValue(random, wordSeparators))
 		}
 		var mailboxes []string
 		for _, person := range pickValues(random, lenientPeople, 1+random.IntN(2)) {
@@ -40,7 +40,7 @@ func GenerateLenientValues(random *rand.Rand, count int) (texts, keywords []stri
 			mailbox := fmt.Sprintf(format, person[0], person[1])
 			mailboxes = append(mailboxes, pickValue(random, []string{mailbox, strings.ToUpper(mailbox), norm.NFD.String(mailbox)}))
 		}
-		texts, keywords = append(texts, text), append(keywords, strings.Join(mailboxes, pickValue(random, []string{", ", ";", ",\r\n\t"})))
+		texts, keywords = append(texts, text.String()), append(keywords, strings.Join(mailboxes, pickValue(random, []string{", ", ";", ",\r\n\t"})))
 	}
 	return texts, keywords
 }

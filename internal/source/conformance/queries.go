@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"golang.org/x/text/unicode/norm"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
@@ -109,7 +111,7 @@ func generatePredicates(random *rand.Rand, field query.Field, value string) []st
 			operands = append(operands, ":"+quoteTerm(word))
 		}
 	case query.Number:
-		if json.Valid([]byte(value)) {
+		if value = strings.TrimSpace(value); json.Valid([]byte(value)) && strings.ContainsAny(value, "0123456789") {
 			operands = []string{":" + value, pickValue(random, comparisons[1:3]) + value, pickValue(random, comparisons[3:]) + value}
 		}
 	default:
@@ -148,6 +150,17 @@ func generateEngineQueries(schema query.Schema, rows []Row) []string {
 		}
 		for _, template := range templates {
 			queries = append(queries, fmt.Sprintf(template, field.Name, words[0], words[len(words)-1]))
+		}
+	}
+	return queries
+}
+
+// GenerateQueries returns queries that are derived from the rows of connector, and the negation of every third one.
+func GenerateQueries(t *testing.T, connector source.Connector) []string {
+	queries := generateQueries(connector.Capabilities().Schema, ReadRows(t, connector, source.PageRequest{}))
+	for index, text := range queries {
+		if index%3 == 0 {
+			queries = append(queries, "NOT ("+text+")")
 		}
 	}
 	return queries

@@ -122,7 +122,7 @@ func (f fixture) testSourceFiltering(t *testing.T) {
 	conformance.CheckSearches(t, connector, map[string]string{"invoice:4711.10": "2", "total:12345678901234567.89": "3", "-invoice:1.50": "1 2 3"})
 	conformance.RunOnAnyRows(t, subject)
 	allRows := conformance.ReadRows(t, connector, source.PageRequest{})
-	assert.Equal(t, string(allRows[4].JSON), string(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "invoice:é"))[0].JSON))
+	assert.Equal(t, string(allRows[4].JSON), string(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "invoice:é id:6"))[0].JSON))
 
 	twins := f.newSubject(t, keys+"twin").OpenConnector(t)
 	conformance.RequireFailure(t, twins, conformance.NewRequest(t, twins, "time:2024-03-01"), api.SourceCursorLoop, "unique")

@@ -26,8 +26,8 @@ const (
 	fragmentEndRegexp = "(" + separatorRegexp + ".*)?"
 	joinedStartRegexp = anyRegexp + separatorRegexp
 
-	// coveredLetterCount is the number of letters of a word whose fragments are required.
-	coveredLetterCount = 3
+	// These bound the number of letters of a word whose fragments are required.
+	minCoveredLetters, maxCoveredLetters = 3, 7
 	// maxFragmentSegments is the length from which a word is searched by its prefix.
 	maxFragmentSegments = 20
 	// Above targetFragmentClauses, several words share their clauses. maxFragmentClauses leaves room for the other clauses
@@ -38,8 +38,11 @@ const (
 // fragmentRegexps finds a word that may be split. A text with the word has a term that matches joined, or a term for each of covering.
 type fragmentRegexps struct {
 	// joined matches a term in which the first fragment follows another word. It takes a scan of the term dictionary, and covering does not.
-	joined   string
-	covering [coveredLetterCount]string
+	joined string
+	// covering has the most selective expression first.
+	covering []string
+	// whole matches a term that starts with the word, if that is not split.
+	whole string
 }
 
 // buildFragmentRegexps returns nil if an expression would be too long.
@@ -48,37 +51,61 @@ func buildFragmentRegexps(pattern spelling.Pattern, isPrefix bool) *fragmentRege
 	if isPrefix || len(pattern) > maxFragmentSegments {
 		pattern, end = pattern[:min(len(pattern), maxFragmentSegments)], anyRegexp
 	}
-	atoms, letterIndexes := make([]string, len(pattern)), []int{0}
+	atoms, indexes := make([]string, len(pattern)), selectCoveredLetters(pattern, end == anyRegexp)
 	for index, segment := range pattern {
 		atoms[index] = formatFragmentAtom(segment)
-		// The analyzer drops a mark that follows U+200B.
-		if first, _ := utf8.DecodeRuneInString(segment[0]); index > 0 && !unicode.IsMark(first) {
-			letterIndexes = append(letterIndexes, index)
-		}
-	}
-	// Short prefixes are common words, and so is any term that starts with the last letter of an open end.
-	last := len(letterIndexes) - 1
-	first := min(max(last/2, 1), last)
-	if end == anyRegexp {
-		first = min(1, last)
-		last = max(first, last-2)
 	}
 	formatTail := func(index int, end string) string {
 		return strings.Join(atoms[index:], "(") + end + strings.Repeat(")?", len(atoms)-1-index)
 	}
-	joined := strings.Join(atoms[:letterIndexes[first]], "") + formatTail(letterIndexes[first], "")
-	result := &fragmentRegexps{joined: joinedStartRegexp + joined + end}
-	for slot, letter := range [coveredLetterCount]int{first, (first + last) / 2, last} {
-		index, head := letterIndexes[letter], ""
+	first := slices.Min(indexes)
+	joined := strings.Join(atoms[:first], "") + formatTail(first, "")
+	result := &fragmentRegexps{joined: joinedStartRegexp + joined + end, whole: strings.Join(atoms, "") + end}
+	for slot, index := range indexes {
+		head := ""
 		for _, atom := range atoms[:index] {
 			head = "(" + head + atom + ")?"
 		}
-		result.covering[slot] = head + formatTail(index, end)
+		result.covering = append(result.covering, head+formatTail(index, end))
 		if len(result.covering[slot]) > maxRegexpLength-len(joinedStartRegexp+"()") {
 			return nil
 		}
 	}
 	return result
+}
+
+// commonTerms occur in most English texts, so to require a letter that one of them covers excludes few documents.
+var commonTerms = strings.Fields("a e i al am an as at be by do he if in is it me my no of on or re so to up us we all and are can for has not one our the was you have that will with")
+
+// selectCoveredLetters returns one or more indexes of segments of pattern, the most selective first. Any choice keeps every match.
+func selectCoveredLetters(pattern spelling.Pattern, isOpenEnded bool) []int {
+	var commonLetters, rareLetters []int
+	var text []byte
+	offsets := make([]int, len(pattern))
+	for index, segment := range pattern {
+		offsets[index], text = len(text), append(text, slices.Min(segment)...)
+	}
+	// The first letter alone ends many terms, such as "it's".
+	for index := 1; index < len(pattern); index++ {
+		// The analyzer drops a mark that follows U+200B.
+		offset := offsets[index]
+		if first, _ := utf8.DecodeRune(text[offset:]); unicode.IsMark(first) {
+			continue
+		}
+		isCommon := slices.ContainsFunc(commonTerms, func(term string) bool {
+			return strings.Contains(string(text[max(offset+1-len(term), 0):min(offset+len(term), len(text))]), term)
+		})
+		if !isCommon && (!isOpenEnded || index < len(pattern)-2) {
+			rareLetters = append(rareLetters, index)
+		} else {
+			commonLetters = append(commonLetters, index)
+		}
+	}
+	indexes := slices.Concat(rareLetters, commonLetters)
+	if len(indexes) == 0 {
+		return []int{0}
+	}
+	return indexes[:min(len(indexes), maxCoveredLetters)]
 }
 
 // formatFragmentAtom returns an expression for each spelling of segment, and for each part of one.
@@ -111,15 +138,27 @@ func countLenientWords(filter query.Filter) (wordCount int) {
 
 // buildFragmentClauses returns clauses of which one accepts a text that has the covering terms of one of words, and the number of their expressions.
 func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexps) (clauses []object, regexpCount int) {
-	for chunk := range slices.Chunk(words, 1+b.lenientWordCount*coveredLetterCount/targetFragmentClauses) {
+	buildUnion := func(chunk []*fragmentRegexps, selectRegexp func(*fragmentRegexps) string) object {
+		var merged []string
+		for _, word := range chunk {
+			merged = appendAlternative(merged, selectRegexp(word), maxRegexpLength)
+		}
+		regexpCount += len(merged)
+		return buildOr(buildRegexpClauses(path, merged...)...)
+	}
+	if len(words) == 0 {
+		return nil, 0
+	}
+	if b.connector.options.TrustWordBoundaries {
+		clauses = append(clauses, buildUnion(words, func(word *fragmentRegexps) string { return word.whole }))
+		return clauses, regexpCount
+	}
+	letterCount := max(targetFragmentClauses/b.lenientWordCount, minCoveredLetters)
+	for chunk := range slices.Chunk(words, 1+(b.lenientWordCount*letterCount-1)/targetFragmentClauses) {
+		longest := slices.MaxFunc(chunk, func(left, right *fragmentRegexps) int { return len(left.covering) - len(right.covering) })
 		var required []object
-		for slot := range coveredLetterCount {
-			var merged []string
-			for _, word := range chunk {
-				merged = appendAlternative(merged, word.covering[slot], maxRegexpLength)
-			}
-			regexpCount += len(merged)
-			required = append(required, buildOr(buildRegexpClauses(path, merged...)...))
+		for slot := range min(letterCount, len(longest.covering)) {
+			required = append(required, buildUnion(chunk, func(word *fragmentRegexps) string { return word.covering[slot%len(word.covering)] }))
 		}
 		clauses = append(clauses, buildAnd(required))
 	}

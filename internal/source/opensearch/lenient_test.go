@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
@@ -50,6 +51,12 @@ func (f fixture) testLenientExamples(t *testing.T) {
 		"kickback": "1 4", "東京都": "2", "istanbul": "3", "diyarbakir": "5", `to:"Dana Weiss"`: "1", "-to:dana@north.example": "4 5",
 	})
 	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "to:dana@north.example"}, []string{"1", "2", "3"})
+	trusting := f.newSubject(t, lenientKeys+"mail\ntrust_word_boundaries: true").OpenConnector(t)
+	conformance.CheckSearches(t, trusting, map[string]string{"kickback id:1": "1", "istanbul OR diyarbakir": "3 5"})
+	remote := conformance.StartGateway(t, connector).OpenConnector(t)
+	count, err := remote.(source.Counter).CountRows(t.Context(), conformance.NewRequest(t, remote, "kickback").Filter)
+	require.NoError(t, err)
+	assert.Equal(t, api.HitCount{Count: 2, Exact: true}, count)
 	for text, expected := range map[string][]string{"istanbul": {"1", "3"}, "to:eve@west.example": {"5"}} {
 		assert.Equal(t, expected, conformance.ListIDs(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, text))), "hits for %s", text)
 	}

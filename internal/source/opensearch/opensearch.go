@@ -58,6 +58,8 @@ type options struct {
 	SourceFiltering bool `yaml:"source_filtering"`
 	// TrustIgnoreAbove declares that no document was indexed under a lower ignore_above than the mapping has.
 	TrustIgnoreAbove bool `yaml:"trust_ignore_above"`
+	// TrustWordBoundaries declares that no word is split by a zero-width space.
+	TrustWordBoundaries bool `yaml:"trust_word_boundaries"`
 }
 
 // member is one member of a row, other than its id.

@@ -1,0 +1,8 @@
+# A number that only OpenSearch can read is not a possible match
+
+- **Found by:** `TestPushdownOnEveryMappingKeepsTheRows`, which compares pushed and unpushed searches.
+- **How it showed:** `value>100` returns a document with `"12f"` without pushdown, as an unreadable number, and omits it with pushdown.
+- **Cause:** The cluster parses the text as 12 and does not list it in `_ignored`.
+- **Fix:** Open. Its index entries equal those of the number 12, so no query can select it. `unsearchable:true` finds it.
+- **Cost:** None.
+- **Test:** `TestNumberThatOnlyTheClusterReadsIsAPossibleMatch` is expected to fail

@@ -7,6 +7,9 @@
   assumed. The number of connections with a request in flight had no bound but the descriptor limit.
 - **Fix:** Partial: that number is bounded by memory too, at 56 KiB each. This is above the 1,250 of the run. Assuming 28 MiB for
   the binary, and letting each request wait for the collector, gave 126 to 152 MiB in six runs and was undone.
+- **What remains:** An idle node has 33 MiB resident, of which 24 MiB are pages of the binary, so no bound on clients can keep the minimum
+  `memory_limit` of 32 MiB. One more run at 128 MiB peaked at 138 MiB, with 25 MiB of such pages. A lower bound on connections would turn
+  `overloaded` into closed connections, and was not tried.
 - **Cost:** Beyond about 8,400 busy connections at 512 MiB, a new connection is closed.
 - **Test:** `TestBusyConnectionsAreBoundedByMemory`. `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` is marked as expected to
   fail.

@@ -45,6 +45,8 @@ type Content struct {
 	ByteCount int64
 	// IsRequestInFlight is true if Body is that of a request to the source, which counts against max_concurrency until it is closed.
 	IsRequestInFlight bool
+	// Resume, if set, opens the same version of the original again at offset, as one request. The caller has closed Body.
+	Resume func(ctx context.Context, offset int64) (io.ReadCloser, error)
 }
 
 // maxContentBufferBytes is the most of an original that a connector holds at a time.

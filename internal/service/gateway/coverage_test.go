@@ -40,7 +40,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 			local: "Memory RetainedFields MaxFileMemoryBytes",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
-		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount", local: "IsRequestInFlight"},
+		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount", local: "IsRequestInFlight Resume"},
 		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},
 		reflect.TypeFor[query.Field]():    {carried: "Name Type Pushdown Traits"},

@@ -48,6 +48,8 @@ type Call struct {
 	IsContinuation bool
 	// IsExtraSlot asks for a further slot of max_concurrency for an attempt in flight, and for none of the request rate.
 	IsExtraSlot bool
+	// IsResumption continues a download that has given up its slot.
+	IsResumption bool
 }
 
 // IsBulk reports whether the read yields to pages.

@@ -71,6 +71,61 @@ func TestDownloadWaitsForAsLongAsAGatewayMayQueueIt(t *testing.T) {
 	})
 }
 
+// rangeReader serves text from any offset, and fails the test if two of its requests are in flight.
+type rangeReader struct {
+	source.RecordReader
+	t           *testing.T
+	text        string
+	activeCount atomic.Int64
+}
+
+func (r *rangeReader) OpenContent(ctx context.Context, _ string) (*source.Content, error) {
+	body, err := r.openRange(ctx, 0)
+	return &source.Content{Body: body, ByteCount: int64(len(r.text)), IsRequestInFlight: true, Resume: r.openRange}, err
+}
+
+func (r *rangeReader) openRange(_ context.Context, offset int64) (io.ReadCloser, error) {
+	assert.EqualValues(r.t, 1, r.activeCount.Add(1), "requests in flight")
+	return &downloadBody{ReadCloser: io.NopCloser(strings.NewReader(r.text[offset:])), release: func() { r.activeCount.Add(-1) }}, nil
+}
+
+func TestResumableDownloadsShareOneSlotWithPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 1}}, 1)
+		reader := &rangeReader{t: t, text: "abcdefghijklmnopqrstuvwxyz"}
+		var downloads sync.WaitGroup
+		// The client that stops early must not block the others.
+		for _, byteCount := range []int{26, 5, 26} {
+			downloads.Go(func() {
+				content, err := OpenContent(t.Context(), p, Call{}, reader, "1")
+				if !assert.NoError(t, err) {
+					return
+				}
+				defer content.Body.Close()
+				received := make([]byte, byteCount)
+				for index := range received {
+					startTime := time.Now()
+					_, err := io.ReadFull(content.Body, received[index:index+1])
+					assert.NoError(t, err)
+					assert.Less(t, time.Since(startTime), time.Second, "a suspended download waited for another download")
+					time.Sleep(time.Second)
+				}
+				assert.Equal(t, reader.text[:byteCount], string(received))
+			})
+		}
+		for range 60 {
+			_, err := Execute(t.Context(), p, Call{}, func(ctx context.Context) (int, error) {
+				assert.Zero(t, reader.activeCount.Load(), "downloads in flight")
+				return 0, sleep.For(ctx, roundTrip)
+			})
+			require.NoError(t, err)
+			time.Sleep(roundTrip)
+		}
+		downloads.Wait()
+	})
+}
+
+// The source offers no byte ranges.
 func TestDownloadLeavesASlotForPagesOnANodeWithOneSlot(t *testing.T) {
 	knownbug.Run(t, "more requests are waiting", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {

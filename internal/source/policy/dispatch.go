@@ -33,7 +33,7 @@ func (q *queue) getDelay(class Class, level urgency, now time.Time) time.Duratio
 	if level == urgencyContinuation {
 		return delay
 	}
-	if !q.hasFreeSlot(class, now) {
+	if !q.hasFreeSlot(class, now) || class == ClassDownload && level != urgencyResumption && q.suspendedCount > 0 {
 		return untilRelease
 	}
 	if level == urgencyExtraSlot {

@@ -33,6 +33,8 @@ type urgency int
 const (
 	// urgencyContinuation is a further request of an attempt in flight. It needs only the request rate.
 	urgencyContinuation urgency = iota
+	// urgencyResumption is the rest of a suspended download, whose client is waiting.
+	urgencyResumption
 	urgencyNeeded
 	urgencySpeculative
 	// urgencyExtraSlot only speeds up an attempt that has a slot already.
@@ -55,6 +57,9 @@ type queue struct {
 	// idleFactor times its duration. The fleet then keeps the limit on average only.
 	idleFactor float64
 	timeout    time.Duration
+	// suspendable is the download that may give up its slot, or nil. No download starts while suspendedCount is positive.
+	suspendable    *resumableBody
+	suspendedCount int
 
 	quota                                             quota
 	window                                            window
@@ -136,6 +141,9 @@ func (q *queue) acquire(ctx context.Context, call *Call, offerTime time.Time) (g
 	if call.IsExtraSlot {
 		return q.wait(ctx, call, urgencyExtraSlot, offerTime)
 	}
+	if call.IsResumption {
+		return q.wait(ctx, call, urgencyResumption, offerTime)
+	}
 	if call.Needed != nil {
 		return q.wait(ctx, call, urgencySpeculative, offerTime)
 	}
@@ -204,6 +212,9 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 			q.abandon(pending, ctx.Err())
 			return
 		case <-ticker.C:
+			if pending.call.Class <= ClassScan {
+				q.suspendDownload()
+			}
 			isReduced, isSuspended := permits.checkShare()
 			if isReduced {
 				timeoutErr = permits.reducedShareErr

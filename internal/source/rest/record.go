@@ -138,5 +138,12 @@ func (c recordConnector) OpenContent(ctx context.Context, id string) (*source.Co
 	return &source.Content{
 		Body: response.Body, FileName: fileName, ByteCount: response.ContentLength, IsRequestInFlight: true,
 		MediaType: cmp.Or(c.Content.MediaType, response.Header.Get("Content-Type")),
+		Resume: c.admission.NewResumer(c.client, response, func(ctx context.Context) (*http.Request, error) {
+			request, err := c.buildResourceRequest(ctx, c.Content.resource, c.bindRow(id))
+			if err == nil {
+				request.Header.Set("Accept", "*/*")
+			}
+			return request, err
+		}),
 	}, nil
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"net/http"
 	"path"
 	"strings"
 
@@ -47,6 +48,7 @@ func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content
 		return &source.Content{
 			Body: response.Body, FileName: path.Base(id), MediaType: response.Header.Get("Content-Type"), ByteCount: response.ContentLength,
 			IsRequestInFlight: true,
+			Resume:            c.admission.NewResumer(c.client, response, func(ctx context.Context) (*http.Request, error) { return c.buildGetRequest(ctx, id, nil) }),
 		}, nil
 	case refused.code == "NoSuchKey":
 		if _, err := c.findRecord(ctx, id); err != nil {

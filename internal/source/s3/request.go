@@ -83,6 +83,24 @@ func escape(text string) string { return strings.ReplaceAll(url.QueryEscape(text
 
 // sendGet requests an object, or the bucket if key is empty. Exactly one of its results is not nil.
 func (c *connector) sendGet(ctx context.Context, key string, parameters url.Values) (*http.Response, *refusal, error) {
+	request, err := c.buildGetRequest(ctx, key, parameters)
+	if err != nil {
+		return nil, nil, err
+	}
+	response, err := c.admission.Send(c.client, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		refused := readRefusal(response)
+		httpsource.RecordFailure(response, refused.failure)
+		return nil, refused, nil
+	}
+	return response, nil, nil
+}
+
+func (c *connector) buildGetRequest(ctx context.Context, key string, parameters url.Values) (*http.Request, error) {
 	address := *c.bucketURL
 	if key != "" || address.Path == "" {
 		address.Path += "/" + key
@@ -96,19 +114,9 @@ func (c *connector) sendGet(ctx context.Context, key string, parameters url.Valu
 	if c.identity.AccessKeyID != "" && signer.SignRequest(&sigv4.SignRequestInput{
 		Request: request, PayloadHash: emptyPayloadHash[:], Credentials: c.identity, Service: "s3", Region: c.Region,
 	}) != nil {
-		return nil, nil, source.Errorf(api.SourceInvalidResponse, "a request cannot be signed")
+		return nil, source.Errorf(api.SourceInvalidResponse, "a request cannot be signed")
 	}
-	response, err := c.admission.Send(c.client, request)
-	if err != nil {
-		return nil, nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		refused := readRefusal(response)
-		httpsource.RecordFailure(response, refused.failure)
-		return nil, refused, nil
-	}
-	return response, nil, nil
+	return request, nil
 }
 
 func (c *connector) fetchXML(ctx context.Context, parameters url.Values, maxBytes int64, target any) (*refusal, error) {

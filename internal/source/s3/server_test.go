@@ -4,6 +4,7 @@ package s3
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -64,6 +65,20 @@ func TestMinIO(t *testing.T) {
 			require.ErrorIs(t, err, source.ErrRecordNotFound, id)
 			assert.Empty(t, conformance.SearchIDs(t, connector, `id:"`+id+`"`))
 		}
+	})
+
+	t.Run("ResumedDownload", func(t *testing.T) {
+		connector := openEntry(t, server.CreateBucket(t, "resumed", map[string][]byte{"a b": []byte("0123456789")}))
+		content, err := connector.(source.RecordReader).OpenContent(t.Context(), "a b")
+		require.NoError(t, err)
+		require.NoError(t, content.Body.Close())
+		require.NotNil(t, content.Resume)
+		body, err := content.Resume(t.Context(), 4)
+		require.NoError(t, err)
+		defer body.Close()
+		rest, err := io.ReadAll(body)
+		require.NoError(t, err)
+		assert.Equal(t, "456789", string(rest))
 	})
 
 	t.Run("SiblingsOfADirectory", func(t *testing.T) {

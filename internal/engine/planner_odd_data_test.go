@@ -126,16 +126,19 @@ func TestScanInsideTiesAsksForWholeReplies(t *testing.T) {
 
 func TestSplitScanEndsItsPagesWhenEveryReplyIsEmpty(t *testing.T) {
 	for _, order := range allOrders {
-		sources := newSparseSources(1, func(*testSource) {})
-		node := newTestEngine(t, sources)
-		page := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: order})
-		sources[0].update(func() { sources[0].emptyReplies = map[int]int{0: math.MaxUint16} })
-		for range 20 {
-			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-			require.Empty(t, page.Rows)
-			require.LessOrEqual(t, page.SourceRequestCount, 4000)
-		}
-		require.LessOrEqual(t, page.SourceRequestCount, 100, "the debt has not ended the splitting")
+		runOnFakeClock(t, string(order), func(t *testing.T) {
+			// Without a latency, the scheduler of the machine decides how far the stream reads ahead of the merge.
+			sources := newSparseSources(1, func(created *testSource) { created.latency = func() time.Duration { return time.Millisecond } })
+			node := newTestEngine(t, sources)
+			page := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: order})
+			sources[0].update(func() { sources[0].emptyReplies = map[int]int{0: math.MaxUint16} })
+			for range 20 {
+				page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+				require.Empty(t, page.Rows)
+				require.LessOrEqual(t, page.SourceRequestCount, 4000)
+			}
+			require.LessOrEqual(t, page.SourceRequestCount, 100, "the debt has not ended the splitting")
+		})
 	}
 }
 

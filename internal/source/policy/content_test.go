@@ -98,7 +98,7 @@ func TestResumableDownloadsShareOneSlotWithPages(t *testing.T) {
 		for _, byteCount := range []int{26, 5, 26} {
 			downloads.Go(func() {
 				content, err := OpenContent(t.Context(), p, Call{}, reader, "1")
-				if !assert.NoError(t, err) {
+				if !assert.NoError(t, err) { //nolint:testifylint // It runs on another goroutine than the test's.
 					return
 				}
 				defer content.Body.Close()
@@ -106,7 +106,7 @@ func TestResumableDownloadsShareOneSlotWithPages(t *testing.T) {
 				for index := range received {
 					startTime := time.Now()
 					_, err := io.ReadFull(content.Body, received[index:index+1])
-					assert.NoError(t, err)
+					assert.NoError(t, err) //nolint:testifylint // As above.
 					assert.Less(t, time.Since(startTime), time.Second, "a suspended download waited for another download")
 					time.Sleep(time.Second)
 				}

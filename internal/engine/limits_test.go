@@ -147,9 +147,7 @@ func TestRowsThatMoveInSeveralBlocksHideNone(t *testing.T) {
 		passedCount int
 	}{"keys, 2 rows": {source.CursorOpaque, 2}, "offsets, 2 rows": {source.CursorOffset, 2}, "offsets, 80 rows": {source.CursorOffset, 80}} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, "expected: 1", func(t *testing.T) {
-				requireNoRowIsPassed(t, newOrderlessSources(2, 400, input.cursorType), 301, 250, input.passedCount)
-			})
+			requireNoRowIsPassed(t, newOrderlessSources(2, 400, input.cursorType), 301, 250, input.passedCount)
 		})
 	}
 }
@@ -399,7 +397,8 @@ func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
 	})
 }
 
-func TestEditedSuccessorFarBeforeThePositionRepeatsNoRow(t *testing.T) {
+// The replies equal those after a move of all consumed rows past the successor, which must then come.
+func TestEditedSuccessorFarBeforeThePositionIsDelivered(t *testing.T) {
 	const consumedCount = 1501
 	sources := newOrderlessSources(2, 1600, source.CursorOpaque)
 	changed := sources[0]
@@ -409,7 +408,9 @@ func TestEditedSuccessorFarBeforeThePositionRepeatsNoRow(t *testing.T) {
 	changed.update(func() {
 		changed.rows = slices.Concat(changed.rows[consumedCount:][:1], changed.rows[:consumedCount], changed.rows[consumedCount+1:])
 	})
-	require.Equal(t, names[consumedCount+1:], selectRows(requireRows(t, node, bookmark), func(row api.Row) bool { return row.Source == changed.name }))
+	rows := requireRows(t, node, bookmark)
+	require.Equal(t, changed.listRowNames(), selectRows(rows, func(row api.Row) bool { return row.Source == changed.name }))
+	requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
 }
 
 // No reply spans the jump, so only a second cursor or a replay for each page could show it.

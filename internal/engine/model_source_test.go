@@ -74,6 +74,8 @@ type modelSource struct {
 	// rowsByID holds every row that has existed, and isUnchanged the ids of those that always have.
 	rowsByID    map[string]modelRow
 	isUnchanged map[string]bool
+	// isShuffled is true once two rows have changed their order.
+	isShuffled bool
 	// hasChangedTies holds the seconds at which rows were inserted, deleted or permuted.
 	hasChangedTies         map[int]bool
 	requestCount, rowCount int
@@ -169,6 +171,7 @@ func (s *modelSource) applyRandomChange() {
 			if changed[left].second == changed[right].second {
 				changed[left].rank, changed[right].rank = changed[right].rank, changed[left].rank
 				s.hasChangedTies[changed[left].second] = true
+				s.isShuffled = s.isShuffled || left != right
 			}
 		})
 		slices.SortFunc(changed, modelRow.compare)

@@ -162,8 +162,10 @@ func (s *modelSource) allowUnorderedFaults(delivered *deliveries, isStrict bool)
 	if isStrict {
 		return
 	}
-	delivered.unmarkedRepeats = nil // The number of rows to mark is an estimate.
-	if isShuffled := !s.ranksByID && s.capabilities.Sortable; isShuffled {
+	if s.isShuffled || len(delivered.markedIDs) > 0 { // TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked shows the second case.
+		delivered.unmarkedRepeats = nil
+	}
+	if s.isShuffled {
 		clear(s.isUnchanged)
 	}
 }

@@ -43,16 +43,14 @@ func TestLongBlockOfConsumedRowsThatMovesHidesNoRow(t *testing.T) {
 
 // The replies equal those after an edit that moves the passed rows to the head of the source.
 func TestMoveOfAllConsumedRowsOfADeepPositionHidesNoRow(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) { requireNoRowIsPassed(t, newDeepOrderlessSource(1700), 1550, 1550, 20) })
+	requireNoRowIsPassed(t, newDeepOrderlessSource(1700), 1550, 1550, 20)
 }
 
-// An offset is sought only within 1,000 rows, which all belong to the block.
+// The 1,000 rows before the offset all belong to the block, so only a whole replay finds the successor.
 func TestLongBlockThatMovesInAnOffsetSourceHidesNoRow(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) {
-		sources := newDeepOrderlessSource(3200)
-		sources[0].hidesOffsets, sources[0].capabilities.CursorType = false, source.CursorOffset
-		requireNoRowIsPassed(t, sources, 3050, 2000, 20)
-	})
+	sources := newDeepOrderlessSource(3200)
+	sources[0].hidesOffsets, sources[0].capabilities.CursorType = false, source.CursorOffset
+	requireNoRowIsPassed(t, sources, 3050, 2000, 20)
 }
 
 func TestSourceThatKeepsLosingItsPositionIsRefused(t *testing.T) {
@@ -74,4 +72,50 @@ func TestSourceThatKeepsLosingItsPositionIsRefused(t *testing.T) {
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
 	require.FailNow(t, "no page was refused")
+}
+
+// One of the moved rows has the greatest rank of its epoch, which a cycle repeats too.
+func TestConsumedRowsThatMoveToTheEndAreNoLoop(t *testing.T) {
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		checkMoveOfConsumedRows(t, cursorType, 11, 0)
+	}
+}
+
+func checkMoveOfConsumedRows(t *testing.T, cursorType source.CursorType, maxPageSize, arrivalCount int) {
+	t.Helper()
+	const consumedCount, rowCount = 400, 410
+	sources := newOrderlessSources(1, rowCount+arrivalCount, cursorType)
+	sources[0].capabilities.MaxPageSize = maxPageSize
+	for index := range sources[0].rows {
+		sources[0].rows[index].key *= 10
+	}
+	node, changed := newTestEngine(t, sources), sources[0]
+	bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
+	changed.moveRows(256, 356, rowCount-1)
+	require.Subset(t, requireWalk(t, node, bookmark), names[consumedCount:])
+}
+
+func TestConsumedRowsThatMoveBeforeManyOthersAreNoLoop(t *testing.T) {
+	checkMoveOfConsumedRows(t, source.CursorOpaque, 11, 3000)
+	t.Run("over 128 replies on both sides", func(t *testing.T) {
+		knownbug.Run(t, "repeats its rows in a cycle", func(t *testing.T) { checkMoveOfConsumedRows(t, source.CursorOffset, 3, 3000) })
+	})
+}
+
+// The deletion moves the position back, and the insertions then use up the marks of the rows that come again.
+func TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
+		sources := newDeepOrderlessSource(200)
+		node, changed := newTestEngine(t, sources), sources[0]
+		bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
+		changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
+		bookmark.PageSize = new(1)
+		bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
+		for offset := range 50 {
+			changed.update(func() {
+				changed.rows = slices.Insert(changed.rows, 97+offset, testRow{key: changed.rows[96].key + 1 + offset})
+			})
+		}
+		requireEachRowOnce(t, names[100:], requireRows(t, node, bookmark), names[:100]...)
+	})
 }

@@ -20,26 +20,39 @@ func (r *reader) checkJoin(ctx context.Context, reply *Reply, cut int) (needsRep
 	if !r.isJoinUnchecked(reply, cut) {
 		return false, nil
 	}
-	if result, err := r.readAcrossJoin(ctx, cut); result == joinConfirmed || err != nil {
+	if result, err := r.readAcrossJoin(ctx, cut); result == checkPassed || err != nil {
 		return false, err
 	}
-	s, lastHashes := r.stream, []uint64{r.window.Hashes[cut-1]}
-	limit := s.Capabilities.MaxPageSize - 1 // The replies then do not line up with blocks in which the source keeps its rows.
-	// A source that has further short replies ends them for reasons of its own, and a cycle is no longer than the consumed rows.
-	for replyCount, rowCount := 0, int64(0); reply.isFull() && rowCount < r.position.TieCount+2*int64(limit); replyCount++ {
-		if replyCount == maxCycleReplies {
-			return r.position.TieCount <= int64(maxJoinReplayReplies*s.Capabilities.MaxPageSize), nil
+	// A source that has further short replies ends them for reasons of its own.
+	result, err := r.findRecurrence(ctx, reply, r.window.Hashes[cut-1], maxCycleReplies, (*Reply).isFull)
+	canReplay := r.position.TieCount <= int64(maxJoinReplayReplies*r.stream.Capabilities.MaxPageSize)
+	return result == checkFailed || result == checkUndecided && canReplay, err
+}
+
+// findRecurrence reads up to maxReplies replies after reply, while canContinue holds for the last one. The check fails if the row
+// with firstHash, or the last row of a reply, comes again. A cycle is no longer than the consumed rows.
+func (r *reader) findRecurrence(ctx context.Context, reply *Reply, firstHash uint64, maxReplies int, canContinue func(*Reply) bool) (_ checkResult, err error) {
+	limit := max(r.stream.Capabilities.MaxPageSize-1, 1) // The replies then do not line up with blocks in which the source keeps its rows.
+	for hashes, rowCount := []uint64{firstHash}, 0; canContinue(reply) && int64(rowCount-2*limit) < r.position.TieCount; {
+		if len(hashes) > maxReplies {
+			return checkUndecided, nil
 		}
-		rowCount += int64(reply.CountRows())
-		lastHashes = append(lastHashes, hashReply(reply))
-		if reply, err = s.fetchKeys(ctx, r.newKeysRequest(reply.next, limit)); err != nil {
-			return false, err
+		rowCount += reply.CountRows()
+		hashes = append(hashes, hashReply(reply))
+		if reply, err = r.stream.fetchKeys(ctx, r.newKeysRequest(reply.next, limit)); err != nil {
+			return checkUndecided, err
 		}
-		if slices.ContainsFunc(lastHashes, func(hash uint64) bool { return slices.Contains(reply.Hashes, hash) }) {
-			return true, nil
+		if slices.ContainsFunc(hashes, func(hash uint64) bool { return slices.Contains(reply.Hashes, hash) }) {
+			return checkFailed, nil
 		}
 	}
-	return false, nil
+	return checkPassed, nil
+}
+
+// mayRecur reports whether the row of reply with hash may come again after reply.
+func (r *reader) mayRecur(ctx context.Context, reply *Reply, hash uint64) (bool, error) {
+	result, err := r.findRecurrence(ctx, reply, hash, maxRebuildReplies, func(last *Reply) bool { return last.next.Valid })
+	return result != checkPassed, err
 }
 
 func (r *Reply) isFull() bool { return r.next.Valid && r.CountRows() == r.request.limit }
@@ -58,41 +71,41 @@ func (r *reader) isJoinUnchecked(reply *Reply, cut int) bool {
 	return reply.isFull() && !unordered.IsNextRowChecked(current, r.window.Slice(cut-1, cut+1))
 }
 
-// joinResult says what a request across a join has shown.
-type joinResult uint8
+// checkResult says what further reads have shown about the rows of a window.
+type checkResult uint8
 
 const (
-	joinUndecided joinResult = iota
-	joinConfirmed
-	joinContradicted
+	checkUndecided checkResult = iota
+	checkPassed
+	checkFailed
 )
 
 // readAcrossJoin asks for the rows of the window on both sides of cut in one reply.
-func (r *reader) readAcrossJoin(ctx context.Context, cut int) (joinResult, error) {
+func (r *reader) readAcrossJoin(ctx context.Context, cut int) (checkResult, error) {
 	if !r.stream.canReadAcrossJoins() {
-		return joinUndecided, nil
+		return checkUndecided, nil
 	}
 	start := r.window.checkpoints.GetHint(int64(cut-1), 0)
 	rowCount := int(start.Skip)
 	if 2*rowCount >= r.stream.Capabilities.MaxPageSize {
 		prefix, err := r.stream.fetchKeys(ctx, r.newKeysRequest(start.Cursor, rowCount))
 		if err != nil || !prefix.next.Valid {
-			return joinUndecided, err
+			return checkUndecided, err
 		}
 		start.Cursor, rowCount = prefix.next, rowCount-prefix.CountRows()
 	}
 	spanning, err := r.stream.fetchKeys(ctx, r.newKeysRequest(start.Cursor, rowCount+maxWidenedRows))
 	if err != nil {
-		return joinUndecided, err
+		return checkUndecided, err
 	}
 	index := slices.Index(spanning.Hashes, r.window.Hashes[cut-1])
 	switch {
 	case index+1 == spanning.CountRows(), index < 0 && spanning.CountRows() <= rowCount:
-		return joinUndecided, nil
+		return checkUndecided, nil
 	case index >= 0 && spanning.Hashes[index+1] == r.window.Hashes[cut]:
-		return joinConfirmed, nil
+		return checkPassed, nil
 	}
-	return joinContradicted, nil
+	return checkFailed, nil
 }
 
 // checkAnchorIsReachable returns a cursor_loop error if the position was moved back to cut because a cycle hides lostAnchor. The
@@ -110,9 +123,9 @@ func (r *reader) checkAnchorIsReachable(ctx context.Context, reply *Reply, cut i
 		switch {
 		case err != nil:
 			return err
-		case result == joinContradicted:
+		case result == checkFailed:
 			return newLeadBackError()
-		case result == joinUndecided:
+		case result == checkUndecided:
 			return r.checkNoCycle(ctx, reply, min(2*r.position.TieCount/int64(max(reply.CountRows(), 1))+2, maxRebuildReplies))
 		}
 	}

@@ -180,6 +180,9 @@ func isWithinReach(bitCount int, shift int64) bool {
 
 // newNeedsRows returns the result that asks for more rows, and keeps those that lead up to cut.
 func (l *locator) newNeedsRows(cut int) verify.Result {
+	if l.getHistoryLimit() > position.TrendHistoryLength { // A block that has moved to cut has left rows before ExpectedCut behind.
+		cut = min(cut, int(max(l.ExpectedCut, int64(cut)-GetNearbyRows(l.rules))))
+	}
 	return verify.Result{Outcome: verify.Ahead, FirstEvidence: max(cut-l.getHistoryLimit(), 0)}
 }
 

@@ -81,6 +81,7 @@ func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {
 	if movedEnd > 0 {
 		movedStart = movedEnd - 1 - l.countAttachedRows(movedEnd-1)
 	}
+	hasMovedAnchor := movedEnd > 0 || l.current.Replay.MovedAnchorShift > 0
 	for end := minNeighborCount; end <= len(l.read); end++ {
 		run := l.read[max(end-min(runLength, len(l.predecessors)), 0):end]
 		index := strings.LastIndex(l.predecessors, run)
@@ -95,7 +96,7 @@ func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {
 		isReliable := bitCount > hashMargin && isWithinReach(bitCount, shift) || count == 1 && shift == 0
 		switch {
 		case !isReliable:
-		case shift > int64(count), shift > 0 && movedEnd > 0 && l.getHistoryLimit() > position.TrendHistoryLength:
+		case shift > int64(count), shift > 0 && hasMovedAnchor && l.getHistoryLimit() > position.TrendHistoryLength:
 			// A run that lies further on than the anchor did may have been edited, and have passed new rows. That holds for its
 			// earlier rows too.
 			isFound = isFound && cut+lostCount != end+count

@@ -1,6 +1,7 @@
 package unordered
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -63,6 +64,8 @@ type RepeatCheck struct {
 	HasLookahead bool
 	// ReadMore returns the hashes of up to rowCount rows after Rows.
 	ReadMore func(rowCount int) ([]uint64, error)
+	// MayRecur reports whether the row with hash may come again after Rows.
+	MayRecur func(hash uint64) (bool, error)
 
 	// current follows the rows that were checked, in its key, tie count, last id, trends and rank.
 	current position.Position
@@ -70,6 +73,8 @@ type RepeatCheck struct {
 	seen map[uint64]struct{}
 	// unprovenCount is the number of rows up to the last one that neither an order nor seen could prove new.
 	unprovenCount int
+	// hasMovedRow is true if a consumed row has come again outside a cycle.
+	hasMovedRow bool
 }
 
 // CountNewRows returns how many of the first rowCount rows precede any duplicate candidate, and records in start the trends that
@@ -100,6 +105,10 @@ func (c *RepeatCheck) CountNewRows(start *position.Position, rowCount int) (newC
 	if newCount > 0 {
 		setBrokenTrends(start, c.current.BrokenTrends)
 	}
+	if newCount > 0 && c.hasMovedRow { // Others may have moved with it.
+		start.Repeats.RowCount = position.MaxCount
+	}
+	renewUnboundedMarks(start)
 	return newCount, err
 }
 
@@ -123,7 +132,10 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 		// Marks that never end cannot stand in for this guard.
 		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < minUnboundedMarks
 		if repeatsRank && !isProven && !isMarked {
-			return false, c.newCycleError()
+			if mayRecur, err := c.MayRecur(hash); mayRecur || err != nil {
+				return false, cmp.Or(err, c.newCycleError())
+			}
+			c.hasMovedRow = true
 		}
 	}
 	if c.seen != nil {

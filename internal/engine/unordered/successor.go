@@ -9,14 +9,14 @@ import (
 // unread row.
 
 // findSuccessor returns the index of the first of hashes that may be the successor of current, or -1. More than maxShift rows before
-// expectedCut, 16 bits often match by chance, so it takes 32. The first row of the stream does not count there: an edit has moved it.
+// expectedCut, 16 bits often match by chance, so it takes 32.
 func findSuccessor(current *position.Position, hashes []uint64, expectedCut int64) int {
 	lowBits, highBits := current.Detectors.Successor, current.Detectors.SuccessorHighBits
 	for index, hash := range hashes {
 		if lowBits == 0 || uint16(hash) != lowBits || highBits != 0 && uint16(hash>>16) != highBits {
 			continue
 		}
-		if isFirstRow := index == 0 && !current.Hint.Cursor.Valid; expectedCut-int64(index) <= maxShift || highBits != 0 && !isFirstRow {
+		if expectedCut-int64(index) <= maxShift || highBits != 0 {
 			return index
 		}
 	}
@@ -59,7 +59,7 @@ func (l *locator) locateBySuccessor(anchorIndex int) (_ verify.Result, isDecided
 			return result, true
 		}
 	}
-	hasSeenEarlierRows := replay.IsWhole || l.Start == verify.StartOfRange || replay.IsActive && l.rules.IsAddressable()
+	hasSeenEarlierRows := replay.IsWhole || l.Start == verify.StartOfRange
 	return verify.Result{Outcome: verify.Missed}, replay.HasPassedSuccessor || index < anchorIndex && !hasSeenEarlierRows && !l.HasLedBack
 }
 

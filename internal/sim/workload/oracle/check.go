@@ -136,7 +136,9 @@ func (s *Search) checkFailures(failures []api.SourceFailure, reply *apiclient.Re
 			return NewViolation(PromiseNamedFailure, "failure of source %q with code %q: the source is not searched or the code is missing", failure.Source, failure.Code)
 		}
 		// Before any change, these codes can only answer an injected fault.
-		if rows := s.streams[streamIndex]; reply.LastVersion > 0 && IsLostPosition(failure.Code) && !rows.lacksKey {
+		rows, span := s.streams[streamIndex], s.oracle.getSpan(0, reply.LastVersion)
+		isChanged := span.first[rows.sourceIndex] != span.last[rows.sourceIndex]
+		if reply.LastVersion > 0 && IsLostPosition(failure.Code) && (!rows.lacksKey || !isChanged) {
 			return NewViolation(PromiseKeptPosition, "the %s source %q lost its position: %s: %s", rows.settings.GetClass(), failure.Source, failure.Code, failure.Detail)
 		}
 	}

@@ -1,0 +1,10 @@
+# An edited row was taken for a cycle
+
+- **Found by:** the engine's fuzzers, run without their allowances.
+- **How it showed:** An edit moved consumed rows to the end of a source whose ids and times have no order. Every retry failed with `cursor_loop`.
+- **Cause:** One of them had the greatest rank of its epoch (loop-guards.md). The source no longer changed, so a second read confirmed the loop.
+- **Fix:** The reader reads up to 128 replies ahead. If the source ends, or sends as many rows as were consumed without a repeat, there is no cycle.
+  The walk goes on, and its remaining rows have the mark.
+- **Cost:** Up to one lap or 128 replies before that guard refuses a page.
+- **Open:** With more than 128 replies both before and after the row, the refusal stays.
+- **Test:** `TestConsumedRowsThatMoveToTheEndAreNoLoop`. The last case of `TestConsumedRowsThatMoveBeforeManyOthersAreNoLoop` is expected to fail.

@@ -221,3 +221,16 @@ func TestMarkedRepeatWithAKeyNeedsAChangeAmongItsOwnTies(t *testing.T) {
 	require.NotNil(t, violation)
 	assert.Contains(t, violation.Detail, "has a key")
 }
+
+func TestChangeOfAnotherSourceExplainsNoLostPosition(t *testing.T) {
+	resolved, err := (&federation.Spec{SourceCount: 2, Defaults: federation.Settings{"sortable": false}}).Resolve()
+	require.NoError(t, err)
+	oracle, err := New(resolved.Sources)
+	require.NoError(t, err)
+	require.NoError(t, oracle.ApplyChange(1, live.Change{Kind: live.Expiry}))
+	search := compileAll(t, oracle)
+	problem := &api.Problem{Code: api.CodeSourceFailed, Sources: []api.SourceFailure{{Source: "mail-00", Code: api.SourceChanged}}}
+	_, violation := search.CheckReply(search.NewState(), &api.SearchRequest{PageToken: "token"}, &apiclient.Reply{Problem: problem, LastVersion: 1})
+	require.NotNil(t, violation)
+	assert.Contains(t, violation.Detail, "lost its position")
+}

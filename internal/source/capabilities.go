@@ -81,6 +81,8 @@ type Capabilities struct {
 	OpaqueRowCursors bool
 	// ProgressMarkers is true if replies may hold rows marked Excluded.
 	ProgressMarkers bool
+	// MarkerPageSize is the MaxPageSize of the source behind a gateway, which decides the interval of those rows, or zero if unknown.
+	MarkerPageSize int
 	// AppliesWholeFilter is true for a gateway that applies any filter as the engine would, a predicate with a Superset too. The
 	// pushdown of Schema, and ConjunctionsOnly, then describe the source behind it, which alone applies the range bounds.
 	AppliesWholeFilter bool

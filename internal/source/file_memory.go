@@ -22,7 +22,7 @@ func (e Environment) SelectFileMemory(request *PageRequest) FileMemory {
 // NewShortageError returns the failure for a file that needs more than m.Available.
 func (m FileMemory) NewShortageError() error {
 	return Errorf(api.SourceReconfigured,
-		"a file needs more than the %d bytes that this node's memory_limit and peers allow for one file, and the search began with %d; "+
-			"raise memory_limit, or use restart_sources",
+		"a file needs more than the %d bytes that memory_limit and peers allow for one file, and the search began with %d; "+
+			"raise memory_limit, or use restart_sources (behind a gateway, replace its entry first)",
 		m.Available.MaxFileMemoryBytes, m.Limit.MaxFileMemoryBytes)
 }

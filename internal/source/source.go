@@ -98,6 +98,8 @@ type PageRequest struct {
 	// HashesMarkerIDs makes a gateway send the hash of the id in every progress marker, as it does for an entry that does not
 	// describe its source.
 	HashesMarkerIDs bool
+	// MarkerPageSize, if positive, makes a gateway select the progress markers as if its source had this MaxPageSize.
+	MarkerPageSize int
 	// MaxCursorBytes, if positive, makes a gateway leave out as much of a position as its cursors need to stay within this size.
 	MaxCursorBytes int
 	// StreamFormat, unless it is zero, is the format that the reply must have. A gateway also selects its method by it, or else by

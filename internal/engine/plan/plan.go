@@ -59,6 +59,8 @@ type Source struct {
 	// MaxFileMemoryBytes is source.Capabilities.MaxFileMemoryBytes as it was on the first page. It is zero if no file can decide a
 	// match, and before token format 4.
 	MaxFileMemoryBytes int
+	// MarkerPageSize is source.Capabilities.MarkerPageSize as it was on the first page, or zero if the gateway has no filter to apply.
+	MarkerPageSize int
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -104,6 +106,11 @@ func (p *Plan) buildSource(input Input) Source {
 	common.IsFiltered = filters.residual.Kind != query.KindTrue || capabilities.ProgressMarkers
 	if common.IsFiltered {
 		common.ExtraRowCost = max(capabilities.RowCost-1, 0)
+	}
+	if capabilities.ProgressMarkers && filters.pushed.Kind != query.KindTrue {
+		common.MarkerPageSize = min(capabilities.MarkerPageSize, MaxMarkerPageSize)
+	}
+	if filters.residual.Kind != query.KindTrue || common.MarkerPageSize > 0 {
 		common.MaxFileMemoryBytes = min(capabilities.MaxFileMemoryBytes, MaxFileMemoryBytes)
 	}
 	common.IsSparse = requiresText(filters.residual) && !requiresText(filters.pushed)
@@ -186,7 +193,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	planned := &p.Sources[index]
 	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
-	definition.Connector = pinFileMemory(planned, definition.Connector)
+	definition.Connector = planned.PinRequestSettings(definition.Connector)
 	definition.Pushed = filters.pushed
 	definition.Residual = filters.residual
 	definition.GetMatcher = filters.getMatcher

@@ -139,9 +139,15 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 			buffer = appendMethod(buffer, &walkPlan.Sources[index])
 		}
 	}
-	if slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return planned.MaxFileMemoryBytes > 0 }) {
+	hasMarkerColumn := slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return planned.MarkerPageSize > 0 })
+	if hasMarkerColumn || slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return planned.MaxFileMemoryBytes > 0 }) {
 		for index := range walkPlan.Sources {
 			buffer = appendInteger(buffer, walkPlan.Sources[index].MaxFileMemoryBytes)
+		}
+	}
+	if hasMarkerColumn {
+		for index := range walkPlan.Sources {
+			buffer = appendInteger(buffer, walkPlan.Sources[index].MarkerPageSize)
 		}
 	}
 	return compress(buffer)
@@ -228,6 +234,11 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	if hasFileMemoryColumn := reader.text != ""; hasFileMemoryColumn {
 		for index := range walkPlan.Sources {
 			walkPlan.Sources[index].MaxFileMemoryBytes = reader.readInteger(plan.MaxFileMemoryBytes + 1)
+		}
+	}
+	if hasMarkerColumn := reader.text != ""; hasMarkerColumn {
+		for index := range walkPlan.Sources {
+			walkPlan.Sources[index].MarkerPageSize = reader.readInteger(plan.MaxMarkerPageSize + 1)
 		}
 	}
 	if reader.hasFailed {

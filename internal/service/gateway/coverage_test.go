@@ -29,15 +29,15 @@ func (c coverage) check(t *testing.T, description string, names []string) {
 func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
-			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit",
+			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
+				"MarkerPageSize MaxFileMemoryBytes",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
-				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat " +
-				"MaxFileMemoryBytes",
+				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
-				"StreamFormat MethodRule ReplyStreamFormat",
-			local: "Memory RetainedFields MaxFileMemoryBytes",
+				"StreamFormat MethodRule ReplyStreamFormat MarkerPageSize MaxFileMemoryBytes",
+			local: "Memory RetainedFields",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount", local: "IsRequestInFlight Resume"},

@@ -81,6 +81,10 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		ConjunctionsOnly: capabilities.ConjunctionsOnly, OrdersTiesByID: capabilities.OrdersTiesByID,
 		ReversesTies: capabilities.ReversesTies, HasLocators: capabilities.HasLocators, Notices: capabilities.Notices,
 		StreamsPages: capabilities.MaxLimit > 0, MaySortNullsLast: capabilities.MaySortNullsLast, HasContent: capabilities.HasContent,
+		MarkerPageSize: capabilities.MaxPageSize, MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes,
+	}
+	if capabilities.ProgressMarkers { // The source is another gateway.
+		description.MarkerPageSize = capabilities.MarkerPageSize
 	}
 	_, description.HasRecords = source.GetRecordReader(u.connector)
 	if describer, canDescribe := source.As[source.ScopeDescriber](u.connector); canDescribe {

@@ -5,20 +5,37 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
 func TestGatewaysWithDifferentMemoryLimitsGiveTheSameRows(t *testing.T) {
-	knownbug.Run(t, `(?s)Not equal.*large\.txt`, func(t *testing.T) {
-		bucket := s3mock.Start(t)
-		bucket.Put("large.txt", []byte(strings.Repeat("lorem ipsum\n", 1<<20)+"invoice"))
-		searchIDs := func(memoryLimit string) []string {
-			remote := startGateway(t, "source_timeout: 1m\nmemory_limit: "+memoryLimit, "name: files\ntype: s3\nurl: "+bucket.URL)
-			return conformance.SearchIDs(t, openConnector(t, remote.entry), "invoice")
-		}
-		assert.Equal(t, searchIDs("256MiB"), searchIDs("64MiB"))
-	})
+	bucket := s3mock.Start(t)
+	bucket.Put("first.txt", []byte("invoice"))
+	bucket.Put("small.txt", []byte("invoice"))
+	bucket.Put("large.txt", []byte(strings.Repeat("lorem ipsum\n", 1<<20)+"invoice"))
+	startWithLimit := func(memoryLimit string) *runningGateway {
+		return startGateway(t, "source_timeout: 1m\nmemory_limit: "+memoryLimit, "name: files\ntype: s3\nmax_page_size: 1\nurl: "+bucket.URL)
+	}
+	large, small := startWithLimit("256MiB"), startWithLimit("64MiB")
+	withoutLargeFile := []string{"a/first.txt", "a/small.txt"}
+
+	w := newWalk(newEngine(t, small.entry), "invoice", api.OrderInterleave, 1)
+	w.readRows(t, 1)
+	w.node = newEngine(t, large.entry)
+	assert.Equal(t, withoutLargeFile, w.readRows(t, 4), "a search keeps its bound when the entry is replaced")
+	assert.Len(t, newWalk(w.node, "invoice", api.OrderInterleave, 1).readRows(t, 4), 3)
+
+	w = newWalk(w.node, "invoice", api.OrderInterleave, 1)
+	w.readRows(t, 1)
+	for _, entry := range []string{strings.Replace(large.entry, large.url, small.url, 1), small.entry} {
+		w.node = newEngine(t, entry)
+		err := w.readPage(t.Context())
+		require.ErrorContains(t, err, string(api.SourceReconfigured))
+		require.ErrorContains(t, err, "memory_limit")
+	}
+	w.rows, w.request.RestartSources = nil, []string{"a"}
+	assert.Equal(t, withoutLargeFile, w.readRows(t, 4))
 }

@@ -44,6 +44,9 @@ type request struct {
 	KeyRules     source.KeyRules      `json:"key_rules"`
 	// MaxCursorBytes bounds the cursors of the reply. If it is zero, they fit an entry that the first release printed.
 	MaxCursorBytes int `json:"max_cursor_bytes"`
+	// MarkerPageSize and MaxFileMemoryBytes are those of source.PageRequest.
+	MarkerPageSize     int `json:"marker_page_size"`
+	MaxFileMemoryBytes int `json:"max_file_memory_bytes"`
 	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
 	Range json.RawMessage `json:"range"`
 	// MarkerIDs asks for the true id and key in each marker of a stream that has keys.
@@ -92,6 +95,8 @@ func (r *request) validateSearch(capabilities *source.Capabilities) error {
 	switch {
 	case r.Limit < 1:
 		return api.NewProblem(api.CodeInvalidRequest, "limit is %d, expected 1 or more", r.Limit)
+	case r.MarkerPageSize < 0 || r.MaxFileMemoryBytes < 0:
+		return api.NewProblem(api.CodeInvalidRequest, "marker_page_size is %d and max_file_memory_bytes is %d, expected 0 or more", r.MarkerPageSize, r.MaxFileMemoryBytes)
 	case r.Order != source.OrderSource && r.Order != source.OrderNewest && r.Order != source.OrderOldest:
 		return api.NewProblem(api.CodeInvalidRequest, `order is %.64q, expected "source", "newest" or "oldest"`, r.Order)
 	case r.Order != source.OrderSource && !capabilities.Sortable:

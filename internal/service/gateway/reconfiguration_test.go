@@ -20,7 +20,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const caseCount = 100
@@ -233,16 +232,23 @@ func TestPredicateOnTheKeyKeepsTheStreamFormat(t *testing.T) {
 }
 
 func TestInterleaveKeepsItsOrderAfterAChangeOfPageSizeAtAGateway(t *testing.T) {
-	knownbug.Run(t, "the bookmark leads to other pages", func(t *testing.T) {
-		entry := strings.Replace(serveCases(t), "next: next", "next: next, variable_limit: true", 1)
-		startNode := func(maxPageSize string) *engine.Engine {
-			remote := startGateway(t, "source_timeout: 1m", strings.Replace(entry, "max_page_size: 20", "max_page_size: "+maxPageSize, 1))
-			return newEngine(t, remote.entry, remote.entry)
+	unordered := strings.Replace(serveCases(t), "next: next", "next: next, variable_limit: true", 1)
+	for _, entry := range []string{unordered, addTimePushdown.Replace(unordered)} {
+		for _, gatewayCount := range []int{1, 2} {
+			startNode := func(maxPageSize string) *engine.Engine {
+				printed := strings.Replace(entry, "max_page_size: 20", "max_page_size: "+maxPageSize, 1)
+				for range gatewayCount {
+					printed = startGateway(t, "source_timeout: 1m", printed).entry
+				}
+				return newEngine(t, printed, printed)
+			}
+			for _, sizes := range [][2]string{{"20", "1000"}, {"1000", "20"}, {"70", "90"}} {
+				w := newWalk(startNode(sizes[0]), "owner:ann author:lee", api.OrderInterleave, 4)
+				expected := newWalk(w.node, "owner:ann author:lee", api.OrderInterleave, 4).readRows(t, 4*caseCount)
+				w.readRows(t, 4)
+				w.node = startNode(sizes[1])
+				assert.Equal(t, expected, w.readRows(t, 4*caseCount), "the bookmark leads to other pages: sizes %v, %d gateways", sizes, gatewayCount)
+			}
 		}
-		w := newWalk(startNode("20"), "owner:ann author:lee", api.OrderInterleave, 4)
-		expected := newWalk(w.node, "owner:ann author:lee", api.OrderInterleave, 4).readRows(t, 4*caseCount)
-		w.readRows(t, 4)
-		w.node = startNode("1000")
-		assert.Equal(t, expected, w.readRows(t, 4*caseCount), "the bookmark leads to other pages")
-	})
+	}
 }

@@ -39,6 +39,8 @@ func (x *exchange) defineStream() error {
 		x.definition.KeyRules = source.KeyRulesFormat3
 	}
 	x.applyRange(bounds)
+	pinned := plan.Source{MarkerPageSize: asked.MarkerPageSize, MaxFileMemoryBytes: asked.MaxFileMemoryBytes}
+	x.definition.Connector = pinned.PinRequestSettings(x.definition.Connector)
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,
 		getMatcher: x.definition.GetMatcher, positionFields: x.definition.Ordering.ListPositionFields(), ordering: x.definition.Ordering, keyType: query.Time,
@@ -47,6 +49,9 @@ func (x *exchange) defineStream() error {
 		x.connector.keyType = field.Type
 	}
 	x.definition.Connector = x.connector
+	if asked.MarkerPageSize > 0 && !x.codec.layout.hasFormat1Markers {
+		x.codec.markerWindow = plan.ComputeMarkerWindow(&x.definition, asked.MarkerPageSize)
+	}
 	if asked.ProgressMarkers {
 		x.markers = newMarkerSelector(x.codec.markerWindow)
 	}

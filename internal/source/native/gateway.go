@@ -99,6 +99,12 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.StreamFormat == 0 {
 		members = fmt.Appendf(members, `,"method_rule":%q`, cmp.Or(request.MethodRule, source.MethodRuleBest))
 	}
+	if request.MarkerPageSize > 0 {
+		members = fmt.Appendf(members, `,"marker_page_size":%d`, request.MarkerPageSize)
+	}
+	if request.MaxFileMemoryBytes > 0 {
+		members = fmt.Appendf(members, `,"max_file_memory_bytes":%d`, request.MaxFileMemoryBytes)
+	}
 	if bounds.Kind != query.KindTrue {
 		members = bounds.AppendJSON(append(members, `,"range":`...))
 	}

@@ -44,6 +44,9 @@ type GatewayDescription struct {
 	HasLocators      bool   `json:"locators,omitempty" yaml:"locators,omitempty"`
 	HasContent       bool   `json:"content,omitempty" yaml:"content,omitempty"`
 
+	MarkerPageSize     int `json:"marker_page_size,omitempty" yaml:"marker_page_size,omitempty"`
+	MaxFileMemoryBytes int `json:"max_file_memory_bytes,omitempty" yaml:"max_file_memory_bytes,omitempty"`
+
 	Notices []source.Notice `json:"notices,omitempty" yaml:"notices,omitempty"`
 }
 
@@ -79,6 +82,9 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	if d.Protocol != GatewayProtocol {
 		return settings.Errorf("upstream.protocol", "expected %d, got %d; %s", GatewayProtocol, d.Protocol, reprintAdvice)
 	}
+	if d.MarkerPageSize < 0 || d.MaxFileMemoryBytes < 0 {
+		return settings.Errorf("upstream", "marker_page_size and max_file_memory_bytes must not be negative; %s", reprintAdvice)
+	}
 	for _, declared := range d.RangeByOrdering {
 		if _, err := query.ParsePushdown(declared.StartPushdown); err != nil {
 			return settings.Errorf("upstream.ranges", "%v", err)
@@ -99,6 +105,8 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.MaySortNullsLast = d.MaySortNullsLast
 	capabilities.HasLocators = d.HasLocators
 	capabilities.HasContent = d.HasContent
+	capabilities.MarkerPageSize = d.MarkerPageSize
+	capabilities.MaxFileMemoryBytes = d.MaxFileMemoryBytes
 	capabilities.Notices = d.Notices
 	if d.StreamsPages {
 		capabilities.MaxLimit = capabilities.MaxPageSize

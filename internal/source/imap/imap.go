@@ -158,7 +158,7 @@ func (c *connector) buildSchema() query.Schema {
 		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitLenientFilter},
 	}
 	for _, name := range []string{email.FieldAttachments, email.FieldAttachmentText, email.FieldLinks, email.FieldSubject, email.FieldText} {
-		schema = append(schema, query.Field{Name: name, Type: query.Text, Pushdown: textPushdown})
+		schema = append(schema, query.Field{Name: name, Type: query.Text, Pushdown: textPushdown, Traits: query.TraitLenientFilter})
 	}
 	for _, field := range email.AddressFields {
 		schema = append(schema,

@@ -20,6 +20,7 @@ import (
 const lenientKeys = "id_field: id\nfields: {body: {type: text}, to: {type: keyword}}\nindex: "
 
 func TestPushedTermsMatchLeniently(t *testing.T) {
+	t.Parallel()
 	f := fixture{testserver.StartOpenSearch(t)}
 	t.Run("Examples", f.testLenientExamples)
 	for index, mapping := range []string{

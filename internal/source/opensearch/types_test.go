@@ -20,6 +20,7 @@ const (
 )
 
 func TestPushdownOnEveryMappingKeepsTheRows(t *testing.T) {
+	t.Parallel()
 	f := fixture{testserver.StartOpenSearch(t)}
 	const malformed = `, "ignore_malformed": true`
 	for groupIndex, group := range []struct {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,19 +54,28 @@ faults:
   - {at: 2s, for: 1s, every: 3s, source_fault: {kind: unreachable}, sources: [3]}
   - {at: 0s, for: 3s, source_fault: {kind: cut_body, probability: 0.2}, sources: [3, 6]}
 `)
-	historyPath := filepath.Join(t.TempDir(), "history.jsonl")
-	result := runWorkloadCommand(t, "run", "--history", historyPath, workloadPath)
-	assert.Zero(t, result.ViolationCount)
+	// A slow machine may serve no page during a fault. Then a longer run follows, and every run must keep the promises.
+	countByCase := map[string]int{}
+	for _, duration := range []string{"6s", "12s", "24s"} {
+		historyPath := filepath.Join(t.TempDir(), "history.jsonl")
+		result := runWorkloadCommand(t, "run", "--history", historyPath, "--duration", duration, workloadPath)
+		assert.Zero(t, result.ViolationCount)
 
-	checkResult, err := history.Check(historyPath)
-	require.NoError(t, err)
-	assert.Empty(t, checkResult.Violations)
-	named := slices.Concat(checkResult.FailedSources[api.SourceUnreachable], checkResult.FailedSources[api.SourceInvalidResponse])
-	assert.Subset(t, []string{"mail-03", "mail-06"}, named, "a failed owner is not a failed source")
-	for name, count := range map[string]int{
-		"replays": checkResult.ReplayCount, "ends": checkResult.EndCount, "order comparisons": checkResult.OrderComparisonCount,
-		"pages after a node failed": checkResult.RetriedCount, "named failures": checkResult.NamedFailureCount,
-	} {
+		checkResult, err := history.Check(historyPath)
+		require.NoError(t, err)
+		assert.Empty(t, checkResult.Violations)
+		named := slices.Concat(checkResult.FailedSources[api.SourceUnreachable], checkResult.FailedSources[api.SourceInvalidResponse])
+		assert.Subset(t, []string{"mail-03", "mail-06"}, named, "a failed owner is not a failed source")
+		countByCase["replays"] += checkResult.ReplayCount
+		countByCase["ends"] += checkResult.EndCount
+		countByCase["order comparisons"] += checkResult.OrderComparisonCount
+		countByCase["pages after a node failed"] += checkResult.RetriedCount
+		countByCase["named failures"] += checkResult.NamedFailureCount
+		if slices.Min(slices.Collect(maps.Values(countByCase))) > 0 {
+			break
+		}
+	}
+	for name, count := range countByCase {
 		assert.Positive(t, count, "the history has no %s", name)
 	}
 }

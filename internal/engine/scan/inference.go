@@ -82,10 +82,25 @@ func (r *reader) leadsStream(ctx context.Context, reply *Reply, rowCount int) (b
 		return false, err
 	}
 	rangeFirst, err := s.readFirstRow(ctx, request{origin: sent.origin, bound: sent.bound})
-	if err != nil || streamFirst.hash != rangeFirst.hash {
+	if err != nil {
 		return false, err
 	}
+	if streamFirst.hash != rangeFirst.hash {
+		return false, s.checkLeadingRow(ctx, streamFirst)
+	}
 	return r.isLeadConsumed(ctx, reply, rowCount)
+}
+
+// checkLeadingRow returns errReplyMoved if first has no value, and no longer starts the stream.
+func (s *Stream) checkLeadingRow(ctx context.Context, first probeResult) error {
+	if hasAnyValue(first.key) {
+		return nil
+	}
+	again, err := s.readFirstRow(ctx, request{})
+	if err == nil && again.hash != first.hash {
+		return errReplyMoved
+	}
+	return err
 }
 
 // isLeadConsumed reports whether a consumed row still delimits the rows without a value that start the stream, which include the first

@@ -7,12 +7,14 @@
 - **Fix:** The reader asks for both sides of such a join in one reply. If it does not get them, it reads up to 32 replies ahead. A row that comes twice
   starts the replay for a duplicate candidate. So do 32 full replies, if the position is at most 256 replies deep. A second short reply ends the
   check, since a source that often sends them would otherwise be replayed for each page.
+  With fixed or short replies and a history of less than three of them, the reader reads two replies ahead, during the second reads of the join.
 - **Cost:** Measured on a fake clock over 140 pages, for sources without any order. Pages of 1 or 60 sources with full replies: none, one round trip.
   3 sources with a match in 20 rows: 7 round trips at p99 instead of 5. A source that ends a reply at every 700th row: 11 instead of 3, with a median of 1.
-- **Open:** Fixed pages, cursors for each row, mostly short replies, and a jump of over 32 replies that lies over 256 replies deep.
+  60 sources with fixed pages of 25: 14.3 requests a page instead of 10.9, and the same round trips.
+- **Open:** A jump of over three fixed or short replies, cursors for each row, and a jump of over 32 replies that lies over 256 replies deep.
   Take a source with fixed pages and a new cursor in each reply. In one history, page n + 1 equals page k; in another, page k was a different one.
   Both answer alike until page k is read again or a whole lap is read ahead. To tell them apart without that, for every k, a token needs at least one
   bit for each consumed page, and it has 400 bits for each of 60 sources. `loop_guard: run_ahead` reads ahead, with a second cursor that 60 sources
   have no space for.
-- **Test:** `TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow`, `TestRandomCycleBeyondTheHistoryRepeatsNoRow`.
+- **Test:** `TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow`, `TestRandomCycleBeyondTheHistoryRepeatsNoRow`, `TestShortCycleOfFixedOrShortRepliesAmongSixtyRepeatsNoRow`.
   `TestCycleOfFixedPagesAmongSixtyRepeatsNoRow` is expected to fail.

@@ -417,3 +417,26 @@ func TestDeepWalkWithTheRunAheadGuardContinuesAfterARepair(t *testing.T) {
 		require.Equal(t, faulty.listRowNames(), append(names, requireWalk(t, node, request)...))
 	})
 }
+
+func TestShortCycleOfFixedOrShortRepliesAmongSixtyRepeatsNoRow(t *testing.T) {
+	for _, hasFixedPages := range []bool{true, false} {
+		for _, start := range []int{50, 70, 100} {
+			runOnFakeClock(t, fmt.Sprintf("fixed pages %t, to row %d", hasFixedPages, start), func(t *testing.T) {
+				sources := newOrderlessSources(60, 220, source.CursorOpaque)
+				faulty := sources[1]
+				faulty.capabilities.FixedPageSize, faulty.mintsCursors, faulty.intercept = hasFixedPages, true, goBackAt(start, 200)
+				faulty.capabilities.MaxPageSize = 50
+				if !hasFixedPages {
+					faulty.capabilities.MaxPageSize = 100
+					faulty.shorten = func(index, rowCount int) int { return min(rowCount, 50-index%50) }
+				}
+				node := newTestEngine(t, sources)
+				rows, request, err := readUntilError(t, node, api.SearchRequest{Query: "*", PageSize: new(200)}, faulty.name)
+				requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+				faulty.update(func() { faulty.intercept = nil })
+				rows = append(rows, requireRows(t, node, request)...)
+				require.Equal(t, faulty.listRowNames(), selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name }))
+			})
+		}
+	}
+}

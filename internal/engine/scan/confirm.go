@@ -108,6 +108,7 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 	if hasGap || r.stream.HasStableCursors() {
 		return !hasGap, nil
 	}
+	r.startLookahead(ctx, reply)
 	for _, checkpoint := range slices.Backward(r.window.checkpoints.List) {
 		start := int(checkpoint.Offset)
 		if start >= end || end <= firstEvidence || read.isWindowConfirmed {

@@ -12,19 +12,50 @@ import (
 // A cursor that leads back is noticed if its reply should have started with the anchor. This file checks the other joins of a
 // stream whose rows show no order, and whose history does not cover all consumed rows.
 
-// maxJoinReplayReplies bounds the depth at which a join that no other read has decided is checked by a replay.
-const maxJoinReplayReplies = 256
+const (
+	// maxJoinReplayReplies bounds the depth at which a join that no other read has decided is checked by a replay.
+	maxJoinReplayReplies = 256
+	// lookaheadReplies is the number of replies that arrive during the second reads of a join.
+	lookaheadReplies = 2
+)
+
+// startLookahead starts to look for a short cycle after reply, which ends the window, if no reply may span their join and the
+// known rows would not show that cycle.
+func (r *reader) startLookahead(ctx context.Context, reply *Reply) {
+	cut := r.window.CountRows() - reply.CountRows()
+	if r.showsShortCycles(reply.CountRows()) || reply.getLookahead != nil || r.maySpanJoin(reply) || !r.isJoinUnchecked(reply, cut) {
+		return
+	}
+	copied, first := *r, Reply{Rows: reply.Rows, next: reply.next}
+	reply.getLookahead = startFuture(func() (checkResult, error) {
+		return copied.findRecurrence(ctx, &first, copied.window.Hashes[cut-1], lookaheadReplies, (*Reply).hasNext)
+	})
+}
 
 // checkJoin reports whether the row at cut in the window, which ends with reply, may have been consumed before.
 func (r *reader) checkJoin(ctx context.Context, reply *Reply, cut int) (needsReplay bool, err error) {
 	if !r.isJoinUnchecked(reply, cut) {
 		return false, nil
 	}
+	if reply.getLookahead != nil {
+		result, err := reply.getLookahead()
+		return result == checkFailed, err
+	}
+	if !r.maySpanJoin(reply) {
+		return false, nil
+	}
 	if result, err := r.readAcrossJoin(ctx, cut); result == checkPassed || err != nil {
 		return false, err
 	}
 	// A source that has further short replies ends them for reasons of its own.
-	result, err := r.findRecurrence(ctx, reply, r.window.Hashes[cut-1], maxCycleReplies, (*Reply).isFull)
+	shortCount := 0
+	result, err := r.findRecurrence(ctx, reply, r.window.Hashes[cut-1], maxCycleReplies, func(last *Reply) bool {
+		if last.isFull() {
+			return shortCount == 0
+		}
+		shortCount++
+		return last.hasNext() && shortCount <= lookaheadReplies && !r.showsShortCycles(r.stream.Capabilities.MaxPageSize)
+	})
 	canReplay := r.position.TieCount <= int64(maxJoinReplayReplies*r.stream.Capabilities.MaxPageSize)
 	return result == checkFailed || result == checkUndecided && canReplay, err
 }
@@ -51,9 +82,21 @@ func (r *reader) findRecurrence(ctx context.Context, reply *Reply, firstHash uin
 
 // mayRecur reports whether the row of reply with hash may come again after reply.
 func (r *reader) mayRecur(ctx context.Context, reply *Reply, hash uint64) (bool, error) {
-	result, err := r.findRecurrence(ctx, reply, hash, maxRebuildReplies, func(last *Reply) bool { return last.next.Valid })
+	result, err := r.findRecurrence(ctx, reply, hash, maxRebuildReplies, (*Reply).hasNext)
 	return result != checkPassed, err
 }
+
+// showsShortCycles reports whether the known rows cover every cycle that a lookahead would find in replies of rowCount rows.
+func (r *reader) showsShortCycles(rowCount int) bool {
+	return max(len(r.recent), len(r.position.Detectors.History)) >= (lookaheadReplies+1)*rowCount
+}
+
+// maySpanJoin reports whether the source is likely to send one reply across the start of reply.
+func (r *reader) maySpanJoin(reply *Reply) bool {
+	return r.stream.canReadAcrossJoins() && reply.isFull()
+}
+
+func (r *Reply) hasNext() bool { return r.next.Valid }
 
 func (r *Reply) isFull() bool { return r.next.Valid && r.CountRows() == r.request.limit }
 
@@ -65,10 +108,11 @@ func (s *Stream) canReadAcrossJoins() bool {
 // isJoinUnchecked reports whether reply starts at cut, and nothing that the reader knows shows that its first row is new.
 func (r *reader) isJoinUnchecked(reply *Reply, cut int) bool {
 	s, current := r.stream, &r.position
-	if !s.canReadAcrossJoins() || s.Capabilities.RequestsRunAhead || cut == 0 || cut != r.window.CountRows()-reply.CountRows() {
+	hasOtherGuard := s.Class != position.Unordered || s.CursorType != source.CursorOpaque || s.Capabilities.ProgressMarkers || s.Capabilities.RequestsRunAhead
+	if hasOtherGuard || cut == 0 || cut != r.window.CountRows()-reply.CountRows() {
 		return false
 	}
-	return reply.isFull() && !unordered.IsNextRowChecked(current, r.window.Slice(cut-1, cut+1))
+	return !unordered.IsNextRowChecked(current, r.window.Slice(cut-1, cut+1))
 }
 
 // checkResult says what further reads have shown about the rows of a window.

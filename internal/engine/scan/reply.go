@@ -36,6 +36,8 @@ type Reply struct {
 	truncatedHashes []uint64
 	// lastPart is the last of the replies that readRows has joined into this one.
 	lastPart *Reply
+	// getLookahead, if set, waits for the search for a cycle in the next replies.
+	getLookahead func() (checkResult, error)
 	// reducedRowCount is the number of rows that fitted, if the request had to be repeated with a smaller limit.
 	reducedRowCount int
 

@@ -85,7 +85,7 @@ func (f *modelFederation) requireCancellingShifts(t *testing.T, sourceIndex, id 
 
 func TestNavigationAcrossConcurrentChanges(t *testing.T) {
 	const changeChance = 0.1
-	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, changeChance) }, 23405, 96001699)
+	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, changeChance) }, 23405, 96001699, 96006403)
 }
 
 // TestChangesBeforeMostRequests walks a source of any class that changes during consecutive attempts to find its position.

@@ -41,6 +41,8 @@ type Capabilities struct {
 	RowCost int
 	// MaxFileMemoryBytes is Environment.MaxFileMemoryBytes if the connector searches the text of files, and otherwise zero.
 	MaxFileMemoryBytes int
+	// FileLimit is nil unless a setting of the entry bounds the files that are searched.
+	FileLimit *FileLimit
 
 	CursorType CursorType
 	// MaxCursorBytes bounds a cursor in OrderSource, and MaxTimeCursorBytes in the time orders. Decimal, hex and

@@ -16,7 +16,7 @@ type markerConnector struct {
 	markerPageSize int
 }
 
-// PinRequestSettings returns connector with the MarkerPageSize and MaxFileMemoryBytes of s in each request.
+// PinRequestSettings returns connector with the MarkerPageSize, MaxFileMemoryBytes and MaxFileBytes of s in each request.
 func (s *Source) PinRequestSettings(connector source.Connector) source.Connector {
 	return pinMarkers(s, pinFileMemory(s, connector))
 }

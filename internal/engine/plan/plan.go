@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -61,6 +62,8 @@ type Source struct {
 	MaxFileMemoryBytes int
 	// MarkerPageSize is source.Capabilities.MarkerPageSize as it was on the first page, or zero if the gateway has no filter to apply.
 	MarkerPageSize int
+	// MaxFileBytes is source.FileLimit.MaxBytes as it was on the first page. It is zero if that cannot decide a match, or is unknown.
+	MaxFileBytes int
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -112,6 +115,7 @@ func (p *Plan) buildSource(input Input) Source {
 	}
 	if filters.residual.Kind != query.KindTrue || common.MarkerPageSize > 0 {
 		common.MaxFileMemoryBytes = min(capabilities.MaxFileMemoryBytes, MaxFileMemoryBytes)
+		common.MaxFileBytes = selectMaxFileBytes(capabilities.FileLimit, slices.Concat(filters.pushed.ListFields(), filters.residual.ListFields()))
 	}
 	common.IsSparse = requiresText(filters.residual) && !requiresText(filters.pushed)
 	pushedFields := filters.pushed.ListFields()
@@ -250,7 +254,7 @@ func (p *Plan) selectConnector(index int, connector source.Connector) source.Con
 func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *source.Capabilities) *source.Error {
 	planned := &p.Sources[index]
 	method := &planned.Method
-	if failure := checkFields(planned.Schema, capabilities); failure != nil {
+	if failure := cmp.Or(checkFields(planned.Schema, capabilities), capabilities.FileLimit.CheckMinimum(planned.MaxFileBytes)); failure != nil {
 		return failure
 	}
 	switch {

@@ -52,6 +52,13 @@ var sourceColumns = []sourceColumn{
 
 const format1ColumnCount = 5
 
+// trailingColumns end a plan. Those after the last one with a value above zero are left out.
+var trailingColumns = []sourceColumn{
+	{func(s *plan.Source) int { return s.MaxFileMemoryBytes }, func(s *plan.Source, value int) { s.MaxFileMemoryBytes = value }},
+	{func(s *plan.Source) int { return s.MarkerPageSize }, func(s *plan.Source, value int) { s.MarkerPageSize = value }},
+	{func(s *plan.Source) int { return s.MaxFileBytes }, func(s *plan.Source, value int) { s.MaxFileBytes = value }},
+}
+
 func selectColumns(walkPlan *plan.Plan) []sourceColumn {
 	if walkPlan.IsFormat1 {
 		return sourceColumns[:format1ColumnCount]
@@ -139,18 +146,16 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 			buffer = appendMethod(buffer, &walkPlan.Sources[index])
 		}
 	}
-	hasMarkerColumn := slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return planned.MarkerPageSize > 0 })
-	if hasMarkerColumn || slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return planned.MaxFileMemoryBytes > 0 }) {
+	usedLength := len(buffer)
+	for _, column := range trailingColumns {
 		for index := range walkPlan.Sources {
-			buffer = appendInteger(buffer, walkPlan.Sources[index].MaxFileMemoryBytes)
+			buffer = appendInteger(buffer, column.get(&walkPlan.Sources[index]))
+		}
+		if slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return column.get(&planned) > 0 }) {
+			usedLength = len(buffer)
 		}
 	}
-	if hasMarkerColumn {
-		for index := range walkPlan.Sources {
-			buffer = appendInteger(buffer, walkPlan.Sources[index].MarkerPageSize)
-		}
-	}
-	return compress(buffer)
+	return compress(buffer[:usedLength])
 }
 
 // textReader reads the integers and sections of a decompressed plan. After a failure every read returns zero.
@@ -231,14 +236,12 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 			reader.readMethod(planned)
 		}
 	}
-	if hasFileMemoryColumn := reader.text != ""; hasFileMemoryColumn {
-		for index := range walkPlan.Sources {
-			walkPlan.Sources[index].MaxFileMemoryBytes = reader.readInteger(plan.MaxFileMemoryBytes + 1)
+	for _, column := range trailingColumns {
+		if reader.text == "" {
+			break
 		}
-	}
-	if hasMarkerColumn := reader.text != ""; hasMarkerColumn {
 		for index := range walkPlan.Sources {
-			walkPlan.Sources[index].MarkerPageSize = reader.readInteger(plan.MaxMarkerPageSize + 1)
+			column.set(&walkPlan.Sources[index], reader.readInteger(plan.MaxFileMemoryBytes+1))
 		}
 	}
 	if reader.hasFailed {

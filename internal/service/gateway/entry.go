@@ -81,7 +81,7 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		ConjunctionsOnly: capabilities.ConjunctionsOnly, OrdersTiesByID: capabilities.OrdersTiesByID,
 		ReversesTies: capabilities.ReversesTies, HasLocators: capabilities.HasLocators, Notices: capabilities.Notices,
 		StreamsPages: capabilities.MaxLimit > 0, MaySortNullsLast: capabilities.MaySortNullsLast, HasContent: capabilities.HasContent,
-		MarkerPageSize: capabilities.MaxPageSize, MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes,
+		MarkerPageSize: capabilities.MaxPageSize, MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes, FileLimit: capabilities.FileLimit,
 	}
 	if capabilities.ProgressMarkers { // The source is another gateway.
 		description.MarkerPageSize = capabilities.MarkerPageSize

@@ -39,3 +39,32 @@ func TestGatewaysWithDifferentMemoryLimitsGiveTheSameRows(t *testing.T) {
 	w.rows, w.request.RestartSources = nil, []string{"a"}
 	assert.Equal(t, withoutLargeFile, w.readRows(t, 4))
 }
+
+func TestLoweredFileLimitIsRefusedOnlyWhereItDecidesAMatch(t *testing.T) {
+	bucket := s3mock.Start(t)
+	bucket.Put("1.txt", []byte("invoice"))
+	bucket.Put("2.txt", []byte(strings.Repeat("invoice ", 1000)))
+	bucket.Put("3.txt", []byte("invoice"))
+	entry := "name: files\ntype: s3\nmax_page_size: 1\naliases: {body: text}\nurl: " + bucket.URL + "\nmax_file_bytes: "
+	for _, hasGateway := range []bool{false, true} {
+		lower, initial, higher := newRoutedEngine(t, entry+"100", hasGateway), newRoutedEngine(t, entry+"1MiB", hasGateway), newRoutedEngine(t, entry+"2MiB", hasGateway)
+		for queryText, readsContent := range map[string]bool{"invoice": true, "body:invoice": true, "unsearchable:false": true, "*": false, "extension:txt": false} {
+			w := newWalk(initial, queryText, api.OrderInterleave, 1)
+			w.readRows(t, 1)
+			raised := *w
+			raised.node, w.node = higher, lower
+			assert.Len(t, raised.readRows(t, 4), 3, queryText)
+			if !readsContent {
+				assert.Len(t, w.readRows(t, 4), 3, queryText)
+				continue
+			}
+			require.ErrorContains(t, w.readPage(t.Context()), "max_file_bytes was lowered from 1048576 to 100", queryText)
+			w.rows, w.request.RestartSources = nil, []string{"a"}
+			assert.Equal(t, []string{"a/1.txt", "a/3.txt"}, w.readRows(t, 4), queryText)
+		}
+	}
+
+	lower, initial := startGateway(t, "", entry+"100"), startGateway(t, "", entry+"1MiB")
+	outdated := newEngine(t, strings.Replace(initial.entry, initial.url, lower.url, 1))
+	require.ErrorContains(t, newWalk(outdated, "invoice", api.OrderInterleave, 3).readPage(t.Context()), "max_file_bytes was lowered")
+}

@@ -26,6 +26,9 @@ func (x *exchange) defineStream() error {
 	if err != nil {
 		return source.Errorf(api.SourceReconfigured, "%v; the engine's entry must have the fields that --print-sources prints", err)
 	}
+	if failure := target.capabilities.FileLimit.CheckMinimum(asked.MaxFileBytes); failure != nil {
+		return failure
+	}
 	if asked.ProgressMarkers && !asked.AnyOrder { // The client's walk began with token format 1, and keeps its grammar.
 		filter = applyGrammar1(filter)
 	}
@@ -39,7 +42,7 @@ func (x *exchange) defineStream() error {
 		x.definition.KeyRules = source.KeyRulesFormat3
 	}
 	x.applyRange(bounds)
-	pinned := plan.Source{MarkerPageSize: asked.MarkerPageSize, MaxFileMemoryBytes: asked.MaxFileMemoryBytes}
+	pinned := plan.Source{MarkerPageSize: asked.MarkerPageSize, MaxFileMemoryBytes: asked.MaxFileMemoryBytes, MaxFileBytes: asked.MaxFileBytes}
 	x.definition.Connector = pinned.PinRequestSettings(x.definition.Connector)
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,

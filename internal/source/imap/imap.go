@@ -109,6 +109,10 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		CursorFormat:       fmt.Sprintf("imap %q %s", c.endpoint.folderName, c.options.TimeSource),
 		OrdersTiesByID:     !c.layout.hasFolders,
 		ReversesTies:       true, ReversesCursors: !c.layout.hasFolders,
+		FileLimit: &source.FileLimit{
+			SettingName: "max_attachment_bytes", MaxBytes: int(c.options.MaxAttachmentBytes),
+			FieldNames: []string{email.FieldAttachmentText, query.UnsearchablePartsField},
+		},
 	}
 	if c.layout.hasFolders {
 		c.capabilities.CursorFormat += fmt.Sprintf(" subfolders %t mailboxes %t", c.endpoint.includesSubfolders, c.layout.hasMailboxes)

@@ -105,6 +105,9 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.MaxFileMemoryBytes > 0 {
 		members = fmt.Appendf(members, `,"max_file_memory_bytes":%d`, request.MaxFileMemoryBytes)
 	}
+	if request.MaxFileBytes > 0 {
+		members = fmt.Appendf(members, `,"max_file_bytes":%d`, request.MaxFileBytes)
+	}
 	if bounds.Kind != query.KindTrue {
 		members = bounds.AppendJSON(append(members, `,"range":`...))
 	}

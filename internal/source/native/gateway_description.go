@@ -47,6 +47,8 @@ type GatewayDescription struct {
 	MarkerPageSize     int `json:"marker_page_size,omitempty" yaml:"marker_page_size,omitempty"`
 	MaxFileMemoryBytes int `json:"max_file_memory_bytes,omitempty" yaml:"max_file_memory_bytes,omitempty"`
 
+	FileLimit *source.FileLimit `json:"file_limit,omitempty" yaml:"file_limit,omitempty"`
+
 	Notices []source.Notice `json:"notices,omitempty" yaml:"notices,omitempty"`
 }
 
@@ -107,6 +109,7 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.HasContent = d.HasContent
 	capabilities.MarkerPageSize = d.MarkerPageSize
 	capabilities.MaxFileMemoryBytes = d.MaxFileMemoryBytes
+	capabilities.FileLimit = d.FileLimit
 	capabilities.Notices = d.Notices
 	if d.StreamsPages {
 		capabilities.MaxLimit = capabilities.MaxPageSize

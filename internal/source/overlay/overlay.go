@@ -52,6 +52,10 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 	}
 	c.capabilities.MaxRowBytes = c.computeMaxRowBytes(c.capabilities.MaxRowBytes)
 	for _, alias := range c.aliases {
+		if limit := c.capabilities.FileLimit; limit != nil && slices.Contains(limit.FieldNames, c.targetByAlias[alias]) {
+			c.capabilities.FileLimit = new(*limit)
+			c.capabilities.FileLimit.FieldNames = append(slices.Clip(limit.FieldNames), alias)
+		}
 		for _, notice := range inner.Capabilities().Notices {
 			if notice.Field == c.targetByAlias[alias] {
 				notice.Field = alias

@@ -59,7 +59,7 @@ var ruleByPathByType = map[string]map[string]rule{
 		"oauth2":               ignoreHarmless,
 		"trust_server_dates":   ignoreHarmless,
 		"search_window":        ignoreHarmless,
-		"max_attachment_bytes": ignoreHarmless,
+		"max_attachment_bytes": ignorePinnedByPlan,
 		// A cursor names its mailbox and its folder, so others may come and go.
 		"mailboxes":        ignoreHarmless,
 		"mailboxes_file":   ignoreHarmless,
@@ -172,6 +172,6 @@ var ruleByPathByType = map[string]map[string]rule{
 		"proxy":          ignoreHarmless,
 		"credentials":    ignoreHarmless,
 		"region":         ignoreHarmless,
-		"max_file_bytes": ignoreHarmless,
+		"max_file_bytes": ignorePinnedByPlan,
 	},
 }

@@ -140,6 +140,12 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	c.environment = environment
 	c.scans = newScanQueue(environment.MaxFileMemoryBytes)
 	c.capabilities.MaxFileMemoryBytes = environment.MaxFileMemoryBytes
+	c.capabilities.FileLimit = &source.FileLimit{SettingName: "max_file_bytes", MaxBytes: int(c.MaxFileBytes)}
+	for _, field := range schema {
+		if field.Pushdown == query.PushdownNone {
+			c.capabilities.FileLimit.FieldNames = append(c.capabilities.FileLimit.FieldNames, field.Name)
+		}
+	}
 	return c, nil
 }
 

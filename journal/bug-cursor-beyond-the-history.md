@@ -17,4 +17,4 @@
   bit for each consumed page, and it has 400 bits for each of 60 sources. `loop_guard: run_ahead` reads ahead, with a second cursor that 60 sources
   have no space for.
 - **Test:** `TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow`, `TestRandomCycleBeyondTheHistoryRepeatsNoRow`, `TestShortCycleOfFixedOrShortRepliesAmongSixtyRepeatsNoRow`.
-  `TestCycleOfFixedPagesAmongSixtyRepeatsNoRow` is expected to fail.
+  `TestCycleOfFixedPagesAmongSixtyRepeatsNoRow` and `TestLongJumpOfAnOrderlessSourceRepeatsNoRow` are expected to fail.

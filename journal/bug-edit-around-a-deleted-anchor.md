@@ -10,6 +10,9 @@
 - **Fix:** No count bounds the arrivals, so all remaining rows are marked once the position has moved back to rows at another index. While the ids keep
   an order, or the times rise, the marks start only where that order breaks. The same applies to an anchor that a replay finds with other content and
   after another first row.
-- **Cost:** In a source without such an order, a deleted or edited anchor together with a shift marks all remaining rows.
+- **Cost:** In a source without such an order, a deleted or edited anchor together with a shift marks all remaining rows. So does any
+  change that repeats the predecessors, since later insertions among them would use up a count.
+- **Open:** Such insertions keep an order of the ids, so they can still use up the marks of a source that has one. The token lacks the anchor's id, at which they could end.
+  That case of `TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked` is expected to fail.
 - **Test:** `TestEditAroundADeletedAnchorRepeatsNoRowUnmarked`, `TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked`,
   `TestRepeatsAfterMoreThanAThousandArrivalsAreMarked`. The random search is `TestRandomChangesOfADescendingSource`.

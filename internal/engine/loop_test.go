@@ -440,3 +440,22 @@ func TestShortCycleOfFixedOrShortRepliesAmongSixtyRepeatsNoRow(t *testing.T) {
 		}
 	}
 }
+
+func TestLongJumpOfAnOrderlessSourceRepeatsNoRow(t *testing.T) {
+	for name, configure := range map[string]func(faulty *testSource){
+		"deeper than 256 replies": func(*testSource) {},
+		"cursors for each row": func(faulty *testSource) {
+			faulty.capabilities.CursorType, faulty.capabilities.OpaqueRowCursors = source.CursorKeyset, true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "repeated rows", func(t *testing.T) {
+				sources := newOrderlessSources(1, 3500, source.CursorOpaque)
+				configure(sources[0])
+				sources[0].intercept = goBackAt(100, 3333)
+				names, _, _ := walkUntilError(t, newTestEngine(t, sources), api.SearchRequest{Query: "*"})
+				require.Zero(t, len(names)-len(slices.Compact(slices.Sorted(slices.Values(names)))), "repeated rows")
+			})
+		})
+	}
+}

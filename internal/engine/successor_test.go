@@ -104,18 +104,24 @@ func TestConsumedRowsThatMoveBeforeManyOthersAreNoLoop(t *testing.T) {
 
 // The deletion moves the position back, and the insertions then use up the marks of the rows that come again.
 func TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-		sources := newDeepOrderlessSource(200)
-		node, changed := newTestEngine(t, sources), sources[0]
-		bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
-		changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
-		bookmark.PageSize = new(1)
-		bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
-		for offset := range 50 {
-			changed.update(func() {
-				changed.rows = slices.Insert(changed.rows, 97+offset, testRow{key: changed.rows[96].key + 1 + offset})
-			})
-		}
-		requireEachRowOnce(t, names[100:], requireRows(t, node, bookmark), names[:100]...)
+	checkInsertionsAmongRepeatedRows(t, true)
+	t.Run("rising ids", func(t *testing.T) {
+		knownbug.Run(t, "repeats without a mark", func(t *testing.T) { checkInsertionsAmongRepeatedRows(t, false) })
 	})
+}
+
+func checkInsertionsAmongRepeatedRows(t *testing.T, scramblesIDs bool) {
+	sources := newDeepOrderlessSource(200)
+	sources[0].scramblesIDs = scramblesIDs
+	node, changed := newTestEngine(t, sources), sources[0]
+	bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
+	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
+	bookmark.PageSize = new(1)
+	bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
+	for offset := range 50 {
+		changed.update(func() {
+			changed.rows = slices.Insert(changed.rows, 97+offset, testRow{key: changed.rows[96].key + 1 + offset})
+		})
+	}
+	requireEachRowOnce(t, names[100:], requireRows(t, node, bookmark), names[:100]...)
 }

@@ -192,13 +192,16 @@ func formatOperand(field query.Field, scalar []byte) (value string, isUsable boo
 }
 
 func buildPredicate(field query.Field, value string) (query.Filter, error) {
-	predicate := map[string]any{"field": field.Name, "op": query.OpEqual, "value": value}
-	switch field.Type {
-	case query.Text:
-		predicate["op"] = query.OpMatch
-	case query.Number:
+	if field.Type == query.Text {
+		return buildComparison(field, query.OpMatch, value)
+	}
+	return buildComparison(field, query.OpEqual, value)
+}
+
+func buildComparison(field query.Field, operator query.Operator, value string) (query.Filter, error) {
+	predicate := map[string]any{"field": field.Name, "op": operator, "value": value}
+	if field.Type == query.Number {
 		predicate["value"] = json.Number(value)
-	case query.Keyword, query.Time:
 	}
 	encoded, err := json.Marshal(predicate)
 	if err != nil {

@@ -14,12 +14,13 @@ import (
 )
 
 // checkOmissions looks for the sampled matches of filters on field in the source's replies to them: for first, which is a predicate,
-// for a value that ends a list, and for the negation of first. It reports whether it has added a finding.
+// for a value that ends a list, for the other operators, and for the negation of first. It reports whether it has added a finding.
 func (p *prober) checkOmissions(ctx context.Context, field query.Field, first query.Filter, records []record.Record) bool {
 	filters := []query.Filter{first}
 	if last, exists := buildLastElementPredicate(field, records); exists {
 		filters = append(filters, last)
 	}
+	filters = append(filters, buildOtherOperators(field, records)...)
 	for _, filter := range append(filters, query.Filter{Kind: query.KindNot, Children: []query.Filter{first}}) {
 		subject, change := fmt.Sprintf("a filter on field %q", field.Name), fmt.Sprintf("fields.%s.pushdown: none", field.Name)
 		if filter.Kind == query.KindNot {
@@ -38,6 +39,32 @@ func (p *prober) checkOmissions(ctx context.Context, field query.Field, first qu
 		return true
 	}
 	return false
+}
+
+// buildOtherOperators returns a prefix or the four inequalities of the first sampled value of field, and its OR with another value.
+func buildOtherOperators(field query.Field, records []record.Record) (filters []query.Filter) {
+	value, exists := selectValue(field, records)
+	first, err := buildPredicate(field, value)
+	if !exists || err != nil {
+		return nil
+	}
+	operand, operators := value, []query.Operator{query.OpLess, query.OpLessOrEqual, query.OpGreater, query.OpGreaterOrEqual}
+	if prefixOperator, hasPrefixes := map[query.FieldType]query.Operator{query.Keyword: query.OpPrefix, query.Text: query.OpMatchPrefix}[field.Type]; hasPrefixes {
+		characters := []rune(value)
+		operand, operators = string(characters[:max(len(characters)-1, 1)]), []query.Operator{prefixOperator}
+	}
+	for _, operator := range operators {
+		if filter, err := buildComparison(field, operator, operand); err == nil {
+			filters = append(filters, filter)
+		}
+	}
+	matcher := match.Compile(first)
+	if otherValue, exists := selectValue(field, slices.DeleteFunc(slices.Clone(records), func(row record.Record) bool { return matcher.Match(&row) })); exists {
+		if other, err := buildPredicate(field, otherValue); err == nil {
+			filters = append(filters, query.Filter{Kind: query.KindOr, Children: []query.Filter{first, other}})
+		}
+	}
+	return filters
 }
 
 func buildLastElementPredicate(field query.Field, records []record.Record) (_ query.Filter, exists bool) {

@@ -14,10 +14,11 @@ import (
 )
 
 // newRecipientSource serves 600 rows, of which every third has no recipient. It applies an `eq` filter or its negation by isSelected.
+// A prefix selects every row with recipients.
 func newRecipientSource(isSelected func(recipients []string, value string, isNegated bool) bool) http.Handler {
 	type filter struct {
-		Value string
-		Not   *filter
+		Op, Value string
+		Not       *filter
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body struct {
@@ -34,7 +35,7 @@ func newRecipientSource(isSelected func(recipients []string, value string, isNeg
 		rows := []any{}
 		for ; index < 600 && len(rows) < body.Limit; index++ {
 			recipients := [][]string{{"ann", "bob"}, {"bob", "ann"}, nil}[index%3]
-			if body.Filter == nil || isSelected(recipients, strings.ToLower(body.Filter.Value), isNegated) {
+			if body.Filter == nil || body.Filter.Op == "prefix" && recipients != nil || isSelected(recipients, strings.ToLower(body.Filter.Value), isNegated) {
 				rows = append(rows, map[string]any{"id": strconv.Itoa(index), "to": recipients})
 			}
 		}

@@ -37,7 +37,7 @@ type OIDC struct {
 	Scopes          []string      `yaml:"scopes"`
 	GroupsClaim     string        `yaml:"groups_claim"`
 	SessionLifetime time.Duration `yaml:"session_lifetime"`
-	// Grants maps a group to the path.Match patterns of the names of the sources that its members may read.
+	// Grants maps a group to the namepattern.List of the sources that its members may read.
 	Grants map[string][]string `yaml:"grants"`
 }
 

@@ -13,7 +13,7 @@ const exclusionPrefixes = "-!‐‑–—−"
 
 // Entry is one element of a list.
 type Entry struct {
-	// Pattern has the syntax of path.Match.
+	// Pattern has the syntax of path.Match. As in a shell, [!a-z] is a negated class too.
 	Pattern     string
 	IsExclusion bool
 }
@@ -37,7 +37,7 @@ func (e Entry) IsName() bool { return !e.IsExclusion && !strings.ContainsAny(e.P
 
 // Matches reports whether the pattern matches name. A malformed pattern matches nothing.
 func (e Entry) Matches(name string) bool {
-	isMatch, _ := path.Match(e.Pattern, name)
+	isMatch, _ := path.Match(strings.ReplaceAll(e.Pattern, "[!", "[^"), name)
 	return isMatch
 }
 

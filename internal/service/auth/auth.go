@@ -3,10 +3,10 @@ package auth
 
 import (
 	"net/http"
-	"path"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/namepattern"
 )
 
 // Identity is an authenticated caller.
@@ -45,11 +45,13 @@ func buildGrantTable(patternsByGroup map[string][]string, sourceNames []string) 
 	table := grantTable{}
 	for group, patterns := range patternsByGroup {
 		table[group] = map[string]bool{}
-		for _, pattern := range patterns {
-			for _, name := range sourceNames {
-				if matched, _ := path.Match(pattern, name); matched {
-					table[group][name] = true
-				}
+		selection := namepattern.Parse(patterns)
+		if !slices.ContainsFunc(selection, func(entry namepattern.Entry) bool { return !entry.IsExclusion }) {
+			continue // Selects would take such a list for all other sources.
+		}
+		for _, name := range sourceNames {
+			if selection.Selects(name) {
+				table[group][name] = true
 			}
 		}
 	}

@@ -194,3 +194,10 @@ func BenchmarkAuthenticateBearer(b *testing.B) {
 		})
 	}
 }
+
+func TestExclusionNarrowsAGrantAndGrantsNothingAlone(t *testing.T) {
+	actual := buildGrantTable(map[string][]string{
+		"exclusion": {"mail-*", "-mail-fr"}, "class": {"mail-[!f]*"}, "alone": {"!mail-fr"}, "empty": {},
+	}, sourceNames)
+	assert.Equal(t, grantTable{"exclusion": {"mail-de": true}, "class": {"mail-de": true}, "alone": {}, "empty": {}}, actual)
+}

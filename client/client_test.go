@@ -300,3 +300,28 @@ func TestQueryThatIsNotUTF8IsRefused(t *testing.T) {
 	}
 	assert.Empty(t, handler.ListRequests())
 }
+
+func TestExportWithoutRowsResumesWhileItsScanAdvances(t *testing.T) {
+	shutdown := api.NewProblem(api.CodeOverloaded, "the node is shutting down")
+	for _, scenario := range []struct {
+		failure    *api.Problem
+		rowOffsets []int
+		isFinished bool
+	}{
+		{shutdown, []int{1, 2, 3, 4}, true},
+		{shutdown, []int{1, 2, 1, 2}, false},
+		{newSourceProblem(api.SourceTimeout), []int{1, 2, 3, 4}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			handler := apitest.NewHandler(0)
+			for _, rowOffset := range scenario.rowOffsets {
+				handler.Intercept(apitest.Reply(api.ExportLine{PageToken: apitest.FormatToken(rowOffset)}, api.ExportLine{Error: scenario.failure}))
+			}
+			var lastError error
+			for _, err := range newClient(t, handler, client.Options{MaxAttempts: 2}).Export(t.Context(), zebraRequest) {
+				lastError = err
+			}
+			assert.Equal(t, scenario.isFinished, lastError == nil, scenario)
+		})
+	}
+}

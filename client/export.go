@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"iter"
 
@@ -28,9 +29,11 @@ func (c *Client) Export(ctx context.Context, request api.SearchRequest) iter.Seq
 	return func(yield func(*Batch, error) bool) {
 		var decoder rowDecoder
 		var rows []api.Row
+		// hasAdvanced is true if the token of the last checkpoint of this response was not in isSeen.
+		hasAdvanced, isSeen := false, map[[sha256.Size]byte]bool{}
 		err := c.followStream(ctx, "v1/export?summary=true", request, func(text []byte, isFirst bool) (event streamEvent, _ error) {
 			if isFirst {
-				rows = nil
+				rows, hasAdvanced = nil, false
 			}
 			if row, ok := decoder.decodeRow(text); ok {
 				rows = append(rows, row)
@@ -44,10 +47,13 @@ func (c *Client) Export(ctx context.Context, request api.SearchRequest) iter.Seq
 				rows = append(rows, *line.Row)
 			}
 			event.problem = line.Error
+			// A checkpoint without rows can precede every failure of one source, so it is progress only before another line.
+			event.isProgress = hasAdvanced && (line.Error == nil || line.Error.Code != api.CodeSourceFailed)
 			if line.End || line.PageToken != "" {
-				// A checkpoint without rows can precede every failure of one source, so it is not progress.
+				digest := sha256.Sum256([]byte(line.PageToken))
+				hasAdvanced, isSeen[digest] = !isSeen[digest], true
 				event.checkpoint = line.PageToken
-				event.isProgress = len(rows) > 0
+				event.isProgress = event.isProgress || len(rows) > 0
 				event.isLast = !yield(&Batch{Rows: rows, NextPageToken: line.PageToken, UnverifiedSources: line.UnverifiedSources, Summary: line.Summary}, nil) || line.End
 				rows = nil
 			}

@@ -58,6 +58,8 @@ type checkpoint struct {
 	Summary *api.ExportSummary `json:"summary,omitempty"`
 	// EscapesInnerFormulas is that of the manifest. It is chosen with the header, so that one rule decodes a whole file.
 	EscapesInnerFormulas bool `json:"escapes_inner_formulas,omitempty"`
+	// HistoryBySource is optional in every version.
+	HistoryBySource map[string]sourceHistory `json:"source_history,omitempty"`
 }
 
 func newCheckpoint(search Search) checkpoint {

@@ -2,7 +2,6 @@ package export
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,12 +25,9 @@ const (
 
 // appendCSVBatch appends the header before the first row. The header cannot change later, so the members that have
 // no column go into the last one, other_fields, as a JSON object.
-func (e *exporter) appendCSVBatch(ctx context.Context, buffer []byte, batch *client.Batch) (_ []byte, err error) {
+func (e *exporter) appendCSVBatch(buffer []byte, batch *client.Batch) (_ []byte, err error) {
 	if e.state.ByteCount == 0 && (len(batch.Rows) > 0 || batch.NextPageToken == "") {
-		e.state.CSVFields, err = e.chooseFields(ctx, batch.Rows)
-		if err != nil {
-			return nil, err
-		}
+		e.state.CSVFields = e.chooseFields(batch.Rows)
 		e.state.HasMayRepeatColumn = true
 		e.state.EscapesInnerFormulas = true
 		buffer = newCSVEncoder(&e.state).appendCSVHeader(buffer, e.state.CSVFields)
@@ -47,11 +43,7 @@ func (e *exporter) appendCSVBatch(ctx context.Context, buffer []byte, batch *cli
 }
 
 // chooseFields returns the sorted names of the fields that the selected sources declare or the first rows have.
-func (e *exporter) chooseFields(ctx context.Context, rows []api.Row) ([]string, error) {
-	list, err := e.server.ListSources(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("list the fields for the CSV header: %w", err)
-	}
+func (e *exporter) chooseFields(rows []api.Row) []string {
 	names := map[string]bool{}
 	var parsed record.Record
 	for _, row := range rows {
@@ -65,7 +57,7 @@ func (e *exporter) chooseFields(ctx context.Context, rows []api.Row) ([]string, 
 		}
 	}
 	selection := namepattern.Parse(e.state.SelectedSources)
-	for _, source := range list.Sources {
+	for _, source := range e.sourceInfoByName {
 		if selection.Selects(source.Name) {
 			for name := range source.Fields {
 				names[name] = true
@@ -73,7 +65,7 @@ func (e *exporter) chooseFields(ctx context.Context, rows []api.Row) ([]string, 
 		}
 	}
 	delete(names, "id")
-	return slices.Sorted(maps.Keys(names)), nil
+	return slices.Sorted(maps.Keys(names))
 }
 
 func (c *csvEncoder) appendCSVHeader(buffer []byte, fields []string) []byte {

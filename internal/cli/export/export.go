@@ -67,6 +67,8 @@ type exporter struct {
 	isStarted    bool
 	lastSaveTime time.Time
 	buffer       []byte
+	// sourceInfoByName describes the sources at the start of this run's stream.
+	sourceInfoByName map[string]api.SourceInfo
 }
 
 // Run starts or resumes an export and returns its manifest. If the export is already finished, Run verifies its
@@ -119,6 +121,9 @@ func (e *exporter) runToEnd(ctx context.Context) (_ *Manifest, err error) {
 	}
 	e.reportProgress()
 	if !e.state.IsAtEnd {
+		if err := e.recordSources(ctx); err != nil {
+			return nil, err
+		}
 		e.keepExhaustedSources(ctx)
 		err = e.copyRemainingRows(ctx)
 	}
@@ -208,7 +213,7 @@ func (e *exporter) copyRows(ctx context.Context) error {
 			}
 			e.isStarted = true
 		}
-		if err := e.writeBatch(ctx, batch); err != nil {
+		if err := e.writeBatch(batch); err != nil {
 			return err
 		}
 		for _, name := range request.RestartSources {
@@ -227,9 +232,9 @@ func (e *exporter) copyRows(ctx context.Context) error {
 }
 
 // writeBatch advances the state only if the whole batch was written.
-func (e *exporter) writeBatch(ctx context.Context, batch *client.Batch) (err error) {
+func (e *exporter) writeBatch(batch *client.Batch) (err error) {
 	if e.state.Format == formatCSV {
-		e.buffer, err = e.appendCSVBatch(ctx, e.buffer[:0], batch)
+		e.buffer, err = e.appendCSVBatch(e.buffer[:0], batch)
 	} else {
 		e.buffer = appendJSONLines(e.buffer[:0], batch.Rows)
 	}

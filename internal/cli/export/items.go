@@ -42,8 +42,9 @@ type Item struct {
 	// OriginalError says why the original was not saved.
 	OriginalError string `json:"original_error,omitempty"`
 
-	// identity is set only while originals are saved.
+	// identity and version are set only while originals are saved.
 	identity messageIdentity
+	version  *objectVersion
 }
 
 // Copies describes the list of copies, which has a client.CopyGroup on each line.
@@ -211,6 +212,7 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 	}
 	if l.downloader != nil {
 		item.identity = readMessageIdentity(row.getField)
+		item.version = readObjectVersion(row.ID, row.getField)
 	}
 	if l.copies != nil {
 		l.copies.AddReference(row.RecordReference, record.FormatValue(row.getField(client.MessageIDField)))

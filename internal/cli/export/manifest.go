@@ -84,6 +84,8 @@ type SearchedSource struct {
 	IsUnverified bool   `json:"unverified,omitempty"`
 	IsRestarted  bool   `json:"restarted,omitempty"`
 	HasContent   bool   `json:"has_content,omitempty"`
+	// EarlierScopes holds the other scopes that the source had during the export.
+	EarlierScopes []string `json:"earlier_scopes,omitempty"`
 }
 
 // OmittedSource is a source that was not searched to its end.
@@ -98,7 +100,7 @@ type OmittedSource struct {
 }
 
 // ListIncompleteReasons says what the export lacks of what was requested: each selected source that was left out,
-// whatever the cause, each of those that gave rows before, withheld content, and each original that was not saved.
+// whatever the cause, each of those that gave rows before, each changed scope, withheld content, and each original that was not saved.
 func (m *Manifest) ListIncompleteReasons() []string {
 	selection := namepattern.Parse(m.SelectedSources)
 	namesByReason := map[api.SourceStatus][]string{}
@@ -117,6 +119,11 @@ func (m *Manifest) ListIncompleteReasons() []string {
 	for _, omitted := range m.SourcesLeftOut {
 		if rowCount := m.RowCounts[omitted.Source]; rowCount > 0 {
 			reasons = append(reasons, fmt.Sprintf("source %s is only partly exported: row count %d", omitted.Source, rowCount))
+		}
+	}
+	for index := range m.SourcesSearched {
+		if searched := &m.SourcesSearched[index]; searched.hasChangedScope() {
+			reasons = append(reasons, fmt.Sprintf("the scope of source %s changed during the export", searched.Source))
 		}
 	}
 	if m.UnsearchedRowCount > 0 {
@@ -258,6 +265,10 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 			}
 			manifest.SourcesLeftOut = append(manifest.SourcesLeftOut, OmittedSource{Source: name, Reason: source.Status, Detail: source.Detail, Scope: source.Scope})
 		}
+	}
+	for index := range manifest.SourcesSearched {
+		searched := &manifest.SourcesSearched[index]
+		searched.addHistory(e.state.HistoryBySource[searched.Source])
 	}
 	for index := range manifest.SourcesLeftOut {
 		omitted := &manifest.SourcesLeftOut[index]

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"io"
 	"net/mail"
+	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 // maxComparedHeaderBytes bounds the start of an original in which its Message-ID is sought.
@@ -34,28 +37,52 @@ func readMessageIdentity(getField func(name string) []byte) messageIdentity {
 	return messageIdentity{time: record.FormatValue(getField("time")), subject: record.FormatValue(getField("subject"))}
 }
 
-// hasMessageID reports whether the header of the message in body shows that it is the message of identity. It consumes nothing.
-func hasMessageID(body *bufio.Reader, identity messageIdentity) (bool, error) {
+// peekHeader returns the header of the message in body, which is empty if it is malformed. It consumes nothing.
+func peekHeader(body *bufio.Reader) (mail.Header, error) {
 	start, err := body.Peek(body.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
-		return false, err
+		return nil, err
 	}
-	message, err := mail.ReadMessage(bytes.NewReader(start))
-	return err == nil && identity.messageID != "" && trimMessageID(message.Header.Get("Message-ID")) == identity.messageID, nil
+	if message, err := mail.ReadMessage(bytes.NewReader(start)); err == nil {
+		return message.Header, nil
+	}
+	return mail.Header{}, nil
 }
 
-// verifyMessageIdentity returns not_found if the id of item belongs to another message by now.
-func (d *downloader) verifyMessageIdentity(ctx context.Context, item *Item) error {
+func (d *downloader) fetchFields(ctx context.Context, item *Item) (*record.Record, error) {
 	row, err := d.server.FetchRecord(ctx, item.RecordReference)
+	if err != nil {
+		return nil, err
+	}
+	fields := new(record.Record)
+	_, err = fields.ParseFields(row.Fields)
+	return fields, err
+}
+
+// verifyMessageIdentity returns not_found if the id of item belongs to another message by now. header is that of the download.
+func (d *downloader) verifyMessageIdentity(ctx context.Context, item *Item, header mail.Header) error {
+	if item.identity.messageID != "" && trimMessageID(header.Get("Message-ID")) == item.identity.messageID {
+		return nil
+	}
+	fields, err := d.fetchFields(ctx, item)
 	if err != nil {
 		return err
 	}
-	var fields record.Record
-	if _, err := fields.ParseFields(row.Fields); err != nil {
-		return err
+	present := readMessageIdentity(fields.GetValue)
+	if isTimeOfEarlierRules(item.identity.time, header.Get("Date")) {
+		present.time = item.identity.time
 	}
-	if readMessageIdentity(fields.GetValue) != item.identity {
+	if present != item.identity {
 		return api.NewProblem(api.CodeNotFound, "the id belongs to another message than the exported row; its folder may have been restored")
 	}
 	return nil
+}
+
+// isTimeOfEarlierRules reports whether a walk that an earlier release began reads dateHeader as rowTime.
+func isTimeOfEarlierRules(rowTime, dateHeader string) bool {
+	expected, _ := record.ParseRFC3339([]byte(rowTime))
+	return slices.ContainsFunc([]source.KeyRules{source.KeyRulesFormat1, source.KeyRulesFormat3}, func(rules source.KeyRules) bool {
+		actual, isDate := email.ParseDateWithRules(email.Header{"Date": {dateHeader}}, rules)
+		return isDate && actual.Equal(expected)
+	})
 }

@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/mail"
 	"os"
 	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -52,6 +54,8 @@ type downloader struct {
 	rowCount        int64
 	// listedItems reads the verified item list of a finished export with originals. It is nil otherwise.
 	listedItems *json.Decoder
+	// downloadLock is held exclusively by a download that must run alone, and shared by the others.
+	downloadLock sync.RWMutex
 
 	mutex     sync.Mutex
 	originals *Originals
@@ -68,6 +72,11 @@ func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*down
 			if _, isListed := infoByName[source.Source]; !isListed && source.Type != "" {
 				infoByName[source.Source] = api.SourceInfo{HasContent: source.HasContent}
 			}
+		}
+	}
+	for name, history := range e.state.HistoryBySource {
+		if _, isListed := infoByName[name]; !isListed {
+			infoByName[name] = api.SourceInfo{HasContent: history.HadContent}
 		}
 	}
 	return &downloader{
@@ -124,9 +133,10 @@ func (d *downloader) listSavedOriginals(directory string) (map[int64]*File, erro
 
 // writeOriginal writes the receipt before the file appears, so that no original is without one.
 func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *File, download *client.Content) (err error) {
-	body, isIdentified := bufio.NewReaderSize(download.Body, maxComparedHeaderBytes), true
-	if download.MediaType == "message/rfc822" {
-		isIdentified, err = hasMessageID(body, item.identity)
+	body, isMessage := bufio.NewReaderSize(download.Body, maxComparedHeaderBytes), download.MediaType == "message/rfc822"
+	var header mail.Header
+	if isMessage {
+		header, err = peekHeader(body)
 		if err != nil {
 			return err
 		}
@@ -137,10 +147,14 @@ func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *Fi
 	}
 	_, err = replaceFile(filePath, copyFrom(body), func(content Content) error {
 		original.Content = content
-		if !isIdentified {
-			if err := d.verifyMessageIdentity(ctx, item); err != nil {
-				return err
-			}
+		var err error
+		if item.version != nil {
+			err = d.verifyObjectVersion(ctx, item)
+		} else if isMessage {
+			err = d.verifyMessageIdentity(ctx, item, header)
+		}
+		if err != nil {
+			return err
 		}
 		if err := d.checkReplaceable(filePath, content); errors.Is(err, errForeignFile) {
 			return fmt.Errorf("%w; if an earlier release saved it, its record has changed since, and it may be the only copy", err)
@@ -169,7 +183,7 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory str
 		return nil
 	}
 	original := new(File)
-	err := d.server.DownloadContent(ctx, item.RecordReference, func(content *client.Content) error {
+	err := d.downloadContent(ctx, item.RecordReference, func(content *client.Content) error {
 		original.Name = path.Join(directory, formatRowNumber(item.RowNumber)+"-"+content.FileName)
 		return d.writeOriginal(ctx, item, original, content)
 	})
@@ -188,6 +202,19 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory str
 		return fmt.Errorf("save the original of row %d: %w", item.RowNumber, err)
 	}
 	return nil
+}
+
+// downloadContent runs alone after overloaded, since the other downloads may have used the caller's user_limits at every retry.
+func (d *downloader) downloadContent(ctx context.Context, reference api.RecordReference, save func(*client.Content) error) error {
+	d.downloadLock.RLock()
+	err := d.server.DownloadContent(ctx, reference, save)
+	d.downloadLock.RUnlock()
+	if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Code != api.CodeOverloaded || !strings.Contains(problem.Detail, "user_limits") {
+		return err
+	}
+	d.downloadLock.Lock()
+	defer d.downloadLock.Unlock()
+	return d.server.DownloadContent(ctx, reference, save)
 }
 
 func (d *downloader) countItem(item *Item) {

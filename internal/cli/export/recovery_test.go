@@ -197,6 +197,9 @@ func TestAnotherMessageUnderTheIDOfARowIsNotItsOriginal(t *testing.T) {
 		{`{"message_id":"a@x"}`, `{"message_id":"b@x"}`, "Message-ID: <b@x>\r\nIn-Reply-To: <a@x>", false},
 		{`{"message_id":null,"time":"2024-03-01","subject":"[1]"}`, `{"message_id":null,"time":"2024-03-01","subject":"[1]"}`, "Subject: [1]", true},
 		{`{"time":"2024-03-01"}`, `{"time":"2024-03-02"}`, "Subject: a", false},
+		{`{"time":"2024-03-01T08:00:00Z"}`, `{"time":"2024-03-01T13:00:00Z"}`, "Date: Fri, 1 Mar 2024 08:00:00 -05:00", true},
+		{`{"time":"2024-03-01T08:00:00Z"}`, `{"time":"2024-03-01T20:00:00Z"}`, "Date: Fri, 1 Mar 2024 08:00:00 PM +0000", true},
+		{`{"time":"2024-03-01T08:00:00Z"}`, `{"time":"2024-03-01T13:00:00Z"}`, "Date: Fri, 1 Mar 2024 08:00:00 -0500", false},
 	} {
 		for _, fileName := range []string{"rows.jsonl", "rows.csv"} {
 			f := newFixture(t, fileName, 1)

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // verifyDerivedFiles compares the item list, the list of copies and every original with its hash.
 func (e *exporter) verifyDerivedFiles(manifest *Manifest) error {
 	if manifest.Items == nil {
 		return nil
+	}
+	if ownPath := e.OutputPath + itemsSuffix; fileExists(ownPath) && !strings.EqualFold(filepath.Base(ownPath), manifest.Items.Name) {
+		return fmt.Errorf("the manifest describes %q and not %q; give the files of the export their original names", manifest.Items.Name, ownPath)
 	}
 	if err := e.verifyFile(manifest.Items); err != nil {
 		return err

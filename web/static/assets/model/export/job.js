@@ -25,7 +25,7 @@ const ROW_PREFIX = '{"row":';
  * @property {Api.SourceInfo[]} sources The sources that the user may read.
  * @property {Partial<Api.Session> & {server: string}} operator
  *
- * @typedef {Pick<typeof import("../client.js"), "streamLines" | "fetchExplanation">} ExportClient
+ * @typedef {Pick<typeof import("../client.js"), "streamLines" | "fetchExplanation" | "fetchSources">} ExportClient
  */
 
 /**
@@ -56,6 +56,8 @@ export class ExportJob {
   #restartedNames = [];
   /** @type {Set<string>} The sources that were unverified at any checkpoint or at the end. */
   #unverifiedNames = new Set();
+  /** @type {Api.SourceInfo[] | undefined} The sources before the first stream. settings.sources may be older. */
+  #initialSources;
   /** @type {CsvEncoder | undefined} */
   #csvEncoder;
   #abortController = new AbortController();
@@ -120,6 +122,7 @@ export class ExportJob {
   /** @param {AbortSignal} signal */
   async #runAttempt(signal) {
     this.#pendingRows = [];
+    this.#initialSources ??= await this.#client.fetchSources();
     if (!this.#endLine) {
       await this.#client.streamLines("/v1/export?summary=true", this.#buildRequest(), signal, (line) =>
         this.#readLine(line),
@@ -135,6 +138,7 @@ export class ExportJob {
       output,
       statistics,
       explanations,
+      initialSources: this.#initialSources,
       startTime: this.#startTime,
       summary: this.#endLine.summary,
       restartedNames: this.#restartedNames,

@@ -9,10 +9,29 @@ import { OutputFile } from "./output-file.js";
  * @property {import("./row-statistics.js").RowStatistics} statistics
  * @property {Date} startTime
  * @property {Api.ExportedSource[]} explanations The sources at the end of the walk.
+ * @property {Api.SourceInfo[]} initialSources The sources at its start.
  * @property {Api.ExportSummary} [summary]
  * @property {string[]} restartedNames
  * @property {Set<string>} unverifiedNames
  */
+
+/** Matches the server's address in a scope. A bucket without a path is named by its host, which is not matched. */
+const SCOPE_ADDRESS_PATTERN = / on [^ ;]+(?:;|$)| the bucket [^ /;]+\//g;
+
+/**
+ * @param {ExportRecord} record
+ * @param {string} sourceName
+ * @param {string | undefined} finalScope
+ */
+function listEarlierScopes({ initialSources }, sourceName, finalScope) {
+  const scope = initialSources.find(({ name }) => name === sourceName)?.scope;
+  return scope && finalScope && scope !== finalScope ? [scope] : undefined;
+}
+
+/** @param {string} [scope] */
+function removeAddress(scope) {
+  return scope?.replace(SCOPE_ADDRESS_PATTERN, "");
+}
 
 /** @param {Date} time */
 function formatSeconds(time) {
@@ -52,6 +71,7 @@ function describeSources(record) {
       source,
       type,
       scope,
+      earlier_scopes: listEarlierScopes(record, source, scope),
       has_content,
       row_count: statistics.rowCounts.get(source) ?? 0,
       pushed_filter,
@@ -78,6 +98,10 @@ function describeSources(record) {
   incompleteReasons.sort();
   for (const { source, row_count } of leftOut) {
     if (row_count) incompleteReasons.push(`source ${source} is only partly exported: row count ${row_count}`);
+  }
+  for (const { source, scope, earlier_scopes } of searched) {
+    if (earlier_scopes?.some((earlier) => removeAddress(earlier) !== removeAddress(scope)))
+      incompleteReasons.push(`the scope of source ${source} changed during the export`);
   }
   const { unsearched_row_count } = statistics.counts;
   if (unsearched_row_count) incompleteReasons.push(`rows whose content the source withheld: ${unsearched_row_count}`);

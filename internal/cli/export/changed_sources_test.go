@@ -1,0 +1,121 @@
+package export
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
+)
+
+// overridePath makes handler answer the requests for path in later runs.
+func (f *fixture) overridePath(path string, handler http.HandlerFunc) {
+	f.Helper()
+	routes := http.NewServeMux()
+	routes.Handle("/", f.handler)
+	routes.Handle(path, handler)
+	httpServer := httptest.NewServer(routes)
+	f.Cleanup(httpServer.Close)
+	var err error
+	f.server, err = client.New(httpServer.URL, client.Options{MaxAttempts: 1})
+	require.NoError(f, err)
+}
+
+func TestScopeThatChangesDuringAnExportMakesItIncomplete(t *testing.T) {
+	for _, scenario := range []struct {
+		earlier, later string
+		isComplete     bool
+	}{
+		{"all folders, except Trash, of the account dana on a.example", "all folders of the account dana on a.example", false},
+		{`the objects in the bucket a:9000/b whose keys start with "x/y"`, `the objects in the bucket a:9000/b whose keys start with "x/"`, false},
+		{"the objects in the bucket a.s3.example; time", "the objects in the bucket b.s3.example; time", false},
+		{"the objects in the bucket a:9000/b; time", "the objects in the bucket c:9001/b; time", true},
+		{"the table t of the database d on a:5432", "the table t of the database d on b:5433", true},
+	} {
+		f := newFixture(t, "rows.jsonl", 7)
+		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scenario.earlier}}}))
+		f.interruptExport()
+		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scenario.later}}}))
+		assert.Equal(t, scenario.isComplete, f.runExport().Complete, scenario)
+		assert.Equal(t, []string{scenario.earlier}, f.runExport().SourcesSearched[1].EarlierScopes)
+	}
+}
+
+func TestRetiredSourceWithoutContentLacksNoOriginal(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.SaveOriginals = true
+	f.handler.Rows[0].Source = "chat"
+	f.interruptExport()
+	f.handler.Rows[0].Source = "mail"
+	f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: true}}}))
+	manifest := f.runExport()
+	assert.True(t, manifest.Complete)
+	assert.EqualValues(t, 1, manifest.Originals.RowOnlyCount)
+}
+
+func TestOverwrittenObjectIsNotTheOriginalOfItsRow(t *testing.T) {
+	for presentFields, isSameVersion := range map[string]bool{
+		`{"key":"0","size":27,"time":"2024-03-01T08:00:00Z"}`:     true,
+		`{"key":"0","size":27,"time":"2024-03-01T08:00:00.999Z"}`: true,
+		`{"key":"0","size":27,"time":"2024-03-01T08:00:01Z"}`:     false,
+		`{"key":"0","size":15,"time":"2024-03-01T08:00:00Z"}`:     false,
+	} {
+		for _, fileName := range []string{"rows.jsonl", "rows.csv"} {
+			f := newFixture(t, fileName, 1)
+			f.handler.Rows[0].Fields = json.RawMessage(`{"key":"0","size":27,"time":"2024-03-01T08:00:00Z"}`)
+			f.runExport()
+			f.SaveOriginals = true
+			f.handler.Rows[0].Fields = json.RawMessage(presentFields)
+			assert.Equal(t, isSameVersion, f.runExport().Complete, presentFields)
+			assert.Equal(t, isSameVersion, f.readItems()[0].Original != nil, presentFields)
+		}
+	}
+}
+
+func TestCSVExportNeedsNoSecondRequestDuringItsStream(t *testing.T) {
+	f := newFixture(t, "rows.csv", 7)
+	f.overridePath("/v1/sources", func(writer http.ResponseWriter, request *http.Request) {
+		if isStreaming := len(f.handler.ListRequests()) == 1; isStreaming {
+			apitest.Reply(overloaded)(writer, request)
+		} else {
+			f.handler.ServeHTTP(writer, request)
+		}
+	})
+	assert.EqualValues(t, 7, f.runExport().RowCount)
+}
+
+func TestDownloadThatExceedsUserLimitsIsRepeatedAlone(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 2*maxDownloadCount)
+	f.SaveOriginals = true
+	var activeCount, attemptCount atomic.Int64
+	f.overridePath("/v1/records/content", func(writer http.ResponseWriter, request *http.Request) {
+		isAlone := activeCount.Add(1) == 1
+		defer activeCount.Add(-1)
+		if request.FormValue("id") == "0" && (attemptCount.Add(1) == 1 || !isAlone) {
+			apitest.Reply(api.NewProblem(api.CodeOverloaded, "the caller exceeds user_limits.max_concurrency, which is 1"))(writer, request)
+		} else {
+			f.handler.ServeHTTP(writer, request)
+		}
+	})
+	assert.EqualValues(t, 2*maxDownloadCount, f.runExport().Originals.FileCount)
+}
+
+func TestCopyUnderAnotherNameDoesNotPassByTheFirstExportsFiles(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 1)
+	f.runExport()
+	rename := strings.NewReplacer("rows.jsonl", "copy.jsonl").Replace
+	for path, content := range f.readFiles() {
+		f.writeFile(rename(path), content)
+	}
+	f.OutputPath = rename(f.OutputPath)
+	f.writeFile(f.OutputPath+itemsSuffix, []byte("edited"))
+	f.requireFailure("original names")
+}

@@ -1,0 +1,39 @@
+package export
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+// objectVersion identifies one upload of a bucket's object, whose id stays when it is overwritten.
+type objectVersion struct {
+	size       string
+	uploadTime time.Time
+}
+
+// readObjectVersion returns nil for any other row. It tests the fields, because a gateway hides the type of its source.
+func readObjectVersion(id string, getField func(name string) []byte) *objectVersion {
+	size := record.FormatValue(getField("size"))
+	uploadTime, hasTime := record.ParseRFC3339([]byte(record.FormatValue(getField("time"))))
+	if record.FormatValue(getField("key")) != id || size == "" || !hasTime {
+		return nil
+	}
+	return &objectVersion{size: size, uploadTime: uploadTime}
+}
+
+// verifyObjectVersion returns not_found if the object of item has been overwritten. It must follow the download.
+func (d *downloader) verifyObjectVersion(ctx context.Context, item *Item) error {
+	fields, err := d.fetchFields(ctx, item)
+	if err != nil {
+		return err
+	}
+	// The time of a row can come from a Last-Modified header, which has no fraction.
+	present := readObjectVersion(item.ID, fields.GetValue)
+	if present == nil || present.size != item.version.size || present.uploadTime.Sub(item.version.uploadTime).Abs() >= time.Second {
+		return api.NewProblem(api.CodeNotFound, "the object has another size or time than the exported row; it has been overwritten")
+	}
+	return nil
+}

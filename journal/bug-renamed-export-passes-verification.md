@@ -1,0 +1,8 @@
+# A renamed copy of an export passed with an edited item list
+
+- **Found by:** an independent test of exports.
+- **Symptom:** All files were copied under another name in one directory. A rerun on the copy exited 0 whatever its item list held.
+- **Cause:** It hashed the files that the manifest names, which were those of the first export.
+- **Fix:** The command fails if the output has an item list that its manifest does not name.
+- **Cost:** None.
+- **Test:** `TestCopyUnderAnotherNameDoesNotPassByTheFirstExportsFiles`.

@@ -1,0 +1,29 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ExportJob } from "../../static/assets/model/export/job.js";
+
+const FINAL_SCOPE = "all folders of the account dana on a.example";
+
+for (const [earlierScope, isComplete] of /** @type {const} */ ([
+  ["all folders, except Trash, of the account dana on a.example", false],
+  ["all folders of the account dana on b.example", true],
+])) {
+  test(`an export that began with the scope "${earlierScope}" has complete: ${isComplete}`, async () => {
+    const sources = [{ source: "mail", searched: true, status: "exhausted", type: "imap", scope: FINAL_SCOPE }];
+    /** @type {any} */
+    const client = {
+      fetchSources: async () => [{ name: "mail", scope: earlierScope }],
+      fetchExplanation: async () => ({ sources }),
+      streamLines: async (/** @type {any[]} */ ...parameters) =>
+        parameters.at(-1)(JSON.stringify({ end: true, summary: { sources } })),
+    };
+    const job = new ExportJob(
+      { request: { query: "*" }, format: "jsonl", sources: [], operator: { server: "" } },
+      client,
+      () => {},
+    );
+    await job.start();
+    assert.equal(job.result?.manifest.complete, isComplete);
+    assert.deepEqual(job.result?.manifest.sources_searched[0]?.earlier_scopes, [earlierScope]);
+  });
+}

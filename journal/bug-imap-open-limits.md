@@ -1,11 +1,9 @@
 # Open bugs of the IMAP source
 
-Each has a test in internal/source/imap that is expected to fail. The id was found by an independent test of the operator's tools, the last one
-while fixing large messages, and the others come from the project's manual.
+Each has a test in internal/source/imap that is expected to fail. The id was found by an independent test of the operator's tools,
+and the other comes from the project's manual.
 
 - **Moves into many finished folders end an interleave** (`TestWalkSurvivesMovesIntoManyFolders`). To go on, the cursor must give the last read UID of
   every finished folder. With more folders than it has bits, two histories share a cursor and a final server, and need different rows.
 - **A bare UID opens another message after a new UIDVALIDITY** (`TestIDOfReplacedFolderOpensNoOtherMessage`). The request for the old message equals that for the
   new one. Other ids would break stored exports and tokens. Exports compare the Message-ID before they save an original.
-- **A query that does not read the body shows a malformed part as the server describes it** (`TestRowOfHeaderQueryShowsMalformedPart`). No match depends on that.
-  BODYSTRUCTURE has no sign of the fault, so the fix is a second round trip for nearly every page and bookmark, or the download of every attachment. Neither was built.

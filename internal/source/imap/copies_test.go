@@ -36,7 +36,8 @@ func TestEngineDeliversEachCopyOnceAfterAMove(t *testing.T) {
 	server := testserver.StartDovecot(t)
 	for _, route := range []string{"direct", "gateway"} {
 		for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
-			for _, move := range []string{"ba", "be", "da", "de", "cb"} {
+			// Each pair names the folder of an undelivered copy, and its destination.
+			for _, move := range map[api.Order][]string{api.OrderOldest: {"da", "de", "cb"}, api.OrderNewest: {"ba", "be", "cd"}}[order] {
 				f := fixture{server.SelectUser(route + string(order) + move)}
 				for index, name := range []string{"a", "b", "c", "d", "e"} {
 					f.CreateMailbox(t, name, generateMessages("copy", min(index%4, 1)))
@@ -68,10 +69,10 @@ func TestRandomMovesAmongCopiesLoseNoneAndMarkEachRepeat(t *testing.T) {
 			copies[index].identity = uint32(index)
 			moveCopy(index)
 		}
-		for remaining, position := copies, newCopyProgress(copies); len(remaining) > 0; remaining, position, _ = position.selectRemaining(copies) {
+		for remaining, position := copies, (copyProgress{}); len(remaining) > 0; remaining, position, _ = position.selectRemaining(copies) {
 			deliveryCounts[remaining[0].identity]++
 			require.True(t, position.mayRepeat || deliveryCounts[remaining[0].identity] == 1, "seed %d has an unmarked repeat", seed)
-			position = decodeCopyProgress(position.addDelivery(remaining[0]).encodeLocation(0))
+			position = decodeCopyProgress(position.addDelivery(remaining[0]).encodeUID(0), 0)
 			for random.IntN(3) == 0 {
 				moveCopy(random.IntN(len(copies)))
 			}
@@ -117,4 +118,22 @@ func TestIDOfCopiedFolderOpensItsMessage(t *testing.T) {
 		_, err := openConnector(t, f.FormatEntry("*")).(source.RecordReader).OpenContent(t.Context(), ambiguousID)
 		assert.ErrorIs(t, err, errFolderCopied)
 	}
+}
+
+func TestMovedDeliveredCopyRepeatsWithAMark(t *testing.T) {
+	t.Parallel()
+	f := fixture{testserver.StartDovecot(t).MailServer}
+	for index, name := range []string{"A", "B", "C"} {
+		f.CreateMailbox(t, name, generateMessages("copy", 1-index/2))
+	}
+	connector := openConnector(t, f.FormatEntry("*"))
+	rowsByOrder, _ := startWalks(t, connector, 1)
+	f.moveMessages(t, "A", "C", 1)
+	var marks []bool
+	_, err := connector.FetchPage(t.Context(), newResumeRequest(source.OrderOldest, rowsByOrder[source.OrderOldest]), func(row *source.Row) error {
+		marks = append(marks, row.MayRepeat)
+		return nil
+	})
+	require.NoError(t, err)
+	assert.Equal(t, []bool{true, true}, marks)
 }

@@ -84,7 +84,15 @@ func (d *download) fetchOnce(messages []*message, isIsolated bool) error {
 	if err := d.waitForParsers(d.runSteps(steps...)); err != nil {
 		return err
 	}
-	steps = nil
+	if err := d.fetchSections(messages); err != nil {
+		return err
+	}
+	return d.fetchSections(slices.DeleteFunc(slices.Clone(messages), func(m *message) bool { return m.draft == nil || len(m.draft.fetched) == 0 }))
+}
+
+// fetchSections takes one round trip if any of messages is in stateNeedsSections.
+func (d *download) fetchSections(messages []*message) error {
+	var steps []step
 	for target, group := range d.groupByFolder(messages, stateNeedsSections) {
 		steps = append(steps, d.newSectionsStep(target, group))
 	}
@@ -200,16 +208,18 @@ func (d *download) parseStart(fetched *message, items *fetchedItems) error {
 	isUnnamed := func(missing section) bool { return !slices.Contains(fetched.sectionNames, missing.name) }
 	if !slices.ContainsFunc(parsed.missing, isUnnamed) && items.hasSections(parsed.missing) {
 		items.fillParts(parsed.missing)
-		return d.finishMessage(fetched, parsed)
+		if !parsed.planPartHeaders() {
+			return d.finishMessage(fetched, parsed)
+		}
 	}
 	for name, content := range items.sections {
-		if len(content) <= smallMessageBytes || name == rawHeaderSection {
+		if len(content) <= smallMessageBytes || name == rawHeaderSection || len(parsed.fetched) > 0 {
 			parsed.reservedBytes += len(content)
 		}
 	}
 	fetched.draft = parsed
 	fetched.state = stateNeedsSections
-	return cmp.Or(d.memory.Reserve(parsed.reservedBytes), d.batch.recordResult(fetched, countBytes(parsed.missing), source.Row{}))
+	return cmp.Or(d.memory.Reserve(parsed.reservedBytes), d.batch.recordResult(fetched, countBytes(parsed.listBodySections()), source.Row{}))
 }
 
 func (d *download) parseSections(fetched *message, items *fetchedItems) error {
@@ -217,6 +227,11 @@ func (d *download) parseSections(fetched *message, items *fetchedItems) error {
 		return nil
 	}
 	items.fillParts(fetched.draft.missing)
+	if fetched.draft.planPartHeaders() {
+		keptBytes := countBytes(fetched.draft.fetched)
+		fetched.draft.reservedBytes += keptBytes
+		return d.memory.Reserve(keptBytes)
+	}
 	return d.finishMessage(fetched, fetched.draft)
 }
 
@@ -229,5 +244,5 @@ func (d *download) finishMessage(fetched *message, parsed *draft) error {
 	}
 	fetched.draft = nil
 	fetched.state = stateBuilt
-	return d.batch.recordResult(fetched, countBytes(parsed.missing), row)
+	return d.batch.recordResult(fetched, countBytes(parsed.listBodySections()), row)
 }

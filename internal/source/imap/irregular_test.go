@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
@@ -159,4 +160,22 @@ func (f fixture) testDistantYears(t *testing.T) {
 func TestAddressThatEndsAnEncodedWordIsFound(t *testing.T) {
 	entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"From: =?windows-1258?q?dana=40north.example?=\r\n\r\nbody\r\n"})
 	assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry), "from:dana@north.example"), 1)
+}
+
+func TestRowOfHeaderQueryShowsMalformedPart(t *testing.T) {
+	t.Parallel()
+	var messages []string
+	for encoding, body := range map[string]string{
+		"base64;": encodeBase64("zebra"), `"base64"`: strings.Repeat(encodeBase64("a zebra, ")+"\r\n", 5000), "quoted-printable;": "ze=\r\nbra", "7bit": "zebra=3D",
+	} {
+		part := "Content-Type: text/plain\r\nContent-Transfer-Encoding: " + encoding + "\r\n\r\n" + body
+		messages = append(append(messages, formatBothSizes(part)...), formatMultipart("a", part))
+	}
+	for _, server := range []testserver.MailServer{testserver.StartDovecot(t).MailServer, testserver.StartCyrus(t)} {
+		connector := openConnector(t, server.CreateMailbox(t, "A", messages))
+		expected, rows := conformance.ListMatches(t, connector, conformance.NewRequest(t, connector, "zebra")), conformance.ReadRows(t, connector, source.PageRequest{})
+		require.Len(t, expected, len(messages))
+		assert.Equal(t, listMember(t, expected, "text"), listMember(t, rows, "text"))
+		conformance.CheckLocators(t, connector, source.PageRequest{}, rows, rows)
+	}
 }

@@ -100,3 +100,19 @@ func TestStoredLocationAmongCopiesRepeatsNone(t *testing.T) {
 		assert.Equal(t, conformance.ListIDs(rows[1:]), conformance.ListIDs(conformance.ReadRows(t, connector, request)))
 	}
 }
+
+func TestCursorAmongCopiesInDifferentFoldersIsALocationBetweenThem(t *testing.T) {
+	server, layout := newCopyServer(new(atomic.Bool)), cursorLayout{hasFolders: true}
+	server.uids = []uint32{1}
+	for order, direction := range map[source.Order]int{source.OrderOldest: 1, source.OrderNewest: -1} {
+		rows := conformance.ReadRows(t, server.openFolder(t, "*", ""), source.PageRequest{Order: order, Limit: 1})
+		require.Len(t, rows, 2)
+		stored, _, err := layout.decodeTimeCursor(rows[0].Cursor)
+		require.NoError(t, err)
+		for index, expected := range []int{-direction, direction} {
+			key := stored
+			key.location = layout.parseID(string(rows[index].ID))
+			assert.Equal(t, expected, key.compare(stored), order)
+		}
+	}
+}

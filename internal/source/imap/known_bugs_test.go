@@ -44,11 +44,3 @@ func TestIDOfReplacedFolderOpensNoOtherMessage(t *testing.T) {
 		assert.Error(t, err)
 	})
 }
-
-func TestRowOfHeaderQueryShowsMalformedPart(t *testing.T) {
-	knownbug.Run(t, `actual  : \[\]string\{"emVicmE="\}`, func(t *testing.T) {
-		message := formatMultipart("a", "Content-Type: text/plain\r\nContent-Transfer-Encoding: base64;\r\n\r\n"+encodeBase64("zebra"))
-		connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", []string{message}))
-		assert.Equal(t, []string{"zebra"}, listMember(t, conformance.ReadRows(t, connector, source.PageRequest{}), "text"))
-	})
-}

@@ -76,6 +76,8 @@ type draft struct {
 	rawHeader []byte
 	// usesStructure is true if root follows the server's BODYSTRUCTURE although the request depends on the body.
 	usesStructure bool
+	// defaultEncoded lists the parts of a multipart for which the server reports 7bit. fetched is missing before planPartHeaders.
+	defaultEncoded, fetched []section
 	// time is zero for a message that the server does not send.
 	time time.Time
 	// missing lists the sections that root lacks. attachmentBytes is the size of the attachments in them.
@@ -138,6 +140,7 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 	planner := sectionPlanner{readsAttachments: r.readsAttachments, fetched: items.sections}
 	parsed.root = planner.buildMessage(items.structure, "", scope{})
 	setHeader(parsed.root, header)
+	parsed.defaultEncoded = planner.defaultEncoded
 	parsed.missing = planner.selectSections(r.getMaxTextBytes(), r.maxAttachmentBytes)
 	parsed.attachmentBytes = countAttachmentBytes(parsed.missing)
 	return parsed
@@ -201,7 +204,7 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	case built.locator != "":
 		row.Locator = []byte(built.locator)
 	case document.Time.Equal(parsed.time):
-		row.Locator = o.layout.encodeLocator(built.location, parsed.missing)
+		row.Locator = o.layout.encodeLocator(built.location, parsed.listBodySections())
 	}
 	return row, nil
 }

@@ -7,59 +7,39 @@ import (
 )
 
 // The copies of a message are the keys of one mailbox that share their time and identity. A move changes their order, so a
-// cursor among them holds a copyProgress instead of a folder and a UID.
+// cursor among them holds a copyProgress instead of a UID.
 
 const (
-	copyDigestBits = 27
-	copyDigestMask = 1<<copyDigestBits - 1
-	// maxEnumeratedCopyCount bounds the copies of which every subset is compared with the digests.
+	// copyProgressFlag marks an encoded copyProgress, which thereby exceeds the usual UIDs.
+	copyProgressFlag = 1 << 31
+	mayRepeatFlag    = 1 << 30
+	copyDigestMask   = mayRepeatFlag - 1
+	// maxEnumeratedCopyCount bounds the copies of which every subset is compared with a digest.
 	maxEnumeratedCopyCount = 8
 )
 
-// copyProgress identifies the delivered and the remaining copies of a message in 55 bits.
+// copyProgress identifies the delivered copies of a message.
 type copyProgress struct {
-	deliveredDigest, remainingDigest uint64
+	digest uint32
 	// mayRepeat is true if the remaining copies may include delivered ones.
 	mayRepeat bool
 }
 
-// encodeLocation returns a location whose folderKey has a zero high byte.
-func (p copyProgress) encodeLocation(mailboxKey uint64) location {
-	packed := (p.deliveredDigest<<copyDigestBits | p.remainingDigest) << 1
+// encodeUID applies an XOR with mask to the digest. With another mask, decodeCopyProgress identifies no copies.
+func (p copyProgress) encodeUID(mask uint32) uint32 {
+	uid := copyProgressFlag | (p.digest^mask)&copyDigestMask
 	if p.mayRepeat {
-		packed |= 1
+		uid |= mayRepeatFlag
 	}
-	return location{mailboxKey, uint32(packed >> 32), uint32(packed)}
+	return uid
 }
 
-func decodeCopyProgress(encoded location) copyProgress {
-	packed := uint64(encoded.folderKey)<<32 | uint64(encoded.uid)
-	return copyProgress{
-		mayRepeat: packed&1 != 0, remainingDigest: packed >> 1 & copyDigestMask,
-		deliveredDigest: packed >> (1 + copyDigestBits) & copyDigestMask,
-	}
-}
-
-// xorDigests is its own inverse. With another mask, the result identifies no copies.
-func (p copyProgress) xorDigests(mask uint32) copyProgress {
-	p.deliveredDigest ^= uint64(mask) & copyDigestMask
-	p.remainingDigest ^= uint64(mask) & copyDigestMask
-	return p
-}
-
-func hashCopy(key timeKey) uint64 { return xxh3.Hash(cursorLayout{}.encodeLocation(key.location)) }
-
-// newCopyProgress returns the progress before the first of copies.
-func newCopyProgress(copies []timeKey) (p copyProgress) {
-	for _, key := range copies {
-		p.remainingDigest = (p.remainingDigest + hashCopy(key)) & copyDigestMask
-	}
-	return p
+func decodeCopyProgress(uid, mask uint32) copyProgress {
+	return copyProgress{digest: (uid ^ mask) & copyDigestMask, mayRepeat: uid&mayRepeatFlag != 0}
 }
 
 func (p copyProgress) addDelivery(key timeKey) copyProgress {
-	p.deliveredDigest = (p.deliveredDigest + hashCopy(key)) & copyDigestMask
-	p.remainingDigest = (p.remainingDigest - hashCopy(key)) & copyDigestMask
+	p.digest ^= uint32(xxh3.Hash(cursorLayout{}.encodeLocation(key.location))) & copyDigestMask
 	return p
 }
 
@@ -74,32 +54,28 @@ func countCopies(keys []timeKey, original timeKey) int {
 	return index
 }
 
-// selectRemaining returns those of copies that follow p, and the progress before them. It is exact if either the delivered or
-// the remaining copies are unchanged. Otherwise it returns all copies, and sets mayRepeat.
+// selectRemaining returns those of copies that follow p, and the progress before them. It is exact if the delivered copies are
+// unchanged. Otherwise it returns all copies, and sets mayRepeat.
 func (p copyProgress) selectRemaining(copies []timeKey) (_ []timeKey, _ copyProgress, isExact bool) {
-	start := newCopyProgress(copies)
-	start.mayRepeat = p.mayRepeat
-	prefix := start
+	var prefix copyProgress
 	for index, key := range copies {
-		if prefix = prefix.addDelivery(key); prefix == p {
+		if prefix = prefix.addDelivery(key); prefix.digest == p.digest {
 			return copies[index+1:], p, true
 		}
 	}
-	// The ascending masks try the delivered copies before any superset of them, which would omit a new copy.
-	for mask := 0; len(copies) <= maxEnumeratedCopyCount && mask < 1<<len(copies); mask++ {
+	for mask := 1; len(copies) <= maxEnumeratedCopyCount && mask < 1<<len(copies); mask++ {
 		var remaining []timeKey
-		candidate := start
+		var subset copyProgress
 		for index, key := range copies {
 			if mask>>index&1 == 0 {
 				remaining = append(remaining, key)
 			} else {
-				candidate = candidate.addDelivery(key)
+				subset = subset.addDelivery(key)
 			}
 		}
-		if candidate.deliveredDigest == p.deliveredDigest || candidate.remainingDigest == p.remainingDigest {
-			return remaining, candidate, true
+		if subset.digest == p.digest {
+			return remaining, p, true
 		}
 	}
-	start.mayRepeat = true
-	return copies, start, false
+	return copies, copyProgress{mayRepeat: true}, false
 }

@@ -33,6 +33,8 @@ type section struct {
 
 func (s section) isHeader() bool { return strings.HasSuffix(s.name, headerSection) }
 
+func (s section) isPartHeader() bool { return strings.HasSuffix(s.name, mimeSuffix) }
+
 // scope describes the parts that enclose a part.
 type scope struct {
 	depth        int
@@ -73,6 +75,7 @@ type sectionPlanner struct {
 	readsAttachments bool
 	fetched          map[string][]byte
 	sections         []section
+	defaultEncoded   []section
 }
 
 // buildMessage returns the body of a message. prefix is the message's own section with a dot, or "".
@@ -104,6 +107,9 @@ func (p *sectionPlanner) buildPart(structure wire.Value, name, childPrefix strin
 		for index, child := range children {
 			childName := childPrefix + strconv.Itoa(index+1)
 			part.Children = append(part.Children, p.buildPart(child, childName, childName+".", inner))
+			if built := part.Children[index]; built.TransferEncoding == "7bit" {
+				p.defaultEncoded = append(p.defaultEncoded, section{name: childName, part: built})
+			}
 		}
 	}
 	return part
@@ -220,6 +226,11 @@ func (f *fetchedItems) fillParts(sections []section) {
 		if current.isHeader() {
 			header, _ := email.ParseHeader(content)
 			setHeader(current.part, header)
+			continue
+		}
+		if current.isPartHeader() {
+			header, _ := email.ParseHeader(content)
+			current.part.TransferEncoding = email.NewPart(header, nil).TransferEncoding
 			continue
 		}
 		current.part.Body = content[:min(len(content), current.maxBytes+1)]

@@ -8,7 +8,7 @@ import (
 
 // A cursor of a time order cannot grow, since the entry of a gateway states its size. Beside the 7 bits of encodeUndatedDigest,
 // it therefore holds getWideDigest as an XOR with a value that the next request knows: the UIDVALIDITY of the only folder, the UID
-// that follows all copies, or a copyProgress. A cursor with a copyProgress is one byte shorter.
+// that follows all copies, or a copyProgress.
 
 // getWideDigest returns 0 if no date is withheld.
 func (r keyRange) getWideDigest() uint32 { return uint32(r.undatedDigest >> 32) }
@@ -24,37 +24,50 @@ func (w *timeWalk) encodeCursor(key timeKey, found keyRange) []byte {
 	return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))
 }
 
-// encodeCopyCursor returns the cursor after key, which further copies follow. It is a location in a walk with earlier key rules,
+// encodeCopyCursor returns the cursor between the copies key and next. It is the location of key in a walk with earlier key rules,
 // and after a stored location among these copies, since found then lacks the delivered ones.
-func (w *timeWalk) encodeCopyCursor(key timeKey, delivered copyProgress, found keyRange) []byte {
-	if w.KeyRules != source.KeyRulesCurrent || w.Cursor.Valid && w.copies == nil && countCopies([]timeKey{key}, w.after) > 0 {
+//
+// Earlier releases read it as a location. Where that would not lie between the two, it lacks its first byte, so that they refuse it.
+func (w *timeWalk) encodeCopyCursor(key, next timeKey, delivered copyProgress, found keyRange) []byte {
+	if w.KeyRules != source.KeyRulesCurrent || w.Cursor.Valid && !w.isAmongCopies && countCopies([]timeKey{key}, w.after) > 0 {
 		return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))
 	}
-	key.location = delivered.xorDigests(found.getWideDigest()).encodeLocation(key.mailboxKey)
-	return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))[1:]
+	stored := key
+	stored.uid = delivered.encodeUID(found.getWideDigest())
+	if w.direction < 0 {
+		stored.folderKey = next.folderKey
+	}
+	cursor := w.layout.encodeTimeCursor(stored, w.estimateSpacing(found))
+	if int(w.direction)*key.compare(stored) > 0 || int(w.direction)*next.compare(stored) <= 0 || stored.folderKey == w.getLastKey(0, 0).folderKey {
+		return cursor[1:]
+	}
+	return cursor
 }
 
-// readCursor sets after, spacing, copies and storedLocation.
+// readCursor sets after, spacing, isAmongCopies and storedLocation.
 func (w *timeWalk) readCursor(cursor string) (err error) {
-	isAmongCopies := w.layout.hasFolders && len(cursor)+1 == w.capabilities.MaxTimeCursorBytes
-	if isAmongCopies {
+	isShortened := w.layout.hasFolders && len(cursor)+1 == w.capabilities.MaxTimeCursorBytes
+	if isShortened {
 		cursor = "\x00" + cursor
 	}
 	w.after, w.spacing, err = w.layout.decodeTimeCursor(cursor)
 	w.storedLocation = w.after.location
 	switch last := w.getLastKey(0, 0); {
-	case isAmongCopies:
-		w.copies = new(decodeCopyProgress(w.storedLocation))
-		w.after.folderKey, w.after.uid = ^last.folderKey, ^last.uid
-	case w.layout.hasFolders && w.after.folderKey == last.folderKey:
+	case !w.layout.hasFolders:
+	case !isShortened && w.after.folderKey == last.folderKey:
 		w.after.uid = last.uid
+	case w.after.uid&copyProgressFlag != 0 && w.KeyRules == source.KeyRulesCurrent:
+		w.isAmongCopies = true
+		w.after.folderKey, w.after.uid = ^last.folderKey, ^last.uid
+	case isShortened:
+		return errMalformedCursor
 	}
 	return err
 }
 
 // selectRemainingCopies applies copyProgress.selectRemaining to the copies among which the cursor is.
 func (w *timeWalk) selectRemainingCopies(found keyRange) (_ []timeKey, _ copyProgress, isExact bool) {
-	return w.copies.xorDigests(found.getWideDigest()).selectRemaining(found.keys[:countCopies(found.keys, w.after)])
+	return decodeCopyProgress(w.storedLocation.uid, found.getWideDigest()).selectRemaining(found.keys[:countCopies(found.keys, w.after)])
 }
 
 // hasSameUndatedDigest reports whether the server withholds the dates that it did for the cursor. found must be exhaustive.
@@ -63,7 +76,7 @@ func (w *timeWalk) hasSameUndatedDigest(found keyRange) bool {
 	stored, actual := uint32(0), found.getWideDigest()
 	switch last := w.getLastKey(0, 0); {
 	case !w.Cursor.Valid:
-	case w.copies != nil:
+	case w.isAmongCopies:
 		if _, _, isExact := w.selectRemainingCopies(found); !isExact && actual != 0 {
 			return false
 		}

@@ -29,8 +29,8 @@ type timeWalk struct {
 	// after and spacing are those of the cursor, if the request has one.
 	after   timeKey
 	spacing spacing
-	// copies is set if the cursor is among the copies of a message. after then precedes all of them.
-	copies *copyProgress
+	// isAmongCopies is true if the cursor is among the copies of a message. after then precedes all of them.
+	isAmongCopies bool
 	// storedLocation is that of the cursor, with any digest in it.
 	storedLocation location
 	// start and end are the first and the last time to deliver, in the direction of the walk.
@@ -97,7 +97,9 @@ func (w *timeWalk) sortKeys(keys []timeKey, horizon int64) []timeKey {
 		if !w.layout.hasFolders {
 			key.folderKey = w.after.folderKey // That may hold a digest.
 		}
-		return w.isLater(w.start, key.unixTime) || w.isLater(key.unixTime, horizon) || (w.Cursor.Valid && int(w.direction)*key.compare(w.after) <= 0)
+		comparison := int(w.direction) * key.compare(w.after)
+		isPassed := w.Cursor.Valid && (comparison < 0 || comparison == 0 && !w.isAmongCopies)
+		return w.isLater(w.start, key.unixTime) || w.isLater(key.unixTime, horizon) || isPassed
 	})
 	slices.SortFunc(keys, func(a, b timeKey) int { return int(w.direction) * a.compare(b) })
 	return keys
@@ -156,15 +158,15 @@ func (w *timeWalk) buildPage(found keyRange, mailboxes []mailbox) (result page) 
 		copies := keys[:countCopies(keys, keys[0])]
 		keys = keys[len(copies):]
 		ownerIndex, _ := slices.BinarySearchFunc(mailboxes, copies[0].mailboxKey, func(listed mailbox, key uint64) int { return cmp.Compare(listed.key, key) })
-		delivered := newCopyProgress(copies)
-		if w.copies != nil && countCopies(copies, w.after) > 0 {
+		var delivered copyProgress
+		if w.isAmongCopies && countCopies(copies, w.after) > 0 {
 			copies, delivered, _ = w.selectRemainingCopies(found)
 		}
 		for index, key := range copies[:min(len(copies), w.Limit+1)] {
 			listed := &message{location: key.location, owner: mailboxes[ownerIndex], keyTime: time.Unix(key.unixTime, 0), mayRepeat: delivered.mayRepeat}
 			delivered = delivered.addDelivery(key)
 			if w.layout.hasFolders && index+1 < len(copies) {
-				listed.cursor = w.encodeCopyCursor(key, delivered, found)
+				listed.cursor = w.encodeCopyCursor(key, copies[index+1], delivered, found)
 			} else {
 				// A cursor after all copies of a message still follows it when it is moved to another mailbox.
 				if len(keys) == 0 || keys[0].unixTime != key.unixTime || keys[0].identity != key.identity {

@@ -12,11 +12,15 @@
 - **Test:** `TestMailboxThatIsRefusedDuringOnePageHasARow`, `TestSeveralMailboxesThatAreRefusedDuringOnePageHaveARow`,
   `TestRefusalOfAMailboxThatWasJustServedFailsTheReply`.
 
-## Still open
-Both cases need a node that has not read the mailbox in the last 5 minutes.
+## Walks by ranges
+A range has no cursor, so a refusal during one page lost that page's messages. The stream format of such a walk is a digest of the refused mailboxes that are licensed or
+selected, and a difference refuses the page (`TestMailboxThatIsRefusedDuringOneRangeLosesNoMessage`). A lasting change of that set, such as a new licensed user without a mailbox,
+takes `restart_sources`.
 
-- A shared or synchronized mailbox that is refused whenever a walk asks for it. A guest, or a mailbox on-premises, answers every request of that walk
-  alike and must give no row, or a hybrid tenant gets thousands in each search. `TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow`.
-- A walk by ranges sends no cursor. A mailbox that is always refused, which must give one row, and one that is refused for this page only then look alike to the
-  connector. Refusing both would block a source with one permanently refused mailbox, so the page lists the source as unverified. A fix needs the digest in the
-  position of a seekable source. `TestMailboxThatIsRefusedDuringOneRangeHasARow`. Times with a fraction of a second, which Graph does not show, leave no space for the digest either.
+## Still open
+These cases need a node that has not read the mailbox in the last 5 minutes.
+
+- A shared or synchronized mailbox that is refused whenever a walk asks for it, or during one range. A former employee's account, or a mailbox on-premises, has the same
+  entry in the list of users and gets the same refusal. It must give no row, or a tenant gets hundreds in each search. `TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow`.
+- The first range of a walk has no digest to compare. If a mailbox is refused then, the source is listed as unverified, and the walk is refused once that mailbox is served.
+  Times with a fraction of a second, which Graph does not show, leave no space for the digest in a cursor.

@@ -10,9 +10,13 @@
 The first version took the reply one limit before an empty one for the last, and so refused an API with short replies. The REST model found that
 (`TestShortRepliesAreNoHiddenResultCap`).
 
+## Cursors, ties and the order `source`
+A cursor may read a snapshot, so a row beyond its end proves no cap. If the last reply lacks the first row of the opposite order, a second pass with new cursors must find that
+row. This also shows a cap among ties. In the order `source`, the test is applied to `oldest`. It costs one or two requests at the end of a list, and the second pass where
+the last reply is empty or the order `source` is unrelated to time (`TestHiddenResultCapIsRefusedInEveryOrder`, `TestSnapshotCursorIsRefusedOnlyAtAHiddenResultCap`).
+
 ## Still open
 - Without a key or a second order, no fix exists. An API with 100 rows, and one with 170 that serves and counts only the first 100, answer every request of the description
   alike. `TestHiddenResultCapOfAnUnsortableSourceLosesNoRow` is expected to fail. The same holds for an API that answers wrong credentials with its public rows, unless the entry has
   `request.credentials_check`.
-- The probe is not used with opaque cursors. A cursor may read a snapshot, and a row that was inserted later would then refuse its bookmark for good.
-- The probe compares times, so it misses a cap inside the last run of ties.
+- A second pass stops after 10,000 rows, since it runs inside the last request of a walk. It misses a greater cap.

@@ -47,6 +47,8 @@ type MethodRule string
 const (
 	// MethodRuleBest is that of a new stream.
 	MethodRuleBest MethodRule = "best"
+	// MethodRuleRelayed is MethodRuleBest for a gateway that reads another one, and so cannot send a format back.
+	MethodRuleRelayed MethodRule = "relayed"
 	// MethodRuleNoRanges selects the method that was the best before the source applied ranges.
 	MethodRuleNoRanges MethodRule = "no_ranges"
 	// MethodRuleFormat2 and MethodRuleFormat1 are the rules of the releases that wrote those token formats.

@@ -42,7 +42,7 @@ func (c *requestConnector) Unwrap() source.Connector { return c.Connector }
 func (c *requestConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	request.Residual = query.And(request.Residual, c.clientResidual)
 	request.OmitsContent = c.omitsContent
-	request.ReplyStreamFormat = new(source.StreamFormat)
+	request.ReplyStreamFormat, request.MethodRule = new(source.StreamFormat), source.MethodRuleRelayed
 	next, err := c.Connector.FetchPage(c.heartbeat.monitorProgress(ctx), request, c.wrapYield(yield))
 	failure, isFailure := errors.AsType[*source.Error](err)
 	if actual := *request.ReplyStreamFormat; actual != 0 && (err == nil || isFailure && !failure.IsRetryable()) {

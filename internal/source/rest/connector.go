@@ -43,6 +43,8 @@ type connector struct {
 	// selectedIDs and prefetched are set in the copies that serve locators. Each of selectedIDs matches plainPattern.
 	selectedIDs []string
 	prefetched  *detailPrefetch
+	// isLookup is true in a copy that seeks located rows, for which the end of a list proves nothing.
+	isLookup bool
 }
 
 // Open validates the settings of a source of type rest and returns its connector.
@@ -182,7 +184,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if len(request.Locators) > 0 {
 		return c.fetchLocatedRows(ctx, request, nil, yield)
 	}
-	listed, err := c.readBatch(ctx, request)
+	listed, err := c.readCheckedBatch(ctx, request)
 	if err != nil {
 		return source.Cursor{}, err
 	}

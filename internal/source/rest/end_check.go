@@ -138,8 +138,18 @@ func (c *connector) hasSameRows(ctx context.Context, pages []*page) (bool, error
 
 // checkLastPage applies checkHiddenCap to last, which ends a list that is read by offsets or page numbers.
 func (c *connector) checkLastPage(ctx context.Context, request source.PageRequest, last *page) error {
-	if request.Order == source.OrderSource || last.endOffset < minResultCap {
+	if last.endOffset < minResultCap || request.Order == source.OrderSource && !c.mayHideResultCap() {
 		return nil
+	}
+	if request.Order == source.OrderSource { // A cap ends each order at the same offset.
+		request.Order = source.OrderOldest
+		sent := c.newCall(request)
+		sent.offset, sent.limit = last.sent.offset, last.sent.limit
+		sorted, err := c.readPage(ctx, sent)
+		if err != nil || !sorted.isLast && sorted.isFull || sorted.endOffset != last.endOffset {
+			return ignoreRejection(err)
+		}
+		last = sorted
 	}
 	pages := []*page{last}
 	if len(last.items) == 0 {
@@ -154,5 +164,15 @@ func (c *connector) checkLastPage(ctx context.Context, request source.PageReques
 		}
 		pages = append(pages, previous)
 	}
-	return c.checkHiddenCap(ctx, request, pages)
+	if !c.mayHideResultCap() || last.endOffset > maxSecondPassRowCount {
+		return c.checkHiddenCap(ctx, request, pages)
+	}
+	if id, err := c.findLastRow(ctx, request); id == "" || slices.Contains(c.listIDs(pages[len(pages)-1]), id) {
+		return ignoreRejection(err)
+	}
+	if err := c.checkHiddenCap(ctx, request, pages); err != nil {
+		return err
+	}
+	// No time shows a cap inside the last run of ties.
+	return c.checkLastRowIsListed(ctx, request, pages[len(pages)-1])
 }

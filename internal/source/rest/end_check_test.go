@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
@@ -65,23 +66,6 @@ func TestHiddenResultCapOfAnUnsortableSourceLosesNoRow(t *testing.T) {
 			mock := &listAPI{rows: listRange(1, 170), getNext: func(offset int) int { return map[bool]int{true: 170, false: offset}[offset == 100] }}
 			node := openEngine(openConnector(t, startAPI(t, mock.serve).url, cursorPaging+plainResponse+listEntry))
 			walkEngine(t, node, api.SearchRequest{Query: "*"}, nil).requireNoSilentFault(t, formatIDs(mock.rows))
-		})
-	})
-}
-
-func TestFalsePushdownDeclarationLosesNoRow(t *testing.T) {
-	knownbug.Run(t, "skipped rows", func(t *testing.T) {
-		mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
-			rows := []object{{"id": 1, "owner": "dana"}, {"id": 2, "owner": "Dana"}}
-			return object{"rows": slices.DeleteFunc(rows, func(row object) bool {
-				return request.URL.Query().Has("owner") && row["owner"] != request.FormValue("owner")
-			})}
-		})
-		entry := `request: {query: {cursor: "{cursor}", owner: "{owner.eq}"}}` + "\npaging: {type: cursor, next: next}\n" + plainResponse +
-			"fields: {owner: {type: keyword, pushdown: inexact}}"
-		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
-			result := walkEngine(t, openEngine(openConnector(t, mock.url, entry)), api.SearchRequest{Query: "owner:dana"}, nil)
-			result.requireNoSilentFault(t, []string{"1", "2"})
 		})
 	})
 }
@@ -164,4 +148,105 @@ func TestShortRepliesAreNoHiddenResultCap(t *testing.T) {
 		opened := openConnector(t, startAPI(t, mock.serve).url, strings.Replace(mock.formatEntry(50), "type: time,", "type: "+pagingType+",", 1))
 		conformance.CheckWalks(t, opened, api.SearchRequest{Query: "*", Order: api.OrderOldest}, listNumbers(mock.documents))
 	}
+}
+
+// searchCaseSensitiveAPI searches rows for owner:dana through an API whose filter compares letter case.
+func searchCaseSensitiveAPI(t *testing.T, openEngine engineOpener, rows []object) walk {
+	mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		isOmitted := func(row object) bool {
+			return request.URL.Query().Has("owner") && row["owner"] != request.FormValue("owner")
+		}
+		return (&listAPI{rows: slices.DeleteFunc(slices.Clone(rows), isOmitted)}).serve(writer, request)
+	})
+	entry := `request: {query: {cursor: "{cursor}", limit: "{limit}", owner: "{owner.eq}"}}` + "\npaging: {type: cursor, next: next}\n" + plainResponse +
+		"max_page_size: 10\nfields: {owner: {type: keyword, pushdown: inexact}}"
+	return walkEngine(t, openEngine(openConnector(t, mock.url, entry)), api.SearchRequest{Query: "owner:dana"}, nil)
+}
+
+// listOwnedRows returns rows whose owner is dana, except for Dana at capitalizedIndex.
+func listOwnedRows(rowCount, capitalizedIndex int) (rows []object) {
+	for index := range rowCount {
+		rows = append(rows, object{"id": index + 1, "owner": map[bool]string{true: "Dana", false: "dana"}[index == capitalizedIndex]})
+	}
+	return rows
+}
+
+func TestFalsePushdownDeclarationLosesNoRow(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for _, rowCount := range []int{2, 35} {
+			require.ErrorContains(t, searchCaseSensitiveAPI(t, openEngine, listOwnedRows(rowCount, 1)).err, "remove pushdown")
+			rows := listOwnedRows(rowCount, -1)
+			assert.Equal(t, walk{ids: formatIDs(rows)}, searchCaseSensitiveAPI(t, openEngine, rows))
+		}
+	})
+}
+
+func TestFalsePushdownDeclarationLosesNoRowBeyondTheSample(t *testing.T) {
+	knownbug.Run(t, "skipped rows", func(t *testing.T) {
+		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+			rows := listOwnedRows(35, 20)
+			searchCaseSensitiveAPI(t, openEngine, rows).requireNoSilentFault(t, formatIDs(rows))
+		})
+	})
+}
+
+// openCappedAPI returns a connector with pagingType for an API that serves only resultCap rows, and whose cursors are offsets.
+func openCappedAPI(t *testing.T, mock *timeAPI, pagingType string, resultCap int) source.Connector {
+	entry := strings.NewReplacer("type: time, next", "type: "+pagingType+", next", ", pushdown: inexact", "").Replace(mock.formatEntry(50))
+	if pagingType == pagingCursor {
+		entry = strings.Replace(entry, "{offset}", "{cursor}", 1)
+	}
+	return openConnector(t, startCappedAPI(t, mock, resultCap, true).url, entry)
+}
+
+func TestHiddenResultCapIsRefusedInEveryOrder(t *testing.T) {
+	t.Parallel()
+	for _, pagingType := range []string{pagingCursor, pagingOffset} {
+		for _, lengths := range [][]int{slices.Repeat([]int{1}, 170), {170}} {
+			mock := &timeAPI{end: endNoNext, maxLimit: 100, documents: generateRuns(rand.New(rand.NewPCG(1, 1)), lengths...)}
+			for _, order := range append(timeOrders, source.OrderSource) {
+				for _, resultCap := range []int{100, 120} {
+					_, err := walkRows(t, openCappedAPI(t, mock, pagingType, resultCap), source.PageRequest{Order: order})
+					require.ErrorContains(t, err, "result cap", "%s, %d runs, %s, cap %d", pagingType, len(lengths), order, resultCap)
+				}
+				rows, err := walkRows(t, openCappedAPI(t, mock, pagingType, 170), source.PageRequest{Order: order})
+				require.NoError(t, err)
+				assert.Len(t, rows, 170)
+			}
+		}
+	}
+}
+
+// startSnapshotAPI serves mock by cursors that keep the documents of their first request. Only an empty reply ends its list.
+func startSnapshotAPI(t *testing.T, mock *timeAPI, resultCap int) source.Connector {
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		offset, documentCount := 0, len(mock.documents)
+		_, _ = fmt.Sscanf(request.FormValue("cursor"), "%d.%d", &offset, &documentCount) // The first request has no cursor.
+		request.Form.Set("offset", fmt.Sprint(offset))
+		rows := (&timeAPI{maxLimit: 50, documents: mock.documents[:documentCount]}).serve(writer, request).(object)["rows"].([]object)
+		if len(rows) == 0 || offset >= resultCap {
+			return `{"rows": []}`
+		}
+		return object{"rows": rows, "next": fmt.Sprintf("%d.%d", offset+len(rows), documentCount)}
+	})
+	replacer := strings.NewReplacer("type: time, next", "type: cursor, next", `offset: "{offset}"`, `cursor: "{cursor}"`, ", total: total", "", ", pushdown: inexact", "")
+	return openConnector(t, server.url, replacer.Replace(mock.formatEntry(50)))
+}
+
+func TestSnapshotCursorIsRefusedOnlyAtAHiddenResultCap(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		documents := generateRuns(rand.New(rand.NewPCG(1, 1)), slices.Repeat([]int{1}, 131)...)
+		for _, order := range engineOrders {
+			mock, request := &timeAPI{end: endNoNext, documents: documents[:130]}, api.SearchRequest{Query: "*", Order: order}
+			require.ErrorContains(t, walkEngine(t, openEngine(startSnapshotAPI(t, mock, 100)), request, nil).err, "result cap", order)
+			opened := startSnapshotAPI(t, mock, 1000)
+			first, next, err := fetchRows(t, opened, source.PageRequest{Order: source.OrderOldest})
+			require.NoError(t, err)
+			mock.documents = documents
+			remaining, err := walkRows(t, opened, source.PageRequest{Order: source.OrderOldest, Cursor: next})
+			require.NoError(t, err)
+			assert.Len(t, append(first, remaining...), 130)
+		}
+	})
 }

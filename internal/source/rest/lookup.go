@@ -241,6 +241,7 @@ func (f *rowFinder) hasPassedOrigin(listed *batch, sought *lookup) bool {
 func (f *rowFinder) buildListRequest(lookups []*lookup, limit int) (*connector, source.PageRequest) {
 	first := lookups[0]
 	owner := *first.owner
+	owner.isLookup = true
 	request := source.PageRequest{Filter: f.request.Filter, Order: f.request.Order, Limit: limit, Memory: f.request.Memory}
 	switch f.originType {
 	case originNone:

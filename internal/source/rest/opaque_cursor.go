@@ -81,6 +81,9 @@ func (c *connector) readByCursor(ctx context.Context, request source.PageRequest
 	if err == nil {
 		err = c.correctClampedOffset(ctx, request, position.text, read)
 	}
+	if err == nil && read.isLast && !position.isRecount {
+		err = c.checkCursorEnd(ctx, request, read)
+	}
 	switch {
 	case err != nil:
 		return nil, err

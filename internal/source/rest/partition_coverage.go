@@ -2,6 +2,7 @@ package rest
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -50,6 +51,28 @@ func (p *partitionedConnector) checkCoverage(request source.PageRequest, stored 
 	}
 	return digest, nil
 }
+
+// checkRangeCoverage fails if a range has other withheld partitions than the first range of its walk. Such a walk has no cursor,
+// so its source.StreamFormat identifies them. It omits the partitions without a row, such as guests, which change daily.
+func (p *partitionedConnector) checkRangeCoverage(request source.PageRequest, streams []*partitionStream) error {
+	if request.Order == source.OrderSource || !slices.ContainsFunc(listPredicates(request.Filter), isRangeBound) {
+		return request.ReportStreamFormat(request.StreamFormat)
+	}
+	var digest uint64
+	for _, stream := range streams {
+		if stream.unserved != nil && stream.owner.needsUnservedRow(source.PageRequest{Filter: request.Filter}) {
+			digest ^= stream.owner.partition.hash
+		}
+	}
+	if request.ReportStreamFormat(source.NewStreamFormat(strconv.FormatUint(digest, 10))) != nil {
+		return source.Errorf(api.SourceChanged, "the API has begun or ceased to refuse a %s during this search; "+
+			"try again later, or restart this source", p.base.Partitions.Variable)
+	}
+	return nil
+}
+
+// MayOmitStreamFormat tells a gateway that only the replies to ranges have a format.
+func (p *partitionedConnector) MayOmitStreamFormat() bool { return p.base.isDiscovered() }
 
 func (d *partitionDirectory) wasServedRecently(sought *partition) bool {
 	servedTime, isKnown := d.servedTimes.Load(sought.hash)

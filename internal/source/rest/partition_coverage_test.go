@@ -1,11 +1,14 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
@@ -145,18 +149,6 @@ func TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow(t *testing.T) {
 	})
 }
 
-func TestMailboxThatIsRefusedDuringOneRangeHasARow(t *testing.T) {
-	knownbug.Run(t, `does not contain "licensed:unsearchable"`, func(t *testing.T) {
-		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
-			request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2020-01-01T00:00:00Z"}
-			result, missingIDs := walkWithRefusal(t, openEngine, request, 1, "licensed")
-			if result.err == nil && len(missingIDs) > 0 {
-				assert.Contains(t, slices.Concat(result.ids, result.markedIDs), "licensed:unsearchable")
-			}
-		})
-	})
-}
-
 func TestBookmarkSurvivesAListThatShrinksToOneMailbox(t *testing.T) {
 	knownbug.Run(t, string(api.SourceReconfigured), func(t *testing.T) {
 		tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "bob": {}})
@@ -177,4 +169,56 @@ func TestWithheldMailboxEndsNewestWithATimeBoundAndAStartTime(t *testing.T) {
 	tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "licensed": nil})
 	request := api.SearchRequest{Query: "time>2020-01-01", Order: api.OrderNewest, StartTime: "2100-01-01T00:00:00Z"}
 	conformance.CheckWalks(t, openConnector(t, tenant.url, companyEntry), request, append(tenant.listRowIDs(), "licensed:unsearchable"))
+}
+
+func TestMailboxThatIsRefusedDuringOneRangeLosesNoMessage(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for order, startTime := range map[api.Order]string{api.OrderOldest: "2020-01-01T00:00:00Z", api.OrderNewest: "2100-01-01T00:00:00Z"} {
+			tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "licensed": generateMailbox()})
+			opened := openRestartingConnector(t, tenant.url)
+			node := openEngine(opened)
+			first, err := node.Search(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "*", Order: order, StartTime: startTime, PageSize: new(5)})
+			require.NoError(t, err)
+			var firstIDs []string
+			for _, row := range first.Rows {
+				firstIDs = append(firstIDs, strings.Clone(row.ID))
+			}
+			request := api.SearchRequest{PageToken: first.NextPageToken}
+			first.Release()
+			resumeWith := func(messages []document) walk {
+				tenant.applyChange(func() { tenant.messagesByUser["licensed"], tenant.messagesByUser["guest"] = messages, nil })
+				opened.restart()
+				return walkEngine(t, node, request, nil)
+			}
+			refused := resumeWith(nil)
+			require.Error(t, refused.err)
+			assert.Regexp(t, "source_changed|source_reconfigured", refused.err.Error())
+			assert.Empty(t, refused.ids)
+			resumed := resumeWith(generateMailbox())
+			require.NoError(t, resumed.err)
+			assert.ElementsMatch(t, tenant.listRowIDs(), append(firstIDs, resumed.ids...))
+		}
+	})
+}
+
+func TestCompanyWalkAlternatesCursorsAndRangesThroughGateways(t *testing.T) {
+	t.Parallel()
+	tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "licensed": nil})
+	opened := openConnector(t, tenant.url, companyEntry)
+	rangeBound := newTimeBound(query.OpGreaterOrEqual, time.Unix(1_600_000_000, 0))
+	rangeBound.IsRangeBound, rangeBound.Value = true, rangeBound.Time.UTC().Format(time.RFC3339)
+	filters := []query.Filter{{}, query.NewFilter(*rangeBound), {}}
+	for gatewayCount := range 3 {
+		for startIndex := range 2 {
+			var pinned source.StreamFormat
+			for _, filter := range filters[startIndex:] {
+				var actual source.StreamFormat
+				_, _, err := fetchRows(t, opened, source.PageRequest{Order: source.OrderOldest, Limit: 5, Filter: filter, StreamFormat: pinned, ReplyStreamFormat: &actual})
+				require.NoError(t, cmp.Or(err, pinned.CheckReply(actual)), "%d gateways", gatewayCount)
+				pinned = actual
+			}
+		}
+		opened = conformance.StartGateway(t, opened).OpenConnector(t)
+	}
 }

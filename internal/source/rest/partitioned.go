@@ -37,6 +37,7 @@ func newPartitionedConnector(base *connector) *partitionedConnector {
 	// A search for several people is an OR.
 	p.capabilities.ConjunctionsOnly = false
 	p.capabilities.OrdersTiesByID = false
+	p.capabilities.ReportsStreamFormat = base.isDiscovered()
 	p.capabilities.MaxCursorBytes += partitionHashBytes
 	p.capabilities.MaxTimeCursorBytes += partitionHashBytes
 	// Editing the list of partitions keeps every position.
@@ -156,6 +157,9 @@ func (p *partitionedConnector) FetchPage(ctx context.Context, request source.Pag
 	}
 	if p.base.isDiscovered() {
 		unservedDigest, err := p.checkCoverage(request, stored, streams, listed)
+		if err == nil {
+			err = p.checkRangeCoverage(request, streams)
+		}
 		if err != nil {
 			return source.Cursor{}, err
 		}

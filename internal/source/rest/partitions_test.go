@@ -240,3 +240,12 @@ func TestUnservedMailboxIsARowOfEachSearch(t *testing.T) {
 	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "*", Order: api.OrderNewest, StartTime: "2100-01-01T00:00:00Z"}, allIDs)
 	assert.Len(t, conformance.SearchIDs(t, opened, "unsearchable:true"), 3)
 }
+
+func TestGraphMessageIDIsFoundWithAndWithoutBrackets(t *testing.T) {
+	mock := startAPI(t, func(http.ResponseWriter, *http.Request) any {
+		return object{"value": []object{{"id": "a", "internetMessageId": "<1@north.example>"}, {"id": "b"}}}
+	})
+	conformance.CheckSearches(t, openConnector(t, mock.url, presetEntries["graph_mail"]), map[string]string{
+		"message_id:1@north.example": "a", "message_id:<1@north.example>": "a", `message_id:"<1@north.example>"`: "a", "message_id:2@north.example": "",
+	})
+}

@@ -1,0 +1,143 @@
+package rest
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A hidden result cap that the times of a last page do not show is found by a second pass over the list. That pass must reach the row
+// with which the opposite order started before it, also if the API's cursors read a snapshot.
+
+// maxSecondPassRowCount is the greatest cap that a second pass finds, and maxSecondPassReplyCount bounds its requests.
+const maxSecondPassRowCount, maxSecondPassReplyCount = 10_000, 1100
+
+// mayHideResultCap reports whether the API may have an unknown cap that a second order can show.
+func (c *connector) mayHideResultCap() bool {
+	return c.isSortable() && c.Preset == "" && c.Response.MaxResults == 0 && !c.isLookup
+}
+
+// checkCursorEnd fails if last, which ends a list of opaque cursors, does so because of a hidden result cap.
+func (c *connector) checkCursorEnd(ctx context.Context, request source.PageRequest, last *page) error {
+	if !c.mayHideResultCap() || !request.Cursor.Valid && len(last.items) < minResultCap {
+		return nil
+	}
+	if request.Order == source.OrderSource {
+		request.Order = source.OrderNewest
+		if id, err := c.findLastRow(ctx, request); id == "" || slices.Contains(c.listIDs(last), id) {
+			return ignoreRejection(err)
+		}
+		request.Order = source.OrderOldest
+	}
+	return c.checkLastRowIsListed(ctx, request, last)
+}
+
+// findLastRow returns the id of the last row that has a time in the order of request, or "".
+func (c *connector) findLastRow(ctx context.Context, request source.PageRequest) (string, error) {
+	var start time.Time
+	if request.Order == source.OrderNewest {
+		start = start.AddDate(10_000, 0, 0)
+	}
+	return c.findRowBeyond(ctx, request, start)
+}
+
+// checkLastRowIsListed fails if neither last nor a second pass has the result of findLastRow, although that row still exists.
+func (c *connector) checkLastRowIsListed(ctx context.Context, request source.PageRequest, last *page) error {
+	id, err := c.findLastRow(ctx, request)
+	if id == "" || slices.Contains(c.listIDs(last), id) {
+		return ignoreRejection(err)
+	}
+	rowCount, err := c.countRowsWithout(ctx, request, id)
+	if rowCount < minResultCap {
+		return ignoreRejection(err)
+	}
+	if confirmedID, err := c.findLastRow(ctx, request); confirmedID != id {
+		return ignoreRejection(err)
+	}
+	// A list that shifts can hide a row from one pass.
+	if confirmedCount, err := c.countRowsWithout(ctx, request, id); confirmedCount != rowCount {
+		return ignoreRejection(err)
+	}
+	failure := newResultCapError()
+	failure.Transient = true
+	return failure
+}
+
+// countRowsWithout returns the length of the list of request. It returns -1 if the list has all of ids, repeats a row as an
+// unstable order does, or exceeds the bounds of a second pass.
+func (c *connector) countRowsWithout(ctx context.Context, request source.PageRequest, ids ...string) (int, error) {
+	account := &peakAccount{account: request.Memory}
+	request.Limit, request.Memory = c.maxPageSize, account
+	sent, isListed := c.newCall(request), map[uint64]bool{}
+	isMissing := func(id string) bool { return !isListed[xxh3.HashString(id)] }
+	for range maxSecondPassReplyCount {
+		account.usedBytes = 0
+		read, err := c.readPage(ctx, sent)
+		if err == nil && c.hasOpaqueCursor() {
+			err = c.correctClampedOffset(ctx, request, sent.values[placeholderCursor].text, read)
+		} else if err == nil && c.isAddressable() {
+			err = c.checkContinuity(ctx, read)
+		}
+		if err != nil {
+			return -1, err
+		}
+		for _, listedID := range c.listIDs(read) {
+			hash := xxh3.HashString(listedID)
+			if isListed[hash] || len(isListed) == maxSecondPassRowCount {
+				return -1, nil
+			}
+			isListed[hash] = true
+		}
+		if !slices.ContainsFunc(ids, isMissing) {
+			break
+		}
+		if read.isLast {
+			return len(isListed), nil
+		}
+		if !c.advanceCall(&sent, read) {
+			break
+		}
+	}
+	return -1, nil
+}
+
+// advanceCall makes sent the call that follows read, and reports whether the description has one.
+func (c *connector) advanceCall(sent *call, read *page) (ok bool) {
+	switch {
+	case c.hasOpaqueCursor():
+		sent.values[placeholderCursor], ok = c.bindText(placeholderCursor, read.next)
+		return ok
+	case len(read.items) == 0:
+		return false
+	case c.isAddressable() || c.usesPlaceholder(placeholderOffset):
+		sent.offset = read.endOffset
+		return true
+	case c.Paging.Type == pagingKeyset && sent.values[placeholderOrder].text == c.Orders[source.OrderSource]:
+		key, err := c.readKey(read.items[len(read.items)-1], "")
+		if err == nil {
+			c.bindKey(sent.values, key)
+		}
+		return err == nil
+	}
+	return false
+}
+
+// peakAccount charges account, which may be nil, only for the greatest value of usedBytes. It is not safe for concurrent use.
+type peakAccount struct {
+	account              source.MemoryAccount
+	usedBytes, peakBytes int
+}
+
+func (a *peakAccount) Reserve(byteCount int) error {
+	a.usedBytes += byteCount
+	excessBytes := a.usedBytes - a.peakBytes
+	if excessBytes <= 0 || a.account == nil {
+		return nil
+	}
+	a.peakBytes = a.usedBytes
+	return a.account.Reserve(excessBytes)
+}

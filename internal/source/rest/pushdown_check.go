@@ -1,0 +1,75 @@
+package rest
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// isSampledPredicate excludes time bounds, which checkRangeConditions tests.
+func isSampledPredicate(predicate *query.Predicate) bool {
+	return predicate.Type != query.Time && predicate.Field != query.IDField
+}
+
+// needsPushdownCheck reports whether request starts a list whose filter relies on the entry's declarations, and reads no detail.
+func (c *connector) needsPushdownCheck(request source.PageRequest) bool {
+	predicates := listPredicates(request.Filter)
+	return c.Preset == "" && !request.Cursor.Valid && slices.ContainsFunc(predicates, isSampledPredicate) &&
+		!slices.ContainsFunc(predicates, isRangeBound) && !slices.ContainsFunc(request.Filter.ListFields(), c.isDetailField)
+}
+
+// readCheckedBatch is readBatch, but fails if the list of request lacks a result of sampleMatches.
+func (c *connector) readCheckedBatch(ctx context.Context, request source.PageRequest) (*batch, error) {
+	if !c.needsPushdownCheck(request) {
+		return c.readBatch(ctx, request)
+	}
+	missingIDs := c.sampleMatches(ctx, request)
+	first, err := c.readBatch(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range first.entries {
+		listedID := c.readID(listed.item)
+		missingIDs = slices.DeleteFunc(missingIDs, func(id string) bool { return id == listedID })
+	}
+	if len(missingIDs) == 0 {
+		return first, nil
+	}
+	// The rows must match before and after each of two passes, since one may be changing, or the list shifting.
+	for range 2 {
+		if rowCount, err := c.countRowsWithout(ctx, request, missingIDs...); rowCount < 0 {
+			return first, ignoreRejection(err)
+		}
+		matchIDs := c.sampleMatches(ctx, request)
+		if slices.ContainsFunc(missingIDs, func(id string) bool { return !slices.Contains(matchIDs, id) }) {
+			return first, nil
+		}
+	}
+	return nil, newInvalidReplyError("the API's filter omits a row that matches; remove pushdown from the fields %q", request.Filter.ListFields())
+}
+
+// sampleMatches requests one page with only the time bounds of request, and returns the ids of the rows that satisfy its whole filter.
+// A failure gives no ids, since an API may require the filter.
+func (c *connector) sampleMatches(ctx context.Context, request source.PageRequest) (ids []string) {
+	request.Limit = c.maxPageSize
+	sent := c.newCall(request)
+	sent.predicates = slices.DeleteFunc(sent.predicates, isSampledPredicate)
+	sample, err := c.readPage(ctx, sent)
+	if err != nil {
+		return nil
+	}
+	// A value that cannot be read satisfies a comparison and its negation, and says nothing about the API's filter.
+	matcher, negation := match.Compile(request.Filter), match.Compile(query.Filter{Kind: query.KindNot, Children: []query.Filter{request.Filter}})
+	var builder record.Builder
+	var row record.Record
+	for _, item := range sample.items {
+		if draft, err := c.mapRow(item); err == nil && draft.buildRecord(&builder, &row) == nil && matcher.Match(&row) && !negation.Match(&row) {
+			ids = append(ids, c.readID(item))
+		}
+	}
+	return ids
+}

@@ -9,7 +9,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,12 +85,21 @@ func (g *Gateway) Close() {
 }
 
 // Run serves on the configured address until ctx is done, then drains. It changes settings of the whole process:
-// the garbage collector's, the handling of SIGPIPE and the core dump limit.
+// the garbage collector's, the handling of SIGPIPE and SIGHUP, and the core dump limit.
 func (g *Gateway) Run(ctx context.Context) error {
 	if err := daemon.DisableCoreDumps(); err != nil {
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
 	daemon.HandleBrokenPipes()
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer close(hangups)
+	defer signal.Stop(hangups)
+	go func() {
+		for range hangups {
+			g.logger.Warn("SIGHUP has no effect; restart the gateway to load changed files")
+		}
+	}()
 	daemon.TuneGarbageCollector(int64(g.settings.MemoryLimit))
 	listener, err := net.Listen("tcp", g.settings.Listen)
 	if err != nil {

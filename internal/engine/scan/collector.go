@@ -128,6 +128,9 @@ func (c *collector) addRow(row *source.Row) error {
 	if err := c.addKeys(row, isMatch); err != nil {
 		return err
 	}
+	if reply.Hashes[index] == reply.request.firstNewHash {
+		reply.request.retainFrom = min(reply.request.retainFrom, index)
+	}
 	if !isFull { // A smaller limit would not shorten a fixed page, so its remaining rows are read again later.
 		reply.retainedEnd = index + 1
 	}
@@ -174,6 +177,9 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	})
 	return nil
 }
+
+// lacksMatchesFrom reports whether index is that of a row of r, and a match at or after it was dropped as consumed.
+func (r *Reply) lacksMatchesFrom(index int) bool { return index >= 0 && index < r.firstRetained }
 
 // copyFields returns the fields of row in memory that it shares with the rows after it, if those are likely to match.
 func (c *collector) copyFields(row *source.Row) []byte {

@@ -35,6 +35,8 @@ type reader struct {
 	// maxNewRows, if positive, bounds the rows of a request, because a reply was too large.
 	maxNewRows int64
 
+	// firstNewHash, if not zero, belongs to the row after the position, which a reply has held before its expected index.
+	firstNewHash uint64
 	// retryCount and replayCount count the hints that were read again and those that were given up, since the last new row.
 	retryCount, replayCount int
 	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
@@ -194,6 +196,10 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 		return r.passReply(ctx, reply, result)
 	case result.Outcome == verify.Missed:
 		return r.replaceHint(ctx, read, reply)
+	case reply.lacksMatchesFrom(result.Cut - r.window.CountRows() + reply.CountRows()):
+		// Deletions leave the count of the ties too high, so any hint that is derived from it would drop these matches again.
+		r.position, r.firstNewHash = before, r.window.Hashes[result.Cut]
+		return r.retry()
 	case r.position.Repeats.RestartCount > before.Repeats.RestartCount && r.retryCount < maxRetries/2:
 		// The ties may seem changed only because a shift has hidden some between two replies.
 		read.isWindowConfirmed, err = r.confirmJoin(ctx, read, reply, result.FirstEvidence)
@@ -324,6 +330,7 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 		r.hasLedBack = false
 		r.leadBackCount = 0
 		r.overlappedSkip = 0
+		r.firstNewHash = 0
 		r.recorded = r.recorded[len(r.recorded)-1:]
 	}
 	if end == r.window.CountRows() && result.RunEnd == 0 {

@@ -26,6 +26,8 @@ type request struct {
 	limit         int
 	// retainFrom is the index of the first row that is expected to be new. A match before it may not be kept.
 	retainFrom int
+	// firstNewHash, if not zero, belongs to a new row. retainFrom falls to the index of that row.
+	firstNewHash uint64
 	// sequence is Read.Sequence.
 	sequence int
 	// isReversed asks for the opposite time order, and isKeysOnly keeps no match.
@@ -75,6 +77,7 @@ func (r *reader) planRequest(hint *position.Hint, missingRows int64) request {
 	}
 	sent.limit = s.clampLimit(limit)
 	sent.retainFrom = int(min(max(skip, 0), int64(sent.limit)))
+	sent.firstNewHash = r.firstNewHash
 	return sent
 }
 

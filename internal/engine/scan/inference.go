@@ -292,6 +292,9 @@ func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
 				return err
 			}
 		}
+		if leadsBack, err := r.repeatsTailRow(ctx, reply, index); leadsBack || err != nil {
+			return err
+		}
 		leaveTail(current, key)
 		r.hasStoredReplay = false // It has sought another position.
 		r.closeWindow()

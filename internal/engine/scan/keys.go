@@ -111,6 +111,11 @@ func (r *reader) findPreviousKey(ctx context.Context, reply *Reply) (position.Ke
 		return firstValue, nil
 	case r.window.CountRows() > 0:
 		previous = r.window.Keys[r.window.CountRows()-1]
+		if firstValue == previous || !firstValue.HasValue() { // Any other value shows on which side of the window reply lies.
+			if repeatsLead, err := r.repeatsLead(ctx, reply); repeatsLead || err != nil {
+				return position.FirstKey, err
+			}
+		}
 	case sent.origin == position.LastKey && !firstValue.HasValue():
 	case !r.isAtRangeStart():
 		previous = r.findKeyBeforeCursor(reply, leadingCount, firstValue)

@@ -84,6 +84,14 @@ func (r *reader) findKeyAfter(ctx context.Context, reply *Reply, lastValue posit
 	if !result.isFound {
 		return result, err
 	}
+	if result.key == lastValue && !r.stream.IsAddressable() {
+		switch leadsBack, err := r.repeatsReplyEnd(ctx, reply, lastValue); {
+		case err != nil:
+			return result, err
+		case leadsBack:
+			return result, cmp.Or(r.checkReplyEnd(ctx, reply), newLeadBackError())
+		}
+	}
 	return result, r.checkReplyEnd(ctx, reply)
 }
 
@@ -203,7 +211,7 @@ func (s *Stream) readFirstRow(ctx context.Context, sent request) (probeResult, e
 
 // findRow seeks a row that isSought accepts in the rowCount rows at sent.
 func (s *Stream) findRow(ctx context.Context, sent request, rowCount int64, isSought func(position.Key, uint64) bool) (probeResult, error) {
-	isEmpty := true
+	isEmpty, sentCursors := true, map[source.Cursor]bool{}
 	for replyCount := 0; rowCount > 0 && replyCount < maxProbeRows; replyCount++ {
 		sent.limit = s.clampLimit(min(rowCount, maxProbeRows))
 		reply, err := s.fetchKeys(ctx, sent)
@@ -219,7 +227,10 @@ func (s *Stream) findRow(ctx context.Context, sent request, rowCount int64, isSo
 		if !reply.next.Valid {
 			return probeResult{isEnded: true, isEmpty: isEmpty}, nil
 		}
-		sent.cursor = reply.next
+		if sentCursors[reply.next] {
+			return probeResult{}, newLeadBackError()
+		}
+		sent.cursor, sentCursors[reply.next] = reply.next, true
 		rowCount -= int64(reply.CountRows())
 	}
 	return probeResult{}, nil

@@ -74,7 +74,7 @@ func (s *scheduledSource) drawPageSize(maxPageSize int) int {
 func TestRandomChangesOfADescendingSource(t *testing.T) {
 	resolved, err := (&federation.Spec{Preset: federation.PresetLive, MinRoundTrip: 10 * time.Millisecond, MaxRoundTrip: 40 * time.Millisecond}).Resolve()
 	require.NoError(t, err)
-	seeds := []uint64{102462, 103231, 105584, 105976, 106137, 106238, 106942, 110243, 110452, 111191}
+	seeds := []uint64{102462, 103231, 105584, 105976, 106137, 106238, 106942, 110243, 110452, 111191, 306229}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/20; seed++ {
 		seeds = append(seeds, seed)
 	}

@@ -72,6 +72,8 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 	case current.Detectors.Candidate.Result != position.CheckNone:
 		current.Detectors.Candidate = position.DuplicateCandidate{} // The replay may have gone through a loop that was since repaired.
 		return r.startReplay(ctx)
+	case r.hasLedBack && !r.stream.IsAddressable(): // The repeated rows have displaced the anchor from its expected index.
+		return nil, newLeadBackError()
 	case unordered.CanRestart(current):
 		if err := r.checkNoCycle(ctx, reply, maxCycleReplies); err != nil {
 			return nil, err

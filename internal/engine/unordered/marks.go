@@ -64,9 +64,11 @@ func (l *locator) markAfterEditedAnchor() {
 	}
 }
 
-// CanRestart reports whether current has given up few enough consumed rows to read its stream again.
+// CanRestart reports whether current has given up few enough consumed rows to read its stream again. Its whole replay has just
+// failed, and has passed the expected index by -Hint.Skip rows.
 func CanRestart(current *position.Position) bool {
-	return current.RowCount-current.TieCount <= maxRepeatFactor*current.TieCount+minRepeatBudget
+	replayedRows := current.TieCount + max(-current.Hint.Skip, 0)
+	return current.RowCount-current.TieCount <= maxRepeatFactor*replayedRows+minRepeatBudget
 }
 
 // RestartWithMarks returns the position before the first row of a stream in which current was not found. All rows are marked.

@@ -163,11 +163,9 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 
 // These sources reorder a run of more than 10 replies, as in TestTieThatMovesAheadInAVeryLongRunIsMarked.
 func TestRandomMoveInAVeryLongRunIsMarked(t *testing.T) {
-	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 92008812: checkRunsOfHiddenTimes} {
+	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 92008812: checkRunsOfHiddenTimes, 97001267: checkRunsOfHiddenTimes} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { check(t, newRandom(seed)) })
-			})
+			runFailingSeed(t, "repeats without a mark", check, seed)
 		})
 	}
 }
@@ -336,8 +334,24 @@ func TestSecondUnreadableTimeAmongReorderedTies(t *testing.T) {
 
 // After a start time, a tie whose time is left out moves to the first row of its source, and passes for a leading row.
 func TestOmittedTimeAmongReorderedFirstTies(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(94019030)) })
+	runFailingSeed(t, "lost rows", checkRunsOfHiddenTimes, 94019030)
+}
+
+// Rows with a time are repeatedly inserted into a long run of omitted times that ends the source.
+func TestInsertionsAmongOmittedTimesLoseNoRow(t *testing.T) {
+	runFailingSeed(t, "lost rows", checkRunsOfHiddenTimes, 97009995)
+}
+
+// The only row of this source has an unreadable time, and its inexact ranges omit it.
+func TestUnreadableTimeThatRangesOmitFollowsAStartTime(t *testing.T) {
+	runFailingSeed(t, "lost rows", checkUnreadableTimes, 97005750)
+}
+
+// runFailingSeed runs check for seed, which is expected to fail with output that matches failurePattern.
+func runFailingSeed(t *testing.T, failurePattern string, check func(*testing.T, *rand.Rand), seed uint64) {
+	t.Helper()
+	knownbug.Run(t, failurePattern, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { check(t, newRandom(seed)) })
 	})
 }
 

@@ -90,14 +90,20 @@ func TestNavigationAcrossConcurrentChanges(t *testing.T) {
 
 // TestChangesBeforeMostRequests walks a source of any class that changes during consecutive attempts to find its position.
 func TestChangesBeforeMostRequests(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
-		order := pick(random, api.OrderInterleave, api.OrderInterleave, api.OrderNewest, api.OrderOldest)
-		changing := newModelSource(random, 200, order != api.OrderInterleave)
-		changing.changesLeft = 100
-		changing.changeChance = pick(random, 0.3, 1)
-		t.Logf("%s, %+v", order, changing.capabilities)
-		newModelFederation(t, []*modelSource{changing}).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
-	}, 72004138, 72011992, 73002976)
+	runRandomCases(t, 5, checkChangesBeforeMostRequests, 72004138, 72011992, 73002976)
+}
+
+func TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop(t *testing.T) {
+	runFailingSeed(t, "a source without a loop is refused for one", checkChangesBeforeMostRequests, 97004461)
+}
+
+func checkChangesBeforeMostRequests(t *testing.T, random *rand.Rand) {
+	order := pick(random, api.OrderInterleave, api.OrderInterleave, api.OrderNewest, api.OrderOldest)
+	changing := newModelSource(random, 200, order != api.OrderInterleave)
+	changing.changesLeft = 100
+	changing.changeChance = pick(random, 0.3, 1)
+	t.Logf("%s, %+v", order, changing.capabilities)
+	newModelFederation(t, []*modelSource{changing}).checkWalk(t, random, api.SearchRequest{Query: matchQuery, Order: order})
 }
 
 func TestExportAcrossConcurrentChanges(t *testing.T) {

@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,9 @@ import (
 
 // writeTimeout bounds how long a request waits for a stalled reader or disk.
 const writeTimeout = 10 * time.Second
+
+// partialLineTimeout is how long another process gets to finish its line. The size of a file grows in steps during one write.
+const partialLineTimeout = 200 * time.Millisecond
 
 var errStalled = fmt.Errorf("a write has been blocked for %v", writeTimeout)
 
@@ -131,7 +136,18 @@ func (l *Log) endsWithPartialLine() bool {
 	if err != nil {
 		return l.hasPartialLine
 	}
-	return lastByte[0] != '\n'
+	l.hasPartialLine = lastByte[0] != '\n' && (l.hasPartialLine || !l.waitForLineEnd(info.Size()))
+	return l.hasPartialLine
+}
+
+// waitForLineEnd reports whether the file has a line break after offset within partialLineTimeout.
+func (l *Log) waitForLineEnd(offset int64) bool {
+	for deadline := time.Now().Add(partialLineTimeout); ; time.Sleep(time.Millisecond) {
+		isExpired := time.Now().After(deadline)
+		if _, err := bufio.NewReader(io.NewSectionReader(l.reader, offset, math.MaxInt64-offset)).ReadBytes('\n'); err == nil || isExpired {
+			return err == nil
+		}
+	}
 }
 
 // Close closes the files that Open opened.

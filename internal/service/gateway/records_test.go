@@ -124,7 +124,11 @@ func TestOutdatedEntryIsDiagnosed(t *testing.T) {
 		return diagnoser.Diagnose(t.Context(), nil)
 	}
 	assert.Empty(t, diagnose(remote.entry+"constants: {site: paris}"))
+	earlierEntry := regexp.MustCompile(` +(marker_page_size|max_file_memory_bytes|file_limit|setting|max_bytes):.*\n| +fields: \[.*\n|name: 32, `).ReplaceAllString(remote.entry, "")
 	for entry, isFault := range map[string]bool{
+		earlierEntry: false,
+		strings.Replace(earlierEntry, "records: true", "records: false", 1):   true,
+		strings.Replace(remote.entry, "max_bytes: ", "max_bytes: 1", 1):       true,
 		removeDescription(remote.entry):                                       false,
 		strings.Replace(remote.entry, "records: true", "records: false", 1):   true,
 		regexp.MustCompile(` +text: .*\n`).ReplaceAllString(remote.entry, ""): true,

@@ -148,10 +148,30 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 		return []source.Finding{{IsFault: true, Message: fmt.Sprintf("the gateway does not describe its source: %v", err)}}
 	}
 	configured, _ := json.Marshal(NewGatewayDescribeReply(c.description, c.capabilities.Schema)) // It holds only plain data.
-	if !slices.Equal(configured, current) {
-		return []source.Finding{{IsFault: true, Message: "`fields` or `upstream` differs from the source behind the gateway; " + reprintAdvice}}
+	switch {
+	case slices.Equal(configured, current):
+		return nil
+	case slices.Equal(configured, removeOptionalMembers(current)):
+		return []source.Finding{{Message: "the entry lacks matches and settings that the gateway's release adds; once all nodes are upgraded, " + reprintAdvice}}
 	}
-	return nil
+	return []source.Finding{{IsFault: true, Message: "`fields` or `upstream` differs from the source behind the gateway; " + reprintAdvice}}
+}
+
+// removeOptionalMembers returns the GatewayDescribeReply in encoded without what an entry of an earlier release lacks, or nil if it is malformed.
+func removeOptionalMembers(encoded []byte) []byte {
+	var reply GatewayDescribeReply
+	if json.Unmarshal(encoded, &reply) != nil {
+		return nil
+	}
+	description := &reply.Upstream
+	description.MarkerPageSize, description.MaxFileMemoryBytes, description.FileLimit = 0, 0, nil
+	for name := range description.TraitsByField {
+		if description.TraitsByField[name] &^= query.TraitLenientFilter; description.TraitsByField[name] == 0 {
+			delete(description.TraitsByField, name)
+		}
+	}
+	encoded, _ = json.Marshal(reply) // It holds only plain data.
+	return encoded
 }
 
 func (c *gatewayConnector) fetchDescription(ctx context.Context) ([]byte, error) {

@@ -104,10 +104,13 @@ func NewProblem(code ErrorCode, format string, arguments ...any) *Problem {
 	return &Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
-// ListLostSources returns the names of the sources in failures whose position is lost: the value for RestartSources.
+// RetiredSourceDetail is the Detail of SourceReconfigured for a source that can be dropped, but not restarted.
+const RetiredSourceDetail = "it is no longer configured"
+
+// ListLostSources returns the names of the configured sources in failures whose position is lost: the value for RestartSources.
 func ListLostSources(failures []SourceFailure) (names []string) {
 	for _, failure := range failures {
-		if failure.Code.IsPositionLost() {
+		if failure.Code.IsPositionLost() && failure.Detail != RetiredSourceDetail {
 			names = append(names, failure.Source)
 		}
 	}

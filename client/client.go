@@ -52,6 +52,8 @@ type Options struct {
 type Client struct {
 	serverURL *url.URL
 	options   Options
+	// shouldRetry is nil unless WithRetryFilter has set it.
+	shouldRetry func(error) bool
 }
 
 // New returns a client of the node or balancer at serverURL, such as "https://search.example".

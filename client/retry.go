@@ -41,12 +41,19 @@ func decodeProblem(response *http.Response) *api.Problem {
 	return &problem
 }
 
+// WithRetryFilter returns a copy of c that retries a transient failure only if shouldRetry returns true. shouldRetry must be safe for concurrent use.
+func (c *Client) WithRetryFilter(shouldRetry func(error) bool) *Client {
+	filtered := *c
+	filtered.shouldRetry = shouldRetry
+	return &filtered
+}
+
 // waitForRetry returns nil after the delay if a failed attempt is to be repeated, else the error to report.
 func (c *Client) waitForRetry(ctx context.Context, err error, attemptCount int) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if attemptCount >= c.options.MaxAttempts || !isTransient(err) {
+	if attemptCount >= c.options.MaxAttempts || !isTransient(err) || c.shouldRetry != nil && !c.shouldRetry(err) {
 		return err
 	}
 	// The jitter keeps the clients of a failed node from returning at the same time.

@@ -149,7 +149,10 @@ func (f *exportFlags) formatResumeHint(err error, hasStarted bool) string {
 	if _, statErr := os.Stat(export.GetCheckpointPath(f.options.OutputPath)); statErr != nil || !hasStarted || errors.Is(err, export.ErrOutputReplaced) {
 		return ""
 	}
-	if problem, ok := errors.AsType[*api.Problem](err); ok && len(problem.Sources) > 0 {
+	switch problem, ok := errors.AsType[*api.Problem](err); {
+	case ok && problem.Code == api.CodeInvalidToken:
+		return "\nThe export is unfinished. Resume it against a server that has the token key of its checkpoint, or delete the output file to start again."
+	case ok && len(problem.Sources) > 0:
 		return hint + " Add --drop-sources to leave a source out." + formatRestartHint(problem.Sources)
 	}
 	return hint

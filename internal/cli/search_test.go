@@ -194,3 +194,20 @@ func TestRepeatedRateLimitIsReportedOnce(t *testing.T) {
 	assert.Equal(t, exitSuccess, executeArguments(t.Context(), []string{"search", "--server", server.URL, "--retries", "2", "zebra"}, &stdout, &stderr))
 	assert.Equal(t, 1, strings.Count(stderr.String(), "Retrying in"), stderr.String())
 }
+
+func TestExportAdvisesOnlyWhatCanResolveItsFailure(t *testing.T) {
+	retired := &api.Problem{Status: 502, Code: api.CodeSourceFailed, Sources: []api.SourceFailure{{Source: "mail", Code: api.SourceReconfigured, Detail: api.RetiredSourceDetail}}}
+	for _, scenario := range []struct {
+		problem              *api.Problem
+		expected, unexpected string
+	}{
+		{retired, "--drop-sources", "--restart-sources"},
+		{api.NewProblem(api.CodeInvalidToken, "page_token is invalid"), "token key", "Run the same command"},
+	} {
+		handler := apitest.NewHandler(1)
+		handler.Intercept(apitest.Reply(api.ExportLine{PageToken: "a"}, api.ExportLine{Error: scenario.problem}))
+		_, _, stderr := runClientCommand(t, handler, "export", "--output", filepath.Join(t.TempDir(), "rows.csv"), "a")
+		assert.Contains(t, stderr, scenario.expected)
+		assert.NotContains(t, stderr, scenario.unexpected)
+	}
+}

@@ -37,7 +37,7 @@ func newProblemWithSources(code api.ErrorCode, failures []api.SourceFailure, adv
 	return problem
 }
 
-const retiredDetail = "it is no longer configured"
+const retiredDetail = api.RetiredSourceDetail
 
 func newSourceProblem(failures []api.SourceFailure) *api.Problem {
 	advice := "the position is kept: retry, use allow_incomplete, or leave the source out, by sources with query or by drop_sources with page_token"

@@ -39,6 +39,8 @@ func TestScopeThatChangesDuringAnExportMakesItIncomplete(t *testing.T) {
 		{"the objects in the bucket a.s3.example; time", "the objects in the bucket b.s3.example; time", false},
 		{"the objects in the bucket a:9000/b; time", "the objects in the bucket c:9001/b; time", true},
 		{"the table t of the database d on a:5432", "the table t of the database d on b:5433", true},
+		{"the table t on a, without the rows that row-level security hides", "the table t on b, without the rows that row-level security hides", true},
+		{"the table t on a, without the rows that row-level security hides", "the table t on a", false},
 	} {
 		f := newFixture(t, "rows.jsonl", 7)
 		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scenario.earlier}}}))
@@ -46,6 +48,51 @@ func TestScopeThatChangesDuringAnExportMakesItIncomplete(t *testing.T) {
 		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scenario.later}}}))
 		assert.Equal(t, scenario.isComplete, f.runExport().Complete, scenario)
 		assert.Equal(t, []string{scenario.earlier}, f.runExport().SourcesSearched[1].EarlierScopes)
+	}
+}
+
+// setSourceState sets the scope and the status that later runs get for the source "mail".
+func (f *fixture) setSourceState(scope string, status api.SourceStatus) {
+	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/v1/sources":
+			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Type: "imap", Scope: scope}}})(writer, request)
+		case "/v1/explain":
+			apitest.Reply(api.Explanation{Sources: []api.SourceExplanation{{Source: "mail", Searched: true, Status: status}}})(writer, request)
+		default:
+			f.handler.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func TestRevertedScopeCountsOnlyIfARunCouldReadIt(t *testing.T) {
+	for status, isComplete := range map[api.SourceStatus]bool{api.StatusReconfigured: true, api.StatusExhausted: true, api.StatusActive: false} {
+		f := newFixture(t, "rows.jsonl", 7)
+		f.setSourceState("initial", api.StatusActive)
+		f.interruptExport()
+		f.setSourceState("changed", status)
+		f.handler.Intercept(apitest.Reply(overloaded))
+		f.requireFailure("overloaded")
+		f.setSourceState("initial", api.StatusActive)
+		assert.Equal(t, isComplete, f.runExport().Complete, status)
+	}
+}
+
+func TestChangedScopeIsCompleteOnlyAfterARestart(t *testing.T) {
+	for _, status := range []api.SourceStatus{api.StatusReconfigured, api.StatusExhausted} {
+		for _, isRestarted := range []bool{false, true} {
+			f := newFixture(t, "rows.jsonl", 7)
+			f.setSourceState("initial", api.StatusActive)
+			f.interruptExport()
+			f.setSourceState("changed", status)
+			var expected []string
+			if isRestarted {
+				f.Request.RestartSources, expected = []string{"mail"}, []string{"initial"}
+			}
+			manifest := f.runExport()
+			assert.Equal(t, isRestarted, manifest.Complete, status)
+			assert.Equal(t, expected, manifest.SourcesSearched[0].ScopesBeforeRestart)
+		}
 	}
 }
 
@@ -118,4 +165,20 @@ func TestCopyUnderAnotherNameDoesNotPassByTheFirstExportsFiles(t *testing.T) {
 	f.OutputPath = rename(f.OutputPath)
 	f.writeFile(f.OutputPath+itemsSuffix, []byte("edited"))
 	f.requireFailure("original names")
+}
+
+func TestNameInAnotherLetterCasePassesOnlyIfItNamesTheSameFiles(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 1)
+	f.runExport()
+	rename := strings.NewReplacer("rows.jsonl", "Rows.jsonl").Replace
+	f.OutputPath = rename(f.OutputPath)
+	isCaseInsensitive := fileExists(f.OutputPath)
+	for path, content := range f.readFiles() {
+		f.writeFile(rename(path), content)
+	}
+	if isCaseInsensitive {
+		f.runExport()
+	} else {
+		f.requireFailure("original names")
+	}
 }

@@ -218,6 +218,7 @@ func (e *exporter) copyRows(ctx context.Context) error {
 		}
 		for _, name := range request.RestartSources {
 			delete(e.state.IsDropped, name)
+			e.recordRestart(name)
 		}
 		e.state.RestartedSources = uniteNames(e.state.RestartedSources, request.RestartSources)
 		e.state.LostSources = slices.DeleteFunc(e.state.LostSources, func(name string) bool { return slices.Contains(request.RestartSources, name) })

@@ -41,13 +41,27 @@ func openOutput(path string) (output *os.File, isCreated bool, err error) {
 	if errors.Is(err, fs.ErrExist) {
 		output, err = os.OpenFile(path, os.O_RDWR, 0)
 	}
+	if (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) && isFinishedExport(path) {
+		output, err = os.Open(path)
+	}
 	if err != nil {
 		return nil, false, err
 	}
-	if err := syscall.Flock(int(output.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	err = syscall.Flock(int(output.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EBADF) { // NFS has no exclusive lock for a read-only descriptor.
+		err = syscall.Flock(int(output.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
+	}
+	if err != nil {
 		return nil, false, errors.Join(fmt.Errorf("lock output file %q, which another export may be writing: %w", path, err), output.Close())
 	}
 	return output, isCreated, nil
+}
+
+// isFinishedExport reports whether restoreState will only read the output at path.
+func isFinishedExport(path string) bool {
+	manifest, _ := readJSONFile[Manifest](GetManifestPath(path), manifestVersion)
+	info, err := os.Stat(path)
+	return err == nil && manifest != nil && (info.Size() > 0 || manifest.ByteCount == 0) && !fileExists(GetCheckpointPath(path))
 }
 
 // checkOutputPath fails if the output was deleted or replaced. The lock then no longer covers the files beside it, which may
@@ -189,6 +203,12 @@ func hashFile(path string) (Content, error) {
 func fileExists(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil
+}
+
+func isSameFile(leftPath, rightPath string) bool {
+	left, leftErr := os.Lstat(leftPath)
+	right, rightErr := os.Lstat(rightPath)
+	return leftErr == nil && rightErr == nil && os.SameFile(left, right)
 }
 
 func removeIfPresent(path string) error {

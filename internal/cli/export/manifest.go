@@ -84,8 +84,9 @@ type SearchedSource struct {
 	IsUnverified bool   `json:"unverified,omitempty"`
 	IsRestarted  bool   `json:"restarted,omitempty"`
 	HasContent   bool   `json:"has_content,omitempty"`
-	// EarlierScopes holds the other scopes that the source had during the export.
-	EarlierScopes []string `json:"earlier_scopes,omitempty"`
+	// EarlierScopes holds the other scopes that the source had since its last restart, and ScopesBeforeRestart those before it.
+	EarlierScopes       []string `json:"earlier_scopes,omitempty"`
+	ScopesBeforeRestart []string `json:"scopes_before_restart,omitempty"`
 }
 
 // OmittedSource is a source that was not searched to its end.

@@ -56,6 +56,7 @@ type downloader struct {
 	listedItems *json.Decoder
 	// downloadLock is held exclusively by a download that must run alone, and shared by the others.
 	downloadLock sync.RWMutex
+	outages      outageTracker
 
 	mutex     sync.Mutex
 	originals *Originals
@@ -81,6 +82,7 @@ func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*down
 	}
 	return &downloader{
 		exporter: e, infoByName: infoByName, searchedSources: manifest.SourcesSearched, rowCount: manifest.RowCount,
+		outages:   outageTracker{failureCountBySource: map[string]int{}},
 		originals: &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
 	}, os.MkdirAll(e.OutputPath+originalsSuffix, directoryMode)
 }
@@ -187,6 +189,9 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory str
 		original.Name = path.Join(directory, formatRowNumber(item.RowNumber)+"-"+content.FileName)
 		return d.writeOriginal(ctx, item, original, content)
 	})
+	if d.Request.AllowIncomplete { // Otherwise the first failure can end the export, so it needs its retries.
+		d.outages.recordResult(item.Source, err)
+	}
 	var code api.ErrorCode
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		code = problem.Code
@@ -206,15 +211,16 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory str
 
 // downloadContent runs alone after overloaded, since the other downloads may have used the caller's user_limits at every retry.
 func (d *downloader) downloadContent(ctx context.Context, reference api.RecordReference, save func(*client.Content) error) error {
+	server := d.server.WithRetryFilter(d.outages.shouldRetry)
 	d.downloadLock.RLock()
-	err := d.server.DownloadContent(ctx, reference, save)
+	err := server.DownloadContent(ctx, reference, save)
 	d.downloadLock.RUnlock()
 	if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Code != api.CodeOverloaded || !strings.Contains(problem.Detail, "user_limits") {
 		return err
 	}
 	d.downloadLock.Lock()
 	defer d.downloadLock.Unlock()
-	return d.server.DownloadContent(ctx, reference, save)
+	return server.DownloadContent(ctx, reference, save)
 }
 
 func (d *downloader) countItem(item *Item) {

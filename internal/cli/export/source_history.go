@@ -2,29 +2,35 @@ package export
 
 import (
 	"context"
+	"maps"
 	"regexp"
 	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 // scopeAddressPattern matches the server's address in a scope. A bucket without a path is named by its host, which is not matched.
-var scopeAddressPattern = regexp.MustCompile(` on [^ ;]+(?:;|$)| the bucket [^ /;]+/`)
+var scopeAddressPattern = regexp.MustCompile(` on [^ ;]+(?:;|$|, without the rows )| the bucket [^ /;]+/`)
 
 // sourceHistory holds what the runs of an export have seen of one source. The summary has only the configuration of the last batch.
 type sourceHistory struct {
 	// Scopes holds the distinct scopes, the oldest first.
 	Scopes     []string `json:"scopes,omitempty"`
 	HadContent bool     `json:"had_content,omitempty"`
+	// ScopesBeforeRestart is that of SearchedSource.
+	ScopesBeforeRestart []string `json:"scopes_before_restart,omitempty"`
 }
 
 // recordSources sets sourceInfoByName and adds it to the state. It precedes the stream, which may take the caller's only slot of user_limits.
 func (e *exporter) recordSources(ctx context.Context) (err error) {
 	e.sourceInfoByName, err = e.fetchSourceInfo(ctx)
-	if e.state.HistoryBySource == nil {
+	if e.state.HistoryBySource == nil || e.state.PageToken == "" {
 		e.state.HistoryBySource = map[string]sourceHistory{}
 	}
+	unreadNames := e.listUnreadSources(ctx)
 	for name, info := range e.sourceInfoByName {
 		history := e.state.HistoryBySource[name]
-		if info.Scope != "" && !slices.Contains(history.Scopes, info.Scope) {
+		if info.Scope != "" && !slices.Contains(history.Scopes, info.Scope) && !slices.Contains(unreadNames, name) {
 			history.Scopes = append(history.Scopes, info.Scope)
 		}
 		history.HadContent = history.HadContent || info.HasContent
@@ -33,8 +39,41 @@ func (e *exporter) recordSources(ctx context.Context) (err error) {
 	return err
 }
 
-// addHistory sets EarlierScopes, and the Scope of a retired source.
+// listUnreadSources returns the sources with a new scope that the stream will not read, because they are exhausted or their position is void.
+func (e *exporter) listUnreadSources(ctx context.Context) (names []string) {
+	hasNewScope := func(name string) bool {
+		scopes := e.state.HistoryBySource[name].Scopes
+		return len(scopes) > 0 && !slices.Contains(scopes, e.sourceInfoByName[name].Scope)
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(e.sourceInfoByName)), hasNewScope) {
+		return nil
+	}
+	explanation, err := e.server.Explain(ctx, api.ExplainRequest{SearchRequest: api.SearchRequest{PageToken: e.state.PageToken}})
+	if err != nil { // Every new scope is then recorded.
+		return nil
+	}
+	for _, source := range explanation.Sources {
+		if hasNewScope(source.Source) && (source.Status == api.StatusReconfigured || source.Status == api.StatusExhausted) {
+			names = append(names, source.Source)
+		}
+	}
+	return names
+}
+
+// recordRestart leaves only the present scope in the Scopes of sourceName, since the stream reads all of that scope.
+func (e *exporter) recordRestart(sourceName string) {
+	history, scope := e.state.HistoryBySource[sourceName], e.sourceInfoByName[sourceName].Scope
+	if scope == "" {
+		return
+	}
+	history.ScopesBeforeRestart = slices.DeleteFunc(uniteNames(history.ScopesBeforeRestart, history.Scopes), func(earlier string) bool { return earlier == scope })
+	history.Scopes = []string{scope}
+	e.state.HistoryBySource[sourceName] = history
+}
+
+// addHistory sets EarlierScopes, ScopesBeforeRestart, and the Scope of a retired source.
 func (s *SearchedSource) addHistory(history sourceHistory) {
+	s.ScopesBeforeRestart = history.ScopesBeforeRestart
 	if s.Type == "" && len(history.Scopes) > 0 {
 		s.Scope = history.Scopes[len(history.Scopes)-1]
 	}

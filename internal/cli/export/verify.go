@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 // verifyDerivedFiles compares the item list, the list of copies and every original with its hash.
@@ -13,7 +12,7 @@ func (e *exporter) verifyDerivedFiles(manifest *Manifest) error {
 	if manifest.Items == nil {
 		return nil
 	}
-	if ownPath := e.OutputPath + itemsSuffix; fileExists(ownPath) && !strings.EqualFold(filepath.Base(ownPath), manifest.Items.Name) {
+	if ownPath := e.OutputPath + itemsSuffix; fileExists(ownPath) && !isSameFile(ownPath, e.resolvePath(manifest.Items.Name)) {
 		return fmt.Errorf("the manifest describes %q and not %q; give the files of the export their original names", manifest.Items.Name, ownPath)
 	}
 	if err := e.verifyFile(manifest.Items); err != nil {

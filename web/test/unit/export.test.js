@@ -27,3 +27,32 @@ for (const [earlierScope, isComplete] of /** @type {const} */ ([
     assert.deepEqual(job.result?.manifest.sources_searched[0]?.earlier_scopes, [earlierScope]);
   });
 }
+
+for (const hasCheckpoint of [true, false]) {
+  test(`an export that reads a changed scope from its start is complete, with hasCheckpoint: ${hasCheckpoint}`, async () => {
+    const sources = [{ source: "mail", searched: true, status: "exhausted", type: "imap", scope: FINAL_SCOPE }];
+    let scope = "the folder INBOX";
+    /** @type {object[]} */
+    let lines = [...(hasCheckpoint ? [{ page_token: "a" }] : []), { error: { code: "source_failed", detail: "" } }];
+    /** @type {any} */
+    const client = {
+      fetchSources: async () => [{ name: "mail", scope }],
+      fetchExplanation: async () => ({ sources }),
+      streamLines: async (/** @type {any[]} */ ...parameters) => {
+        for (const line of lines) parameters.at(-1)(JSON.stringify(line));
+      },
+    };
+    const job = new ExportJob(
+      { request: { query: "*" }, format: "jsonl", sources: [], operator: { server: "" } },
+      client,
+      () => {},
+    );
+    await job.start();
+    assert.equal(job.status, "failed");
+    [scope, lines] = [FINAL_SCOPE, [{ end: true, summary: { sources } }]];
+    await job.resume({ restart_sources: ["mail"] });
+    assert.equal(job.result?.manifest.complete, true);
+    const expected = hasCheckpoint ? ["the folder INBOX"] : undefined;
+    assert.deepEqual(job.result?.manifest.sources_searched[0]?.scopes_before_restart, expected);
+  });
+}

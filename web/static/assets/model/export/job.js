@@ -56,8 +56,10 @@ export class ExportJob {
   #restartedNames = [];
   /** @type {Set<string>} The sources that were unverified at any checkpoint or at the end. */
   #unverifiedNames = new Set();
-  /** @type {Api.SourceInfo[] | undefined} The sources before the first stream. settings.sources may be older. */
-  #initialSources;
+  /** @type {Api.SourceInfo[]} The sources before the first stream, or at their last restart. settings.sources may be older. */
+  #initialSources = [];
+  /** @type {Map<string, string[]>} */
+  #scopesBeforeRestart = new Map();
   /** @type {CsvEncoder | undefined} */
   #csvEncoder;
   #abortController = new AbortController();
@@ -119,11 +121,27 @@ export class ExportJob {
     return this.#token ? { page_token: this.#token, ...this.#changes } : { ...this.settings.request, drop_sources };
   }
 
+  /** Records the scope of each source that the next stream reads from its start. */
+  async #recordSources() {
+    const { restart_sources } = this.#changes;
+    if (!this.#token) this.#initialSources = await this.#client.fetchSources();
+    if (restart_sources.length === 0) return;
+    const restarted = (await this.#client.fetchSources()).filter(({ name }) => restart_sources.includes(name));
+    this.#initialSources = this.#initialSources.map((initial) => {
+      const present = restarted.find(({ name }) => name === initial.name) ?? initial;
+      if (initial.scope && initial.scope !== present.scope) {
+        const scopes = new Set(this.#scopesBeforeRestart.get(initial.name)).add(initial.scope);
+        this.#scopesBeforeRestart.set(initial.name, [...scopes].filter((scope) => scope !== present.scope).sort());
+      }
+      return present;
+    });
+  }
+
   /** @param {AbortSignal} signal */
   async #runAttempt(signal) {
     this.#pendingRows = [];
-    this.#initialSources ??= await this.#client.fetchSources();
     if (!this.#endLine) {
+      await this.#recordSources();
       await this.#client.streamLines("/v1/export?summary=true", this.#buildRequest(), signal, (line) =>
         this.#readLine(line),
       );
@@ -139,6 +157,7 @@ export class ExportJob {
       statistics,
       explanations,
       initialSources: this.#initialSources,
+      scopesBeforeRestart: this.#scopesBeforeRestart,
       startTime: this.#startTime,
       summary: this.#endLine.summary,
       restartedNames: this.#restartedNames,

@@ -9,14 +9,15 @@ import { OutputFile } from "./output-file.js";
  * @property {import("./row-statistics.js").RowStatistics} statistics
  * @property {Date} startTime
  * @property {Api.ExportedSource[]} explanations The sources at the end of the walk.
- * @property {Api.SourceInfo[]} initialSources The sources at its start.
+ * @property {Api.SourceInfo[]} initialSources The sources at its start, or at their last restart.
+ * @property {Map<string, string[]>} scopesBeforeRestart By source name.
  * @property {Api.ExportSummary} [summary]
  * @property {string[]} restartedNames
  * @property {Set<string>} unverifiedNames
  */
 
 /** Matches the server's address in a scope. A bucket without a path is named by its host, which is not matched. */
-const SCOPE_ADDRESS_PATTERN = / on [^ ;]+(?:;|$)| the bucket [^ /;]+\//g;
+const SCOPE_ADDRESS_PATTERN = / on [^ ;]+(?:;|$|, without the rows )| the bucket [^ /;]+\//g;
 
 /**
  * @param {ExportRecord} record
@@ -72,6 +73,7 @@ function describeSources(record) {
       type,
       scope,
       earlier_scopes: listEarlierScopes(record, source, scope),
+      scopes_before_restart: record.scopesBeforeRestart.get(source),
       has_content,
       row_count: statistics.rowCounts.get(source) ?? 0,
       pushed_filter,

@@ -123,7 +123,7 @@ func TestEarlierReleaseAsksForAnotherNodeOnANewToken(t *testing.T) {
 	upgraded := startServer(t, binaryPath, "serve", "--config", c.ConfigPath)
 	page := postJSON(t, upgraded+"/v1/search", api.SearchRequest{Query: "*"}).decodePage(t)
 	request := api.SearchRequest{PageToken: page.NextPageToken}
-	if strings.Contains(os.Getenv(releasedBinaryVariable), "dfc307c") { // It has the token format of this build.
+	if strings.Contains(os.Getenv(releasedBinaryVariable), "dfc307c") { // It reads token format 4, which this query keeps.
 		require.Equal(t, postJSON(t, upgraded+"/v1/search", request).decodePage(t).Rows, c.search(t, 0, request).decodePage(t).Rows)
 		return
 	}

@@ -37,7 +37,7 @@ var (
 type release struct {
 	path    string
 	isFirst bool
-	// hasCurrentFormat is true if the release writes the token format of this build.
+	// hasCurrentFormat is true if the release writes token format 4, as this build does without a lenient filter at a source.
 	hasCurrentFormat bool
 }
 
@@ -231,13 +231,20 @@ func TestNewTokenIsTooNewForAnEarlierRelease(t *testing.T) {
 		entry := r.adaptEntry(serveCases(t))
 		w := newWalk(newEngine(t, entry), "*", api.OrderInterleave, 30)
 		w.readRows(t, 30)
+		if r.hasCurrentFormat {
+			pages := r.readPages(t, []string{entry}, w.request)
+			require.NotEmpty(t, pages)
+			require.Equal(t, fetchPage(t, w.node, w.request).Rows, pages[0].Rows)
+
+			// A word is a lenient filter on the names of a bucket, which needs token format 5.
+			bucket, remote := startBucket(t)
+			bucket.Put("c.txt", []byte("invoice"))
+			w = newWalk(newEngine(t, remote.entry), "invoice", api.OrderInterleave, 1)
+			w.readRows(t, 1)
+		}
 		response, err := apiclient.PostJSON(t.Context(), http.DefaultClient, r.startNode(t, []string{entry})+"/v1/search", w.request)
 		require.NoError(t, err)
 		defer response.Body.Close()
-		if r.hasCurrentFormat {
-			require.Equal(t, http.StatusOK, response.StatusCode)
-			return
-		}
 		var problem api.Problem
 		require.NoError(t, json.NewDecoder(response.Body).Decode(&problem))
 		require.Equal(t, api.CodeTokenTooNew, problem.Code)

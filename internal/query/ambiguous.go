@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 	_ "time/tzdata" // startsWithLocation must not depend on the files of the host.
+	"unicode/utf8"
 )
 
 // The forms that Grammar3 refuses, and that Grammar2 reads as further terms or as words.
@@ -94,4 +95,20 @@ func startsWithLocation(text string, lacksZone bool) bool {
 	_, err := time.LoadLocation(parts[1])
 	_, joinedErr := time.LoadLocation(parts[1] + "_" + parts[2])
 	return err == nil || joinedErr == nil || lacksZone && !areaPairPattern.MatchString(parts[1])
+}
+
+// mayBeHyphen reports whether the minus sign at the current offset may continue a term, as in 10(b)-5 and "Acme"-owned.
+func (p *parser) mayBeHyphen() bool {
+	previous, _ := utf8.DecodeLastRuneInString(p.text[:p.offset])
+	after := lexer{p.text, p.offset + utf8.RuneLen(p.peekCharacter())}
+	return (previous == ')' || isQuote(previous)) && !isQuote(after.peekCharacter()) && !selectorPattern.MatchString(after.peekWord())
+}
+
+// hasAmbiguousSign reports whether parsed is a negative number at a position where a minus before a word means NOT, as in subject:(a -4711).
+func (p *parser) hasAmbiguousSign(parsed *term) bool {
+	if !strings.HasPrefix(parsed.number, "-") {
+		return false
+	}
+	previous, _ := utf8.DecodeLastRuneInString(strings.TrimRightFunc(p.text[:parsed.valueOffset], isSpace))
+	return !strings.ContainsRune(":=<>≤≥"+listSeparators, previous)
 }

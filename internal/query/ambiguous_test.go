@@ -184,3 +184,27 @@ func TestCapitalizedTermBeforeANameIsKept(t *testing.T) {
 		}
 	})
 }
+
+func TestHyphenAfterAClosingDelimiterIsRefused(t *testing.T) {
+	for _, text := range []string{"Rule 10(b)-5", "(202)-555-0147", "„Acme“-Vertrag", "5(a)–(c)", `subject:"Acme"-owned`} {
+		checkRefusals(t, "hyphen or NOT", text)
+		_, err := Grammar3.Parse(text)
+		require.NoError(t, err, text)
+	}
+	for _, text := range []string{"(a OR b) -c", "(a OR b)-subject:c", `"a b"-"c d"`, "(-a)", `"Rule 10(b)-5"`, "third-party"} {
+		mustParse(t, text)
+	}
+}
+
+func TestMinusBeforeANumberInAGroupRequiresANumberField(t *testing.T) {
+	schemas := []Schema{testSchema, {{Name: "amount", Type: Keyword}}}
+	for _, text := range []string{"subject:(invoice -4711)", "label:(47* -4711)", "id:(-1)"} {
+		require.ErrorContains(t, mustParse(t, text).Check(schemas), "sign or NOT", text)
+		stored, err := Grammar3.Parse(text)
+		require.NoError(t, err)
+		require.NoError(t, stored.Check(schemas), text)
+	}
+	for _, text := range []string{"amount:(-5 OR 5)", "label:-1", "label = -1", "label:1, -1", `label:("-1")`, "subject:(a NOT 4711)", "a -4711"} {
+		require.NoError(t, mustParse(t, text).Check(schemas), text)
+	}
+}

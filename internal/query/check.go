@@ -31,6 +31,12 @@ func (q *Query) checkTerm(term *term, schemas []Schema) error {
 	}) {
 		return newError(q.text, term.valueOffset, "%s", term.ambiguity)
 	}
+	if term.isSignAmbiguous && !slices.ContainsFunc(schemas, func(schema Schema) bool {
+		field, _, _ := term.resolveField(schema)
+		return field.Type == Number
+	}) {
+		return newError(q.text, term.valueOffset, "the minus is either a sign or NOT, since %q is not a number field; write NOT, or quote the value", term.field)
+	}
 	fault := ""
 	for _, schema := range schemas {
 		field, mismatch, isKnown := term.resolveField(schema)

@@ -34,6 +34,11 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 	if t.grammar >= Grammar4 && len(texts) > 1 {
 		t.sequence = buildAmountSequence(literal)
 	}
+	if separated := separateAmounts(literal.text); t.grammar >= Grammar4 && separated != literal.text {
+		spellingCount := len(texts)
+		texts = appendRegrouped(texts, spelling{text: separated, isPrefix: literal.isPrefix})
+		t.hasGrammar4Spelling = len(texts) > spellingCount
+	}
 	if len(texts) > 1 || isQuoted || t.field == "" {
 		return texts
 	}
@@ -128,4 +133,20 @@ func listWordForms(word string, isLast bool) []string {
 		forms[index] += unit
 	}
 	return forms
+}
+
+// amountBoundaryPatterns capture the text on both sides of a word boundary at an amount, which amountWordPattern does not find.
+var amountBoundaryPatterns = []*regexp.Regexp{
+	regexp.MustCompile(`(\d[.,'’]?\d{3}(?:[.,]\d\d)?\p{Sc}?)[-/](\p{Sc}?[1-9]\d{0,2}[.,'’]?\d{3})`), // 15000-20000
+	regexp.MustCompile(`(\pL\p{Sc}|[#–—“„«≈~])(\p{Sc}?\d)`),                                         // US$5000
+	regexp.MustCompile(`(\d[.,]?)(\p{Sc}\pL|[–—“”»%])`),                                             // 8400.–
+}
+
+// separateAmounts returns text with the same words, and a hyphen between spaces at each of amountBoundaryPatterns. A space alone would
+// join two short numbers into a grouped one.
+func separateAmounts(text string) string {
+	for _, pattern := range amountBoundaryPatterns {
+		text = pattern.ReplaceAllString(text, "$1 - $2")
+	}
+	return text
 }

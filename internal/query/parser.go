@@ -20,7 +20,7 @@ import (
 //	primary = [ "~" ] [ selector [ "~" ] ] ( "(" or ")" | value { "," value } )
 type parser struct {
 	lexer
-	// isNewQuery is false for the query of a token. needsGrammar4 is true once a term has a sequence.
+	// isNewQuery is false for the query of a token. needsGrammar4 is true once a term has a reading that Grammar3 lacks.
 	isNewQuery, needsGrammar4 bool
 	grammar                   Grammar
 	terms                     []*term
@@ -51,7 +51,7 @@ const (
 	Grammar2
 	// Grammar3 has the syntax of Grammar2. It has more readings of a value, and refuses more ambiguous forms.
 	Grammar3
-	// Grammar4 differs from Grammar3 only for a phrase with more amounts than maxRegroupedCount covers.
+	// Grammar4 differs from Grammar3 only for a phrase with more amounts than maxRegroupedCount covers, and for an amount with an affix.
 	Grammar4
 )
 
@@ -184,6 +184,9 @@ func (p *parser) parseUnary(current scope) (node, error) {
 	case strings.ContainsRune(minusSigns, first) && (current.selector.field == "" || formatNumber(p.peekWord()) == ""):
 		if after := (lexer{p.text, start + utf8.RuneLen(first)}); isSpace(after.peekCharacter()) {
 			return node{}, p.fail(start, "missing term directly after %c", first)
+		}
+		if p.isNewQuery && p.mayBeHyphen() {
+			return node{}, p.fail(start, "%c is either a hyphen or NOT; quote the whole term, or put a space before it", first)
 		}
 		return p.parseNot(current, string(first))
 	case current.selector.field == "" && p.hasKeyword("*"):

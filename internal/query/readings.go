@@ -20,6 +20,10 @@ type readings struct {
 	// ambiguity is the error of a new query if any source declares the field with ambiguousType.
 	ambiguity     string
 	ambiguousType FieldType
+	// isSignAmbiguous is true if the term is an error unless a source declares its field as a number.
+	isSignAmbiguous bool
+	// hasGrammar4Spelling is true if texts has an element that Grammar3 lacks.
+	hasGrammar4Spelling bool
 	// keywords and texts list the spellings of the value for a field of that type. They are nil in Grammar1.
 	keywords, texts []spelling
 	// keywordStorage and textStorage spare the usual term, which has one spelling, two allocations.

@@ -148,3 +148,11 @@ func TestOnlyANewWalkFiltersLeniently(t *testing.T) {
 		}
 	}
 }
+
+func TestAmountWithAnAffixIsRegrouped(t *testing.T) {
+	checkTypedForms(t, true, map[string][]string{
+		"US$1250000": {"US$1,250,000"}, "R$7.300": {"R$ 7300"}, "15000-20000": {"15,000-20,000"}, "$15,000–$20,000": {"15000 - 20000"},
+		`"CHF 8400.–"`: {"CHF 8'400.–"}, "#91500": {"#91,500"}, "5000$US": {"5 000 $US"},
+	})
+	checkTypedForms(t, false, map[string][]string{"US$5000": {"HK$5,000"}, "100–200": {"100200"}, "2023-2024": {"2,023-2,024"}})
+}

@@ -218,3 +218,14 @@ func TestNestedTimeBesideAMalformedOneIsShown(t *testing.T) {
 	conformance.CheckSearches(t, connector, map[string]string{"time<2024-01-15": "1 4 5", "unsearchable:true": "1 4 5"})
 	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2024-02-15"}, []string{"1", "4"})
 }
+
+func TestListOfNumbersBeyondTheClauseLimitIsSearched(t *testing.T) {
+	f := fixture{testserver.StartOpenSearch(t)}
+	f.createIndex(t, "invoices", `"value": {"type": "long"}`, `{"id": 1, "value": 5}`, `{"id": 2, "value": 1099}`, `{"id": 3, "value": 1100}`)
+	connector := f.newSubject(t, "index: invoices\nid_field: id\nfields: {value: {type: number}}").OpenConnector(t)
+	numbers := make([]string, 1100)
+	for index := range numbers {
+		numbers[index] = fmt.Sprint(index)
+	}
+	conformance.CheckSearches(t, connector, map[string]string{"value:" + strings.Join(numbers, ", "): "1 2"})
+}

@@ -38,6 +38,8 @@ type queryBuilder struct {
 	lenientWordCount, fragmentClauseCount int
 	// searchesKeywordWords holds the text paths that are searched in place of a keyword.
 	searchesKeywordWords map[string]bool
+	// rangeClauseCount counts the clauses for numbers and times.
+	rangeClauseCount int
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
 }
@@ -147,6 +149,8 @@ func (b *queryBuilder) buildPredicates(predicates []*query.Predicate) object {
 		return b.buildFormat1TextClause(field.textPath, predicates[0])
 	case fieldType == query.Text:
 		return b.buildTextClause(field.textPath, predicates)
+	case !b.reserveRangeClauses(len(predicates)):
+		return nil
 	case fieldType == query.Number:
 		// ignore_malformed keeps a number that exceeds the range of the type out of the index.
 		clauses = append(clauses, object{"term": object{"_ignored": path}})
@@ -162,6 +166,16 @@ func (b *queryBuilder) buildPredicates(predicates []*query.Predicate) object {
 		}
 	}
 	return buildOr(clauses...)
+}
+
+// reserveRangeClauses reports whether clauseCount further ranges stay below the default of indices.query.bool.max_clause_count.
+func (b *queryBuilder) reserveRangeClauses(clauseCount int) bool {
+	const maxRangeClauses = 1000
+	if b.rangeClauseCount+clauseCount > maxRangeClauses && !b.isFormat1 {
+		return false
+	}
+	b.rangeClauseCount += clauseCount
+	return true
 }
 
 // isSearchable is true if every index maps path so that a query on it loses no match of a field of fieldType.

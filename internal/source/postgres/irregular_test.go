@@ -122,3 +122,11 @@ func TestBinaryColumnIsListedAsUnsearchable(t *testing.T) {
 	connector := f.newSubject(t, "table: files\nid_column: id\nfields: {body: {type: text}}").OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{"unsearchable:true": "1"})
 }
+
+func TestWeekdayBeforeANumericDateBlocksNoRow(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE tasks (id, due) AS VALUES (1, 'Fri 3/1/2024 8:00 AM'), (2, 'Fri, 2024/03/01'), (3, 'Fri 1-Mar-2024'),
+		(4, 'Fri, 1 Mar 2024'), (5, 'Fri March 1, 2024')`)
+	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {due: {type: time}}").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"due:2024-03-01": "1 2 3 4 5", "unsearchable:true": "1 2 3"})
+}

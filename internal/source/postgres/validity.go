@@ -40,9 +40,9 @@ func buildTimeExpression(localLayout string) string {
 	for _, dates := range calendar {
 		replacer := strings.NewReplacer("Y", "("+dates.year+")", "M", "("+dates.month+")", "N", "("+dates.monthName+")", "D", "("+dates.day+")")
 		isoDates = append(isoDates, replacer.Replace(`Y-M-D`), strings.ReplaceAll(replacer.Replace(`YMD`), "0?", "0"))
-		otherDates = append(otherDates, replacer.Replace(`Y/M/D|D N Y|D-N-Y|N D,? Y`+localLayout))
+		otherDates = append(otherDates, replacer.Replace(`Y/M/D|D-N-Y|((mon|tue|wed|thu|fri|sat|sun),? )?(D N Y|N D,? Y)`+localLayout))
 	}
-	return fmt.Sprintf(`((%s)([ t]%[3]s)?|((mon|tue|wed|thu|fri|sat|sun),? )?(%[2]s)( %[3]s)?|-?infinity)`,
+	return fmt.Sprintf(`((%s)([ t]%[3]s)?|(%[2]s)( %[3]s)?|-?infinity)`,
 		strings.Join(isoDates, "|"), strings.Join(otherDates, "|"), clockAndZone)
 }
 

@@ -32,6 +32,9 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 		return &batch{}, nil
 	}
 	if err == nil && read.isLast {
+		if isRepeated, err := c.isRepeatedPage(ctx, read); isRepeated || err != nil {
+			return &batch{}, err
+		}
 		err = c.checkLastPage(ctx, request, read)
 	}
 	if err != nil {
@@ -65,6 +68,23 @@ func (c *connector) isBeyondTotal(ctx context.Context, sent call) bool {
 	}
 	first, err := c.readPage(ctx, sent)
 	return err == nil && first.total >= 0 && first.total <= offset
+}
+
+// isRepeatedPage reports whether read lies beyond its exact total, and has the rows of the last or the first page. Some APIs answer a
+// page number that is out of range in that way, while others stop counting before their rows end.
+func (c *connector) isRepeatedPage(ctx context.Context, read *page) (bool, error) {
+	if c.Paging.Type != pagingPage || !c.hasExactTotal() || read.total <= 0 || read.sent.offset < read.total || len(read.items) == 0 {
+		return false, nil
+	}
+	sent, pageSize := read.sent, int64(read.sent.limit)
+	for _, offset := range []int64{(read.total - 1) / pageSize * pageSize, 0} {
+		sent.offset = offset
+		earlier, err := c.readPage(ctx, sent)
+		if err != nil || slices.Equal(c.listIDs(earlier), c.listIDs(read)) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // checkContinuity corrects read.isLast, and fails if no request can reach the rows after read. A short numbered page

@@ -304,3 +304,19 @@ func TestOrderedBy(t *testing.T) {
 	assert.Equal(t, 16, capabilities.MaxIDBytes)
 	assert.True(t, capabilities.OrdersTiesByID)
 }
+
+func TestRepeatedPageBeyondTheTotalIsEmpty(t *testing.T) {
+	for _, substitute := range []int{1, 3} {
+		mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+			page := readInteger(request, "page")
+			if page > 3 {
+				page = substitute
+			}
+			return object{"rows": sliceWindow(listRange(1, 25), (page-1)*10, 10), "total": 25}
+		})
+		opened := openConnector(t, mock.url, pagePaging+totalResponse+titleEntry+"max_page_size: 10")
+		rows, err := walkRows(t, opened, source.PageRequest{Cursor: source.NewCursor("7")})
+		require.NoError(t, err)
+		assert.Empty(t, rows)
+	}
+}

@@ -36,8 +36,9 @@ func (p *People) addField(value string) {
 		}
 		mailbox = mailbox[:0]
 	}
+	hasSemicolon := slices.Contains(tokens, ";") && !slices.Contains(tokens, ":")
 	for index, token := range tokens {
-		isSeparator := token == ";" || token == ":" || (token == "," && !isCommaInName(mailbox, tokens[index+1:]))
+		isSeparator := token == ";" || token == ":" || (token == "," && !isCommaInName(mailbox, tokens[index+1:], hasSemicolon))
 		if isSeparator {
 			endMailbox()
 		} else {
@@ -64,13 +65,19 @@ func joinSpacedAddress(tokens []string) string {
 }
 
 // isCommaInName reports whether a comma belongs to a name that lacks its quotes, as in: Weiss, Dana <dana@example.com>.
-func isCommaInName(before, after []string) bool {
+// Without an address, the surname must be one word, unless hasSemicolon shows the separator of Outlook's lists.
+func isCommaInName(before, after []string, hasSemicolon bool) bool {
 	isWord := func(token string) bool { return strings.TrimSpace(token) != "" }
 	endsName := func(token string) bool {
 		return token == "," || token == ";" || token == ":" || strings.Contains(token, "@")
 	}
 	end := slices.IndexFunc(after, endsName)
-	return end >= 0 && isAngleAddress(after[end]) && slices.ContainsFunc(after[:end], isWord) &&
+	if end < 0 {
+		end = len(after)
+	}
+	lacksAddress := end == len(after) || after[end] == ";"
+	isName := lacksAddress && (hasSemicolon || len(strings.Fields(strings.Join(before, ""))) == 1) || !lacksAddress && isAngleAddress(after[end])
+	return isName && slices.ContainsFunc(after[:end], isWord) &&
 		slices.ContainsFunc(before, isWord) && !slices.ContainsFunc(before, endsName)
 }
 

@@ -61,7 +61,7 @@ func unfoldValue(value []byte) string {
 }
 
 var (
-	encodedWordPattern = regexp.MustCompile(`=\?([^?*\s]+)(?:\*[^?\s]*)?\?([BbQq])\?([^?]*)\?=`)
+	encodedWordPattern = regexp.MustCompile(`=\?([^?*\s]+)(?:\*[^?\s]*)?\?([BbQq])\?([^?]*|\S{1,75}?)\?=`)
 	hexEscapePattern   = regexp.MustCompile(`=[[:xdigit:]]{2}`)
 	percentPattern     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 )

@@ -213,6 +213,12 @@ func (p *Part) hasKnownEncoding() bool {
 
 var softBreakPattern = regexp.MustCompile(`=[ \t]*\r?\n$`)
 
+var (
+	// innerPaddingPattern matches a line of base64 that consists of several separately padded segments.
+	innerPaddingPattern  = regexp.MustCompile(`^([A-Za-z0-9+/]+==?){1,64}[A-Za-z0-9+/]+=*$`)
+	paddedSegmentPattern = regexp.MustCompile(`[^=]+=*`)
+)
+
 // decodeBody removes the transfer encoding. It keeps a malformed line undecoded, such as the footer that a list server
 // appends to base64.
 func (p *Part) decodeBody() []byte {
@@ -240,7 +246,11 @@ func (p *Part) decodeBody() []byte {
 		if name == "base64" {
 			line, carried = alignBase64(carried, line)
 		}
-		if appendDecoded(line) != nil {
+		segments := [][]byte{line}
+		if name == "base64" && bytes.ContainsRune(line, '=') && innerPaddingPattern.Match(line) {
+			segments = paddedSegmentPattern.FindAll(line, -1)
+		}
+		if slices.ContainsFunc(segments, func(segment []byte) bool { return appendDecoded(segment) != nil }) {
 			content.Truncate(length)
 			if name == "base64" {
 				content.WriteByte('\n')

@@ -188,6 +188,13 @@ func (x *extraction) readGzip(file File) error {
 	if err != nil {
 		return partError{ReasonDamaged}
 	}
+	// A name that file.Name contains is searched already.
+	if strings.HasPrefix(path.Base(file.Name), reader.Name) {
+		reader.Name = ""
+	}
+	if err := cmp.Or(x.writeComment(reader.Name), x.writeComment(reader.Comment)); err != nil {
+		return err
+	}
 	// The file ends in the size of its last member, which is arbitrary if the file is cut.
 	expectedBytes := binary.LittleEndian.Uint32(file.Content[len(file.Content)-4:])
 	if expectedBytes > MaxFileBytes {

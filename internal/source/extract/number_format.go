@@ -25,6 +25,8 @@ var getFormatTokenPattern = compileLazily(`(?is)"[^"]*"|\[[^]]*]|[\\_*].|General
 // numberFormat is the part of a cell's format that changes which words it shows.
 type numberFormat struct {
 	isDate, isPercent bool
+	// isDuration is true for hours beyond a day, as in [h]:mm. hasMonthName is true for mmm.
+	isDuration, hasMonthName bool
 	// minDigitCount is the width that a format such as 00000 pads to.
 	minDigitCount int
 	// masks holds the sections that display a number. Their conditions are not evaluated, so each gives a reading.
@@ -67,6 +69,9 @@ func parseNumberFormat(code string) (format numberFormat) {
 		} else if slices.ContainsFunc(section, isDateToken) {
 			format.isDate = true
 		}
+		lowerCode := strings.ToLower(strings.Join(section, " "))
+		format.isDuration = format.isDuration || strings.Contains(lowerCode, "[h]") || strings.Contains(lowerCode, "[hh]")
+		format.hasMonthName = format.hasMonthName || strings.Contains(lowerCode, "m m m")
 		format.isPercent = format.isPercent || slices.Contains(section, "%")
 	}
 	if len(format.masks) > 0 && format.masks[0].fractionDigitCount == 0 {

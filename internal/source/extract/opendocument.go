@@ -81,6 +81,9 @@ func (h *manifestHandler) startElement(element *xmlElement) error {
 	return nil
 }
 
+// propertyFields holds the elements that are document properties in the metadata, and fields that show one in a paragraph.
+var propertyFields = newNameSet("title subject description creator initial-creator user-defined")
+
 // openDocumentHandler reads a part of an OpenDocument file.
 type openDocumentHandler struct {
 	markupHandler
@@ -91,6 +94,8 @@ type openDocumentHandler struct {
 	spanDepth, boundaryDepth int
 	// frameArea is the size of the last frame, in square inches.
 	frameArea float64
+	// isInField is true inside one of propertyFields. isAtShapeStart is true after the start tag of a shape, whose title is no field.
+	isInField, isAtShapeStart bool
 	// cellValue is the number or the date of the open cell, until its text.
 	cellValue string
 	changes   changeIndex
@@ -107,6 +112,11 @@ func newOpenDocumentHandler(x *extraction, isBoundaryStyle map[string]bool) *ope
 func (h *openDocumentHandler) startElement(element *xmlElement) error {
 	if err := h.trackChangeElement(element); err != nil {
 		return err
+	}
+	h.isInField = h.textDepth > 0 && h.noteDepth == 0 && !h.isAtShapeStart && propertyFields[string(element.name)]
+	h.isAtShapeStart = cmp.Or(element.getAttribute("anchor-type"), element.getAttribute("width"), element.getAttribute("x1")) != ""
+	if h.isInField {
+		return cmp.Or(h.x.writeNote(element.getAttribute("name")), h.x.writeOptionalBreak(h.getTarget()))
 	}
 	switch string(element.name) {
 	case "table-cell":
@@ -157,6 +167,10 @@ func (h *openDocumentHandler) addText(text []byte) (err error) {
 }
 
 func (h *openDocumentHandler) endElement(name []byte) (err error) {
+	if h.isInField {
+		h.isInField = false
+		return h.x.writeOptionalBreak(h.getTarget())
+	}
 	switch string(name) {
 	case "span":
 		return h.endSpan()

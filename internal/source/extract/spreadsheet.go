@@ -3,6 +3,7 @@ package extract
 import (
 	"archive/zip"
 	"cmp"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -39,7 +40,7 @@ func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {
 	// These built-in formats are dates, the later ones in East Asian and Thai locales.
 	for _, ids := range [][2]int{{14, 22}, {27, 36}, {45, 47}, {50, 58}, {71, 81}} {
 		for id := ids[0]; id <= ids[1]; id++ {
-			book.formatByID[strconv.Itoa(id)] = numberFormat{isDate: true}
+			book.formatByID[strconv.Itoa(id)] = numberFormat{isDate: true, isDuration: id == 46}
 		}
 	}
 	for _, name := range []string{"xl/workbook.xml", "xl/styles.xml", sharedStringsPart} {
@@ -137,8 +138,8 @@ func (b *workbook) writeUnusedStrings() error {
 var (
 	// getEscapePattern matches how SpreadsheetML writes a character that XML lacks, such as a carriage return.
 	getEscapePattern = compileLazily(`_x[0-9A-Fa-f]{4}_`)
-	// getHeaderCodePattern matches the commands in a page header, such as &C and &"Arial,Bold".
-	getHeaderCodePattern = compileLazily(`&("[^"]*"|\d+|K\w{6}|[A-Z])`)
+	// getHeaderCodePattern matches the commands in a page header, such as &C and &"Arial,Bold", and the escaped ampersand.
+	getHeaderCodePattern = compileLazily(`&("[^"]*"|\d+|K\w{6}|[A-Z&])`)
 )
 
 // readNumber returns the text of a numeric cell. It adds the value, and what the cell displays, to the notes if they differ from that.
@@ -149,6 +150,9 @@ func (b *workbook) readNumber(text string, styleIndex int) (string, error) {
 	}
 	format := b.formats[styleIndex]
 	text = b.formatNumber(text, format)
+	if err := b.x.writeNote(b.formatOtherTime(value, format)); err != nil {
+		return "", err
+	}
 	for _, mask := range format.masks {
 		shown := mask.formatValue(value)
 		if err := b.x.spend(len(mask.placeholders) + len(shown)); err != nil {
@@ -164,6 +168,19 @@ func (b *workbook) readNumber(text string, styleIndex int) (string, error) {
 		}
 	}
 	return text, nil
+}
+
+// formatOtherTime returns the number text as a duration or as a date if format shows one that formatNumber does not write, and otherwise "".
+func (b *workbook) formatOtherTime(text string, format numberFormat) string {
+	if format.hasMonthName && !format.isDate {
+		return b.formatNumber(text, numberFormat{isDate: true})
+	}
+	if !format.isDuration {
+		return ""
+	}
+	dayCount, _ := strconv.ParseFloat(text, 64)
+	seconds := math.Round(math.Abs(dayCount) * 86400)
+	return fmt.Sprintf("%.0f:%02.0f:%02.0f", math.Floor(seconds/3600), math.Mod(math.Floor(seconds/60), 60), math.Mod(seconds, 60))
 }
 
 // trimSymbols removes the signs, currency symbols and padding around text, which no search reads.
@@ -258,6 +275,8 @@ func (h *sheetHandler) addText(text []byte) error {
 		}
 		value = h.book.getSharedString(index)
 		h.book.isShown[index] = true
+	case h.cellType == "d" && strings.Contains(value, "T"):
+		return cmp.Or(h.x.write(&h.x.part.body, strings.Replace(value, "T", " ", 1)), h.x.writeNote(value))
 	case h.cellType == "b":
 		value = strings.ToUpper(strconv.FormatBool(value == "1"))
 	case cmp.Or(h.cellType, "n") == "n":

@@ -81,6 +81,9 @@ func (c *converter) writeText(text string) {
 func (c *converter) readTag(tokenType html.TokenType) {
 	name, hasAttribute := c.tokenizer.TagName()
 	element := atom.Lookup(name)
+	if element == 0 && slices.Contains(name, '@') { // An address whose angle brackets are not escaped.
+		c.addLink(string(name))
+	}
 	if c.codeElement == atom.Style && strings.Contains(strings.ToLower(c.code), "<style") {
 		// This end tag belongs to a later style sheet.
 		c.addLink(c.convertInner(c.code))

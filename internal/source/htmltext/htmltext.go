@@ -113,7 +113,7 @@ func readAttribute(element atom.Atom, key, value []byte, convertInner func(strin
 		return ""
 	case name == atom.Srcdoc:
 		return convertInner(string(value))
-	case name == atom.Href && (element == atom.A || element == atom.Area), name == atom.Action:
+	case name == atom.Href && (element == atom.A || element == atom.Area || element == 0), name == atom.Action:
 	case name == atom.Alt, name == atom.Title, name == atom.Placeholder, name == atom.Label, name == atom.Value && element == atom.Input:
 	default:
 		return ""

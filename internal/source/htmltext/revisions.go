@@ -18,7 +18,7 @@ func EstimateRevisionMemory(document []byte) int {
 	for tag := range bytes.SplitSeq(document, []byte("<")) {
 		name := tag[:max(0, bytes.IndexAny(tag[:min(len(tag), len("strike>"))], " \t\r\n>"))]
 		switch atom.Lookup(bytes.ToLower(name)) {
-		case atom.Del, atom.S, atom.Strike, atom.Ins:
+		case atom.Del, atom.S, atom.Strike, atom.Ins, atom.Rt, atom.Rp:
 			passageStart := max(passageEnd, offset-contextBytes)
 			passageEnd = offset + len(tag) + contextBytes
 			passageBytes += passageEnd - passageStart
@@ -32,6 +32,8 @@ func EstimateRevisionMemory(document []byte) int {
 type revisions struct {
 	lines                         strings.Builder
 	deletionDepth, insertionDepth int
+	// annotationDepth is 1 inside a ruby annotation, which counts as an insertion into its word.
+	annotationDepth int
 	// before and after hold the open line once isChanged is true.
 	before, after strings.Builder
 	isChanged     bool
@@ -41,6 +43,14 @@ func (r *revisions) addDepth(element atom.Atom, step int) {
 	switch element {
 	case atom.Del, atom.S, atom.Strike:
 		r.deletionDepth = max(0, r.deletionDepth+step)
+	case atom.Rt, atom.Rp, atom.Ruby: // The end tags of an annotation are optional.
+		depth := 0
+		if element != atom.Ruby && step > 0 {
+			depth = 1
+		}
+		if step != 0 {
+			r.insertionDepth, r.annotationDepth = max(0, r.insertionDepth+depth-r.annotationDepth), depth
+		}
 	case atom.Ins:
 		r.insertionDepth = max(0, r.insertionDepth+step)
 	}

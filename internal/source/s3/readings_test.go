@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/base64"
 	"fmt"
 	"html"
@@ -69,6 +71,11 @@ func listPDFSamples(t *testing.T) []extractionSample {
 		{"superscript.pdf", buildPage(`(on 21) ' /F 6 Tf 4 Ts (st) Tj /F 10 Tf 0 Ts (March we paid) '`), `"on 21st March"`},
 		{"drop_cap.pdf", buildPage(`20 0 Td (iemens paid a) ' (fee to an) ' (agent in Bern) ' -20 0 Td /F 30 Tf (S) Tj`), `"Siemens paid"`},
 		{"columns.pdf", buildPage(`(the wire) Tj 200 0 Td (a fee) Tj -200 -12 Td (transfer was) Tj 200 0 Td (to him) Tj`), `"wire transfer"`},
+		loadSample(t, "clipped_cells.pdf", "segeleni gukute romopiki tosatopo lobisake"),
+		{"aligned_cells.pdf", buildPage("(4711) Tj ET BT 122.5 700 Td (Bern) Tj"), "4711 Bern 4711Bern"},
+		{"overlapping_cells.pdf", buildPage("(fee) Tj ET BT 110 700 Td (Bern) Tj"), "fee Bern"},
+		{"runs.pdf", buildPage("(fee) Tj ET BT 113.9 700 Td (ding) Tj"), "feeding NOT ding"},
+		loadSample(t, "japanese_page_break.pdf", "担契資引確払"),
 		{"page_break.pdf", twoPages.Build(), `"wire transfer"`},
 		{"logical_order.pdf", buildUnicodeLine("05ea05e905dc05d505dd"), "תשלום"},
 		{"ligature.pdf", buildUnicodeLine("006e00610001006f006e"), "unsearchable_parts:*mapping"},
@@ -97,6 +104,13 @@ func listOfficeSamples(t *testing.T) []extractionSample {
 		{"positive.xlsx", buildCell(`"DR"0;"CR"0`, "42"), "DR42 NOT CR42"},
 		{"negative.xlsx", buildCell(`"DR"0;"CR"0`, "-42"), "CR42"},
 		{"thousands.xlsx", buildCell(`#,##0.0,"K"`, "1250000"), `1250000 "1250.0K"`},
+		{"duration.xlsx", buildCell("[h]:mm", "1.5625"), `"37:30"`},
+		{"month.xlsx", buildCell("mmmm", "43890"), `text:"2024-03-01" 43890`},
+		{"iso_date.xlsx", filesample.BuildOffice("xl/worksheets/sheet1.xml", `<c t="d"><v>2024-03-01T08:30:00Z</v></c>`), `"2024-03-01"`},
+		{"page_header.xlsx", filesample.BuildOffice("xl/worksheets/sheet1.xml", "<oddHeader>&amp;CM&amp;&amp;A</oddHeader>"), "M&A"},
+		{"fields.odt", filesample.BuildZIP("mimetype", "", "content.xml", `<text:p>with <text:title>Acme</text:title> in `+
+			`<draw:line text:anchor-type="char"><svg:title>arrow</svg:title></draw:line>Bern</text:p>`), `"with Acme in Bern" arrow`},
+		{"named.gz", buildNamedGzip(t, "kickback.txt"), "kickback"},
 		{"fraction.xlsx", buildCell("# ?/?", "1250"), "1250 NOT 12"},
 		{"directory.zip", filesample.BuildZIP("kickback/", "", "fee", "panama"), "kickback panama"},
 	}
@@ -111,6 +125,10 @@ func listMailSamples() []extractionSample {
 	return []extractionSample{
 		{"apple.emlx", fmt.Appendf(nil, "%-10d\n%s<?xml version=\"1.0\"?>\n<plist></plist>\n", len(message), message), "откат"},
 		{"carriage_returns.mbox", []byte(strings.ReplaceAll("From dana@north.example Fri Mar  1 08:00:00 2024\n"+message, "\n", "\r")), "откат"},
+		{"padding.eml", []byte("Content-Transfer-Encoding: base64\n\nYWJjIA==a2lja2JhY2s=\n"), `"abc kickback"`},
+		{"names.eml", []byte("Cc: van Berg, Erin; Lee, Bob\nTo: Ott, Hans </O=ACME/CN=HO>\n" + message), `participants:("Erin van Berg" "Bob Lee" "Hans Ott")`},
+		{"full_names.eml", []byte("Cc: Erin Weiss, Bob Lee\n" + message), `participants:("Bob Lee" NOT "Bob Weiss")`},
+		{"question_mark.eml", []byte("Subject: =?utf-8?Q?why?_caf=C3=A9??=\n" + message), `"why café"`},
 		{"richtext.eml", buildMessage("text/richtext", "kick<bold>back</bold>"), "kickback"},
 		{"utf8_as_latin1.eml", buildMessage("text/plain; charset=iso-8859-1", "to Zürich, откат"), `"to Zürich" откат`},
 		{"utf8_as_gbk.eml", buildMessage("text/html; charset=gb2312", "to <b>Zü</b>rich"), `"to Zürich"`},
@@ -133,6 +151,9 @@ func listHTMLSamples() []extractionSample {
 		{"revision.html", []byte("the <del>kickback</del><ins>fee</ins> was"), `"the kickback was" "the fee was"`},
 		{"insertion.html", []byte(strings.Repeat("filler ", 100) + "pay <ins>1</ins>500 now" + strings.Repeat(" filler", 100)), `"filler pay 500 now filler"`},
 		{"block_span.html", []byte(`<span style="display:block">kickback</span>fee`), `"kickback fee"`},
+		{"ruby.html", []byte("<ruby>送<rt>そう</rt>金<rp>(<rt>きん<rp>)</ruby>する"), "送金する きん"},
+		{"address.html", []byte("From: Bob <bob@south.example>"), "bob@south.example"},
+		{"vml.html", []byte(`<v:roundrect href="https://panama.example">fee</v:roundrect>`), "panama"},
 		{"line_end.html", []byte("<p>東京\n都"), "東京都"},
 		{"link.html", []byte(`<a href="?u=https%3A%2F%2Fpanama.example&w=100%">fee</a>`), "panama"},
 		{"unclosed.html", []byte("<style><p>kick<b>back</b>"), "kickback"},
@@ -161,4 +182,12 @@ func listTextSamples() []extractionSample {
 		{"wrapped_escapes.txt", []byte("Z%C3%BCrich\n<b>to</b>\nK%C3%B6ln"), `"Zürich to Köln"`},
 		{"address.log", []byte("&lt;p&gt;From &lt;j&uuml;rgen@north.example&gt;&lt;/p&gt;"), "jürgen"},
 	}
+}
+
+func buildNamedGzip(t *testing.T, name string) []byte {
+	var content bytes.Buffer
+	writer := gzip.NewWriter(&content)
+	writer.Name = name
+	require.NoError(t, writer.Close())
+	return content.Bytes()
 }

@@ -39,6 +39,8 @@ type graphicsState struct {
 	font                                                              *font
 	fontSize, characterSpacing, wordSpacing, horizontalScale, leading float64
 	rise                                                              float64
+	// clip identifies the clipping path by the operands of its last segment.
+	clip matrix
 }
 
 // interpreter executes the content of one page (8.2, 9.4).
@@ -50,6 +52,8 @@ type interpreter struct {
 	textMatrix, lineMatrix matrix
 	operands               []token
 	formDepth              int
+	// pathSegment holds the operands of the last line or rectangle.
+	pathSegment matrix
 	// markDepth counts the open marked-content sequences. The one at replacedDepth has an ActualText.
 	markDepth, replacedDepth int
 
@@ -122,7 +126,12 @@ func (p *interpreter) executeOperator(operator string) {
 		p.transformation = p.getMatrixOperand().multiply(p.transformation)
 	case "c", "v", "y":
 		p.curveCount++
+	case "re", "l":
+		p.pathSegment = p.getMatrixOperand()
+	case "W", "W*":
+		p.clip = p.pathSegment
 	case "BT":
+		p.layout.beginTextObject(p.clip)
 		p.textMatrix = identityMatrix
 		p.lineMatrix = identityMatrix
 	case "gs":

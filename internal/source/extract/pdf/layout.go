@@ -41,7 +41,7 @@ type lineGlyph struct {
 	placed glyph
 	// isWordStart is true after a space, or after a change of the baseline.
 	isWordStart bool
-	// isScriptEdge is true if only a change of the baseline separates the glyph from the previous one.
+	// isScriptEdge is true if only a change of the baseline or of the cell separates the glyph from the previous one.
 	isScriptEdge bool
 	// isLeftward is true if the glyph lies to the left of the previous one.
 	isLeftward bool
@@ -54,6 +54,9 @@ type layout struct {
 	line     []lineGlyph
 	previous glyph
 	hasSpace bool
+	// clip is that of the open text object. isNewObject and isNewClip are true if one has started or differed since the previous glyph.
+	clip                   matrix
+	isNewObject, isNewClip bool
 	// unmappedCount counts the consecutive glyphs without a text.
 	unmappedCount int
 	// replacement is the ActualText that stands for the glyphs being drawn (14.9.4).
@@ -75,6 +78,18 @@ type layout struct {
 var markByAccent = map[string]string{
 	"`": "\u0300", "´": "\u0301", "ˆ": "\u0302", "˜": "\u0303", "¯": "\u0304", "˘": "\u0306", "˙": "\u0307",
 	"¨": "\u0308", "˚": "\u030a", "˝": "\u030b", "ˇ": "\u030c", "¸": "\u0327", "˛": "\u0328",
+}
+
+func (l *layout) beginTextObject(clip matrix) {
+	l.isNewObject, l.isNewClip, l.clip = true, l.isNewClip || clip != l.clip, clip
+}
+
+// mayStartCell reports whether added, which touches the previous glyph, may be the first of another cell of a table. The previous
+// cell is then clipped, overflows, or is a right-aligned number.
+func (l *layout) mayStartCell(added *lineGlyph) bool {
+	const maxKerning = 0.2
+	return l.isNewObject && added.gap < minWordGap &&
+		(l.isNewClip || added.gap < -maxKerning || unicode.IsDigit(getLastRune(l.previous.text)) && unicode.IsLetter(getFirstRune(added.text)))
 }
 
 func (l *layout) beginReplacement(text string) {
@@ -106,6 +121,7 @@ func (l *layout) addGlyph(next glyph) {
 		l.previous = next
 		l.hasSpace = false
 	}
+	l.isNewObject, l.isNewClip = false, false
 }
 
 // extendPrevious makes next, a further glyph of one ActualText, part of the previous glyph.
@@ -133,7 +149,7 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.gap = 0
 	case !isParallel || shift > minLineShift:
 		l.endLine()
-	case next.text == previous.text && math.Abs(offset)*size < next.width/5 && shift < minScriptShift:
+	case next.text == previous.text && math.Abs(offset)*size < next.width/5 && shift < minScriptShift && !l.isNewClip:
 		// Some writers imitate bold type by drawing a glyph twice.
 		return added, false
 	case added.gap*size < -min(previous.width, next.width)/2 && offset*size > -next.width && l.combineAccent(next):
@@ -147,7 +163,7 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.isLeftward = true
 	case added.gap < -maxOverlap && offset < 0, len(l.line) >= maxLineGlyphCount && (l.hasSpace || len(l.line) >= 8*maxLineGlyphCount):
 		l.endLine()
-	case isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap):
+	case isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap), l.mayStartCell(&added):
 		added.isScriptEdge = !added.isWordStart && added.gap < minWordGap
 		added.isWordStart = true
 	}

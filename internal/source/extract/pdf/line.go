@@ -190,7 +190,11 @@ func (l *layout) writePageJoins() {
 			if !hasSameSize(end.last, start.first) || strings.HasSuffix(end.text, ".") {
 				continue
 			}
-			l.reader.writeNote(firstReading.Replace(end.text + " " + start.text))
+			separator := " "
+			if fold.IsUnspaced(getLastRune(end.text)) && fold.IsUnspaced(getFirstRune(start.text)) {
+				separator = "\n"
+			}
+			l.reader.writeNote(firstReading.Replace(end.text + separator + start.text))
 			if stem, hasHyphen := cutFinalHyphen(end.text); hasHyphen {
 				l.reader.writeNote(firstReading.Replace(stem + start.text))
 			}

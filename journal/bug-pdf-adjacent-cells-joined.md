@@ -1,0 +1,8 @@
+# Adjacent cells of a printed table became one word
+
+- **Found by:** an independent test of connectors, extraction and queries.
+- **How it showed:** In PDFs from LibreOffice Calc and Chromium, the word after a clipped or right-aligned cell was neither found nor listed.
+- **Cause:** Only a gap separated two words.
+- **Fix:** A new text object is read both joined and apart if its clipping path differs, it overlaps the previous glyph, or it has a letter after a digit. Cells that touch with none of these signs look like the runs of one word, and stay joined.
+- **Cost:** A second reading at each such position.
+- **Test:** The samples `clipped_cells.pdf`, `aligned_cells.pdf`, `overlapping_cells.pdf` and `runs.pdf` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.

@@ -17,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // extractionSample is a file and a query that matches it. The query implies "NOT unsearchable:true" unless it names unsearchable_parts.
@@ -190,4 +191,20 @@ func buildNamedGzip(t *testing.T, name string) []byte {
 	writer.Name = name
 	require.NoError(t, writer.Close())
 	return content.Bytes()
+}
+
+func TestIrregularTextIsFoundOrListed(t *testing.T) {
+	for _, sample := range []extractionSample{
+		{"touching_cells.pdf", filesample.BuildPDF("BT /F 10 Tf 100 700 Td (fee) Tj ET BT 113.9 700 Td (Bern) Tj ET"), "Bern"},
+		{"letter_spacing.pdf", filesample.BuildPDF("BT /F 10 Tf 8 Tc (SECRET) Tj ET"), "secret"},
+		{"punycode.eml", []byte("From: dana@xn--mller-kva.example\n\nfee"), "participants:@müller.example"},
+		{"cut_word.eml", []byte("Subject: =?utf-8?B?a2lja2JhY2s=\n\nfee"), "kickback"},
+	} {
+		t.Run(sample.key, func(t *testing.T) {
+			knownbug.Run(t, "elements differ", func(t *testing.T) {
+				connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+				conformance.CheckWalks(t, connector, api.SearchRequest{Query: sample.query + " OR unsearchable:true"}, []string{sample.key})
+			})
+		})
+	}
 }

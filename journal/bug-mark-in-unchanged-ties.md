@@ -1,7 +1,8 @@
-# Open: a row of unchanged ties had `may_repeat`
+# Unchanged ties came again with `may_repeat`
 
-- **Found by:** `e2e/promises`, in 1 of 31 runs of 523e089 on a loaded machine. It did not show in 100 runs of c0f11f4.
-- **How it showed:** An export in `oldest` marked a row of a REST source with hidden offsets, short replies and unordered ties. Other rows of the source had changed, but none with that row's time. No row was lost, and none repeated without the mark.
-- **Cause:** Unknown. A shift between two replies of a replay could make an unchanged run look changed.
-- **Tried:** Random exports and walks of such a source, with insertions and deletions before the position between its requests, marked no such row. They had no expiring cursors and no node faults.
-- **Test:** None besides `e2e/promises`, which rejects the mark.
+- **Found by:** `e2e/promises`, in 1 of 31 runs.
+- **How it showed:** An export in `oldest` marked a row of a REST source with hidden offsets, short replies and unordered ties. Only rows with other times had changed. No row was lost.
+- **Cause:** A replay from the start of a range passes replies without a second read. A deletion before the ties moved its cursor into them, so they seemed changed. This was traced in a generated export with the same symptom, not in the recorded run.
+- **Fix:** A seekable source gives up its consumed ties only after a replay from their key, which earlier rows cannot shift.
+- **Cost:** One more read of the consumed ties if they have changed.
+- **Test:** `TestShiftsBeforeUnchangedTiesMarkNone`. Of 1,500 seeds, 38 failed without the fix and none with it.

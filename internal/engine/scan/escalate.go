@@ -54,6 +54,15 @@ func (r *reader) newChangedError() error {
 	return source.Errorf(api.SourceChanged, "its rows moved during each attempt to find the position after row %d", r.position.RowCount)
 }
 
+// undoUnconfirmedRestart keeps the consumed ties of before if they may seem changed only because earlier rows have shifted them
+// during a replay. The next replay starts at their key, and decides.
+func (r *reader) undoUnconfirmedRestart(before *position.Position) {
+	isRestarted := r.position.Repeats.RestartCount > before.Repeats.RestartCount
+	if isRestarted && r.replayCount == 0 && !r.hasStoredReplay && before.Rewind(r.stream.Layout).Hint.Origin != before.Hint.Origin {
+		r.position = *before
+	}
+}
+
 // replaceHint returns the batch after the window has shown that the hint does not lead to the position.
 func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Reply) (*position.Batch, error) {
 	current, replay := &r.position, r.position.Replay

@@ -195,6 +195,7 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 	case result.Outcome == verify.Ahead:
 		return r.passReply(ctx, reply, result)
 	case result.Outcome == verify.Missed:
+		r.undoUnconfirmedRestart(&before)
 		return r.replaceHint(ctx, read, reply)
 	case reply.lacksMatchesFrom(result.Cut - r.window.CountRows() + reply.CountRows()):
 		// Deletions leave the count of the ties too high, so any hint that is derived from it would drop these matches again.

@@ -5,7 +5,7 @@ The project's own reviews and fuzzers found these. Each test is expected to fail
 | Bug | Why it is open | Test |
 | --- | --- | --- |
 | A row whose time is edited to precede the position never comes. | A source where that row was inserted instead answers every later request alike. Both differ from an unchanged one only in the consumed part, whose n rows the token cannot name. | `TestRowWhoseTimeIsEditedToPrecedeThePositionIsDelivered` |
-| After a start time or a turn, rows without a time are left out if their source has lost all others. | The source then answers as one that never had a time, whose rows count as the oldest. To tell them apart, the first page would have to probe every source, and each turn would have to keep the results. | `TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers` |
+| After a start time or a turn, rows without a time are left out if their source has lost all others. | The source then answers as one that never had a time, whose rows count as the oldest. To tell them apart, the first page would have to probe every source. | `TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers` |
 | In `oldest`, a row without a time that replaces all others of a REST source lacks `late`. | A source that has always had that row last in both orders answers alike, unless its end was read before. | `TestRowWithoutATimeThatReplacesAllOthersOfANullsLastSourceIsLate` |
 | A match with an unreadable time ends Previous. | It ties with another neighbor in each direction, so among several sources the opposite order is not the reverse. The token would need both neighbors' keys. | `TestWalkTurnsAfterAnUnreadableTime` |
 | A deep walk with `run_ahead` stays refused after the repair. | A refusal carries no new token, so the check must fit in one request (run-ahead-cursor.md). | `TestDeepWalkWithTheRunAheadGuardContinuesAfterARepair` |
@@ -14,7 +14,7 @@ The project's own reviews and fuzzers found these. Each test is expected to fail
 
 These four changes were built together, run against the tests of `internal/engine`, and discarded.
 
-- **Rows without a time after a start time.** Delivering them at the end passes the bug's test, but `TestNavigationSimulation` (seeds 83 and 94) then gets more rows than the walk has. Take a source that always held only row 9, without a time, and one that held rows 8 and 9 and lost row 8 before its first request. They answer alike; row 9 precedes the start time in the first and follows it in the second. The case after a turn could be fixed with one more bit for each source in the token, for which format 4 has no field once the source has ended in the backward walk.
+- **Rows without a time after a start time.** Delivering them at the end passes the bug's test, but `TestNavigationSimulation` (seeds 83 and 94) then gets more rows than the walk has. Take a source that always held only row 9, without a time, and one that held rows 8 and 9 and lost row 8 before its first request. They answer alike; row 9 precedes the start time in the first and follows it in the second. A turn keeps what the walk has recorded (bug-turn-discards-tail.md).
 - **The missing `late`.** Treating the tail of every source that may sort nulls last as ambiguous passes the bug's test. But rows 0 to 8 replaced by row 10 answer as rows 0 to 8 and 10 do after losing 0 to 8. In the second history row 10 is unchanged, and must not be `late`.
 - **Previous after an unreadable time.** Without the obstacle, row 3 appears on the pages on both sides of the turn.
 - **The deep walk with `run_ahead`.** Without the bound of 128 replies the bug's test passes. Each page of a source that still loops would then replay the whole walk before it names the source, with no limit on its requests.
@@ -27,7 +27,6 @@ Each pair of histories answers every request after the change alike. Before the 
 | --- | --- | --- | --- |
 | edited time | Row 3 is unread, and its time is then set before the position. | Row 3 does not exist, and is then inserted with that time. | It must come in the first, and must not in the second, where it lies behind the position. |
 | falsely declared ties | The run is `1 … 199 0`, and becomes `0 1 … 199` after 8 rows. | The run is `1 … 199`, and gains row 0. | The same. A restart with marks would serve both, but would repeat the run after each arrival in an honest source whose times are dates. |
-| a tie without a time moves to the first row, after a start time | The row is unread, and then precedes every time. | The row is inserted there. | It follows the start time only in the first. |
 
 Two more are limited by the 3,000 bytes of a token.
 

@@ -217,6 +217,9 @@ func (w *openedWalk) buildListedPage(list *bookmark.List) (*Page, error) {
 	if list.Reverse != nil && err == nil {
 		*reverseText, err = w.sealReverse(list.Reverse, end.State)
 	}
+	if err == nil {
+		err = w.recordTails(page, end.State)
+	}
 	return page, err
 }
 

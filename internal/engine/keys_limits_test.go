@@ -253,18 +253,16 @@ func (s *modelSource) forgetLeadingRows(order api.Order) {
 }
 
 // Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that they end it. It does
-// so once the merge has needed the head of that source, which here takes a page of 2 rows. A change of direction discards that record.
+// so once the merge has needed the head of that source, which here takes a page of 2 rows. A change of direction keeps that record.
 func TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers(t *testing.T) {
 	page := resumeAfterDeletingAllTimes(t, 2, false)
 	require.Equal(t, []string{"a/4", "b/9"}, listRowNames(page.Rows))
-	for name, hasTurned := range map[string]bool{"not recorded": false, "discarded": true} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, `"a/3", "a/4"} does not contain "b/9"`, func(t *testing.T) {
-				pageSize := map[bool]int{false: 1, true: 2}[hasTurned]
-				require.Contains(t, listRowNames(resumeAfterDeletingAllTimes(t, pageSize, hasTurned).Rows), "b/9")
-			})
+	require.Equal(t, []string{"a/2", "a/3", "a/4", "b/9"}, listRowNames(resumeAfterDeletingAllTimes(t, 2, true).Rows))
+	t.Run("not recorded", func(t *testing.T) {
+		knownbug.Run(t, `"a/3", "a/4"} does not contain "b/9"`, func(t *testing.T) {
+			require.Contains(t, listRowNames(resumeAfterDeletingAllTimes(t, 1, false).Rows), "b/9")
 		})
-	}
+	})
 }
 
 func resumeAfterDeletingAllTimes(t *testing.T, pageSize int, hasTurned bool) *Page {
@@ -334,16 +332,47 @@ func TestSecondUnreadableTimeAmongReorderedTies(t *testing.T) {
 
 // After a start time, a tie whose time is left out moves to the first row of its source, and passes for a leading row.
 func TestOmittedTimeAmongReorderedFirstTies(t *testing.T) {
-	runFailingSeed(t, "lost rows", checkRunsOfHiddenTimes, 94019030)
+	synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(94019030)) })
 }
 
 // Rows with a time are repeatedly inserted into a long run of omitted times that ends the source.
 func TestInsertionsAmongOmittedTimesLoseNoRow(t *testing.T) {
-	runFailingSeed(t, "lost rows", checkRunsOfHiddenTimes, 97009995)
+	synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(97009995)) })
 }
 
-// The only row of this source has an unreadable time, and its inexact ranges omit it.
-func TestUnreadableTimeThatRangesOmitFollowsAStartTime(t *testing.T) {
+// Row 1 has the only time that is sent, and a row that ties with it arrives among the others, at each distance from the position.
+func TestTieThatArrivesAmongOmittedTimesHidesNone(t *testing.T) {
+	for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownInexact, query.PushdownNone} {
+		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+			for _, consumedCount := range []int{2, 3, 25} {
+				for _, distance := range []int{1, 4, 15, 30} {
+					runOnFakeClock(t, fmt.Sprint(pushdown, "_", cursorType, consumedCount, distance), func(t *testing.T) {
+						model := newUnreadableTimeSource(60, func(id int) bool { return id > 1 })
+						for index := range model.rows {
+							model.rows[index].second = 1
+						}
+						model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, pushdown
+						model.capabilities.CursorType, model.capabilities.MaxPageSize = cursorType, 10
+						index := consumedCount + distance
+						inserted := model.rows[index]
+						inserted.hidesTime = false
+						model.rows = slices.Delete(model.rows, index, index+1)
+						expected := model.listUnchangedMatchIDs()
+						node := newModelFederation(t, []*modelSource{model}).node
+						var delivered deliveries
+						request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &consumedCount}, 1)
+						model.update(func() { model.rows = slices.Insert(model.rows, index, inserted) })
+						delivered.readPages(t, node, request, maxTestPages)
+						delivered.requireAll(t, expected)
+					})
+				}
+			}
+		}
+	}
+}
+
+// The only row of this source has no time. The source sorts such rows last, which no reply shows, so it counts as the oldest.
+func TestOnlyRowOfANullsLastSourceFollowsAStartTime(t *testing.T) {
 	runFailingSeed(t, "lost rows", checkUnreadableTimes, 97005750)
 }
 

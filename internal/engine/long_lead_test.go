@@ -69,10 +69,11 @@ func TestReplayThroughALongLeadTakesLinearRequests(t *testing.T) {
 func TestFormat3PreviousTokenInsideRowsThatEndBothOrdersSkipsNoRow(t *testing.T) {
 	// The previous_page_token of the page with the rows 8 to 12 in the order "oldest".
 	const storedToken = "A3ql6qwI3p3zr83lWS7zZt4LAI7uoAzOcz1lk2zwueL_2EIaXRoozV5rBAfKr_i4yhHEaL4CkK2bqjy-Ca14uroQ3RYsiRj8QNt0R8FPR0Doso-BGmYEipatFew96A"
-	runWithFixedNulls(t, false, func(t *testing.T, node *Engine, _ api.SearchRequest) {
+	runWithFixedNulls(t, false, func(t *testing.T, node *Engine, request api.SearchRequest) {
 		if strings.HasSuffix(t.Name(), "pushdown_inexact,_cursor_type_0,_oldest") {
-			_, err := search(t, node, api.SearchRequest{PageToken: storedToken})
-			requireSourceFailure(t, err, "a", api.SourceUnsupportedOrder)
+			page := requirePage(t, node, api.SearchRequest{PageToken: storedToken})
+			require.Equal(t, []string{"a/3", "a/4", "a/5", "a/6", "a/7"}, listRowNames(page.Rows))
+			require.Equal(t, requireWalk(t, node, request)[:20], listRowsBefore(t, node, page))
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -94,7 +95,7 @@ func TestChangesBeforeMostRequests(t *testing.T) {
 }
 
 func TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop(t *testing.T) {
-	runFailingSeed(t, "a source without a loop is refused for one", checkChangesBeforeMostRequests, 97004461)
+	synctest.Test(t, func(t *testing.T) { checkChangesBeforeMostRequests(t, newRandom(97004461)) })
 }
 
 func checkChangesBeforeMostRequests(t *testing.T, random *rand.Rand) {

@@ -172,6 +172,34 @@ func (r *walkRun) addPreviousToken(page *Page) (err error) {
 	return err
 }
 
+// recordTails stores in the previous_page_token of page, which ends at end, which sources put their rows without a time last. A turn
+// replaces the positions, and a source that has lost its other rows no longer shows it. A row list describes the token without this.
+func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
+	if page.PreviousPageToken == "" || end.IsBackward || w.token.Plan.Order != api.OrderOldest {
+		return nil
+	}
+	var indexes []int
+	for index := range w.token.Plan.Sources {
+		if !w.token.Plan.Sources[index].HasTail && (w.showsTail(w.token.State, index) || w.showsTail(end, index)) {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) > 0 {
+		page.PreviousPageToken, err = w.engine.keys.RecordTails(w.token, page.PreviousPageToken, indexes)
+	}
+	return err
+}
+
+// showsTail reports whether state has plan.Source.HasTail for the source at index. Leading rows would have set position.TailAbsent.
+func (w *openedWalk) showsTail(state *merge.State, index int) bool {
+	if !state.Sources[index].HasRemainingRows() || w.sources[index] == nil {
+		return false
+	}
+	current := &state.Sources[index].Position
+	startsWithTime := !state.IsRepositioned && current.Tail == position.TailUnknown && current.Key.HasValue()
+	return current.Tail == position.TailPresent || startsWithTime && w.sources[index].capabilities.MaySortNullsLast
+}
+
 // readBackwardPage returns the page that ends where the run starts, in the user's order.
 func (r *walkRun) readBackwardPage() (*Page, error) {
 	page, err := r.readPage(r.token.PageSize)

@@ -137,7 +137,10 @@ func (r *walkRun) readOnlyPage() (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	return page, r.addRowList(page)
+	if err := r.addRowList(page); err != nil {
+		return page, err
+	}
+	return page, r.recordTails(page, r.state)
 }
 
 func (r *walkRun) readForwardPage() (*Page, error) {

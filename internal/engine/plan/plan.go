@@ -64,6 +64,8 @@ type Source struct {
 	MarkerPageSize int
 	// MaxFileBytes is source.FileLimit.MaxBytes as it was on the first page. It is zero if that cannot decide a match, or is unknown.
 	MaxFileBytes int
+	// HasTail is true if the walk knew, before it turned around, that any rows without a time end the order "oldest".
+	HasTail bool
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -198,6 +200,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
 	definition.Connector = planned.PinRequestSettings(definition.Connector)
+	definition.HasTail = planned.HasTail
 	definition.Pushed = filters.pushed
 	definition.Residual = filters.residual
 	definition.GetMatcher = filters.getMatcher

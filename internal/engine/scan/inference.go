@@ -33,6 +33,9 @@ func (r *reader) classifyFirstRows(ctx context.Context, reply *Reply) error {
 		return nil
 	}
 	leadsStream, err := r.leadsStream(ctx, reply, rowCount)
+	if leadsStream && r.stream.tracksRangeLead() && r.position.RowCount == 0 {
+		r.position.Inference.HasConsumedRows = true
+	}
 	switch {
 	case err != nil:
 	case !leadsStream:
@@ -170,18 +173,30 @@ func (r *reader) isLeadEnd(hash uint64) bool {
 
 // adoptUnreadTies sets HasLeadingTies if a row of reply with an unreadable value directly precedes ties in no order, and the stream
 // has consumed no such row. It may be a tie that has passed them. The keys of reply are yet to be assigned.
-func (r *reader) adoptUnreadTies(reply *Reply) {
+func (r *reader) adoptUnreadTies(ctx context.Context, reply *Reply) error {
 	s, current := r.stream, &r.position
-	// Without a declared order of ties, the walk has not turned inside this run.
-	hasReadRunStart := s.tracksInferredRows() || s.HasStartTime && s.rules.IDTrends == 0 && s.KeyRules == source.KeyRulesCurrent
+	hasReadRunStart := s.tracksInferredRows() || s.tracksRangeLead()
 	if !s.HasKey || s.rules.OrdersTies(&current.Proof) || !hasReadRunStart || current.Inference.HasConsumedRows ||
 		!current.Key.HasValue() || current.TieCount == 0 {
-		return
+		return nil
 	}
-	start := slices.IndexFunc(reply.Keys, func(key position.Key) bool { return key.Compare(current.Key) >= 0 })
-	if start > 0 && reply.Keys[start-1] == verify.UnreadableKey {
+	switch start := slices.IndexFunc(reply.Keys, func(key position.Key) bool { return key.Compare(current.Key) >= 0 }); {
+	case start <= 0 || current.Inference.HasLeadingTies:
+	case reply.Keys[start-1] == verify.UnreadableKey:
 		current.Inference.HasLeadingTies = true
+	case reply.Keys[start-1] == position.FirstKey && s.tracksRangeLead() && current.TieCount == current.RowCount:
+		// The first range of the walk had no such row, so one that a range returns now has an omitted value or is new.
+		isOmitted, err := s.probeOmittedRow(ctx, current.Key, reply.Hashes[start-1])
+		current.Inference.HasLeadingTies = !isOmitted
+		return err
 	}
+	return nil
+}
+
+// tracksRangeLead reports whether position.Inference.HasConsumedRows covers the rows without a value that led the range of the
+// start time. Without a declared order of ties, the walk has not turned.
+func (s *Stream) tracksRangeLead() bool {
+	return s.HasStartTime && s.rules.IDTrends == 0 && !s.rules.HasFixedTies && s.KeyRules == source.KeyRulesCurrent
 }
 
 // addLeadingTies gives the key of the position to the rows with an inferred key that directly precede its ties, unless a
@@ -295,12 +310,40 @@ func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
 		if leadsBack, err := r.repeatsTailRow(ctx, reply, index); leadsBack || err != nil {
 			return err
 		}
-		leaveTail(current, key)
-		r.hasStoredReplay = false // It has sought another position.
-		r.closeWindow()
-		return errReplyMoved
+		return r.restartBeforeKey(key)
 	}
 	return nil
+}
+
+// checkAnchorInTail is checkTailPosition for a value that follows the anchor beyond reply, whose tail starts at tailStart. The window
+// may have dropped the anchor before it reaches that value. previous is the key of the row before reply.
+func (r *reader) checkAnchorInTail(ctx context.Context, reply *Reply, previous position.Key, tailStart int) error {
+	current := &r.position
+	if !r.stream.HasKey || current.Key != position.LastKey || current.TieCount == 0 || !current.UnreadKey.HasValue() || tailStart < reply.CountRows() {
+		return nil
+	}
+	anchorIndex := current.Anchor.FindID(reply.Hashes)
+	if anchorIndex < 0 || previous == position.LastKey || slices.ContainsFunc(reply.Keys[anchorIndex:], verify.IsReadableValue) {
+		return nil
+	}
+	for _, key := range reply.Keys[:anchorIndex] {
+		if verify.IsReadableValue(key) {
+			previous = key
+		}
+	}
+	next, err := r.findKeyAfter(ctx, reply, previous, maxProbeRows, verify.IsReadableValue)
+	if err != nil || !next.isFound || next.key.GetSuccessor() != current.UnreadKey {
+		return err
+	}
+	return r.restartBeforeKey(next.key)
+}
+
+// restartBeforeKey makes the reader leave the tail, which a row with key follows. It returns errReplyMoved.
+func (r *reader) restartBeforeKey(key position.Key) error {
+	leaveTail(&r.position, key)
+	r.hasStoredReplay = false // It has sought another position.
+	r.closeWindow()
+	return errReplyMoved
 }
 
 // leaveTail turns the ties of current, which were taken for the tail, into leading ties. A row with nextKey follows them.

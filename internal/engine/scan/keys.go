@@ -70,7 +70,12 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	if err != nil {
 		return err
 	}
-	r.adoptUnreadTies(reply)
+	if err := r.checkAnchorInTail(ctx, reply, previous, tailStart); err != nil {
+		return err
+	}
+	if err := r.adoptUnreadTies(ctx, reply); err != nil {
+		return err
+	}
 	reply.endsWithUnreadableKey = !verify.IsReadableValue(reply.Keys[len(reply.Keys)-1])
 	if index := verify.AssignKeys(&reply.Rows, previous, tailStart); index >= 0 {
 		return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",

@@ -264,6 +264,9 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 	current.Replay = position.Replay{}
 	current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), r.stream.rules.CountOverlapRows(&current.Proof))
 	current.Hint.Stall = stall
+	if r.hasStoredReplay && r.isHintStored && r.retryCount == 0 { // The stored cursor predates the window. A loop recurs in the next read.
+		r.hasLedBack = false
+	}
 	if result.Cut < replyStart+reply.firstRetained { // The matches after the position were not kept.
 		return r.retry()
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -23,7 +22,7 @@ func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch
 		return nil
 	}
 	start := slices.IndexFunc(batch.Matches, func(match position.Match) bool { return batch.Keys[match.Index] == position.LastKey })
-	if start < 0 {
+	if start < 0 || s.readsSharedTail {
 		return nil
 	}
 	if s.isTailIrreversible == nil {
@@ -49,7 +48,7 @@ func (s *Stream) learnSharedLead(ctx context.Context, isAtEitherEnd bool) error 
 	if !s.needsLeadProbe || !isAtEitherEnd {
 		return nil
 	}
-	if err := s.checkTurnInsideTail(ctx); err != nil {
+	if err := s.enterSharedTail(ctx); err != nil || s.readsSharedTail {
 		return err
 	}
 	hasSharedLead, err := s.probeSharedLead(ctx)
@@ -63,19 +62,39 @@ func (s *Stream) learnSharedLead(ctx context.Context, isAtEitherEnd bool) error 
 	return err
 }
 
-// checkTurnInsideTail refuses a backward position whose anchor should lead this order, but follows its rows with a time. Token
-// format 3 offered previous pages among rows that end both orders.
-func (s *Stream) checkTurnInsideTail(ctx context.Context) error {
-	if s.KeyRules == source.KeyRulesCurrent || s.position.Key != position.FirstKey || s.position.TieCount == 0 {
+// enterSharedTail moves a backward position among the rows that should lead this order to its tail, if both orders start with a
+// time. Token format 3 offered previous pages among rows that end both orders.
+func (s *Stream) enterSharedTail(ctx context.Context) error {
+	if s.KeyRules != source.KeyRulesFormat3 || s.position.Key != position.FirstKey {
 		return nil
 	}
-	if hasTime, _, err := s.readTimes(ctx, request{}, 1); !hasTime {
-		return err
+	for _, isReversed := range []bool{false, true} {
+		if hasTime, _, err := s.readTimes(ctx, request{isReversed: isReversed}, 1); !hasTime {
+			return err
+		}
 	}
-	if hasTime, _, err := s.readTimes(ctx, request{isReversed: true}, 1); !hasTime {
-		return err
+	s.readsSharedTail, s.needsLeadProbe = true, false
+	s.position.Key = position.LastKey
+	if !s.position.Estimates.IsRangeLoose {
+		abandonRanges(&s.position)
+		s.ranges = []*keyRange{s.newOpenRange(s.position)}
 	}
-	return source.Errorf(api.SourceUnsupportedOrder, "this previous page lies among rows without a time, which start neither of its time orders; use the page's bookmark")
+	s.ranges[0].position = s.position
+	return nil
+}
+
+// moveSharedTailToStart gives batch, which a stream that readsSharedTail has read, the keys of leading rows. The rows with a time
+// follow the last of them.
+func (s *Stream) moveSharedTailToStart(batch *position.Batch) {
+	batch.Keys = slices.Repeat([]position.Key{position.FirstKey}, batch.CountRows())
+	for _, moved := range []*position.Position{&batch.Start, &batch.End} {
+		moved.Key, moved.UnreadKey = position.FirstKey, position.FirstKey
+	}
+	if batch.End.AtEnd {
+		s.position = position.StartAfter(position.FirstKey, s.Ordering.IsDescending)
+		s.position.RowCount = batch.End.RowCount
+		s.readsSharedTail, s.ranges, batch.End = false, []*keyRange{s.newOpenRange(s.position)}, s.position
+	}
 }
 
 // probeSharedLead reports whether the same rows without a time precede those with one in both orders.

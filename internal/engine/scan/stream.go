@@ -44,6 +44,8 @@ type Stream struct {
 	// needsLeadProbe is true until hasSharedLead is known. isTailIrreversible is nil until it is.
 	needsLeadProbe     bool
 	isTailIrreversible *bool
+	// readsSharedTail is true while a backward stream reads rows that end both orders, and returns them as its leading rows.
+	readsSharedTail bool
 }
 
 // keyRange is the reader of a range, and its batches that the stream has yet to return.
@@ -212,6 +214,9 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	s.position = batch.End
 	s.rowCount += int64(batch.CountRows())
 	s.matchCount += int64(len(batch.Matches))
+	if s.readsSharedTail {
+		s.moveSharedTailToStart(batch)
+	}
 	return batch, nil
 }
 
@@ -266,6 +271,9 @@ func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange
 		return err
 	}
 	s.getTail = nil
+	if tail == position.TailAmbiguous && s.HasTail {
+		tail = position.TailPresent
+	}
 	s.position.Tail = tail
 	if tail == position.TailAmbiguous && s.startsAtKey { // Otherwise every row of a source without times would follow each start time.
 		s.position.Tail = position.TailAbsent

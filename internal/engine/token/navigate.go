@@ -23,13 +23,21 @@ func (t *Token) Reposition(order api.Order) (*Token, error) {
 	if t.State.IsRepositioned {
 		return &repositioned, nil
 	}
-	minimalWidth, _, maxSlotWidth := worstSizing.measure(repositioned.Plan)
-	usage, width := repositioned.GetUsage(), globalWidth-8*usualGlobalBytes+minimalWidth+maxSlotWidth
-	usage.PositionBytes = (width + 7) / 8
-	if width > usage.getFreeWidth() {
-		return nil, &BudgetError{Usage: usage, Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
+	if err := repositioned.checkRepositionedSize(); err != nil {
+		return nil, err
 	}
 	return &repositioned, nil
+}
+
+// checkRepositionedSize returns a *BudgetError if some state of the repositioned plan of t might not fit.
+func (t *Token) checkRepositionedSize() error {
+	minimalWidth, _, maxSlotWidth := worstSizing.measure(t.Plan)
+	usage, width := t.GetUsage(), globalWidth-8*usualGlobalBytes+minimalWidth+maxSlotWidth
+	usage.PositionBytes = (width + 7) / 8
+	if width > usage.getFreeWidth() {
+		return &BudgetError{Usage: usage, Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
+	}
+	return nil
 }
 
 // Rewind returns t before the first row of the user's order, without the sources that it has dropped.

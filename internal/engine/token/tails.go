@@ -1,0 +1,28 @@
+package token
+
+import "slices"
+
+// RecordTails returns text, a token of the walk of t, with plan.Source.HasTail set for the sources at indexes. It returns text itself if
+// that has an earlier format, or if some later token might not fit.
+func (r *KeyRing) RecordTails(t *Token, text string, indexes []int) (string, error) {
+	payload := r.OpenPayload(t, text)
+	if payload == nil {
+		return text, nil
+	}
+	recorded := *t
+	var err error
+	if recorded.Plan, err = decodePlan(t.encodedPlan, t.Plan.IsFormat1); err != nil {
+		return "", err
+	}
+	for _, index := range indexes {
+		recorded.Plan.Sources[index].HasTail = true
+	}
+	recorded.EncodePlan()
+	recorded.Plan = t.Plan.Reposition(t.Plan.Order)
+	_, state := cutSection(payload)
+	payload = slices.Concat(appendSection(nil, recorded.encodedPlan), state)
+	if fits := len(payload) <= maxPayloadSize && recorded.checkRepositionedSize() == nil; !fits {
+		return text, nil
+	}
+	return r.encrypt(t.selectVersion(), payload)
+}

@@ -201,11 +201,11 @@ func (c *connector) DescribeScope() string {
 		folders += " and its subfolders"
 	}
 	if len(c.options.ExcludeFolders) > 0 {
-		folders += ", except " + strings.Join(c.options.ExcludeFolders, ", ") + ","
+		folders += ", except " + strings.Join(slices.Sorted(slices.Values(c.options.ExcludeFolders)), ", ") + ","
 	}
 	var owners []string
 	if len(c.mailboxes.listed) > 0 {
-		owners = append(owners, fmt.Sprintf("%d listed mailboxes", len(c.mailboxes.listed)))
+		owners = append(owners, fmt.Sprintf("%d listed mailboxes (list %08x)", len(c.mailboxes.listed), hashMailboxes(c.mailboxes.listed)))
 	}
 	if c.options.MailboxesPrefix != "" {
 		owners = append(owners, "the mailboxes under "+c.options.MailboxesPrefix)

@@ -26,6 +26,14 @@ type mailbox struct {
 	key uint64
 }
 
+// hashMailboxes identifies a set of mailboxes without naming them.
+func hashMailboxes(mailboxes []mailbox) (hash uint32) {
+	for _, current := range mailboxes {
+		hash += uint32(current.key)
+	}
+	return hash
+}
+
 // buildMailboxes returns the distinct mailboxes in the order of their keys.
 func buildMailboxes(names []string) ([]mailbox, error) {
 	mailboxes := make([]mailbox, len(names))

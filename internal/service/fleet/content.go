@@ -71,8 +71,9 @@ type contentBody struct {
 	err      error
 }
 
+// Read passes an empty read of the owner on, since that restarts the timeout of its caller.
 func (b *contentBody) Read(buffer []byte) (int, error) {
-	for len(b.hop.chunk) == 0 && b.err == nil {
+	if len(b.hop.chunk) == 0 && b.err == nil {
 		if b.hop.hasEnded {
 			return 0, io.EOF
 		}

@@ -27,14 +27,15 @@ func (b *downloadBody) Close() error {
 // OpenContent opens the content of a row under p. The timeout bounds the opening, and ctx the reads of the body.
 func OpenContent(ctx context.Context, p *Policy, call Call, reader source.RecordReader, id string) (*source.Content, error) {
 	call.Class = ClassDownload
-	content, err := p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) { return reader.OpenContent(ctx, id) })
+	open := func(ctx context.Context) (*source.Content, error) { return reader.OpenContent(ctx, id) }
+	content, err := p.executeDownload(ctx, call, open)
 	if err == nil && content.Resume != nil {
-		content.Body = p.newResumableBody(ctx, call, content)
+		content.Body = p.newResumableBody(ctx, call, content, open)
 	}
 	return content, err
 }
 
-func (p *Policy) executeDownload(ctx context.Context, call Call, open func(context.Context) (*source.Content, error)) (*source.Content, error) {
+func (p *Policy) executeDownload(ctx context.Context, call Call, open openFunc) (*source.Content, error) {
 	opened, err := Execute(ctx, p, call, func(attemptContext context.Context) (openedContent, error) {
 		bodyContext, cancel := context.WithCancel(context.WithoutCancel(attemptContext))
 		detach := context.AfterFunc(attemptContext, cancel)

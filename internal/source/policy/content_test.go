@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -123,6 +124,100 @@ func TestResumableDownloadsShareOneSlotWithPages(t *testing.T) {
 		}
 		downloads.Wait()
 	})
+}
+
+// suspendAfterTwoBytes returns the body of a download that has given the only slot of p to a page.
+func suspendAfterTwoBytes(t *testing.T, reader source.RecordReader) (p *Policy, body io.ReadCloser, releasePage func()) {
+	p = newPolicy(config.Source{Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 1}}, 1)
+	content, err := OpenContent(t.Context(), p, Call{}, reader, "1")
+	require.NoError(t, err)
+	_, err = io.ReadFull(content.Body, make([]byte, 2))
+	require.NoError(t, err)
+	releasePage, err = p.Acquire(t.Context(), Call{})
+	require.NoError(t, err)
+	return p, content.Body, releasePage
+}
+
+func TestSuspendedDownloadPassesAQueueOfSlowPages(t *testing.T) {
+	for _, pageDuration := range []time.Duration{4600 * time.Millisecond, 45 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			p, body, releasePage := suspendAfterTwoBytes(t, &rangeReader{t: t, text: "abcdef"})
+			var pages sync.WaitGroup
+			defer pages.Wait()
+			defer body.Close()
+			for range 10 {
+				pages.Go(func() {
+					release, err := p.Acquire(t.Context(), Call{Sequence: 1})
+					if assert.NoError(t, err) {
+						time.Sleep(pageDuration)
+						release()
+					}
+				})
+			}
+			time.AfterFunc(pageDuration, releasePage)
+			startTime := time.Now()
+			for length := 0; length == 0; {
+				readTime := time.Now()
+				var err error
+				length, err = body.Read(make([]byte, 1))
+				require.NoError(t, err)
+				assert.LessOrEqual(t, time.Since(readTime), 10*time.Second, "the duration of one read")
+			}
+			assert.LessOrEqual(t, time.Since(startTime), 5*time.Second+pageDuration)
+		})
+	}
+}
+
+func TestDownloadThatIsClosedWhileItWaitsKeepsNoSlot(t *testing.T) {
+	for _, isResumed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			reader := &rangeReader{t: t, text: "abcdef"}
+			p, body, releasePage := suspendAfterTwoBytes(t, reader)
+			releasePage = sync.OnceFunc(releasePage)
+			_, err := body.Read(make([]byte, 1))
+			require.NoError(t, err)
+			if isResumed {
+				releasePage()
+				synctest.Wait()
+			}
+			require.NoError(t, body.Close())
+			releasePage()
+			next, err := OpenContent(t.Context(), p, Call{}, reader, "1")
+			require.NoError(t, err)
+			require.NoError(t, next.Body.Close())
+		})
+	}
+}
+
+// rangeRefusingReader announces byte ranges, and serves none.
+type rangeRefusingReader struct{ *rangeReader }
+
+func (r rangeRefusingReader) OpenContent(ctx context.Context, id string) (*source.Content, error) {
+	content, err := r.rangeReader.OpenContent(ctx, id)
+	content.Resume = func(context.Context, int64) (io.ReadCloser, error) {
+		return nil, source.Errorf(api.SourceChanged, "the ETag differs")
+	}
+	return content, err
+}
+
+func TestDownloadWhoseRangeIsRefusedContinuesOnlyAfterTheSameBytes(t *testing.T) {
+	for laterText, expectedRest := range map[string]string{"abcdef": "cdef", "aBcdef": "", "abcdefg": ""} {
+		synctest.Test(t, func(t *testing.T) {
+			reader := rangeRefusingReader{&rangeReader{t: t, text: "abcdef"}}
+			_, body, releasePage := suspendAfterTwoBytes(t, reader)
+			reader.text = laterText
+			releasePage()
+			rest, err := io.ReadAll(body)
+			assert.Equal(t, expectedRest, string(rest))
+			if expectedRest == "" {
+				assert.True(t, hasCode(err, api.SourceChanged), "%v", err)
+			} else {
+				require.NoError(t, err)
+			}
+			require.NoError(t, body.Close())
+			assert.Zero(t, reader.activeCount.Load(), "requests in flight")
+		})
+	}
 }
 
 // The source offers no byte ranges.

@@ -142,6 +142,7 @@ func (q *queue) acquire(ctx context.Context, call *Call, offerTime time.Time) (g
 		return q.wait(ctx, call, urgencyExtraSlot, offerTime)
 	}
 	if call.IsResumption {
+		defer time.AfterFunc(maxResumptionDelay, q.prioritizeResumption).Stop()
 		return q.wait(ctx, call, urgencyResumption, offerTime)
 	}
 	if call.Needed != nil {

@@ -1,61 +1,137 @@
 package policy
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"hash"
 	"io"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
+
+const (
+	// maxResumptionDelay is the wait after which a suspended download takes the next free slot.
+	maxResumptionDelay = 5 * time.Second
+	// emptyReadInterval separates the empty reads of a download that waits for its slot. The reader's timeout therefore does not
+	// count that wait as silence of the source.
+	emptyReadInterval = 10 * time.Second
+)
+
+type openFunc func(context.Context) (*source.Content, error)
 
 // resumableBody is a download that gives the only slot to a waiting page, and goes on with a new request at its next read.
 type resumableBody struct {
 	queue     *queue
 	byteCount int64
-	reopen    func(offset int64) (*source.Content, error)
+	reopen    func(offset int64, prefixDigest []byte) resumption
+	// cancel ends a call of reopen.
+	cancel context.CancelFunc
 
 	// lock holds a value while the following fields are in use.
 	lock chan struct{}
 	// body is nil while the download is suspended, and after err is set.
 	body   io.ReadCloser
 	offset int64
-	err    error
+	// prefixHash covers the bytes before offset.
+	prefixHash hash.Hash
+	// pending receives the result of reopen. It is nil unless that result is awaited.
+	pending chan resumption
+	err     error
 }
 
-func (p *Policy) newResumableBody(ctx context.Context, call Call, content *source.Content) *resumableBody {
+// resumption is the result of resumableBody.reopen.
+type resumption struct {
+	rest *source.Content
+	err  error
+	// isRestart is true if the source refused the range. Such a download keeps its slot, since repeated restarts may never end.
+	isRestart bool
+}
+
+func (p *Policy) newResumableBody(ctx context.Context, call Call, content *source.Content, open openFunc) *resumableBody {
 	call.IsResumption, call.IsLocal = true, true
-	b := &resumableBody{queue: p.queue, byteCount: content.ByteCount, lock: make(chan struct{}, 1), body: content.Body}
-	b.reopen = func(offset int64) (*source.Content, error) {
-		return p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) {
+	b := &resumableBody{queue: p.queue, byteCount: content.ByteCount, lock: make(chan struct{}, 1), body: content.Body, prefixHash: sha256.New()}
+	ctx, b.cancel = context.WithCancel(ctx)
+	b.reopen = func(offset int64, prefixDigest []byte) resumption {
+		rest, err := p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) {
 			body, err := content.Resume(ctx, offset)
 			return &source.Content{Body: body, IsRequestInFlight: true}, err
 		})
+		isRestart := hasCode(err, api.SourceChanged) || hasCode(err, api.SourceInvalidResponse)
+		if isRestart {
+			rest, err = p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) {
+				return b.restartDownload(ctx, open, offset, prefixDigest)
+			})
+		}
+		return resumption{rest, err, isRestart}
 	}
 	p.queue.updateDownloads(b, 0)
 	return b
 }
 
+// restartDownload opens the original again and reads up to offset. It fails unless those bytes are the ones that were delivered.
+func (b *resumableBody) restartDownload(ctx context.Context, open openFunc, offset int64, prefixDigest []byte) (*source.Content, error) {
+	content, err := open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = source.Errorf(api.SourceChanged, "the original was replaced after %d of its bytes were read", offset)
+	if content.ByteCount == b.byteCount {
+		prefixHash := sha256.New()
+		if _, readErr := io.CopyN(prefixHash, content.Body, offset); readErr != nil {
+			err = source.Errorf(api.SourceInvalidResponse, "the transfer of the original was cut")
+		} else if bytes.Equal(prefixHash.Sum(nil), prefixDigest) {
+			return content, nil
+		}
+	}
+	_ = content.Body.Close() // err is the cause.
+	return nil, err
+}
+
 func (b *resumableBody) Read(buffer []byte) (int, error) {
 	b.lock <- struct{}{}
 	defer func() { <-b.lock }()
-	switch {
-	case b.err != nil:
-		return 0, b.err
-	case b.body == nil && b.offset == b.byteCount:
-		return 0, io.EOF
-	case b.body == nil:
-		rest, err := b.reopen(b.offset)
-		if err != nil {
-			b.err = err
-			b.queue.updateDownloads(nil, -1)
-			return 0, err
+	if b.body == nil && b.err == nil {
+		if b.offset == b.byteCount {
+			return 0, io.EOF
 		}
-		b.body = rest.Body
-		b.queue.updateDownloads(b, -1)
+		b.waitForResumption()
+	}
+	if b.body == nil {
+		return 0, b.err
 	}
 	length, err := b.body.Read(buffer)
 	b.offset += int64(length)
+	b.prefixHash.Write(buffer[:length])
 	return length, err
+}
+
+// waitForResumption sets body or err, unless emptyReadInterval passes first.
+func (b *resumableBody) waitForResumption() {
+	if b.pending == nil {
+		pending, offset, prefixDigest := make(chan resumption, 1), b.offset, b.prefixHash.Sum(nil)
+		b.pending = pending
+		go func() { pending <- b.reopen(offset, prefixDigest) }()
+	}
+	select {
+	case resumed := <-b.pending:
+		b.finishResumption(resumed)
+	case <-time.After(emptyReadInterval):
+	}
+}
+
+func (b *resumableBody) finishResumption(resumed resumption) {
+	b.pending, b.err = nil, resumed.err
+	var suspendable *resumableBody
+	if resumed.err == nil {
+		b.body = resumed.rest.Body
+		if !resumed.isRestart {
+			suspendable = b
+		}
+	}
+	b.queue.updateDownloads(suspendable, -1)
 }
 
 func (b *resumableBody) suspend() {
@@ -71,12 +147,17 @@ func (b *resumableBody) suspend() {
 func (b *resumableBody) Close() (err error) {
 	b.lock <- struct{}{}
 	defer func() { <-b.lock }()
+	defer b.cancel()
+	if b.pending != nil {
+		b.cancel()
+		b.finishResumption(<-b.pending)
+	}
 	if b.body != nil {
 		err = b.body.Close()
 	} else if b.err == nil {
 		b.queue.updateDownloads(nil, -1)
 	}
-	b.body, b.reopen, b.err = nil, nil, io.ErrClosedPipe
+	b.body, b.err = nil, io.ErrClosedPipe
 	return err
 }
 
@@ -98,5 +179,15 @@ func (q *queue) suspendDownload() {
 	if q.suspendable != nil && q.slotCount == 1 {
 		go q.suspendable.suspend()
 		q.suspendable = nil
+	}
+}
+
+// prioritizeResumption gives the next turn to the download that is waiting to continue.
+func (q *queue) prioritizeResumption() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.waiters[ClassDownload][urgencyResumption].Len() > 0 {
+		q.skipCounts[ClassDownload] = maxSkipCount
+		q.dispatch(time.Now())
 	}
 }

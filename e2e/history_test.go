@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/history"
+	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 )
 
 func TestNoPromiseBreaksOnSixtyLiveSourcesWhileNodesFail(t *testing.T) {
@@ -24,8 +25,12 @@ func TestNoPromiseBreaksOnSixtyLiveSourcesWhileNodesFail(t *testing.T) {
 	require.NoError(t, checkResult.Write(&summary))
 	t.Log(summary.String())
 	assert.Empty(t, checkResult.Violations)
-	assert.Empty(t, checkResult.FailedSources[api.SourceUnreachable], "a failed owner is not a failed source")
-	assert.Empty(t, checkResult.FailedSources[api.SourceInvalidResponse])
+	// No source has a fault, but a busy machine can delay one. The oracle has checked the lost positions.
+	for code, names := range checkResult.FailedSources {
+		isDelay := code == api.SourceTimeout || code == api.SourceRateLimited
+		assert.True(t, isDelay || oracle.IsLostPosition(code), "sources without a fault are named with %s: %v", code, names)
+	}
+	assert.LessOrEqual(t, checkResult.OverloadedCount, checkResult.ResumeCount/10, "refusals with overloaded")
 	for name, count := range map[string]int{
 		"replays": checkResult.ReplayCount, "ends": checkResult.EndCount, "order comparisons": checkResult.OrderComparisonCount,
 		"pages after a node failed": checkResult.RetriedCount, "pages after a change": checkResult.ResumeAfterChangeCount,

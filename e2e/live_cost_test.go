@@ -109,7 +109,7 @@ func TestCursorThatLeadsBackAmongSixtySourcesRepeatsNoRow(t *testing.T) {
 	for index, rowCount := range []int{5, 30, 700} {
 		t.Run(fmt.Sprint(rowCount, " rows"), func(t *testing.T) {
 			walk, source := *bookmark, c.Sources[index]
-			walk.t = t
+			walk.t, walk.faultySources = t, []string{source.Name}
 			require.NoError(t, source.Admin.SetFaults(t.Context(), admin.Fault{Kind: admin.FaultStepBack, Count: rowCount}))
 			defer source.Admin.SetFaults(t.Context()) //nolint:errcheck // Only a failed subtest leaves the fault set.
 			for !walk.isAtEnd {

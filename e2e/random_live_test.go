@@ -72,6 +72,7 @@ func walkChangingSources(t *testing.T, c *testCluster, sources []*changingSource
 		if walk.allowIncomplete = len(sources) > 1 && random.IntN(20) == 0; walk.allowIncomplete {
 			t.Logf("row offset %d, %s: outage", walk.state.RowOffset, source.settings.Name)
 			hadOutage[source.settings.Name] = true
+			walk.faultySources = append(walk.faultySources, source.settings.Name)
 			require.NoError(t, source.SetFaults(admin.Fault{Kind: admin.FaultMalformedBody}))
 		}
 		restartedSources := walk.restartSources

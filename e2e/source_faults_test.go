@@ -39,6 +39,7 @@ func runFaultCases(t *testing.T, cases []faultCase, test func(*testing.T, faultC
 			walk.fetchPages(3)
 			source := c.Sources[index+1].Admin
 			require.NoError(t, source.SetFaults(t.Context(), testCase.fault))
+			walk.faultySources = []string{testCase.name}
 			test(t, testCase, walk, source)
 		})
 	}
@@ -152,6 +153,7 @@ func TestIncompleteWalkKeepsThePositionOfASourceThatIsDown(t *testing.T) {
 	}
 	require.NoError(t, c.Sources[1].Kill())
 	for _, walk := range walks {
+		walk.faultySources = []string{c.Sources[1].Name}
 		page := walk.fetchPage().Page
 		for require.NotNil(t, page); page.StopReason != api.StopUnavailable; require.NotNil(t, page) {
 			page = walk.fetchPage().Page

@@ -32,6 +32,8 @@ type walker struct {
 	allowIncomplete bool
 	// restartSources goes into the next request.
 	restartSources []string
+	// faultySources names the sources into which the test has injected a fault so far.
+	faultySources []string
 
 	token          string
 	state          oracle.State
@@ -83,6 +85,7 @@ func (w *walker) checkReply(request *api.SearchRequest, reply *apiclient.Reply) 
 	require.Empty(w.t, reply.Failure)
 	next, violation := w.search.CheckReply(w.state, request, reply)
 	require.Nil(w.t, violation, "%v", violation)
+	w.requireCause(reply)
 	if page := reply.Page; page != nil {
 		w.token, w.state, w.isAtEnd = page.NextPageToken, next, page.NextPageToken == ""
 		w.stopReasons[page.StopReason]++
@@ -94,6 +97,20 @@ func (w *walker) checkReply(request *api.SearchRequest, reply *apiclient.Reply) 
 		require.Less(w.t, w.pageCount, maxPageCount)
 	}
 	return reply
+}
+
+// requireCause rejects overloaded, since no test of a walker fills a node's memory, and a failure that the test has not caused.
+// The oracle has checked the lost positions of sources that change.
+func (w *walker) requireCause(reply *apiclient.Reply) {
+	w.t.Helper()
+	if reply.Problem != nil {
+		require.NotEqual(w.t, api.CodeOverloaded, reply.Problem.Code, reply.Problem.Detail)
+	}
+	for _, failure := range reply.ListFailures() {
+		if reply.LastVersion == 0 || !oracle.IsLostPosition(failure.Code) {
+			require.Contains(w.t, w.faultySources, failure.Source, "a source without a fault is named: %+v", failure)
+		}
+	}
 }
 
 // fetchPages fetches pageCount pages, or all that remain. None may be refused.

@@ -200,7 +200,7 @@ func (c *checker) hasCause(e *exchange, failure api.SourceFailure) bool {
 	switch {
 	case named == nil:
 		return false
-	case named.hasOutage(e.interval, failure.Code), failure.Code == api.SourceTimeout && named.hasHungRequest(e.interval):
+	case named.hasOutage(e.interval, failure.Code), failure.Code == api.SourceTimeout && named.hasHungRequest(e.interval, failure.Detail):
 		return true
 	case failure.Code == api.SourceChanged && e.search.lacksKey(named): // An anchor that still exists must be found.
 		return named.hasDeletedRows(c.getWalkStartTick(e), e.lastTick) || named.hasChangedRows(e.firstTick, e.lastTick)

@@ -6,10 +6,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
@@ -109,12 +112,23 @@ func (s *source) hasOutage(period interval, code api.SourceCode) bool {
 }
 
 // hasHungRequest reports whether a hung request explains a timeout in period. A page that starts after the end of such a request
-// must wait for at least as long as that is past. The faults must have ended.
-func (s *source) hasHungRequest(period interval) bool {
+// must wait for at least as long as that is past, and only a short timeout is explained then. The faults must have ended.
+func (s *source) hasHungRequest(period interval, detail string) bool {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	period.start = period.start.Add(-period.end.Sub(period.start))
+	if silence, err := time.ParseDuration(detail[strings.LastIndex(detail, " ")+1:]); err != nil || silence < sourceTimeout {
+		period.start = period.start.Add(-period.end.Sub(period.start))
+	}
 	return slices.ContainsFunc(s.hungRequests, period.overlaps)
+}
+
+func TestEndedHangExplainsOnlyAShortTimeout(t *testing.T) {
+	now := time.Now()
+	hung := &source{hungRequests: []interval{{now.Add(-sourceTimeout), now}}}
+	page := interval{now.Add(time.Second), now.Add(time.Second + sourceTimeout)}
+	assert.True(t, hung.hasHungRequest(page, "the source was silent for 1.1s"))
+	assert.False(t, hung.hasHungRequest(page, "the source was silent for "+sourceTimeout.String()))
+	assert.False(t, hung.hasHungRequest(interval{page.start, page.start.Add(133 * time.Millisecond)}, "the source was silent for 133ms"))
 }
 
 // drawSource fixes the role of a source by its index, so that every seed has each role, and draws the rest.

@@ -54,6 +54,8 @@ func measureRequestRate(t *testing.T, mock *mockSource, nodes []*process, userCo
 	startCount := mock.requestCount.Load()
 	disturb()
 	rate := float64(mock.requestCount.Load()-startCount) / time.Since(startTime).Seconds()
+	servedCount := pageCount.Load()
+	waitUntil(t, "the fleet has served another second of its quota", func() bool { return pageCount.Load() >= servedCount+quotaRequestsPerSecond })
 	isStopped.Store(true)
 	users.Wait()
 	assert.GreaterOrEqual(t, float64(pageCount.Load()), 0.9*float64(mock.requestCount.Load()-startCount), "pages served")

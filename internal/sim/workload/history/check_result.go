@@ -22,6 +22,8 @@ type CheckResult struct {
 	ResumeCount, RetriedCount int
 	// NamedFailureCount counts the refused and incomplete pages that name a source.
 	NamedFailureCount int
+	// OverloadedCount counts the refusals with overloaded.
+	OverloadedCount int
 	// FailedSources lists, for each code, the sources that were named with it.
 	FailedSources map[api.SourceCode][]string
 	// ChangeCount counts the changes of sources, and ResumeAfterChangeCount the pages of walks that outlasted one.
@@ -42,6 +44,9 @@ func (r *CheckResult) countEvidence(line *entry, next oracle.State) {
 		if !slices.Contains(r.FailedSources[failure.Code], failure.Source) {
 			r.FailedSources[failure.Code] = append(r.FailedSources[failure.Code], failure.Source)
 		}
+	}
+	if problem := line.Reply.Problem; problem != nil && problem.Code == api.CodeOverloaded {
+		r.OverloadedCount++
 	}
 	if page == nil {
 		return

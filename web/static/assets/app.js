@@ -52,7 +52,7 @@ class App {
   #count = new SearchCount(streamLines, () => this.#renderCount());
   #timeline = new TimelineView({
     onGoTo: (days) => this.#goTo(days),
-    onToggleCount: () => this.#count.toggle(),
+    onToggleCount: () => void this.#count.toggle().then(() => this.#signIn.handleProblem(this.#count.problem)),
   });
   #form = new SearchForm({
     onSubmit: () => this.#search(),
@@ -85,6 +85,8 @@ class App {
   #copyIndex = new CopyIndex();
   /** The walk that the form, #walk and #copyIndex belong to. */
   #walkId = 0;
+  /** True if #count was kept from the walk before the current one. */
+  #hasInheritedCount = false;
   /** @type {Screen | undefined} The screen that #finishScreen ran for last. */
   #finishedScreen;
 
@@ -96,7 +98,9 @@ class App {
       sourcePanel: this.#sourcePanel,
       bookmarkMenu: this.#bookmarkMenu,
     });
-    getElement("search-again", HTMLElement).onclick = () => this.#search(this.#walk.request);
+    getElement("search-again", HTMLElement).onclick = () => this.#repeatSearch();
+    window.addEventListener("pagehide", () => (document.body.hidden = this.#session?.auth_mode === "oidc"));
+    window.addEventListener("pageshow", () => document.body.hidden && void this.#revalidateSession());
     this.#signIn.restorePosition();
     this.#pager.restoreFromAddress();
     void this.#loadCatalog();
@@ -122,6 +126,24 @@ class App {
       this.#signIn.handleProblem(this.#catalogProblem);
     }
     this.#updateHighlighter();
+  }
+
+  /** Shows a page from the back/forward cache only to the user who left it, who may have signed out since. */
+  async #revalidateSession() {
+    const session = await fetchSession().catch(getProblem);
+    if ("user_id" in session && session.user_id === this.#session?.user_id) document.body.hidden = false;
+    else location.reload();
+  }
+
+  /**
+   * Starts the search of the current walk again. The form may hold other text, or none while the search is unknown.
+   * @param {Partial<Api.SearchRequest>} [overrides]
+   */
+  async #repeatSearch(overrides) {
+    const { screen, walkId } = this.#pager;
+    if (!this.#walk.request)
+      await this.#walk.load({ page_token: screen?.lastPage?.page_token ?? screen?.initialRequest.page_token });
+    if (this.#walk.request && walkId === this.#pager.walkId) this.#search({ ...this.#walk.request, ...overrides });
   }
 
   /** @param {Partial<Api.SearchRequest>} [overrides] */
@@ -182,6 +204,7 @@ class App {
     this.#walk.reset(request);
     // Going to a date moves within the search that was counted.
     if (!request.start_time) this.#count.reset();
+    this.#hasInheritedCount = this.#count.status !== "idle";
     this.#highlighter = new Highlighter([], []);
     this.#copyIndex = new CopyIndex();
   }
@@ -198,6 +221,8 @@ class App {
     const { request = {} } = this.#walk;
     if (!this.#form.isEdited && request.query !== this.#pager.screen?.initialRequest.query)
       this.#form.setRequest(request);
+    // Going to a date selects the sources anew, and the configuration or the user's grants may have changed.
+    if (this.#hasInheritedCount && !this.#count.coversSources(this.#walk.searchedNames)) this.#count.reset();
     this.#updateHighlighter();
   }
 
@@ -243,15 +268,15 @@ class App {
       pass_over: () => screen?.passOverFailures(),
       drop: () => screen?.dropSources(sourceNames),
       restart: () => this.#pager.restartSources(sourceNames),
-      search_only: () => this.#search({ sources: sourceNames }),
+      search_only: () => this.#repeatSearch({ sources: sourceNames }),
       search_without: () =>
-        this.#search({
+        this.#repeatSearch({
           sources: selected.filter((name) => !sourceNames.includes(name)),
           start_time: screen?.initialRequest.start_time,
         }),
       search_from: () =>
         this.#pager.open(convertStartToRange(screen?.initialRequest ?? {}, screen?.problem, this.#sources)),
-      first_page: () => this.#search(this.#walk.request),
+      first_page: () => this.#repeatSearch(),
       sign_in: () => this.#signIn.start(),
     };
     handlers[kind]();

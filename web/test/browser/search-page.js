@@ -7,8 +7,9 @@ import { Demo, getProgramPath } from "./demo.js";
 /** Bounds a wait for something that never happens. No test depends on how long a step takes. */
 const TIMEOUT_MILLISECONDS = 60_000;
 
-export function launchBrowser() {
-  return chromium.launch({ executablePath: getProgramPath("CHROMIUM") });
+/** @param {import("playwright-core").LaunchOptions} [launchOptions] */
+export function launchBrowser(launchOptions) {
+  return chromium.launch({ executablePath: getProgramPath("CHROMIUM"), ...launchOptions });
 }
 
 /**
@@ -25,11 +26,12 @@ export function setUpSuite(federation) {
 /**
  * Starts a browser for the tests of one file, and returns the function that opens a page in it.
  * @param {() => string} getDefaultUrl
+ * @param {import("playwright-core").LaunchOptions} [launchOptions]
  */
-export function setUpBrowser(getDefaultUrl) {
+export function setUpBrowser(getDefaultUrl, launchOptions) {
   /** @type {import("playwright-core").Browser} */
   let browser;
-  before(async () => (browser = await launchBrowser()));
+  before(async () => (browser = await launchBrowser(launchOptions)));
   after(() => browser?.close());
 
   /**

@@ -115,6 +115,35 @@ test("a session that expires during an export is renewed in another tab", async 
   assert.equal(JSON.parse((await user.saveFile("Save the list of copies")).text).message_id, "memo@north.example");
 });
 
+test("Recount after the session has expired leads to the sign-in and back", async (context) => {
+  const user = await signIn(context, "investigator");
+  await user.search("kickback");
+  await user.waitForText("2 rows in total");
+  await expireSession(user);
+  await Promise.all([user.page.waitForRequest(/auth\/callback/), user.clickButton("Recount")]);
+  await user.waitForText("2 rows in total");
+});
+
+test("a page from the back/forward cache shows its rows only to the user who left it", async (context) => {
+  const user = await signIn(context, "investigator");
+  // Playwright disables that cache, so the test dispatches its events.
+  const dispatchTransition = (/** @type {string} */ type) =>
+    user.page.evaluate((name) => window.dispatchEvent(new PageTransitionEvent(name, { persisted: true })), type);
+  await user.search("kickback");
+  await user.waitForText("2 rows in total");
+  await dispatchTransition("pagehide");
+  assert.equal(await user.rows.isVisible(), false);
+  await dispatchTransition("pageshow");
+  await user.rows.waitFor();
+
+  await dispatchTransition("pagehide");
+  await expireSession(user);
+  await fetch(`${CONTROL_URL}/users/colleague`);
+  await dispatchTransition("pageshow");
+  await user.waitForText("No access");
+  assert.equal(await user.rows.count(), 0);
+});
+
 test("a colleague with fewer grants sees no row of a bookmark until the other sources are dropped", async (context) => {
   const user = await signIn(context, "investigator");
   await user.search("doc0*");

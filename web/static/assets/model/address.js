@@ -13,6 +13,7 @@
  * @typedef {Api.SearchRequest & ViewState} Position Everything that an address restores.
  */
 
+const HISTORY_RETRY_MILLISECONDS = 250;
 const DIGEST = /^\d+-[\da-f]{16}$/;
 const OFFSET_RANGE = /^(-?\d+)_(-?\d+)$/;
 /** A truncated value of these parameters looks valid, so it counts only if another parameter follows. */
@@ -82,6 +83,8 @@ export function parseFragment(fragment) {
 export class Address {
   #history;
   #location;
+  /** @type {{isPush: boolean, entryKey: string, timer: ReturnType<typeof setTimeout>} | undefined} */
+  #ignoredUpdate;
 
   /** @param {{history: History, location: Location}} window */
   constructor({ history, location }) {
@@ -98,15 +101,37 @@ export class Address {
 
   /** @param {Position} position */
   pushPosition(position) {
-    this.#history.pushState(...this.#buildEntry(position));
+    this.#updateHistory(position, true);
   }
 
   /** @param {Position} position */
   replacePosition(position) {
-    // Browsers limit the rate of history updates, and a scan reports the same position with every response.
-    const isSameWalk = position.walkId === this.#history.state?.walkId;
-    if (position.page_token && isSameWalk && formatFragment(position) === this.#location.hash) return;
-    this.#history.replaceState(...this.#buildEntry(position));
+    this.#updateHistory(position, false);
+  }
+
+  /**
+   * Chromium ignores the history updates above 200 in 10 s, which a held key can cause. The last such update is retried
+   * until it takes effect, or the user moves to another entry.
+   * @param {Position} position
+   * @param {boolean} isPush
+   */
+  #updateHistory(position, isPush) {
+    const [entryKey, expectedKey] = [this.#getEntryKey(), `${position.walkId}${formatFragment(position)}`];
+    const ignoredUpdate = this.#ignoredUpdate;
+    clearTimeout(ignoredUpdate?.timer);
+    this.#ignoredUpdate = undefined;
+    // A scan reports the same position with every response.
+    if (!isPush && position.page_token && entryKey === expectedKey) return;
+    isPush ||= ignoredUpdate?.entryKey === entryKey && ignoredUpdate.isPush;
+    this.#history[isPush ? "pushState" : "replaceState"](...this.#buildEntry(position));
+    if (entryKey === expectedKey || this.#getEntryKey() !== entryKey) return;
+    const retryUpdate = () => this.#getEntryKey() === entryKey && this.#updateHistory(position, isPush);
+    this.#ignoredUpdate = { isPush, entryKey, timer: setTimeout(retryUpdate, HISTORY_RETRY_MILLISECONDS) };
+  }
+
+  /** Identifies the current history entry. */
+  #getEntryKey() {
+    return `${this.#history.state?.walkId}${this.#location.hash}`;
   }
 
   /**

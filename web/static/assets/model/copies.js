@@ -1,4 +1,5 @@
 import { getRowNumber } from "./format.js";
+import { assignFieldRoles, BODY_FIELDS } from "./row-summary.js";
 import { hashValue } from "./sha256.js";
 
 /** Copies must also agree in these fields, so that a reused Message-ID never hides another message. */
@@ -12,6 +13,18 @@ export function getMessageId({ fields: { message_id } }) {
   return typeof message_id === "string" ? message_id.replace(/^[\s<>]+|[\s<>]+$/g, "") : "";
 }
 
+/**
+ * Lists the values in which the copies of row must agree. If row has none of BODY_FIELDS, any field may hold its text.
+ * @param {Api.Row} row
+ */
+function listContentValues(row) {
+  const names = Object.keys(row.fields).sort();
+  const bodyNames = names.filter((name) => BODY_FIELDS.includes(name.toLowerCase()));
+  const { title = "", author = "" } = assignFieldRoles(row);
+  const comparedNames = [...CONTENT_FIELDS, title, author, ...(bodyNames.length > 0 ? bodyNames : names)];
+  return comparedNames.map((name) => row.fields[name]);
+}
+
 /** @type {WeakMap<Api.Row, string>} */
 const copyKeys = new WeakMap();
 
@@ -21,8 +34,7 @@ const copyKeys = new WeakMap();
  */
 function getCopyKey(row) {
   const messageId = getMessageId(row);
-  const key =
-    copyKeys.get(row) ?? (messageId && hashValue([messageId, CONTENT_FIELDS.map((name) => row.fields[name])]));
+  const key = copyKeys.get(row) ?? (messageId && hashValue([messageId, listContentValues(row)]));
   copyKeys.set(row, key);
   return key;
 }

@@ -1,6 +1,11 @@
 const NUMBER_FORMAT = new Intl.NumberFormat("en-US");
 const LIST_FORMAT = new Intl.ListFormat("en-GB");
 const DATE_TIME = /^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(?::\d\d(?:[.,]\d+)?)? ?(?:Z|UTC|GMT|([+-]\d\d):?(\d\d)?)?$/i;
+const MAIL_TIME =
+  /^(?:\w{3}, *)?(\d\d?) ([a-z]{3}) (\d{4}) (\d\d:\d\d)(?::\d\d)? (?:GMT|UTC?|([+-]\d{4}))(?: \([^)]*\))?$/i;
+/** Seconds or milliseconds since 1970, as the Go function record.ParseTimeValue accepts them. */
+const UNIX_TIME = /^([1-9]\d{8,9})(?:\d{3}|\.\d+)?$/;
+const MONTH_NAMES = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 const MAX_TIME_LENGTH = 32;
 const MAX_LISTED_NAMES = 3;
 
@@ -48,17 +53,36 @@ export function formatRowRange(rowOffset, rowCount, totalCount) {
 }
 
 /**
+ * Returns an RFC 5322 time or a Unix time in a form that DATE_TIME matches, and any other text unchanged.
+ * @param {string} text
+ */
+function convertToIsoTime(text) {
+  const seconds = UNIX_TIME.exec(text)?.[1];
+  if (seconds) return new Date(1000 * Number(seconds)).toISOString();
+  const [, day = "", monthName = "", year, clock, offset = ""] = MAIL_TIME.exec(text) ?? [];
+  const month = MONTH_NAMES.indexOf(monthName.toLowerCase()) + 1;
+  return month > 0 ? `${year}-${String(month).padStart(2, "0")}-${day.padStart(2, "0")} ${clock}${offset}` : text;
+}
+
+/**
  * Returns a date with a time of day as "2024-03-01 08:00" in UTC, the zone of the query language's dates,
  * followed by zoneSuffix. Any other string or number, such as a date alone, is returned as the source wrote it.
+ * An array gives its earliest time, by which the server sorts and counts the row.
  * @param {unknown} value
  * @param {string} zoneSuffix
  * @returns {string}
  */
 export function formatTime(value, zoneSuffix = "") {
-  if (Array.isArray(value)) return formatTime(value[0], zoneSuffix);
+  if (Array.isArray(value)) {
+    const texts = value.map((element) => formatTime(element, zoneSuffix));
+    return texts.filter((text) => /^[1-9]\d{3}-\d\d-\d\d(?: |$)/.test(text)).sort()[0] ?? texts[0] ?? "";
+  }
   if (typeof value !== "string" && typeof value !== "number") return "";
-  const [, date, clock, offsetHours = "+00", offsetMinutes = "00"] = DATE_TIME.exec(String(value)) ?? [];
-  const time = date && new Date(`${date}T${clock}${offsetHours}:${offsetMinutes}`).toJSON();
+  const [, date, clock, offsetHours = "+00", offsetMinutes = "00"] =
+    DATE_TIME.exec(convertToIsoTime(String(value))) ?? [];
+  // Date turns February 30 and 24:00 into a later day. The server cannot read them.
+  const isValid = new Date(`${date}T${clock}Z`).toJSON()?.startsWith(`${date}T${clock}`);
+  const time = isValid && new Date(`${date}T${clock}${offsetHours}:${offsetMinutes}`).toJSON();
   return time ? time.slice(0, 16).replace("T", " ") + zoneSuffix : String(value).slice(0, MAX_TIME_LENGTH);
 }
 

@@ -5,6 +5,7 @@ const QUOTED_TEXT = new RegExp(
   [QUOTES, "«»"].map((quotes) => String.raw`[${quotes}](?:[^${quotes}\\]|\\.)*[${quotes}]`).join("|"),
   "gs",
 );
+const QUOTED_TEXT_OR_LINE_BREAK = new RegExp(String.raw`${QUOTED_TEXT.source}|[\t-\r\x85\u2028\u2029]`, "gs");
 const DATE = String.raw`\d{4}-\d\d-\d\d`;
 const RANGE = new RegExp(String.raw`(?: time>=(${DATE}))?(?: time<=(${DATE}))?$`);
 
@@ -21,6 +22,23 @@ const RANGE = new RegExp(String.raw`(?: time>=(${DATE}))?(?: time<=(${DATE}))?$`
  */
 export function hasOpenQuote(text) {
   return QUOTE.test(text.replace(QUOTED_TEXT, ""));
+}
+
+/**
+ * Replaces each tab within quotes, and the spaces around it, by one space. The query box holds a pasted line break as a tab,
+ * which a keyword field would compare literally.
+ * @param {string} text
+ */
+export function unwrapQuotedText(text) {
+  return text.replace(QUOTED_TEXT, (quoted) => quoted.replace(/[ \t]+/g, (gap) => (gap.includes("\t") ? " " : gap)));
+}
+
+/**
+ * Replaces each tab or line break outside quotes by a space.
+ * @param {string} query
+ */
+export function replaceUnquotedLineBreaks(query) {
+  return query.replace(QUOTED_TEXT_OR_LINE_BREAK, (match) => (match.length === 1 ? " " : match));
 }
 
 /**

@@ -3,7 +3,7 @@ import { formatTime } from "./format.js";
 // Sources name their fields freely. For each role, the first of these names that a row has is used.
 const TITLE_FIELDS = ["subject", "title", "summary", "short_description", "name", "filename", "path"];
 const AUTHOR_FIELDS = ["from", "sender", "author", "reporter", "custodian", "owner", "assignee", "user"];
-const BODY_FIELDS = ["text", "body", "description", "content", "message"];
+export const BODY_FIELDS = ["text", "body", "description", "content", "message"];
 
 /** The list searches a value in chunks of this many UTF-16 units, and stops at the first that has a match. */
 const CHUNK_LENGTH = 20_000;

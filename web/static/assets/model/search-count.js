@@ -113,14 +113,22 @@ export class SearchCount {
     this.#onChange();
   }
 
-  /** Pauses a running count, continues a paused one to its end, and repeats any other from its start. */
-  toggle() {
+  /**
+   * Reports whether the count so far covers exactly sourceNames.
+   * @param {string[]} sourceNames
+   */
+  coversSources(sourceNames) {
+    return String(Object.keys(this.counts?.counts_by_source ?? {}).sort()) === String(sourceNames.toSorted());
+  }
+
+  /** Pauses a running count, continues a paused one to its end, and repeats any other. Resolves when the count stops. */
+  async toggle() {
     if (this.status === "done" || this.status === "failed") {
       this.#token = this.#searchToken;
       this.counts = undefined;
     }
     if (this.status === "running") this.pause();
-    else if (this.status !== "idle") void this.#run(Infinity);
+    else if (this.status !== "idle") await this.#run(Infinity);
   }
 
   /** Returns the total, a remark on it, and the label of the button that calls toggle. Each may be "". */

@@ -1,4 +1,4 @@
-import { composeQuery, splitQuery } from "./query-text.js";
+import { composeQuery, replaceUnquotedLineBreaks, splitQuery } from "./query-text.js";
 
 /**
  * @typedef {object} Scope
@@ -36,5 +36,5 @@ export function recoverRequest({ query, order, sources }) {
   const isRestricted = sources.some(({ status }) => status === "not_selected");
   const selected = sources.filter(({ status }) => !UNSELECTED_STATUSES.has(status)).map(({ source }) => source);
   // In a token's query a line break is a space, even between addresses, where a new query would read it as a comma.
-  return { query: query.replace(/[\t-\r\x85\u2028\u2029]/g, " "), order, sources: isRestricted ? selected : undefined };
+  return { query: replaceUnquotedLineBreaks(query), order, sources: isRestricted ? selected : undefined };
 }

@@ -7,6 +7,8 @@ export class WalkDescription {
   request;
   /** @type {Api.Term[]} */
   terms = [];
+  /** @type {string[]} The sources that the walk searches, according to the last explanation. */
+  searchedNames = [];
   /** True if the last request failed. */
   hasFailed = false;
 
@@ -48,6 +50,7 @@ export class WalkDescription {
     const recovered = recoverRequest(result);
     this.request = { ...(this.request ?? recovered), query: recovered.query };
     this.terms = result.terms;
+    this.searchedNames = result.sources.filter(({ searched }) => searched).map(({ source }) => source);
     this.#onLoad();
   }
 }

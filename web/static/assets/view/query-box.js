@@ -4,19 +4,6 @@ import { createElement, createMarkedText, getElement, selectOption } from "./dom
 
 /** @typedef {import("../model/completion.js").Suggestion} Suggestion */
 
-/**
- * Inserts pasted line breaks as tabs, which mean the same in a query. The input would turn them into spaces, and so
- * join a list of addresses by AND.
- * @param {InputEvent} event
- */
-function preserveLineBreaks(event) {
-  const text = event.data ?? event.dataTransfer?.getData("text/plain") ?? "";
-  if (!/[\r\n]/.test(text.trimEnd())) return;
-  event.preventDefault();
-  // Unlike setRangeText, this command can be undone.
-  document.execCommand("insertText", false, text.replace(/\r\n?|\n/g, "\t"));
-}
-
 /** The query input: a combobox that completes field names, and the error under it. */
 export class QueryBox {
   #input = getElement("query", HTMLInputElement);
@@ -25,12 +12,14 @@ export class QueryBox {
   /** @type {Suggestion[]} */
   #suggestions = [];
   #activeIndex = -1;
+  /** @type {string | undefined} The text up to the end of the last paste, if the input has removed a line break there. */
+  #textBeforeLineBreak;
   #getFields;
 
   /** @param {() => import("../model/catalog.js").Field[]} getFields */
   constructor(getFields) {
     this.#getFields = getFields;
-    this.#input.addEventListener("beforeinput", preserveLineBreaks);
+    this.#input.addEventListener("beforeinput", (event) => this.#preserveLineBreaks(event));
     this.#input.addEventListener("input", () => this.#suggest(false));
     this.#input.addEventListener("keydown", (event) => this.#handleKey(event));
     for (const type of ["blur", "click"]) this.#input.addEventListener(type, () => this.closeSuggestions());
@@ -43,7 +32,8 @@ export class QueryBox {
   }
 
   set text(text) {
-    this.#input.value = text;
+    // The input would remove line breaks, and so join the words around them.
+    this.#input.value = text.replace(/[\r\n]/g, " ");
   }
 
   focus() {
@@ -71,6 +61,23 @@ export class QueryBox {
   clearError() {
     this.#error.replaceChildren();
     this.#input.ariaInvalid = null;
+  }
+
+  /**
+   * Inserts pasted line breaks as tabs, which mean the same in a query. The input would turn them into spaces, and so
+   * join a list of addresses by AND. The line break that ends a single line is inserted only if another paste follows it.
+   * @param {InputEvent} event
+   */
+  #preserveLineBreaks(event) {
+    const precedingText = this.text.slice(0, this.#input.selectionStart ?? undefined);
+    const isNextLine = event.inputType === "insertFromPaste" && precedingText === this.#textBeforeLineBreak;
+    const text = (isNextLine ? "\n" : "") + (event.data ?? event.dataTransfer?.getData("text/plain") ?? "");
+    const trimmedText = text.replace(/[\r\n]+$/, "");
+    this.#textBeforeLineBreak = trimmedText === text ? undefined : precedingText + trimmedText;
+    if (!/[\r\n]/.test(text.trimEnd())) return;
+    event.preventDefault();
+    // Unlike setRangeText, this command can be undone.
+    document.execCommand("insertText", false, text.replace(/\r\n?|\n/g, "\t"));
   }
 
   /** @param {boolean} allowEmptyPrefix */

@@ -1,5 +1,5 @@
 import { listFields } from "../model/catalog.js";
-import { locateError } from "../model/query-text.js";
+import { locateError, unwrapQuotedText } from "../model/query-text.js";
 import { buildFormValues, buildRequest } from "../model/search-request.js";
 import { DateRange } from "./date-range.js";
 import { getElement } from "./dom.js";
@@ -53,7 +53,7 @@ export class SearchForm {
 
   getRequest() {
     return buildRequest({
-      text: this.#queryBox.text,
+      text: unwrapQuotedText(this.#queryBox.text),
       ...this.#dateRange.days,
       sources: this.#sourcePicker.selection,
       order: /** @type {Api.Order} */ (this.#orderSelect.value),

@@ -325,3 +325,18 @@ func TestExportWithoutRowsResumesWhileItsScanAdvances(t *testing.T) {
 		})
 	}
 }
+
+func TestBackwardIterationFailsInTheMiddleOfAnInterleave(t *testing.T) {
+	for order, expectsError := range map[api.Order]bool{api.OrderInterleave: true, api.OrderOldest: false} {
+		handler := apitest.NewHandler(0)
+		routes := http.NewServeMux()
+		routes.Handle("/", handler)
+		routes.Handle("/v1/explain", replyText(http.StatusOK, "", `{"order":"`+string(order)+`"}`))
+		handler.Intercept(apitest.Reply(api.PageInfo{StopReason: api.StopPageFull, RowOffset: 50, PageToken: "a", NextPageToken: "b"}))
+		var lastErr error
+		for _, err := range newClient(t, routes, client.Options{}).IteratePagesBackward(t.Context(), api.SearchRequest{PageToken: "a"}) {
+			lastErr = err
+		}
+		assert.Equal(t, expectsError, lastErr != nil, "order %s: %v", order, lastErr)
+	}
+}

@@ -49,10 +49,26 @@ func (c *Client) IteratePagesBackward(ctx context.Context, request api.SearchReq
 				yield(nil, fmt.Errorf("the previous page cannot be computed: %s", page.NoPreviousReason))
 				return
 			default:
+				if err := c.verifyFirstPage(ctx, page); err != nil {
+					yield(nil, err)
+				}
 				return
 			}
 		}
 	}
+}
+
+// verifyFirstPage fails if rows precede page, which has neither PreviousPageToken nor NoPreviousReason. That is true of every page
+// of an interleave. In a time order, a RowOffset above 0 only means that earlier rows were deleted.
+func (c *Client) verifyFirstPage(ctx context.Context, page *api.Page) error {
+	if page.RowOffset <= 0 {
+		return nil
+	}
+	explanation, err := c.Explain(ctx, api.ExplainRequest{SearchRequest: api.SearchRequest{PageToken: page.PageToken}})
+	if err == nil && explanation.Order == api.OrderInterleave {
+		return fmt.Errorf("the previous page cannot be computed: order %s only leads forward", explanation.Order)
+	}
+	return err
 }
 
 // IterateRows yields each row of IteratePages.

@@ -8,6 +8,8 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/namepattern"
 	"github.com/fedsearch/fedsearch/internal/cli/terminal"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 // previousTokenFlag differs from --page-token only in the direction in which pages without rows are passed.
@@ -74,7 +77,10 @@ func (f *searchFlags) runSearch(command *cobra.Command, arguments []string) erro
 		command.PrintErrln(terminal.FormatWaterfall(problem.Profile))
 	}
 	if err != nil {
-		return errors.New(terminal.FormatError(err, request.Query) + formatSearchHint(err, request) + formatScanHint(page, isBackward))
+		return errors.New(terminal.FormatError(err, request.Query) + formatSearchHint(err, request, isBackward) + formatScanHint(page, isBackward))
+	}
+	if request.PageToken != "" && f.request.StartTime != "" && !isSameStartTime(f.request.StartTime, page.StartTime) {
+		return fmt.Errorf("the token belongs to a search that does not start at %q; omit --start-time to resume it, or the token to start there", f.request.StartTime)
 	}
 	if !page.Complete {
 		command.PrintErrln("Warning: this page is incomplete." + terminal.FormatFailures(page.UnavailableSources) + formatRestartHint(page.UnavailableSources))
@@ -114,6 +120,13 @@ func removeRepeatedSearch(ctx context.Context, server *client.Client, request *a
 	return nil
 }
 
+// isSameStartTime reports whether actual, the StartTime of a page, lies on the date or within the minute of requested.
+func isSameStartTime(requested, actual string) bool {
+	requestedTime, isRequestedValid := record.ParseTime([]byte(requested))
+	actualTime, isActualValid := record.ParseTime([]byte(actual))
+	return isActualValid && (!isRequestedValid || strings.HasPrefix(actual, requested) || actualTime.Sub(requestedTime).Abs() < time.Minute)
+}
+
 // findNonEmptyPage continues through the pages that only advance a scan or a recovery. With an error it returns
 // the last such page, if there was one. If isProfiled, it returns the first page even if that is empty, since a profile
 // describes one request. The result also has the unverified sources of the pages that were passed.
@@ -137,8 +150,11 @@ func findNonEmptyPage(pages iter.Seq2[*api.Page, error], progress *terminal.Prog
 	return last, nil
 }
 
-func formatSearchHint(err error, request api.SearchRequest) (hint string) {
+func formatSearchHint(err error, request api.SearchRequest, isBackward bool) (hint string) {
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeSourceFailed {
+		if isBackward {
+			return "\nA previous page needs every source. Retry, or add --drop-sources to leave a source out permanently."
+		}
 		hint = formatRestartHint(problem.Sources)
 		if !request.AllowIncomplete {
 			hint += "\nAdd --allow-incomplete to continue with the other sources."

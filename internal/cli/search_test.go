@@ -132,11 +132,11 @@ func TestSearchStartsAtATimeAndGoesBackPastEmptyPages(t *testing.T) {
 		apitest.Reply(api.Page{Rows: handler.Rows, PageInfo: api.PageInfo{StopReason: api.StopEnd, PreviousPageToken: "p1", StartTime: "2024-03-01T00:00:00Z"}}),
 		apitest.Reply(api.PageInfo{StopReason: api.StopScanLimit, NextPageToken: "forward", PreviousPageToken: "p2"}),
 		apitest.Reply(api.PageInfo{StopReason: api.StopRecovering, NextPageToken: "p3"}),
-		apitest.Reply(api.Page{Rows: handler.Rows, PageInfo: api.PageInfo{StopReason: api.StopPageFull, NextPageToken: "n", RowOffset: -2, NoPreviousReason: api.NoPreviousUnorderedTies}}))
+		apitest.Reply(api.Page{Rows: handler.Rows, PageInfo: api.PageInfo{StopReason: api.StopPageFull, NextPageToken: "n", RowOffset: -2, StartTime: "2024-03-01T00:00:00Z", NoPreviousReason: api.NoPreviousUnorderedTies}}))
 	_, stdout, _ := runClientCommand(t, handler, "search", "--order=oldest", "--start-time=2024-03-01", "zebra")
 	assert.Contains(t, stdout, "Rows 1 to 2. Rows count from 2024-03-01T00:00:00Z. End of the results.\nPrevious page: --previous-page-token p1\n")
 	_, stdout, _ = runClientCommand(t, handler, "search", "--start-time=2024-03-01", "--previous-page-token=p1")
-	assert.Contains(t, stdout, "2 rows, starting 2 before the start time.\nNo previous page: a source does not order rows with equal times.\n")
+	assert.Contains(t, stdout, "2 rows, starting 2 before the start time. Rows count from 2024-03-01T00:00:00Z.\nNo previous page: a source does not order rows with equal times.\n")
 	assert.Equal(t, []api.SearchRequest{{Query: "zebra", Order: api.OrderOldest, StartTime: "2024-03-01"}, {PageToken: "p1"}, {PageToken: "p2"}, {PageToken: "p3"}}, handler.ListRequests())
 }
 
@@ -210,4 +210,38 @@ func TestExportAdvisesOnlyWhatCanResolveItsFailure(t *testing.T) {
 		assert.Contains(t, stderr, scenario.expected)
 		assert.NotContains(t, stderr, scenario.unexpected)
 	}
+}
+
+func TestPreviousPageIsNotAdvisedToAllowIncomplete(t *testing.T) {
+	handler := apitest.NewHandler(1)
+	handler.Intercept(apitest.Reply(&api.Problem{Status: 502, Code: api.CodeSourceFailed, Sources: []api.SourceFailure{{Source: "mail", Code: api.SourceChanged}}}))
+	_, _, stderr := runClientCommand(t, handler, "search", "--previous-page-token=a")
+	assert.Contains(t, stderr, "--drop-sources")
+	assert.NotContains(t, stderr, "--allow-incomplete")
+	assert.NotContains(t, stderr, "--restart-sources")
+}
+
+func TestSearchRefusesAStartTimeThatItsTokenLacks(t *testing.T) {
+	for _, scenario := range []struct {
+		flagValue, tokenValue string
+		exitCode              int
+	}{
+		{"2024-03-01", "", exitFailure},
+		{"2024-03-01", "2024-04-01T00:00:00Z", exitFailure},
+		{"2024-03-01T09:00:00Z", "2024-03-01T08:00:00Z", exitFailure},
+		{"2024-03-01", "2024-03-01T23:59:59.999999999Z", exitSuccess},
+		{"2024-03-01T09:00:00+01:00", "2024-03-01T08:00:00Z", exitSuccess},
+	} {
+		handler := apitest.NewHandler(1)
+		handler.Intercept(apitest.Reply(api.PageInfo{StopReason: api.StopEnd, StartTime: scenario.tokenValue}))
+		exitCode, _, _ := runClientCommand(t, handler, "search", "--page-token=a", "--start-time", scenario.flagValue)
+		assert.Equal(t, scenario.exitCode, exitCode, scenario)
+	}
+}
+
+func TestFooterNamesNoStartTimeForArrivals(t *testing.T) {
+	handler := apitest.NewHandler(2)
+	handler.Intercept(apitest.Reply(api.Page{Rows: handler.Rows, PageInfo: api.PageInfo{StopReason: api.StopPageFull, NextPageToken: "n", RowOffset: -2}}))
+	_, stdout, _ := runClientCommand(t, handler, "search", "--previous-page-token=a")
+	assert.Contains(t, stdout, "2 rows, starting 2 before row 1.")
 }

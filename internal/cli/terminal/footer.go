@@ -27,7 +27,11 @@ var descriptionByNoPreviousReason = map[api.NoPreviousReason]string{
 func FormatFooter(page *api.Page) string {
 	footer := "No rows."
 	if rowCount := int64(len(page.Rows)); rowCount > 0 && page.RowOffset < 0 {
-		footer = fmt.Sprintf("\n%s, starting %s before the start time.", english.Plural(len(page.Rows), "row", ""), humanize.Comma(-page.RowOffset))
+		origin := "the start time"
+		if page.StartTime == "" {
+			origin = "row 1"
+		}
+		footer = fmt.Sprintf("\n%s, starting %s before %s.", english.Plural(len(page.Rows), "row", ""), humanize.Comma(-page.RowOffset), origin)
 	} else if rowCount > 0 {
 		footer = fmt.Sprintf("\nRows %s to %s.", humanize.Comma(page.RowOffset+1), humanize.Comma(page.RowOffset+rowCount))
 	}

@@ -172,7 +172,7 @@ class App {
   #buildExportSettings() {
     const { request } = this.#walk;
     if (!request || !this.#session || !this.#pager.screen?.bookmark) return undefined;
-    return { request, sources: this.#sources, operator: { server: location.origin, ...this.#session } };
+    return { request, sources: this.#sources, operator: { server: location.origin } };
   }
 
   #handlePagerChange() {

@@ -125,3 +125,15 @@ test("going to a date counts again if the search has gained a source", async (co
   await user.waitForText("2 sources searched");
   await user.waitForText("400 rows in total");
 });
+
+test("an export can drop a selected source that was retired before its start", async (context) => {
+  await restartDemo(MAIL, TICKETS, CHAT);
+  const user = await openPage(context);
+  await user.submitRequest({ sources: ["mail", "tickets"] });
+  await user.waitForText("400 rows in total");
+  await restartDemo(MAIL, CHAT);
+  await user.startExport("JSON Lines");
+  await user.clickButton("Drop it permanently");
+  const { incomplete_reasons, row_counts } = JSON.parse((await user.saveFile("Save the manifest")).text);
+  assert.deepEqual([incomplete_reasons, row_counts], [["sources left out as dropped: tickets"], { mail: 300 }]);
+});

@@ -144,6 +144,20 @@ test("a page from the back/forward cache shows its rows only to the user who lef
   assert.equal(await user.rows.count(), 0);
 });
 
+test("an export names the user who has signed in through another tab, and can drop a forbidden source", async (context) => {
+  const user = await signIn(context, "investigator");
+  await user.submitRequest({ query: "kickback OR doc0017", sources: ["memos", "postgres"] });
+  await user.waitForText("3 rows in total");
+  await fetch(`${CONTROL_URL}/users/colleague`);
+  const tab = await user.page.context().newPage();
+  await tab.goto(`${NODE_URL}/auth/login`);
+  await tab.locator("#user", { hasText: "colleague" }).waitFor();
+  await user.startExport("JSON Lines");
+  await user.clickButton("Drop it permanently");
+  const { complete, row_counts, run_by } = JSON.parse((await user.saveFile("Save the manifest")).text);
+  assert.deepEqual([complete, row_counts, run_by.length, run_by[0].user], [false, { postgres: 1 }, 1, "colleague"]);
+});
+
 test("a colleague with fewer grants sees no row of a bookmark until the other sources are dropped", async (context) => {
   const user = await signIn(context, "investigator");
   await user.search("doc0*");

@@ -13,6 +13,7 @@ for (const [earlierScope, isComplete] of /** @type {const} */ ([
     /** @type {any} */
     const client = {
       fetchSources: async () => [{ name: "mail", scope: earlierScope }],
+      fetchSession: async () => ({}),
       fetchExplanation: async () => ({ sources }),
       streamLines: async (/** @type {any[]} */ ...parameters) =>
         parameters.at(-1)(JSON.stringify({ end: true, summary: { sources } })),
@@ -37,6 +38,7 @@ for (const hasCheckpoint of [true, false]) {
     /** @type {any} */
     const client = {
       fetchSources: async () => [{ name: "mail", scope }],
+      fetchSession: async () => ({}),
       fetchExplanation: async () => ({ sources }),
       streamLines: async (/** @type {any[]} */ ...parameters) => {
         for (const line of lines) parameters.at(-1)(JSON.stringify(line));

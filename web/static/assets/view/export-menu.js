@@ -1,4 +1,4 @@
-import { fetchExplanation, fetchSources, streamLines } from "../model/client.js";
+import { fetchExplanation, fetchSession, fetchSources, streamLines } from "../model/client.js";
 import { ExportJob } from "../model/export/job.js";
 import { ManifestStore } from "../model/export/manifest-store.js";
 import { describeExport, describeUnsavedManifest } from "../model/export/notice.js";
@@ -121,8 +121,10 @@ export class ExportMenu {
     const settings = this.#getSettings();
     if (!settings) return;
     const format = this.#formatSelect.value === "csv" ? "csv" : "jsonl";
-    const job = new ExportJob({ ...settings, format }, { streamLines, fetchExplanation, fetchSources }, () =>
-      this.render(),
+    const job = new ExportJob(
+      { ...settings, format },
+      { streamLines, fetchExplanation, fetchSession, fetchSources },
+      () => this.render(),
     );
     this.#setJob(job);
     getElement("export", HTMLElement).focus();

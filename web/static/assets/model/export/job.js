@@ -23,9 +23,9 @@ const ROW_PREFIX = '{"row":';
  * @property {Api.SearchRequest} request A query. An export always starts at its first row.
  * @property {"csv" | "jsonl"} format
  * @property {Api.SourceInfo[]} sources The sources that the user may read.
- * @property {Partial<Api.Session> & {server: string}} operator
+ * @property {{server: string}} operator
  *
- * @typedef {Pick<typeof import("../client.js"), "streamLines" | "fetchExplanation" | "fetchSources">} ExportClient
+ * @typedef {Pick<typeof import("../client.js"), "streamLines" | "fetchExplanation" | "fetchSources" | "fetchSession">} ExportClient
  */
 
 /**
@@ -60,6 +60,10 @@ export class ExportJob {
   #initialSources = [];
   /** @type {Map<string, string[]>} */
   #scopesBeforeRestart = new Map();
+  /** @type {string[]} The dropped sources that the user could not read at the start, and that #token therefore lacks. */
+  #omittedNames = [];
+  /** @type {import("./manifest.js").ExportRecord["operators"]} */
+  #operators = [];
   /** @type {CsvEncoder | undefined} */
   #csvEncoder;
   #abortController = new AbortController();
@@ -117,8 +121,31 @@ export class ExportJob {
   }
 
   #buildRequest() {
-    const { drop_sources } = this.#changes;
-    return this.#token ? { page_token: this.#token, ...this.#changes } : { ...this.settings.request, drop_sources };
+    const isIncluded = (/** @type {string} */ name) => !this.#omittedNames.includes(name);
+    const drop_sources = this.#changes.drop_sources.filter(isIncluded);
+    if (this.#token) return { page_token: this.#token, ...this.#changes, drop_sources };
+    return { ...this.settings.request, sources: this.settings.request.sources?.filter(isIncluded), drop_sources };
+  }
+
+  /** The server refuses a query that names a retired or forbidden source, even if drop_sources names it too. */
+  #omitUnreadableSources() {
+    const isUnreadable = (/** @type {string} */ name) => !this.#initialSources.some((info) => info.name === name);
+    this.#omittedNames = [...new Set(this.#changes.drop_sources.filter(isUnreadable))];
+    const detail = "it is no longer configured, or none of your groups grants it";
+    const sources = (this.settings.request.sources ?? [])
+      .filter((name) => isUnreadable(name) && !this.#omittedNames.includes(name))
+      .map((source) => ({ source, code: "forbidden", detail }));
+    if (sources.length > 0) throw new ProblemError({ code: "forbidden", detail, sources });
+  }
+
+  /** Records who reads the next stream. Another user may have signed in through another tab. */
+  async #recordOperator() {
+    const session = await this.#client.fetchSession();
+    const after_row = this.statistics.counts.row_count;
+    if (this.#operators.at(-1)?.after_row === after_row) this.#operators.pop();
+    const previous = this.#operators.at(-1);
+    if (!previous || previous.user_id !== session.user_id)
+      this.#operators.push({ after_row, server: this.settings.operator.server, ...session });
   }
 
   /** Records the scope of each source that the next stream reads from its start. */
@@ -141,7 +168,9 @@ export class ExportJob {
   async #runAttempt(signal) {
     this.#pendingRows = [];
     if (!this.#endLine) {
+      await this.#recordOperator();
       await this.#recordSources();
+      if (!this.#token) this.#omitUnreadableSources();
       await this.#client.streamLines("/v1/export?summary=true", this.#buildRequest(), signal, (line) =>
         this.#readLine(line),
       );
@@ -155,7 +184,13 @@ export class ExportJob {
       settings,
       output,
       statistics,
-      explanations,
+      explanations: [
+        ...explanations.filter(({ source, status }) => status === "no_access" || !this.#omittedNames.includes(source)),
+        ...this.#omittedNames
+          .filter((name) => !explanations.some(({ source, status }) => source === name && status === "no_access"))
+          .map((source) => ({ source, searched: false, status: "dropped", rows_scanned: 0 })),
+      ],
+      operators: this.#operators,
       initialSources: this.#initialSources,
       scopesBeforeRestart: this.#scopesBeforeRestart,
       startTime: this.#startTime,

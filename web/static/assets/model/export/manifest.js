@@ -8,6 +8,7 @@ import { OutputFile } from "./output-file.js";
  * @property {OutputFile} output
  * @property {import("./row-statistics.js").RowStatistics} statistics
  * @property {Date} startTime
+ * @property {(Api.Session & {after_row: number, server: string})[]} operators
  * @property {Api.ExportedSource[]} explanations The sources at the end of the walk.
  * @property {Api.SourceInfo[]} initialSources The sources at its start, or at their last restart.
  * @property {Map<string, string[]>} scopesBeforeRestart By source name.
@@ -140,7 +141,7 @@ export function buildManifest(record) {
     escapes_inner_formulas: settings.format === "csv" || undefined,
     started_at: formatSeconds(record.startTime),
     finished_at: formatSeconds(new Date()),
-    run_by: [{ after_row: 0, ...settings.operator }],
+    run_by: record.operators,
     ...statistics.counts,
     rows_scanned: record.summary?.rows_scanned,
     ...describeSources(record),

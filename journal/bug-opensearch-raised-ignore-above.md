@@ -5,5 +5,5 @@
 - **Cause:** The mapping does not show its past, and the cluster does not index old documents again.
 - **Fix:** A search on a keyword also reads the documents without an indexed value. It stays open for an array: `["a", "kickback"]` and `["a"]` have the same index entries,
   so only reading every document would find it. `_update_by_query` indexes them.
-- **Cost:** A search on a sparse keyword reads most of the index. `fedsearch check` says so, and `trust_ignore_above` avoids it.
+- **Cost:** A search on a sparse keyword reads most of the index, unless the cluster's state shows that no mapping has changed. `fedsearch check` says so.
 - **Test:** `TestKeywordIndexedUnderALowerIgnoreAboveMatches`; `TestArrayElementIndexedUnderALowerIgnoreAboveMatches` is expected to fail

@@ -161,6 +161,7 @@ func TestEverySelectorTakesAListOfNamesAndAddresses(t *testing.T) {
 	for text, expected := range map[string]string{
 		"from=Ann Lee <ann@x.example>; Bob <bob@y.example>": "from:(ann@x.example OR bob@y.example)",
 		"from:~(alice, carol, bob@y.example)":               "from:~(alice OR carol OR bob@y.example)",
+		"from = Priya Anand Sharma <asharma@x.example>":     "from:asharma@x.example",
 		"alice,carol,bob@y.example":                         "alice OR carol OR bob@y.example",
 		"from=alice Dana <dana@x.example>":                  "from:alice dana@x.example",
 	} {

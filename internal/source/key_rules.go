@@ -14,3 +14,10 @@ const (
 // KeyRulesTruncatedTime is KeyRulesCurrent, except that PostgreSQL truncates a text time instead of rounding it. Only a source whose
 // time has query.TraitLenientAtSource gets it.
 const KeyRulesTruncatedTime KeyRules = "truncated_time"
+
+// KeyRulesIndexedKeywords is KeyRulesCurrent, except that OpenSearch omits the documents without an indexed keyword, as it did for token format 4.
+// The turns of an interleave depend on the rows that a source sends, so a stored token needs the same ones.
+const KeyRulesIndexedKeywords KeyRules = "indexed_keywords"
+
+// HasCurrentTieOrder is true for KeyRulesCurrent, and for its variants that only a connector tells apart.
+func (r KeyRules) HasCurrentTieOrder() bool { return r != KeyRulesFormat1 && r != KeyRulesFormat3 }

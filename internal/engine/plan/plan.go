@@ -211,7 +211,21 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	definition.MaxHistoryLength = position.MaxHistoryLength
 	definition.KeepsSourceOrder = p.IsFormat1
 	definition.KeyRules = p.getKeyRules(planned)
+	if definition.KeyRules == source.KeyRulesCurrent && planned.lacksKeywordTrait(definition.Capabilities.Schema) {
+		definition.KeyRules = source.KeyRulesIndexedKeywords
+	}
 	return definition
+}
+
+// lacksKeywordTrait reports whether the walk began before a keyword that it reads had the query.TraitLenientFilter that it has in current.
+func (s *Source) lacksKeywordTrait(current query.Schema) bool {
+	return slices.ContainsFunc(s.Schema, func(pinned query.Field) bool {
+		if pinned.Type != query.Keyword {
+			return false
+		}
+		field, _ := current.Find(pinned.Name)
+		return field.Traits&^pinned.Traits&query.TraitLenientFilter != 0
+	})
 }
 
 // getKeyRules returns the rules under which the position of planned was reached. The releases of formats 2 and 3 applied theirs to every walk.

@@ -22,13 +22,20 @@ type split struct {
 func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjunctionsOnly bool) split {
 	_, hasClassifier := source.As[source.PredicateClassifier](connector)
 	isShared := !hasClassifier || connector.Capabilities().ProgressMarkers // A gateway classifies only range bounds.
+	boundQuery := p.Query
+	// The gateway of an entry without marker_page_size may not know query.PatternSequence.
+	if boundQuery.GetGrammar() > query.Grammar3 && planned.PushesWholeFilter && planned.MarkerPageSize == 0 {
+		if earlier, err := query.Grammar3.Parse(boundQuery.GetText()); err == nil {
+			boundQuery, isShared = earlier, false
+		}
+	}
 	created := split{schema: planned.Schema, conjunctionsOnly: conjunctionsOnly, isWhole: planned.PushesWholeFilter}
 	for _, known := range p.splits {
 		if isShared && known.conjunctionsOnly == conjunctionsOnly && known.isWhole == created.isWhole && slices.Equal(known.schema, created.schema) {
 			return known
 		}
 	}
-	created.pushed = p.Query.Bind(created.schema)
+	created.pushed = boundQuery.Bind(created.schema)
 	if !created.isWhole {
 		created.pushed, created.residual = splitByPushdown(created.pushed, created.schema, connector)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A row without a readable value takes the key of the row before it, which is only a lower bound of the value that the source sorts
@@ -196,7 +195,7 @@ func (r *reader) adoptUnreadTies(ctx context.Context, reply *Reply) error {
 // tracksRangeLead reports whether position.Inference.HasConsumedRows covers the rows without a value that led the range of the
 // start time. Without a declared order of ties, the walk has not turned.
 func (s *Stream) tracksRangeLead() bool {
-	return s.HasStartTime && s.rules.IDTrends == 0 && !s.rules.HasFixedTies && s.KeyRules == source.KeyRulesCurrent
+	return s.HasStartTime && s.rules.IDTrends == 0 && !s.rules.HasFixedTies && s.KeyRules.HasCurrentTieOrder()
 }
 
 // addLeadingTies gives the key of the position to the rows with an inferred key that directly precede its ties, unless a

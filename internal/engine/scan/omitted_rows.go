@@ -61,5 +61,5 @@ func (s *Stream) probeOmittedRow(ctx context.Context, key position.Key, hash uin
 
 // tracksInferredRows reports whether position.Inference.HasConsumedRows covers every row before the position.
 func (s *Stream) tracksInferredRows() bool {
-	return s.StartsAtFirstRow && s.KeyRules == source.KeyRulesCurrent
+	return s.StartsAtFirstRow && s.KeyRules.HasCurrentTieOrder()
 }

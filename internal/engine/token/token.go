@@ -75,11 +75,16 @@ func (t *Token) selectVersion() byte {
 		return maxFormatVersion
 	}
 	for index := range t.Plan.Sources {
-		if slices.ContainsFunc(t.Plan.Sources[index].Schema, query.Field.IsLenientAtSource) {
+		if slices.ContainsFunc(t.Plan.Sources[index].Schema, needsFormat5) {
 			return maxFormatVersion
 		}
 	}
 	return formatVersion
+}
+
+// needsFormat5 is also true for a keyword of OpenSearch, where format 4 implies source.KeyRulesIndexedKeywords.
+func needsFormat5(field query.Field) bool {
+	return field.IsLenientAtSource() || field.Type == query.Keyword && field.Pushdown == query.PushdownInexact && field.Traits&query.TraitLenientFilter != 0
 }
 
 // CanStore reports whether the token of state keeps the cursors of the sources at indexes.

@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/native"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
 // defineStream sets the stream that the request reads, and its start. The source gets the requests that an engine would send it.
@@ -131,11 +132,15 @@ func (x *exchange) count(ctx context.Context) (*api.HitCount, error) {
 	if sample.nextCursor == "" {
 		return &api.HitCount{Count: int64(len(sample.rows)), Exact: true}, nil
 	}
-	if sample.matchCount == 0 { // An estimate of zero would pass for a search without results.
+	mayBeExact := store.IsPushedKeywordFilter(x.definition.Pushed, x.definition.Residual)
+	if sample.matchCount == 0 && !mayBeExact { // An estimate of zero would pass for a search without results.
 		return nil, nil
 	}
 	superset, err := x.countPushed(ctx)
-	if superset == nil {
+	if superset != nil && superset.Exact && mayBeExact {
+		return superset, nil
+	}
+	if superset == nil || sample.matchCount == 0 {
 		return nil, err
 	}
 	return &api.HitCount{Count: int64(math.Round(float64(superset.Count) * float64(sample.matchCount) / float64(sample.scannedRowCount)))}, nil

@@ -76,7 +76,7 @@ func hashSettings(definition *scan.Definition, includesCursors bool) uint64 {
 
 // usesEarlierKeys reports whether the request names the current key rules for a stream that began with a gateway which ignored them.
 func (x *exchange) usesEarlierKeys() bool {
-	return x.request.KeyRules == source.KeyRulesCurrent && isTimeKeyset(&x.codec.definition) &&
+	return x.request.KeyRules.HasCurrentTieOrder() && isTimeKeyset(&x.codec.definition) &&
 		(x.codec.layout.hasEarlierKeys || x.request.getStreamFormat()&earlierKeysFlag != 0)
 }
 

@@ -35,13 +35,13 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 				member.name, member.path, requiredMappingByFieldType[member.fieldType])
 		case m.mayBeMappedLate[member.path]:
 			warn("a search on field %q reads every document that lacks %q, because an index sets \"dynamic\"", member.name, member.path)
-		case c.mayBeUnindexed(m, member.path, member.fieldType):
+		case m.mayBeUnindexed(member.path, member.fieldType):
 			count, err := c.countDocuments(ctx, appendMissingClause(nil, member.path, member.path, true)[0])
 			if err != nil {
 				return append(findings, source.Finding{IsFault: true, Message: err.Error()})
 			}
 			if count > int64(c.capabilities.MaxPageSize) {
-				warn("a search on field %q reads the %d documents that lack %q; set trust_ignore_above if its ignore_above was never raised", member.name, count, member.path)
+				warn("a search on field %q reads the %d documents that lack %q, because its ignore_above may have been lower", member.name, count, member.path)
 			}
 		}
 	}

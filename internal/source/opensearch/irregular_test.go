@@ -113,7 +113,8 @@ func (f fixture) testArrayOfNulls(t *testing.T) {
 }
 
 func (f fixture) testSourceFiltering(t *testing.T) {
-	f.createIndex(t, "filtered", `"invoice": {"type": "keyword"}, "total": {"type": "double"}, "blob": {"type": "object", "enabled": false}`,
+	f.createIndex(t, "filtered", `"id": {"type": "long"}, "twin": {"type": "long"}, "time": {"type": "date"},
+		"invoice": {"type": "keyword"}, "total": {"type": "double"}, "blob": {"type": "object", "enabled": false}`,
 		`{"id": 1, "twin": 1, "invoice": "a.b", "time": "2024-03-01"}`, `{"id": 2, "twin": 1, "invoice": 4711.10, "time": "2024-03-01"}`,
 		`{"id": 3, "total": 12345678901234567.89}`, `{"id": 5, "invoice": ["x", 1.50]}`, `{"id": 6, "invoice": ["1.50",  "\u00e9"]}`)
 	const keys = "index: filtered\nsource_filtering: true\nfields: {invoice: {type: keyword}, total: {type: number}, time: {type: time}}\nid_field: "
@@ -122,7 +123,7 @@ func (f fixture) testSourceFiltering(t *testing.T) {
 	conformance.CheckSearches(t, connector, map[string]string{"invoice:4711.10": "2", "total:12345678901234567.89": "3", "-invoice:1.50": "1 2 3"})
 	conformance.RunOnAnyRows(t, subject)
 	allRows := conformance.ReadRows(t, connector, source.PageRequest{})
-	assert.Equal(t, string(allRows[4].JSON), string(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "invoice:é id:6"))[0].JSON))
+	assert.Equal(t, string(allRows[4].JSON), string(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "invoice:é"))[0].JSON))
 
 	twins := f.newSubject(t, keys+"twin").OpenConnector(t)
 	conformance.RequireFailure(t, twins, conformance.NewRequest(t, twins, "time:2024-03-01"), api.SourceCursorLoop, "unique")

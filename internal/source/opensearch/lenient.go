@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -32,7 +33,11 @@ const (
 	maxFragmentSegments = 20
 	// Above targetFragmentClauses, several words share their clauses. maxFragmentClauses leaves room for the other clauses
 	// within the default of indices.query.bool.max_clause_count, which is 1,024.
-	targetFragmentClauses, maxFragmentClauses = 600, 750
+	targetFragmentClauses, maxFragmentClauses = 300, 750
+	// Up to maxSeparateClauses in all, the words that common terms cover get more selective clauses of their own.
+	maxSeparateClauses = 700
+	// These bound the scans of the term dictionary for first fragments, and for those and splitEvidence.joinedRegexp together.
+	maxStartScans, maxFragmentScans = 26, 32
 )
 
 // fragmentRegexps finds a word that may be split. A text with the word has a term that matches joined, or a term for each of covering.
@@ -41,17 +46,22 @@ type fragmentRegexps struct {
 	joined string
 	// covering has the most selective expression first.
 	covering []string
-	// whole matches a term that starts with the word, if that is not split.
-	whole string
+	// start matches the first fragment. head matches those first fragments that are too short for joined.
+	start, head string
+	// rareLetterCount is the number of letters after the first that none of commonTerms covers.
+	rareLetterCount int
+	// buildEvidence calls buildSplitEvidence.
+	buildEvidence func() *splitEvidence
 }
 
 // buildFragmentRegexps returns nil if an expression would be too long.
-func buildFragmentRegexps(pattern spelling.Pattern, isPrefix bool) *fragmentRegexps {
-	end := fragmentEndRegexp
+func buildFragmentRegexps(word spelling.Word, isPrefix bool) *fragmentRegexps {
+	pattern, end := word.Pattern, fragmentEndRegexp
 	if isPrefix || len(pattern) > maxFragmentSegments {
 		pattern, end = pattern[:min(len(pattern), maxFragmentSegments)], anyRegexp
 	}
-	atoms, indexes := make([]string, len(pattern)), selectCoveredLetters(pattern, end == anyRegexp)
+	atoms := make([]string, len(pattern))
+	indexes, rareLetterCount := selectCoveredLetters(pattern, end == anyRegexp)
 	for index, segment := range pattern {
 		atoms[index] = formatFragmentAtom(segment)
 	}
@@ -60,7 +70,9 @@ func buildFragmentRegexps(pattern spelling.Pattern, isPrefix bool) *fragmentRege
 	}
 	first := slices.Min(indexes)
 	joined := strings.Join(atoms[:first], "") + formatTail(first, "")
-	result := &fragmentRegexps{joined: joinedStartRegexp + joined + end, whole: strings.Join(atoms, "") + end}
+	result := &fragmentRegexps{joined: joinedStartRegexp + joined + end, rareLetterCount: rareLetterCount}
+	result.start, result.head = formatTail(0, end), strings.Join(atoms[:first], "(")+strings.Repeat(")?", max(first-1, 0))
+	result.buildEvidence = func() *splitEvidence { return buildSplitEvidence(word, isPrefix, first, result.head) }
 	for slot, index := range indexes {
 		head := ""
 		for _, atom := range atoms[:index] {
@@ -78,12 +90,12 @@ func buildFragmentRegexps(pattern spelling.Pattern, isPrefix bool) *fragmentRege
 var commonTerms = strings.Fields("a e i al am an as at be by do he if in is it me my no of on or re so to up us we all and are can for has not one our the was you have that will with")
 
 // selectCoveredLetters returns one or more indexes of segments of pattern, the most selective first. Any choice keeps every match.
-func selectCoveredLetters(pattern spelling.Pattern, isOpenEnded bool) []int {
+func selectCoveredLetters(pattern spelling.Pattern, isOpenEnded bool) (indexes []int, rareLetterCount int) {
 	var commonLetters, rareLetters []int
 	var text []byte
 	offsets := make([]int, len(pattern))
 	for index, segment := range pattern {
-		offsets[index], text = len(text), append(text, slices.Min(segment)...)
+		offsets[index], text = len(text), append(text, strings.ToLower(slices.Min(segment))...)
 	}
 	// The first letter alone ends many terms, such as "it's".
 	for index := 1; index < len(pattern); index++ {
@@ -101,11 +113,11 @@ func selectCoveredLetters(pattern spelling.Pattern, isOpenEnded bool) []int {
 			commonLetters = append(commonLetters, index)
 		}
 	}
-	indexes := slices.Concat(rareLetters, commonLetters)
+	indexes = slices.Concat(rareLetters, commonLetters)
 	if len(indexes) == 0 {
-		return []int{0}
+		return []int{0}, 0
 	}
-	return indexes[:min(len(indexes), maxCoveredLetters)]
+	return indexes[:min(len(indexes), maxCoveredLetters)], len(rareLetters)
 }
 
 // formatFragmentAtom returns an expression for each spelling of segment, and for each part of one.
@@ -149,12 +161,36 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 	if len(words) == 0 {
 		return nil, 0
 	}
-	if b.connector.options.TrustWordBoundaries {
-		clauses = append(clauses, buildUnion(words, func(word *fragmentRegexps) string { return word.whole }))
-		return clauses, regexpCount
-	}
 	letterCount := max(targetFragmentClauses/b.lenientWordCount, minCoveredLetters)
-	for chunk := range slices.Chunk(words, 1+(b.lenientWordCount*letterCount-1)/targetFragmentClauses) {
+	words = slices.SortedStableFunc(slices.Values(words), func(left, right *fragmentRegexps) int {
+		return cmp.Or(left.rareLetterCount-right.rareLetterCount, len(left.covering)-len(right.covering))
+	})
+	chunkSize := 1 + (b.lenientWordCount*letterCount-1)/targetFragmentClauses
+	var heads []string
+	clausesByHead, startsByHead := map[string][]object{}, map[string][]string{}
+	for maxCount := maxSeparateClauses * len(words) / b.lenientWordCount; len(words) > 0; words = words[1:] {
+		clause, clauseCount := b.buildSeparateClause(path, words[0], letterCount)
+		if regexpCount+clauseCount+len(heads)+(len(words)+chunkSize-2)/chunkSize*letterCount >= maxCount {
+			break
+		}
+		head := words[0].head
+		if clausesByHead[head] == nil {
+			heads = append(heads, head)
+		}
+		regexpCount += clauseCount
+		clausesByHead[head], startsByHead[head] = append(clausesByHead[head], clause), append(startsByHead[head], words[0].start)
+	}
+	for _, head := range heads {
+		required := []object{buildOr(clausesByHead[head]...)}
+		start := formatAlternation(append(startsByHead[head], joinedStartRegexp+head))
+		if head != "" && b.fragmentScanCount < maxStartScans && len(start) <= maxRegexpLength {
+			b.fragmentScanCount++
+			regexpCount++
+			required = append(required, buildRegexpClauses(path, start)...)
+		}
+		clauses = append(clauses, buildAnd(required))
+	}
+	for chunk := range slices.Chunk(words, chunkSize) {
 		longest := slices.MaxFunc(chunk, func(left, right *fragmentRegexps) int { return len(left.covering) - len(right.covering) })
 		var required []object
 		for slot := range min(letterCount, len(longest.covering)) {
@@ -163,4 +199,20 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 		clauses = append(clauses, buildAnd(required))
 	}
 	return clauses, regexpCount
+}
+
+// buildSeparateClause returns the most selective clause for one word with letterCount covering terms, and the number of its leaves.
+func (b *queryBuilder) buildSeparateClause(path string, word *fragmentRegexps, letterCount int) (clause object, clauseCount int) {
+	required := buildRegexpClauses(path, word.covering[:min(letterCount, len(word.covering))]...)
+	evidence := word.buildEvidence()
+	if evidence != nil && evidence.joinedRegexp != "" {
+		if b.fragmentScanCount++; b.fragmentScanCount > maxFragmentScans {
+			evidence = nil
+		}
+	}
+	if evidence == nil || slices.Contains(b.mapping.pathsWithoutPositions, path) {
+		return buildAnd(required), len(required)
+	}
+	alternatives := evidence.buildClauses(path)
+	return buildAnd(append(required, buildOr(alternatives...))), len(required) + len(alternatives)
 }

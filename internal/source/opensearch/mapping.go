@@ -37,6 +37,7 @@ const (
 type property struct {
 	Type            string          `json:"type"`
 	Analyzer        string          `json:"analyzer"`
+	IndexOptions    string          `json:"index_options"`
 	Normalizer      string          `json:"normalizer"`
 	IgnoreAbove     *int            `json:"ignore_above"`
 	Index           *bool           `json:"index"`
@@ -100,6 +101,10 @@ type mapping struct {
 	nullValues map[[2]string]json.RawMessage
 	// mayBeMappedLate holds the paths that some index may have accepted in documents before it mapped them.
 	mayBeMappedLate map[string]bool
+	// pathsWithoutPositions lists the paths that some index cannot search for a phrase.
+	pathsWithoutPositions []string
+	// isUnchanged is the result of verifyUnchangedMappings.
+	isUnchanged bool
 	// indexNames lists the indexes that had a mapping.
 	indexNames []string
 	// topLevelNames lists the mapped members of a document.
@@ -147,6 +152,11 @@ func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 			return nil, err
 		}
 		loaded, err := c.buildMapping(indexByName)
+		if err == nil {
+			if loaded.isUnchanged, err = c.verifyUnchangedMappings(ctx, loaded); err != nil {
+				return nil, err
+			}
+		}
 		c.mapping.Store(loaded)
 		return loaded, err
 	})
@@ -190,6 +200,9 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 		}
 		m.fieldByPath[member.path] = describeCommonField(indexes, member.path)
 		m.mayBeMappedLate[member.path] = slices.ContainsFunc(indexes, func(index indexDescription) bool { return index.hasDynamicSetting(member.path) })
+		for _, index := range indexes {
+			m.pathsWithoutPositions = append(m.pathsWithoutPositions, index.listPathsWithoutPositions(member.path)...)
+		}
 		if member.fieldType == query.Time {
 			m.dateByPath[member.path] = describeDate(indexes, member.path)
 			for name, index := range indexByName {

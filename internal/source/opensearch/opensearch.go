@@ -56,10 +56,6 @@ type options struct {
 	RegexpQueries bool `yaml:"regexp_queries"`
 	// SourceFiltering has the cluster send only the members of a row, which saves bytes where documents hold much else. See filteringMode.
 	SourceFiltering bool `yaml:"source_filtering"`
-	// TrustIgnoreAbove declares that no document was indexed under a lower ignore_above than the mapping has.
-	TrustIgnoreAbove bool `yaml:"trust_ignore_above"`
-	// TrustWordBoundaries declares that no word is split by a zero-width space.
-	TrustWordBoundaries bool `yaml:"trust_word_boundaries"`
 }
 
 // member is one member of a row, other than its id.
@@ -74,6 +70,7 @@ type connector struct {
 	members      []member
 	capabilities source.Capabilities
 	environment  source.Environment
+	clusterURL   *url.URL
 	indexURL     *url.URL
 	client       *http.Client
 
@@ -99,7 +96,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	case settings.MaxPageSize >= maxResultWindow:
 		return nil, settings.Errorf("max_page_size", "expected at most %d", maxResultWindow-1)
 	}
-	c.indexURL = clusterURL.JoinPath(c.options.Index)
+	c.clusterURL, c.indexURL = clusterURL, clusterURL.JoinPath(c.options.Index)
 	c.members = c.listMembers(settings.Fields)
 	cursorFormat := fmt.Sprintf("opensearch %q %q %q", c.options.Index, c.options.IDField, c.findPath(keyset.TimeField))
 	// What the cluster can match depends on the mapping, which the planner does not know. Every clause is
@@ -158,7 +155,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		return source.Cursor{}, cmp.Or(c.verifyIDType(ctx, mapping), err)
 	}
 	hasRows := false
-	next, err := c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request.Filter, request.NeedsFormat1Rows()), func(row *source.Row) error {
+	next, err := c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request), func(row *source.Row) error {
 		hasRows = true
 		return yield(row)
 	})
@@ -217,7 +214,7 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 	if err != nil {
 		return api.HitCount{}, err
 	}
-	count, err := c.countDocuments(ctx, c.buildQuery(mapping, filter, false))
+	count, err := c.countDocuments(ctx, c.buildQuery(mapping, source.PageRequest{Filter: filter}))
 	return api.HitCount{Count: count, Exact: filter.Kind == query.KindTrue}, err
 }
 

@@ -138,6 +138,10 @@ func TestKeywordAboveIgnoreAboveIsNotPushed(t *testing.T) {
 		{`"mode": "logsdb"`, ``, "owner:annabel*", false},
 	} {
 		connector := openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, "/_cluster/") {
+				writer.WriteHeader(http.StatusForbidden)
+				return
+			}
 			if request.Method == http.MethodGet {
 				assert.Subset(t, strings.Split(request.FormValue("filter_path"), ","), []string{"*.settings.index.mapping.ignore_above", "*.settings.index.mode"})
 				_, _ = fmt.Fprintf(writer, `{"cases": {"settings": {"index": {%s}},

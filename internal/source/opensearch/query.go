@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
@@ -36,10 +37,14 @@ type queryBuilder struct {
 	// fragmentsByRegexp is keyed by fragmentRegexps.joined.
 	fragmentsByRegexp                     map[string]*fragmentRegexps
 	lenientWordCount, fragmentClauseCount int
+	// fragmentScanCount counts the scans of a term dictionary that regexpCount omits.
+	fragmentScanCount int
 	// searchesKeywordWords holds the text paths that are searched in place of a keyword.
 	searchesKeywordWords map[string]bool
 	// rangeClauseCount counts the clauses for numbers and times.
 	rangeClauseCount int
+	// omitsUnindexedKeywords is true for a walk that began before token format 5.
+	omitsUnindexedKeywords bool
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
 }
@@ -62,11 +67,40 @@ func (c *connector) LoadPushdownTest(ctx context.Context) (isPushed func(*query.
 	}, nil
 }
 
-func (c *connector) buildQuery(m *mapping, filter query.Filter, isFormat1 bool) object {
-	if clause := c.newQueryBuilder(m, filter, isFormat1).buildWithUnindexed(filter); clause != nil {
+func (c *connector) buildQuery(m *mapping, request source.PageRequest) object {
+	buildWithBudget := func(fragmentClauseBudget int) object {
+		builder := c.newQueryBuilder(m, request.Filter, request.NeedsFormat1Rows())
+		builder.fragmentClauseCount = maxFragmentClauses - fragmentClauseBudget
+		builder.omitsUnindexedKeywords = request.KeyRules != source.KeyRulesCurrent
+		return builder.buildWithUnindexed(request.Filter)
+	}
+	const maxClauseCount = 1024 // The default of indices.query.bool.max_clause_count.
+	clause := buildWithBudget(maxFragmentClauses)
+	if countLeafClauses(clause) > maxClauseCount {
+		clause = buildWithBudget(0) // Leaves the words to the engine.
+	}
+	if clause != nil {
 		return clause
 	}
 	return object{"match_all": object{}}
+}
+
+func countLeafClauses(clauses ...object) (count int) {
+	for _, clause := range clauses {
+		conditions, isCompound := clause["bool"].(object)
+		if !isCompound {
+			count++
+		}
+		for _, condition := range conditions {
+			switch operands := condition.(type) {
+			case object:
+				count += countLeafClauses(operands)
+			case []object:
+				count += countLeafClauses(operands...)
+			}
+		}
+	}
+	return count
 }
 
 func buildAnd(clauses []object) object {

@@ -55,14 +55,35 @@ func (b *queryBuilder) buildKeywordWordsClause(textPath string, keywords []*quer
 		return nil
 	}
 	b.searchesKeywordWords[textPath] = true
-	phrases := make([]*query.Predicate, len(keywords))
+	terms := make([][]string, len(keywords))
 	for index, keyword := range keywords {
-		phrases[index] = &query.Predicate{Type: query.Text, Operator: query.OpMatch, Value: keyword.Value}
-		if keyword.Operator == query.OpPrefix {
-			phrases[index].Operator = query.OpMatchPrefix
+		// Most rows may have the domain. In a long list, the terms of all addresses are pooled, so it would accept those rows.
+		localPart, domain, isAddress := strings.Cut(keyword.Value, "@")
+		isPrefix := keyword.Operator == query.OpPrefix
+		terms[index] = listKeywordTermRegexps(localPart, isPrefix && !isAddress)
+		if terms[index] == nil || len(keywords) <= maxSeparatePhrases {
+			domainTerms := listKeywordTermRegexps(domain, isPrefix)
+			terms[index] = append(terms[index], domainTerms[:min(len(domainTerms), max(store.MaxWordsPerTerm-len(terms[index]), 0))]...)
 		}
 	}
-	return b.buildTextClause(textPath, phrases)
+	return b.buildTermsClause(textPath, terms, false)
+}
+
+// dottedTermPattern accepts words that the standard analyzer indexes as one term: it does not split at a full stop between letters.
+var dottedTermPattern = regexp.MustCompile(`^[a-zA-Z]+(\.[a-zA-Z]+)+[0-9]*$`)
+
+// listKeywordTermRegexps is listTermRegexps for text, a part of a keyword.
+func listKeywordTermRegexps(text string, isPrefix bool) []string {
+	if pattern, _ := spelling.ExpandKeyword(text); pattern != nil && !isPrefix && dottedTermPattern.MatchString(text) {
+		if expression := casePairPattern.ReplaceAllString(pattern.FormatRegexp(), "$1"); len(expression) <= maxPatternLength {
+			return []string{wordStartRegexp + expression + wordEndRegexp}
+		}
+	}
+	phrase := query.Predicate{Type: query.Text, Operator: query.OpMatch, Value: text}
+	if isPrefix {
+		phrase.Operator = query.OpMatchPrefix
+	}
+	return listTermRegexps(&phrase, nil)
 }
 
 // formatKeywordRegexp returns "" if a match may be missing from an index that lacks the values above ignoreAbove.
@@ -85,9 +106,18 @@ func formatKeywordRegexp(predicate *query.Predicate, ignoreAbove int) string {
 // buildTextClause looks for each word inside the terms. A match query would miss the words that the standard
 // analyzer leaves joined, such as "example" in "example.com" and "zebra" in "zebra's".
 func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicate) object {
+	terms := make([][]string, len(predicates))
+	for index, predicate := range predicates {
+		terms[index] = listTermRegexps(predicate, b.fragmentsByRegexp)
+	}
+	return b.buildTermsClause(path, terms, store.IsAnyLenient(predicates))
+}
+
+// buildTermsClause builds the OR of results of listTermRegexps.
+func (b *queryBuilder) buildTermsClause(path string, alternatives [][]string, isLenient bool) object {
 	var words, phrases [][]string
-	for _, predicate := range predicates {
-		switch expressions := listTermRegexps(predicate, b.fragmentsByRegexp); len(expressions) {
+	for _, expressions := range alternatives {
+		switch len(expressions) {
 		case 0:
 			return nil
 		case 1:
@@ -101,7 +131,7 @@ func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicat
 		lists = slices.AppendSeq(lists[:1], slices.Chunk(phrases, 1))
 	}
 	clauses := buildRegexpClauses(path, longTermRegexp, irregularTermRegexp)
-	if store.IsAnyLenient(predicates) {
+	if isLenient {
 		clauses = append(clauses, buildRegexpClauses(path, invisibleTermRegexp)...)
 	}
 	for _, terms := range lists {
@@ -155,7 +185,7 @@ func listTermRegexps(predicate *query.Predicate, fragmentsByRegexp map[string]*f
 		pattern := casePairPattern.ReplaceAllString(word.Pattern.FormatRegexp(), "$1")
 		if word.Pattern != nil && len(pattern) <= maxPatternLength && !strings.ContainsFunc(word.Canonical, isUnsafeInTerm) {
 			if predicate.IsLenientAtSource {
-				if fragments := buildFragmentRegexps(word.Pattern, isPrefix && index == len(words)-1); fragments != nil {
+				if fragments := buildFragmentRegexps(word, isPrefix && index == len(words)-1); fragments != nil {
 					fragmentsByRegexp[fragments.joined] = fragments
 					expressions = append(expressions, fragments.joined)
 				}

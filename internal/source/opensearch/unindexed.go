@@ -1,11 +1,15 @@
 package opensearch
 
 import (
+	"context"
+	"encoding/json"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
@@ -49,7 +53,7 @@ func (b *queryBuilder) buildWithUnindexed(filter query.Filter) object {
 func (b *queryBuilder) appendUnindexedClause(clauses []object, name string) []object {
 	declared, _ := b.connector.capabilities.Schema.Find(name)
 	path := b.connector.findPath(name)
-	mayBeUnindexed := b.connector.mayBeUnindexed(b.mapping, path, declared.Type)
+	mayBeUnindexed := b.mapping.mayBeMappedLate[path] || !b.omitsUnindexedKeywords && b.mapping.mayBeUnindexed(path, declared.Type)
 	switch field := b.mapping.fieldByPath[path]; {
 	case !b.mapping.isSearchable(path, declared.Type):
 		return clauses
@@ -66,9 +70,9 @@ func (b *queryBuilder) appendUnindexedClause(clauses []object, name string) []ob
 }
 
 // mayBeUnindexed reports whether a document can hold path although an exists query does not find it. A keyword may have had a lower
-// ignore_above, of which the cluster keeps no record.
-func (c *connector) mayBeUnindexed(m *mapping, path string, fieldType query.FieldType) bool {
-	return m.mayBeMappedLate[path] || fieldType == query.Keyword && m.fieldByPath[path].typeName == "keyword" && !c.options.TrustIgnoreAbove
+// ignore_above, unless the mappings never changed.
+func (m *mapping) mayBeUnindexed(path string, fieldType query.FieldType) bool {
+	return m.mayBeMappedLate[path] || fieldType == query.Keyword && m.fieldByPath[path].typeName == "keyword" && !m.isUnchanged
 }
 
 // appendMissingClause appends a clause for the documents that may hold path, and have no value in indexedPath.
@@ -94,4 +98,48 @@ func (d indexDescription) hasDynamicSetting(path string) bool {
 		current = current.Properties[name]
 	}
 	return false
+}
+
+// verifyUnchangedMappings reports whether each index of m, which must be loaded first, still has the mapping with which it was created.
+// It is false if the account may not read the cluster's state, and sends no request if no field depends on the result.
+func (c *connector) verifyUnchangedMappings(ctx context.Context, m *mapping) (bool, error) {
+	if !slices.ContainsFunc(c.members, func(current member) bool {
+		return !m.mayBeMappedLate[current.path] && m.mayBeUnindexed(current.path, current.fieldType)
+	}) {
+		return false, nil
+	}
+	address := c.clusterURL.JoinPath("_cluster/state/metadata", c.options.Index)
+	address.RawQuery = "expand_wildcards=all&filter_path=metadata.indices.*.mapping_version,metadata.indices.*.settings.index.resize"
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), http.NoBody)
+	if err != nil {
+		return false, httpsource.ClassifyTransportError(err)
+	}
+	response, err := c.client.Do(request)
+	if err != nil {
+		return false, httpsource.ClassifyTransportError(err)
+	}
+	defer response.Body.Close()
+	// A temporary failure must not give two nodes different hits.
+	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode > http.StatusNotImplemented {
+		return false, httpsource.ClassifyStatus(response.StatusCode, response.Header)
+	}
+	document, err := httpsource.BufferBody(response, maxDocumentBytes, nil)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return false, err
+	}
+	var state struct {
+		Metadata struct {
+			Indices map[string]struct {
+				MappingVersion int64 `json:"mapping_version"`
+				// A clone, a split or a shrink has the documents of another index.
+				Settings struct {
+					Index struct{ Resize json.RawMessage }
+				}
+			}
+		}
+	}
+	return json.Unmarshal(document, &state) == nil && !slices.ContainsFunc(m.indexNames, func(name string) bool {
+		index := state.Metadata.Indices[name]
+		return index.MappingVersion != 1 || index.Settings.Index.Resize != nil
+	}), nil
 }

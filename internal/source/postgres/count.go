@@ -15,6 +15,9 @@ import (
 // maxExactCount bounds the rows that a count reads.
 const maxExactCount = 100_000
 
+// maxMailboxScanRowCount is the size of the largest table that a count tests for mailboxExpression without an index.
+const maxMailboxScanRowCount = 1_000_000
+
 // sample is the result of the first statement of a count.
 type sample struct {
 	RowCount, MatchCount int64
@@ -60,7 +63,10 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 // buildCountStatements selects the sample and the plan with its estimate, each as JSON.
 func (t *table) buildCountStatements(indexes *indexSet, filter query.Filter) []statement {
 	var s statement
-	condition := t.splitFilter(&s, filter, indexes, false, false)
+	lacksMailboxIndex := t.hasPredicate(filter, func(predicate *query.Predicate) bool {
+		return isLenientKeyword(predicate) && !indexes.mailboxFields[predicate.Field]
+	})
+	condition := t.splitFilter(&s, filter, indexes, lacksMailboxIndex && indexes.estimatedRowCount > maxMailboxScanRowCount, false)
 	from := fmt.Sprintf("FROM %s AS t WHERE %s", t.id.Table, condition.indexed)
 	isCut := "FALSE"
 	if condition.work != "" {
@@ -69,6 +75,18 @@ func (t *table) buildCountStatements(indexes *indexSet, filter query.Filter) []s
 	unparsedConditions := []string{"FALSE"}
 	for _, field := range t.listUnparsedFields(filter) {
 		unparsedConditions = append(unparsedConditions, field.formatUnreadableValue()+" IS NOT NULL")
+	}
+	for _, field := range t.fields {
+		if t.hasPredicate(filter, func(predicate *query.Predicate) bool {
+			return predicate.Field == field.name && isLenientKeyword(predicate)
+		}) {
+			// An expression accepts more than the engine does.
+			isSuperset := "TRUE"
+			if !t.hasPredicate(filter, isSearch) {
+				isSuperset = field.formatAny(func(value string) string { return value + " ~ '" + mailboxExpression + "'" })
+			}
+			unparsedConditions = append(unparsedConditions, fmt.Sprintf("CASE WHEN NOT %s AND %s THEN %s END", isLastColumn, isSuperset, condition.scanned))
+		}
 	}
 	s.text = fmt.Sprintf(`SELECT json_build_object('HasUnparsed', bool_or(%[7]s), 'RowCount', count(*) FILTER (WHERE NOT %[1]s), 'IsCut', bool_or(%[1]s),
 'MatchCount', count(*) FILTER (WHERE CASE WHEN NOT %[1]s THEN %[2]s END)) FROM (SELECT %s, %s AS %[1]s %[5]s LIMIT %d) AS t`,

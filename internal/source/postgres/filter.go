@@ -71,7 +71,7 @@ type filterFormatter struct {
 	regexpCount int
 	// byteCostByField holds the work that the searches written so far do for each byte of a field.
 	byteCostByField map[string]float64
-	// repairCostByField holds the further work for each byte of a text that is repaired.
+	// repairCostByField holds the further work for each byte of a text that is repaired, or of a keyword with mailboxExpression.
 	repairCostByField map[string]float64
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool

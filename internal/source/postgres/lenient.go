@@ -47,7 +47,8 @@ func (f *filterFormatter) formatMailboxSearch(field field, predicates []*query.P
 		}
 	}
 	return field.formatAny(func(value string) string {
-		f.byteCostByField[field.name] += computeByteCost(mailboxExpression) + computeByteCost(expressions...)
+		f.byteCostByField[field.name] += computeByteCost(mailboxExpression)
+		f.repairCostByField[field.name] += computeByteCost(expressions...)
 		condition := f.formatRegexpMatch(value, mailboxExpression)
 		if expressions != nil {
 			condition += " AND " + f.formatRegexpMatch(value, expressions...)

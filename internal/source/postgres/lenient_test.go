@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/source/store"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -52,5 +54,26 @@ func TestPushedAndUnpushedTermsGiveTheSameRows(t *testing.T) {
 			assert.Equal(t, index == 0, opened.indexes.Load().mailboxFields["to"])
 			assert.Equal(t, index == 0, opened.indexes.Load().repairableFields["body"])
 		})
+	}
+}
+
+func TestHitCountOfAFrequentAddressIsExact(t *testing.T) {
+	t.Parallel()
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE mail (id int PRIMARY KEY, sender text);
+		INSERT INTO mail SELECT id, (ARRAY['ann', 'bob'])[id % 2 + 1] || '@north.example' FROM generate_series(1, 6000) AS id;
+		INSERT INTO mail VALUES (6001, 'Joann <joann@north.example>')`)
+	connector := f.newSubject(t, "table: mail\nid_column: id\nfields: {sender: {type: keyword}}").OpenConnector(t)
+	remote := conformance.StartGateway(t, connector).OpenConnector(t)
+	for text, isExact := range map[string]bool{"sender:bob@north.example": true, "sender:ann@north.example": false} {
+		filter := conformance.BindQuery(t, text, connector.Capabilities().Schema)
+		directCount, err := store.CountMatches(t.Context(), connector, filter, filter)
+		require.NoError(t, err)
+		remoteCount, err := remote.(source.Counter).CountRows(t.Context(), filter)
+		require.NoError(t, err)
+		for _, count := range []api.HitCount{directCount, remoteCount} {
+			assert.Equal(t, isExact, count.Exact, text)
+			assert.True(t, !count.Exact || count.Count == 3000, "%s has the count %d", text, count.Count)
+		}
 	}
 }

@@ -87,7 +87,8 @@ func (t *table) hasPredicate(filter query.Filter, test func(*query.Predicate) bo
 	return slices.ContainsFunc(filter.Children, func(child query.Filter) bool { return t.hasPredicate(child, test) })
 }
 
-// formatWork returns the terms that the field adds to splitCondition.work. repairCost applies to a text that is not ASCII.
+// formatWork returns the terms that the field adds to splitCondition.work. repairCost applies to a text that is not ASCII, and to a keyword
+// that may have mailboxExpression, also behind a JSON escape.
 func (f field) formatWork(byteCost, repairCost float64) (terms string) {
 	if !f.isPlain() {
 		terms, byteCost = fmt.Sprintf(" + %d", conversionWork), byteCost+regexpByteCost
@@ -95,7 +96,10 @@ func (f field) formatWork(byteCost, repairCost float64) (terms string) {
 	if byteCost > 0 {
 		terms += fmt.Sprintf(" + coalesce(octet_length(t.%s::text), 0) * %.0f::int8 / 4", f.column.quoteName(), 4*byteCost)
 	}
-	if repairCost > 0 {
+	if repairCost > 0 && f.fieldType == query.Keyword {
+		terms += fmt.Sprintf(` + CASE WHEN t.%s::text COLLATE "C" LIKE ANY (ARRAY['%%>%%', '%%@%%@%%', '%%u00%%']) THEN octet_length(t.%[1]s::text) * %.0f::int8 ELSE 0 END`,
+			f.column.quoteName(), repairCost)
+	} else if repairCost > 0 {
 		terms += fmt.Sprintf(" + coalesce(nullif(octet_length(t.%s::text), length(t.%[1]s::text)), 0) * %.0f::int8", f.column.quoteName(), repairCost)
 	}
 	return terms

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -44,9 +45,36 @@ func CountMatches(ctx context.Context, connector source.Connector, pushed, resid
 		}
 	}
 	counter, canCount := source.As[source.Counter](connector)
-	if !canCount || matchCount == 0 {
+	mayBeExact := IsPushedKeywordFilter(pushed, residual)
+	if !canCount || matchCount == 0 && !mayBeExact {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
 	candidates, err := counter.CountRows(ctx, pushed)
-	return api.HitCount{Count: max(candidates.Count, int64(rowCount)) * int64(matchCount) / int64(rowCount)}, err
+	switch {
+	case err != nil || mayBeExact && candidates.Exact:
+		return candidates, err
+	case matchCount == 0:
+		return api.HitCount{}, errors.ErrUnsupported
+	}
+	return api.HitCount{Count: max(candidates.Count, int64(rowCount)) * int64(matchCount) / int64(rowCount)}, nil
+}
+
+// IsPushedKeywordFilter reports whether each conjunct of residual is also one of pushed, and tests only keywords with IsLenientAtSource.
+// A connector calls the count of such a filter exact only if every counted row matches.
+func IsPushedKeywordFilter(pushed, residual query.Filter) bool {
+	if residual.Kind == query.KindAnd {
+		return !slices.ContainsFunc(residual.Children, func(conjunct query.Filter) bool { return !IsPushedKeywordFilter(pushed, conjunct) })
+	}
+	if pushed.Kind == query.KindAnd {
+		return slices.ContainsFunc(pushed.Children, func(conjunct query.Filter) bool { return IsPushedKeywordFilter(conjunct, residual) })
+	}
+	return !hasOtherPredicate(residual) && slices.Equal(pushed.AppendJSON(nil), residual.AppendJSON(nil))
+}
+
+// hasOtherPredicate reports whether filter has a leaf other than a keyword with IsLenientAtSource that a store can compare.
+func hasOtherPredicate(filter query.Filter) bool {
+	if predicate := filter.Predicate; predicate != nil {
+		return predicate.Type != query.Keyword || !predicate.IsLenientAtSource || predicate.Operator != query.OpEqual
+	}
+	return len(filter.Children) == 0 || slices.ContainsFunc(filter.Children, hasOtherPredicate)
 }

@@ -81,7 +81,12 @@ func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchR
 	if err != nil {
 		return nil, err
 	}
-	return current.search(ctx, request.AllowIncomplete)
+	isBackward := current.token.State.IsBackward
+	page, err := current.search(ctx, request.AllowIncomplete)
+	if isBackward {
+		err = replaceAdvice(err, "a previous page needs every source: retry, or leave the source out by drop_sources")
+	}
+	return page, err
 }
 
 func (w *openedWalk) search(ctx context.Context, allowsIncomplete bool) (*Page, error) {

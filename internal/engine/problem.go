@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,6 +48,14 @@ func newSourceProblem(failures []api.SourceFailure) *api.Problem {
 		advice += "; restart_sources reads a source again from its start"
 	}
 	return newProblemWithSources(api.CodeSourceFailed, failures, advice)
+}
+
+// replaceAdvice returns err with advice in its detail if it is a source_failed problem, and otherwise unchanged.
+func replaceAdvice(err error, advice string) error {
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeSourceFailed {
+		return newProblemWithSources(problem.Code, problem.Sources, advice)
+	}
+	return err
 }
 
 func newOverloadedProblem() *api.Problem {

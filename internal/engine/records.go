@@ -114,7 +114,7 @@ func (e *Engine) searchRecord(ctx context.Context, caller Caller, reference api.
 			return api.NewProblem(api.CodeInvalidRequest, "source %q cannot be searched for this id: %s", reference.Source, problem.Detail)
 		}
 		if err != nil {
-			return err
+			return replaceAdvice(err, "the record was not read")
 		}
 		if len(page.Rows) > 0 && page.Rows[0].ID == reference.ID {
 			defer page.Release()

@@ -78,7 +78,7 @@ func relaxToWords(field Field, pattern Pattern) Filter {
 }
 
 func (b *binder) bindKeywordSpellings(field Field, term *term) Filter {
-	return term.bindSpellings(term.keywords, func(keyword spelling) Filter {
+	return term.bindSpellings(term.listKeywordsOfField(field), func(keyword spelling) Filter {
 		switch {
 		case keyword.isGlob:
 			return b.bindKeywordPattern(field, Pattern{Text: keyword.toGlob()})

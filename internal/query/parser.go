@@ -51,7 +51,8 @@ const (
 	Grammar2
 	// Grammar3 has the syntax of Grammar2. It has more readings of a value, and refuses more ambiguous forms.
 	Grammar3
-	// Grammar4 differs from Grammar3 only for a phrase with more amounts than maxRegroupedCount covers, and for an amount with an affix.
+	// Grammar4 differs from Grammar3 for a phrase with more amounts than maxRegroupedCount covers, and for an amount with an affix.
+	// It also adds the angle brackets of a Message-ID.
 	Grammar4
 )
 

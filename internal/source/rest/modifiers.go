@@ -2,7 +2,6 @@ package rest
 
 import (
 	"strconv"
-	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -11,15 +10,6 @@ import (
 func init() {
 	gjson.AddModifier("graph_parties", listGraphParties)
 	gjson.AddModifier("positive_integers", selectPositiveIntegers)
-	gjson.AddModifier("trim_angle_brackets", trimAngleBrackets)
-}
-
-// trimAngleBrackets implements the path "@trim_angle_brackets". It leaves a value other than a string unchanged.
-func trimAngleBrackets(json, _ string) string {
-	if parsed := gjson.Parse(json); parsed.Type == gjson.String {
-		return formatString(strings.Trim(parsed.Str, "<> "))
-	}
-	return json
 }
 
 // selectPositiveIntegers implements the path "@positive_integers". It keeps the numbers and strings of array that are one.

@@ -245,7 +245,10 @@ func TestGraphMessageIDIsFoundWithAndWithoutBrackets(t *testing.T) {
 	mock := startAPI(t, func(http.ResponseWriter, *http.Request) any {
 		return object{"value": []object{{"id": "a", "internetMessageId": "<1@north.example>"}, {"id": "b"}}}
 	})
-	conformance.CheckSearches(t, openConnector(t, mock.url, presetEntries["graph_mail"]), map[string]string{
+	opened := openConnector(t, mock.url, presetEntries["graph_mail"])
+	assert.JSONEq(t, `"<1@north.example>"`, string(conformance.ReadRows(t, opened, source.PageRequest{})[0].GetValue("message_id")))
+	conformance.CheckSearches(t, opened, map[string]string{
+		`message_id:"1@north.example"`: "a", "message_id:1@nor*": "a", "message_id:@north.example": "a", "message_id:*": "a", "-message_id:<1@north.example>": "b",
 		"message_id:1@north.example": "a", "message_id:<1@north.example>": "a", `message_id:"<1@north.example>"`: "a", "message_id:2@north.example": "",
 	})
 }

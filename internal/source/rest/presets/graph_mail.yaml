@@ -59,7 +59,7 @@ response:
     reply_to_name: [replyTo.#.emailAddress.name]
     other_parties: "@graph_parties.other_parties"
     other_parties_name: "@graph_parties.other_parties_name"
-    message_id: [internetMessageId, internetMessageId.@trim_angle_brackets]
+    message_id: internetMessageId
     time: receivedDateTime
 details:
   attachments:

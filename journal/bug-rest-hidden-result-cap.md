@@ -15,8 +15,11 @@ A cursor may read a snapshot, so a row beyond its end proves no cap. If the last
 row. This also shows a cap among ties. In the order `source`, the test is applied to `oldest`. It costs one or two requests at the end of a list, and the second pass where
 the last reply is empty or the order `source` is unrelated to time (`TestHiddenResultCapIsRefusedInEveryOrder`, `TestSnapshotCursorIsRefusedOnlyAtAHiddenResultCap`).
 
+An independent test of that fix found that a cap of one reply passed in the order `source`, since that reply has the oldest or the newest row.
+It must have both (`TestResultCapOfOneReplyIsRefusedInTheOrderSource`).
+
 ## Still open
 - Without a key or a second order, no fix exists. An API with 100 rows, and one with 170 that serves and counts only the first 100, answer every request of the description
   alike. `TestHiddenResultCapOfAnUnsortableSourceLosesNoRow` is expected to fail. The same holds for an API that answers wrong credentials with its public rows, unless the entry has
   `request.credentials_check`.
-- A second pass stops after 10,000 rows, since it runs inside the last request of a walk. It misses a greater cap.
+- A second pass stops after 10,000 rows, since it runs inside the last request of a walk. It misses a greater cap, and one beyond a rate limit.

@@ -7,7 +7,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 // A hidden result cap that the times of a last page do not show is found by a second pass over the list. That pass must reach the row
@@ -21,19 +23,45 @@ func (c *connector) mayHideResultCap() bool {
 	return c.isSortable() && c.Preset == "" && c.Response.MaxResults == 0 && !c.isLookup
 }
 
-// checkCursorEnd fails if last, which ends a list of opaque cursors, does so because of a hidden result cap.
-func (c *connector) checkCursorEnd(ctx context.Context, request source.PageRequest, last *page) error {
-	if !c.mayHideResultCap() || !request.Cursor.Valid && len(last.items) < minResultCap {
+// checkCursorEnd fails if read, the reply to the API's cursor sentText, ends its list because of a hidden result cap.
+func (c *connector) checkCursorEnd(ctx context.Context, request source.PageRequest, sentText string, read *page) error {
+	// In the order source, the oldest or the newest row signals the end of the list only after the first reply.
+	isSourceStart := request.Order == source.OrderSource && sentText == ""
+	switch {
+	case !c.mayHideResultCap(), read.isLast && !request.Cursor.Valid && len(read.items) < minResultCap, !read.isLast && isSourceStart:
+		return nil
+	case !read.isLast:
+		c.endChecks.addRows(hashListCursor(request, read.next), c.listIDs(read)...)
 		return nil
 	}
+	cursorHash := hashListCursor(request, sentText)
+	needsPass := func(id string) bool {
+		return id != "" && !slices.Contains(c.listIDs(read), id) && !c.endChecks.hasRow(cursorHash, id)
+	}
+	orders := []source.Order{request.Order}
 	if request.Order == source.OrderSource {
-		request.Order = source.OrderNewest
-		if id, err := c.findLastRow(ctx, request); id == "" || slices.Contains(c.listIDs(last), id) {
+		orders = []source.Order{source.OrderNewest, source.OrderOldest}
+	}
+	var id string
+	for _, order := range orders {
+		request.Order = order
+		var err error
+		if id, err = c.findLastRow(ctx, request); err != nil {
 			return ignoreRejection(err)
 		}
-		request.Order = source.OrderOldest
+		// A list of one reply must have the last row of each order, and the end of a longer list that of either.
+		if needsPass(id) == isSourceStart {
+			break
+		}
 	}
-	return c.checkLastRowIsListed(ctx, request, last)
+	if !needsPass(id) {
+		return nil
+	}
+	if err := c.checkLastRowIsListed(ctx, request, id); err != nil {
+		return err
+	}
+	c.endChecks.addRows(cursorHash, id)
+	return nil
 }
 
 // findLastRow returns the id of the last row that has a time in the order of request, or "".
@@ -45,13 +73,15 @@ func (c *connector) findLastRow(ctx context.Context, request source.PageRequest)
 	return c.findRowBeyond(ctx, request, start)
 }
 
-// checkLastRowIsListed fails if neither last nor a second pass has the result of findLastRow, although that row still exists.
-func (c *connector) checkLastRowIsListed(ctx context.Context, request source.PageRequest, last *page) error {
-	id, err := c.findLastRow(ctx, request)
-	if id == "" || slices.Contains(c.listIDs(last), id) {
-		return ignoreRejection(err)
+// checkLastRowIsListed fails if a second pass lacks id, the result of findLastRow, although that row still exists.
+func (c *connector) checkLastRowIsListed(ctx context.Context, request source.PageRequest, id string) error {
+	rowCount, err := c.countRowsWithout(ctx, request, maxSecondPassReplyCount, id)
+	if httpsource.HasCode(err, api.SourceRateLimited) { // A retry restarts the pass, and so may never fit in the API's quota.
+		if request.IsUnverified != nil {
+			*request.IsUnverified = true
+		}
+		return nil
 	}
-	rowCount, err := c.countRowsWithout(ctx, request, id)
 	if rowCount < minResultCap {
 		return ignoreRejection(err)
 	}
@@ -59,7 +89,7 @@ func (c *connector) checkLastRowIsListed(ctx context.Context, request source.Pag
 		return ignoreRejection(err)
 	}
 	// A list that shifts can hide a row from one pass.
-	if confirmedCount, err := c.countRowsWithout(ctx, request, id); confirmedCount != rowCount {
+	if confirmedCount, err := c.countRowsWithout(ctx, request, maxSecondPassReplyCount, id); confirmedCount != rowCount {
 		return ignoreRejection(err)
 	}
 	failure := newResultCapError()
@@ -68,13 +98,17 @@ func (c *connector) checkLastRowIsListed(ctx context.Context, request source.Pag
 }
 
 // countRowsWithout returns the length of the list of request. It returns -1 if the list has all of ids, repeats a row as an
-// unstable order does, or exceeds the bounds of a second pass.
-func (c *connector) countRowsWithout(ctx context.Context, request source.PageRequest, ids ...string) (int, error) {
+// unstable order does, or exceeds maxSecondPassRowCount, maxReplyCount or half of the time until the deadline of ctx.
+func (c *connector) countRowsWithout(ctx context.Context, request source.PageRequest, maxReplyCount int, ids ...string) (int, error) {
 	account := &peakAccount{account: request.Memory}
 	request.Limit, request.Memory = c.maxPageSize, account
 	sent, isListed := c.newCall(request), map[uint64]bool{}
 	isMissing := func(id string) bool { return !isListed[xxh3.HashString(id)] }
-	for range maxSecondPassReplyCount {
+	startTime := time.Now()
+	for range maxReplyCount {
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Since(startTime) >= time.Until(deadline) {
+			break
+		}
 		account.usedBytes = 0
 		read, err := c.readPage(ctx, sent)
 		if err == nil && c.hasOpaqueCursor() {

@@ -38,6 +38,7 @@ type connector struct {
 	// addedFields are those that the connector declares and fills itself.
 	addedFields []string
 	admission   *httpsource.Admission
+	endChecks   *endCheckCache
 	// partition is set in the copy of the connector that reads one partition.
 	partition *partition
 	// selectedIDs and prefetched are set in the copies that serve locators. Each of selectedIDs matches plainPattern.
@@ -55,7 +56,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c := &connector{
 		options: loaded, placeholderUses: loaded.indexPlaceholders(), members: loaded.listMembers(), details: loaded.listDetails(),
-		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment),
+		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment), endChecks: new(endCheckCache),
 	}
 	c.environment = environment
 	c.baseURL, err = c.ParseURL(c.URL)

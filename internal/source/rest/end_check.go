@@ -118,7 +118,12 @@ func (c *connector) findRowBeyond(ctx context.Context, request source.PageReques
 			break
 		}
 		sent := read.sent
-		sent.offset, sent.limit = read.endOffset, c.maxPageSize
+		sent.limit = c.maxPageSize
+		if !c.hasOpaqueCursor() {
+			sent.offset = read.endOffset
+		} else if !c.advanceCall(&sent, read) {
+			break
+		}
 		read, err = c.readPage(ctx, sent)
 	}
 	return "", err
@@ -167,12 +172,13 @@ func (c *connector) checkLastPage(ctx context.Context, request source.PageReques
 	if !c.mayHideResultCap() || last.endOffset > maxSecondPassRowCount {
 		return c.checkHiddenCap(ctx, request, pages)
 	}
-	if id, err := c.findLastRow(ctx, request); id == "" || slices.Contains(c.listIDs(pages[len(pages)-1]), id) {
+	id, err := c.findLastRow(ctx, request)
+	if id == "" || slices.Contains(c.listIDs(pages[len(pages)-1]), id) {
 		return ignoreRejection(err)
 	}
 	if err := c.checkHiddenCap(ctx, request, pages); err != nil {
 		return err
 	}
 	// No time shows a cap inside the last run of ties.
-	return c.checkLastRowIsListed(ctx, request, pages[len(pages)-1])
+	return c.checkLastRowIsListed(ctx, request, id)
 }

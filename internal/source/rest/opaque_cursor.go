@@ -81,8 +81,8 @@ func (c *connector) readByCursor(ctx context.Context, request source.PageRequest
 	if err == nil {
 		err = c.correctClampedOffset(ctx, request, position.text, read)
 	}
-	if err == nil && read.isLast && !position.isRecount {
-		err = c.checkCursorEnd(ctx, request, read)
+	if err == nil && !position.isRecount {
+		err = c.checkCursorEnd(ctx, request, position.text, read)
 	}
 	switch {
 	case err != nil:

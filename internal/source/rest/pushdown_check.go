@@ -3,12 +3,24 @@ package rest
 import (
 	"context"
 	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
+
+const (
+	// maxRankedReplyCount bounds a pass over a list that may be ranked by relevance, where a sampled row can have any offset.
+	maxRankedReplyCount = 4
+	// maxIndexingDelay is how long after a row was written the API's search index may lack it.
+	maxIndexingDelay = 5 * time.Minute
+)
+
+func isTextPredicate(predicate *query.Predicate) bool { return predicate.Type == query.Text }
 
 // isSampledPredicate excludes time bounds, which checkRangeConditions tests.
 func isSampledPredicate(predicate *query.Predicate) bool {
@@ -39,9 +51,13 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 	if len(missingIDs) == 0 {
 		return first, nil
 	}
+	maxReplyCount := maxSecondPassReplyCount
+	if request.Order == source.OrderSource && slices.ContainsFunc(listPredicates(request.Filter), isTextPredicate) {
+		maxReplyCount = maxRankedReplyCount
+	}
 	// The rows must match before and after each of two passes, since one may be changing, or the list shifting.
 	for range 2 {
-		if rowCount, err := c.countRowsWithout(ctx, request, missingIDs...); rowCount < 0 {
+		if rowCount, err := c.countRowsWithout(ctx, request, maxReplyCount, missingIDs...); rowCount < 0 {
 			return first, ignoreRejection(err)
 		}
 		matchIDs := c.sampleMatches(ctx, request)
@@ -66,10 +82,21 @@ func (c *connector) sampleMatches(ctx context.Context, request source.PageReques
 	matcher, negation := match.Compile(request.Filter), match.Compile(query.Filter{Kind: query.KindNot, Children: []query.Filter{request.Filter}})
 	var builder record.Builder
 	var row record.Record
-	for _, item := range sample.items {
+	for _, item := range slices.DeleteFunc(sample.items, c.mayBeUnindexed) {
 		if draft, err := c.mapRow(item); err == nil && draft.buildRecord(&builder, &row) == nil && matcher.Match(&row) && !negation.Match(&row) {
 			ids = append(ids, c.readID(item))
 		}
 	}
 	return ids
+}
+
+// mayBeUnindexed reports whether a time field of item is within maxIndexingDelay of the present.
+func (c *connector) mayBeUnindexed(item gjson.Result) bool {
+	return slices.ContainsFunc(c.schema, func(field query.Field) bool {
+		if field.Type != query.Time {
+			return false
+		}
+		instant, hasTime := c.readTimeField(item, field.Name)
+		return hasTime && time.Since(instant).Abs() < maxIndexingDelay
+	})
 }

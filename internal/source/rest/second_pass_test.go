@@ -1,0 +1,153 @@
+package rest
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+)
+
+// searchAPI has no result cap. It issues a cursor after each full page, and ranks the matches of a text in reverse order.
+type searchAPI struct {
+	rows []object
+	// unindexedCount is the number of leading rows that a search for a text omits.
+	unindexedCount int
+	// A request gets status 429 if requestCount exceeds a quota other than 0.
+	requestCount, quota atomic.Int64
+}
+
+func newSearchAPI(rowCount int) *searchAPI {
+	mock := &searchAPI{}
+	for index := range rowCount {
+		mock.rows = append(mock.rows, object{"id": index + 1, "text": "fee", "time": time.Unix(1_700_000_000+int64(index), 0).UTC()})
+	}
+	return mock
+}
+
+func (s *searchAPI) openConnector(t *testing.T) source.Connector {
+	const pageSize = 10
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		if quota := s.quota.Load(); s.requestCount.Add(1) > quota && quota > 0 {
+			writer.WriteHeader(http.StatusTooManyRequests)
+			return object{}
+		}
+		rows := slices.Clone(s.rows)
+		if request.FormValue("q") != "" {
+			rows = rows[s.unindexedCount:]
+		}
+		if request.FormValue("q") != "" || request.FormValue("order") == "desc" {
+			slices.Reverse(rows)
+		}
+		offset, _ := strconv.Atoi(request.FormValue("cursor")) // The first request has no cursor.
+		if offset+pageSize > len(rows) {
+			return object{"rows": rows[offset:]}
+		}
+		return object{"rows": rows[offset : offset+pageSize], "next": strconv.Itoa(offset + pageSize)}
+	})
+	return openConnector(t, server.url, `request: {query: {cursor: "{cursor}", order: "{order}", q: "{text.match}"}}
+paging: {type: cursor, next: next}
+orders: {source: rank, oldest: asc, newest: desc}
+max_page_size: 10
+fields: {text: {type: text, pushdown: inexact}, time: {type: time}}
+`+plainResponse)
+}
+
+func TestQuotaBelowASecondPassDoesNotRefuseTheLastPage(t *testing.T) {
+	mock := newSearchAPI(600)
+	mock.quota.Store(30)
+	_, next, err := fetchRows(t, mock.openConnector(t), source.PageRequest{Cursor: source.NewCursor("600")})
+	require.NoError(t, err)
+	assert.False(t, next.Valid)
+}
+
+// imminentDeadlineContext reports a deadline that is always about to pass.
+type imminentDeadlineContext struct{ context.Context }
+
+func (imminentDeadlineContext) Deadline() (time.Time, bool) { return time.Now(), true }
+
+func TestSecondPassEndsBeforeTheDeadline(t *testing.T) {
+	mock := newSearchAPI(600)
+	rowCount, err := mock.openConnector(t).(*connector).countRowsWithout(imminentDeadlineContext{t.Context()}, source.PageRequest{}, maxSecondPassReplyCount, "600")
+	require.NoError(t, err)
+	assert.Equal(t, -1, rowCount)
+	assert.Zero(t, mock.requestCount.Load())
+}
+
+func TestFirstPageOfARankedSearchDoesNotReadTheWholeList(t *testing.T) {
+	mock := newSearchAPI(600)
+	mock.quota.Store(10)
+	opened := mock.openConnector(t)
+	rows, _, err := fetchRows(t, opened, conformance.NewRequest(t, opened, "fee"))
+	require.NoError(t, err)
+	assert.Len(t, rows, 10)
+}
+
+func TestIndexingDelayIsNoFalsePushdown(t *testing.T) {
+	for age, isRefused := range map[time.Duration]bool{time.Second: false, time.Hour: true, -time.Hour: true} {
+		mock := newSearchAPI(5)
+		mock.unindexedCount, mock.rows[0]["time"] = 1, time.Now().Add(-age)
+		opened := mock.openConnector(t)
+		_, _, err := fetchRows(t, opened, conformance.NewRequest(t, opened, "fee"))
+		assert.Equal(t, isRefused, err != nil, "age %v: %v", age, err)
+	}
+}
+
+func TestCursorEndCheckAdvancesAcrossRowsWithoutATime(t *testing.T) {
+	mock := newSearchAPI(125)
+	for _, row := range mock.rows[:15] {
+		delete(row, "time")
+	}
+	id, err := mock.openConnector(t).(*connector).findLastRow(t.Context(), source.PageRequest{Order: source.OrderNewest})
+	require.NoError(t, err)
+	assert.Equal(t, "16", id)
+	assert.EqualValues(t, 2, mock.requestCount.Load())
+}
+
+func TestEmptyLastReplyNeedsNoSecondPass(t *testing.T) {
+	for _, order := range append(timeOrders, source.OrderSource) {
+		mock := newSearchAPI(600)
+		rows, err := walkRows(t, mock.openConnector(t), source.PageRequest{Order: order})
+		require.NoError(t, err)
+		assert.Len(t, rows, 600)
+		assert.LessOrEqual(t, mock.requestCount.Load(), int64(61+2), order)
+	}
+}
+
+func TestRepeatedLastPageMakesOneSecondPass(t *testing.T) {
+	mock := newSearchAPI(600)
+	opened := mock.openConnector(t)
+	for _, expectedCount := range []int64{3 + 60, 3} {
+		_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("600")})
+		require.NoError(t, err)
+		assert.Equal(t, expectedCount, mock.requestCount.Swap(0))
+	}
+}
+
+func TestResultCapOfOneReplyIsRefusedInTheOrderSource(t *testing.T) {
+	rows := newSearchAPI(170).rows
+	server := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		sorted := slices.Clone(rows)
+		if request.FormValue("order") == "desc" {
+			slices.Reverse(sorted)
+		}
+		return object{"rows": sorted[:100]}
+	})
+	for _, sourceOrder := range []string{"asc", "desc"} {
+		_, err := walkRows(t, openConnector(t, server.url, `request: {query: {cursor: "{cursor}", order: "{order}"}}
+paging: {type: cursor, next: next}
+orders: {source: `+sourceOrder+`, oldest: asc, newest: desc}
+max_page_size: 100
+fields: {time: {type: time}}
+`+plainResponse), source.PageRequest{})
+		assert.ErrorContains(t, err, "result cap", sourceOrder)
+	}
+}

@@ -16,7 +16,7 @@ These four changes were built together, run against the tests of `internal/engin
 
 - **Rows without a time after a start time.** Delivering them at the end passes the bug's test, but `TestNavigationSimulation` (seeds 83 and 94) then gets more rows than the walk has. Take a source that always held only row 9, without a time, and one that held rows 8 and 9 and lost row 8 before its first request. They answer alike; row 9 precedes the start time in the first and follows it in the second. A turn keeps what the walk has recorded (bug-turn-discards-tail.md).
 - **The missing `late`.** Treating the tail of every source that may sort nulls last as ambiguous passes the bug's test. But rows 0 to 8 replaced by row 10 answer as rows 0 to 8 and 10 do after losing 0 to 8. In the second history row 10 is unchanged, and must not be `late`.
-- **Previous after an unreadable time.** Without the obstacle, row 3 appears on the pages on both sides of the turn.
+- **Previous after an unreadable time.** Without the obstacle, row 3 appears on the pages on both sides of the turn. A second attempt turned only walks over one source, at the first match of the page. Of 104 previous pages, 13 lacked the row with the unreadable time.
 - **The deep walk with `run_ahead`.** Without the bound of 128 replies the bug's test passes. Each page of a source that still loops would then replay the whole walk before it names the source, with no limit on its requests.
 
 ## Proofs for sources with a key

@@ -163,7 +163,7 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 
 // These sources reorder a run of more than 10 replies, as in TestTieThatMovesAheadInAVeryLongRunIsMarked.
 func TestRandomMoveInAVeryLongRunIsMarked(t *testing.T) {
-	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 92008812: checkRunsOfHiddenTimes, 97001267: checkRunsOfHiddenTimes} {
+	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 92008812: checkRunsOfHiddenTimes, 97001267: checkRunsOfHiddenTimes, 130000642: checkUnreadableTimes} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runFailingSeed(t, "repeats without a mark", check, seed)
 		})
@@ -181,7 +181,7 @@ func checkUnreadableTimes(t *testing.T, random *rand.Rand) {
 // TestChangesAroundRunsOfHiddenTimes is the same for runs of any length, whose times the source may also leave out.
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
 	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127,
-		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92010992, 92013081, 92019797, 92031615, 94001366, 94018377)
+		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92010992, 92013081, 92019797, 92031615, 94001366, 94018377, 130000858)
 }
 
 // These sources send no time at all when the walk starts, and sort by times that they leave out.
@@ -257,7 +257,9 @@ func (s *modelSource) forgetLeadingRows(order api.Order) {
 func TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers(t *testing.T) {
 	page := resumeAfterDeletingAllTimes(t, 2, false)
 	require.Equal(t, []string{"a/4", "b/9"}, listRowNames(page.Rows))
-	require.Equal(t, []string{"a/2", "a/3", "a/4", "b/9"}, listRowNames(resumeAfterDeletingAllTimes(t, 2, true).Rows))
+	page = resumeAfterDeletingAllTimes(t, 2, true)
+	require.Equal(t, []string{"a/2", "a/3", "a/4", "b/9"}, listRowNames(page.Rows))
+	require.True(t, page.Rows[3].MayRepeat)
 	t.Run("not recorded", func(t *testing.T) {
 		knownbug.Run(t, `"a/3", "a/4"} does not contain "b/9"`, func(t *testing.T) {
 			require.Contains(t, listRowNames(resumeAfterDeletingAllTimes(t, 1, false).Rows), "b/9")
@@ -342,6 +344,11 @@ func TestInsertionsAmongOmittedTimesLoseNoRow(t *testing.T) {
 
 // Row 1 has the only time that is sent, and a row that ties with it arrives among the others, at each distance from the position.
 func TestTieThatArrivesAmongOmittedTimesHidesNone(t *testing.T) {
+	t.Run("kept anchor", func(t *testing.T) { checkArrivalAmongOmittedTimes(t, false) })
+	t.Run("deleted anchor", func(t *testing.T) { checkArrivalAmongOmittedTimes(t, true) })
+}
+
+func checkArrivalAmongOmittedTimes(t *testing.T, deletesAnchor bool) {
 	for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownInexact, query.PushdownNone} {
 		for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
 			for _, consumedCount := range []int{2, 3, 25} {
@@ -362,6 +369,9 @@ func TestTieThatArrivesAmongOmittedTimesHidesNone(t *testing.T) {
 						var delivered deliveries
 						request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &consumedCount}, 1)
 						model.update(func() { model.rows = slices.Insert(model.rows, index, inserted) })
+						if deletesAnchor {
+							model.update(func() { model.rows = slices.Delete(model.rows, consumedCount-1, consumedCount) })
+						}
 						delivered.readPages(t, node, request, maxTestPages)
 						delivered.requireAll(t, expected)
 					})
@@ -495,4 +505,35 @@ func TestOmittedTimeAfterAStartTimeOutlivesAllEarlierTimes(t *testing.T) {
 	model.update(func() { model.rows = model.rows[2:] })
 	delivered.readPages(t, node, request, maxTestPages)
 	delivered.requireAll(t, []int{3, 4})
+}
+
+func TestOrderByAKeywordThatIsSometimesAnArrayIsNoLoop(t *testing.T) {
+	walkSource := func(t *testing.T, value string) {
+		t.Helper()
+		listed := newListSource(query.Field{Name: "owner", Type: query.Keyword})
+		listed.capabilities.Sortable, listed.capabilities.OrderedBy = false, source.Ordering{Field: "owner"}
+		listed.rows = []string{`{"id":"1","owner":"a"}`, `{"id":"2","owner":` + value + `}`, `{"id":"3","owner":"c"}`}
+		require.Equal(t, []string{"a/1", "a/2", "a/3"}, requireWalk(t, newListEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderInterleave}))
+	}
+	walkSource(t, `"b"`)
+	t.Run("array", func(t *testing.T) {
+		knownbug.Run(t, "out of the order that ordered_by declares", func(t *testing.T) { walkSource(t, `["b"]`) })
+	})
+}
+
+func TestBookmarkKeepsAPreviousTokenThatRecordsTails(t *testing.T) {
+	for _, cursorType := range []source.CursorType{source.CursorKeyset, source.CursorOpaque} {
+		sources := newSeekableSources(2, 200)
+		for _, each := range sources {
+			each.capabilities.CursorType, each.capabilities.MaxPageSize = cursorType, 5
+			each.capabilities.MaySortNullsLast, each.capabilities.OrdersTiesByID = true, true
+		}
+		node := newTestEngine(t, sources)
+		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest})
+		second := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})
+		reopened := requirePage(t, node, api.SearchRequest{PageToken: second.PageToken})
+		require.Equal(t, RowListReopened, reopened.RowListResult)
+		require.NotEmpty(t, second.PreviousPageToken)
+		require.Equal(t, second.PreviousPageToken, reopened.PreviousPageToken)
+	}
 }

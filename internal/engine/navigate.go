@@ -192,8 +192,8 @@ func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
 
 // showsTail reports whether state has plan.Source.HasTail for the source at index. Leading rows would have set position.TailAbsent.
 func (w *openedWalk) showsTail(state *merge.State, index int) bool {
-	if !state.Sources[index].HasRemainingRows() || w.sources[index] == nil {
-		return false
+	if !state.Sources[index].HasRemainingRows() || w.sources[index] == nil || !w.token.Plan.Sources[index].Method.HasKey {
+		return false // A token stores no key and no tail for these.
 	}
 	current := &state.Sources[index].Position
 	startsWithTime := !state.IsRepositioned && current.Tail == position.TailUnknown && current.Key.HasValue()

@@ -64,7 +64,7 @@ type Source struct {
 	MarkerPageSize int
 	// MaxFileBytes is source.FileLimit.MaxBytes as it was on the first page. It is zero if that cannot decide a match, or is unknown.
 	MaxFileBytes int
-	// HasTail is true if the walk knew, before it turned around, that any rows without a time end the order "oldest".
+	// HasTail is true if the walk knew, before it turned around, that rows without a time may end the order "oldest".
 	HasTail bool
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int

@@ -75,7 +75,7 @@ type Definition struct {
 	StartsAtFirstRow bool
 	// CanTurn is true if the walk offers previous pages, IsBackward if it reads one, and HasStartTime if it has started at a time.
 	CanTurn, IsBackward, HasStartTime bool
-	// HasTail is true if rows without a time end the order "oldest", also once no row has a time.
+	// HasTail is true if rows without a time may end the order "oldest", also once no row has a time.
 	HasTail bool
 	// IsOptional is true if the page can go on without this source.
 	IsOptional bool

@@ -295,6 +295,9 @@ func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
 			hasAnchor = hasAnchor || current.TieCount > 0 && current.Anchor.FindID(reply.Hashes[index:index+1]) == 0
 			continue
 		}
+		if hasAnchor && current.TieCount == current.RowCount && key.GetSuccessor().Compare(current.UnreadKey) < 0 {
+			key = current.UnreadKey // No value was consumed, so this one precedes the start of the walk.
+		}
 		isUnread := current.UnreadKey.HasValue() && key.Compare(current.UnreadKey) >= 0
 		followsAnchor := hasAnchor && key.GetSuccessor().Compare(current.UnreadKey) >= 0
 		if !lacksValue || !isUnread && !followsAnchor {
@@ -309,7 +312,8 @@ func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
 		if leadsBack, err := r.repeatsTailRow(ctx, reply, index); leadsBack || err != nil {
 			return err
 		}
-		return r.restartBeforeKey(key)
+		r.restartBeforeKey(key)
+		return errReplyMoved
 	}
 	return nil
 }
@@ -334,15 +338,37 @@ func (r *reader) checkAnchorInTail(ctx context.Context, reply *Reply, previous p
 	if err != nil || !next.isFound || next.key.GetSuccessor() != current.UnreadKey {
 		return err
 	}
-	return r.restartBeforeKey(next.key)
+	r.restartBeforeKey(next.key)
+	return errReplyMoved
 }
 
-// restartBeforeKey makes the reader leave the tail, which a row with key follows. It returns errReplyMoved.
-func (r *reader) restartBeforeKey(key position.Key) error {
+// recordLastInferredKey sets lastInferredKey from reply, whose keys are assigned.
+func (r *reader) recordLastInferredKey(reply *Reply) {
+	if r.position.Key != position.LastKey {
+		return
+	}
+	for index, key := range reply.Keys {
+		if reply.IsKeyInferred[index] && key.HasValue() && key.GetSuccessor() == r.position.UnreadKey {
+			r.lastInferredKey = key
+		}
+	}
+}
+
+// hasLostTailAnchor reports whether result shows that the anchor of before is gone, and unread rows of its tail may have
+// lastInferredKey because a value has arrived after them.
+func (r *reader) hasLostTailAnchor(before *position.Proof, result verify.Result) bool {
+	if before.Key != position.LastKey || before.TieCount == 0 || !r.lastInferredKey.HasValue() {
+		return false
+	}
+	return r.position.Repeats.RestartCount > before.Repeats.RestartCount || result.Outcome == verify.Found && before.Anchor.FindID(r.window.Hashes) < 0
+}
+
+// restartBeforeKey makes the reader leave the tail, which a row with key follows.
+func (r *reader) restartBeforeKey(key position.Key) {
 	leaveTail(&r.position, key)
 	r.hasStoredReplay = false // It has sought another position.
+	r.lastInferredKey = position.FirstKey
 	r.closeWindow()
-	return errReplyMoved
 }
 
 // leaveTail turns the ties of current, which were taken for the tail, into leading ties. A row with nextKey follows them.

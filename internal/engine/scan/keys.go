@@ -81,6 +81,7 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 		return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
 			index+1, r.position.RowCount, s.Order, s.Ordering)
 	}
+	r.recordLastInferredKey(reply)
 	if err := r.checkOmittedRows(ctx, reply); err != nil {
 		return err
 	}

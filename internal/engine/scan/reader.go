@@ -37,6 +37,8 @@ type reader struct {
 
 	// firstNewHash, if not zero, belongs to the row after the position, which a reply has held before its expected index.
 	firstNewHash uint64
+	// lastInferredKey is the last key before the tail, if the search for a position in the tail has met a row that infers that key.
+	lastInferredKey position.Key
 	// retryCount and replayCount count the hints that were read again and those that were given up, since the last new row.
 	retryCount, replayCount int
 	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
@@ -194,6 +196,10 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 		return nil, err
 	case result.Outcome == verify.Ahead:
 		return r.passReply(ctx, reply, result)
+	case r.hasLostTailAnchor(&before.Proof, result):
+		r.position = before
+		r.restartBeforeKey(r.lastInferredKey)
+		return r.retry()
 	case result.Outcome == verify.Missed:
 		r.undoUnconfirmedRestart(&before)
 		return r.replaceHint(ctx, read, reply)
@@ -326,6 +332,7 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 		slices.ContainsFunc(batch.Matches, func(match position.Match) bool { return batch.HasInferredKey(match.Index, match.Index+1) })
 	r.position = batch.ConsumeRows(r.position, batch.CountRows())
 	batch.Start.Hint.Stall = position.Stall{}
+	r.lastInferredKey = position.FirstKey
 	if batch.CountRows() > 0 {
 		r.retryCount = 0
 		r.replayCount = 0

@@ -273,6 +273,7 @@ func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange
 	s.getTail = nil
 	if tail == position.TailAmbiguous && s.HasTail {
 		tail = position.TailPresent
+		s.position.Inference.HasConsumedRows, s.position.Inference.MarksRows = true, true // They may also include its leading rows.
 	}
 	s.position.Tail = tail
 	if tail == position.TailAmbiguous && s.startsAtKey { // Otherwise every row of a source without times would follow each start time.

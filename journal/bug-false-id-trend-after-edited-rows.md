@@ -5,5 +5,5 @@
 - **Cause:** A replay found the edited rows at the head. The ids after such a run show whether it has moved, but only one pair was compared. One
   time in 16, the next row matches the history by chance. Both ids of the pair then lay after the run, and kept their order.
 - **Fix:** The order must hold over the last five rows of the run too.
-- **Cost:** The source is then read again, with marks.
+- **Cost:** Such a page fails with `source_changed`.
 - **Test:** `TestFingerprintCollisionAfterEditedPredecessorsContinuesNoIDTrend`.

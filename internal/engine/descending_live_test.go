@@ -81,7 +81,7 @@ func TestRepeatsAfterAnEditedSuccessorAreMarkedDespiteEarlierArrivals(t *testing
 func TestFingerprintCollisionAfterEditedPredecessorsContinuesNoIDTrend(t *testing.T) {
 	_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 409}, changeStep{pageSize: 6},
 		changeStep{28, []live.Change{{Kind: live.Arrival, Count: 150}, {Kind: live.Edit, Offset: 2593, Count: 50}}})
-	require.NoError(t, err)
+	requireSourceFailure(t, err, "documents-11", api.SourceChanged)
 }
 
 // checkEditAroundDeletedAnchor moves the rows on both sides of a deleted anchor before arrivalCount new rows. Up to the end of the

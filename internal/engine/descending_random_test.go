@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -83,7 +84,9 @@ func TestRandomChangesOfADescendingSource(t *testing.T) {
 	}
 }
 
+// checkScheduledWalk sends restart_sources after a replay has found neither the anchor nor its predecessors.
 func checkScheduledWalk(t *testing.T, settings []federation.Source, seed uint64) {
+	const lostPositionDetail = "no key to find the position by"
 	checker, err := oracle.New(settings)
 	require.NoError(t, err)
 	connector, err := memsource.Open(&settings[0])
@@ -97,20 +100,29 @@ func checkScheduledWalk(t *testing.T, settings []federation.Source, seed uint64)
 	if compiled.Query == "*" {
 		maxPageSize *= 4
 	}
+	var restartNames []string
 	for state, pageToken, pageCount := compiled.NewState(), "", 0; !state.IsAtEnd; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
 		request := compiled.BuildRequest(pageToken)
 		request.PageSize, request.AllowIncomplete = new(changing.drawPageSize(maxPageSize)), seed%2 == 0
+		request.RestartSources = restartNames
 		firstVersion := checker.GetVersion()
 		page, err := search(t, node, *request)
+		if err != nil && strings.Contains(err.Error(), lostPositionDetail) && restartNames == nil && pageToken != "" {
+			restartNames = []string{settings[0].Name}
+			continue
+		}
 		if err != nil {
 			require.Greater(t, checker.GetVersion(), firstVersion, "refused without a concurrent change: %v", err)
 			continue
 		}
 		next, violation := compiled.CheckReply(state, request, newOracleReply(page, firstVersion, checker.GetVersion()))
 		require.Nil(t, violation)
-		state, pageToken = next, page.NextPageToken
+		state, pageToken, restartNames = next, page.NextPageToken, nil
 		if !page.Complete {
+			if strings.Contains(page.UnavailableSources[0].Detail, lostPositionDetail) {
+				restartNames = []string{settings[0].Name}
+			}
 			time.Sleep(time.Minute)
 		}
 	}

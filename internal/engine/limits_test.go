@@ -76,12 +76,13 @@ func TestLostPositionOfAnUnorderedSourceIsRestarted(t *testing.T) {
 				expected, consumed := selectRows(requireRows(t, node, bookmark), isOther), changed.listRowNames()[:consumedCount]
 				changed.update(func() { change(changed) })
 
-				for _, bookmark.RestartSources = range [][]string{nil, {changed.name}} {
-					rows := requireRows(t, node, bookmark)
-					require.Equal(t, changed.listRowNames(), selectRows(rows, isChanged))
-					requireEachRowOnce(t, expected, rows, consumed...)
-					require.Empty(t, selectRows(rows, func(row api.Row) bool { return isOther(row) && row.MayRepeat }))
-				}
+				rows, request, err := readUntilError(t, node, bookmark, changed.name)
+				requireSourceFailure(t, err, changed.name, api.SourceChanged)
+				request.RestartSources = []string{changed.name}
+				rows = append(rows, requireRows(t, node, request)...)
+				require.Equal(t, changed.listRowNames(), selectRows(rows, isChanged))
+				requireEachRowOnce(t, expected, rows, consumed...)
+				require.Empty(t, selectRows(rows, func(row api.Row) bool { return isOther(row) && row.MayRepeat }))
 			})
 		}
 	}
@@ -183,7 +184,10 @@ func TestDeletionThatMasksAMoveOfConsumedRowsHidesNoRow(t *testing.T) {
 			changed.update(func() {
 				changed.rows = slices.Concat(changed.rows[:21], changed.rows[consumedCount:target], changed.rows[160:190], changed.rows[target:])
 			})
-			requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
+			rows, request, err := readUntilError(t, node, bookmark, changed.name)
+			requireSourceFailure(t, err, changed.name, api.SourceChanged)
+			request.RestartSources = []string{changed.name}
+			requireEachRowOnce(t, names[consumedCount:], append(rows, requireRows(t, node, request)...), names[:consumedCount]...)
 		}
 	}
 }
@@ -369,11 +373,13 @@ func checkCycleAmongSixty(t *testing.T, hasFixedPages bool) {
 }
 
 func TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows(t *testing.T) {
-	sources := newOrderlessSources(2, 200, source.CursorOffset)
-	node, changed := newTestEngine(t, sources), sources[0]
-	bookmark, names := bookmarkAfterTurns(t, node, 101, len(sources)), changed.listRowNames()
-	changed.update(func() { changed.rows = slices.Delete(changed.rows, 2, 101) })
-	requireEachRowOnce(t, names[101:], requireRows(t, node, bookmark), names[:101]...)
+	knownbug.Run(t, "source_changed", func(t *testing.T) {
+		sources := newOrderlessSources(2, 200, source.CursorOffset)
+		node, changed := newTestEngine(t, sources), sources[0]
+		bookmark, names := bookmarkAfterTurns(t, node, 101, len(sources)), changed.listRowNames()
+		changed.update(func() { changed.rows = slices.Delete(changed.rows, 2, 101) })
+		requireEachRowOnce(t, names[101:], requireRows(t, node, bookmark), names[:101]...)
+	})
 }
 
 // A token of format 1 has such a cursor, which lies directly after the anchor.

@@ -53,27 +53,6 @@ func TestLongBlockThatMovesInAnOffsetSourceHidesNoRow(t *testing.T) {
 	requireNoRowIsPassed(t, sources, 3050, 2000, 20)
 }
 
-func TestSourceThatKeepsLosingItsPositionIsRefused(t *testing.T) {
-	sources := newDeepOrderlessSource(200)
-	node, changed := newTestEngine(t, sources), sources[0]
-	request := bookmarkAfter(t, node, 100)
-	for range 100 {
-		changed.update(func() {
-			for index := range changed.rows {
-				changed.rows[index].key += 10_000
-			}
-		})
-		page, err := search(t, node, request)
-		if err != nil {
-			requireSourceFailure(t, err, changed.name, api.SourceChanged)
-			return
-		}
-		require.Len(t, selectRows(page.Rows, isMarked), len(page.Rows))
-		request = api.SearchRequest{PageToken: page.NextPageToken}
-	}
-	require.FailNow(t, "no page was refused")
-}
-
 // One of the moved rows has the greatest rank of its epoch, which a cycle repeats too.
 func TestConsumedRowsThatMoveToTheEndAreNoLoop(t *testing.T) {
 	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
@@ -124,4 +103,19 @@ func checkInsertionsAmongRepeatedRows(t *testing.T, scramblesIDs bool) {
 		})
 	}
 	requireEachRowOnce(t, names[100:], requireRows(t, node, bookmark), names[:100]...)
+}
+
+func TestBrieflyPartialSourceKeepsItsPosition(t *testing.T) {
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for _, visibleCount := range []int{0, 2} {
+			sources := newOrderlessSources(1, 200, cursorType)
+			node, changed := newTestEngine(t, sources), sources[0]
+			bookmark, names, allRows := bookmarkAfter(t, node, 100), changed.listRowNames(), changed.rows
+			changed.update(func() { changed.rows = allRows[:visibleCount] })
+			_, request, err := readUntilError(t, node, bookmark, changed.name)
+			requireSourceFailure(t, err, changed.name, api.SourceChanged)
+			changed.update(func() { changed.rows = allRows })
+			require.Equal(t, names[100:], requireWalk(t, node, request))
+		}
+	}
 }

@@ -20,9 +20,9 @@ const (
 	cycleRepeatCount = 3
 	// maxRecordedReplies bounds the requests of confirmLoop.
 	maxRecordedReplies = 32
-	// maxEmptyRun bounds the consecutive empty replies to opaque cursors. From minWidenedEmptyRun on, each is asked for the greatest
-	// limit, since a source may apply the limit before its filter.
-	maxEmptyRun, minWidenedEmptyRun = 10_000, 64
+	// minWidenedEmptyRun is the number of consecutive empty replies from which each request has the greatest limit, since a source
+	// may apply the limit before its filter.
+	minWidenedEmptyRun = 64
 	// maxLeadBackCount bounds the replies that lead back between two new rows.
 	maxLeadBackCount = 2 * maxRetries
 )
@@ -103,22 +103,6 @@ func (r *reader) addStalledReply(ctx context.Context, reply *Reply, hash uint64)
 		return nil
 	}
 	return r.checkNoCycle(ctx, reply, 2*stall.GetCycleLength())
-}
-
-// checkEmptyRun returns a cursor_loop error if reply, which is empty, ends maxEmptyRun replies without a row, and the next ones have
-// none either. A gateway checks its source itself. A stall that a replay has made longer is bounded by position.MaxStallLength.
-func (r *reader) checkEmptyRun(ctx context.Context, reply *Reply) (err error) {
-	s, current := r.stream, &r.position
-	if current.Hint.Stall.Length != maxEmptyRun || current.Replay.IsActive || s.Class == position.Keyset || s.Capabilities.ProgressMarkers {
-		return nil
-	}
-	for range maxCycleReplies {
-		reply, err = s.fetchKeys(ctx, r.newKeysRequest(reply.next, s.Capabilities.MaxPageSize))
-		if err != nil || reply.CountRows() > 0 || !reply.next.Valid {
-			return err
-		}
-	}
-	return source.Errorf(api.SourceCursorLoop, "more than %d consecutive replies held no row", maxEmptyRun)
 }
 
 // checkNoCycle returns a cursor_loop error if one of the maxReplies replies after reply keeps recurring.

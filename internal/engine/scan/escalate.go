@@ -13,7 +13,7 @@ import (
 )
 
 // A position is sought by its hint, then by its key or a bisection, then from the first row. An unordered stream tries the rows
-// near its hint in place of the key, and is read again with marks if all that fails.
+// near its hint in place of the key. If all that fails, the page is refused with source_changed.
 
 const (
 	// maxRetries and maxReplays bound the attempts between two new rows, for a source that keeps changing meanwhile.
@@ -83,12 +83,6 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 		return r.startReplay(ctx)
 	case r.hasLedBack && !r.stream.IsAddressable(): // The repeated rows have displaced the anchor from its expected index.
 		return nil, newLeadBackError()
-	case unordered.CanRestart(current):
-		if err := r.checkNoCycle(ctx, reply, maxCycleReplies); err != nil {
-			return nil, err
-		}
-		r.position = unordered.RestartWithMarks(current)
-		return r.retry()
 	}
 	return nil, source.Errorf(api.SourceChanged,
 		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by", current.RowCount)

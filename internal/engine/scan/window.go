@@ -253,9 +253,6 @@ func (r *reader) skipEmptyReply(ctx context.Context, reply *Reply) (*position.Ba
 	if err := r.addStalledReply(ctx, reply, hashReply(reply)); err != nil {
 		return nil, err
 	}
-	if err := r.checkEmptyRun(ctx, reply); err != nil {
-		return nil, err
-	}
 	// Only the absence of a cursor shows the start of a range, so a hint without one keeps that, unless the new cursor is exact.
 	isExact := r.stream.HasStableCursors() && hint.Skip == 0 && r.position.TieCount == 0 && !r.position.Replay.IsActive
 	if hint.NextOffset == 0 && (hint.Cursor.Valid || isExact) {

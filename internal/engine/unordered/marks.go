@@ -10,8 +10,6 @@ import (
 // rows to the head of the stream, and any number of new rows can then precede the consumed ones.
 
 const (
-	// maxRepeatFactor and minRepeatBudget bound the consumed rows that a stream gives up, so that every walk ends.
-	maxRepeatFactor, minRepeatBudget = 8, 1000
 	// minUnboundedMarks is the least Repeats.RowCount that stands for all remaining rows. It exceeds the rows of any reply.
 	minUnboundedMarks = 1 << 14
 )
@@ -62,18 +60,4 @@ func (l *locator) markAfterEditedAnchor() {
 		current.Repeats.AnchorDigest = cmp.Or(current.Repeats.AnchorDigest, position.AddToDigest(0, current.Anchor.Bits))
 		markUnlessOrdered(current)
 	}
-}
-
-// CanRestart reports whether current has given up few enough consumed rows to read its stream again. Its whole replay has just
-// failed, and has passed the expected index by -Hint.Skip rows.
-func CanRestart(current *position.Position) bool {
-	replayedRows := current.TieCount + max(-current.Hint.Skip, 0)
-	return current.RowCount-current.TieCount <= maxRepeatFactor*replayedRows+minRepeatBudget
-}
-
-// RestartWithMarks returns the position before the first row of a stream in which current was not found. All rows are marked.
-func RestartWithMarks(current *position.Position) position.Position {
-	restarted := Restart(current)
-	restarted.Repeats.RowCount = position.MaxCount
-	return restarted
 }

@@ -75,6 +75,7 @@ func (l *locator) moveBackToSuccessor(index int, extraMarkedRows int64) (_ verif
 	case l.Start != verify.StartOfRange:
 		return verify.Result{}, false
 	}
-	*current = RestartWithMarks(current)
+	*current = Restart(current)
+	current.Repeats.RowCount = position.MaxCount
 	return verify.NewFound(0), true
 }

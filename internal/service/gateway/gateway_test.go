@@ -244,15 +244,7 @@ func TestLostPositionIsReported(t *testing.T) {
 
 	conformance.RequireFailure(t, openConnector(t, startGateway(t, "", entry).entry), resumed, api.SourceReconfigured, "cursor settings")
 	require.NoError(t, simulator.SetFaults(admin.Fault{Kind: admin.FaultDeletedRows, Rows: []int{2, 3, 4, 5, 6, 7, 8, 9}}))
-	markedCount := 0
-	for resumed.Order, resumed.Limit = source.OrderSource, 100; resumed.Cursor.Valid; require.NoError(t, err) {
-		resumed.Cursor, err = connector.FetchPage(t.Context(), resumed, func(row *source.Row) error {
-			assert.True(t, row.MayRepeat)
-			markedCount++
-			return nil
-		})
-	}
-	require.Equal(t, 42, markedCount)
+	conformance.RequireFailure(t, connector, resumed, api.SourceChanged, "row 10")
 
 	alwaysExpired := serveLocalSource(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGone) }), "")
 	conformance.RequireFailure(t, openConnector(t, startGateway(t, "", alwaysExpired).entry), source.PageRequest{}, api.SourceCursorExpired, "recovered")

@@ -12,6 +12,7 @@
   after another first row.
 - **Cost:** In a source without such an order, a deleted or edited anchor together with a shift marks all remaining rows. So does any
   change that repeats the predecessors, since later insertions among them would use up a count.
+- **Needless marks:** see bug-one-change-marks-all-remaining-rows.md.
 - **Open:** Such insertions keep an order of the ids, so they can still use up the marks of a source that has one. The token lacks the anchor's id, at which they could end.
   That case of `TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked` is expected to fail.
 - **Test:** `TestEditAroundADeletedAnchorRepeatsNoRowUnmarked`, `TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked`,

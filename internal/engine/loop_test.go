@@ -459,3 +459,27 @@ func TestLongJumpOfAnOrderlessSourceRepeatsNoRow(t *testing.T) {
 		})
 	}
 }
+
+// The cycle arises among consumed rows, which the ahead cursor has passed too.
+func TestShortCycleAmongConsumedRowsRepeatsNoRow(t *testing.T) {
+	const consumedCount = 66
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
+		faulty := newOrderlessSources(1, 100, source.CursorOpaque)[0]
+		faulty.capabilities.MaxPageSize, faulty.capabilities.RequestsRunAhead = pick(random, 1, 1, 2, 3, 11), random.IntN(2) == 0
+		node := newTestEngine(t, []*testSource{faulty})
+		bookmark, cycleStart, cycleLength := bookmarkAfter(t, node, consumedCount), 40+random.IntN(20), 1+random.IntN(7)
+		bookmark.PageSize = new(pick(random, 1, 3, 20))
+		faulty.update(func() {
+			faulty.intercept = func(reply *testReply) error {
+				if reply.end >= cycleStart+cycleLength {
+					reply.next = cycleStart
+				}
+				return nil
+			}
+		})
+		names, request, err := walkUntilError(t, node, bookmark)
+		requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+		faulty.update(func() { faulty.intercept = nil })
+		require.Equal(t, faulty.listRowNames()[consumedCount:], append(names, requireWalk(t, node, request)...))
+	})
+}

@@ -119,3 +119,50 @@ func TestBrieflyPartialSourceKeepsItsPosition(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeThatRepeatsNoPredecessorMarksFewRows(t *testing.T) {
+	checkFewRowsAreMarked(t, deleteConsumedRows(0), insertBeforeAnchor)
+	checkFewRowsAreMarked(t, deleteConsumedRows(1), deleteConsumedRows(1))
+}
+
+func TestChangeThatRepeatsPredecessorsMarksFewRows(t *testing.T) {
+	for name, changes := range map[string][]anchorChange{"deletion": {deleteConsumedRows(2)}, "insertions": {insertBeforeAnchor, insertBeforeAnchor}} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { checkFewRowsAreMarked(t, changes...) })
+		})
+	}
+}
+
+type anchorChange func(rows []testRow, anchorIndex int) []testRow
+
+func insertBeforeAnchor(rows []testRow, anchorIndex int) []testRow {
+	return slices.Insert(rows, anchorIndex, testRow{key: rows[anchorIndex].key - 1})
+}
+
+func deleteConsumedRows(rowCount int) anchorChange {
+	return func(rows []testRow, anchorIndex int) []testRow {
+		return slices.Delete(rows, anchorIndex+1-rowCount, anchorIndex+1)
+	}
+}
+
+// checkFewRowsAreMarked applies one of changes after each of the first pages of a source whose ids and times have no order.
+func checkFewRowsAreMarked(t *testing.T, changes ...anchorChange) {
+	sources := newDeepOrderlessSource(1000)
+	node, changed := newTestEngine(t, sources), sources[0]
+	names, request := changed.listRowNames(), api.SearchRequest{Query: "*", PageSize: new(100)}
+	var rows []api.Row
+	for _, changeRows := range changes {
+		page := requirePage(t, node, request)
+		rows, request = append(rows, page.Rows...), api.SearchRequest{PageToken: page.NextPageToken}
+		anchorIndex := slices.Index(changed.listRowNames(), listRowNames(rows)[len(rows)-1])
+		changed.update(func() { changed.rows = changeRows(changed.rows, anchorIndex) })
+	}
+	rows = append(rows, requireRows(t, node, request)...)
+	require.Subset(t, listRowNames(rows), names)
+	var delivered deliveries
+	for _, row := range rows {
+		delivered.addRow(row)
+	}
+	delivered.requireAll(t, nil)
+	require.LessOrEqual(t, len(selectRows(rows, isMarked)), 30, "rows with may_repeat")
+}

@@ -119,7 +119,8 @@ func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
 		markedRows += int64(max(minNeighborCount, lostCount/2)) // New rows may lie among those that come again, now or later.
 	}
 	current.Repeats = position.Repeats{RowCount: min(markedRows, position.MaxCount), AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)}
-	if isShifted := int64(cut+lostCount) != l.ExpectedCut; isShifted || markedRows > 0 {
+	// Later insertions among repeated predecessors would use up a count. If only the anchor can repeat, AnchorDigest marks it.
+	if isShifted := int64(cut+lostCount) != l.ExpectedCut; isShifted || lostCount > 1 || markedRows >= maxShift {
 		markUnlessOrdered(current)
 	}
 	history := current.Detectors.History

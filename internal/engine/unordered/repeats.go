@@ -229,6 +229,11 @@ func (c *RepeatCheck) isKnownRun(start *position.Position, index int) (bool, err
 	if anchorIndex := start.Anchor.FindID(run); anchorIndex >= 0 {
 		return haveSameEnd(history, position.NewHistory(run[:anchorIndex+1])), nil
 	}
+	for length, hash := range run {
+		if slices.Contains(run[:length], hash) { // The history holds only one lap of a cycle.
+			return history.Contains(position.NewHistory(run[:length])), nil
+		}
+	}
 	return len(run) == comparedRows && history.Contains(position.NewHistory(run)), nil
 }
 

@@ -1,6 +1,9 @@
 package verify
 
 import (
+	"cmp"
+	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -15,9 +18,28 @@ func ListIDTrends(previous, next string) position.Trends {
 	byValue := bytewise
 	if index := strings.IndexByte(previous, 0) + 1; index == 0 || strings.HasPrefix(next, previous[:index]) {
 		byValue = record.CompareIDs(previous[index:], next[index:])
+	} else if nextKeyword, nextID, _ := strings.Cut(next, "\x00"); isKeywordArray(previous[:index-1]) || isKeywordArray(nextKeyword) {
+		byValue = cmp.Or(slices.Compare(listKeywords(previous[:index-1]), listKeywords(nextKeyword)), record.CompareIDs(previous[index:], nextID))
 	}
 	return [...]position.Trends{position.IDsRise, 0, position.IDsFall}[byValue+1] |
 		[...]position.Trends{position.IDBytesRise, 0, position.IDBytesFall}[bytewise+1]
+}
+
+// isKeywordArray reports whether text is a JSON array that is empty or starts with a string. Stored positions hold that text.
+func isKeywordArray(text string) bool {
+	elements, hasBracket := strings.CutPrefix(text, "[")
+	return hasBracket && strings.IndexAny(strings.TrimSpace(elements), `"]`) == 0 && json.Valid([]byte(text))
+}
+
+// listKeywords returns the elements of text if it is an array, and otherwise text itself unless it is empty.
+func listKeywords(text string) (keywords []string) {
+	if text != "" && !isKeywordArray(text) {
+		return []string{text}
+	}
+	for literal := range record.IterateScalars([]byte(text)) {
+		keywords = append(keywords, record.FormatValue(literal))
+	}
+	return keywords
 }
 
 // listKeptIDTrends returns the declared orders of ids that the stream has kept so far.

@@ -11,6 +11,8 @@
 - **Cost:** Measured on a fake clock over 140 pages, for sources without any order. Pages of 1 or 60 sources with full replies: none, one round trip.
   3 sources with a match in 20 rows: 7 round trips at p99 instead of 5. A source that ends a reply at every 700th row: 11 instead of 3, with a median of 1.
   60 sources with fixed pages of 25: 14.3 requests a page instead of 10.9, and the same round trips.
+  A healthy source of 12,000 rows, with replies of 50 that end at every 2,777th row, takes 1,315 requests instead of 789, and 27 `recovering` pages.
+  Until the consumed rows or a whole lap are read, such an end answers as a long jump does.
 - **Open:** A jump of over three fixed or short replies, cursors for each row, and a jump of over 32 replies that lies over 256 replies deep.
   Take a source with fixed pages and a new cursor in each reply. In one history, page n + 1 equals page k; in another, page k was a different one.
   Both answer alike until page k is read again or a whole lap is read ahead. To tell them apart without that, for every k, a token needs at least one

@@ -166,3 +166,20 @@ func checkFewRowsAreMarked(t *testing.T, changes ...anchorChange) {
 	delivered.requireAll(t, nil)
 	require.LessOrEqual(t, len(selectRows(rows, isMarked)), 30, "rows with may_repeat")
 }
+
+func TestInsertionsBeforeADeletedAnchorLeaveNoRepeatUnmarked(t *testing.T) {
+	const consumedCount = 100
+	sources := newOrderlessSources(1, 300, source.CursorOffset)
+	sources[0].scramblesIDs, sources[0].capabilities.MaxPageSize, sources[0].capabilities.FixedPageSize = false, 70, true
+	node, changed := newTestEngine(t, sources), sources[0]
+	bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
+	changed.update(func() {
+		changed.rows = slices.Delete(changed.rows, consumedCount-1, consumedCount)
+		for index := consumedCount - 2; index > consumedCount-20; index-- {
+			for range 5 {
+				changed.rows = insertBeforeAnchor(changed.rows, index)
+			}
+		}
+	})
+	requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
+}

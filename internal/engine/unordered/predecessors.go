@@ -43,6 +43,9 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	case cut < rowCount:
 		markedRows = maxShift - shift
 	}
+	if lostCount > 1 { // Insertions among the lost rows keep an order of the ids, and all of them precede the successor.
+		markedRows = max(markedRows, int64(findSuccessor(current, l.Hashes[cut:], 0)-lostCount))
+	}
 	if lostCount > 1 || uint16(l.Hashes[cut-1]) != current.Detectors.Predecessor {
 		cut -= DoubtfulRows
 		lostCount += DoubtfulRows

@@ -107,7 +107,7 @@ func (f *modelFederation) applyRandomChanges(random *rand.Rand, page *Page) {
 // TestChangesAroundThePosition walks sources of every class that change between pages, mostly where the walk stands, and whose
 // cursors expire. Every unchanged row comes, and repeats only with a mark, unless a page lists its source as unverified.
 func TestChangesAroundThePosition(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) { checkChangesAroundThePosition(t, random, false) }, 43000422, 74006625, 804399, 905339, 91002855)
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) { checkChangesAroundThePosition(t, random, false) }, 43000422, 74006625, 804399, 905339, 91002855, 97000074)
 }
 
 func TestShuffleAroundAnUnorderedPosition(t *testing.T) {

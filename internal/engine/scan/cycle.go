@@ -66,6 +66,20 @@ func (r *reader) recordLeadBack() error {
 	return nil
 }
 
+// hasReplayLedBack reports whether a reply has led back since the last request without a cursor. An earlier one may only show that
+// rows have moved past a stored cursor.
+func (r *reader) hasReplayLedBack() bool {
+	for _, recorded := range slices.Backward(r.recorded) {
+		if !recorded.request.cursor.Valid {
+			break
+		}
+		if recorded.leadsBack {
+			return r.hasLedBack
+		}
+	}
+	return false
+}
+
 func hashSequence(hashes []uint64) (digest uint64) {
 	for _, hash := range hashes {
 		digest = 31*digest + hash

@@ -81,7 +81,7 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 	case current.Detectors.Candidate.Result != position.CheckNone:
 		current.Detectors.Candidate = position.DuplicateCandidate{} // The replay may have gone through a loop that was since repaired.
 		return r.startReplay(ctx)
-	case r.hasLedBack && !r.stream.IsAddressable(): // The repeated rows have displaced the anchor from its expected index.
+	case r.hasReplayLedBack() && !r.stream.IsAddressable(): // The repeated rows have displaced the anchor from its expected index.
 		return nil, newLeadBackError()
 	}
 	return nil, source.Errorf(api.SourceChanged,

@@ -43,9 +43,7 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	case cut < rowCount:
 		markedRows = maxShift - shift
 	}
-	if lostCount > 1 { // Insertions among the lost rows keep an order of the ids, and all of them precede the successor.
-		markedRows = max(markedRows, int64(findSuccessor(current, l.Hashes[cut:], 0)-lostCount))
-	}
+	markedRows = max(markedRows, l.countInsertedRows(cut, lostCount))
 	if lostCount > 1 || uint16(l.Hashes[cut-1]) != current.Detectors.Predecessor {
 		cut -= DoubtfulRows
 		lostCount += DoubtfulRows
@@ -55,6 +53,14 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 		return verify.Result{}, false
 	}
 	return l.moveBack(cut, lostCount, markedRows), true
+}
+
+// countInsertedRows returns how many more than lostCount rows lie between cut and the successor, or 0 if only the anchor is lost.
+func (l *locator) countInsertedRows(cut, lostCount int) int64 {
+	if lostCount <= 1 {
+		return 0
+	}
+	return int64(max(findSuccessor(l.current, l.Hashes[cut:], 0)-lostCount, 0))
 }
 
 // leadsBackAt reports whether the rows from cut on were consumed before the last lostCount ones.

@@ -6,3 +6,4 @@
 - **Fix:** An annotation is read like an insertion, and the others are added to the links or notes.
 - **Cost:** HTML with ruby needs the memory of HTML with revisions.
 - **Test:** The samples `ruby.html`, `address.html`, `vml.html` and `named.gz` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
+- **Same cause:** An independent test of this fix missed an unescaped `<https://panama.example>`. It is added to the links. Sample: `bracketed_url.html`.

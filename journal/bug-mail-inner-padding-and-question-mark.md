@@ -6,3 +6,4 @@
 - **Fix:** Each padded segment is decoded, and an encoded word without spaces ends at its first `?=`.
 - **Cost:** None.
 - **Test:** The samples `padding.eml` and `question_mark.eml` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
+- **Regression:** An independent test of this fix found that a truncated word consumed the word directly after it. A payload ends before `=?`. Sample: `after_cut_word.eml`.

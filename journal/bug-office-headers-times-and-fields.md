@@ -6,3 +6,4 @@
 - **Fix:** Each has its reading, and a field stays in its paragraph.
 - **Cost:** One more line of text for each such cell.
 - **Test:** The samples `page_header.xlsx`, `duration.xlsx`, `month.xlsx`, `iso_date.xlsx` and `fields.odt` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
+- **Same cause:** An independent test of this fix missed a phrase across a field that holds `<text:s/>` or follows an empty shape. A field ends at its own end tag, and a shape's start at any. Sample: `field_spaces.odt`.

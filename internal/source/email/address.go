@@ -68,15 +68,17 @@ func joinSpacedAddress(tokens []string) string {
 // Without an address, the surname must be one word, unless hasSemicolon shows the separator of Outlook's lists.
 func isCommaInName(before, after []string, hasSemicolon bool) bool {
 	isWord := func(token string) bool { return strings.TrimSpace(token) != "" }
+	isExchangeAddress := func(token string) bool { return strings.HasPrefix(token, "</") }
 	endsName := func(token string) bool {
-		return token == "," || token == ";" || token == ":" || strings.Contains(token, "@")
+		return token == "," || token == ";" || token == ":" || strings.Contains(token, "@") || isExchangeAddress(token)
 	}
 	end := slices.IndexFunc(after, endsName)
 	if end < 0 {
 		end = len(after)
 	}
 	lacksAddress := end == len(after) || after[end] == ";"
-	isName := lacksAddress && (hasSemicolon || len(strings.Fields(strings.Join(before, ""))) == 1) || !lacksAddress && isAngleAddress(after[end])
+	isName := lacksAddress && (hasSemicolon || len(strings.Fields(strings.Join(before, ""))) == 1) ||
+		!lacksAddress && (isAngleAddress(after[end]) || isExchangeAddress(after[end]))
 	return isName && slices.ContainsFunc(after[:end], isWord) &&
 		slices.ContainsFunc(before, isWord) && !slices.ContainsFunc(before, endsName)
 }

@@ -61,7 +61,8 @@ func unfoldValue(value []byte) string {
 }
 
 var (
-	encodedWordPattern = regexp.MustCompile(`=\?([^?*\s]+)(?:\*[^?\s]*)?\?([BbQq])\?([^?]*|\S{1,75}?)\?=`)
+	// encodedWordPattern allows a raw ? in a payload without spaces, except in =?, which starts the word after a truncated one.
+	encodedWordPattern = regexp.MustCompile(`=\?([^?*\s]+)(?:\*[^?\s]*)?\?([BbQq])\?([^?]*|(?:[^\s=]|=+[^\s?=]){1,75}?)\?=`)
 	hexEscapePattern   = regexp.MustCompile(`=[[:xdigit:]]{2}`)
 	percentPattern     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 )

@@ -219,6 +219,9 @@ var (
 	paddedSegmentPattern = regexp.MustCompile(`[^=]+=*`)
 )
 
+// minEncodedLineBytes is the least length at which encoders wrap base64.
+const minEncodedLineBytes = 60
+
 // decodeBody removes the transfer encoding. It keeps a malformed line undecoded, such as the footer that a list server
 // appends to base64.
 func (p *Part) decodeBody() []byte {
@@ -240,9 +243,10 @@ func (p *Part) decodeBody() []byte {
 		return content.Bytes()
 	}
 	content.Reset()
-	var carried []byte
+	var carried, footer []byte
+	hasMalformedLine := false
 	for line := range bytes.Lines(p.Body) {
-		length := content.Len()
+		length, originalLine, previousCarried := content.Len(), line, carried
 		if name == "base64" {
 			line, carried = alignBase64(carried, line)
 		}
@@ -254,14 +258,22 @@ func (p *Part) decodeBody() []byte {
 			content.Truncate(length)
 			if name == "base64" {
 				content.WriteByte('\n')
-				content.Write(line)
+				content.Write(originalLine)
+				carried, hasMalformedLine = previousCarried, true
 			} else {
 				content.WriteString(decodeEscapes(hexEscapePattern, softBreakPattern.ReplaceAllString(string(line), "")))
 			}
+		} else if hasMalformedLine && len(originalLine) < minEncodedLineBytes {
+			// A line of a footer may also be valid base64.
+			footer = append(footer, originalLine...)
 		}
 	}
 	if len(carried) > 1 {
 		_ = appendDecoded(append(carried, "=="[len(carried)-2:]...)) // The characters are valid, and lacked their padding.
+	}
+	if len(bytes.TrimSpace(footer)) > 0 {
+		content.WriteByte('\n')
+		content.Write(footer)
 	}
 	return content.Bytes()
 }

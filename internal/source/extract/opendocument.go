@@ -113,9 +113,10 @@ func (h *openDocumentHandler) startElement(element *xmlElement) error {
 	if err := h.trackChangeElement(element); err != nil {
 		return err
 	}
-	h.isInField = h.textDepth > 0 && h.noteDepth == 0 && !h.isAtShapeStart && propertyFields[string(element.name)]
+	isField := h.textDepth > 0 && h.noteDepth == 0 && !h.isAtShapeStart && propertyFields[string(element.name)]
 	h.isAtShapeStart = cmp.Or(element.getAttribute("anchor-type"), element.getAttribute("width"), element.getAttribute("x1")) != ""
-	if h.isInField {
+	if isField {
+		h.isInField = true
 		return cmp.Or(h.x.writeNote(element.getAttribute("name")), h.x.writeOptionalBreak(h.getTarget()))
 	}
 	switch string(element.name) {
@@ -167,7 +168,8 @@ func (h *openDocumentHandler) addText(text []byte) (err error) {
 }
 
 func (h *openDocumentHandler) endElement(name []byte) (err error) {
-	if h.isInField {
+	h.isAtShapeStart = false
+	if h.isInField && propertyFields[string(name)] {
 		h.isInField = false
 		return h.x.writeOptionalBreak(h.getTarget())
 	}

@@ -81,8 +81,10 @@ func (c *converter) writeText(text string) {
 func (c *converter) readTag(tokenType html.TokenType) {
 	name, hasAttribute := c.tokenizer.TagName()
 	element := atom.Lookup(name)
-	if element == 0 && slices.Contains(name, '@') { // An address whose angle brackets are not escaped.
+	if element == 0 && slices.Contains(name, '@') { // An address or a URL whose angle brackets are not escaped.
 		c.addLink(string(name))
+	} else if string(name) == "http:" || string(name) == "https:" {
+		c.addLink(strings.Trim(string(c.tokenizer.Raw()), "<>"))
 	}
 	if c.codeElement == atom.Style && strings.Contains(strings.ToLower(c.code), "<style") {
 		// This end tag belongs to a later style sheet.

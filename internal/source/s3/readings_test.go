@@ -62,7 +62,18 @@ func listPDFSamples(t *testing.T) []extractionSample {
 		filesample.FormatStream("", formatPage(`(The agent asked) ' (for a wire) ' 0 -500 Td (Page 1 of 2) '`)),
 		filesample.FormatStream("", formatPage(`(Annual report) ' 0 -40 Td (transfer was made) ' (on Friday) '`)),
 	}}
+	// formatClippedRun ends the text object, and draws text at x, y in another one with its own clipping path.
+	formatClippedRun := func(x, y float64, text string) string {
+		return fmt.Sprintf(" ET %[1]g 0 500 800 re W n BT %[1]g %[2]g Td (%[3]s) Tj ", x, y, text)
+	}
+	runsAtPageBreak := filesample.PDF{PageEntries: twoPages.PageEntries, Objects: []string{
+		filesample.FormatStream("", formatPage(`(He asked for the) ' (4711) ' ET BT 122.3 676 Td (th) Tj 0 -500 Td (Page 1 of 2) '`)), twoPages.Objects[1],
+	}}
 	return []extractionSample{
+		{"runs_at_page_break.pdf", runsAtPageBreak.Build(), `"4711th transfer"`},
+		{"runs_in_column.pdf", buildPage(`(4711) Tj ET BT 122.3 700 Td (th wire) Tj 177.7 0 Td (a fee) Tj -200 -12 Td (transfer was) Tj`), `"4711th wire transfer"`},
+		{"clipped_hyphen.pdf", buildPage("(a fee) Tj" + formatClippedRun(122.3, 700, "-") + formatClippedRun(100, 688, "ding hand")), `"a feeding hand"`},
+		{"clipped_bold.pdf", buildPage("(4) Tj" + formatClippedRun(100.3, 700, "47") + formatClippedRun(106, 700, "711")), "4711 711"},
 		loadSample(t, "indic.pdf", `"भारत सरकार के कार्यालय" পরিচালক சென்னையில்`),
 		loadSample(t, "narrow_cells.pdf", `"Acme CH9300762011623852957" "PowerPoint deck"`),
 		loadSample(t, "soft_hyphen.pdf", `"The kickback was paid as Beratungshonorar"`),
@@ -111,6 +122,8 @@ func listOfficeSamples(t *testing.T) []extractionSample {
 		{"page_header.xlsx", filesample.BuildOffice("xl/worksheets/sheet1.xml", "<oddHeader>&amp;CM&amp;&amp;A</oddHeader>"), "M&A"},
 		{"fields.odt", filesample.BuildZIP("mimetype", "", "content.xml", `<text:p>with <text:title>Acme</text:title> in `+
 			`<draw:line text:anchor-type="char"><svg:title>arrow</svg:title></draw:line>Bern</text:p>`), `"with Acme in Bern" arrow`},
+		{"field_spaces.odt", filesample.BuildZIP("mimetype", "", "content.xml",
+			`<text:p>with <draw:line text:anchor-type="char"/><text:title>Acme <text:s/>Corp</text:title> in Bern</text:p>`), `"with Acme Corp in Bern"`},
 		{"named.gz", buildNamedGzip(t, "kickback.txt"), "kickback"},
 		{"fraction.xlsx", buildCell("# ?/?", "1250"), "1250 NOT 12"},
 		{"directory.zip", filesample.BuildZIP("kickback/", "", "fee", "panama"), "kickback panama"},
@@ -130,6 +143,9 @@ func listMailSamples() []extractionSample {
 		{"names.eml", []byte("Cc: van Berg, Erin; Lee, Bob\nTo: Ott, Hans </O=ACME/CN=HO>\n" + message), `participants:("Erin van Berg" "Bob Lee" "Hans Ott")`},
 		{"full_names.eml", []byte("Cc: Erin Weiss, Bob Lee\n" + message), `participants:("Bob Lee" NOT "Bob Weiss")`},
 		{"question_mark.eml", []byte("Subject: =?utf-8?Q?why?_caf=C3=A9??=\n" + message), `"why café"`},
+		{"exchange_names.eml", []byte("Cc: Ott, Hans </O=A/CN=HO>, van Berg, Erin </O=A/CN=EB>\n" + message), `participants:("Hans Ott" "Erin van Berg" NOT "Hans Berg")`},
+		{"after_cut_word.eml", []byte("Subject: =?utf-8?B?ZmVlIA==?utf-8?B?a2lja2JhY2s=?= =?utf-8?Q?a=?utf-8?B?IHBhbmFtYQ==?=\n" + message), "kickback panama"},
+		{"base64_footer.eml", []byte("Content-Transfer-Encoding: base64\n\nYWJjIA==\n--\nlist=kickback\nref=panama12\n"), "abc kickback ref panama12"},
 		{"richtext.eml", buildMessage("text/richtext", "kick<bold>back</bold>"), "kickback"},
 		{"utf8_as_latin1.eml", buildMessage("text/plain; charset=iso-8859-1", "to Zürich, откат"), `"to Zürich" откат`},
 		{"utf8_as_gbk.eml", buildMessage("text/html; charset=gb2312", "to <b>Zü</b>rich"), `"to Zürich"`},
@@ -154,6 +170,7 @@ func listHTMLSamples() []extractionSample {
 		{"block_span.html", []byte(`<span style="display:block">kickback</span>fee`), `"kickback fee"`},
 		{"ruby.html", []byte("<ruby>送<rt>そう</rt>金<rp>(<rt>きん<rp>)</ruby>する"), "送金する きん"},
 		{"address.html", []byte("From: Bob <bob@south.example>"), "bob@south.example"},
+		{"bracketed_url.html", []byte("see <https://panama.example/Kickback?id=4711>"), `"panama.example/kickback" 4711`},
 		{"vml.html", []byte(`<v:roundrect href="https://panama.example">fee</v:roundrect>`), "panama"},
 		{"line_end.html", []byte("<p>東京\n都"), "東京都"},
 		{"link.html", []byte(`<a href="?u=https%3A%2F%2Fpanama.example&w=100%">fee</a>`), "panama"},

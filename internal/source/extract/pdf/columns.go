@@ -67,7 +67,7 @@ func (l *layout) writeColumns(columnCount int) {
 	}
 	for _, closed := range l.columns[:columnCount] {
 		if closed.isInterrupted {
-			l.reader.writeNote(firstReading.Replace(closed.text))
+			l.writeMarkedNote(closed.text)
 		}
 	}
 	l.columns = slices.Delete(l.columns, 0, columnCount)

@@ -45,7 +45,7 @@ func (l *layout) orderLine(texts []string, isLeftward bool) string {
 		readings = append(readings, drawn)
 	}
 	for _, reading := range slices.Compact(readings)[1:] {
-		l.reader.writeNote(firstReading.Replace(reading))
+		l.writeMarkedNote(reading)
 	}
 	return readings[0]
 }

@@ -41,8 +41,10 @@ type lineGlyph struct {
 	placed glyph
 	// isWordStart is true after a space, or after a change of the baseline.
 	isWordStart bool
-	// isScriptEdge is true if only a change of the baseline or of the cell separates the glyph from the previous one.
+	// isScriptEdge is true if only a change of the baseline separates the glyph from the previous one.
 	isScriptEdge bool
+	// isCellEdge is the result of mayStartCell. isRedrawn is true if the glyph is drawn again with another clipping path.
+	isCellEdge, isRedrawn bool
 	// isLeftward is true if the glyph lies to the left of the previous one.
 	isLeftward bool
 }
@@ -149,8 +151,10 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.gap = 0
 	case !isParallel || shift > minLineShift:
 		l.endLine()
-	case next.text == previous.text && math.Abs(offset)*size < next.width/5 && shift < minScriptShift && !l.isNewClip:
+	case next.text == previous.text && math.Abs(offset)*size < next.width/5 && shift < minScriptShift:
 		// Some writers imitate bold type by drawing a glyph twice.
+		last := &l.line[len(l.line)-1]
+		last.isRedrawn = last.isRedrawn || l.isNewClip
 		return added, false
 	case added.gap*size < -min(previous.width, next.width)/2 && offset*size > -next.width && l.combineAccent(next):
 		return added, false
@@ -163,9 +167,11 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.isLeftward = true
 	case added.gap < -maxOverlap && offset < 0, len(l.line) >= maxLineGlyphCount && (l.hasSpace || len(l.line) >= 8*maxLineGlyphCount):
 		l.endLine()
-	case isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap), l.mayStartCell(&added):
+	case isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap):
 		added.isScriptEdge = !added.isWordStart && added.gap < minWordGap
 		added.isWordStart = true
+	default:
+		added.isCellEdge = l.mayStartCell(&added)
 	}
 	return added, true
 }
@@ -260,10 +266,16 @@ func markWordStarts(line []lineGlyph) {
 func listTexts(line []lineGlyph) (texts []string, isLeftward bool) {
 	texts = make([]string, 0, len(line)*5/4)
 	for index, drawn := range line {
-		if drawn.isScriptEdge && drawn.text != "" {
+		switch {
+		case drawn.isScriptEdge && drawn.text != "":
 			texts = append(texts, markerScript)
-		} else if drawn.text == "" || (drawn.isWordStart && index > 0) {
+		case drawn.text == "" || (drawn.isWordStart && index > 0):
 			texts = append(texts, " ")
+		case drawn.isCellEdge && index > 0 && isWordCharacter(getLastRune(line[index-1].text)) && isWordCharacter(getFirstRune(drawn.text)):
+			texts = append(texts, markerCell)
+		}
+		if drawn.isRedrawn && isWordCharacter(getFirstRune(drawn.text)) {
+			texts = append(texts, markerRedrawn)
 		}
 		softHyphen := markerOptionalHyphen
 		if drawn.text == "\u00ad" && index+1 < len(line) && drawn.placed.measureWidth(line[index+1].placed)-line[index+1].placed.width > minWordGap*drawn.placed.size {
@@ -314,4 +326,8 @@ func (l *layout) endText(isPage bool) {
 	l.pageLines = l.pageLines[:0]
 	l.replacement = ""
 	l.unmappedCount = 0
+}
+
+func isWordCharacter(character rune) bool {
+	return unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark)
 }

@@ -145,7 +145,7 @@ func (l *layout) writeDropCaps() {
 			}
 		}
 		if rest != "" {
-			l.reader.writeNote(firstReading.Replace(head + rest))
+			l.writeMarkedNote(head + rest)
 		}
 	}
 }
@@ -194,9 +194,9 @@ func (l *layout) writePageJoins() {
 			if fold.IsUnspaced(getLastRune(end.text)) && fold.IsUnspaced(getFirstRune(start.text)) {
 				separator = "\n"
 			}
-			l.reader.writeNote(firstReading.Replace(end.text + separator + start.text))
+			l.writeMarkedNote(end.text + separator + start.text)
 			if stem, hasHyphen := cutFinalHyphen(end.text); hasHyphen {
-				l.reader.writeNote(firstReading.Replace(stem + start.text))
+				l.writeMarkedNote(stem + start.text)
 			}
 		}
 	}

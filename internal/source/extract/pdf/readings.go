@@ -1,6 +1,7 @@
 package pdf
 
 import (
+	"regexp"
 	"strings"
 )
 
@@ -18,11 +19,22 @@ const (
 	markerWrap = "\x05"
 
 	allMarkers = markerScript + markerOptionalHyphen + markerSoftHyphen + markerFinalHyphen + markerWrap
+
+	// markerCell may be the edge of a table cell, or only of a run inside a word.
+	markerCell = "\x06"
+	// markerRedrawn precedes a character that is either overprinted, or both the last of one cell and the first of the next.
+	markerRedrawn = "\x07"
+
+	// cellMarkers are resolved before allMarkers, so that each of their two readings has all the readings of the others.
+	cellMarkers = markerCell + markerRedrawn
 )
 
 var (
 	firstReading  = strings.NewReplacer(markerScript, " ", markerOptionalHyphen, "", markerSoftHyphen, "-", markerFinalHyphen, "-\n", markerWrap, "\n")
 	secondReading = strings.NewReplacer(markerScript, "", markerOptionalHyphen, "-", markerSoftHyphen, "", markerFinalHyphen, "", markerWrap, "")
+
+	cellJoiner     = strings.NewReplacer(markerCell, "", markerRedrawn, "")
+	redrawnPattern = regexp.MustCompile(markerRedrawn + "(.?)")
 )
 
 const (
@@ -37,7 +49,7 @@ const (
 // writeText writes the first reading of text, and buffers it for writeSecondReadings.
 func (l *layout) writeText(text string) {
 	if l.reader.err == nil {
-		l.reader.err = l.reader.sink.WriteText(firstReading.Replace(text))
+		l.reader.err = l.reader.sink.WriteText(firstReading.Replace(cellJoiner.Replace(text)))
 	}
 	l.markedText = append(l.markedText, text...)
 	if (len(l.markedText) >= maxMarkedBytes && text == "\n") || len(l.markedText) >= 4*maxMarkedBytes {
@@ -45,31 +57,72 @@ func (l *layout) writeText(text string) {
 	}
 }
 
+// splitCells replaces the cellMarkers of text with markerScript, whose first reading is a space.
+func splitCells(text string) string {
+	return strings.ReplaceAll(redrawnPattern.ReplaceAllString(text, "${1}"+markerScript+"${1}"), markerCell, markerScript)
+}
+
+// writeMarkedNote adds the first reading of text to the notes, with its cells both joined and split.
+func (l *layout) writeMarkedNote(text string) {
+	l.reader.writeNote(firstReading.Replace(cellJoiner.Replace(text)))
+	if strings.ContainsAny(text, cellMarkers) {
+		l.reader.writeNote(firstReading.Replace(splitCells(text)))
+	}
+}
+
 // writeSecondReadings adds a note for each passage of the buffered text that has markers, and empties the buffer.
 func (l *layout) writeSecondReadings() {
-	words := strings.Fields(string(l.markedText))
+	text := string(l.markedText)
 	l.markedText = l.markedText[:0]
-	var indexes []int
-	for index, word := range words {
-		if !strings.ContainsAny(word, allMarkers) {
-			continue
-		}
-		if len(indexes) > 0 && index-indexes[len(indexes)-1] > contextWordCount {
-			l.writePassage(words, indexes)
-			indexes = indexes[:0]
-		}
-		indexes = append(indexes, index)
-		l.writePartialJoins(word)
+	l.writePassages(cellJoiner.Replace(text))
+	if !strings.ContainsAny(text, cellMarkers) {
+		return
 	}
-	if len(indexes) > 0 {
+	words := strings.Fields(text)
+	for _, indexes := range groupMarkedWords(words, cellMarkers) {
+		start, end := findPassageBounds(words, indexes)
+		passage := splitCells(strings.Join(words[start:end], " "))
+		l.reader.writeNote(firstReading.Replace(passage))
+		l.writePassages(passage)
+	}
+}
+
+// writePassages adds the second readings of text, which has no cellMarkers, to the notes.
+func (l *layout) writePassages(text string) {
+	words := strings.Fields(text)
+	for _, indexes := range groupMarkedWords(words, allMarkers) {
+		for _, index := range indexes {
+			l.writePartialJoins(words[index])
+		}
 		l.writePassage(words, indexes)
 	}
+}
+
+// groupMarkedWords returns the indexes of the words that contain any of markers, in one group for each passage.
+func groupMarkedWords(words []string, markers string) (groups [][]int) {
+	previousIndex := 0
+	for index, word := range words {
+		if !strings.ContainsAny(word, markers) {
+			continue
+		}
+		if len(groups) == 0 || index-previousIndex > contextWordCount {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], index)
+		previousIndex = index
+	}
+	return groups
+}
+
+// findPassageBounds returns the range of the words at indexes, with their context.
+func findPassageBounds(words []string, indexes []int) (start, end int) {
+	return max(0, indexes[0]-contextWordCount), min(len(words), indexes[len(indexes)-1]+1+contextWordCount)
 }
 
 // writePassage writes the second reading of the words at indexes, with their context. If they are several, it also writes each
 // between the first readings of its neighbors, as "CO₂ emissions¹" needs.
 func (l *layout) writePassage(words []string, indexes []int) {
-	start, end := max(0, indexes[0]-contextWordCount), min(len(words), indexes[len(indexes)-1]+1+contextWordCount)
+	start, end := findPassageBounds(words, indexes)
 	l.reader.writeNote(secondReading.Replace(strings.Join(words[start:end], " ")))
 	if len(indexes) == 1 {
 		return

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -167,6 +168,7 @@ func TestRowOfHeaderQueryShowsMalformedPart(t *testing.T) {
 	var messages []string
 	for encoding, body := range map[string]string{
 		"base64;": encodeBase64("zebra"), `"base64"`: strings.Repeat(encodeBase64("a zebra, ")+"\r\n", 5000), "quoted-printable;": "ze=\r\nbra", "7bit": "zebra=3D",
+		`"quoted-printable"`: "zebra=2E", "Quoted-Printable;": "zebra caf=c3=a9", "Base64;": encodeBase64("a zebra, a zebra") + "\r\n-- \r\nlist footer",
 	} {
 		part := "Content-Type: text/plain\r\nContent-Transfer-Encoding: " + encoding + "\r\n\r\n" + body
 		messages = append(append(messages, formatBothSizes(part)...), formatMultipart("a", part))
@@ -178,4 +180,21 @@ func TestRowOfHeaderQueryShowsMalformedPart(t *testing.T) {
 		assert.Equal(t, listMember(t, expected, "text"), listMember(t, rows, "text"))
 		conformance.CheckLocators(t, connector, source.PageRequest{}, rows, rows)
 	}
+}
+
+func TestRowOfHeaderQueryShowsShortMalformedPart(t *testing.T) {
+	t.Parallel()
+	checkShortMalformedPart(t, "yes", "yes")
+}
+
+func TestRowOfHeaderQueryShowsShortMalformedLatin1Part(t *testing.T) {
+	knownbug.Run(t, "Wvxy", func(t *testing.T) { checkShortMalformedPart(t, "Z\xfcr", "Zür") })
+}
+
+func checkShortMalformedPart(t *testing.T, content, word string) {
+	messages := formatBothSizes("Content-Type: text/plain; charset=iso-8859-1\r\nContent-Transfer-Encoding: base64;\r\n\r\n" + encodeBase64(content))
+	connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", messages))
+	expected := conformance.ListMatches(t, connector, conformance.NewRequest(t, connector, word))
+	require.Len(t, expected, len(messages))
+	assert.Equal(t, listMember(t, expected, "text"), listMember(t, conformance.ReadRows(t, connector, source.PageRequest{}), "text"))
 }

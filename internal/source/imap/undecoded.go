@@ -2,23 +2,29 @@ package imap
 
 import (
 	"bytes"
+	"encoding/base64"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 )
 
 // mimeSuffix ends the name of the section with the header of a part.
 const mimeSuffix = ".MIME"
 
 var (
-	base64BodyPattern = regexp.MustCompile(`^[A-Za-z0-9+/=\r\n]+\s*$`)
-	// quotedPrintablePattern omits most escapes of ASCII, which are also parameters of a URL.
-	quotedPrintablePattern = regexp.MustCompile(`=(?:3D|20\r\n|[A-F][0-9A-F])|[^=\s] ?=\r\n`)
+	// base64BodyPattern also accepts a footer after a first line that is longer than a greeting.
+	base64BodyPattern      = regexp.MustCompile(`^\s*(?:[A-Za-z0-9+/][A-Za-z0-9+/=\r\n]+\s*$|[A-Za-z0-9+/=]{20,}[ \t]*\r?\n|[A-Za-z0-9+/]+==?\s)`)
+	quotedPrintablePattern = regexp.MustCompile(`=(?:[[:xdigit:]]{2}|[ \t]*(?:\r?\n|$))`)
 )
 
-// isLikelyBase64 excludes a short word, which would often cost a round trip.
+// isLikelyBase64 excludes a short word that does not decode to UTF-8, which would often cost a round trip.
 func isLikelyBase64(body []byte) bool {
 	const minLength = 8
-	return len(bytes.TrimSpace(body)) >= minLength && base64BodyPattern.Match(body)
+	if trimmed := bytes.TrimSpace(body); len(trimmed) < minLength && !slices.Contains(trimmed, '=') {
+		decoded, err := base64.RawStdEncoding.AppendDecode(nil, trimmed)
+		return err == nil && len(decoded) > 0 && utf8.Valid(decoded)
+	}
+	return base64BodyPattern.Match(body)
 }
 
 // planPartHeaders sets missing to the headers of those of defaultEncoded whose bodies look encoded, and reports whether there are any.

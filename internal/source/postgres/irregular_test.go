@@ -130,3 +130,11 @@ func TestWeekdayBeforeANumericDateBlocksNoRow(t *testing.T) {
 	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {due: {type: time}}").OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{"due:2024-03-01": "1 2 3 4 5", "unsearchable:true": "1 2 3"})
 }
+
+func TestXMLWithReferencesIsListedAsUnsearchable(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE files (id int, body xml, notes xml[]);
+		INSERT INTO files VALUES (1, '<a>Z&#252;rich</a>', NULL), (2, '<a>Bern</a>', NULL), (3, NULL, '{<a>AT&amp;T</a>}')`)
+	connector := f.newSubject(t, "table: files\nid_column: id\nfields: {body: {type: text}, notes: {type: text}}").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"unsearchable:true": "1 3", "body:Zürich OR unsearchable:true": "1 3", "body:Bern": "2"})
+}

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -63,10 +64,13 @@ func (r *rowReader) readRow(values [][]byte) error {
 }
 
 func (r *rowReader) addField(field field, value, unreadableValue []byte) {
-	if value == nil {
+	switch {
+	case value == nil:
 		value = []byte("null")
-	} else if field.fieldType == query.Text && field.column.hasType("bytea") {
+	case field.fieldType == query.Text && field.column.hasType("bytea"):
 		r.builder.AddUnsearchablePart(field.name, "binary data is not decoded; convert it to text in a view")
+	case field.fieldType != 0 && field.column.hasType("xml") && bytes.ContainsRune(value, '&'):
+		r.builder.AddUnsearchablePart(field.name, "XML references are not decoded; convert the value to text in a view")
 	}
 	value, isLossy := field.unmaskValue(value)
 	if isLossy {

@@ -93,6 +93,16 @@ func (g *Gitea) CreateComment(number int, text string) {
 	g.createResource(fmt.Sprintf("/repos/reader/records/issues/%d/comments", number), map[string]any{"body": text})
 }
 
+// RestoreRepository migrates the issues in issuesYAML, which has the format of gitea dump-repo, into the new repository reader/name.
+func (g *Gitea) RestoreRepository(name, issuesYAML string) {
+	// restore-repo runs as the first administrator.
+	g.RunProgram(g.program, "admin", "user", "create", "--username", "importer", "--email", "importer@example.com", "--random-password", "--admin")
+	g.WriteFile("dump/repo.yml", fmt.Sprintf("name: %s\nservice_type: 3\n", name))
+	directory := filepath.Dir(g.WriteFile("dump/issue.yml", issuesYAML))
+	g.RunProgram("git", "init", "--bare", filepath.Join(directory, "git"))
+	g.RunProgram(g.program, "restore-repo", "--repo_dir", directory, "--owner_name", "reader", "--repo_name", name, "--units", "issues")
+}
+
 func (g *Gitea) createResource(path string, body any) {
 	encodedBody, err := json.Marshal(body)
 	require.NoError(g.t, err)

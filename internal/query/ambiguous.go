@@ -112,3 +112,19 @@ func (p *parser) hasAmbiguousSign(parsed *term) bool {
 	previous, _ := utf8.DecodeLastRuneInString(strings.TrimRightFunc(p.text[:parsed.valueOffset], isSpace))
 	return !strings.ContainsRune(":=<>≤≥"+listSeparators, previous)
 }
+
+// isParenthesisInWord reports whether an opening parenthesis at the current offset directly follows a word, as in 401(k).
+func (p *parser) isParenthesisInWord() bool {
+	previous, _ := utf8.DecodeLastRuneInString(p.text[:p.offset])
+	return p.peekCharacter() == '(' && !isDelimiter(previous)
+}
+
+// isTermContinued reports whether only a parenthesis separates the operand before the current offset from more text, as in 401(k),
+// (b)(6) and (202)555.
+func (p *parser) isTermContinued() bool {
+	if !strings.HasSuffix(p.text[:p.offset], ")") {
+		return p.isParenthesisInWord()
+	}
+	isWord := IsWordCharacter(p.peekCharacter()) && p.hasOperand() && !p.hasKeyword("NOT") && !selectorPattern.MatchString(p.peekWord())
+	return isWord || p.peekCharacter() == '('
+}

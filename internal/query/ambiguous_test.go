@@ -209,3 +209,29 @@ func TestMinusBeforeANumberInAGroupRequiresANumberField(t *testing.T) {
 		require.NoError(t, mustParse(t, text).Check(schemas), text)
 	}
 }
+
+func TestNegationOfAPartOfATermIsRefused(t *testing.T) {
+	for _, text := range []string{"pension -401(k)", "NOT 401(k)", "-(b)(6)", "-(202)555-0147", "-subject:501(c)(3)", "subject:(a -employee(s))"} {
+		checkRefusals(t, "NOT would end", text)
+		_, err := Grammar3.Parse(text)
+		require.NoError(t, err, text)
+	}
+	for _, text := range []string{
+		`-"401(k)"`, "-(401(k))", "401(k)", "-401 (k)", "NOT(a)AND(b)", "NOT(a)OR b", "NOT(a)NOT(b)", `-"a b"(c OR d)`, "-(a)subject:b", `-(a)"b"`, "(-a)(b)",
+	} {
+		mustParse(t, text)
+	}
+}
+
+func TestKeywordThatEndsAtAParenthesisIsRefused(t *testing.T) {
+	schemas := []Schema{testSchema}
+	for _, text := range []string{"label:401(k)", "label:report(1).pdf"} {
+		require.ErrorContains(t, mustParse(t, text).Check(schemas), "parenthesis ends the value", text)
+		stored, err := Grammar3.Parse(text)
+		require.NoError(t, err)
+		require.NoError(t, stored.Check(schemas), text)
+	}
+	for _, text := range []string{`label:"401(k)"`, "subject:401(k)", "label:a (b OR c)", `label:"a"(b OR c)`} {
+		require.NoError(t, mustParse(t, text).Check(schemas), text)
+	}
+}

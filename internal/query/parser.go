@@ -209,6 +209,9 @@ func (p *parser) parseNot(current scope, operator string) (node, error) {
 	}
 	current.isNegated = !current.isNegated
 	operand, err := p.parseUnary(current)
+	if err == nil && p.isNewQuery && p.isTermContinued() {
+		return node{}, p.fail(p.offset, "NOT would end at the parenthesis; quote the whole term, or put a space there")
+	}
 	return node{kind: KindNot, children: []node{operand}}, err
 }
 

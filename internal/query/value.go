@@ -104,6 +104,8 @@ func (p *parser) parseValue(current scope, allowsList bool) (node, error) {
 		return node{}, err
 	case read.isQuoted && p.peekCharacter() == '~':
 		return p.parseSlop(current, parsed)
+	case p.isNewQuery && parsed.field != "" && p.isParenthesisInWord():
+		parsed.ambiguousType, parsed.ambiguity = Keyword, "a parenthesis ends the value; quote the whole value, or put a space before the parenthesis"
 	}
 	return node{kind: KindPredicate, term: parsed}, p.rejectDetachedValue(parsed)
 }

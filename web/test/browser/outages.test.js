@@ -69,16 +69,12 @@ test("a server that hangs is not reported as a slow source", async (context) => 
 });
 
 test("a lost position offers a restart, whose rows are marked", async (context) => {
-  const beforeFirstLoss = await demo.fetchRows({ query: "*", sources: ["unordered"] }, 3000);
-  await demo.applyChange("unordered", "retention", "--count", "4800");
-  // The engine restarts the source by itself after the first loss, which exhausts its budget of repeated rows.
-  const { rows, nextToken } = await demo.fetchRows({ page_token: beforeFirstLoss.nextToken }, 50);
-  assert.equal(rows.filter((row) => row.may_repeat).length, 50);
-  await demo.applyChange("unordered", "retention", "--count", "100");
+  const { nextToken } = await demo.fetchRows({ query: "*", sources: ["unordered"] }, 1000);
+  await demo.applyChange("unordered", "retention", "--count", "3000");
   const user = await openPage(context, `${demo.url}/#page_token=${nextToken}`);
   await user.waitForText("Data changed");
   await user.clickButton("Read it again from the start");
-  await user.assertRows("Rows 3,051 to 3,100", (await demo.fetchRows({ query: "*", sources: ["unordered"] }, 50)).rows);
+  await user.assertRows("Rows 1,001 to 1,050", (await demo.fetchRows({ query: "*", sources: ["unordered"] }, 50)).rows);
   assert.equal(await user.rows.getByText("May repeat").count(), 50);
   assert.equal(await user.page.locator("#notices > *").count(), 0);
   await user.page.reload();

@@ -198,3 +198,10 @@ func checkShortMalformedPart(t *testing.T, content, word string) {
 	require.Len(t, expected, len(messages))
 	assert.Equal(t, listMember(t, expected, "text"), listMember(t, conformance.ReadRows(t, connector, source.PageRequest{}), "text"))
 }
+
+func TestKeywordsHeaderIsSearched(t *testing.T) {
+	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
+		connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"Keywords: kickback\r\n\r\nfee\r\n"}))
+		require.Len(t, conformance.ListMatches(t, connector, conformance.NewRequest(t, connector, "kickback")), 1)
+	})
+}

@@ -138,3 +138,27 @@ func TestXMLWithReferencesIsListedAsUnsearchable(t *testing.T) {
 	connector := f.newSubject(t, "table: files\nid_column: id\nfields: {body: {type: text}, notes: {type: text}}").OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{"unsearchable:true": "1 3", "body:Zürich OR unsearchable:true": "1 3", "body:Bern": "2"})
 }
+
+func TestRealInAKeywordFieldIsFoundByItsDigits(t *testing.T) {
+	knownbug.Run(t, "elements differ", func(t *testing.T) { checkValueMatches(t, "1250000::real", "keyword", "value:1250000") })
+}
+
+func TestAmbiguousAmountIsAPossibleMatch(t *testing.T) {
+	for name, literal := range map[string]string{"grouped": "'€1.250'", "scaled": "'5 MIO'"} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "elements differ", func(t *testing.T) { checkValueMatches(t, literal, "number", "value>1000") })
+		})
+	}
+}
+
+func TestDateBeyondTheTimestampRangeBlocksNoRow(t *testing.T) {
+	knownbug.Run(t, "22008", func(t *testing.T) { checkValueMatches(t, "'300000-01-01'::date", "time", "*") })
+}
+
+// checkValueMatches checks that queryText matches a row whose field "value" has fieldType and holds the SQL expression.
+func checkValueMatches(t *testing.T, expression, fieldType, queryText string) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, "CREATE TABLE tasks (id, value) AS VALUES (1, "+expression+")")
+	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {value: {type: "+fieldType+"}}").OpenConnector(t)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: queryText}, []string{"1"})
+}

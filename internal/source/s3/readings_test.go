@@ -215,6 +215,13 @@ func TestIrregularTextIsFoundOrListed(t *testing.T) {
 		{"touching_cells.pdf", filesample.BuildPDF("BT /F 10 Tf 100 700 Td (fee) Tj ET BT 113.9 700 Td (Bern) Tj ET"), "Bern"},
 		{"letter_spacing.pdf", filesample.BuildPDF("BT /F 10 Tf 8 Tc (SECRET) Tj ET"), "secret"},
 		{"punycode.eml", []byte("From: dana@xn--mller-kva.example\n\nfee"), "participants:@müller.example"},
+		{"wide_leading.pdf", filesample.PDF{PageEntries: "/Kids [<< /Contents 5 0 R >> << /Contents 6 0 R >>]", Objects: []string{
+			filesample.FormatStream("", "BT /F 10 Tf 26 TL 100 700 Td (He asked) ' (for a wire) ' 0 -500 Td (Page 1 of 2) ' ET"),
+			filesample.FormatStream("", "BT /F 10 Tf 26 TL 100 700 Td (transfer to be) ' (made on Friday) ' ET"),
+		}}.Build(), `"wire transfer"`},
+		{"folded_japanese.eml", []byte("Subject: 東京\n 都\n\nfee"), "東京都"},
+		{"code_page_850.eml", []byte("Subject: fee\n\nJuan S\xa0nchez"), "Sánchez"},
+		{"mixed_spans.html", []byte("<style>p {color: red}</style><span>the</span><span>wi</span><span>re</span><span>trans</span>fer"), `"the wire transfer"`},
 		{"cut_word.eml", []byte("Subject: =?utf-8?B?a2lja2JhY2s=\n\nfee"), "kickback"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {

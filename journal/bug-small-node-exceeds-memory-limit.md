@@ -7,9 +7,16 @@
   assumed. The number of connections with a request in flight had no bound but the descriptor limit.
 - **Fix:** Partial: that number is bounded by memory too, at 56 KiB each. This is above the 1,250 of the run. Assuming 28 MiB for
   the binary, and letting each request wait for the collector, gave 126 to 152 MiB in six runs and was undone.
-- **What remains:** An idle node has 33 MiB resident, of which 24 MiB are pages of the binary, so no bound on clients can keep the minimum
+- **The burst:** Samples of one node with 1,250 walks show 115 MiB under steady load, and the peak in the first seconds. Pages took the
+  whole capacity before a collection had measured the new connections. Admission now deducts 24 KiB for each goroutine that has started
+  since then, the capacity falls at once above 62% live memory, and new connections and requests wait for an overdue collection.
+  On a loaded machine, 9 of 10 runs kept 128 MiB (119 to 135), against 2 of 14 before (123 to 160). Without that wait, 2 of 6 did.
+  Assuming 28 MiB for the binary as well lowered no peak, and served a third of the pages.
+ An idle node has 33 MiB resident, of which 24 MiB are pages of the binary, so no bound on clients can keep the minimum
   `memory_limit` of 32 MiB. One more run at 128 MiB peaked at 138 MiB, with 25 MiB of such pages. A lower bound on connections would turn
   `overloaded` into closed connections, and was not tried.
-- **Cost:** Beyond about 8,400 busy connections at 512 MiB, a new connection is closed.
-- **Test:** `TestBusyConnectionsAreBoundedByMemory`. `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` is marked as expected to
+- **Cost:** Beyond about 8,400 busy connections at 512 MiB, a new connection is closed. A burst gets `overloaded` sooner.
+- **Test:** `TestBusyConnectionsAreBoundedByMemory`, `TestBurstOfGoroutinesLowersTheCapacityBeforeTheNextCollection`,
+  `TestCriticalLiveMemoryLowersTheCapacityInOneSample`, `TestNewConnectionsWaitForTheCollectorAboveTheMemoryLimit`.
+  `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` is marked as expected to
   fail.

@@ -72,6 +72,7 @@ type Limiter struct {
 
 	mutex               sync.Mutex
 	capacity, hardLimit int64
+	sample              processSample
 	classes             [classCount]class
 }
 
@@ -83,6 +84,7 @@ func New(memoryLimit int64, registerer prometheus.Registerer) *Limiter {
 		limiter.classes[pageClass] = class{maxWaiterCount: int(limiter.getShare(queuePercent) / PageOverheadBytes), accounts: map[string]*account{}}
 	}
 	limiter.setCapacity(limiter.getShare(capacityPercent))
+	limiter.sample.capacity = limiter.capacity
 	limiter.registerMetrics(registerer)
 	return limiter
 }
@@ -164,6 +166,7 @@ func (l *Limiter) CheckQueue(accountID string) error {
 func (l *Limiter) Admit(ctx context.Context, accountID string, pageClass Class, byteCount int64) (*Lease, error) {
 	queue := &l.classes[pageClass]
 	l.mutex.Lock()
+	l.deductNewGoroutines()
 	pending := &waiter{lease: Lease{limiter: l, class: pageClass, granted: min(byteCount, queue.capacity/2)}}
 	pending.lease.account = queue.acquireAccount(accountID)
 	if queue.queued == 0 && l.canAdmit(&pending.lease) {

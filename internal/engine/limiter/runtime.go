@@ -12,7 +12,18 @@ const (
 	livePercent = 56
 	// minCapacityPercent keeps a node serving whatever else holds its memory.
 	minCapacityPercent = 10
+	// criticalLivePercent is the share of live memory above which the capacity falls without smoothing.
+	criticalLivePercent = 62
+	// bytesPerGoroutine estimates a stack and its part of the buffers of a connection.
+	bytesPerGoroutine = 24 << 10
 )
+
+// processSample is the state after the last garbage collection.
+type processSample struct {
+	goroutineCount int
+	// spareBytes may be taken without a lease before the capacity must fall.
+	capacity, spareBytes int64
+}
 
 // TrackProcess starts to lower the capacity by the memory that no lease covers, until ctx is done. That is the
 // connections of clients and to sources, which number thousands exactly when the node is short of memory.
@@ -33,7 +44,20 @@ func (l *Limiter) adjustCapacity(liveBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	available := l.getShare(livePercent) - (liveBytes - l.getUsed())
+	if liveBytes > l.getShare(criticalLivePercent) {
+		l.sample.capacity = min(l.sample.capacity, available)
+	}
 	// Memory that pages freed during the collection still counted as live, so one sample moves only halfway.
-	l.setCapacity(min(max((l.capacity+available)/2, l.getShare(minCapacityPercent)), l.getShare(capacityPercent)))
+	l.setCapacity(min(max((l.sample.capacity+available)/2, l.getShare(minCapacityPercent)), l.getShare(capacityPercent)))
+	l.sample = processSample{goroutineCount: runtime.NumGoroutine(), capacity: l.capacity, spareBytes: max(available-l.capacity, 0)}
 	l.admitWaiters()
+}
+
+// deductNewGoroutines lowers the capacity for the connections that a burst has opened since the last garbage collection. By the next
+// one, pages would already hold the whole capacity. The caller holds the mutex.
+func (l *Limiter) deductNewGoroutines() {
+	if l.sample.goroutineCount > 0 {
+		excessBytes := int64(runtime.NumGoroutine()-l.sample.goroutineCount)*bytesPerGoroutine - l.sample.spareBytes
+		l.setCapacity(max(l.sample.capacity-max(excessBytes, 0), l.getShare(minCapacityPercent)))
+	}
 }

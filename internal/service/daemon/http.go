@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/rawconn"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 )
 
 const (
@@ -56,6 +57,9 @@ func NewHTTPServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Log
 	s.server.ConnState = func(connection net.Conn, state http.ConnState) {
 		updateHeaderBudget(connection, state)
 		s.connections.updateState(connection, state)
+		if state == http.StateNew || state == http.StateActive {
+			limiter.WaitForCollector(memoryPerBusyConnection)
+		}
 	}
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(true)

@@ -198,6 +198,22 @@ func TestRESTWalkAcrossChanges(t *testing.T) {
 	})
 }
 
+// Without has_more, an empty page ends the stream, and rows can arrive between a short page and the request for the next.
+func TestRESTWalkWithoutAnEndFlagAcrossChanges(t *testing.T) {
+	runRESTSeeds(t, nil, func(t *testing.T, random *rand.Rand) {
+		traits := drawRESTTraits(random)
+		traits.paging = pickValue(random, "offset", "page", "page")
+		traits.sendsShortReplies = traits.sendsShortReplies && traits.paging != "page"
+		t.Logf("%+v", traits)
+		model := newRESTModel(random, traits)
+		entry := strings.Replace(model.serve(t), ", has_more: more", "", 1)
+		f := &restFederation{node: newEngine(t, entry), models: []*restModel{model}, random: random}
+		f.enableChanges()
+		f.readPages(t, f.newRequest(), getNextToken)
+		f.requireConstantRows(t)
+	})
+}
+
 func TestRESTBackwardWalkAcrossChanges(t *testing.T) {
 	runRESTCases(t, func(t *testing.T, f *restFederation) {
 		if slices.ContainsFunc(f.models, func(model *restModel) bool { return !model.isSeekable || !model.ordersTiesByID }) {

@@ -17,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/source/profile"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -78,8 +79,7 @@ func loadMailboxes(server *testserver.Dovecot) string {
 	return server.SelectUser(testserver.MailMasterUsername).FormatEntry("*") + "mailboxes: [ann, bob, cy]\n"
 }
 
-func TestRoundTripsOfWarmMailboxes(t *testing.T) {
-	t.Parallel()
+func openWarmMailboxes(t *testing.T) *connector {
 	server := testserver.StartDovecot(t)
 	// Requests that are sent together must overlap to count as one round trip.
 	proxy := testserver.StartProxy(t, server.Address(), link.Settings{RoundTrip: 150 * time.Millisecond})
@@ -92,7 +92,22 @@ func TestRoundTripsOfWarmMailboxes(t *testing.T) {
 		}
 		return idleCount == len(opened.mailboxes.listed)*mailboxesPoolSize.Warm
 	}, time.Minute, 10*time.Millisecond)
+	return opened
+}
 
+func TestPageOfASearchByAddressTakesTwoRoundTrips(t *testing.T) {
+	knownbug.Run(t, `is not less than or equal to "2"`, func(t *testing.T) {
+		opened := openWarmMailboxes(t)
+		request := conformance.NewRequest(t, opened, "from:user07@example.com")
+		request.Order, request.Limit = source.OrderSource, 50
+		_, _, roundTripCount := fetchProfiledRows(t, opened, request)
+		assert.LessOrEqual(t, roundTripCount, 2)
+	})
+}
+
+func TestRoundTripsOfWarmMailboxes(t *testing.T) {
+	t.Parallel()
+	opened := openWarmMailboxes(t)
 	for _, order := range []source.Order{source.OrderSource, source.OrderNewest} {
 		request := conformance.NewRequest(t, opened, "from:user07@example.com")
 		request.Order = order
@@ -115,6 +130,19 @@ func TestRoundTripsOfWarmMailboxes(t *testing.T) {
 			request.Cursor = next
 		}
 		assert.Equal(t, 360, rowCount)
+
+		// A query without an address downloads no header fields.
+		request = source.PageRequest{Order: order, Limit: 50}
+		for pageIndex := range 4 {
+			rows, next, roundTripCount := fetchProfiledRows(t, opened, request)
+			maxRoundTripCount := map[source.Order]int{source.OrderSource: 1, source.OrderNewest: 2}[order]
+			if order == source.OrderNewest && pageIndex == 0 {
+				maxRoundTripCount = 4
+			}
+			assert.LessOrEqual(t, roundTripCount, maxRoundTripCount, "unfiltered page %d in order %s", pageIndex, order)
+			assert.Len(t, rows, request.Limit)
+			request.Cursor = next
+		}
 	}
 }
 

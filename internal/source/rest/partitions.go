@@ -208,3 +208,14 @@ func (o *options) compilePartitionFilter(filter query.Filter) *match.Matcher {
 	})
 	return match.Compile(query.And(conjuncts...))
 }
+
+// convertListID returns id without the prefix that formatRowID gave it when the entry's only partition was one of a list.
+func (c *connector) convertListID(id string) string {
+	if c.Partitions.Variable == "" || c.isPartitioned() {
+		return id
+	}
+	for _, only := range c.listConfiguredPartitions() {
+		id = strings.TrimPrefix(id, only.id+partitionSeparator)
+	}
+	return id
+}

@@ -252,3 +252,13 @@ func TestGraphMessageIDIsFoundWithAndWithoutBrackets(t *testing.T) {
 		"message_id:1@north.example": "a", "message_id:<1@north.example>": "a", `message_id:"<1@north.example>"`: "a", "message_id:2@north.example": "",
 	})
 }
+
+func TestRecordLinkSurvivesAListThatShrinksToOneMailbox(t *testing.T) {
+	mock := startAPI(t, func(http.ResponseWriter, *http.Request) any { return object{"id": "a", "attachments": []object{}} })
+	reader := openConnector(t, mock.url, presetEntries["graph_mail"]).(source.RecordReader)
+	require.NoError(t, reader.FetchRecord(t.Context(), "alice@example.com:a", func(row *source.Row) error {
+		assert.Equal(t, "alice@example.com:a", string(row.ID))
+		return nil
+	}))
+	assert.ErrorIs(t, reader.FetchRecord(t.Context(), "bob@example.com:a", nil), source.ErrRecordNotFound)
+}

@@ -36,7 +36,7 @@ type contentOptions struct {
 type recordConnector struct{ *connector }
 
 func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
-	item, err := c.findItem(ctx, id)
+	item, err := c.findItem(ctx, c.convertListID(id))
 	if err != nil {
 		return c.confirmMissingRecord(ctx, err)
 	}
@@ -54,6 +54,7 @@ func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(
 	if err := c.checkCredentials(ctx); err != nil {
 		return err
 	}
+	draft.id = id // The caller requires the id that it asked for.
 	draft.fitTexts(query.Filter{})
 	if err := draft.buildRecord(new(record.Builder), &row.Record); err != nil {
 		return err
@@ -116,6 +117,7 @@ func classifyMissingRecord(received *reply, err error) error {
 
 // OpenContent returns the resource of the option content or, without one, the row as the API gives it.
 func (c recordConnector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
+	id = c.convertListID(id)
 	// The credentials may reach rows that the source excludes.
 	item, err := c.findItemForContent(ctx, id)
 	if err != nil {

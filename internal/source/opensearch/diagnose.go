@@ -20,6 +20,9 @@ var requiredMappingByFieldType = map[query.FieldType]string{
 
 func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source.Finding {
 	m, err := c.getMapping(ctx)
+	if err == nil {
+		m, err = c.loadVerifiedMapping(ctx, m)
+	}
 	if err != nil {
 		return []source.Finding{{IsFault: true, Message: err.Error()}}
 	}

@@ -103,7 +103,7 @@ type mapping struct {
 	mayBeMappedLate map[string]bool
 	// pathsWithoutPositions lists the paths that some index cannot search for a phrase.
 	pathsWithoutPositions []string
-	// isUnchanged is the result of verifyUnchangedMappings.
+	// isUnchanged is the result of verifyUnchangedMappings. It is false in a result of getMapping.
 	isUnchanged bool
 	// indexNames lists the indexes that had a mapping.
 	indexNames []string
@@ -125,7 +125,10 @@ func (m *mapping) hasIntegerID() bool { return m.integerIDBits > 0 }
 func (c *connector) KeepWarm(ctx context.Context) {
 	go httpsource.KeepWarm(ctx, c.client, c.indexURL)
 	for {
-		_, _ = c.reloadMapping(ctx) // The next request meets the same failure, and reports it.
+		// The next request that needs a result meets the same failure, and reports it.
+		if m, err := c.reloadMapping(ctx); err == nil {
+			_, _ = c.loadVerifiedMapping(ctx, m)
+		}
 		if sleep.For(ctx, mappingRefreshInterval) != nil {
 			return
 		}
@@ -152,11 +155,6 @@ func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 			return nil, err
 		}
 		loaded, err := c.buildMapping(indexByName)
-		if err == nil {
-			if loaded.isUnchanged, err = c.verifyUnchangedMappings(ctx, loaded); err != nil {
-				return nil, err
-			}
-		}
 		c.mapping.Store(loaded)
 		return loaded, err
 	})

@@ -76,6 +76,8 @@ type connector struct {
 
 	mapping      atomic.Pointer[mapping]
 	mappingLoads singleflight.Group
+	// verifiedMapping is the last result of loadVerifiedMapping.
+	verifiedMapping atomic.Pointer[mapping]
 }
 
 // Open returns the connector of a source of type opensearch.
@@ -147,7 +149,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if len(request.Locators) > 0 {
 		return source.Cursor{}, c.fetchLocatedRows(ctx, request, yield)
 	}
-	mapping, err := c.getMapping(ctx)
+	mapping, err := c.getMappingForRequest(ctx, request)
 	if err != nil {
 		return source.Cursor{}, err
 	}
@@ -210,11 +212,12 @@ func (c *connector) DescribeScope() string {
 }
 
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
-	mapping, err := c.getMapping(ctx)
+	request := source.PageRequest{Filter: filter}
+	mapping, err := c.getMappingForRequest(ctx, request)
 	if err != nil {
 		return api.HitCount{}, err
 	}
-	count, err := c.countDocuments(ctx, c.buildQuery(mapping, source.PageRequest{Filter: filter}))
+	count, err := c.countDocuments(ctx, c.buildQuery(mapping, request))
 	return api.HitCount{Count: count, Exact: filter.Kind == query.KindTrue}, err
 }
 

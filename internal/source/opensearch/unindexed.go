@@ -7,8 +7,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 	"github.com/fedsearch/fedsearch/internal/source/store"
 )
@@ -100,12 +103,51 @@ func (d indexDescription) hasDynamicSetting(path string) bool {
 	return false
 }
 
+// needsClusterState reports whether the clause for field depends on isUnchanged. m must be a result of getMapping.
+func (m *mapping) needsClusterState(field member) bool {
+	return !m.mayBeMappedLate[field.path] && m.mayBeUnindexed(field.path, field.fieldType)
+}
+
+// getMappingForRequest is getMapping, with isUnchanged if the query of request can depend on it. Only the cluster manager
+// answers for the state, and the other searches work without one.
+func (c *connector) getMappingForRequest(ctx context.Context, request source.PageRequest) (*mapping, error) {
+	m, err := c.getMapping(ctx)
+	if err != nil || request.KeyRules != source.KeyRulesCurrent {
+		return m, err
+	}
+	_, terms := request.Filter.SplitRangeBounds()
+	names := terms.ListFields()
+	if !slices.ContainsFunc(c.members, func(field member) bool { return slices.Contains(names, field.name) && m.needsClusterState(field) }) {
+		return m, nil
+	}
+	cached := c.verifiedMapping.Load()
+	if cached == nil || time.Since(cached.loadTime) >= maxMappingAge ||
+		!slices.Equal(cached.indexNames, m.indexNames) || !maps.Equal(cached.fieldByPath, m.fieldByPath) {
+		return c.loadVerifiedMapping(ctx, m)
+	}
+	verified := *m
+	verified.isUnchanged = cached.isUnchanged
+	return &verified, nil
+}
+
+// loadVerifiedMapping returns a copy of m with isUnchanged, and caches it.
+func (c *connector) loadVerifiedMapping(ctx context.Context, m *mapping) (*mapping, error) {
+	ctx, cancel := sleep.WithRunningTimeout(ctx, c.environment.Timeout)
+	defer cancel()
+	isUnchanged, err := c.verifyUnchangedMappings(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	verified := *m
+	verified.isUnchanged = isUnchanged
+	c.verifiedMapping.Store(&verified)
+	return &verified, nil
+}
+
 // verifyUnchangedMappings reports whether each index of m, which must be loaded first, still has the mapping with which it was created.
 // It is false if the account may not read the cluster's state, and sends no request if no field depends on the result.
 func (c *connector) verifyUnchangedMappings(ctx context.Context, m *mapping) (bool, error) {
-	if !slices.ContainsFunc(c.members, func(current member) bool {
-		return !m.mayBeMappedLate[current.path] && m.mayBeUnindexed(current.path, current.fieldType)
-	}) {
+	if !slices.ContainsFunc(c.members, m.needsClusterState) {
 		return false, nil
 	}
 	address := c.clusterURL.JoinPath("_cluster/state/metadata", c.options.Index)

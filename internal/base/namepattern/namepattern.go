@@ -11,6 +11,9 @@ import (
 // exclusionPrefixes holds the minus sign, its typographic forms, and the exclamation mark.
 const exclusionPrefixes = "-!‐‑–—−"
 
+// negatedClassReplacer converts a shell's negated class for path.Match, which requires a leading hyphen to be escaped.
+var negatedClassReplacer = strings.NewReplacer("[!-", `[^\-`, "[!", "[^")
+
 // Entry is one element of a list.
 type Entry struct {
 	// Pattern has the syntax of path.Match. As in a shell, [!a-z] is a negated class too.
@@ -37,7 +40,7 @@ func (e Entry) IsName() bool { return !e.IsExclusion && !strings.ContainsAny(e.P
 
 // Matches reports whether the pattern matches name. A malformed pattern matches nothing.
 func (e Entry) Matches(name string) bool {
-	isMatch, _ := path.Match(strings.ReplaceAll(e.Pattern, "[!", "[^"), name)
+	isMatch, _ := path.Match(negatedClassReplacer.Replace(e.Pattern), name)
 	return isMatch
 }
 

@@ -13,3 +13,10 @@ func TestNegatedClassSelectsTheOtherNames(t *testing.T) {
 		assert.False(t, list.Selects("mail-fr"), pattern)
 	}
 }
+
+func TestLeadingHyphenOfANegatedClassIsLiteral(t *testing.T) {
+	list := Parse([]string{"*", "-mail[!-_]*"})
+	assert.True(t, list.Selects("mail-de"))
+	assert.True(t, list.Selects("mail_fr"))
+	assert.False(t, list.Selects("mailbox"))
+}

@@ -79,7 +79,7 @@ func (f *searchFlags) runSearch(command *cobra.Command, arguments []string) erro
 	if err != nil {
 		return errors.New(terminal.FormatError(err, request.Query) + formatSearchHint(err, request, isBackward) + formatScanHint(page, isBackward))
 	}
-	if request.PageToken != "" && f.request.StartTime != "" && !isSameStartTime(f.request.StartTime, page.StartTime) {
+	if request.PageToken != "" && f.request.StartTime != "" && !isSameStartTime(strings.TrimSpace(f.request.StartTime), page.StartTime) {
 		return fmt.Errorf("the token belongs to a search that does not start at %q; omit --start-time to resume it, or the token to start there", f.request.StartTime)
 	}
 	if !page.Complete {

@@ -230,6 +230,7 @@ func TestSearchRefusesAStartTimeThatItsTokenLacks(t *testing.T) {
 		{"2024-03-01", "2024-04-01T00:00:00Z", exitFailure},
 		{"2024-03-01T09:00:00Z", "2024-03-01T08:00:00Z", exitFailure},
 		{"2024-03-01", "2024-03-01T23:59:59.999999999Z", exitSuccess},
+		{" 2024-03-01\r", "2024-03-01T23:59:59.999999999Z", exitSuccess},
 		{"2024-03-01T09:00:00+01:00", "2024-03-01T08:00:00Z", exitSuccess},
 	} {
 		handler := apitest.NewHandler(1)

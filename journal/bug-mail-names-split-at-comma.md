@@ -7,3 +7,4 @@
 - **Cost:** Two local addresses, as in `root, admin`, become one name with both words. So do two names before a semicolon, as in `Erin Weiss, Bob Lee;`, which `"Bob Weiss"` then matches.
 - **Test:** The samples `names.eml` and `full_names.eml` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
 - **Same cause:** An independent test of this fix found it in a comma-separated list of Exchange addresses. Such an address ends its name. Sample: `exchange_names.eml`.
+- **Open:** `Erin Weiss, Bob Lee;` has the form of the one name `García López, Ana María;`, so a split would lose that person instead. No code was tried. `TestFullNamesBeforeASemicolonAreSeparatePeople` is expected to fail.

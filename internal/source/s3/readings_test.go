@@ -48,16 +48,26 @@ func loadSample(t *testing.T, name, query string) extractionSample {
 	return extractionSample{name, content, query}
 }
 
+// buildUnicodePDF returns a file with one page for each of pageOperators. The codes of its font are UTF-16, and each glyph is 5 units wide.
+func buildUnicodePDF(pageOperators ...string) []byte {
+	file := filesample.PDF{
+		FontEntries: "/G << /Subtype /Type0 /DescendantFonts [<< /DW 500 >>] /Encoding /Identity-H /ToUnicode 5 0 R >>",
+		Objects: []string{filesample.FormatStream("",
+			"beginbfrange <0020> <07ff> <0020> <ac00> <d7a3> <ac00> endbfrange beginbfchar <0001> <0074e001> endbfchar")},
+	}
+	var pages []string
+	for index, operators := range pageOperators {
+		pages = append(pages, fmt.Sprintf("<< /Contents %d 0 R >>", 6+index))
+		file.Objects = append(file.Objects, filesample.FormatStream("", "BT /G 10 Tf 12 TL 100 700 Td "+operators+" ET"))
+	}
+	file.PageEntries = "/Kids [" + strings.Join(pages, " ") + "]"
+	return file.Build()
+}
+
 func listPDFSamples(t *testing.T) []extractionSample {
 	formatPage := func(operators string) string { return "BT /F 10 Tf 12 TL 100 700 Td " + operators + " ET" }
 	buildPage := func(operators string) []byte { return filesample.BuildPDF(formatPage(operators)) }
-	buildUnicodeLine := func(codes string) []byte {
-		return filesample.PDF{
-			Content:     "BT /G 10 Tf <" + codes + "> Tj ET",
-			FontEntries: "/G << /Subtype /Type0 /DescendantFonts [<< /DW 500 >>] /Encoding /Identity-H /ToUnicode 5 0 R >>",
-			Objects:     []string{filesample.FormatStream("", "beginbfrange <0020> <07ff> <0020> endbfrange beginbfchar <0001> <0074e001> endbfchar")},
-		}.Build()
-	}
+	buildUnicodeLine := func(codes string) []byte { return buildUnicodePDF("<" + codes + "> Tj") }
 	twoPages := filesample.PDF{PageEntries: "/Kids [<< /Contents 5 0 R >> << /Contents 6 0 R >>]", Objects: []string{
 		filesample.FormatStream("", formatPage(`(The agent asked) ' (for a wire) ' 0 -500 Td (Page 1 of 2) '`)),
 		filesample.FormatStream("", formatPage(`(Annual report) ' 0 -40 Td (transfer was made) ' (on Friday) '`)),
@@ -90,6 +100,12 @@ func listPDFSamples(t *testing.T) []extractionSample {
 		loadSample(t, "japanese_page_break.pdf", "担契資引確払"),
 		{"page_break.pdf", twoPages.Build(), `"wire transfer"`},
 		{"logical_order.pdf", buildUnicodeLine("05ea05e905dc05d505dd"), "תשלום"},
+		{"hebrew_runs.pdf", buildUnicodePDF(`<05d1002005dd05dc05d505e9> Tj -20 0 Td <0032003000320034> Tj`), `"שולם ב2024" 2024`},
+		{"hebrew_spaced_runs.pdf", buildUnicodePDF(`<05dd05dc05d505e9> Tj -23 0 Td <0032003000320034> Tj`), `"שולם 2024" NOT שולם2024`},
+		{"korean_gap_and_wrap.pdf", buildUnicodePDF(`[<c5b4c81c002000350030> -250 <b9ccc6d0>] TJ <c1a1ae08> '`), `"50만원 송금"`},
+		{"korean_wrap_at_digit.pdf", buildUnicodePDF(`<c5b4c81c002000350030> Tj <b9ccc6d00020c1a1ae08> '`), `"어제 50만원 송금" "50 만원"`},
+		{"korean_gap_at_page_break.pdf", buildUnicodePDF(`<c5b4c81c> Tj T* [<c5b4c81c002000350030> -250 <b9ccc6d0>] TJ`, `<c1a1ae08> Tj <c5b4c81c> '`), `"50만원 송금"`},
+		{"korean_word_at_page_break.pdf", buildUnicodePDF(`<c5b4c81c> Tj <b9ccc6d00020c1a1> '`, `<ae080020b9ccc6d0> Tj <c5b4c81c> '`), "송금"},
 		{"ligature.pdf", buildUnicodeLine("006e00610001006f006e"), "unsearchable_parts:*mapping"},
 	}
 }
@@ -222,6 +238,9 @@ func TestIrregularTextIsFoundOrListed(t *testing.T) {
 		{"folded_japanese.eml", []byte("Subject: 東京\n 都\n\nfee"), "東京都"},
 		{"code_page_850.eml", []byte("Subject: fee\n\nJuan S\xa0nchez"), "Sánchez"},
 		{"mixed_spans.html", []byte("<style>p {color: red}</style><span>the</span><span>wi</span><span>re</span><span>trans</span>fer"), `"the wire transfer"`},
+		{"hebrew_runs_at_page_break.pdf", buildUnicodePDF(`<05dc05e9> Tj <05d1002005dd05dc05d505e9> ' -20 0 Td <0032003000320034> Tj`,
+			`<05df05db05d505e1> Tj <05dc05e9> '`), `"ב2024 סוכן"`},
+		{"unpadded_before_footer.eml", []byte("Subject: fee\nContent-Transfer-Encoding: base64\n\na2lja2JhY2s\n--\nSent from a list.\n"), "kickback"},
 		{"cut_word.eml", []byte("Subject: =?utf-8?B?a2lja2JhY2s=\n\nfee"), "kickback"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {
@@ -231,4 +250,15 @@ func TestIrregularTextIsFoundOrListed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullNamesBeforeASemicolonAreSeparatePeople(t *testing.T) {
+	knownbug.Run(t, "elements differ", func(t *testing.T) {
+		bucket := startBucket(t, map[string][]byte{
+			"two_people.eml": []byte("To: Erin Weiss, Bob Lee;\nSubject: fee\n\nfee"),
+			"one_person.eml": []byte("To: Weiss, Bob;\nSubject: fee\n\nfee"),
+		})
+		request := api.SearchRequest{Query: `participants:"Bob Weiss"`}
+		conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), request, []string{"one_person.eml"})
+	})
 }

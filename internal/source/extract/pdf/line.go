@@ -63,7 +63,7 @@ func (t *textLine) mayWrapInto(next *textLine) bool {
 	case fold.IsUnspaced(getLastRune(head)) || fold.IsUnspaced(getFirstRune(tail)):
 		// A search matches such text across a line break.
 		return false
-	case unicode.Is(unicode.Hangul, getLastRune(head)) && unicode.Is(unicode.Hangul, getFirstRune(tail)):
+	case mayBeSplitKoreanWord(head, tail):
 		return true
 	case isSplitIdentifier(head, tail):
 		return true
@@ -72,6 +72,20 @@ func (t *textLine) mayWrapInto(next *textLine) bool {
 	along, _ := t.cellStart.measureOffset(next.first)
 	isFull := t.cellStart.measureWidth(t.last)+t.last.size >= max(t.cellWidth, next.firstWordWidth)
 	return t.cellWordCount == 1 && isFull && along > -t.last.size && utf8.RuneCountInString(head) >= minFragmentLength
+}
+
+// mayBeSplitKoreanWord reports whether the last word of head may continue in tail. Korean wraps at any syllable, without a hyphen.
+func mayBeSplitKoreanWord(head, tail string) bool {
+	last := getLastRune(head)
+	return isWordCharacter(last) && isWordCharacter(getFirstRune(tail)) && (unicode.Is(unicode.Hangul, last) || isHangul(tail))
+}
+
+// continuesLeftward reports whether the last word of t continues in next, a run that ends where t starts. LibreOffice draws the
+// letters and the digits of one right-to-left word as such runs.
+func (t *textLine) continuesLeftward(next *textLine) bool {
+	along, above := next.last.measureOffset(t.first)
+	return (isRightToLeft(t.first.text) || isRightToLeft(next.last.text)) && isWordCharacter(getLastRune(t.text)) &&
+		isWordCharacter(getFirstRune(next.text)) && math.Abs(along-next.last.width) < minWordGap*t.first.size && math.Abs(above) < minScriptShift*t.first.size
 }
 
 // isSplitIdentifier reports whether head and tail together may be an address, a URL or a long number.
@@ -114,7 +128,7 @@ func (l *layout) addLine(next textLine) {
 		l.writeText(markerFinalHyphen)
 	case hasHyphen:
 		l.writeText("-\n")
-	case pending.mayWrapInto(&next):
+	case pending.mayWrapInto(&next), pending.continuesLeftward(&next):
 		l.writeText(markerWrap)
 	default:
 		l.writeText("\n")
@@ -195,7 +209,7 @@ func (l *layout) writePageJoins() {
 				separator = "\n"
 			}
 			l.writeMarkedNote(end.text + separator + start.text)
-			if stem, hasHyphen := cutFinalHyphen(end.text); hasHyphen {
+			if stem, hasHyphen := cutFinalHyphen(end.text); hasHyphen || mayBeSplitKoreanWord(end.text, start.text) {
 				l.writeMarkedNote(stem + start.text)
 			}
 		}

@@ -62,11 +62,15 @@ func splitCells(text string) string {
 	return strings.ReplaceAll(redrawnPattern.ReplaceAllString(text, "${1}"+markerScript+"${1}"), markerCell, markerScript)
 }
 
-// writeMarkedNote adds the first reading of text to the notes, with its cells both joined and split.
+// writeMarkedNote adds the first reading of text to the notes, with its cells both joined and split. If text has a markerScript,
+// it also adds the second reading.
 func (l *layout) writeMarkedNote(text string) {
 	l.reader.writeNote(firstReading.Replace(cellJoiner.Replace(text)))
 	if strings.ContainsAny(text, cellMarkers) {
 		l.reader.writeNote(firstReading.Replace(splitCells(text)))
+	}
+	if strings.Contains(text, markerScript) {
+		l.reader.writeNote(secondReading.Replace(cellJoiner.Replace(text)))
 	}
 }
 
@@ -123,7 +127,12 @@ func findPassageBounds(words []string, indexes []int) (start, end int) {
 // between the first readings of its neighbors, as "CO₂ emissions¹" needs.
 func (l *layout) writePassage(words []string, indexes []int) {
 	start, end := findPassageBounds(words, indexes)
-	l.reader.writeNote(secondReading.Replace(strings.Join(words[start:end], " ")))
+	text := strings.Join(words[start:end], " ")
+	l.reader.writeNote(secondReading.Replace(text))
+	if strings.Contains(text, markerWrap) && strings.Contains(text, markerScript) {
+		// A line may end between two words, of which one has a markerScript inside. Most lines of Korean end in a markerWrap.
+		l.reader.writeNote(secondReading.Replace(strings.ReplaceAll(text, markerWrap, " ")))
+	}
 	if len(indexes) == 1 {
 		return
 	}

@@ -1,0 +1,9 @@
+# A Hebrew word in a PDF was split at its digits
+
+- **Found by:** an independent test of extraction fixes.
+- **How it showed:** A word such as `ב2024` in a PDF from LibreOffice was neither found nor listed.
+- **Cause:** LibreOffice draws the runs of a line from the right, and each run from the left. `placeGlyph` takes each run for a line.
+- **Fix:** `continuesLeftward` gives runs that touch a second reading as one word.
+- **Cost:** The words around each such position are repeated in the notes.
+- **Test:** The samples `hebrew_runs.pdf` and `hebrew_spaced_runs.pdf` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
+- **Open:** `writePageJoins` still takes each run for a line, and can miss a phrase across a page break. Merging the runs was not tried. Sample: `hebrew_runs_at_page_break.pdf` in `TestIrregularTextIsFoundOrListed`.

@@ -243,10 +243,11 @@ func (a staticAPI) checkWalks(t *testing.T, random *rand.Rand) {
 	}
 }
 
+// With page numbers, seed 285 makes the engine bisect an API that repeats its last page.
 func TestHealthyRESTAPIIsWalkedCompletely(t *testing.T) {
 	for index, paging := range []string{"keyset", "time", "offset", "page", "cursor", "link"} {
 		t.Run(paging, func(t *testing.T) {
-			runRESTSeeds(t, nil, func(t *testing.T, random *rand.Rand) {
+			runRESTSeeds(t, []uint64{285}, func(t *testing.T, random *rand.Rand) {
 				random = rand.New(rand.NewPCG(random.Uint64(), uint64(index)))
 				drawStaticAPI(random, paging).checkWalks(t, random)
 			})

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -516,9 +517,7 @@ func TestOrderByAKeywordThatIsSometimesAnArrayIsNoLoop(t *testing.T) {
 		require.Equal(t, []string{"a/1", "a/2", "a/3"}, requireWalk(t, newListEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderInterleave}))
 	}
 	walkSource(t, `"b"`)
-	t.Run("array", func(t *testing.T) {
-		knownbug.Run(t, "out of the order that ordered_by declares", func(t *testing.T) { walkSource(t, `["b"]`) })
-	})
+	walkSource(t, `["b"]`)
 }
 
 func TestBookmarkKeepsAPreviousTokenThatRecordsTails(t *testing.T) {
@@ -536,4 +535,32 @@ func TestBookmarkKeepsAPreviousTokenThatRecordsTails(t *testing.T) {
 		require.NotEmpty(t, second.PreviousPageToken)
 		require.Equal(t, second.PreviousPageToken, reopened.PreviousPageToken)
 	}
+}
+
+// offsetDelaySource delays each reply by a millisecond for each row before it, which orders concurrent requests.
+type offsetDelaySource struct{ *listSource }
+
+func (s offsetDelaySource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	offset, _ := strconv.Atoi(request.Cursor.Value)
+	select {
+	case <-time.After(time.Duration(offset) * time.Millisecond):
+		return s.listSource.FetchPage(ctx, request, yield)
+	case <-ctx.Done():
+		return source.Cursor{}, ctx.Err()
+	}
+}
+
+// The ties are reordered after the first reply of the second page. The anchor keeps its offset, and row 5 starts the next reply too.
+func TestTiesThatMoveDuringTheirSecondReadAreMarked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tied, ids := newListSource(query.Field{Name: source.TimeField, Type: query.Time}), []int{5, 2, 4, 1, 3}
+		tied.capabilities.CursorType, tied.capabilities.MaxPageSize = source.CursorOffset, 1
+		tied.setTies(ids)
+		node := newEngineOf(t, []*Source{newEngineSource("a", offsetDelaySource{tied}, false)}, 512<<20)
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)}, 1)
+		time.AfterFunc(time.Millisecond/2, func() { tied.setTies([]int{1, 5, 4, 2, 3}) })
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, ids)
+	})
 }

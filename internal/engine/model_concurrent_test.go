@@ -86,16 +86,24 @@ func (f *modelFederation) requireCancellingShifts(t *testing.T, sourceIndex, id 
 
 func TestNavigationAcrossConcurrentChanges(t *testing.T) {
 	const changeChance = 0.1
-	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, changeChance) }, 23405, 96001699, 96006403)
+	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, changeChance) }, 23405, 96001699, 96006403, 140004162)
 }
 
 // TestChangesBeforeMostRequests walks a source of any class that changes during consecutive attempts to find its position.
 func TestChangesBeforeMostRequests(t *testing.T) {
-	runRandomCases(t, 5, checkChangesBeforeMostRequests, 72004138, 72011992, 73002976)
+	runRandomCases(t, 5, checkChangesBeforeMostRequests, 72004138, 72011992, 73002976, 140000750, 140003380, 140004316)
 }
 
 func TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkChangesBeforeMostRequests(t, newRandom(97004461)) })
+}
+
+func TestSourceThatKeepsChangingIsNotRefusedForALoop(t *testing.T) {
+	for _, seed := range []uint64{160003871, 160005347} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runFailingSeed(t, "a source without a loop is refused for one", checkChangesBeforeMostRequests, seed)
+		})
+	}
 }
 
 func checkChangesBeforeMostRequests(t *testing.T, random *rand.Rand) {

@@ -64,7 +64,10 @@ func newDeferredFederation(t *testing.T, random *rand.Rand) *modelFederation {
 
 func TestChangesInDeferredSources(t *testing.T) {
 	const falseLoop, missingKey = "a source without a loop is refused for one", "the source has no key to find the position by"
-	failurePatterns := map[uint64]string{14: falseLoop, 760: falseLoop, 795: falseLoop, 22: missingKey, 337: missingKey, 353: missingKey, 355: missingKey, 507: missingKey, 575: missingKey}
+	failurePatterns := map[uint64]string{760: falseLoop, 22: missingKey, 337: missingKey, 353: missingKey, 355: missingKey, 507: missingKey, 575: missingKey}
+	for _, seed := range []uint64{14, 795} {
+		runOnFakeClock(t, fmt.Sprint("known seed ", seed), func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(seed)) })
+	}
 	for seed, pattern := range failurePatterns {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runFailingSeed(t, pattern, checkChangesInDeferredSources, seed) })
 	}

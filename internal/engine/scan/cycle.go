@@ -54,6 +54,7 @@ func (r *reader) recordReply(reply *Reply) {
 // recordLeadBack records that the last reply started before the end of the window. Stall misses a cycle whose other replies are
 // empty and have new cursors in each lap, so the number of times that such a reply recurs is bounded too.
 func (r *reader) recordLeadBack() error {
+	r.isLeadBackStale = !r.hasLedBack && r.hasStoredReplay && r.isHintStored && r.retryCount == 0
 	r.hasLedBack = true
 	last := &r.recorded[len(r.recorded)-1]
 	if slices.ContainsFunc(r.recorded, func(earlier recordedReply) bool { return earlier.leadsBack && earlier.digest == last.digest }) {

@@ -38,6 +38,9 @@ func (r *reader) retry() (*position.Batch, error) {
 }
 
 func (r *reader) forgetReplies() {
+	if r.isLeadBackStale { // A loop recurs in the next attempt.
+		r.hasLedBack, r.isLeadBackStale = false, false
+	}
 	r.closeWindow()
 	r.discardReadAhead()
 	r.recent = nil

@@ -43,6 +43,8 @@ type reader struct {
 	retryCount, replayCount int
 	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
 	hasLedBack bool
+	// isLeadBackStale is true if only the stored cursor of a replay has done so, which may predate a change of the window.
+	isLeadBackStale bool
 	// leadBackCount counts the recurrences of such replies, also if a change of the source may explain them.
 	leadBackCount int
 	// recorded holds the reply with the last new row and those after it.
@@ -177,6 +179,7 @@ func (r *reader) useReply(ctx context.Context, read *pendingRead, reply *Reply) 
 	}
 	if r.bound != position.FirstKey && !r.canEndRange(reply) {
 		r.bound = position.FirstKey
+		r.hasStoredReplay = false // It belongs to the bounded range.
 		r.position = r.position.Rewind(r.stream.Layout)
 		return r.retry()
 	}
@@ -242,6 +245,9 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 	if restartCount := before.Repeats.RestartCount; err == nil && restartCount > 0 && current.Repeats.RestartCount > restartCount {
 		err = r.checkTiesAreStable(ctx, reply)
 	}
+	if r.lacksMovedTies(&before, result) {
+		result.Outcome = verify.Missed
+	}
 	// Either the remaining rows and the anchor were deleted, or the cursor is wrong. A replay tells which.
 	endsWithoutAnchor := result.Outcome == verify.Found && result.Cut > 0 && result.Cut == segment.CountRows() && !r.window.endsWith(before.Anchor)
 	switch {
@@ -252,6 +258,13 @@ func (r *reader) locate(ctx context.Context, reply *Reply) (verify.Result, error
 		err = newLeadBackError()
 	}
 	return result, err
+}
+
+// lacksMovedTies reports whether result rests on the anchor of before alone, because a change has made the window drop the first ties.
+func (r *reader) lacksMovedTies(before *position.Proof, result verify.Result) bool {
+	rules := &r.stream.rules
+	hasMovedTies := r.hasLedBack && r.stream.IsAddressable() && rules.HasKey && !rules.OrdersTies(before)
+	return result.Outcome == verify.Found && result.IsUnverified && hasMovedTies && rules.CanRereadTies(before) && int64(result.Cut) < before.TieCount
 }
 
 // listAcceptedRepeats returns the hashes of the rows of reply that may be consumed twice. That invalidates the digest of the ties,
@@ -270,9 +283,6 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 	current.Replay = position.Replay{}
 	current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), r.stream.rules.CountOverlapRows(&current.Proof))
 	current.Hint.Stall = stall
-	if r.hasStoredReplay && r.isHintStored && r.retryCount == 0 { // The stored cursor predates the window. A loop recurs in the next read.
-		r.hasLedBack = false
-	}
 	if result.Cut < replyStart+reply.firstRetained { // The matches after the position were not kept.
 		return r.retry()
 	}

@@ -85,7 +85,7 @@ func (c *connector) checkLastRowIsListed(ctx context.Context, request source.Pag
 	if rowCount < minResultCap {
 		return ignoreRejection(err)
 	}
-	if confirmedID, err := c.findLastRow(ctx, request); confirmedID != id {
+	if isConfirmed, err := c.isAmongLastRows(ctx, request, id); !isConfirmed {
 		return ignoreRejection(err)
 	}
 	// A list that shifts can hide a row from one pass.
@@ -95,6 +95,15 @@ func (c *connector) checkLastRowIsListed(ctx context.Context, request source.Pag
 	failure := newResultCapError()
 	failure.Transient = true
 	return failure
+}
+
+// isAmongLastRows reports whether id is still the result of findLastRow, or in the first reply of the opposite order.
+func (c *connector) isAmongLastRows(ctx context.Context, request source.PageRequest, id string) (bool, error) {
+	if lastID, err := c.findLastRow(ctx, request); err != nil || lastID == id {
+		return err == nil, err
+	}
+	read, err := c.readPage(ctx, c.newReversedCall(request, c.maxPageSize))
+	return err == nil && slices.Contains(c.listIDs(read), id), err
 }
 
 // countRowsWithout returns the length of the list of request. It returns -1 if the list has all of ids, repeats a row as an

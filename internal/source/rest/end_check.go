@@ -98,14 +98,19 @@ func (c *connector) checkHiddenCap(ctx context.Context, request source.PageReque
 	return failure
 }
 
-// findRowBeyond returns the id of the last row with a time in the order of request if that follows instant, and otherwise "".
-func (c *connector) findRowBeyond(ctx context.Context, request source.PageRequest, instant time.Time) (string, error) {
-	window := c.newTimeWindow(request.Order)
-	reversed := source.PageRequest{Filter: request.Filter, Order: source.OrderNewest, Limit: 1, Memory: request.Memory}
+// newReversedCall returns the call for the first limit rows in the opposite of the time order of request.
+func (c *connector) newReversedCall(request source.PageRequest, limit int) call {
+	reversed := source.PageRequest{Filter: request.Filter, Order: source.OrderNewest, Limit: limit, Memory: request.Memory}
 	if request.Order == source.OrderNewest {
 		reversed.Order = source.OrderOldest
 	}
-	read, err := c.readPage(ctx, c.newCall(reversed))
+	return c.newCall(reversed)
+}
+
+// findRowBeyond returns the id of the last row with a time in the order of request if that follows instant, and otherwise "".
+func (c *connector) findRowBeyond(ctx context.Context, request source.PageRequest, instant time.Time) (string, error) {
+	window := c.newTimeWindow(request.Order)
+	read, err := c.readPage(ctx, c.newReversedCall(request, 1))
 	for replyCount := 1; err == nil; replyCount++ {
 		for _, item := range read.items {
 			if lastTime, hasTime := c.readTime(item); hasTime && window.compareTimes(lastTime, instant) > 0 {

@@ -16,6 +16,13 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 )
 
+const searchAPIEntry = `request: {query: {cursor: "{cursor}", order: "{order}", q: "{text.match}"}}
+paging: {type: cursor, next: next}
+orders: {source: rank, oldest: asc, newest: desc}
+max_page_size: 10
+fields: {text: {type: text, pushdown: inexact}, time: {type: time}}
+` + plainResponse
+
 // searchAPI has no result cap. It issues a cursor after each full page, and ranks the matches of a text in reverse order.
 type searchAPI struct {
 	rows []object
@@ -53,12 +60,7 @@ func (s *searchAPI) openConnector(t *testing.T) source.Connector {
 		}
 		return object{"rows": rows[offset : offset+pageSize], "next": strconv.Itoa(offset + pageSize)}
 	})
-	return openConnector(t, server.url, `request: {query: {cursor: "{cursor}", order: "{order}", q: "{text.match}"}}
-paging: {type: cursor, next: next}
-orders: {source: rank, oldest: asc, newest: desc}
-max_page_size: 10
-fields: {text: {type: text, pushdown: inexact}, time: {type: time}}
-`+plainResponse)
+	return openConnector(t, server.url, searchAPIEntry)
 }
 
 func TestQuotaBelowASecondPassDoesNotRefuseTheLastPage(t *testing.T) {

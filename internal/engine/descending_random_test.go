@@ -101,6 +101,11 @@ func checkScheduledWalk(t *testing.T, settings []federation.Source, seed uint64)
 		maxPageSize *= 4
 	}
 	var restartNames []string
+	startVersion := checker.GetVersion()
+	requestRestart := func() {
+		require.Greater(t, checker.GetVersion(), startVersion, "position lost without a change since the start or the last restart")
+		restartNames = []string{settings[0].Name}
+	}
 	for state, pageToken, pageCount := compiled.NewState(), "", 0; !state.IsAtEnd; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
 		request := compiled.BuildRequest(pageToken)
@@ -109,7 +114,7 @@ func checkScheduledWalk(t *testing.T, settings []federation.Source, seed uint64)
 		firstVersion := checker.GetVersion()
 		page, err := search(t, node, *request)
 		if err != nil && strings.Contains(err.Error(), lostPositionDetail) && restartNames == nil && pageToken != "" {
-			restartNames = []string{settings[0].Name}
+			requestRestart()
 			continue
 		}
 		if err != nil {
@@ -118,10 +123,13 @@ func checkScheduledWalk(t *testing.T, settings []federation.Source, seed uint64)
 		}
 		next, violation := compiled.CheckReply(state, request, newOracleReply(page, firstVersion, checker.GetVersion()))
 		require.Nil(t, violation)
+		if restartNames != nil {
+			startVersion = firstVersion
+		}
 		state, pageToken, restartNames = next, page.NextPageToken, nil
 		if !page.Complete {
 			if strings.Contains(page.UnavailableSources[0].Detail, lostPositionDetail) {
-				restartNames = []string{settings[0].Name}
+				requestRestart()
 			}
 			time.Sleep(time.Minute)
 		}

@@ -63,9 +63,9 @@ func newDeferredFederation(t *testing.T, random *rand.Rand) *modelFederation {
 }
 
 func TestChangesInDeferredSources(t *testing.T) {
-	const falseLoop, missingKey = "a source without a loop is refused for one", "the source has no key to find the position by"
-	failurePatterns := map[uint64]string{760: falseLoop, 22: missingKey, 337: missingKey, 353: missingKey, 355: missingKey, 507: missingKey, 575: missingKey}
-	for _, seed := range []uint64{14, 795} {
+	const missingKey = "the source has no key to find the position by"
+	failurePatterns := map[uint64]string{22: missingKey, 337: missingKey, 353: missingKey, 355: missingKey, 507: missingKey, 575: missingKey}
+	for _, seed := range []uint64{14, 760, 795, 1235, 1963} {
 		runOnFakeClock(t, fmt.Sprint("known seed ", seed), func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(seed)) })
 	}
 	for seed, pattern := range failurePatterns {

@@ -168,10 +168,26 @@ func (r *reader) checkAnchorIsReachable(ctx context.Context, reply *Reply, cut i
 		case err != nil:
 			return err
 		case result == checkFailed:
-			return newLeadBackError()
+			return r.explainFailedJoin(ctx, checkpoint)
 		case result == checkUndecided:
 			return r.checkNoCycle(ctx, reply, min(2*r.position.TieCount/int64(max(reply.CountRows(), 1))+2, maxRebuildReplies))
 		}
 	}
 	return nil
+}
+
+// explainFailedJoin returns errRowsMoved if a row beside the join at checkpoint has changed, and otherwise a cursor_loop error. A long
+// window holds replies that confirmLoop does not repeat.
+func (r *reader) explainFailedJoin(ctx context.Context, checkpoint position.Checkpoint) error {
+	for _, index := range []int64{checkpoint.Offset - 1, checkpoint.Offset} {
+		start := r.window.checkpoints.GetHint(index, 0)
+		hashes, err := r.readAgain(ctx, nil, position.Checkpoint{Cursor: start.Cursor}, int(start.Skip)+1)
+		if err != nil {
+			return err
+		}
+		if len(hashes) <= int(start.Skip) || hashes[start.Skip] != r.window.Hashes[index] {
+			return errRowsMoved
+		}
+	}
+	return newLeadBackError()
 }

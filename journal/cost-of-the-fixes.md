@@ -18,3 +18,23 @@ Every run exited with 0. During the third pair the machine's cores waited for th
 
 `live` left 688, 802 and 777 pages unserved with 311a144, and 813, 779 and 697 with 98ebfcb. Real servers were not measured again. The file of each
 bug has the cost of its own fix.
+
+## 42b6b68
+
+The same method, against 311a144.
+
+| Workload | p99 of 311a144, ms | p99 of 42b6b68, ms | Median requests a page | Median CPU a page, ms |
+| --- | --- | --- | --- | --- |
+| `pushed` | 317; 304; 304 | 304; 305; 310 | 5.0 to 5.0 | 1.9 to 2.2 |
+| `fixed-pages` | 306; 306; 305 | 305; 306; 306 | 5.0 to 5.0 | 4.3 to 4.5 |
+| `first-page` | 318; 317; 314 | 327; 321; 313 | 59.9 to 60.0 | 15.4 to 15.9 |
+| `newest` | 314; 308; 313 | 309; 309; 308 | 42.9 to 42.8 | 13.5 to 14.9 |
+| `scan-1000` | 358; 330; 335 | 346; 341; 330 | 37.7 to 37.6 | 62.6 to 62.3 |
+| `bookmarks`, the interleave | 316; 308; 312 | 309; 308; 310 | 33.9 to 33.9 | 10.4 to 11.7 |
+| `uneven`, the interleave | 596; 761; 347 | 593; 1,012; 357 | 13.8 to 14.3 | 5.7 to 5.8 |
+| `uneven`, `oldest` | 996; 1,199; 320 | 1,241; 1,197; 328 | | |
+| `live`, `newest` | 9,065; 9,420; 7,641 | 12,670; 9,463; 13,540 | 11.1 to 11.7 | 4.2 to 4.6 |
+
+`live` exited with 1 in the third run of 42b6b68, for [one refused page](bug-expiry-during-tail-probe.md). An earlier series is left out of the table,
+because its cores waited up to 239 s a run for their host. In it, `live` had one unrecorded violation on each commit with seed 901, and the p99 of its
+`newest` was 19 to 20 s against 8 to 9 s. Between dfc307c and 7a40d9f, the median requests and CPU time of these workloads differed by at most 6%.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -107,8 +108,16 @@ func (r *reader) checkReplyEnd(ctx context.Context, reply *Reply) error {
 	return err
 }
 
-// probeTail learns whether rows without a time end the stream.
+// probeTail learns whether rows without a time end the stream. No reader recovers its cursors, so it starts again if one expires.
 func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
+	tail, err := s.runTailProbes(ctx)
+	if failure, isFailure := errors.AsType[*source.Error](err); isFailure && failure.Code == api.SourceCursorExpired {
+		return s.runTailProbes(ctx)
+	}
+	return tail, err
+}
+
+func (s *Stream) runTailProbes(ctx context.Context) (position.Tail, error) {
 	if !s.rules.CanSeekTail || !s.PushesRangeEnd || s.IsBackward {
 		return s.probeOppositeOrder(ctx)
 	}

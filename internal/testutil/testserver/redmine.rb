@@ -2,6 +2,8 @@
 require 'webrick'
 require './redmine/config/environment'
 
+# With SQLite's default journal, a write fails while another thread reads.
+ActiveRecord::Base.connection.execute('PRAGMA journal_mode = WAL')
 ActiveRecord::Migration.verbose = false
 ActiveRecord::MigrationContext.new(Rails.root.join('db/migrate').to_s, ActiveRecord::SchemaMigration).migrate
 ActiveRecord::Base.descendants.each(&:reset_column_information)

@@ -43,7 +43,7 @@ class App {
   #pager = new Pager({
     fetchPage,
     address: this.#address,
-    previousTokens: new PreviousTokenStore(openTokenDatabase()),
+    previousTokens: new PreviousTokenStore(openTokenDatabase(sessionStore)),
     readPages: new ReadPageStore(sessionStore),
     onChange: () => this.#handlePagerChange(),
   });

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
+import { computeDigest } from "../../static/assets/model/row-digest.js";
 import { setUpBrowser, setUpSuite } from "./search-page.js";
 
 const MAIL = { name: "mail", kind: "mail", row_count: 300 };
@@ -99,15 +100,33 @@ test("Search again repeats the query of a bookmark whose explanation has failed"
   assert.equal(await user.queryBox.inputValue(), "heron");
 });
 
-test("the address follows the page after the browser has ignored history updates", async (context) => {
+test("the address follows the page after Chromium's limit on history updates is reached", async (context) => {
+  const expectedDigest = computeDigest((await demo.fetchRows({ query: "*" }, 150)).rows.slice(100));
   const user = await openRateLimitedPage(context);
   await user.search("*");
   await user.waitForText("Rows 1 to 50");
-  const firstUrl = await user.page.evaluate(() => {
+  await user.page.evaluate(() => {
     for (let index = 0; index < 200; index++) history.replaceState(history.state, "");
+  });
+  await user.movePages(2);
+  await user.page.waitForURL((url) => url.hash.endsWith(`read=${expectedDigest}`));
+  await user.page.reload();
+  await user.waitForText("Rows 101 to 150");
+});
+
+// Chromium's limit ends after 10 s of real time, possibly between the two moves, so this test ignores the updates itself.
+test("the address follows the page after the browser has ignored history updates", async (context) => {
+  const user = await openPage(context);
+  await user.search("*");
+  await user.waitForText("Rows 1 to 50");
+  const firstUrl = await user.page.evaluate(() => {
+    history.pushState = history.replaceState = () => {};
     return location.href;
   });
   await user.movePages(2);
+  await user.page.evaluate(() => {
+    for (const name of ["pushState", "replaceState"]) Reflect.deleteProperty(history, name);
+  });
   await user.page.waitForURL((url) => url.href !== firstUrl);
   await user.page.reload();
   await user.waitForText("Rows 101 to 150");

@@ -171,9 +171,10 @@ async function saveManifest(user) {
 test("an export resumes after its stream has been silent while the server is alive", async (context) => {
   const user = await openPage(context);
   await user.page.clock.install();
-  await user.page.route("**/v1/export*", () => {}, { times: 1 });
+  const { interception } = await user.holdRequest("**/v1/export*");
   await user.submitRequest({ sources: ["tickets"] });
-  await Promise.all([user.page.waitForRequest("**/v1/export*"), user.startExport("JSON Lines")]);
+  await user.startExport("JSON Lines");
+  await interception;
   await user.page.clock.fastForward(STREAM_IDLE_TIMEOUT_MILLISECONDS);
   assert.equal((await saveManifest(user)).row_count, 300);
 });

@@ -110,7 +110,7 @@ test("a scan without matches shows progress, stops and continues", async (contex
   const user = await openPage(context);
   const progress = user.page.locator("#notice-progress .notice-text");
   await user.selectSources("archive");
-  await user.search("unicorn");
+  await Promise.all([user.page.waitForRequest("**/v1/count"), user.search("unicorn")]);
   await user.waitForText("Scanning");
   const abortedCount = user.page.waitForEvent("requestfailed", (request) => request.url().endsWith("/v1/count"));
   await user.clickButton("Stop");
@@ -129,8 +129,9 @@ test("a scan without matches shows progress, stops and continues", async (contex
 
 test("a search can be stopped before its first response", async (context) => {
   const user = await openPage(context);
-  await user.page.route("**/v1/search*", () => {}, { times: 1 });
+  const { interception } = await user.holdRequest("**/v1/search*");
   await user.search("*");
+  await interception;
   await user.clickButton("Stop");
   await user.clickButton("Continue");
   await user.waitForText("Rows 1 to 50");
@@ -142,9 +143,9 @@ test("a sparse scan fills the page as rows come, and its bookmark is exact", asy
   const user = await openPage(context);
   await user.selectSources("archive");
   // The second request gets no response, so the scan is in progress for as long as the test needs.
-  let requestCount = 0;
-  await user.page.route("**/v1/search*", (route) => ++requestCount === 2 || route.continue());
+  const { interception } = await user.holdRequest("**/v1/search*", 2);
   await user.search(query);
+  await interception;
   await user.waitForText("Scanning");
   await user.clickButton("Stop");
   const partialCount = await user.rows.count();

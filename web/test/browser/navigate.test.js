@@ -33,9 +33,10 @@ async function openSearch(context, sourceNames) {
 
 test("a lower bound is shown before the count, and the exact total and hits after it", async (context) => {
   const user = await openPage(context);
-  await user.page.route("**/v1/count", () => {}, { times: 1 });
+  const { interception } = await user.holdRequest("**/v1/count");
   await user.search("*");
   await user.waitForText("At least 50 rows");
+  await interception;
   await user.clickButton("Pause the count");
   await user.clickButton("Count all rows");
   await user.waitForText("9,000 rows in total");

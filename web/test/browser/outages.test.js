@@ -90,8 +90,7 @@ test("a recovery shows how far each source is, and ends with the same rows", asy
   await demo.applyChange("expiring", "expiry");
   const user = await openPage(context, "about:blank");
   // The third request gets no response, so the recovery is in progress for as long as the test needs.
-  let requestCount = 0;
-  await user.page.route("**/v1/search*", (route) => ++requestCount === 3 || route.continue());
+  const { interception } = await user.holdRequest("**/v1/search*", 3);
   await user.page.goto(`${demo.url}/#page_token=${nextToken}`);
   await user.waitForText("Finding your position again");
   await user.waitForText(/^recovering, [1-9][\d,]+ of 4,000 rows$/);
@@ -99,6 +98,7 @@ test("a recovery shows how far each source is, and ends with the same rows", asy
     .getByRole("progressbar", { name: "expiring" })
     .evaluate((bar) => Reflect.get(bar, "position"));
   assert.ok(share > 0 && share < 1, `the bar is at ${share}`);
+  await interception;
   await user.clickButton("Stop");
   await user.clickButton("Continue");
   await user.assertRows("Rows 4,001 to 4,050", rows);

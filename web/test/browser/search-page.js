@@ -1,11 +1,14 @@
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { after, before } from "node:test";
 import { chromium } from "playwright-core";
 import { Demo, getProgramPath } from "./demo.js";
+import { injectRandomDelays } from "./random-delays.js";
 
 /** Bounds a wait for something that never happens. No test depends on how long a step takes. */
 const TIMEOUT_MILLISECONDS = 60_000;
+const RANDOM_DELAY_MILLISECONDS = Number(process.env.RANDOM_DELAY_MILLISECONDS ?? 0);
 
 /** @param {import("playwright-core").LaunchOptions} [launchOptions] */
 export function launchBrowser(launchOptions) {
@@ -42,6 +45,7 @@ export function setUpBrowser(getDefaultUrl, launchOptions) {
   async function openPage(context, url = getDefaultUrl()) {
     const viewport = { width: 1360, height: 800 };
     const profile = await browser.newContext({ viewport, permissions: ["clipboard-read", "clipboard-write"] });
+    if (RANDOM_DELAY_MILLISECONDS > 0) await profile.addInitScript(injectRandomDelays, RANDOM_DELAY_MILLISECONDS);
     const page = await profile.newPage();
     page.setDefaultTimeout(TIMEOUT_MILLISECONDS);
     /** @type {string[]} */
@@ -90,6 +94,22 @@ export class SearchPage {
     await this.clickButton("Start the export");
   }
 
+  /**
+   * Leaves one request without a response. A test must await interception before it makes the page abort that request,
+   * or the route would hold a later one.
+   * @param {string} urlPattern
+   * @param {number} requestNumber 1 for the next request that matches urlPattern.
+   */
+  async holdRequest(urlPattern, requestNumber = 1) {
+    const events = new EventEmitter();
+    const interception = once(events, "intercept", { signal: AbortSignal.timeout(TIMEOUT_MILLISECONDS) });
+    let requestCount = 0;
+    await this.page.route(urlPattern, (route) =>
+      ++requestCount === requestNumber ? events.emit("intercept") : route.continue(),
+    );
+    return { interception };
+  }
+
   /** @param {string[]} keys */
   async pressKeys(...keys) {
     for (const key of keys) await this.page.keyboard.press(key);
@@ -105,7 +125,7 @@ export class SearchPage {
     return this.page.getByText(text, { exact: true }).filter({ visible: true }).first().waitFor();
   }
 
-  /** Waits until the current page has no request in flight. */
+  /** Waits until the current page has no request in flight and no pending move. */
   waitUntilLoaded() {
     return this.page.locator("body:not(.loading)").waitFor();
   }

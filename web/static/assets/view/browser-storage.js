@@ -2,6 +2,7 @@
 
 const DATABASE_NAME = "fedsearch";
 const STORE_NAME = "previous_tokens";
+const PENDING_WRITES_KEY = "fedsearch.pending_previous_tokens";
 const RETENTION_MILLISECONDS = 30 * 24 * 3600 * 1000;
 
 /**
@@ -39,20 +40,49 @@ async function connectDatabase() {
   return database;
 }
 
-/** @returns {import("../model/previous-token-store.js").Database} */
-export function openTokenDatabase() {
+/**
+ * Resolves with the result of request once its transaction has committed.
+ * @param {IDBRequest} request
+ */
+function awaitCommit(request) {
+  return new Promise((resolve, reject) => {
+    request.transaction?.addEventListener("complete", () => resolve(request.result));
+    request.transaction?.addEventListener("abort", reject);
+  });
+}
+
+/**
+ * @param {Storage | undefined} sessionStore Passes the uncommitted writes, which an unload aborts, to the next page load.
+ * @returns {import("../model/previous-token-store.js").Database}
+ */
+export function openTokenDatabase(sessionStore) {
   /** @type {Promise<IDBDatabase> | undefined} */
   let connection;
+  /** @type {Set<[key: string, value: string]>} */
+  const pendingWrites = new Set();
   /**
    * @param {IDBTransactionMode} mode
    * @param {(store: IDBObjectStore) => IDBRequest} createRequest
    */
   const runRequest = (mode, createRequest) =>
     (connection ??= connectDatabase())
-      .then((database) => awaitRequest(createRequest(database.transaction(STORE_NAME, mode).objectStore(STORE_NAME))))
+      .then((database) => awaitCommit(createRequest(database.transaction(STORE_NAME, mode).objectStore(STORE_NAME))))
       .catch(() => undefined);
-  return {
-    get: async (key) => (await runRequest("readonly", (store) => store.get(key)))?.value,
-    set: (key, value) => runRequest("readwrite", (store) => store.put({ value, time: Date.now() }, key)),
+  /** @param {[key: string, value: string]} entry */
+  const writeEntry = async (...entry) => {
+    const [key, value] = entry;
+    pendingWrites.add(entry);
+    await runRequest("readwrite", (store) => store.put({ value, time: Date.now() }, key));
+    pendingWrites.delete(entry);
   };
+  window.addEventListener("pagehide", () => {
+    try {
+      if (pendingWrites.size > 0) sessionStore?.setItem(PENDING_WRITES_KEY, JSON.stringify([...pendingWrites]));
+    } catch {
+      // The quota is exhausted. Previous reports these pages as unknown.
+    }
+  });
+  for (const [key, value] of JSON.parse(sessionStore?.getItem(PENDING_WRITES_KEY) ?? "[]")) void writeEntry(key, value);
+  sessionStore?.removeItem(PENDING_WRITES_KEY);
+  return { get: async (key) => (await runRequest("readonly", (store) => store.get(key)))?.value, set: writeEntry };
 }

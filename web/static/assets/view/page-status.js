@@ -85,9 +85,12 @@ function renderPagingButtons({ screen, previousToken }) {
   setVisible("paging", screen?.isSearch === true);
 }
 
-/** @param {import("../model/pager.js").Pager} pager */
-function isWaitingForRows({ screen, revalidation }) {
-  return screen?.status === "loading" || revalidation?.isPending === true;
+/**
+ * A pending step may wait for IndexedDB, with no request in flight.
+ * @param {import("../model/pager.js").Pager} pager
+ */
+function isWaitingForRows({ screen, revalidation, pendingStepCount }) {
+  return screen?.status === "loading" || revalidation?.isPending === true || pendingStepCount !== 0;
 }
 
 /**

@@ -147,3 +147,17 @@ func TestWithheldValuesMayMatch(t *testing.T) {
 	}
 	assert.False(t, compileMailQuery(t, query.Grammar2, "zebra").Match(parseRow(t, `"unsearched_fields":"text"`)))
 }
+
+func TestAmbiguousAmountSatisfiesAComparisonAndItsNegation(t *testing.T) {
+	comparison, negation := compileMailQuery(t, query.Grammar3, "amount>1000"), compileMailQuery(t, query.Grammar3, "NOT amount>1000")
+	for isAmbiguous, amounts := range map[bool][]string{
+		true:  {"€1.250", "12.500 EUR", "-125.000 €", "5 MIO", "2.5 MLN", "TSD 7"},
+		false: {"€1.25", "€0.250", "1.250", " 1.250 ", "$1,000.250", "1250.000 KWD", "5 USD", "CHF 7"},
+	} {
+		for _, amount := range amounts {
+			row := parseRow(t, fmt.Sprintf(`"amount":%q`, amount))
+			assert.Equal(t, isAmbiguous, comparison.Match(row) == negation.Match(row), amount)
+			assert.True(t, comparison.Match(row) || negation.Match(row), amount)
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 
+	"golang.org/x/text/currency"
+
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -70,10 +72,24 @@ func newNumberTest(predicate *query.Predicate) scalarTest {
 // formattedNumberPattern accepts a sign, a currency sign or code, and digits in the groups of English or Swiss usage.
 var formattedNumberPattern = regexp.MustCompile(`^\s*([-+]?)(?:\p{Sc}|[A-Z]{3})? ?([-+]?)(\d*|[1-9]\d{0,2}(?:[,' ]\d{3})+)(\.\d+)? ?(?:\p{Sc}|[A-Z]{3})?\s*$`)
 
+var (
+	unitPattern = regexp.MustCompile(`\p{Sc}|([A-Z]{3})`)
+	// ambiguousPointPattern accepts a number whose point can group its digits.
+	ambiguousPointPattern = regexp.MustCompile(`^\D*[1-9]\d{0,2}\.\d{3}\D*$`)
+)
+
+// isAmbiguousAmount is true for €1.250, and for a code that is no currency and so can be a factor, as in 5 MIO.
+func isAmbiguousAmount(text []byte) bool {
+	return slices.ContainsFunc(unitPattern.FindAllSubmatch(text, -1), func(unit [][]byte) bool {
+		_, err := currency.ParseISO(string(unit[1]))
+		return unit[1] != nil && err != nil || ambiguousPointPattern.Match(text)
+	})
+}
+
 // parseFormattedNumber parses an amount such as $1,250.00.
 func parseFormattedNumber(text []byte) (value decimal, ok bool) {
 	parts := formattedNumberPattern.FindSubmatch(text)
-	if parts == nil {
+	if parts == nil || isAmbiguousAmount(text) {
 		return decimal{}, false
 	}
 	digits := slices.DeleteFunc(slices.Clone(parts[3]), func(current byte) bool { return current < '0' })

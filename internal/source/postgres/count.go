@@ -39,7 +39,7 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 		}
 		t := s.table.selectTimeRule(s.table.hasPredicate(filter, func(predicate *query.Predicate) bool {
 			return predicate.Type == query.Time && predicate.IsLenientAtSource
-		}))
+		})).selectFloatFormat(filter)
 		var results [][]byte
 		err = s.execute(ctx, func(values [][]byte) error {
 			results = append(results, append([]byte(nil), values[0]...))

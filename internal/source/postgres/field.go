@@ -20,6 +20,8 @@ type field struct {
 	locale locale
 	// roundsTime is true for the field by which rows sort, unless the walk has source.KeyRulesTruncatedTime.
 	roundsTime bool
+	// keepsExponent is true if a float is written as the server writes it, such as 1.25e+06, instead of in digits.
+	keepsExponent bool
 }
 
 func (f field) isJSON() bool { return f.column.hasType("json", "jsonb") }
@@ -57,6 +59,8 @@ func (f field) formatCast(value string) string {
 	case f.fieldType == query.Number:
 		// A direct cast would round a float to 15 digits.
 		return value + "::text::numeric"
+	case f.column.hasType("float4", "float8") && !f.keepsExponent:
+		return fmt.Sprintf("CASE WHEN strpos(%[1]s::text, 'e') > 0 THEN %[1]s::text::numeric::text ELSE %[1]s::text END", value)
 	case f.column.hasType("inet"):
 		// A cast would append the netmask to the address of a host.
 		return "abbrev(" + value + ")"

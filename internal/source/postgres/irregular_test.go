@@ -140,14 +140,21 @@ func TestXMLWithReferencesIsListedAsUnsearchable(t *testing.T) {
 }
 
 func TestRealInAKeywordFieldIsFoundByItsDigits(t *testing.T) {
-	knownbug.Run(t, "elements differ", func(t *testing.T) { checkValueMatches(t, "1250000::real", "keyword", "value:1250000") })
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE tasks (id, value, account) AS VALUES (1, 1250000::real, ARRAY[4111111111111111::float8]),
+		(2, 0.00005, '{17}'), (3, 'NaN', '{-Infinity, 1e308, 5e-324}'), (4, NULL, NULL)`)
+	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {value: {type: keyword}, account: {type: text}}").OpenConnector(t)
+	for queryText, expected := range map[string][]string{
+		"value:1250000": {"1"}, "value:*250000": {"1"}, "value:1.25e+06": {"1"}, "value:~1.25e+06": {"1"}, "value:0.00005": {"2"}, "value:nan": {"3"},
+		"-value:1250000": {"2", "3", "4"}, "4111111111111111": {"1"}, "4111111111111111 OR zebra": {"1"}, "account:17": {"2"},
+	} {
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: queryText}, expected)
+	}
 }
 
 func TestAmbiguousAmountIsAPossibleMatch(t *testing.T) {
 	for name, literal := range map[string]string{"grouped": "'€1.250'", "scaled": "'5 MIO'"} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, "elements differ", func(t *testing.T) { checkValueMatches(t, literal, "number", "value>1000") })
-		})
+		t.Run(name, func(t *testing.T) { checkValueMatches(t, literal, "number", "value>1000") })
 	}
 }
 

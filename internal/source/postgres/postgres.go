@@ -198,7 +198,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		if err := s.reportStreamFormat(ctx, &request); err != nil {
 			return source.Cursor{}, err
 		}
-		t := s.table.selectTimeRule(request.KeyRules == source.KeyRulesTruncatedTime)
+		t := s.table.selectTimeRule(request.KeyRules == source.KeyRulesTruncatedTime).selectFloatFormat(query.And(request.Filter, request.Residual))
 		var selection statement
 		if ids != nil {
 			selection = t.buildLocatorStatement(request, slices.Clone(ids))

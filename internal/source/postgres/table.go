@@ -115,6 +115,20 @@ func (t *table) selectTimeRule(isTruncated bool) *table {
 	return &copied
 }
 
+var exponentPattern = regexp.MustCompile(`\d[eE][-+]\d`)
+
+// selectFloatFormat returns a copy of t whose fields have keepsExponent if filter searches them for a number with an exponent.
+func (t *table) selectFloatFormat(filter query.Filter) *table {
+	copied := *t
+	copied.fields = slices.Clone(t.fields)
+	for index, field := range t.fields {
+		copied.fields[index].keepsExponent = field.column.hasType("float4", "float8") && t.hasPredicate(filter, func(predicate *query.Predicate) bool {
+			return predicate.Field == field.name && exponentPattern.MatchString(predicate.Value)
+		})
+	}
+	return &copied
+}
+
 func (s *session) describeTable(ctx context.Context) (*table, error) {
 	options := s.connector.options
 	describe := statement{text: describeColumns}

@@ -182,3 +182,49 @@ func TestNameInAnotherLetterCasePassesOnlyIfItNamesTheSameFiles(t *testing.T) {
 		f.requireFailure("original names")
 	}
 }
+
+func TestRecordOfAnotherScopeIsNotTheOriginalOfItsRow(t *testing.T) {
+	for _, fileName := range []string{"rows.jsonl", "rows.csv"} {
+		for laterScope, expectedMissingCount := range map[string]int64{"project alpha": 0, "project beta": 1} {
+			f := newFixture(t, fileName, 2)
+			setScope := func(scope string) {
+				fields := map[string]api.FieldInfo{"subject": {Type: "text"}, "tags": {Type: "keyword"}, "amount": {Type: "number"}, "notes": {Type: "text"}}
+				f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scope, HasContent: true, Fields: fields}}}))
+			}
+			setScope("project alpha")
+			f.handler.Rows[1].Fields = json.RawMessage(`{"subject":"=1+2","tags":["a","b"],"amount":1.50}`)
+			f.runExport()
+			setScope(laterScope)
+			f.SaveOriginals = true
+			f.handler.Rows[0].Fields = json.RawMessage(`{"subject":"Another subject"}`)
+			f.handler.Rows[1].Fields = json.RawMessage(`{"subject":"=1+2","tags":["a","b"],"amount":1.50,"notes":"only in the record"}`)
+			assert.Equal(t, expectedMissingCount, f.runExport().Originals.MissingCount, "%s, %s", fileName, laterScope)
+			assert.NotNil(t, f.readItems()[1].Original, "%s, %s", fileName, laterScope)
+		}
+	}
+}
+
+func TestSourceWithoutContentThatIsRetiredAfterTheExportLacksNoOriginal(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Type: "postgres"}}}))
+	f.runExport()
+	f.SaveOriginals = true
+	f.handler.Rows = nil
+	f.overridePath("/v1/sources", apitest.Reply(api.SourceList{}))
+	manifest := f.runExport()
+	assert.True(t, manifest.Complete)
+	assert.EqualValues(t, 7, manifest.Originals.RowOnlyCount)
+}
+
+func TestListOfCopiesDownloadsNoMissingOriginal(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 2)
+	f.SaveOriginals, f.Request.AllowIncomplete = true, true
+	f.overridePath("/v1/records/content", apitest.Reply(api.NewProblem(api.CodeSourceFailed, "the source is down")))
+	require.EqualValues(t, 2, f.runExport().Originals.MissingCount)
+	expectedItems := f.readItems()
+	f.SaveOriginals, f.Request.AllowIncomplete, f.ListCopies = false, false, true
+	manifest := f.runExport()
+	assert.NotNil(t, manifest.Copies)
+	assert.EqualValues(t, 2, manifest.Originals.MissingCount)
+	assert.Equal(t, expectedItems, f.readItems())
+}

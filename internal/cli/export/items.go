@@ -42,9 +42,10 @@ type Item struct {
 	// OriginalError says why the original was not saved.
 	OriginalError string `json:"original_error,omitempty"`
 
-	// identity and version are set only while originals are saved.
-	identity messageIdentity
-	version  *objectVersion
+	// identity, version and hashByField are set only while originals are saved.
+	identity    messageIdentity
+	version     *objectVersion
+	hashByField map[string]uint64
 }
 
 // Copies describes the list of copies, which has a client.CopyGroup on each line.
@@ -213,6 +214,7 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 	if l.downloader != nil {
 		item.identity = readMessageIdentity(row.getField)
 		item.version = readObjectVersion(row.ID, row.getField)
+		item.hashByField = l.downloader.hashDeclaredFields(row)
 	}
 	if l.copies != nil {
 		l.copies.AddReference(row.RecordReference, record.FormatValue(row.getField(client.MessageIDField)))

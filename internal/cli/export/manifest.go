@@ -84,6 +84,8 @@ type SearchedSource struct {
 	IsUnverified bool   `json:"unverified,omitempty"`
 	IsRestarted  bool   `json:"restarted,omitempty"`
 	HasContent   bool   `json:"has_content,omitempty"`
+	// HasOnlyRows is true if the source is known to have had no originals. A stored manifest may lack both members.
+	HasOnlyRows bool `json:"rows_only,omitempty"`
 	// EarlierScopes holds the other scopes that the source had since its last restart, and ScopesBeforeRestart those before it.
 	EarlierScopes       []string `json:"earlier_scopes,omitempty"`
 	ScopesBeforeRestart []string `json:"scopes_before_restart,omitempty"`
@@ -251,7 +253,7 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 			manifest.RowCounts[name] = e.state.RowCounts[name]
 			manifest.SourcesSearched = append(manifest.SourcesSearched, SearchedSource{
 				Source: name, Type: source.Type, Scope: source.Scope, HasContent: source.HasContent, RowCount: e.state.RowCounts[name],
-				PushedFilter: source.PushedFilter, EngineFilter: source.EngineFilter,
+				PushedFilter: source.PushedFilter, EngineFilter: source.EngineFilter, HasOnlyRows: source.Type != "" && !source.HasContent,
 				IsUnverified: slices.Contains(unverifiedNames, name), IsRestarted: slices.Contains(e.state.RestartedSources, name),
 			})
 		case source.Status == api.StatusNoAccess:

@@ -80,6 +80,11 @@ func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*down
 			infoByName[name] = api.SourceInfo{HasContent: history.HadContent}
 		}
 	}
+	for _, source := range manifest.SourcesSearched {
+		if _, isListed := infoByName[source.Source]; !isListed && source.HasOnlyRows {
+			infoByName[source.Source] = api.SourceInfo{}
+		}
+	}
 	return &downloader{
 		exporter: e, infoByName: infoByName, searchedSources: manifest.SourcesSearched, rowCount: manifest.RowCount,
 		outages:   outageTracker{failureCountBySource: map[string]int{}},
@@ -106,8 +111,8 @@ func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 	downloads.SetLimit(maxDownloadCount)
 	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
 		item := &items[index]
-		if earlier := listed[index]; earlier != nil && (earlier.Original != nil || earlier.OriginalError == "" && !d.infoByName[item.Source].HasContent) {
-			item.Original = earlier.Original
+		if earlier := listed[index]; earlier != nil && (earlier.Original != nil || !d.SaveOriginals || earlier.OriginalError == "" && !d.infoByName[item.Source].HasContent) {
+			item.Original, item.OriginalError = earlier.Original, earlier.OriginalError
 			d.countItem(item)
 			continue
 		}
@@ -150,10 +155,13 @@ func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *Fi
 	_, err = replaceFile(filePath, copyFrom(body), func(content Content) error {
 		original.Content = content
 		var err error
-		if item.version != nil {
+		switch {
+		case item.version != nil:
 			err = d.verifyObjectVersion(ctx, item)
-		} else if isMessage {
+		case isMessage:
 			err = d.verifyMessageIdentity(ctx, item, header)
+		case item.hashByField != nil:
+			err = d.verifyDeclaredFields(ctx, item)
 		}
 		if err != nil {
 			return err

@@ -29,7 +29,7 @@ func TestManifestDescribesTheWalkAndNotThePresentSources(t *testing.T) {
 	}
 	f.handler.User = "carol"
 	manifest := f.runExport()
-	assert.Equal(t, []SearchedSource{{Source: "mail", Type: "native", RowCount: 1, HasContent: true}, {Source: "retired", Type: "native", RowCount: 1}}, manifest.SourcesSearched)
+	assert.Equal(t, []SearchedSource{{Source: "mail", Type: "native", RowCount: 1, HasContent: true}, {Source: "retired", Type: "native", RowCount: 1, HasOnlyRows: true}}, manifest.SourcesSearched)
 	assert.Equal(t, []int64{1, 1}, []int64{manifest.Originals.FileCount, manifest.Originals.RowOnlyCount})
 	assert.True(t, manifest.Complete)
 	assert.Len(t, manifest.Operators, 3)

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,6 +26,7 @@ func runWorkloadCommand(t *testing.T, subcommand string, arguments ...string) *r
 	return results[0]
 }
 
+// The faults follow the clock. With until_reported and min_ends, a slow machine still meets an outage and the end of a search.
 func TestNoPromiseBreaksWhileNodesAndSourcesFailUnderLoad(t *testing.T) {
 	workloadPath := writeFile(t, "faults.yaml", `
 federation:
@@ -41,7 +41,7 @@ warm_up: 500ms
 duration: 6s
 attempt_timeout: 2s
 groups:
-  - {walks: 6, replay_fraction: 0.3, variants: 2, queries: &queries {"custodian:$custodian": 1, otter: 1}}
+  - {walks: 6, min_ends: 1, replay_fraction: 0.3, variants: 2, queries: &queries {"custodian:$custodian": 1, otter: 1}}
   - {walks: 3, page_size: 10, start_page: 3, variants: 2, queries: *queries}
   - {walks: 3, allow_incomplete: true, queries: *queries}
   - {walks: 3, allow_incomplete: true, order: newest, queries: *queries}
@@ -51,31 +51,22 @@ faults:
   - {at: 1s, for: 500ms, action: pause, engines: [1]}
   - {at: 2s, action: restart, engines: [2]}
   - {at: 4s, for: 300ms, action: kill, engines: [0, 1, 2]}
-  - {at: 2s, for: 1s, every: 3s, source_fault: {kind: unreachable}, sources: [3]}
+  - {at: 2s, for: 1s, every: 3s, source_fault: {kind: unreachable}, sources: [3], until_reported: true}
   - {at: 0s, for: 3s, source_fault: {kind: cut_body, probability: 0.2}, sources: [3, 6]}
 `)
-	// A slow machine may serve no page during a fault. Then a longer run follows, and every run must keep the promises.
-	countByCase := map[string]int{}
-	for _, duration := range []string{"6s", "12s", "24s"} {
-		historyPath := filepath.Join(t.TempDir(), "history.jsonl")
-		result := runWorkloadCommand(t, "run", "--history", historyPath, "--duration", duration, workloadPath)
-		assert.Zero(t, result.ViolationCount)
+	historyPath := filepath.Join(t.TempDir(), "history.jsonl")
+	result := runWorkloadCommand(t, "run", "--history", historyPath, workloadPath)
+	assert.Zero(t, result.ViolationCount)
 
-		checkResult, err := history.Check(historyPath)
-		require.NoError(t, err)
-		assert.Empty(t, checkResult.Violations)
-		named := slices.Concat(checkResult.FailedSources[api.SourceUnreachable], checkResult.FailedSources[api.SourceInvalidResponse])
-		assert.Subset(t, []string{"mail-03", "mail-06"}, named, "a failed owner is not a failed source")
-		countByCase["replays"] += checkResult.ReplayCount
-		countByCase["ends"] += checkResult.EndCount
-		countByCase["order comparisons"] += checkResult.OrderComparisonCount
-		countByCase["pages after a node failed"] += checkResult.RetriedCount
-		countByCase["named failures"] += checkResult.NamedFailureCount
-		if slices.Min(slices.Collect(maps.Values(countByCase))) > 0 {
-			break
-		}
-	}
-	for name, count := range countByCase {
+	checkResult, err := history.Check(historyPath)
+	require.NoError(t, err)
+	assert.Empty(t, checkResult.Violations)
+	named := slices.Concat(checkResult.FailedSources[api.SourceUnreachable], checkResult.FailedSources[api.SourceInvalidResponse])
+	assert.Subset(t, []string{"mail-03", "mail-06"}, named, "a failed owner is not a failed source")
+	for name, count := range map[string]int{
+		"replays": checkResult.ReplayCount, "ends": checkResult.EndCount, "order comparisons": checkResult.OrderComparisonCount,
+		"pages after a node failed": checkResult.RetriedCount, "named failures": checkResult.NamedFailureCount,
+	} {
 		assert.Positive(t, count, "the history has no %s", name)
 	}
 }

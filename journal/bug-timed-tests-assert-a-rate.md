@@ -9,6 +9,3 @@
 
 `TestSplitScanEndsItsPagesWhenEveryReplyIsEmpty` failed in 5 of 60 runs under load. Its source had no latency, so the requests that were
 read ahead depended on when the merge got a CPU. With the same bounds and a latency in virtual time, it passed 100 of 100.
-
-`TestNoPromiseBreaksWhileNodesAndSourcesFailUnderLoad` failed once under load because its 6 s held no named failure. If a kind of case is
-missing, it adds a longer run. Every run is checked for violations.

@@ -41,6 +41,8 @@ type FaultSpec struct {
 	Engines     []int         `yaml:"engines"`
 	SourceFault *admin.Fault  `yaml:"source_fault"`
 	Sources     []int         `yaml:"sources"`
+	// LastsUntilReported extends each occurrence of SourceFault, and the walks, until a reply names one of Sources.
+	LastsUntilReported bool `yaml:"until_reported"`
 }
 
 func (f *FaultSpec) validate() error {
@@ -49,6 +51,8 @@ func (f *FaultSpec) validate() error {
 		return errors.New("at, for and every must not be negative")
 	case f.Every > 0 && f.Action != ActionRestart && (f.For == 0 || f.For >= f.Every):
 		return fmt.Errorf("every %v needs a shorter, positive value of for", f.Every)
+	case f.LastsUntilReported && f.SourceFault == nil:
+		return errors.New("until_reported needs source_fault")
 	case f.SourceFault != nil && len(f.Sources) > 0 && f.Action == "" && len(f.Engines) == 0:
 		return f.SourceFault.Validate()
 	case f.SourceFault != nil || len(f.Sources) > 0 || len(f.Engines) == 0:
@@ -94,13 +98,15 @@ func (d *driver) runFault(ctx context.Context, fault *FaultSpec, active *activeF
 		if err := d.switchFault(ctx, fault, active, true); err != nil {
 			return err
 		}
+		activationTime := time.Now()
 		endTime := startTime.Add(fault.For)
 		if fault.For == 0 || endTime.After(d.window.end) {
 			endTime = d.window.end
 		}
 		if fault.Action != ActionRestart {
 			_ = sleep.Until(ctx, endTime)
-			if err := d.switchFault(context.WithoutCancel(ctx), fault, active, false); err != nil {
+			reportErr := d.waitUntilReported(ctx, fault, activationTime)
+			if err := errors.Join(reportErr, d.switchFault(context.WithoutCancel(ctx), fault, active, false)); err != nil {
 				return err
 			}
 		}

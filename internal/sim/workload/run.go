@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,9 +47,14 @@ type driver struct {
 	changeMutex    sync.Mutex
 	appliedVersion atomic.Int64
 
-	// mutex guards the violations and the events of result.
+	// pendingFaultCount counts the unfinished faults with LastsUntilReported.
+	pendingFaultCount atomic.Int64
+
+	// mutex guards reportTimeBySource, and the violations and the events of result.
 	mutex  sync.Mutex
 	result *report.Result
+	// reportTimeBySource holds when a reply last named each source as failed.
+	reportTimeBySource map[string]time.Time
 }
 
 // Run drives target with the walks of spec. A wrong page is not an error: the result counts it.
@@ -57,7 +63,7 @@ func Run(ctx context.Context, spec *Spec, target *Target, options Options) (resu
 	if err != nil {
 		return nil, err
 	}
-	d := &driver{spec: spec, target: target, schedule: options.Schedule}
+	d := &driver{spec: spec, target: target, schedule: options.Schedule, reportTimeBySource: map[string]time.Time{}}
 	timeouts := apiclient.Timeouts{Attempt: spec.AttemptTimeout, Page: spec.PageTimeout}
 	d.client = apiclient.New(target.listEntryURLs(), timeouts, cmp.Or(options.Transport, apiclient.NewTransport()))
 	defer d.client.Close()
@@ -124,7 +130,16 @@ func (d *driver) runWalks(ctx context.Context, walks []*walk) error {
 	if d.schedule.Shard == 0 {
 		active := newActiveFaults(d.spec.Faults)
 		for index := range d.spec.Faults {
-			tasks.Go(func() error { return d.runFault(taskContext, &d.spec.Faults[index], active) })
+			fault := &d.spec.Faults[index]
+			if fault.LastsUntilReported {
+				d.pendingFaultCount.Add(1)
+			}
+			tasks.Go(func() error {
+				if fault.LastsUntilReported {
+					defer d.pendingFaultCount.Add(-1)
+				}
+				return d.runFault(taskContext, fault, active)
+			})
 		}
 	}
 	for index := range d.spec.Changes {

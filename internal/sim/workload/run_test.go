@@ -205,3 +205,13 @@ func TestExportIsCheckedToItsEnd(t *testing.T) {
 	result, _ = runGroups(t, sources, engine, group, workload.Schedule{})
 	assert.NotEmpty(t, result.Violations)
 }
+
+func TestWalkContinuesToItsMinimumOfEnds(t *testing.T) {
+	sources := resolveFederation(t, 200)
+	engine := newReferenceEngine(t, sources, api.OrderOldest, matchAll)
+	for _, endCount := range []int{0, 2} {
+		group := fmt.Sprintf(`{walks: 1, order: oldest, min_ends: %d, think_time: {min: 5s, max: 5s}, queries: {"*": 1}}`, endCount)
+		_, checkResult := runGroups(t, sources, engine, group, workload.Schedule{})
+		assert.Equal(t, endCount, checkResult.EndCount)
+	}
+}

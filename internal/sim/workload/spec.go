@@ -75,6 +75,8 @@ type GroupSpec struct {
 	RestartsSources bool `yaml:"restart_sources"`
 	// PageCount is the length after which a walk starts over. Zero means at its end.
 	PageCount Range[int] `yaml:"page_count"`
+	// MinEndCount extends each walk beyond the measurement until it has reached the end of a search this many times.
+	MinEndCount uint `yaml:"min_ends"`
 	// HasRandomSearches draws the queries, their sources and their page sizes from the seed.
 	HasRandomSearches bool `yaml:"random_searches"`
 	// Queries maps each query template to its weight.

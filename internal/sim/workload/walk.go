@@ -33,6 +33,9 @@ type walk struct {
 	lostSources []string
 	// remainingPageCount is the number of pages after which the walk starts over, if it is positive.
 	remainingPageCount int
+	// endCount counts the last pages and the wrong pages. lastPageTime is when the last complete page arrived.
+	endCount     uint
+	lastPageTime time.Time
 }
 
 // run sends requests from the start of the warm-up to the end of the measurement, and completes the last one.
@@ -41,7 +44,7 @@ func (w *walk) run(ctx context.Context) {
 	// The walks begin in the middle of a think time, or else over the first half of the warm-up.
 	rampDuration := max(w.group.ThinkTime.draw(w.random), w.spec.WarmUp/2)
 	requestTime := w.window.warmUpStart.Add(Range[time.Duration]{Max: rampDuration}.draw(w.random))
-	for requestTime.Before(w.window.end) && sleep.Until(ctx, requestTime) == nil && time.Now().Before(w.window.end) {
+	for w.isRunning(requestTime) && sleep.Until(ctx, requestTime) == nil && w.isRunning(time.Now()) {
 		request := w.current.search.BuildRequest(w.current.token)
 		request.PageSize, request.AllowIncomplete = new(w.current.search.pageSize), w.group.AllowIncomplete
 		request.RestartSources = w.lostSources
@@ -59,6 +62,12 @@ func (w *walk) run(ctx context.Context) {
 	}
 }
 
+// isRunning reports whether the walk may send a request at requestTime. It gives up on min_ends after page_timeout without a page.
+func (w *walk) isRunning(requestTime time.Time) bool {
+	isAdvancing := min(requestTime.Sub(w.window.end), requestTime.Sub(w.lastPageTime)) < w.spec.PageTimeout
+	return requestTime.Before(w.window.end) || w.pendingFaultCount.Load() > 0 || w.endCount < w.group.MinEndCount && isAdvancing
+}
+
 // sendRequest yields the one reply of a search, or the replies of an export.
 func (d *driver) sendRequest(ctx context.Context, request *api.SearchRequest, isExport bool) iter.Seq[*apiclient.Reply] {
 	if isExport {
@@ -71,6 +80,7 @@ func (d *driver) sendRequest(ctx context.Context, request *api.SearchRequest, is
 func (w *walk) handleReply(request *api.SearchRequest, reply *apiclient.Reply) bool {
 	search, page := w.current.search, reply.Page
 	w.recorder.RecordReply(search.Definition, *request, *reply)
+	w.recordFailureReports(reply)
 	next, violation := search.CheckReply(w.current.state, request, reply)
 	if violation == nil && w.replayed != nil && page != nil && page.Complete &&
 		w.replayed.FirstVersion == reply.LastVersion && page.BodyDigest != w.replayed.Page.BodyDigest {
@@ -93,6 +103,7 @@ func (w *walk) handleReply(request *api.SearchRequest, reply *apiclient.Reply) b
 
 	switch {
 	case violation != nil:
+		w.endCount++
 		w.restart()
 	case page != nil:
 		w.advance(request, reply, next)
@@ -106,6 +117,12 @@ func (w *walk) handleReply(request *api.SearchRequest, reply *apiclient.Reply) b
 func (w *walk) advance(request *api.SearchRequest, reply *apiclient.Reply, next oracle.State) {
 	page := reply.Page
 	w.lostSources = nil
+	if page.Complete {
+		w.lastPageTime = time.Now()
+	}
+	if page.NextPageToken == "" {
+		w.endCount++
+	}
 	if w.replayed == nil && page.Complete && w.random.Float64() < w.group.ReplayFraction {
 		w.current.token, w.current.state, w.replayed = page.PageToken, oracle.StartPage(w.current.state, request, reply), reply
 		return

@@ -5,10 +5,11 @@ import (
 	"maps"
 	"net/netip"
 	"net/url"
-	"path"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/namepattern"
 )
 
 // The values of auth.mode.
@@ -70,9 +71,9 @@ func (o *OIDC) validate(e element) error {
 		return e.errorf("mode oidc requires client_id or audience")
 	}
 	for _, group := range slices.Sorted(maps.Keys(o.Grants)) {
-		for _, pattern := range o.Grants[group] {
-			if _, err := path.Match(pattern, ""); err != nil {
-				return e.find("grants", group).errorf("invalid source pattern %q", pattern)
+		for index, entry := range namepattern.Parse(o.Grants[group]) {
+			if !entry.IsWellFormed() {
+				return e.find("grants", group).errorf("invalid source pattern %q: expected a name with *, ?, [a-z] or [^a-z]", o.Grants[group][index])
 			}
 		}
 	}

@@ -119,6 +119,9 @@ func parseConfig(path string, data []byte) (*Config, error) {
 	if err := cmp.Or(c.validate(root), c.Peers.decode(root.find("peers")), c.decodeSources(root.find("sources"))); err != nil {
 		return nil, err
 	}
+	if err := c.validateGrants(root.find("auth", "grants")); err != nil {
+		return nil, err
+	}
 	if c.Peers.IsSet() {
 		c.FleetSize = 1
 	}

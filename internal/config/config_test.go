@@ -103,6 +103,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		{minimalText + "    fields: {a: {type:text}}\n", `fields.a: a space must follow the colon after "type"`},
 		{minimalText + "    password: ${FEDSEARCH_UNSET}\n", "f.yaml:6: sources.password: the environment variable FEDSEARCH_UNSET is not set"},
 		{minimalText + "    ${HOME}: a\n", "${NAME} is expanded only in values"},
+		{minimalText + "    exclude_folders:\n      - !Private\n", "f.yaml:7: sources.exclude_folders: YAML reads a value that starts with ! as a tag"},
 		{"a: &a [*a]\n", "levels of nesting"},
 	} {
 		_, err := parseConfig("f.yaml", []byte(test.text))

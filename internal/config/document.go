@@ -156,6 +156,9 @@ func (x *expander) expandNode(e element, depth int) (*yaml.Node, error) {
 	if x.nodeCount > maxNodeCount || depth > maxDepth {
 		return nil, e.errorf("the document exceeds %d values or %d levels of nesting", maxNodeCount, maxDepth)
 	}
+	if strings.HasPrefix(e.Tag, "!") && !strings.HasPrefix(e.Tag, "!!") { // The tag may be a password, so the error omits it.
+		return nil, e.errorf("YAML reads a value that starts with ! as a tag; put the value in quotes")
+	}
 	node := &yaml.Node{Kind: e.Kind, Style: e.Style, Tag: e.Tag, Line: e.Line, Column: e.Column}
 	var err error
 	switch e.Kind {

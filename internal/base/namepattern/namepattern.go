@@ -38,6 +38,12 @@ func Parse(texts []string) List {
 // IsName reports whether the entry selects one source by its name.
 func (e Entry) IsName() bool { return !e.IsExclusion && !strings.ContainsAny(e.Pattern, "*?[") }
 
+// IsWellFormed reports whether the pattern has valid syntax.
+func (e Entry) IsWellFormed() bool {
+	_, err := path.Match(negatedClassReplacer.Replace(e.Pattern), "")
+	return err == nil
+}
+
 // Matches reports whether the pattern matches name. A malformed pattern matches nothing.
 func (e Entry) Matches(name string) bool {
 	isMatch, _ := path.Match(negatedClassReplacer.Replace(e.Pattern), name)

@@ -1,0 +1,58 @@
+package config
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/base/namepattern"
+	"github.com/fedsearch/fedsearch/internal/base/suggest"
+)
+
+// grantPatternSyntax matches the patterns whose literal characters can occur in a source name.
+var grantPatternSyntax = regexp.MustCompile(`^(?:[A-Za-z0-9*?\\]|\[.+\])(?:[A-Za-z0-9*?\\._-]|\[.+\])*$`)
+
+// validateGrants refuses a grant that could give wider access than its author intended.
+func (c *Config) validateGrants(grants element) error {
+	var sourceNames []string
+	for index := range c.Sources {
+		sourceNames = append(sourceNames, c.Sources[index].Name)
+	}
+	for _, group := range slices.Sorted(maps.Keys(c.Auth.Grants)) {
+		list := namepattern.Parse(c.Auth.Grants[group])
+		for index, entry := range list {
+			if reason := findGrantFault(list, entry, sourceNames); reason != "" {
+				return grants.find(group).errorf("invalid source pattern %q: %s", c.Auth.Grants[group][index], reason)
+			}
+		}
+	}
+	return nil
+}
+
+// findGrantFault returns why entry, an element of list, is refused, or "". An inclusion may name a source that is not configured.
+func findGrantFault(list namepattern.List, entry namepattern.Entry, sourceNames []string) string {
+	switch {
+	case entry.IsExclusion && !slices.ContainsFunc(sourceNames, entry.Matches):
+		return "the exclusion matches no configured source" + suggest.FormatHint(entry.Pattern, sourceNames)
+	case entry.IsExclusion || entry.Pattern == "": // An environment variable can be empty.
+		return ""
+	case !grantPatternSyntax.MatchString(entry.Pattern):
+		return "no source name can match it; write one name, pattern or exclusion such as -mail-fr in each element"
+	case !strings.Contains(entry.Pattern, "[!"):
+		return ""
+	}
+	// Releases up to dfc307c read the ! as a member of the class, so an upgrade would widen a stored grant.
+	for _, name := range sourceNames {
+		matchesLiterally := func(other namepattern.Entry) bool {
+			isMatch, _ := path.Match(other.Pattern, name) // A malformed pattern matches nothing.
+			return isMatch && !other.IsExclusion
+		}
+		if entry.Matches(name) && list.Selects(name) && !slices.ContainsFunc(list, matchesLiterally) {
+			return fmt.Sprintf("releases differ in whether it grants %q; write [^ to negate the class, or remove the ! to grant its characters", name)
+		}
+	}
+	return ""
+}

@@ -5,6 +5,3 @@ Found while fixing the page's change notice. A recovered source pushed rows from
 - **Cause:** only the offsets that were read were compared.
 - **Fix:** the tab stores the hash and the offset of each displaced row, and a later page marks it "May repeat". That takes about 25 bytes of session storage a row.
 - **Test:** "an unread page marks the rows…" in web/test/browser/changed-rows.test.js.
-
-That file also has the tests of two open bugs, which are expected to fail. Deletions can hide arrivals from the comparison with the count.
-And a first page that Previous has reached cannot continue without a source, because the API gives no token that reads forward from the first row.

@@ -1,4 +1,5 @@
 import { Address } from "./model/address.js";
+import { ArrivalCheck } from "./model/arrival-check.js";
 import { BookmarkStore } from "./model/bookmarks.js";
 import { fetchExplanation, fetchPage, fetchSession, fetchSources, getProblem, streamLines } from "./model/client.js";
 import { CopyIndex } from "./model/copies.js";
@@ -50,6 +51,7 @@ class App {
   #walk = new WalkDescription(fetchExplanation, () => this.#handleWalkDescription());
   #scanProgress = new ScanProgress(fetchExplanation, () => this.#render());
   #count = new SearchCount(streamLines, () => this.#renderCount());
+  #arrivalCheck = new ArrivalCheck(fetchPage, () => this.#renderCount());
   #timeline = new TimelineView({
     onGoTo: (days) => this.#goTo(days),
     onToggleCount: () => void this.#count.toggle().then(() => this.#signIn.handleProblem(this.#count.problem)),
@@ -140,10 +142,26 @@ class App {
    * @param {Partial<Api.SearchRequest>} [overrides]
    */
   async #repeatSearch(overrides) {
+    const request = await this.#loadWalkRequest();
+    if (request) this.#search({ ...request, ...overrides });
+  }
+
+  /** Returns the search of the current walk, unless it cannot be loaded or another walk has started meanwhile. */
+  async #loadWalkRequest() {
     const { screen, walkId } = this.#pager;
     if (!this.#walk.request)
       await this.#walk.load({ page_token: screen?.lastPage?.page_token ?? screen?.initialRequest.page_token });
-    if (this.#walk.request && walkId === this.#pager.walkId) this.#search({ ...this.#walk.request, ...overrides });
+    return walkId === this.#pager.walkId ? this.#walk.request : undefined;
+  }
+
+  async #passOverFailures() {
+    const { screen } = this.#pager;
+    if (!screen?.isBackwardFirstPage) return screen?.passOverFailures();
+    const request = await this.#loadWalkRequest();
+    if (!request || screen !== this.#pager.screen) return;
+    this.#pager.readFirstPageForward(request);
+    // A query selects the sources anew.
+    this.#startWalk(request);
   }
 
   /** @param {Partial<Api.SearchRequest>} [overrides] */
@@ -246,7 +264,10 @@ class App {
   /** Renders the parts that depend on the count: the timeline and the notices. */
   #renderCount() {
     const { screen } = this.#pager;
-    const notices = listNotices(this.#pager, this.#sources, this.#scanProgress.listSources(), this.#count.rowSurplus);
+    this.#arrivalCheck.update(this.#pager, this.#walk.request, this.#count);
+    document.body.classList.toggle("checking-arrivals", this.#arrivalCheck.isRunning);
+    const [progress, { hasUnreadRow }] = [this.#scanProgress.listSources(), this.#arrivalCheck];
+    const notices = listNotices(this.#pager, this.#sources, progress, this.#count.rowSurplus, hasUnreadRow);
     if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
     this.#noticeList.render(notices);
     this.#timeline.render(screen, this.#count);
@@ -265,7 +286,7 @@ class App {
       },
       revalidate: () => this.#pager.revalidation?.start(),
       go_back: () => history.back(),
-      pass_over: () => screen?.passOverFailures(),
+      pass_over: () => this.#passOverFailures(),
       drop: () => screen?.dropSources(sourceNames),
       restart: () => this.#pager.restartSources(sourceNames),
       search_only: () => this.#repeatSearch({ sources: sourceNames }),

@@ -156,3 +156,34 @@ test("an export can drop a selected source that was retired before its start", a
   const { incomplete_reasons, row_counts } = JSON.parse((await user.saveFile("Save the manifest")).text);
   assert.deepEqual([incomplete_reasons, row_counts], [["sources left out as dropped: tickets"], { mail: 300 }]);
 });
+
+for (const [control, selector] of [
+  ["Search from the start", "#search-again"],
+  ["a month", "#periods button >> nth=0"],
+]) {
+  test(`${control} can go on without a selected source that was retired`, async (context) => {
+    await restartDemo(MAIL, TICKETS, CHAT);
+    const { nextToken } = await demo.fetchRows({ query: "*", sources: ["mail", "tickets"], order: "oldest" }, 350);
+    const user = await openPage(context, `${demo.url}/#page_token=${nextToken}`);
+    await user.waitForText("400 rows in total");
+    await restartDemo(MAIL, CHAT);
+    await user.page.locator(selector).click();
+    await user.page.locator("#notice-problem").waitFor();
+    assert.deepEqual(await user.listNoticeTitles(), ["tickets could not be searched"]);
+    await user.clickButton("Search without it");
+    await user.waitForText("300 rows in total");
+    assert.deepEqual(await user.rows.locator(".source-label").allTextContents(), Array(50).fill("mail"));
+  });
+}
+
+test("a bookmark that has dropped a retired source can be searched again without it", async (context) => {
+  await restartDemo(MAIL, TICKETS, CHAT);
+  const { nextToken } = await demo.fetchRows({ query: "*", sources: ["mail", "tickets"], order: "oldest" }, 50);
+  await restartDemo(MAIL, CHAT);
+  const user = await openPage(context, `${demo.url}/#page_token=${nextToken}`);
+  await user.clickButton("Drop it permanently");
+  await user.clickButton("Search from the start");
+  await user.clickButton("Search without it");
+  const { rows } = await demo.fetchRows({ query: "*", sources: ["mail"], order: "oldest" }, 50);
+  await user.assertRows("Rows 1 to 50", rows);
+});

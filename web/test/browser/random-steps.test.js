@@ -225,7 +225,7 @@ class RandomReview {
   }
 
   /** @param {Snapshot} snapshot */
-  checkEnd({ unavailableNames, noticeIds }) {
+  async checkEnd({ unavailableNames, noticeIds }) {
     const dueRows = this.allRows.slice(this.startIndex).filter(({ source }) => !unavailableNames.includes(source));
     assert.deepEqual(
       dueRows.map(formatRow).filter((row) => !this.seenRows.has(row)),
@@ -233,6 +233,8 @@ class RandomReview {
       "rows were never shown",
     );
     if (unavailableNames.length === 0) assert.ok(!noticeIds.includes("count"), "the count differs from the pages");
+    await this.user.waitUntilChecked();
+    assert.equal(await this.user.page.locator("#notice-unread").count(), 0, "rows that were shown count as unread");
   }
 
   /** @param {Snapshot} snapshot */
@@ -274,7 +276,7 @@ class RandomReview {
     const snapshot = await readSnapshot(this.user);
     const firstNumber = Number(/-?\d+/.exec(snapshot.range));
     if (snapshot.rows.length > 0) this.checkRows(snapshot, firstNumber < 0 ? firstNumber : firstNumber - 1);
-    if (snapshot.isEnd) this.checkEnd(snapshot);
+    if (snapshot.isEnd) await this.checkEnd(snapshot);
     this.checkCount(snapshot);
     assert.equal(snapshot.coverage, `${snapshot.unavailableNames.length > 0 ? "2 of " : ""}3 sources searched`);
     if (!isFresh) return;

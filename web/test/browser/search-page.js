@@ -130,6 +130,11 @@ export class SearchPage {
     return this.page.locator("body:not(.loading)").waitFor();
   }
 
+  /** Waits until neither a count nor the check for arrivals that follows it is running. */
+  waitUntilChecked() {
+    return this.page.locator("body:not(.checking-arrivals)", { hasNotText: "Pause the count" }).waitFor();
+  }
+
   /**
    * Presses Next (or Previous, if pageCount is negative) once for each page, and lets each page load.
    * @param {number} pageCount

@@ -43,7 +43,13 @@ test("Previous does not pass over a failing source, also in a search that contin
   await demo.setFault("tickets", "malformed_body");
   await user.page.reload();
   await user.waitForText("tickets could not be searched");
-  assert.deepEqual(await user.page.locator("#notices button").allTextContents(), ["Retry", "Go to the first page"]);
+  assert.deepEqual(await user.page.locator("#notices button").allTextContents(), ["Retry", "Continue without it"]);
+
+  // This address does not say that its page is the first.
+  const colleague = await openPage(context, user.page.url().replace("&first=true", ""));
+  await colleague.waitForText("tickets could not be searched");
+  const labels = await colleague.page.locator("#notices button").allTextContents();
+  assert.deepEqual(labels, ["Retry", "Go to the first page"]);
 });
 
 test("a failed source is not counted as searched, and a new search has a dropped source again", async (context) => {

@@ -7,6 +7,7 @@
  * @property {import("./change-tracker.js").OffsetRange} [changedRange] The rows that were read and have changed since.
  * @property {string} [openRow] The key of the row in the detail pane.
  * @property {RecordReference} [record] Shows this one row instead of a search.
+ * @property {boolean} [isFirstPage] The token reads the first page of the results backward.
  * @property {boolean} [isDamaged] The fragment names neither a token nor a record.
  * @property {number} [walkId] The walk that a history entry belongs to. A link or a pasted address has none.
  *
@@ -42,6 +43,7 @@ export function formatFragment(position) {
   if (!page_token) return "";
   const parameters = new URLSearchParams({ page_token });
   if (allow_incomplete) parameters.set("allow_incomplete", "true");
+  if (position.isFirstPage) parameters.set("first", "true");
   for (const name of outages) parameters.append("outage", name);
   for (const name of drop_sources) parameters.append("drop", name);
   if (changedRange) parameters.set("changed", `${changedRange.start}_${changedRange.end}`);
@@ -71,6 +73,7 @@ export function parseFragment(fragment) {
   return {
     page_token: readParameter("page_token"),
     allow_incomplete: readParameter("allow_incomplete") === "true",
+    ...(readParameter("first") === "true" && { isFirstPage: true }),
     outages: readSourceNames("outage"),
     ...(parameters.has("drop") && { drop_sources: readSourceNames("drop") }),
     ...(range && { changedRange: { start: Number(range[1]), end: Number(range[2]) } }),

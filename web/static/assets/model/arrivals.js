@@ -60,6 +60,17 @@ export function describeCountMismatch(screen, rowSurplus) {
   };
 }
 
+/** @returns {Notice} */
+export function describeUnreadRows() {
+  return {
+    id: "unread",
+    severity: "warning",
+    title: "Some matching rows were not on these pages",
+    text: "They have arrived or changed behind your position.",
+    actions: [{ kind: "first_page", label: "Search again" }],
+  };
+}
+
 /**
  * Explains why Previous shows rows of the screen that it has left. A source that was passed over is another cause of that.
  * @param {Screen} screen

@@ -123,10 +123,28 @@ export async function fetchPage({ record, isDamaged, ...request }, signal) {
   if (isDamaged) {
     throw new ProblemError({ code: "invalid_token", detail: "The address is cut or damaged. Copy the whole link." });
   }
-  if (!record) return fetchJson("/v1/search?heartbeat=true", { ...request, profile: true }, signal);
+  if (!record) {
+    return fetchJson("/v1/search?heartbeat=true", { ...request, profile: true }, signal).catch(async (error) => {
+      if (request.sources && getProblem(error).code === "invalid_request") await rejectRetiredSources(request.sources);
+      throw error;
+    });
+  }
   const row = await fetchJson(`/v1/records?${new URLSearchParams(record)}`, undefined, signal);
   const page = { page_token: "", row_offset: 0, rows_scanned: 1, unavailable_sources: [], deferred_sources: [] };
   return { ...page, rows: [row], stop_reason: "end", complete: true };
+}
+
+/**
+ * Throws a problem that lists those of sourceNames that are not configured. The server names only one, in its detail.
+ * @param {string[]} sourceNames
+ */
+async function rejectRetiredSources(sourceNames) {
+  const configuredNames = (await fetchSources()).map(({ name }) => name);
+  const detail = "it is no longer configured, or none of your groups grants it";
+  const sources = sourceNames
+    .filter((name) => !configuredNames.includes(name))
+    .map((source) => ({ source, code: "source_reconfigured", detail }));
+  if (sources.length > 0) throw new ProblemError({ code: "source_reconfigured", detail, sources });
 }
 
 /**

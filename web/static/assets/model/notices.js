@@ -1,4 +1,4 @@
-import { describeArrivals, describeCountMismatch, describeOverlap } from "./arrivals.js";
+import { describeArrivals, describeCountMismatch, describeOverlap, describeUnreadRows } from "./arrivals.js";
 import { formatCount, formatNames, formatNumber } from "./format.js";
 import {
   buildSourceActions,
@@ -21,7 +21,7 @@ import {
  *
  * @typedef {object} Notice
  * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred" | "changed" | "previous" | "export"
- *   | "arrivals" | "limits" | "count" | "overlap" | "stale"} id
+ *   | "arrivals" | "limits" | "count" | "overlap" | "stale" | "unread"} id
  * @property {"error" | "warning" | "info"} severity
  * @property {string} title
  * @property {string} text
@@ -67,9 +67,10 @@ const CONTINUE = { kind: "retry", label: "Continue" };
  * @param {{name: string}[]} sources The sources that the user may read.
  * @param {import("./scan-progress.js").SourceProgress[]} [progress]
  * @param {number} [rowSurplus] By how many rows the row numbers exceed the search's count.
+ * @param {boolean} [hasUnreadRow] The result of ArrivalCheck.
  * @returns {Notice[]}
  */
-export function listNotices(pager, sources = [], progress = [], rowSurplus = 0) {
+export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, hasUnreadRow = false) {
   const { screen, reviewRow, isPreviousUnknown, isFirstScreen = false, revalidation, overlapRowCount = 0 } = pager;
   if (!screen) return [];
   return [
@@ -79,6 +80,7 @@ export function listNotices(pager, sources = [], progress = [], rowSurplus = 0) 
     describeOverlap(screen, overlapRowCount),
     describeArrivals(screen),
     describeCountMismatch(screen, rowSurplus),
+    hasUnreadRow ? describeUnreadRows() : undefined,
     revalidation?.buildNotice(),
     describeProgress(screen, progress),
     describeIncompleteness(screen, sources),
@@ -183,10 +185,13 @@ function describeRefusal(screen, sources) {
  * @param {boolean} isFirstScreen
  * @returns {Notice | undefined}
  */
-function describeBackwardRefusal({ problem, bookmark, isBackward, allowIncomplete }, isFirstScreen) {
+function describeBackwardRefusal(
+  { problem, bookmark, isBackward, isBackwardFirstPage, allowIncomplete },
+  isFirstScreen,
+) {
   const failures = problem?.sources ?? [];
   if (problem?.code !== "source_failed" || failures.some(isPermanentFailure)) return undefined;
-  if (!isFirstScreen || !bookmark || !(isBackward || allowIncomplete)) return undefined;
+  if (!isFirstScreen || isBackwardFirstPage || !bookmark || !(isBackward || allowIncomplete)) return undefined;
   return {
     id: "problem",
     severity: "error",
@@ -203,11 +208,12 @@ function describeBackwardRefusal({ problem, bookmark, isBackward, allowIncomplet
  * @param {Api.SourceFailure[]} failures
  * @returns {Action[]}
  */
-function listContinueActions({ bookmark, initialRequest, isBackward, allowIncomplete }, failures) {
+function listContinueActions({ bookmark, initialRequest, isBackward, isBackwardFirstPage, allowIncomplete }, failures) {
   const permanentFailures = failures.filter(isPermanentFailure);
   // Without any selected source the request would list none, which the API reads as all.
   if (permanentFailures.length === initialRequest.sources?.length) return [];
   if (permanentFailures.length > 0) return buildSourceActions(bookmark ? "drop" : "search_without", permanentFailures);
+  if (isBackwardFirstPage) return buildSourceActions("pass_over", failures);
   if (isBackward) return [{ kind: "go_back", label: "Go back" }];
   return allowIncomplete ? [] : buildSourceActions("pass_over", failures);
 }

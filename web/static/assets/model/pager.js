@@ -87,6 +87,13 @@ export class Pager {
     return this.#options.readPages.getDisplacedOffset(this.walkId, computeRowKey(row)) < (this.screen?.rowOffset ?? 0);
   }
 
+  /** Returns the keys of the rows that this tab has shown of the walk, if it has shown every row up to screen. */
+  collectReadKeys() {
+    const { readPages } = this.#options;
+    const hasGap = readPages.findUnreadOffset(this.walkId, 0) < (this.screen?.rowOffset ?? 0);
+    return hasGap ? undefined : readPages.collectRowKeys(this.walkId);
+  }
+
   /** Shows the screen that the address names: on page load, Back and Forward, and after a link or a pasted address. */
   restoreFromAddress() {
     const position = this.#options.address.readPosition();
@@ -140,6 +147,17 @@ export class Pager {
     this.#showNext(this.screen, this.screen.nextToken, { restart_sources: sourceNames });
   }
 
+  /**
+   * Replaces the first page, whose token reads backward, with one that reads forward and passes over failures. The walk
+   * keeps its id, so that the rows are compared with those that were read.
+   * @param {Api.SearchRequest} request The search of the walk.
+   */
+  readFirstPageForward(request) {
+    const position = { ...request, allow_incomplete: true, digest: this.position?.digest, walkId: this.walkId };
+    this.#options.address.replacePosition(position);
+    this.#showScreen(position, this.walkId);
+  }
+
   /** Takes one pending step if its token is known, and discards the steps if it will not become known. */
   #takePendingStep() {
     const { screen, previousToken, pendingStepCount } = this;
@@ -177,7 +195,8 @@ export class Pager {
 
   /** @param {string} previousToken */
   #showPrevious(previousToken) {
-    this.#showAdjacentScreen({ page_token: previousToken }, this.#storedPrevious?.digest, this.screen?.rows);
+    const target = { page_token: previousToken, ...(this.screen?.followsFirstPage && { isFirstPage: true }) };
+    this.#showAdjacentScreen(target, this.#storedPrevious?.digest, this.screen?.rows);
   }
 
   /**
@@ -314,6 +333,7 @@ export class Pager {
     this.reviewRow = reviewRow;
     const outages = screen.earlierOutages;
     this.position = { page_token: token, allow_incomplete: screen.allowIncomplete, digest, outages, changedRange };
+    if (screen.isBackwardFirstPage) this.position.isFirstPage = true;
     if (screen.droppedNames.length > 0) this.position.drop_sources = screen.droppedNames;
     for (const { source, code } of screen.lastPage?.unavailable_sources ?? []) {
       if (code === "dropped") readPages.addDrop(this.walkId, { source, rowOffset: screen.rowOffset });

@@ -70,13 +70,15 @@ export class Screen {
   #isShort = false;
   /** True once a source has failed, which shows that the server accepts the query for every selected source. */
   #isQueryAccepted = false;
+  #isFirstPage;
 
   /**
    * @param {import("./address.js").Position} position
    * @param {FetchPage} fetchPage
    * @param {(screen: Screen) => void} onChange
    */
-  constructor({ digest, outages, changedRange, openRow, walkId, ...request }, fetchPage, onChange) {
+  constructor({ digest, outages, changedRange, openRow, walkId, isFirstPage, ...request }, fetchPage, onChange) {
+    this.#isFirstPage = isFirstPage === true;
     this.initialToken = this.bookmark = request.page_token;
     this.#isBackward = request.page_token?.startsWith(BACKWARD_PREFIX) === true;
     if (this.#isBackward) request.page_token = request.page_token?.slice(BACKWARD_PREFIX.length);
@@ -94,6 +96,17 @@ export class Screen {
   /** True while the next request reads backward. It cannot pass over a source, whose rows no later page would deliver. */
   get isBackward() {
     return this.#isBackward;
+  }
+
+  /** True if the page before this screen starts with row 1 of the results. */
+  get followsFirstPage() {
+    return this.rowOffset > 0 && this.rowOffset <= SCREEN_ROW_COUNT && !this.lastPage?.start_time;
+  }
+
+  /** True if bookmark reads the first page backward. The API has no token that reads it forward, but the query does. */
+  get isBackwardFirstPage() {
+    const isFirstPage = this.#isFirstPage || (this.isAtStart && !this.lastPage?.start_time);
+    return isFirstPage && this.bookmark?.startsWith(BACKWARD_PREFIX) === true;
   }
 
   /** False at the first row of the results, and before the first response. */

@@ -43,6 +43,8 @@ async function openSearch(context, query, ...sourceNames) {
   await user.selectSources(...sourceNames);
   await user.search(query);
   await user.rows.first().waitFor();
+  // The total can wrap, which moves the rows.
+  await user.waitForText("Recount");
   return user;
 }
 
@@ -88,6 +90,20 @@ test("a match is marked in any field and at any length, and unreadable parts are
   await user.detail.getByText("These parts could not be read: scan.tiff").waitFor();
 });
 
+test("a click opens its row although the marks arrive while the button is down", async (context) => {
+  const user = await openPage(context);
+  await user.page.route("**/v1/explain", async (route) => {
+    await user.rows.locator(".row-snippet").last().hover();
+    await user.page.mouse.down();
+    await route.continue();
+  });
+  await user.submitRequest({ query: "zebra", sources: ["letters"] });
+  await user.rows.locator("mark").first().waitFor();
+  await user.page.mouse.up();
+  assert.ok(await user.detail.isVisible());
+  assert.equal(await user.detail.getByRole("heading").textContent(), "Scan");
+});
+
 test("proximity and wildcard terms are marked", async (context) => {
   const user = await openSearch(context, "a NEAR/1 z?bra", "letters");
   await user.rows.locator("mark").first().waitFor();
@@ -101,6 +117,8 @@ test("an open row survives a reload, and Back in a narrow window only closes it"
   const title = await user.detail.getByRole("heading").textContent();
   await user.page.reload();
   assert.equal(await user.detail.getByRole("heading").textContent(), title);
+  // The total and the Export button wait for the bookmark's explanation, and move the rows in this window.
+  await user.waitForText("At least 50 rows");
   await user.page.goBack();
   await user.detail.waitFor({ state: "hidden" });
   await user.waitForText("Rows 1 to 50");

@@ -51,3 +51,13 @@ test("Previous leads back in the mixed order after a reload that precedes the wr
   assert.deepEqual(await user.listNoticeTitles(), []);
   await user.assertRows("Rows 1 to 50", rows);
 });
+
+test("Previous works on a cached page that was read again before IndexedDB answered", async (context) => {
+  const { rows, nextToken } = await demo.fetchRows({ query: "*", order: "newest" }, 100);
+  const { user, releaseDatabase } = await openWithSlowDatabase(context, `${demo.url}/#page_token=${nextToken}`);
+  await user.movePages(1);
+  await user.movePages(-1);
+  await releaseDatabase();
+  await user.movePages(-1);
+  await user.assertRows("Rows 51 to 100", rows.slice(50));
+});

@@ -229,6 +229,18 @@ test("an outage ends when its source advances without a match", async () => {
   }
 });
 
+test("a revalidation succeeds if an earlier outage is found to be over while it runs", async () => {
+  const tab = new FakeTab();
+  tab.server.overridesByToken.set("0.0", OUTAGE);
+  for (const step of /** @type {const} */ (["search", "next"])) await tab.perform(step);
+  assert.ok(tab.pager.revalidation);
+  tab.pager.revalidation.start();
+  tab.pager.screen?.markRecovered(["docs"]);
+  await waitUntilIdle();
+  assert.equal(tab.pager.revalidation?.buildNotice().title, undefined);
+  assert.deepEqual(listOutageNames(tab), []);
+});
+
 test("a page that was prefetched during an outage is requested again", async (context) => {
   context.mock.timers.enable({ apis: ["Date"] });
   const tab = new FakeTab();

@@ -49,6 +49,7 @@ export class Pager {
   /** @type {import("./previous-token-store.js").PreviousPage | undefined} From where this browser came to screen. */
   #storedPrevious;
   #isLoadingPrevious = false;
+  #previousLookupId = 0;
   #changeTracker;
   #cache;
   #options;
@@ -289,6 +290,7 @@ export class Pager {
   #handleScreenChange(screen) {
     const isReplacement = screen === this.revalidation?.replacement;
     if (!this.screen || (screen !== this.screen && !isReplacement)) return;
+    this.revalidation?.updateEarlierOutages();
     if (isReplacement && this.revalidation?.isSuccessful) {
       this.#cache.replaceScreen(this.screen, screen);
       [this.screen, this.revalidation] = [screen, undefined];
@@ -298,13 +300,14 @@ export class Pager {
 
   /** @param {string | undefined} token */
   async #findPreviousToken(token = "") {
-    const { screen } = this;
+    // A revalidation may replace screen during the lookup, so screen cannot identify it.
+    const lookupId = ++this.#previousLookupId;
     const { previousTokens } = this.#options;
     this.#storedPrevious = previousTokens.getPrevious(token);
     this.#isLoadingPrevious = token !== "" && !this.#storedPrevious;
     if (!this.#isLoadingPrevious) return;
     await previousTokens.loadPrevious(token);
-    if (screen !== this.screen) return;
+    if (lookupId !== this.#previousLookupId) return;
     this.#storedPrevious = previousTokens.getPrevious(token);
     this.#isLoadingPrevious = false;
     this.#publish();

@@ -30,8 +30,14 @@ export class Revalidation {
   start() {
     this.stop();
     this.replacement = this.#createScreen();
-    this.replacement.earlierOutages = this.#cachedScreen.earlierOutages.filter((name) => this.#isKnownOutage(name));
+    this.updateEarlierOutages();
     this.replacement.load();
+  }
+
+  /** Gives replacement the earlier outages of the cached screen, which may learn of a recovery at any time. */
+  updateEarlierOutages() {
+    if (!this.replacement) return;
+    this.replacement.earlierOutages = this.#cachedScreen.earlierOutages.filter((name) => this.#isKnownOutage(name));
   }
 
   stop() {

@@ -44,13 +44,15 @@ export class ResultList {
    */
   render({ rows, groups, highlighter, openRow }) {
     const isNewList = rows !== this.#rows;
-    if (isNewList || highlighter !== this.#highlighter) this.#listbox.replaceChildren();
+    const hasNewHighlighter = highlighter !== this.#highlighter;
+    if (isNewList) this.#listbox.replaceChildren();
     const previousGroups = this.#groups;
     [this.#rows, this.#groups, this.#highlighter] = [rows, groups, highlighter];
     groups.forEach((group, index) => {
       const option = this.#listbox.children[index];
       if (!option) this.#listbox.append(this.#createOption(index));
       else if (!isSameGroup(group, previousGroups[index])) option.replaceWith(this.#createOption(index));
+      else if (hasNewHighlighter) this.#renderMarks(option, group);
     });
     // A screen that fills backward moves its rows to higher indexes.
     const selectedRow = previousGroups[this.#selectedIndex]?.rows[0];
@@ -109,6 +111,18 @@ export class ResultList {
     if (document.activeElement?.closest("input, dialog, [popover]")) return;
     if (this.#detailPane.row) this.#detailPane.focus();
     else this.#listbox.focus({ preventScroll: true });
+  }
+
+  /**
+   * Keeps the elements of option, because a browser discards a click whose target is removed while the button is down.
+   * @param {Element} option
+   * @param {RowGroup} group
+   */
+  #renderMarks(option, group) {
+    const summary = summarizeRow(group.rows[0], this.#highlighter);
+    for (const part of /** @type {const} */ (["author", "title", "snippet"])) {
+      option.querySelector(`.row-${part}`)?.replaceChildren(createMarkedText(summary[part]));
+    }
   }
 
   /** @param {number} index */

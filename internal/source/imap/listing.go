@@ -103,6 +103,7 @@ func (s *session) finishListing(l listing) error {
 	if err := assignFolderKeys(folders); err != nil {
 		return err
 	}
+	s.recordRemovals(folders)
 	s.knownFolders = folders
 	return nil
 }

@@ -46,6 +46,7 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 	openings := make([]*wire.Command, len(steps))
 	openName := s.selected.encodedName
 	var list *wire.Command
+	hasSearch := false
 	for index, current := range steps {
 		switch {
 		case current.folder.encodedName != openName || (!s.isSynchronized && s.usesObjectIDs()):
@@ -60,6 +61,14 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 		}
 		s.isSynchronized = true
 		commands = append(commands, current.commands...)
+		hasSearch = hasSearch || slices.ContainsFunc(current.commands, isSearchCommand)
+		if index+1 == len(steps) || steps[index+1].folder.encodedName != openName {
+			// Cyrus omits an expunged message from SEARCH, and reports it only at NOOP.
+			if hasSearch && s.owner.layout.hasFolders && !s.isDovecot {
+				commands = append(commands, wire.NewCommand("NOOP"))
+			}
+			hasSearch = false
+		}
 	}
 	err := s.execute(commands...)
 	if err == nil && list != nil && !s.hasSameFolders(list) {
@@ -149,6 +158,7 @@ func (s *session) verifyFolder(target *folder, opening *wire.Command) error {
 	if !s.owner.layout.hasFolders {
 		s.knownFolders = []folder{*target}
 	} else if known := findFolder(s.knownFolders, target.key); known != nil {
+		s.hasRemovals = s.hasRemovals || known.countRemovals() != target.countRemovals()
 		known.folderState = target.folderState
 	}
 	return nil

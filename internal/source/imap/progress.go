@@ -75,9 +75,8 @@ func readProgress(reader *bytes.Buffer) (p progress) {
 
 func (f *folder) getPoint() uint64 { return uint64(f.key)%(modulus-1) + 1 }
 
-// getRemovalHash depends on the number of UIDs that have lost their message, which an arrival does not change.
 func (f *folder) getRemovalHash() uint32 {
-	return uint32(xxh3.HashSeed(appendLittleEndian(nil, uint64(f.lastUID-f.messageCount), 4), uint64(f.key)))
+	return uint32(xxh3.HashSeed(appendLittleEndian(nil, uint64(f.countRemovals()), 4), uint64(f.key)))
 }
 
 func (s powerSums) addTerm(point, value uint64) powerSums {

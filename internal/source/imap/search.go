@@ -120,6 +120,8 @@ func (s *session) newSearchCommand(returnOptions string, keys ...string) *wire.C
 	return wire.NewCommand(text+criteria, "SEARCH", "ESEARCH")
 }
 
+func isSearchCommand(command *wire.Command) bool { return slices.Contains(command.Accepts, "SEARCH") }
+
 // newSearchStep returns a step that stores in result the ascending UIDs among uids that satisfy key. Each of its commands
 // covers about search_window messages, so that the server shows progress.
 func (o *operation) newSearchStep(target *folder, uids wire.Set, key string, result *[]uint32) step {

@@ -41,7 +41,7 @@ var commonTests = map[string]func(fixture, *testing.T){
 	"Diagnose": fixture.testDiagnose, "Participants": fixture.testParticipants, "Locators": fixture.testLocators,
 	"IrregularParts": fixture.testIrregularParts, "RowsDoNotDependOnSize": fixture.testRowsDoNotDependOnSize,
 	"IrregularHeaders": fixture.testIrregularHeaders, "DistantYears": fixture.testDistantYears, "CreatedFolders": fixture.testCreatedFolders,
-	"MovedTies": fixture.testMovedTies,
+	"MovedTies": fixture.testMovedTies, "MoveDuringARequest": fixture.testMoveDuringARequest,
 }
 
 func TestDovecot(t *testing.T) {

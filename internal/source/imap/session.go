@@ -34,6 +34,8 @@ type session struct {
 	// isSynchronized is true if the selected folder was opened or polled during this request. hasArrivals and hasExpunges
 	// are true if the server has reported such changes to it.
 	isSynchronized, hasArrivals, hasExpunges bool
+	// hasRemovals is true if this attempt has found that one of knownFolders has lost a message.
+	hasRemovals bool
 }
 
 // connection is the state that ends with the socket.
@@ -110,6 +112,7 @@ func (s *session) startAttempt(ctx context.Context) error {
 	s.isSynchronized = false
 	s.hasArrivals = false
 	s.hasExpunges = false
+	s.hasRemovals = false
 	return nil
 }
 

@@ -73,6 +73,9 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 		return result, err
 	}
 	keys, err := k.fetchKeys(segments)
+	if err == nil {
+		err = o.checkMoves(folders)
+	}
 	result.isExhaustive = !o.trustsDates()
 	result.undatedDigest = k.undatedDigest
 	result.keys = w.sortKeys(keys, result.horizon)

@@ -81,7 +81,10 @@ func (w *folderWalk) listMessages() (page, error) {
 	if err := w.skipUnusedUIDs(&plan); err != nil {
 		return page{}, err
 	}
-	return w.buildPage(plan, prefetched), nil
+	if plan.leavesFolder {
+		err = w.checkMoves(folders)
+	}
+	return w.buildPage(plan, prefetched), err
 }
 
 // runGuess sends the searches of guess and the first FETCH of prefetched, and returns the current folders. Without isListed

@@ -1,0 +1,116 @@
+//go:build connectors
+
+package imap
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/emersion/go-imap/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+)
+
+// startCommandProxy returns the address of a proxy that forwards one command at a time, and calls beforeCommand before each.
+func startCommandProxy(t *testing.T, serverAddress string, beforeCommand func()) string {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer client.Close()
+				if server, err := new(net.Dialer).DialContext(t.Context(), "tcp", serverAddress); err == nil {
+					defer server.Close()
+					forwardCommands(client, server, beforeCommand)
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func forwardCommands(client, server net.Conn, beforeCommand func()) {
+	commands, responses := bufio.NewReader(client), bufio.NewReader(io.TeeReader(server, client))
+	for tag := "*"; ; {
+		response, err := responses.ReadString('\n')
+		if err != nil {
+			return
+		}
+		isCompletion := strings.HasPrefix(response, tag+" ")
+		if !isCompletion && !strings.HasPrefix(response, "+") {
+			continue
+		}
+		line, err := commands.ReadString('\n')
+		if err != nil {
+			return
+		}
+		if isCompletion {
+			tag, _, _ = strings.Cut(line, " ")
+			beforeCommand()
+		}
+		_, _ = io.WriteString(server, line) // The next read observes a failure.
+	}
+}
+
+// testMoveDuringARequest moves a message before each command of a walk in turn.
+func (f fixture) testMoveDuringARequest(t *testing.T) {
+	f.CreateMailbox(t, "a", generateMessages("a", 2))
+	f.CreateMailbox(t, "b", generateMessages("b", 2))
+	f.CreateMailbox(t, "empty", nil)
+	client := f.Connect(t)
+	moveLastMessage := func(origin, target string) {
+		selected, err := client.Select(origin, nil).Wait()
+		if assert.NoError(t, err) {
+			_, err = client.Move(imap.SeqSetNum(selected.NumMessages), target).Wait()
+			assert.NoError(t, err)
+			assert.NoError(t, client.Unselect().Wait())
+		}
+	}
+	var remainingCommandCount atomic.Int64
+	var change atomic.Pointer[func()]
+	address := startCommandProxy(t, f.Address(), func() {
+		if remainingCommandCount.Add(-1) == 0 {
+			(*change.Load())()
+		}
+	})
+	connector := openConnector(t, strings.Replace(f.FormatEntry("*"), f.Address(), address, 1)+"sortable: true")
+	for _, order := range []source.Order{source.OrderSource, source.OrderNewest} {
+		for _, move := range [][2]string{{"a", "b"}, {"b", "a"}, {"a", "empty"}, {"b", "created"}} {
+			for commandNumber := int64(1); ; commandNumber++ {
+				origin, target, isCreated := move[0], move[1], move[1] == "created"
+				if isCreated {
+					target = fmt.Sprintf("created-%v-%d", order, commandNumber)
+				}
+				change.Store(new(func() {
+					if !isCreated || assert.NoError(t, client.Create(target, nil).Wait()) {
+						moveLastMessage(origin, target)
+					}
+				}))
+				conformance.ReadRows(t, connector, source.PageRequest{Order: order}) // The connection then knows of all earlier changes.
+				remainingCommandCount.Store(commandNumber)
+				rows := conformance.ReadRows(t, connector, source.PageRequest{Order: order})
+				if remainingCommandCount.Swap(0) > 0 {
+					break
+				}
+				assert.Subset(t, listMember(t, rows, "subject"), []string{"a0", "a1", "b0", "b1"}, "order %v, move %v, command %d", order, move, commandNumber)
+				moveLastMessage(target, origin)
+				if isCreated {
+					require.NoError(t, client.Delete(target).Wait())
+				}
+			}
+		}
+	}
+}

@@ -6,6 +6,3 @@
 - **Fix:** `TestFleetUsesTheWholeQuota` runs the same node counts, users and faults in virtual time, over in-memory links, with both bounds.
   The tests of real processes keep the upper bound, and count the served pages once the last one has arrived.
 - **Cost:** None.
-
-`TestSplitScanEndsItsPagesWhenEveryReplyIsEmpty` failed in 5 of 60 runs under load. Its source had no latency, so the requests that were
-read ahead depended on when the merge got a CPU. With the same bounds and a latency in virtual time, it passed 100 of 100.

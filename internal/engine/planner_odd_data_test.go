@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -126,20 +127,34 @@ func TestScanInsideTiesAsksForWholeReplies(t *testing.T) {
 
 func TestSplitScanEndsItsPagesWhenEveryReplyIsEmpty(t *testing.T) {
 	for _, order := range allOrders {
-		runOnFakeClock(t, string(order), func(t *testing.T) {
-			// Without a latency, the scheduler of the machine decides how far the stream reads ahead of the merge.
-			sources := newSparseSources(1, func(created *testSource) { created.latency = func() time.Duration { return time.Millisecond } })
-			node := newTestEngine(t, sources)
-			page := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: order})
-			sources[0].update(func() { sources[0].emptyReplies = map[int]int{0: math.MaxUint16} })
-			for range 20 {
-				page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-				require.Empty(t, page.Rows)
-				require.LessOrEqual(t, page.SourceRequestCount, 4000)
-			}
-			require.LessOrEqual(t, page.SourceRequestCount, 100, "the debt has not ended the splitting")
-		})
+		t.Run(string(order)+" without latency", func(t *testing.T) { checkScanOfEmptyReplies(t, order, 0) })
+		runOnFakeClock(t, string(order), func(t *testing.T) { checkScanOfEmptyReplies(t, order, time.Millisecond) })
 	}
+}
+
+func checkScanOfEmptyReplies(t *testing.T, order api.Order, latency time.Duration) {
+	sources := newSparseSources(1, func(created *testSource) { created.latency = func() time.Duration { return latency } })
+	node := newTestEngine(t, sources)
+	page := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: order})
+	sources[0].update(func() { sources[0].emptyReplies = map[int]int{0: math.MaxUint16} })
+	for range 20 {
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		require.Empty(t, page.Rows)
+		require.LessOrEqual(t, page.SourceRequestCount, 4000)
+	}
+	require.LessOrEqual(t, page.SourceRequestCount, 100, "the debt has not ended the splitting")
+}
+
+// While the merge waits for a slow source, another stream must not read the replies that lie beyond the page's scan_limit.
+func TestStreamDoesNotReadAheadBeyondTheScanLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sources := newTestSources(2, 100, func(int, *testSource) {})
+		sources[0].latency = func() time.Duration { return time.Second }
+		sources[1].emptyReplies = map[int]int{0: math.MaxUint16}
+		page := requirePage(t, newTestEngine(t, sources), api.SearchRequest{Query: "*"})
+		require.Equal(t, api.StopScanLimit, page.StopReason)
+		require.LessOrEqual(t, page.SourceRequestCount, 3*merge.MaxMatchlessReplies)
+	})
 }
 
 // A source with a MaxLimit, such as an IMAP folder, reads many source pages in one request.

@@ -244,7 +244,7 @@ func (w *Walk) acceptBatch(index int, batch *position.Batch) {
 	current := &w.inputs[index]
 	current.setBatch(batch)
 	current.replyCount++
-	if len(batch.Matches) == 0 && !batch.IsPipelined {
+	if batch.IsMatchlessRoundTrip() {
 		current.matchlessReplies++
 	}
 	if batch.IsUnverified && !slices.Contains(w.page.UnverifiedIndexes, index) {

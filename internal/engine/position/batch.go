@@ -94,6 +94,9 @@ type Batch struct {
 	ByteCount int
 }
 
+// IsMatchlessRoundTrip reports whether the batch has no match, and its request has waited for the previous reply.
+func (b *Batch) IsMatchlessRoundTrip() bool { return len(b.Matches) == 0 && !b.IsPipelined }
+
 // GetPosition returns the position to store after the first rowCount rows of the batch.
 func (b *Batch) GetPosition(rowCount int) Position {
 	return b.Simplify(b.Advance(b.Start, rowCount))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -43,6 +44,8 @@ type worker struct {
 	waitDuration time.Duration
 	// hasAdvanced is true if the last batch of the merge has moved the position that a token can store.
 	hasAdvanced bool
+	// matchlessReplies counts the finished steps as the merge does for merge.MaxMatchlessReplies.
+	matchlessReplies int
 	// isInactive is true if the source had ended, or took no turns, at an export's last checkpoint.
 	isInactive bool
 	// class is that of the step in progress. finished counts the rows of the steps before it, and lastBatch those of the last one.
@@ -107,7 +110,7 @@ func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
 		return position.Demand{}, false
 	}
 	demand, hasStep = w.selectDemand()
-	if !hasStep || len(w.batches) >= maxQueuedBatches || w.isFarEnoughAhead() {
+	if !hasStep || len(w.batches) >= maxQueuedBatches || w.hasReachedScanLimit() || w.isFarEnoughAhead() {
 		return position.Demand{}, false
 	}
 	step := w.footprint.estimateCost(w.stream.EstimateNextRows(demand))
@@ -122,6 +125,11 @@ func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
 	w.creditBytes = held - requestOverheadBytes
 	w.class = w.selectClass(step)
 	return demand, true
+}
+
+// hasReachedScanLimit reports whether the page ends with scan_limit before it needs another batch. An export continues after that.
+func (w *worker) hasReachedScanLimit() bool {
+	return w.matchlessReplies >= merge.MaxMatchlessReplies && !w.prefetcher.options.IsExport
 }
 
 func (w *worker) selectClass(step cost) policy.Class {
@@ -147,6 +155,9 @@ func (w *worker) run(demand position.Demand) {
 			w.batches = append(w.batches, batch)
 			w.lastBatch = cost{rowCount: int64(batch.CountRows()), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
 			w.finished = w.finished.add(w.lastBatch)
+			if batch.IsMatchlessRoundTrip() {
+				w.matchlessReplies++
+			}
 		} else if !errors.Is(err, errShed) {
 			w.failure = err
 		}
@@ -210,6 +221,9 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 	if !w.wasWaitedFor {
 		w.wasWaitedFor = true
 		close(w.needed)
+	}
+	if len(w.batches) == 0 && w.hasReachedScanLimit() { // The merge cannot end this page at the limit.
+		w.matchlessReplies = 0
 	}
 	if err := w.checkWaitDuration(); err != nil {
 		return nil, err

@@ -6,4 +6,3 @@
 - **Fix:** The overlap of a stored replay cursor is discarded when the next attempt starts.
 - **Cost:** None.
 - **Test:** `TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop`
-- **Open:** Two later seeds give the same error and were not traced. `TestSourceThatKeepsChangingIsNotRefusedForALoop` is expected to fail.

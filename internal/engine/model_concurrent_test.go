@@ -99,9 +99,9 @@ func TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop(t *testing.T) {
 }
 
 func TestSourceThatKeepsChangingIsNotRefusedForALoop(t *testing.T) {
-	for _, seed := range []uint64{160003871, 160005347} {
+	for _, seed := range []uint64{160003871, 160005347, 210006064} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runFailingSeed(t, "a source without a loop is refused for one", checkChangesBeforeMostRequests, seed)
+			synctest.Test(t, func(t *testing.T) { checkChangesBeforeMostRequests(t, newRandom(seed)) })
 		})
 	}
 }

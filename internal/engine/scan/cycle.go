@@ -36,6 +36,8 @@ type recordedReply struct {
 	digest   uint64
 	// leadsBack is true if the reply started before the end of the window.
 	leadsBack bool
+	// repeated, if set, is the reply of the window that held the first row of this one.
+	repeated *recordedReply
 }
 
 func (r *reader) recordReply(reply *Reply) {
@@ -67,6 +69,19 @@ func (r *reader) recordLeadBack() error {
 	return nil
 }
 
+// recordRepeatedReply records that the last reply started with the row of the window at index. The window can outlast the record of
+// the reply that held that row.
+func (r *reader) recordRepeatedReply(index int) {
+	for _, checkpoint := range slices.Backward(r.window.checkpoints.List) {
+		if start := int(checkpoint.Offset); start <= index && checkpoint.Limit > 0 {
+			r.recorded[len(r.recorded)-1].repeated = &recordedReply{
+				request: r.newKeysRequest(checkpoint.Cursor, checkpoint.Limit), rowCount: index + 1 - start, digest: hashSequence(r.window.Hashes[start : index+1]),
+			}
+			return
+		}
+	}
+}
+
 // hasReplayLedBack reports whether a reply has led back since the last request without a cursor. An earlier one may only show that
 // rows have moved past a stored cursor.
 func (r *reader) hasReplayLedBack() bool {
@@ -94,7 +109,13 @@ func (r *reader) confirmLoop(ctx context.Context, cause error) error {
 	if failure, isFailure := errors.AsType[*source.Error](cause); !isFailure || failure.Code != api.SourceCursorLoop {
 		return cause
 	}
-	for _, earlier := range r.recorded {
+	var replies []recordedReply
+	for _, recorded := range r.recorded {
+		if recorded.repeated != nil { // Two opposite changes can reproduce such a pair once.
+			replies = append(replies, recorded, *recorded.repeated)
+		}
+	}
+	for _, earlier := range slices.Concat(r.recorded, replies) {
 		again, err := r.stream.fetchKeys(ctx, earlier.request)
 		if err != nil {
 			return err

@@ -163,6 +163,7 @@ func (r *reader) appendReply(ctx context.Context, read *pendingRead, reply *Repl
 	}
 	checkpoint := r.newCheckpoint(reply.request.cursor, r.window.CountRows())
 	if read.leadsBack {
+		r.recordRepeatedReply(sharedIndex)
 		if err := r.recordLeadBack(); err != nil {
 			return err
 		}

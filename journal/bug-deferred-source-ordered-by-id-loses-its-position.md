@@ -1,7 +1,9 @@
-# A source that is ordered by id loses its position among deferred ones (open)
+# A source that is ordered by id lost its position among deferred ones
 
-- **Found by:** the generator of `TestChangesInDeferredSources`, in 6 of its first 1,000 seeds: 22, 337, 353, 355, 507 and 575.
-- **Symptom:** `source_changed`, "the source has no key to find the position by", for a changed source with `ordered_by: id`.
-- **Cause:** `verify.CanVerify` is false for such a source if the position lacks `LastID`. Probably the token had no space for it; that was not traced.
-- **Fix:** Not attempted.
-- **Test:** Those seeds of `TestChangesInDeferredSources` are expected to fail.
+- **Found by:** the generator of `TestChangesInDeferredSources`, in 6 of its first 1,000 seeds.
+- **How it showed:** `source_changed`, "the source has no key to find the position by", for a changed source with `ordered_by: id`.
+- **Cause:** A token stored the last id only together with a cursor, so a source without a slot had none.
+- **Fix:** The token stores those ids without cursors if they all fit, in an encoding that format 4 already has. If they do not, and the last
+  consumed rows are gone, the source is read again from its start. The same holds for a keyset without its cursor.
+- **Cost:** Longer tokens in such walks. After a second start, all remaining rows of the source have `may_repeat`.
+- **Tests:** `TestChangesInDeferredSources`, `TestDeferredSourceWithoutItsIDIsReadAgain`.

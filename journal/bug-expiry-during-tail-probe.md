@@ -6,6 +6,3 @@
 - **Fix:** The probe starts again once.
 - **Cost:** None without an expiry.
 - **Test:** `TestOneExpiredCursorFailsNoRequest`.
-
-Open: one run with seed 903 gave "a cursor cannot be recovered" for an unordered source in `newest`. That error needs three replays without a new
-row. It was not reproduced, so it has no test.

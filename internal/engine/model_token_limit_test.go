@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,18 +64,46 @@ func newDeferredFederation(t *testing.T, random *rand.Rand) *modelFederation {
 }
 
 func TestChangesInDeferredSources(t *testing.T) {
-	const missingKey = "the source has no key to find the position by"
-	failurePatterns := map[uint64]string{22: missingKey, 337: missingKey, 353: missingKey, 355: missingKey, 507: missingKey, 575: missingKey}
-	for _, seed := range []uint64{14, 760, 795, 1235, 1963} {
-		runOnFakeClock(t, fmt.Sprint("known seed ", seed), func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(seed)) })
+	runRandomCases(t, 20, checkChangesInDeferredSources, 14, 22, 337, 353, 355, 507, 575, 760, 795, 1235, 1963)
+}
+
+// The ids are too long for the token to hold that of a deferred source, which then loses its last consumed rows.
+func TestDeferredSourceWithoutItsIDIsReadAgain(t *testing.T) {
+	const sourceCount, rowCount, idBytes = 20, 150, 400
+	random := newRandom(1)
+	suffix := make([]byte, idBytes/2-2)
+	for index := range suffix {
+		suffix[index] = byte(random.IntN(256))
 	}
-	for seed, pattern := range failurePatterns {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runFailingSeed(t, pattern, checkChangesInDeferredSources, seed) })
-	}
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/20, 1); seed++ {
-		if failurePatterns[seed] == "" {
-			runOnFakeClock(t, fmt.Sprint("seed ", seed), func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(seed)) })
+	sources := make([]*listSource, sourceCount)
+	for index := range sources {
+		created := newListSource(query.Field{Name: "tag", Type: query.Keyword})
+		created.capabilities.OrderedBy.Field, created.capabilities.MaxIDBytes = source.IDField, idBytes
+		created.capabilities.MaxCursorBytes = idBytes
+		for id := range rowCount {
+			created.rows = append(created.rows, fmt.Sprintf(`{"id":"%03d~%x"}`, id, suffix))
 		}
+		sources[index] = created
+	}
+	changed, changedName := sources[sourceCount-1], string(rune('a'+sourceCount-1))
+	changed.capabilities.CursorType, changed.capabilities.MaxIDBytes = source.CursorOffset, 2*idBytes+10 // It is the last to get a slot.
+	node := newListEngine(t, sources...)
+	page := requirePage(t, node, api.SearchRequest{Query: "*"})
+	rows := page.Rows
+	for !slices.Contains(page.DeferredSources, changedName) {
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		rows = append(rows, page.Rows...)
+	}
+	changed.update(func() { changed.rows = slices.Delete(changed.rows, 2, 110) })
+	isDelivered := map[string]bool{}
+	for _, row := range append(rows, requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})...) {
+		if row.Source == changedName {
+			require.True(t, row.MayRepeat || !isDelivered[row.ID[:3]], "row %s repeats without a mark", row.ID[:3])
+			isDelivered[row.ID[:3]] = true
+		}
+	}
+	for id := 110; id < rowCount; id++ {
+		require.True(t, isDelivered[fmt.Sprint(id)], "row %d was lost", id)
 	}
 }
 

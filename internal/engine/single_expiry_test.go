@@ -2,10 +2,12 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -44,4 +46,34 @@ func TestOneExpiredCursorFailsNoRequest(t *testing.T) {
 		err := node.Export(t.Context(), Caller{}, &api.SearchRequest{Query: "*", Order: api.OrderOldest}, func(*Page) error { return nil })
 		assert.NoError(t, err, "request %d", requestIndex)
 	}
+}
+
+// exportWithExpiries exports 3,000 rows in the order newest. All cursors expire when a reply reaches the next of rowIndexes.
+func exportWithExpiries(t *testing.T, rowIndexes ...int) error {
+	t.Helper()
+	expiring := newTestSource("a", 3000, matchAll)
+	expiring.intercept = func(reply *testReply) error {
+		if len(rowIndexes) > 0 && reply.end >= rowIndexes[0] {
+			rowIndexes = rowIndexes[1:]
+			expiring.generation++
+			return source.Errorf(api.SourceCursorExpired, "status 410")
+		}
+		return nil
+	}
+	var names []string
+	err := newTestEngine(t, []*testSource{expiring}).Export(t.Context(), Caller{}, &api.SearchRequest{Query: "*", Order: api.OrderNewest}, func(page *Page) error {
+		names = append(names, listRowNames(page.Rows)...)
+		return nil
+	})
+	if err == nil {
+		slices.Reverse(names)
+		require.Equal(t, expiring.listRowNames(), names)
+	}
+	return err
+}
+
+func TestExpiredReplaysThatAdvanceAreRepeated(t *testing.T) {
+	require.NoError(t, exportWithExpiries(t, 2900, 300, 600, 900))
+	require.NoError(t, exportWithExpiries(t, 2900, 300, 600, 500, 900, 1200, 1500, 1100, 1800, 2100))
+	requireSourceFailure(t, exportWithExpiries(t, 2900, 600, 600, 600), "a", api.SourceCursorExpired)
 }

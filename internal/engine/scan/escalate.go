@@ -18,6 +18,8 @@ import (
 const (
 	// maxRetries and maxReplays bound the attempts between two new rows, for a source that keeps changing meanwhile.
 	maxRetries, maxReplays = 8, 6
+	// maxExpiredReplays bounds the replays that end with an expired cursor, counted from the longest of them.
+	maxExpiredReplays = 3
 	// maxLoopSteps bounds the steps without a new row that one batch takes after a cursor has led back.
 	maxLoopSteps = 512
 	// maxRebuildReplies bounds a replay that must finish in one page: for the cursors of a run-ahead guard, or of token format 1.
@@ -86,6 +88,10 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 		return r.startReplay(ctx)
 	case r.hasReplayLedBack() && !r.stream.IsAddressable(): // The repeated rows have displaced the anchor from its expected index.
 		return nil, newLeadBackError()
+	case r.stream.Class != position.Unordered: // The token had no space for the key, and any number of rows may precede the consumed ones.
+		r.position = unordered.Restart(current)
+		r.position.Repeats.RowCount = position.MaxCount
+		return r.retry()
 	}
 	return nil, source.Errorf(api.SourceChanged,
 		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by", current.RowCount)
@@ -183,10 +189,8 @@ func (r *reader) recoverFrom(ctx context.Context, cause error) (*position.Batch,
 		r.hasLedBack = false
 		return r.startReplay(ctx)
 	case !isFailure:
-	case failure.Code == api.SourceCursorExpired && (r.replayCount >= maxReplays/2 || s.IsAddressable()):
-		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
 	case failure.Code == api.SourceCursorExpired:
-		return r.startReplay(ctx)
+		return r.replaceExpiredCursor(ctx, failure)
 	// The remaining cases replace a cursor that the source gave while it looped, since it may have been repaired.
 	case failure.Code != api.SourceCursorLoop:
 	case s.Capabilities.HasGuardedCursors && r.replayCount == 0 && !s.IsOptional:
@@ -203,6 +207,19 @@ func (r *reader) recoverFrom(ctx context.Context, cause error) (*position.Batch,
 		return r.startReplay(ctx)
 	}
 	return nil, cause
+}
+
+// replaceExpiredCursor starts a replay after failure, unless the replays expire without getting any further.
+func (r *reader) replaceExpiredCursor(ctx context.Context, failure *source.Error) (*position.Batch, error) {
+	if replyCount := r.position.Hint.Stall.Length; r.expiryCount > 0 && replyCount > r.longestExpiredReplay {
+		r.expiryCount, r.longestExpiredReplay = 1, replyCount
+	}
+	if r.expiryCount == maxExpiredReplays || r.stream.IsAddressable() {
+		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
+	}
+	r.expiryCount++
+	r.replayCount = max(r.replayCount-1, 0) // The interrupted replay has not shown that rows moved.
+	return r.startReplay(ctx)
 }
 
 // canChangeRepeatRows reports whether rows can come again without a loop: among ties in no order, and from a gateway that has found

@@ -41,6 +41,9 @@ type reader struct {
 	lastInferredKey position.Key
 	// retryCount and replayCount count the hints that were read again and those that were given up, since the last new row.
 	retryCount, replayCount int
+	// expiryCount counts those replays toward maxExpiredReplays. longestExpiredReplay is the most replies that one has passed.
+	expiryCount          int
+	longestExpiredReplay int64
 	// hasLedBack is true if one of those attempts has met a reply that started before the end of the window.
 	hasLedBack bool
 	// isLeadBackStale is true if only the stored cursor of a replay has done so, which may predate a change of the window.
@@ -346,6 +349,7 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 	if batch.CountRows() > 0 {
 		r.retryCount = 0
 		r.replayCount = 0
+		r.expiryCount, r.longestExpiredReplay = 0, 0
 		r.hasStoredReplay = false
 		r.hasStoredCursors = false
 		r.hasLedBack = false

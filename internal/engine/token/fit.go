@@ -73,6 +73,7 @@ func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, 
 		}
 		if f.write(levelIndex, nil) || f.reduce(levelIndex, position.DetailHinted) ||
 			levelIndex >= tightLevel && (f.reduce(levelIndex, position.DetailGuarded) || f.reduce(levelIndex, position.DetailMinimal)) {
+			f.addOrderingIDs(levelIndex)
 			return f, nil
 		}
 	}
@@ -87,6 +88,25 @@ func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, 
 		return nil, ErrTooLarge
 	}
 	return f, nil
+}
+
+// addOrderingIDs adds to the payload the last id of each source that is ordered by id and has no cursor there, if all of them fit.
+func (f *fitting) addOrderingIDs(levelIndex int) {
+	extended := *f
+	for index, detail := range f.details {
+		layout, current := f.token.Plan.Sources[index].Method.Layout, &f.state.Sources[index].Position
+		if detail >= position.DetailHinted || !layout.IsOrderedByID() || current.LastID == "" {
+			continue
+		}
+		if extended.state == f.state {
+			extended.state, extended.details, extended.payload = f.state.Clone(), slices.Clone(f.details), nil
+		}
+		extended.state.Sources[index].Position = current.Rewind(layout)
+		extended.details[index] = position.DetailHinted
+	}
+	if extended.state != f.state && extended.write(levelIndex, nil) {
+		f.payload = extended.payload
+	}
 }
 
 // isInProgress reports whether the next page would repeat the last one's work without the cursor of the source at index.

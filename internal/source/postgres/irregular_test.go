@@ -4,6 +4,7 @@ package postgres
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
@@ -168,4 +170,25 @@ func checkValueMatches(t *testing.T, expression, fieldType, queryText string) {
 	f.Execute(t, "CREATE TABLE tasks (id, value) AS VALUES (1, "+expression+")")
 	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {value: {type: "+fieldType+"}}").OpenConnector(t)
 	conformance.CheckWalks(t, connector, api.SearchRequest{Query: queryText}, []string{"1"})
+}
+
+type byteCountMonitor struct {
+	source.Monitor
+	byteCounts []int
+}
+
+func (m *byteCountMonitor) RecordBytes(byteCount int) { m.byteCounts = append(m.byteCounts, byteCount) }
+
+func TestLargeRowShowsProgressWhileItArrives(t *testing.T) {
+	const rowBytes = 800_000
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, fmt.Sprintf("CREATE TABLE notes (id, text) AS VALUES (1, repeat('x', %d))", rowBytes))
+	proxy := testserver.StartProxy(t, f.Address(), link.Settings{MegabitsPerSecond: 8})
+	entry := fmt.Sprintf("name: notes\ntype: postgres\ndsn: %s\ntable: notes\nid_column: id\nfields: {text: {type: text}}", f.FormatDSN("postgres"))
+	connector := conformance.NewSubject(t, Open, strings.Replace(entry, f.Address(), proxy.Addr().String(), 1)).OpenConnector(t)
+	monitor := &byteCountMonitor{Monitor: source.GetMonitor(t.Context())}
+	rows, _, err := conformance.FetchRows(source.WithMonitor(t.Context(), monitor), connector, source.PageRequest{})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+	assert.Less(t, slices.Max(monitor.byteCounts), rowBytes)
 }

@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -48,14 +50,34 @@ type session struct {
 	connection *pgconn.PgConn
 	connector  *connector
 	table      *table
+	// monitor is that of the running statement, or nil. The driver can read in the background after a failure.
+	monitor atomic.Pointer[source.Monitor]
+}
+
+// monitoredReader reports bytes as they arrive, since one row can take longer than the source's timeout.
+type monitoredReader struct {
+	io.Reader
+	session *session
+}
+
+func (r monitoredReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.Reader.Read(buffer)
+	if monitor := r.session.monitor.Load(); monitor != nil {
+		(*monitor).RecordBytes(byteCount)
+	}
+	return byteCount, err
 }
 
 func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Config) (*session, error) {
-	connection, err := pgconn.ConnectConfig(ctx, connectionConfig)
+	s, sessionConfig := &session{connector: c}, *connectionConfig
+	sessionConfig.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
+		return pgproto3.NewFrontend(monitoredReader{reader, s}, writer)
+	}
+	connection, err := pgconn.ConnectConfig(ctx, &sessionConfig)
 	if err != nil {
 		return nil, classifyConnectError(err)
 	}
-	s := &session{connection: connection, connector: c}
+	s.connection = connection
 	s.table, err = s.describeTable(ctx)
 	if err != nil {
 		s.Close()
@@ -117,7 +139,9 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 		}
 		batch.ExecParams(statement.text, statement.parameters, nil, nil, []int16{pgtype.BinaryFormatCode})
 	}
-	recorder, monitor := profile.FromContext(ctx), source.GetMonitor(ctx)
+	s.monitor.Store(new(source.GetMonitor(ctx)))
+	defer s.monitor.Store(nil)
+	recorder := profile.FromContext(ctx)
 	span := recorder.StartRequest()
 	defer span.End()
 	results := s.connection.ExecBatch(ctx, &batch)
@@ -137,7 +161,6 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 				byteCount += len(value)
 			}
 			recorder.AddBytes(byteCount)
-			monitor.RecordBytes(byteCount)
 			if err := readRow(rows.Values()); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -77,7 +78,25 @@ func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWal
 			return current, current.rewindCount(), nil
 		}
 	}
+	if timeHash := current.hashTimeSettings(tally); timeHash != tally.TimeHash && timeHash != 0 && tally.TimeHash != 0 {
+		return current, current.rewindCount(), nil
+	}
 	return current, count.Progress{State: state, Tally: tally}, nil
+}
+
+// hashTimeSettings returns count.Tally.TimeHash for the present configuration, or 0 if that lacks a source with counted rows.
+func (w *openedWalk) hashTimeSettings(tally *count.Tally) uint16 {
+	var hash uint64
+	for index, bound := range w.sources {
+		if tally.Counts[index] == 0 {
+			continue
+		}
+		if bound == nil {
+			return 0
+		}
+		hash = 31*hash + bound.capabilities.SettingHashes.HashField(source.TimeField, false)
+	}
+	return uint16(hash%math.MaxUint16) + 1
 }
 
 // rewindCount returns the start of a count over the sources that the walk has not dropped.
@@ -109,7 +128,9 @@ func (w *openedWalk) reportCount(progress count.Progress, isEnd bool, emit func(
 		for index := range w.formatPins {
 			progress.State.Sources[index].StreamFormat = w.formatPins[index].Load()
 		}
-		report.PageToken, err = w.engine.keys.SealCheckpoint(w.token, progress.State, progress.Tally)
+		tally := *progress.Tally
+		tally.TimeHash = w.hashTimeSettings(&tally)
+		report.PageToken, err = w.engine.keys.SealCheckpoint(w.token, progress.State, &tally)
 		if err != nil {
 			return err
 		}

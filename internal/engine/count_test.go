@@ -218,3 +218,22 @@ func TestCountOfARepositionedWalkCoversTheWholeSearch(t *testing.T) {
 		requireCounts(t, sources, lines)
 	}
 }
+
+func TestCountStartsAgainAfterItsTimeFieldChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sources := newSlowSources(func(each *testSource) { each.capabilities.CursorType = source.CursorKeyset })
+		lines, _ := runCount(t, newTestEngine(t, sources), api.SearchRequest{Query: matchQuery}, 9)
+		require.Positive(t, lines[8].CountsBySource["source-000"])
+		time.Sleep(testTimeout)
+		sources[0].update(func() {
+			sources[0].capabilities.SettingHashes = &source.SettingHashes{ValueByField: map[string]uint64{source.TimeField: 1}}
+			for index := range sources[0].rows {
+				sources[0].rows[index].time = sources[0].rows[index].time.AddDate(1, 0, 0)
+			}
+		})
+		resumed, err := runCount(t, newTestEngine(t, sources), api.SearchRequest{PageToken: lines[8].PageToken}, 0)
+		require.NoError(t, err)
+		requireCounts(t, sources, resumed)
+		time.Sleep(testTimeout)
+	})
+}

@@ -67,6 +67,8 @@ type Tally struct {
 	RowsToScan []int64
 	// IsUnverified is true for each source whose position the count has accepted without proof.
 	IsUnverified []bool
+	// TimeHash is set only in a checkpoint. It identifies the settings by which the counted rows got their months, or is 0.
+	TimeHash uint16
 }
 
 // NewTally returns the tally at the start of sourceCount sources.

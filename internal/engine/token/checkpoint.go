@@ -42,6 +42,9 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 	for _, isUnverified := range tally.IsUnverified {
 		writer.WriteBool(isUnverified)
 	}
+	if tally.TimeHash != 0 {
+		writer.WriteBits(uint64(tally.TimeHash), 16)
+	}
 	payload := writer.Finish()
 	marked := *t
 	marked.PageSize = checkpointPageSize
@@ -84,6 +87,7 @@ func (r *KeyRing) OpenTally(pageToken, sealedTally string, sourceCount int) (*co
 			for sourceIndex := range tally.IsUnverified { // A checkpoint of format 2 ends before these bits, which then read as false.
 				tally.IsUnverified[sourceIndex] = reader.ReadBool()
 			}
+			tally.TimeHash = uint16(reader.ReadBits(16))
 			return tally, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
 )
 
@@ -227,4 +229,45 @@ func TestListOfCopiesDownloadsNoMissingOriginal(t *testing.T) {
 	assert.NotNil(t, manifest.Copies)
 	assert.EqualValues(t, 2, manifest.Originals.MissingCount)
 	assert.Equal(t, expectedItems, f.readItems())
+}
+
+func TestRerunSavesTheOriginalsOfASourceThatHasGainedThem(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 2)
+	f.SaveOriginals = true
+	for index, hasContent := range []bool{false, true} {
+		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: hasContent}}}))
+		assert.EqualValues(t, 2*index, f.runExport().Originals.FileCount)
+	}
+}
+
+func TestOriginalOfAWithheldMessageIsSavedOnceItIsAvailable(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 1)
+	f.handler.Rows[0].Fields = json.RawMessage(`{"time":"1970-01-01T00:00:00Z","` + query.UnsearchedFieldsMember + `":["subject"]}`)
+	f.runExport()
+	f.SaveOriginals = true
+	f.handler.Rows[0].Fields = json.RawMessage(`{"time":"2024-03-01T08:00:00Z","message_id":"a@example.com"}`)
+	f.overridePath("/v1/records/content", func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "message/rfc822")
+		f.handler.ServeHTTP(writer, request)
+	})
+	assert.EqualValues(t, 1, f.runExport().Originals.FileCount)
+}
+
+func TestExhaustedSourceIsNotDroppedBesideARevokedOne(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.interruptExport()
+	f.overridePath("/v1/explain", func(writer http.ResponseWriter, request *http.Request) {
+		var body api.SearchRequest
+		assert.NoError(t, json.NewDecoder(request.Body).Decode(&body))
+		var reply any = &api.Problem{Status: http.StatusForbidden, Code: api.CodeForbidden, Sources: []api.SourceFailure{{Source: "chat"}}}
+		if slices.Equal(body.DropSources, []string{"chat"}) {
+			reply = api.Explanation{Sources: []api.SourceExplanation{{Source: "mail", Searched: true, Status: api.StatusExhausted}}}
+		}
+		apitest.Reply(reply)(writer, request)
+	})
+	f.Request.DropSources = []string{"chat", "mail"}
+	f.handler.Intercept(apitest.Reply(overloaded))
+	f.requireFailure("overloaded")
+	requests := f.handler.ListRequests()
+	assert.Equal(t, []string{"chat"}, requests[len(requests)-1].DropSources)
 }

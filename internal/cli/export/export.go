@@ -152,8 +152,15 @@ func (e *exporter) keepExhaustedSources(ctx context.Context) {
 	if e.state.PageToken == "" || !slices.ContainsFunc(e.Request.DropSources, func(name string) bool { return !e.state.IsDropped[name] }) {
 		return
 	}
-	explanation, err := e.server.Explain(ctx, api.ExplainRequest{SearchRequest: api.SearchRequest{PageToken: e.state.PageToken}})
-	if err != nil { // A source whose grant was revoked must be dropped in any case. The stream reports every other failure.
+	request := api.ExplainRequest{SearchRequest: api.SearchRequest{PageToken: e.state.PageToken}}
+	explanation, err := e.server.Explain(ctx, request)
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeForbidden {
+		for _, revoked := range problem.Sources { // These must be dropped in any case.
+			request.DropSources = append(request.DropSources, revoked.Source)
+		}
+		explanation, err = e.server.Explain(ctx, request)
+	}
+	if err != nil { // The stream reports the failure.
 		return
 	}
 	e.Request.DropSources = slices.DeleteFunc(slices.Clone(e.Request.DropSources), func(name string) bool {

@@ -71,7 +71,7 @@ func (e *exporter) amendFinishedExport(ctx context.Context, manifest *Manifest) 
 	if err := e.verifyDerivedFiles(manifest); err != nil {
 		return err
 	}
-	lacksOriginals := (manifest.Originals == nil && e.needsOriginals()) || (e.SaveOriginals && manifest.Originals.MissingCount > 0)
+	lacksOriginals := (manifest.Originals == nil && e.needsOriginals()) || (e.SaveOriginals && e.canAddOriginals(ctx, manifest))
 	if lacksCopies := manifest.Copies == nil && e.needsCopies(); !lacksOriginals && !lacksCopies {
 		return nil
 	}
@@ -80,6 +80,21 @@ func (e *exporter) amendFinishedExport(ctx context.Context, manifest *Manifest) 
 		return err
 	}
 	return e.writeDerivedFiles(ctx, manifest)
+}
+
+// canAddOriginals reports whether an original is missing, or a source with exported rows has gained has_content.
+func (e *exporter) canAddOriginals(ctx context.Context, manifest *Manifest) bool {
+	if manifest.Originals.MissingCount > 0 || manifest.Originals.RowOnlyCount == 0 {
+		return manifest.Originals.MissingCount > 0
+	}
+	infoByName, _ := e.fetchSourceInfo(ctx) // A finished export can be verified without a server.
+	var expectedFileCount int64
+	for name, info := range infoByName {
+		if info.HasContent {
+			expectedFileCount += manifest.RowCounts[name]
+		}
+	}
+	return expectedFileCount > manifest.Originals.FileCount
 }
 
 // writeDerivedFiles reads the whole output, writes what follows from its rows, and last the manifest.

@@ -64,6 +64,9 @@ func (d *downloader) verifyMessageIdentity(ctx context.Context, item *Item, head
 	if item.identity.messageID != "" && trimMessageID(header.Get("Message-ID")) == item.identity.messageID {
 		return nil
 	}
+	if item.IsUnsearched && item.identity.messageID == "" && item.identity.subject == "" { // The source has withheld the header from the row.
+		return nil
+	}
 	fields, err := d.fetchFields(ctx, item)
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/pinning"
 	"github.com/fedsearch/fedsearch/internal/source/registry"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const fields = "fields: {subject: {type: text}, owner: {type: keyword}, time: {type: time}}\n"
@@ -176,5 +177,15 @@ func TestParameterIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
 	for option, expected := range map[string]bool{"-csearch_path": true, "-c%20Search_Path": true, "--search-path": true, "-cwork_mem": false} {
 		prefix := "/cases?options=" + option + "%3D"
 		assert.Equal(t, expected, isRefused("postgres", "/cases", prefix+"100", prefix+"200"), option)
+	}
+}
+
+func TestProjectInAnAddressOrUnderTheNameOfACredentialIsPinned(t *testing.T) {
+	for name, change := range map[string][2]string{"path": {":1", ":1/projects/beta"}, "parameter": {"apiKey: first", "folder_token: beta"}} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "Expected value not to be nil", func(t *testing.T) {
+				assert.NotNil(t, checkChange(t, "rest", strings.Replace(entryByType["rest"], change[0], change[1], 1), "*", api.OrderInterleave))
+			})
+		})
 	}
 }

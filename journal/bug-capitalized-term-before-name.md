@@ -6,5 +6,5 @@
 - **Fix:** `dweiss`, `d.weiss`, `weissd` and `danaweiss` count too, and the query is refused with the way to write it.
 - **Cost:** A name of three words is refused if its address omits the first word, and that word is not in a short list of titles and given names.
 - **Test:** `TestCapitalizedTermBeforeAFullNameIsRefused`
-- **Open:** With an address such as `legal@x.example`, nothing but the meaning of the word tells `Kickback Dana Weiss` from `Kiran Dana Weiss`. Refusing the form would refuse
-  most pasted names. No row is lost, unless the list is negated. `TestCapitalizedTermBeforeANameIsKept` is expected to fail.
+- **Same cause:** With an address such as `legal@x.example`, only the meaning of the word tells `Kickback Dana Weiss` from `Kiran Dana Weiss`. That form is refused too,
+  so such a name needs quotes or a field. Tests: `TestCapitalizedTermBeforeANameIsKept`, `TestCapitalizedWordThatTheAddressDoesNotExplainIsRefused`.

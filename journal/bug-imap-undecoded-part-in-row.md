@@ -5,4 +5,5 @@
 - **Fix:** If such a part looks like base64 or quoted-printable, its own header is fetched and decides. Any escape counts, as does base64 that is short or has a footer.
 - **Cost:** One more round trip for a page or bookmark with such a part, or with a `7bit` part that only looks like one, as with `?id=12` in a URL.
 - **Test:** `TestRowOfHeaderQueryShowsMalformedPart`, `TestRowOfHeaderQueryShowsShortMalformedPart`.
-- **Open:** Under 8 characters of base64 without padding, which do not decode to UTF-8, look like a word. Fetching the header for each such word exceeded the tested round trips. `TestRowOfHeaderQueryShowsShortMalformedLatin1Part` is expected to fail.
+- **Same cause:** Under 8 characters of base64 without padding look like a word. The header is also fetched if they decode to plausible text in the part's charset.
+  Test: `TestRowOfHeaderQueryShowsShortMalformedLatin1Part`.

@@ -6,4 +6,5 @@
 - **Fix:** A malformed line is kept whole. After one, each short line that decodes is also kept as text.
 - **Cost:** Such a part can end in a line of its own base64.
 - **Test:** The sample `base64_footer.eml` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
-- **Open:** Without padding, the last one or two bytes are decoded after the footer, which cuts the last word. An independent test of this fix found it. No fix was tried. Sample: `unpadded_before_footer.eml` in `TestIrregularTextIsFoundOrListed`.
+- **Same cause:** Without padding, the last one or two bytes were decoded after the footer, which cut the last word. An independent test of this fix found it.
+  They are decoded where `findBase64Footer` says that the footer starts. Samples: `unpadded_before_*.eml` in `TestIrregularTextIsFoundOrListed`.

@@ -6,4 +6,4 @@
 - **Fix:** `continuesLeftward` gives runs that touch a second reading as one word.
 - **Cost:** The words around each such position are repeated in the notes.
 - **Test:** The samples `hebrew_runs.pdf` and `hebrew_spaced_runs.pdf` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
-- **Open:** `writePageJoins` still takes each run for a line, and can miss a phrase across a page break. Merging the runs was not tried. Sample: `hebrew_runs_at_page_break.pdf` in `TestIrregularTextIsFoundOrListed`.
+- **Same cause:** `writePageJoins` missed a phrase across a page break. It merges the runs first. Sample: `hebrew_runs_at_page_break.pdf` in `TestIrregularTextIsFoundOrListed`.

@@ -18,21 +18,27 @@ var namePrefixes = strings.Fields(`
 	manuel marc margaret maria marie mark mary md michael miguel mohamed mohammad mohammed mohd muhammad paul pedro peter pierre richard robert rosa rose
 	sara sarah sue susan syed thomas william`)
 
-// precedesFullName reports whether the address of entry spells a name of two or more words that starts after the first word, and nothing
-// shows that the first word belongs to that name.
+// precedesFullName reports whether a name of two or more words follows the first word of entry, and nothing shows that the first word
+// belongs to that name.
 func precedesFullName(entry []listToken) bool {
 	if len(entry) <= 3 || entry[1].class != classCapitalized || entry[2].class != classCapitalized {
 		return false
 	}
-	word, givenName := splitWords(entry[0].value)[0], strings.ToLower(entry[1].value)
-	localPart, domain, _ := strings.Cut(strings.ToLower(entry[len(entry)-1].value), "@")
-	if strings.HasSuffix(entry[0].value, ".") || word == getInitial(word) || slices.Contains(namePrefixes, fold.RemoveAccents(word)) ||
-		slices.Contains(splitWords(domain), word) || strings.HasPrefix(localPart, getInitial(word)) {
+	word, givenName := fold.RemoveAccents(splitWords(entry[0].value)[0]), fold.RemoveAccents(strings.ToLower(entry[1].value))
+	localPart, domain, _ := strings.Cut(fold.RemoveAccents(strings.ToLower(entry[len(entry)-1].value)), "@")
+	if strings.HasSuffix(entry[0].value, ".") || word == getInitial(word) || slices.Contains(namePrefixes, word) ||
+		slices.Contains(splitWords(domain), word) || strings.HasPrefix(localPart, word) {
 		return false
 	}
-	localWords, surname := splitWords(localPart), strings.Join(splitWords(entry[2].value), "")
+	localWords, surname := splitWords(localPart), fold.RemoveAccents(strings.Join(splitWords(entry[2].value), ""))
+	letters := strings.TrimRight(strings.Join(localWords, ""), "0123456789")
 	fullNames := []string{givenName + surname, getInitial(givenName) + surname, surname + getInitial(givenName)}
-	return slices.Contains(localWords, givenName) || slices.Contains(fullNames, strings.TrimRight(strings.Join(localWords, ""), "0123456789"))
+	hasMiddleInitial := strings.TrimSuffix(givenName, ".") == getInitial(givenName)
+	if slices.Contains(localWords, givenName) || slices.Contains(fullNames, letters) {
+		return !hasMiddleInitial || getInitial(word) != getInitial(givenName)
+	}
+	return !hasMiddleInitial && !strings.HasPrefix(letters, getInitial(word)) && !strings.HasSuffix(letters, word) &&
+		!strings.HasSuffix(letters, surname+getInitial(word))
 }
 
 func getInitial(word string) string {

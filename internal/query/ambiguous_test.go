@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // checkRefusals also checks that a token with each text, which an earlier release accepted, still opens.
@@ -179,11 +178,21 @@ func TestRegionAfterATimeIsATerm(t *testing.T) {
 }
 
 func TestCapitalizedTermBeforeANameIsKept(t *testing.T) {
-	knownbug.Run(t, `does not contain "Kickback"`, func(t *testing.T) {
-		if parsed, err := Parse("Kickback Dana Weiss <legal@x.example>"); err == nil {
-			assert.Contains(t, parsed.GetText(), "Kickback")
-		}
-	})
+	if parsed, err := Parse("Kickback Dana Weiss <legal@x.example>"); err == nil {
+		assert.Contains(t, parsed.GetText(), "Kickback")
+	}
+}
+
+func TestCapitalizedWordThatTheAddressDoesNotExplainIsRefused(t *testing.T) {
+	for _, text := range []string{"Kickback Dana Weiss <legal@x.example>", "Donation Dana Weiss <dweiss@x.example>", "Project Alpha Dana Weiss <4711@x.example>"} {
+		checkRefusals(t, "either a search term", text)
+	}
+	for _, mailbox := range []string{
+		"Dana Weiss <legal@", "Dana M. Weiss <legal@", "Dana D. Weiss <dweiss@", "Kiran Dana Weiss <kdw@", "Kiran Dana Weiss <weissk@",
+		"Émile Van Berg <evb@", `"Kiran Dana Weiss" <legal@`, "from:Kiran Dana Weiss <legal@",
+	} {
+		mustParse(t, mailbox+"x.example>")
+	}
 }
 
 func TestHyphenAfterAClosingDelimiterIsRefused(t *testing.T) {

@@ -67,6 +67,7 @@ func (t *term) addReadings(read value) {
 		t.start, t.end = parseTimestamp(read.text)
 	}
 	t.keywords, t.texts = t.listKeywords(read), addRepairedSpellings(t.listTexts(read.isQuoted))
+	t.keywords, t.texts = t.addDomainSpellings(t.keywords), t.addDomainSpellings(t.texts)
 	t.wildcardIndex = -1
 	t.hasWord = t.hasWord || (t.field != "" && t.isPrefix && t.text == "")
 }

@@ -5,6 +5,7 @@
 package wordbreak
 
 import (
+	"iter"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -69,4 +70,23 @@ func writePartialJoins(lines *strings.Builder, fragments []string) {
 
 func isWordCharacter(character rune) bool {
 	return unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark)
+}
+
+// SplitFragments splits line at each marker inside a word, and removes the other markers.
+func SplitFragments(line string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		var fragment []byte
+		for segment := range strings.SplitSeq(line, Marker) {
+			previous, _ := utf8.DecodeLastRune(fragment)
+			next, _ := utf8.DecodeRuneInString(segment)
+			if isWordCharacter(previous) && isWordCharacter(next) {
+				if !yield(string(fragment)) {
+					return
+				}
+				fragment = fragment[:0]
+			}
+			fragment = append(fragment, segment...)
+		}
+		yield(string(fragment))
+	}
 }

@@ -34,7 +34,9 @@ func readMessageIdentity(getField func(name string) []byte) messageIdentity {
 	if messageID := trimMessageID(record.FormatValue(getField(client.MessageIDField))); messageID != "" {
 		return messageIdentity{messageID: messageID}
 	}
-	return messageIdentity{time: record.FormatValue(getField("time")), subject: record.FormatValue(getField("subject"))}
+	// Releases differ in how they unfold a subject, and in whether they decode a truncated encoded word.
+	subject := strings.Join(strings.Fields(email.DecodeWords(record.FormatValue(getField("subject")))), "")
+	return messageIdentity{time: record.FormatValue(getField("time")), subject: subject}
 }
 
 // peekHeader returns the header of the message in body, which is empty if it is malformed. It consumes nothing.

@@ -36,9 +36,9 @@ func (p *People) addField(value string) {
 		}
 		mailbox = mailbox[:0]
 	}
-	hasSemicolon := slices.Contains(tokens, ";") && !slices.Contains(tokens, ":")
+	style := detectListStyle(tokens)
 	for index, token := range tokens {
-		isSeparator := token == ";" || token == ":" || (token == "," && !isCommaInName(mailbox, tokens[index+1:], hasSemicolon))
+		isSeparator := token == ";" || token == ":" || (token == "," && !isCommaInName(mailbox, tokens[index+1:], style))
 		if isSeparator {
 			endMailbox()
 		} else {
@@ -65,8 +65,7 @@ func joinSpacedAddress(tokens []string) string {
 }
 
 // isCommaInName reports whether a comma belongs to a name that lacks its quotes, as in: Weiss, Dana <dana@example.com>.
-// Without an address, the surname must be one word, unless hasSemicolon shows the separator of Outlook's lists.
-func isCommaInName(before, after []string, hasSemicolon bool) bool {
+func isCommaInName(before, after []string, style listStyle) bool {
 	isWord := func(token string) bool { return strings.TrimSpace(token) != "" }
 	isExchangeAddress := func(token string) bool { return strings.HasPrefix(token, "</") }
 	endsName := func(token string) bool {
@@ -77,7 +76,7 @@ func isCommaInName(before, after []string, hasSemicolon bool) bool {
 		end = len(after)
 	}
 	lacksAddress := end == len(after) || after[end] == ";"
-	isName := lacksAddress && (hasSemicolon || len(strings.Fields(strings.Join(before, ""))) == 1) ||
+	isName := lacksAddress && style.isInvertedName(before, after[:end]) ||
 		!lacksAddress && (isAngleAddress(after[end]) || isExchangeAddress(after[end]))
 	return isName && slices.ContainsFunc(after[:end], isWord) &&
 		slices.ContainsFunc(before, isWord) && !slices.ContainsFunc(before, endsName)

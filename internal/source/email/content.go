@@ -162,7 +162,10 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	// The fields of the outermost header are members of the row.
 	if depth > 0 || len(nonFieldLines) > 0 {
 		e.addUndisplayed(undisplayedValues, collector, depth)
+	} else {
+		collector.links = append(collector.links, part.listInformationalTexts()...)
 	}
+	collector.links = append(collector.links, part.listDOSHeaderReadings()...)
 }
 
 func (e *extractor) addAttachment(part *Part, name string, depth int) {
@@ -268,7 +271,7 @@ func (p *Part) formatForwardedHeader() string {
 	var lines []string
 	for _, name := range ForwardedFieldNames {
 		for _, value := range p.Header.Values(name) {
-			lines = append(lines, name+": "+DecodeWords(p.transcodeValue(value)))
+			lines = append(lines, name+": "+p.decodeText(value))
 		}
 	}
 	return strings.Join(lines, "\n")

@@ -49,7 +49,7 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 		}
 	}
 	if isCharsetKnown && isDefaultLabel(label) && !utf8.Valid(content) {
-		links = append(links, listOtherReadings(text)...)
+		links = slices.Concat(links, listOtherReadings(text), listDOSReadings(content))
 	}
 	return text, links, isCharsetKnown && isPlausible
 }

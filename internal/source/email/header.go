@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
 // Header holds the unfolded and still encoded fields of a message or part.
@@ -35,7 +37,7 @@ func ParseHeader(raw []byte) (header Header, body []byte) {
 		name, value, hasColon := bytes.Cut(body[:length], []byte(":"))
 		name = bytes.TrimRight(name, " \t")
 		if hasColon && isFieldName(name) {
-			header.Add(string(name), unfoldValue(value))
+			header.Add(string(name), unfoldValue(value, bytes.EqualFold(name, []byte("Subject"))))
 		} else if len(body) == len(raw) && !bytes.HasPrefix(raw, []byte("From ")) {
 			return header, raw
 		}
@@ -48,12 +50,17 @@ func isFieldName(name []byte) bool {
 	return len(name) > 0 && !bytes.ContainsFunc(name, func(character rune) bool { return character <= ' ' || character > '~' })
 }
 
-func unfoldValue(value []byte) string {
+// unfoldValue joins the lines of value with spaces. If isText and value is not ASCII, it keeps the line feeds for decodeText.
+func unfoldValue(value []byte, isText bool) string {
+	separator := byte(' ')
+	if isText && bytes.ContainsFunc(value, func(character rune) bool { return character >= utf8.RuneSelf || character == '\x1b' }) {
+		separator = '\n'
+	}
 	var unfolded strings.Builder
 	for line := range bytes.Lines(value) {
 		line = bytes.Trim(line, " \t\r\n")
 		if len(line) > 0 && unfolded.Len() > 0 {
-			unfolded.WriteByte(' ')
+			unfolded.WriteByte(separator)
 		}
 		unfolded.Write(line)
 	}
@@ -63,8 +70,10 @@ func unfoldValue(value []byte) string {
 var (
 	// encodedWordPattern allows a raw ? in a payload without spaces, except in =?, which starts the word after a truncated one.
 	encodedWordPattern = regexp.MustCompile(`=\?([^?*\s]+)(?:\*[^?\s]*)?\?([BbQq])\?([^?]*|(?:[^\s=]|=+[^\s?=]){1,75}?)\?=`)
-	hexEscapePattern   = regexp.MustCompile(`=[[:xdigit:]]{2}`)
-	percentPattern     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+	// truncatedWordPattern matches an encoded word that lacks its closing delimiter. Group 1 is the word without any part of that delimiter.
+	truncatedWordPattern = regexp.MustCompile(`(=\?[\w*-]+\?(?:[Bb]\?[A-Za-z0-9+/]{2,}=*|[Qq]\?[^?\s]+))\??(\s|$)`)
+	hexEscapePattern     = regexp.MustCompile(`=[[:xdigit:]]{2}`)
+	percentPattern       = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 )
 
 // DecodeWords decodes the encoded words of RFC 2047. Unlike mime.WordDecoder it joins the bytes of adjacent words
@@ -79,7 +88,7 @@ func decodeWords(value string) (_ string, isKnown bool) {
 	if !strings.Contains(value, "=?") {
 		return repairUTF8(value), true
 	}
-	isKnown = true
+	value, isKnown = closeTruncatedWords(value), true
 	var (
 		decoded strings.Builder
 		label   string
@@ -116,6 +125,36 @@ func decodeWords(value string) (_ string, isKnown bool) {
 	return decoded.String() + repairUTF8(value[end:]), isKnown
 }
 
+// closeTruncatedWords adds the closing delimiter to each encoded word of value that lacks it.
+func closeTruncatedWords(value string) string {
+	// encodedSpace separates a word that is truncated inside value from its neighbors.
+	const encodedSpace = "=?us-ascii?Q?_?="
+	var closed strings.Builder
+	end := 0
+	for _, word := range encodedWordPattern.FindAllStringIndex(value, -1) {
+		closed.WriteString(truncatedWordPattern.ReplaceAllString(value[end:word[0]], encodedSpace+"${1}?="+encodedSpace+"${2}"))
+		closed.WriteString(value[word[0]:word[1]])
+		end = word[1]
+	}
+	return closed.String() + truncatedWordPattern.ReplaceAllString(value[end:], "${1}?=${2}")
+}
+
+// decodeText decodes the value of a header field. A line feed of unfoldValue stays only between two characters of scripts
+// without spaces, where a search matches across it.
+func (p *Part) decodeText(value string) string {
+	value = p.transcodeValue(value)
+	if !strings.Contains(value, "\n") {
+		return DecodeWords(value)
+	}
+	characters := []rune(repairUTF8(value))
+	for index := 1; index+1 < len(characters); index++ {
+		if characters[index] == '\n' && (!fold.IsUnspaced(characters[index-1]) || !fold.IsUnspaced(characters[index+1])) {
+			characters[index] = ' '
+		}
+	}
+	return DecodeWords(string(characters))
+}
+
 // decodeEscapes replaces each match of pattern, an escape character and two hexadecimal digits, with its byte.
 func decodeEscapes(pattern *regexp.Regexp, text string) string {
 	return pattern.ReplaceAllStringFunc(text, func(escape string) string {
@@ -147,7 +186,8 @@ func (p *Part) hasUnknownHeaderCharset() bool {
 	}
 	isFieldUnknown := func(name string) bool { return name != "Date" && slices.ContainsFunc(p.Header.Values(name), isUnknown) }
 	_, isNameKnown := p.decodeFileName()
-	return !isNameKnown || slices.ContainsFunc(ForwardedFieldNames, isFieldUnknown) || slices.ContainsFunc(RoutingFieldNames, isFieldUnknown)
+	return !isNameKnown || slices.ContainsFunc(ForwardedFieldNames, isFieldUnknown) || slices.ContainsFunc(RoutingFieldNames, isFieldUnknown) ||
+		slices.ContainsFunc(InformationalFieldNames, isFieldUnknown)
 }
 
 // NeedsBodyCharset reports whether value, which is text of a header, is decoded with the charset of the body.

@@ -244,8 +244,23 @@ func (p *Part) decodeBody() []byte {
 	}
 	content.Reset()
 	var carried, footer []byte
-	hasMalformedLine := false
+	flushCarried := func() {
+		if len(carried) > 1 {
+			_ = appendDecoded(append(carried, "=="[len(carried)-2:]...)) // The characters are valid, and lacked their padding.
+		}
+		carried = nil
+	}
+	hasMalformedLine, offset, footerOffset := false, 0, -1
+	if name == "base64" {
+		footerOffset = findBase64Footer(p.Body)
+	}
 	for line := range bytes.Lines(p.Body) {
+		if offset == footerOffset && len(carried) > 0 {
+			flushCarried()
+			content.WriteByte('\n')
+		}
+		hasMalformedLine = hasMalformedLine || offset == footerOffset
+		offset += len(line)
 		length, originalLine, previousCarried := content.Len(), line, carried
 		if name == "base64" {
 			line, carried = alignBase64(carried, line)
@@ -268,9 +283,7 @@ func (p *Part) decodeBody() []byte {
 			footer = append(footer, originalLine...)
 		}
 	}
-	if len(carried) > 1 {
-		_ = appendDecoded(append(carried, "=="[len(carried)-2:]...)) // The characters are valid, and lacked their padding.
-	}
+	flushCarried()
 	if len(bytes.TrimSpace(footer)) > 0 {
 		content.WriteByte('\n')
 		content.Write(footer)
@@ -282,9 +295,35 @@ func (p *Part) decodeBody() []byte {
 // is returned as it is.
 func alignBase64(carried, line []byte) (groups, rest []byte) {
 	trimmed := bytes.TrimSpace(line)
-	if len(bytes.Trim(trimmed, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=")) > 0 {
+	if !isBase64(trimmed) {
 		return line, carried
 	}
 	groups = append(bytes.Clone(carried), trimmed...)
 	return groups[:len(groups)/4*4], bytes.TrimRight(groups[len(groups)/4*4:], "=")
+}
+
+func isBase64(text []byte) bool {
+	return len(bytes.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=")) == 0
+}
+
+// findBase64Footer returns the offset of the text that follows the encoded lines of body, or -1. That text starts with a line that is
+// not base64, or after a short last line and an empty one, and has no encoded line as long as the first.
+func findBase64Footer(body []byte) (footerOffset int) {
+	footerOffset = -1
+	offset, firstLength, previousLength, isAfterLastLine := 0, 0, 0, false
+	for line := range bytes.Lines(body) {
+		switch trimmed := bytes.TrimSpace(line); {
+		case len(trimmed) == 0:
+			isAfterLastLine = previousLength > 0 && previousLength < max(firstLength, minEncodedLineBytes) && previousLength%4 != 0
+		case isBase64(trimmed) && (firstLength == 0 || len(trimmed) == firstLength):
+			footerOffset, firstLength, previousLength, isAfterLastLine = -1, len(trimmed), len(trimmed), false
+		case footerOffset >= 0:
+		case !isBase64(trimmed) || isAfterLastLine:
+			footerOffset = offset
+		default:
+			previousLength = len(trimmed)
+		}
+		offset += len(line)
+	}
+	return footerOffset
 }

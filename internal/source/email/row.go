@@ -51,7 +51,7 @@ func (p *Part) ListHeaderMembers() []rowfit.Member {
 	if messageID := ParseMessageID(p.Header); messageID != "" {
 		members = append(members, rowfit.Member{Name: FieldMessageID, Values: []string{messageID}, IsScalar: true})
 	}
-	subject := DecodeWords(p.transcodeValue(strings.Join(p.Header.Values("Subject"), " ")))
+	subject := p.decodeText(strings.Join(p.Header.Values("Subject"), " "))
 	return append(members, rowfit.NewText(FieldSubject, subject))
 }
 

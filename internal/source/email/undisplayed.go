@@ -118,3 +118,17 @@ func (e *extractor) addUndisplayedPart(part *Part, collector *textCollector, dep
 		collector.texts = collector.texts[:textCount]
 	}
 }
+
+// InformationalFieldNames lists the header fields other than Subject that hold free text of the author (RFC 5322, section 3.6.5).
+var InformationalFieldNames = []string{"Keywords", "Comments"}
+
+func (p *Part) listInformationalTexts() (texts []string) {
+	for _, name := range InformationalFieldNames {
+		for _, value := range p.Header.Values(name) {
+			if value != "" {
+				texts = append(texts, p.decodeText(value))
+			}
+		}
+	}
+	return texts
+}

@@ -110,14 +110,15 @@ func isWesternLetterSequence(previous, current, next rune) bool {
 	}
 }
 
+// maxRereadWordCount bounds the words that are read in other charsets. A text in one of those would have failed isWestern long before.
+const maxRereadWordCount = 200
+
 // listOtherReadings returns the distinct words that text, which was read as Windows-1252, has in the Central European and the Baltic
 // code page. A short text in these can pass isWestern, as the Hungarian "tűz" does as "tûz".
 func listOtherReadings(text string) (readings []string) {
-	// A text in another charset would have failed isWestern long before it has this many accented words.
-	const maxWordCount = 200
 	isRead := map[string]bool{}
 	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !unicode.IsLetter(character) }) {
-		if len(isRead) == maxWordCount || !strings.ContainsFunc(word, isAccentedLetter) || isRead[word] {
+		if len(isRead) == maxRereadWordCount || !strings.ContainsFunc(word, isAccentedLetter) || isRead[word] {
 			continue
 		}
 		isRead[word] = true

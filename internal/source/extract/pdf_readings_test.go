@@ -76,9 +76,7 @@ func TestJoinsAParagraphAcrossAPageBreak(t *testing.T) {
 }
 
 func TestJoinsSingleLinesAcrossAPageBreak(t *testing.T) {
-	knownbug.Run(t, `does not contain`, func(t *testing.T) {
-		assertPhrases(t, readTwoPages(t, `(The wire) ' 0 -500 Td (Page 1 of 2) '`, `(Annual report) ' 0 -40 Td (transfer was made) '`), "wire transfer")
-	})
+	assertPhrases(t, readTwoPages(t, `(The wire) ' 0 -500 Td (Page 1 of 2) '`, `(Annual report) ' 0 -40 Td (transfer was made) '`), "wire transfer")
 }
 
 func TestJoinsAColumnThatIsDrawnLineByLine(t *testing.T) {

@@ -30,7 +30,7 @@ type converter struct {
 	hasLayoutRules bool
 }
 
-func convertDocument(document string, convertInner func(string) string) (text string, links []string) {
+func convertDocument(document string, convertInner func(string) string) (text, mixedReadings string, links []string) {
 	c := converter{
 		tokenizer: html.NewTokenizer(strings.NewReader(document)), convertInner: convertInner,
 		isListed: map[string]bool{"": true}, styledDepths: map[atom.Atom]int{},
@@ -55,8 +55,11 @@ func convertDocument(document string, convertInner func(string) string) (text st
 	c.endCode()
 	c.revisions.endLine()
 	text, splitLines := resolveMarkers(c.blocks.String())
+	if splitLines != "" {
+		mixedReadings = listMixedReadings(c.blocks.String())
+	}
 	revisedLines, splitRevisedLines := resolveMarkers(c.revisions.lines.String())
-	return collapseSpaces(text, splitLines, revisedLines, splitRevisedLines), c.links
+	return collapseSpaces(text, splitLines, revisedLines, splitRevisedLines), mixedReadings, c.links
 }
 
 func (c *converter) addLink(link string) {

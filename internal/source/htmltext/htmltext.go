@@ -53,7 +53,17 @@ func Convert(document string) string {
 // ConvertWithLinks is Convert that also returns the distinct link targets, percent-decoded, and the texts in
 // attributes and comments. They are separate from text, where they would interrupt a phrase.
 func ConvertWithLinks(document string) (text string, links []string) {
-	return convertDocument(document, convertNested)
+	text, mixedReadings, links := convertDocument(document, convertNested)
+	if mixedReadings != "" {
+		links = append(links, mixedReadings)
+	}
+	return text, links
+}
+
+// ConvertWithReadings is Convert that also returns the passages in which only some adjacent elements separate words.
+func ConvertWithReadings(document string) (text, mixedReadings string) {
+	text, mixedReadings, _ = convertDocument(document, convertNested)
+	return text, mixedReadings
 }
 
 // collapseSpaces joins the lines of texts that have a word, with one space between words. It keeps a sourceLineEnd between two
@@ -102,7 +112,7 @@ func convertNested(document string) string {
 	if !strings.ContainsAny(document, "<&") {
 		return strings.TrimSpace(document)
 	}
-	text, links := convertDocument(document, strings.TrimSpace)
+	text, _, links := convertDocument(document, strings.TrimSpace)
 	return strings.TrimSpace(text + "\n" + strings.Join(links, "\n"))
 }
 

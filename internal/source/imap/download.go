@@ -19,7 +19,11 @@ import (
 // for the request.
 const smallMessageBytes = 64 << 10
 
-var rowFieldNames = slices.Concat(email.ForwardedFieldNames, email.RoutingFieldNames,
+// rowFieldNames lists the header fields that a row reads.
+var rowFieldNames = slices.Concat(identityFieldNames, email.InformationalFieldNames)
+
+// identityFieldNames lists the header fields whose hash orders ties without a Message-ID. Stored cursors depend on it.
+var identityFieldNames = slices.Concat(email.ForwardedFieldNames, email.RoutingFieldNames,
 	[]string{"Message-ID", "Content-Type", "Content-Transfer-Encoding", "Content-Disposition", email.JournalFieldName})
 
 // download turns messages of a batch into rows on one session. It parses each message while the next ones arrive.

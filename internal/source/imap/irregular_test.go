@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -188,7 +187,7 @@ func TestRowOfHeaderQueryShowsShortMalformedPart(t *testing.T) {
 }
 
 func TestRowOfHeaderQueryShowsShortMalformedLatin1Part(t *testing.T) {
-	knownbug.Run(t, "Wvxy", func(t *testing.T) { checkShortMalformedPart(t, "Z\xfcr", "Zür") })
+	checkShortMalformedPart(t, "Z\xfcr", "Zür")
 }
 
 func checkShortMalformedPart(t *testing.T, content, word string) {
@@ -200,8 +199,6 @@ func checkShortMalformedPart(t *testing.T, content, word string) {
 }
 
 func TestKeywordsHeaderIsSearched(t *testing.T) {
-	knownbug.Run(t, `should have 1 item\(s\), but has 0`, func(t *testing.T) {
-		connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"Keywords: kickback\r\n\r\nfee\r\n"}))
-		require.Len(t, conformance.ListMatches(t, connector, conformance.NewRequest(t, connector, "kickback")), 1)
-	})
+	connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"Keywords: kickback\r\n\r\nfee\r\n"}))
+	require.Len(t, conformance.ListMatches(t, connector, conformance.NewRequest(t, connector, "kickback")), 1)
 }

@@ -252,7 +252,7 @@ func (k *keySearch) fetchIdentities(segments []*segment) error {
 		if len(uids) == 0 {
 			continue
 		}
-		commands := k.operation.listFetchCommands(uids, formatHeaderItems(rowFieldNames), false)
+		commands := k.operation.listFetchCommands(uids, formatHeaderItems(identityFieldNames), false)
 		steps = append(steps, newFetchStep(current.folder, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
 			defer k.releaseItems(items)
 			if key, isKnown := k.keyByLocation[k.getLocation(current.folder, items.uid)]; isKnown && items.hasHeader() {

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 // mimeSuffix ends the name of the section with the header of a part.
@@ -17,14 +19,18 @@ var (
 	quotedPrintablePattern = regexp.MustCompile(`=(?:[[:xdigit:]]{2}|[ \t]*(?:\r?\n|$))`)
 )
 
-// isLikelyBase64 excludes a short word that does not decode to UTF-8, which would often cost a round trip.
-func isLikelyBase64(body []byte) bool {
+// isLikelyBase64 excludes a short word that does not decode to plausible text, which would often cost a round trip.
+func isLikelyBase64(part *email.Part) bool {
 	const minLength = 8
-	if trimmed := bytes.TrimSpace(body); len(trimmed) < minLength && !slices.Contains(trimmed, '=') {
+	if trimmed := bytes.TrimSpace(part.Body); len(trimmed) < minLength && !slices.Contains(trimmed, '=') {
 		decoded, err := base64.RawStdEncoding.AppendDecode(nil, trimmed)
-		return err == nil && len(decoded) > 0 && utf8.Valid(decoded)
+		if err != nil || len(decoded) == 0 {
+			return false
+		}
+		_, _, reasons := (&email.Part{MediaType: part.MediaType, Parameters: part.Parameters, Body: decoded}).Render()
+		return utf8.Valid(decoded) || len(reasons) == 0
 	}
-	return base64BodyPattern.Match(body)
+	return base64BodyPattern.Match(part.Body)
 }
 
 // planPartHeaders sets missing to the headers of those of defaultEncoded whose bodies look encoded, and reports whether there are any.
@@ -32,7 +38,7 @@ func isLikelyBase64(body []byte) bool {
 func (d *draft) planPartHeaders() bool {
 	var headers []section
 	for _, current := range d.defaultEncoded {
-		if body := current.part.Body; isLikelyBase64(body) || slices.Contains(body, '=') && quotedPrintablePattern.Match(body) {
+		if body := current.part.Body; isLikelyBase64(current.part) || slices.Contains(body, '=') && quotedPrintablePattern.Match(body) {
 			headers = append(headers, section{name: current.name + mimeSuffix, part: current.part, maxBytes: smallMessageBytes})
 		}
 	}

@@ -210,11 +210,20 @@ func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string
 	case found.IsObject() && !isEmptyContainer(found), member.fieldType == query.Number && found.Type != gjson.Number:
 		d.noteUnsearchable(member.name)
 	case member.isHTML && found.Type == gjson.String:
-		return formatString(htmltext.Convert(found.Str))
+		return formatString(d.convertHTML(found.Str))
 	case member.fieldType == query.Text && hasMarkup(found.Str):
-		d.appendAddedText(renderedTextField, htmltext.Convert(found.Str))
+		d.appendAddedText(renderedTextField, d.convertHTML(found.Str))
 	}
 	return found.Raw
+}
+
+// convertHTML returns the text of document, and adds its mixed readings to renderedTextField.
+func (d *rowDraft) convertHTML(document string) string {
+	text, mixedReadings := htmltext.ConvertWithReadings(document)
+	if mixedReadings != "" {
+		d.appendAddedText(renderedTextField, mixedReadings)
+	}
+	return text
 }
 
 // convertArray converts each element, and returns the text of array itself if none has changed.

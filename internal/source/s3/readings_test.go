@@ -17,7 +17,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // extractionSample is a file and a query that matches it. The query implies "NOT unsearchable:true" unless it names unsearchable_parts.
@@ -157,6 +156,7 @@ func listMailSamples() []extractionSample {
 		{"carriage_returns.mbox", []byte(strings.ReplaceAll("From dana@north.example Fri Mar  1 08:00:00 2024\n"+message, "\n", "\r")), "откат"},
 		{"padding.eml", []byte("Content-Transfer-Encoding: base64\n\nYWJjIA==a2lja2JhY2s=\n"), `"abc kickback"`},
 		{"names.eml", []byte("Cc: van Berg, Erin; Lee, Bob\nTo: Ott, Hans </O=ACME/CN=HO>\n" + message), `participants:("Erin van Berg" "Bob Lee" "Hans Ott")`},
+		{"long_names.eml", []byte("Cc: García López, Ana María; Lee, Bob\nTo: van Berg, Erin Ann;\n" + message), `participants:("Ana María García López" "Erin Ann van Berg")`},
 		{"full_names.eml", []byte("Cc: Erin Weiss, Bob Lee\n" + message), `participants:("Bob Lee" NOT "Bob Weiss")`},
 		{"question_mark.eml", []byte("Subject: =?utf-8?Q?why?_caf=C3=A9??=\n" + message), `"why café"`},
 		{"exchange_names.eml", []byte("Cc: Ott, Hans </O=A/CN=HO>, van Berg, Erin </O=A/CN=EB>\n" + message), `participants:("Hans Ott" "Erin van Berg" NOT "Hans Berg")`},
@@ -241,24 +241,33 @@ func TestIrregularTextIsFoundOrListed(t *testing.T) {
 		{"hebrew_runs_at_page_break.pdf", buildUnicodePDF(`<05dc05e9> Tj <05d1002005dd05dc05d505e9> ' -20 0 Td <0032003000320034> Tj`,
 			`<05df05db05d505e1> Tj <05dc05e9> '`), `"ב2024 סוכן"`},
 		{"unpadded_before_footer.eml", []byte("Subject: fee\nContent-Transfer-Encoding: base64\n\na2lja2JhY2s\n--\nSent from a list.\n"), "kickback"},
+		{"unpadded_before_word.eml", []byte("Subject: fee\nContent-Transfer-Encoding: base64\n\na2lja2JhY2s\n\nThanks\n"), "kickback thanks"},
+		{"cut_last_word.eml", []byte("Subject: =?utf-8?Q?to_Z=C3?=\n =?utf-8?Q?=BCrich?\n\nfee"), `"to Zürich"`},
+		{"cut_first_word.eml", []byte("Subject: =?utf-8?B?a2lja2JhY2s =?utf-8?Q?panama?=\n\nfee"), "kickback panama"},
+		{"unicode_domain.eml", []byte("From: dana@müller.example\n\nfee"), "participants:dana@XN--mller-kva.example"},
+		{"folded_shift_jis.eml", []byte("Subject: \x93\x8c\x8b\x9e\n \x93s\nContent-Type: text/plain; charset=shift_jis\n\nfee"), "東京都"},
+		{"code_page_850_subject.eml", []byte("Subject: S\xa0nchez\n\nfee"), "Sánchez"},
+		{"code_page_850.txt", []byte("to Juan S\xa0nchez in Bogot\xa0"), `"Juan Sánchez in Bogotá"`},
+		{"mixed_words.html", []byte("<style>p {color: red}</style>for <span>the</span>wire <span>trans</span>fer now"), `"for the wire transfer now"`},
+		{"touching_capitals.pdf", filesample.BuildPDF("BT /F 10 Tf 100 700 Td (USD) Tj ET BT 121.1 700 Td (Bern) Tj ET"), "USD Bern"},
+		{"touching_number.pdf", filesample.BuildPDF("BT /F 10 Tf 100 700 Td (fee) Tj ET BT 113.9 700 Td (4711) Tj ET"), "fee 4711"},
+		{"spaced_phrase.pdf", filesample.BuildPDF("BT /F 10 Tf 20 Tc (TO BE KEPT SECRET) Tj ET"), `"to be kept secret"`},
 		{"cut_word.eml", []byte("Subject: =?utf-8?B?a2lja2JhY2s=\n\nfee"), "kickback"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {
-			knownbug.Run(t, "elements differ", func(t *testing.T) {
-				connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
-				conformance.CheckWalks(t, connector, api.SearchRequest{Query: sample.query + " OR unsearchable:true"}, []string{sample.key})
-			})
+			connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: sample.query}, []string{sample.key})
 		})
 	}
 }
 
 func TestFullNamesBeforeASemicolonAreSeparatePeople(t *testing.T) {
-	knownbug.Run(t, "elements differ", func(t *testing.T) {
-		bucket := startBucket(t, map[string][]byte{
-			"two_people.eml": []byte("To: Erin Weiss, Bob Lee;\nSubject: fee\n\nfee"),
-			"one_person.eml": []byte("To: Weiss, Bob;\nSubject: fee\n\nfee"),
-		})
-		request := api.SearchRequest{Query: `participants:"Bob Weiss"`}
-		conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), request, []string{"one_person.eml"})
+	bucket := startBucket(t, map[string][]byte{
+		"two_people.eml":   []byte("To: Erin Weiss, Bob Lee;\nSubject: fee\n\nfee"),
+		"three_people.eml": []byte("To: Erin Weiss, Bob Lee; Ann Ott\nSubject: fee\n\nfee"),
+		"initials.eml":     []byte("To: E. Weiss, Bob Lee;\nSubject: fee\n\nfee"),
+		"one_person.eml":   []byte("To: Weiss, Bob;\nSubject: fee\n\nfee"),
 	})
+	request := api.SearchRequest{Query: `participants:"Bob Weiss"`}
+	conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), request, []string{"one_person.eml"})
 }

@@ -45,6 +45,8 @@ type lineGlyph struct {
 	isScriptEdge bool
 	// isCellEdge is the result of mayStartCell. isRedrawn is true if the glyph is drawn again with another clipping path.
 	isCellEdge, isRedrawn bool
+	// isObjectStart is true for the first glyph of a text object that continues a line.
+	isObjectStart bool
 	// isLeftward is true if the glyph lies to the left of the previous one.
 	isLeftward bool
 }
@@ -87,11 +89,48 @@ func (l *layout) beginTextObject(clip matrix) {
 }
 
 // mayStartCell reports whether added, which touches the previous glyph, may be the first of another cell of a table. The previous
-// cell is then clipped, overflows, or is a right-aligned number.
+// cell is then clipped, overflows, or ends where a word rarely continues.
 func (l *layout) mayStartCell(added *lineGlyph) bool {
 	const maxKerning = 0.2
 	return l.isNewObject && added.gap < minWordGap &&
-		(l.isNewClip || added.gap < -maxKerning || unicode.IsDigit(getLastRune(l.previous.text)) && unicode.IsLetter(getFirstRune(added.text)))
+		(l.isNewClip || added.gap < -maxKerning || isUnusualInWord(getLastRune(l.previous.text), getFirstRune(added.text)))
+}
+
+// isUnusualInWord reports whether previous and next are a digit and a letter in either order, or a lower-case letter and a capital.
+func isUnusualInWord(previous, next rune) bool {
+	return unicode.IsDigit(previous) && unicode.IsLetter(next) || unicode.IsLetter(previous) && unicode.IsDigit(next) ||
+		unicode.IsLower(previous) && unicode.IsUpper(next)
+}
+
+// markCapitalizedCells sets isCellEdge where a text object starts a capitalized word directly after another word, as in "USDBern".
+func markCapitalizedCells(line []lineGlyph) {
+	for index := 1; index+1 < len(line); index++ {
+		if drawn := &line[index]; drawn.isObjectStart && unicode.IsUpper(getFirstRune(drawn.text)) && unicode.IsLower(getFirstRune(line[index+1].text)) {
+			drawn.isCellEdge = true
+		}
+	}
+}
+
+// markSpacedLetters gives each run of single glyphs with equal column gaps a second reading as a word.
+func markSpacedLetters(line []lineGlyph) {
+	const minGlyphCount = 3
+	for start, end := 0, 1; start < len(line); start, end = end, end+1 {
+		letterGap := math.Inf(1)
+		for ; end < len(line) && line[end].gap >= minColumnGap && (end+1 == len(line) || line[end+1].isWordStart); end++ {
+			letterGap = min(letterGap, line[end].gap)
+		}
+		run := line[start:end]
+		if !run[0].isWordStart {
+			run = run[1:]
+		}
+		// Single digits are the cells of a table, or the labels of an axis.
+		if len(run) < minGlyphCount || !slices.ContainsFunc(run, func(drawn lineGlyph) bool { return unicode.IsLetter(getFirstRune(drawn.text)) }) {
+			continue
+		}
+		for index := 1; index < len(run); index++ {
+			run[index].isScriptEdge = run[index].gap < letterGap+2*minWordGap
+		}
+	}
 }
 
 func (l *layout) beginReplacement(text string) {
@@ -171,7 +210,7 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.isScriptEdge = !added.isWordStart && added.gap < minWordGap
 		added.isWordStart = true
 	default:
-		added.isCellEdge = l.mayStartCell(&added)
+		added.isCellEdge, added.isObjectStart = l.mayStartCell(&added), l.isNewObject
 	}
 	return added, true
 }
@@ -292,6 +331,8 @@ func (l *layout) endLine() {
 		return
 	}
 	markWordStarts(l.line)
+	markCapitalizedCells(l.line)
+	markSpacedLetters(l.line)
 	l.addColumnSegments()
 	ended := textLine{text: strings.TrimSpace(l.orderLine(listTexts(l.line))), first: l.line[0].placed, last: l.previous}
 	wordCount := 0

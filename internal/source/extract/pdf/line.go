@@ -15,6 +15,8 @@ const (
 	maxLeading = 2.5
 	// maxPageLineCount bounds the lines of a page that are kept for writeDropCaps and writePageJoins.
 	maxPageLineCount = 256
+	// maxPageLineBytes bounds each of those lines.
+	maxPageLineBytes = 1 << 10
 	// minDropCapRatio is the least font size of a drop cap, as a multiple of that of its paragraph.
 	minDropCapRatio = 1.5
 )
@@ -134,8 +136,7 @@ func (l *layout) addLine(next textLine) {
 		l.writeText("\n")
 	}
 	l.pendingLine = next
-	const maxKeptBytes = 1 << 10
-	if next.text != "" && len(next.text) <= maxKeptBytes {
+	if next.text != "" && len(next.text) <= maxPageLineBytes {
 		if len(l.pageLines) == maxPageLineCount {
 			l.pageLines = slices.Delete(l.pageLines, maxPageLineCount/2, maxPageLineCount*3/4)
 		}
@@ -184,42 +185,6 @@ func (l *layout) findLineBeside(initial *textLine) (text string) {
 		}
 	}
 	return text
-}
-
-// writePageJoins joins the last paragraphs of the previous page with the first ones of this page that have the same font size.
-// Headers, footers and footnotes are drawn between them. A paragraph has at least two lines.
-func (l *layout) writePageJoins() {
-	const maxCandidateCount = 2
-	var starts, ends []textLine
-	for index, line := range l.pageLines {
-		isContinued := index+1 < len(l.pageLines) && l.continuesParagraph(index+1)
-		if isContinued && !l.continuesParagraph(index) {
-			starts = append(starts, line)
-		} else if !isContinued && l.continuesParagraph(index) {
-			ends = append(ends, line)
-		}
-	}
-	for _, end := range l.previousEnds {
-		for _, start := range starts[:min(len(starts), maxCandidateCount)] {
-			if !hasSameSize(end.last, start.first) || strings.HasSuffix(end.text, ".") {
-				continue
-			}
-			separator := " "
-			if fold.IsUnspaced(getLastRune(end.text)) && fold.IsUnspaced(getFirstRune(start.text)) {
-				separator = "\n"
-			}
-			l.writeMarkedNote(end.text + separator + start.text)
-			if stem, hasHyphen := cutFinalHyphen(end.text); hasHyphen || mayBeSplitKoreanWord(end.text, start.text) {
-				l.writeMarkedNote(stem + start.text)
-			}
-		}
-	}
-	l.previousEnds = ends[max(0, len(ends)-maxCandidateCount):]
-}
-
-func (l *layout) continuesParagraph(index int) bool {
-	return index > 0 && l.pageLines[index].isContinuation && hasSameSize(l.pageLines[index-1].last, l.pageLines[index].first) &&
-		strings.ContainsFunc(l.pageLines[index].text, unicode.IsLetter)
 }
 
 func hasSameSize(left, right glyph) bool { return math.Abs(left.size-right.size) < left.size/20 }

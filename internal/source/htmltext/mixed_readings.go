@@ -1,0 +1,61 @@
+package htmltext
+
+import (
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
+)
+
+const (
+	// maxMixedBoundaryCount is the most consecutive possible word boundaries that are read in every combination.
+	maxMixedBoundaryCount = 5
+	// mixedContextBytes is the greatest distance between two such boundaries, and the most context on either side of them.
+	mixedContextBytes = 48
+	// maxMixedBytes bounds the result of listMixedReadings, and maxMixedRatio its length as a multiple of the text's.
+	maxMixedBytes, maxMixedRatio = 16 << 10, 8
+)
+
+// listMixedReadings returns the passages of text in which only some of several nearby markers separate words, one in each line.
+func listMixedReadings(text string) string {
+	var readings strings.Builder
+	for line := range strings.Lines(text) {
+		var fragments []string
+		isWritten := false
+		for fragment := range wordbreak.SplitFragments(strings.ReplaceAll(line, styleMarker, wordbreak.Marker)) {
+			if readings.Len() >= min(maxMixedBytes, maxMixedRatio*len(text)) {
+				break
+			}
+			fragments, isWritten = append(fragments, fragment), false
+			if len(fragment) > mixedContextBytes {
+				writeCombinations(&readings, fragments)
+				fragments = fragments[len(fragments)-1:]
+			} else if len(fragments) > maxMixedBoundaryCount {
+				writeCombinations(&readings, fragments)
+				fragments, isWritten = fragments[1:], true
+			}
+		}
+		if !isWritten {
+			writeCombinations(&readings, fragments)
+		}
+	}
+	return collapseSpaces(readings.String())
+}
+
+// writeCombinations writes a line for each way to separate some, but not all, of fragments.
+func writeCombinations(readings *strings.Builder, fragments []string) {
+	const spaces = " \t" + sourceLineEnd
+	for separatorBits := 1; separatorBits < 1<<len(fragments)/2-1; separatorBits++ {
+		for index, fragment := range fragments {
+			if excessBytes := len(fragment) - mixedContextBytes; excessBytes > 0 && index == 0 {
+				fragment = fragment[excessBytes+strings.IndexAny(fragment[excessBytes:]+" ", spaces):]
+			} else if excessBytes > 0 {
+				fragment = fragment[:strings.LastIndexAny(fragment[:mixedContextBytes], spaces)+1]
+			}
+			readings.WriteString(fragment)
+			if separatorBits>>index&1 != 0 {
+				readings.WriteByte(' ')
+			}
+		}
+		readings.WriteByte('\n')
+	}
+}

@@ -3,5 +3,7 @@
 - **Found by:** an independent test of connectors, extraction and queries.
 - **How it showed:** `Date: March 1, 2024 at 11:30 PM` gives the time 00:00 UTC.
 - **Cause:** `looseClockExpression` allows only spaces, a comma or `T` before the clock.
-- **Fix:** Open; no code was tried. Reading the clock changes the key of the message, so a stored bookmark could skip it. It requires further `KeyRules`, and a mark for them in every new token with an IMAP source, which released nodes and gateways must refuse.
-- **Test:** `TestDateWithAWordBeforeItsClockKeepsTheClock` is expected to fail. `TestDateWithAWordBeforeItsClockKeepsItsStoredKey` guards stored bookmarks.
+- **Fix:** `normalizeClock` moves the clock next to the date. That changes the key of the message, so only a new walk does it: its token has the flag `HasPreciseTimes` for the source.
+  The same flag makes PostgreSQL truncate a text time in a query without a term on it.
+- **Cost:** Every new token with an IMAP source, or a PostgreSQL source with a time, has format 5. A gateway's entry must be printed again to get the fix.
+- **Test:** `TestDateWithAWordBeforeItsClockKeepsTheClock`, `TestSeparatedClocksAreRead`, `TestOnlyANewWalkSortsByASeparatedClock`, `TestStartTimeDoesNotRoundATextTime`.

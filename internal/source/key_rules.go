@@ -11,8 +11,8 @@ const (
 	KeyRulesFormat1 KeyRules = "format1"
 )
 
-// KeyRulesTruncatedTime is KeyRulesCurrent, except that PostgreSQL truncates a text time instead of rounding it. Only a source whose
-// time has query.TraitLenientAtSource gets it.
+// KeyRulesTruncatedTime is KeyRulesCurrent, except that PostgreSQL truncates a text time instead of rounding it, and that IMAP reads
+// a clock after a word in a Date header. Only a source whose time has query.TraitLenientFilter gets it.
 const KeyRulesTruncatedTime KeyRules = "truncated_time"
 
 // KeyRulesIndexedKeywords is KeyRulesCurrent, except that OpenSearch omits the documents without an indexed keyword, as it did for token format 4.

@@ -86,7 +86,7 @@ func (d *downloader) verifyMessageIdentity(ctx context.Context, item *Item, head
 // isTimeOfEarlierRules reports whether a walk that an earlier release began reads dateHeader as rowTime.
 func isTimeOfEarlierRules(rowTime, dateHeader string) bool {
 	expected, _ := record.ParseRFC3339([]byte(rowTime))
-	return slices.ContainsFunc([]source.KeyRules{source.KeyRulesFormat1, source.KeyRulesFormat3}, func(rules source.KeyRules) bool {
+	return slices.ContainsFunc([]source.KeyRules{source.KeyRulesFormat1, source.KeyRulesFormat3, source.KeyRulesCurrent}, func(rules source.KeyRules) bool {
 		actual, isDate := email.ParseDateWithRules(email.Header{"Date": {dateHeader}}, rules)
 		return isDate && actual.Equal(expected)
 	})

@@ -66,6 +66,8 @@ type Source struct {
 	MaxFileBytes int
 	// HasTail is true if the walk knew, before it turned around, that rows without a time may end the order "oldest".
 	HasTail bool
+	// HasPreciseTimes selects source.KeyRulesTruncatedTime. It requires token format 5.
+	HasPreciseTimes bool
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -105,6 +107,7 @@ func (p *Plan) buildSource(input Input) Source {
 	common.Schema.AllowAnyNameOrder()
 	if !p.IsFormat1 {
 		common.Schema.EnableLenientFilters()
+		common.HasPreciseTimes = supportsPreciseTimes(&capabilities)
 	}
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
@@ -235,10 +238,16 @@ func (p *Plan) getKeyRules(planned *Source) source.KeyRules {
 		return source.KeyRulesFormat1
 	case !planned.PinsSettings:
 		return source.KeyRulesFormat3
-	case slices.ContainsFunc(planned.Schema, func(field query.Field) bool { return field.Type == query.Time && field.IsLenientAtSource() }):
+	case planned.HasPreciseTimes:
 		return source.KeyRulesTruncatedTime
 	}
 	return source.KeyRulesCurrent
+}
+
+// supportsPreciseTimes reports whether a source with capabilities implements source.KeyRulesTruncatedTime.
+func supportsPreciseTimes(capabilities *source.Capabilities) bool {
+	field, _ := capabilities.Schema.Find(source.TimeField)
+	return field.Type == query.Time && field.Traits&query.TraitLenientFilter != 0
 }
 
 // GetMethod returns how the source at index, which now has capabilities, is read.
@@ -273,6 +282,9 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 	method := &planned.Method
 	if failure := cmp.Or(checkFields(planned.Schema, capabilities), capabilities.FileLimit.CheckMinimum(planned.MaxFileBytes)); failure != nil {
 		return failure
+	}
+	if planned.HasPreciseTimes && !supportsPreciseTimes(capabilities) {
+		return source.Errorf(api.SourceReconfigured, "it no longer reads the field %q by the rules with which the search began", source.TimeField)
 	}
 	switch {
 	case p.hashFormat(planned, capabilities) != planned.FormatHash &&

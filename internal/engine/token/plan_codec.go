@@ -57,7 +57,10 @@ var trailingColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.MaxFileMemoryBytes }, func(s *plan.Source, value int) { s.MaxFileMemoryBytes = value }},
 	{func(s *plan.Source) int { return s.MarkerPageSize }, func(s *plan.Source, value int) { s.MarkerPageSize = value }},
 	{func(s *plan.Source) int { return s.MaxFileBytes }, func(s *plan.Source, value int) { s.MaxFileBytes = value }},
-	{func(s *plan.Source) int { return packFlags(s.HasTail) }, func(s *plan.Source, value int) { s.HasTail = value != 0 }},
+	{
+		func(s *plan.Source) int { return packFlags(s.HasTail, s.HasPreciseTimes) },
+		func(s *plan.Source, value int) { s.HasTail, s.HasPreciseTimes = value&1 != 0, value&2 != 0 },
+	},
 }
 
 func selectColumns(walkPlan *plan.Plan) []sourceColumn {

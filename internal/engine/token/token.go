@@ -75,7 +75,7 @@ func (t *Token) selectVersion() byte {
 		return maxFormatVersion
 	}
 	for index := range t.Plan.Sources {
-		if slices.ContainsFunc(t.Plan.Sources[index].Schema, needsFormat5) {
+		if planned := &t.Plan.Sources[index]; planned.HasPreciseTimes || slices.ContainsFunc(planned.Schema, needsFormat5) {
 			return maxFormatVersion
 		}
 	}

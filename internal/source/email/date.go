@@ -43,7 +43,7 @@ var (
 //
 // It must accept every date that Dovecot does, or a search by date omits the message.
 func ParseDate(header Header) (date time.Time, ok bool) {
-	return ParseDateWithRules(header, source.KeyRulesCurrent)
+	return ParseDateWithRules(header, source.KeyRulesTruncatedTime)
 }
 
 // ParseDateWithRules is ParseDate for a walk that ranks messages by rules.
@@ -52,7 +52,13 @@ func ParseDateWithRules(header Header, rules source.KeyRules) (date time.Time, o
 	if date, isUsual := parseUsualDate(value); isUsual {
 		return date, true
 	}
-	return parseAnyDate(value, rules)
+	date, ok = parseAnyDate(value, rules)
+	if ok && rules == source.KeyRulesTruncatedTime {
+		if precise, isValid := parseAnyDate(normalizeClock(value), rules); isValid {
+			return precise, true
+		}
+	}
+	return date, ok
 }
 
 // parseUsualDate reads the one form that most mail has, without the cost of the patterns.
@@ -74,7 +80,7 @@ func parseAnyDate(value string, rules source.KeyRules) (date time.Time, ok bool)
 			continue
 		}
 		var suffixGroups map[string]string
-		if rules == source.KeyRulesCurrent && findGroup(pattern, groups, "hour") != "" {
+		if rules.HasCurrentTieOrder() && findGroup(pattern, groups, "hour") != "" {
 			suffixGroups = parseClockSuffix(value[pattern.FindStringSubmatchIndex(value)[2*pattern.SubexpIndex("hour")]:])
 		}
 		return buildDate(func(name string) string { return cmp.Or(suffixGroups[name], findGroup(pattern, groups, name)) }, index > 0)

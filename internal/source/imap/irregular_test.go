@@ -202,3 +202,13 @@ func TestKeywordsHeaderIsSearched(t *testing.T) {
 	connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"Keywords: kickback\r\n\r\nfee\r\n"}))
 	require.Len(t, conformance.ListMatches(t, connector, conformance.NewRequest(t, connector, "kickback")), 1)
 }
+
+func TestOnlyANewWalkSortsByASeparatedClock(t *testing.T) {
+	t.Parallel()
+	messages := []string{"Date: March 1, 2024 at 11:30 PM\r\n\r\nfee\r\n", "Date: 1 Mar 2024 08:00:00 +0000\r\n\r\nfee\r\n"}
+	connector := openConnector(t, testserver.StartDovecot(t).CreateMailbox(t, "A", messages)+"sortable: true")
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "time>2024-03-01T12:00:00Z"}, []string{"1"})
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2024-03-01T12:00:00Z"}, []string{"1"})
+	storedOrder := conformance.ReadRows(t, connector, source.PageRequest{Order: source.OrderOldest})
+	assert.Equal(t, []string{"1", "2"}, conformance.ListIDs(storedOrder), "order of a token of format 4")
+}

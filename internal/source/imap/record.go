@@ -33,7 +33,7 @@ func (r *request) findMailbox(ctx context.Context, target location) (mailbox, er
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
 	r := c.newRequest(source.PageRequest{})
 	r.readsRecord = true
-	r.readsBody = true
+	r.readsBody, r.KeyRules = true, source.KeyRulesTruncatedTime
 	r.readsAttachments = true
 	target := c.layout.parseID(id)
 	owner, err := r.findMailbox(ctx, target)

@@ -2,8 +2,6 @@ package imap
 
 import (
 	"math"
-
-	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A cursor of a time order cannot grow, since the entry of a gateway states its size. Beside the 7 bits of encodeUndatedDigest,
@@ -29,7 +27,7 @@ func (w *timeWalk) encodeCursor(key timeKey, found keyRange) []byte {
 //
 // Earlier releases read it as a location. Where that would not lie between the two, it lacks its first byte, so that they refuse it.
 func (w *timeWalk) encodeCopyCursor(key, next timeKey, delivered copyProgress, found keyRange) []byte {
-	if w.KeyRules != source.KeyRulesCurrent || w.Cursor.Valid && !w.isAmongCopies && countCopies([]timeKey{key}, w.after) > 0 {
+	if !w.KeyRules.HasCurrentTieOrder() || w.Cursor.Valid && !w.isAmongCopies && countCopies([]timeKey{key}, w.after) > 0 {
 		return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))
 	}
 	stored := key
@@ -56,7 +54,7 @@ func (w *timeWalk) readCursor(cursor string) (err error) {
 	case !w.layout.hasFolders:
 	case !isShortened && w.after.folderKey == last.folderKey:
 		w.after.uid = last.uid
-	case w.after.uid&copyProgressFlag != 0 && w.KeyRules == source.KeyRulesCurrent:
+	case w.after.uid&copyProgressFlag != 0 && w.KeyRules.HasCurrentTieOrder():
 		w.isAmongCopies = true
 		w.after.folderKey, w.after.uid = ^last.folderKey, ^last.uid
 	case isShortened:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/imap/wire"
 )
@@ -241,7 +240,7 @@ var emptyIdentity = uint32(xxh3.HashString(""))
 
 // fetchIdentities gives the matches of segments that lack a Message-ID the hash of their header. It takes a round trip if there are any.
 func (k *keySearch) fetchIdentities(segments []*segment) error {
-	if !k.layout.hasFolders || k.KeyRules != source.KeyRulesCurrent {
+	if !k.layout.hasFolders || !k.KeyRules.HasCurrentTieOrder() {
 		return nil
 	}
 	var steps []step
@@ -288,7 +287,7 @@ func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 			switch {
 			case isKnown:
 				keys = append(keys, key)
-				if key.isDateWithheld && k.KeyRules == source.KeyRulesCurrent {
+				if key.isDateWithheld && k.KeyRules.HasCurrentTieOrder() {
 					k.undatedDigest += xxh3.Hash(appendLittleEndian(nil, uint64(key.unixTime), timeBytes))
 				}
 			case isExisting && k.operation.trustsDates():

@@ -110,12 +110,10 @@ func TestWalkKeepsOneRuleForTheFractionOfATextTime(t *testing.T) {
 }
 
 func TestStartTimeDoesNotRoundATextTime(t *testing.T) {
-	knownbug.Run(t, "elements differ", func(t *testing.T) {
-		f := fixture{testserver.StartPostgres(t)}
-		f.Execute(t, "CREATE TABLE tasks (id, time) AS VALUES (1, '2024-03-01T23:59:59.9999999Z')")
-		connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {time: {type: time}}").OpenConnector(t)
-		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2024-03-02"}, nil)
-	})
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, "CREATE TABLE tasks (id, time) AS VALUES (1, '2024-03-01T23:59:59.9999999Z')")
+	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {time: {type: time}}").OpenConnector(t)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: "2024-03-02"}, nil)
 }
 
 func TestBinaryColumnIsListedAsUnsearchable(t *testing.T) {

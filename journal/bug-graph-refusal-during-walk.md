@@ -24,3 +24,12 @@ These cases need a node that has not read the mailbox in the last 5 minutes.
   entry in the list of users and gets the same refusal. It must give no row, or a tenant gets hundreds in each search. `TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow`.
 - The first range of a walk has no digest to compare. If a mailbox is refused then, the source is listed as unverified, and the walk is refused once that mailbox is served.
   Times with a fraction of a second, which Graph does not show, leave no space for the digest in a cursor.
+
+## Why a shared mailbox cannot have a row of its own
+Take two tenants with the same entry in the list of users: a mail address and no licence. In one it is a former employee without a mailbox. In the other it is a shared
+mailbox that Graph refuses, with the same error code, from the first request for it until the walk ends. Every reply to the walk is equal, and the node has no memory of the
+mailbox, so both walks have the same rows. A row for the second is therefore a row for every former employee in every search. `unsearchable:true` gives exactly those rows,
+and the notice of each search says so.
+
+A refusal that ends before the walk does could be found by asking again at the end. A time order does that with the digest in its cursor. In the order `source`, the cursor
+has no unused bits, and released nodes read all of its partition hash. That was not tried.

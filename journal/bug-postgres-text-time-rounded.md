@@ -3,7 +3,6 @@
 - **Found by:** an independent test of queries and connectors.
 - **How it showed:** `due:2024-03-01` missed `2024-03-01T23:59:59.9999999Z`.
 - **Cause:** The cast rounds to microseconds.
-- **Fix:** The fraction is cut before the cast. For the field `time` that changes the keys, so a stored token keeps the rounding, and a new one records the rule in the traits of the field.
-  It stays open for a query without a term on `time`, whose token does not hold that field.
+- **Fix:** The fraction is cut before the cast. For the field `time` that changes the keys, so a stored token keeps the rounding, and a new one records the rule for the source.
 - **Cost:** One more expression for each such value.
-- **Test:** `TestTextTimeIsNotRoundedIntoTheNextDay`, `TestSortedTextTimeIsNotRoundedIntoTheNextDay`, `TestWalkKeepsOneRuleForTheFractionOfATextTime`; `TestStartTimeDoesNotRoundATextTime` is expected to fail
+- **Test:** `TestTextTimeIsNotRoundedIntoTheNextDay`, `TestSortedTextTimeIsNotRoundedIntoTheNextDay`, `TestWalkKeepsOneRuleForTheFractionOfATextTime`, `TestStartTimeDoesNotRoundATextTime`

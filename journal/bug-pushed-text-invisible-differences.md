@@ -9,5 +9,18 @@
 - **Cost:** PostgreSQL reads each text once more, and looks words up only with one more partial index. OpenSearch scans the term dictionary once more for each field, and returns more documents that do not match:
   for a list of 100 names, [a few percent of an index](bug-lenient-filters-read-most-rows.md). Only the zero-width space needs that.
 - **Test:** `TestPushedTermsMatchLeniently` of both connectors, `TestPushedAndUnpushedTermsGiveTheSameRows`, `TestOnlyANewWalkFiltersLeniently`, `TestOnlyAWalkWithLenientFiltersHasFormat5`
-- **Open:** A `native` or `rest` source with `pushdown` on a text. Its operators match whole words and prefixes, and a word of n letters can be split in 2^(n-1) ways, so the only
-  filter of a usable size is the prefix of its first letter. That is nearly `pushdown: none`, which an operator can set. `TestPushedTextMatchesAcrossInvisibleDifferences` is expected to fail.
+- **Same cause:** The engine rejected such a row even if the `inexact` filter of a REST API returned it. A new walk keeps it, with token format 5.
+  Test: `TestLenientMatchThatTheAPIReturnsIsKept`.
+
+## Why a selective filter cannot find the rest
+`TestPushedTextMatchesAcrossInvisibleDifferences` is expected to fail for a `native` or `rest` source with `pushdown` on a text.
+
+1. Such a source may omit every row that fails the pushed filter under the native protocol, which ends a word at an invisible character. A row that is omitted leaves no
+   trace in a reply. So the pushed filter must accept every spelling of the word.
+2. A word of n letters has 2^(n-1) spellings, each with another sequence of fragments. A `match` accepts only those that contain its fragments, and a `match_prefix` those
+   with a fragment that starts with its letters.
+3. One spelling consists of single letters, and one is the whole word. The only predicate that both satisfy is the prefix of the first letter.
+4. A REST source takes only a conjunction, so that prefix is its best filter, and nearly every text passes it. A native source also takes an OR, but needs
+   alternatives for each way to split the start of each word, in every search.
+
+The first is `pushdown: none`, and the rows of both are those of `~`. The second would multiply the size and the cost of every filter of every native source, and was not tried.

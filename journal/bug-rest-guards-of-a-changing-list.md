@@ -6,9 +6,10 @@
 - **Cost:** One request, if a pass lacks the row and the last row has changed.
 - **Test:** `TestResultCapIsRefusedWhileRowsArriveBeyondIt`, `TestArrivalsAreNoResultCapOrFalsePushdown`.
 
-## Still open
-Both guards accept a list whose pass repeats a row, as offsets do after an arrival in `newest`. The cap guard also accepts two passes of different lengths, and a
-last row that was deleted. The pushdown guard accepts a sample that one of the sought rows has left. These conditions keep a healthy list that shifts from being refused,
-and no replacement was tried. `TestResultCapIsRefusedWhileItsListShifts` and `TestFalsePushdownIsRefusedWhileItsListShifts` are expected to fail.
+## Lists that shift
+Both guards accepted a list whose pass repeated a row, as offsets do after an arrival in `newest`, and lost a sought row that had left the first reply.
+A pass accepts a reply that starts with the end of the previous one, if the list then starts with a new row. A sought row is confirmed in up to 8 replies, and a
+sampled row that has changed no longer excuses the others. That costs requests only after a pass has lacked a row.
+Tests: `TestResultCapIsRefusedWhileItsListShifts`, `TestFalsePushdownIsRefusedWhileItsListShifts`, `TestResultCapIsRefusedAfterAFullReplyOfArrivals`.
 
-The fix does not cover a full reply of arrivals during one pass: `TestResultCapIsRefusedAfterAFullReplyOfArrivals` is expected to fail.
+Some bound must remain: if more rows arrive between two requests than a reply holds, no walk by offsets reaches the sought row again, and it looks deleted.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
 )
 
 // checkRefusals also checks that a token with each text, which an earlier release accepted, still opens.

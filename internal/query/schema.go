@@ -55,7 +55,8 @@ const (
 	// TraitAnyNameOrder marks a field that names people in which a phrase also matches with the surname first. No source
 	// declares it: see AllowAnyNameOrder.
 	TraitAnyNameOrder
-	// TraitLenientFilter marks a field whose connector keeps every match of a predicate with IsLenientAtSource.
+	// TraitLenientFilter marks a field whose connector keeps every match of a predicate with IsLenientAtSource. For a REST source,
+	// those are the matches that its API returns.
 	TraitLenientFilter
 	// TraitLenientAtSource marks a field whose predicates have IsLenientAtSource. No source declares it: see EnableLenientFilters.
 	TraitLenientAtSource

@@ -121,7 +121,8 @@ func (p *prober) checkMailboxes(fieldName string, records []record.Record) {
 		}
 		return false
 	}
-	if field.Type == query.Keyword && isParticipant && field.Traits&query.TraitLenientFilter == 0 && slices.ContainsFunc(records, hasMailbox) {
+	mayCompareWholeValues := field.Traits&query.TraitLenientFilter == 0 || p.settings.Type == "rest"
+	if field.Type == query.Keyword && isParticipant && mayCompareWholeValues && slices.ContainsFunc(records, hasMailbox) {
 		p.addFault(fmt.Sprintf("fields.%s.pushdown: none", fieldName),
 			"field %q holds values such as Name <address> or a list of addresses, which a filter for one address omits", fieldName)
 	}

@@ -156,7 +156,7 @@ func (c *connector) buildSchema() query.Schema {
 	schema := query.Schema{
 		{Name: query.IDField, Type: query.Keyword, Pushdown: query.PushdownInexact, Traits: query.TraitRowID},
 		{Name: query.UnsearchablePartsField, Type: query.Keyword},
-		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown},
+		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown, Traits: query.TraitLenientFilter},
 		{Name: email.FieldMessageID, Type: query.Keyword, Pushdown: headerPushdown},
 		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitWordSearch},
 		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitLenientFilter},

@@ -53,6 +53,11 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 			return source.Cursor{}, err
 		}
 	}
+	if slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
+		if err := c.noteMigratedAuthors(ctx, request.Memory, drafts...); err != nil {
+			return source.Cursor{}, err
+		}
+	}
 	readsDetails := slices.ContainsFunc(request.ListRequiredFields(), func(name string) bool { return !c.isListedField(name) })
 	if (len(c.details) > 0 || c.hasAttachments()) && (readsDetails || !request.OmitsContent) {
 		if err := c.completeRows(ctx, request, drafts); err != nil {

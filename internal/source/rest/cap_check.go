@@ -18,6 +18,9 @@ import (
 // maxSecondPassRowCount is the greatest cap that a second pass finds, and maxSecondPassReplyCount bounds its requests.
 const maxSecondPassRowCount, maxSecondPassReplyCount = 10_000, 1100
 
+// maxShiftedReplyCount bounds the replies in which a row of the first reply is sought again, after others may have arrived before it.
+const maxShiftedReplyCount = 8
+
 // mayHideResultCap reports whether the API may have an unknown cap that a second order can show.
 func (c *connector) mayHideResultCap() bool {
 	return c.isSortable() && c.Preset == "" && c.Response.MaxResults == 0 && !c.isLookup
@@ -32,6 +35,7 @@ func (c *connector) checkCursorEnd(ctx context.Context, request source.PageReque
 		return nil
 	case !read.isLast:
 		c.endChecks.addRows(hashListCursor(request, read.next), c.listIDs(read)...)
+		c.endChecks.addLink(hashListCursor(request, read.next), sentText)
 		return nil
 	}
 	cursorHash := hashListCursor(request, sentText)
@@ -57,11 +61,28 @@ func (c *connector) checkCursorEnd(ctx context.Context, request source.PageReque
 	if !needsPass(id) {
 		return nil
 	}
-	if err := c.checkLastRowIsListed(ctx, request, id); err != nil {
-		return err
+	lastText := sentText
+	if len(read.items) == 0 {
+		lastText = c.endChecks.findPreviousCursor(cursorHash)
+	}
+	if len(orders) == 1 || !c.isListedAtCursor(ctx, request, lastText, id) {
+		if err := c.checkLastRowIsListed(ctx, request, id); err != nil || c.endChecks.hasOutcome(request, outcomeRateLimited, "") {
+			return err
+		}
 	}
 	c.endChecks.addRows(cursorHash, id)
 	return nil
+}
+
+// isListedAtCursor reports whether the list of request has id at cursorText, the last cursor of another order. Where cursors hold offsets,
+// that replaces a second pass. Any other API rejects or ignores the changed order.
+func (c *connector) isListedAtCursor(ctx context.Context, request source.PageRequest, cursorText, id string) bool {
+	if cursorText == "" {
+		return false
+	}
+	request.Limit = c.maxPageSize
+	read, err := c.readAtCursor(ctx, request, cursorText)
+	return err == nil && slices.Contains(c.listIDs(read), id)
 }
 
 // findLastRow returns the id of the last row that has a time in the order of request, or "".
@@ -75,12 +96,27 @@ func (c *connector) findLastRow(ctx context.Context, request source.PageRequest)
 
 // checkLastRowIsListed fails if a second pass lacks id, the result of findLastRow, although that row still exists.
 func (c *connector) checkLastRowIsListed(ctx context.Context, request source.PageRequest, id string) error {
-	rowCount, err := c.countRowsWithout(ctx, request, maxSecondPassReplyCount, id)
-	if httpsource.HasCode(err, api.SourceRateLimited) { // A retry restarts the pass, and so may never fit in the API's quota.
+	if c.endChecks.hasOutcome(request, outcomeNoResultCap, id) {
+		return nil
+	}
+	var rowCount int
+	var err error
+	isRateLimited := c.endChecks.hasOutcome(request, outcomeRateLimited, "")
+	if !isRateLimited {
+		rowCount, err = c.countRowsWithout(ctx, request, maxSecondPassReplyCount, id)
+	}
+	if httpsource.HasCode(err, api.SourceRateLimited) { // A retry would restart the pass, and so may never fit in the API's quota.
+		c.endChecks.addOutcome(request, outcomeRateLimited, "")
+		isRateLimited = true
+	}
+	if isRateLimited {
 		if request.IsUnverified != nil {
 			*request.IsUnverified = true
 		}
 		return nil
+	}
+	if rowCount < 0 && err == nil {
+		c.endChecks.addOutcome(request, outcomeNoResultCap, id)
 	}
 	if rowCount < minResultCap {
 		return ignoreRejection(err)
@@ -97,23 +133,58 @@ func (c *connector) checkLastRowIsListed(ctx context.Context, request source.Pag
 	return failure
 }
 
-// isAmongLastRows reports whether id is still the result of findLastRow, or in the first reply of the opposite order.
+// isAmongLastRows reports whether id is still the result of findLastRow, or in the first replies of the opposite order.
 func (c *connector) isAmongLastRows(ctx context.Context, request source.PageRequest, id string) (bool, error) {
 	if lastID, err := c.findLastRow(ctx, request); err != nil || lastID == id {
 		return err == nil, err
 	}
-	read, err := c.readPage(ctx, c.newReversedCall(request, c.maxPageSize))
-	return err == nil && slices.Contains(c.listIDs(read), id), err
+	missingIDs, err := c.listMissingIDs(ctx, c.newReversedCall(request, c.maxPageSize), c.listIDs, id)
+	return len(missingIDs) == 0, err
 }
 
-// countRowsWithout returns the length of the list of request. It returns -1 if the list has all of ids, repeats a row as an
-// unstable order does, or exceeds maxSecondPassRowCount, maxReplyCount or half of the time until the deadline of ctx.
+// listMissingIDs returns those of ids that selectIDs gives for none of the first maxShiftedReplyCount replies from sent on.
+func (c *connector) listMissingIDs(ctx context.Context, sent call, selectIDs func(*page) []string, ids ...string) ([]string, error) {
+	account := &peakAccount{account: sent.memory}
+	sent.memory, ids = account, slices.Clone(ids)
+	for range maxShiftedReplyCount {
+		account.usedBytes = 0
+		read, err := c.readPage(ctx, sent)
+		if err != nil {
+			return ids, err
+		}
+		ids = removeIDs(ids, selectIDs(read))
+		if len(ids) == 0 || read.isLast || !c.advanceCall(&sent, read) {
+			break
+		}
+	}
+	return ids, nil
+}
+
+func removeIDs(ids, removedIDs []string) []string {
+	return slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(removedIDs, id) })
+}
+
+// countOverlap returns the length of the prefix of ids that is a suffix of previousIDs. Rows that arrive before an offset cause one.
+func countOverlap(previousIDs, ids []string) int {
+	if len(ids) == 0 {
+		return 0
+	}
+	index := slices.Index(previousIDs, ids[0])
+	if length := len(previousIDs) - index; index >= 0 && length <= len(ids) && slices.Equal(previousIDs[index:], ids[:length]) {
+		return length
+	}
+	return 0
+}
+
+// countRowsWithout returns the length of the list of request, with the rows that arrivals repeat. It returns -1 if the list has all of ids,
+// repeats a row as an unstable order does, or exceeds maxSecondPassRowCount, maxReplyCount or half of the time until the deadline of ctx.
 func (c *connector) countRowsWithout(ctx context.Context, request source.PageRequest, maxReplyCount int, ids ...string) (int, error) {
 	account := &peakAccount{account: request.Memory}
 	request.Limit, request.Memory = c.maxPageSize, account
 	sent, isListed := c.newCall(request), map[uint64]bool{}
 	isMissing := func(id string) bool { return !isListed[xxh3.HashString(id)] }
-	startTime := time.Now()
+	startTime, rowCount := time.Now(), 0
+	var previousIDs []string
 	for range maxReplyCount {
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Since(startTime) >= time.Until(deadline) {
 			break
@@ -128,7 +199,13 @@ func (c *connector) countRowsWithout(ctx context.Context, request source.PageReq
 		if err != nil {
 			return -1, err
 		}
-		for _, listedID := range c.listIDs(read) {
+		listedIDs := c.listIDs(read)
+		newIDs := listedIDs[countOverlap(previousIDs, listedIDs):]
+		if len(listedIDs) > 0 && len(newIDs) == 0 && !read.isLast { // The API may ignore its cursor.
+			break
+		}
+		previousIDs, rowCount = listedIDs, rowCount+len(listedIDs)
+		for _, listedID := range newIDs {
 			hash := xxh3.HashString(listedID)
 			if isListed[hash] || len(isListed) == maxSecondPassRowCount {
 				return -1, nil
@@ -138,8 +215,16 @@ func (c *connector) countRowsWithout(ctx context.Context, request source.PageReq
 		if !slices.ContainsFunc(ids, isMissing) {
 			break
 		}
+		if read.isLast && rowCount > len(isListed) {
+			// Two ties that swap also overlap, but put no new row at the start of the list.
+			account.usedBytes = 0
+			first, err := c.readPage(ctx, c.newCall(request))
+			if err != nil || !slices.ContainsFunc(removeIDs(c.listIDs(first), ids), isMissing) {
+				return -1, err
+			}
+		}
 		if read.isLast {
-			return len(isListed), nil
+			return rowCount, nil
 		}
 		if !c.advanceCall(&sent, read) {
 			break

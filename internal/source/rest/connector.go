@@ -94,6 +94,12 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 // extendSchema returns the declared fields and those that the connector fills. A name that the entry uses stays the entry's.
 func (c *connector) extendSchema(settings *config.Source) query.Schema {
 	schema := slices.Clone(c.schema)
+	for index, field := range schema {
+		// The engine must not reject a match that the API returns, such as an address inside Name <address>.
+		if field.Pushdown == query.PushdownInexact && (field.Type == query.Text || field.Type == query.Keyword) && c.Preset == "" {
+			schema[index].Traits |= query.TraitLenientFilter
+		}
+	}
 	addField := func(field query.Field) {
 		_, isDeclared := schema.Find(field.Name)
 		_, isMapped := c.Response.Fields[field.Name]

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// maxRankedReplyCount bounds a pass over a list that may be ranked by relevance, where a sampled row can have any offset.
 	maxRankedReplyCount = 4
+	// maxPushdownPassCount bounds the passes over a list whose sampled rows keep changing.
+	maxPushdownPassCount = 4
 	// maxIndexingDelay is how long after a row was written the API's search index may lack it.
 	maxIndexingDelay = 5 * time.Minute
 )
@@ -48,7 +51,8 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 		listedID := c.readID(listed.item)
 		missingIDs = slices.DeleteFunc(missingIDs, func(id string) bool { return id == listedID })
 	}
-	if len(missingIDs) == 0 {
+	missingKey := fmt.Sprintf("%q", missingIDs)
+	if len(missingIDs) == 0 || c.endChecks.hasOutcome(request, outcomeValidPushdown, missingKey) {
 		return first, nil
 	}
 	maxReplyCount := maxSecondPassReplyCount
@@ -56,33 +60,56 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 		maxReplyCount = maxRankedReplyCount
 	}
 	// The rows must match before and after each of two passes, since one may be changing, or the list shifting.
-	for range 2 {
+	for passCount, confirmedCount := 0, 0; confirmedCount < 2; passCount++ {
+		if len(missingIDs) == 0 || passCount == maxPushdownPassCount {
+			return first, nil
+		}
 		if rowCount, err := c.countRowsWithout(ctx, request, maxReplyCount, missingIDs...); rowCount < 0 {
+			if err == nil {
+				c.endChecks.addOutcome(request, outcomeValidPushdown, missingKey)
+			}
 			return first, ignoreRejection(err)
 		}
-		matchIDs := c.sampleMatches(ctx, request)
-		if slices.ContainsFunc(missingIDs, func(id string) bool { return !slices.Contains(matchIDs, id) }) {
-			return first, nil
+		// After a failure, the rows that were not seen count as changed.
+		changedIDs, _ := c.listMissingIDs(ctx, c.newSampleCall(request), func(read *page) []string { return c.listMatchIDs(request, read) }, missingIDs...)
+		confirmedCount++
+		if len(changedIDs) > 0 {
+			missingIDs, confirmedCount = removeIDs(missingIDs, changedIDs), 0
 		}
 	}
 	return nil, newInvalidReplyError("the API's filter omits a row that matches; remove pushdown from the fields %q", request.Filter.ListFields())
 }
 
-// sampleMatches requests one page with only the time bounds of request, and returns the ids of the rows that satisfy its whole filter.
-// A failure gives no ids, since an API may require the filter.
-func (c *connector) sampleMatches(ctx context.Context, request source.PageRequest) (ids []string) {
+// newSampleCall returns the call for one page with only the time bounds of request.
+func (c *connector) newSampleCall(request source.PageRequest) call {
 	request.Limit = c.maxPageSize
 	sent := c.newCall(request)
 	sent.predicates = slices.DeleteFunc(sent.predicates, isSampledPredicate)
-	sample, err := c.readPage(ctx, sent)
+	return sent
+}
+
+// sampleMatches returns the matches in the reply to newSampleCall. A failure gives no ids, since an API may require the filter.
+func (c *connector) sampleMatches(ctx context.Context, request source.PageRequest) []string {
+	sample, err := c.readPage(ctx, c.newSampleCall(request))
 	if err != nil {
 		return nil
 	}
+	return c.listMatchIDs(request, sample)
+}
+
+// listMatchIDs returns the ids of the rows of sample that satisfy the whole filter of request.
+func (c *connector) listMatchIDs(request source.PageRequest, sample *page) (ids []string) {
+	// A declaration of pushdown promises only the strict matches.
+	request.Filter = request.Filter.MapPredicates(func(leaf query.Filter) query.Filter {
+		strict := *leaf.Predicate
+		strict.IsLenient = strict.IsLenient && !strict.IsLenientAtSource
+		return query.NewFilter(strict)
+	})
 	// A value that cannot be read satisfies a comparison and its negation, and says nothing about the API's filter.
 	matcher, negation := match.Compile(request.Filter), match.Compile(query.Filter{Kind: query.KindNot, Children: []query.Filter{request.Filter}})
 	var builder record.Builder
 	var row record.Record
-	for _, item := range slices.DeleteFunc(sample.items, c.mayBeUnindexed) {
+	for _, item := range slices.DeleteFunc(slices.Clone(sample.items), c.mayBeUnindexed) {
 		if draft, err := c.mapRow(item); err == nil && draft.buildRecord(&builder, &row) == nil && matcher.Match(&row) && !negation.Match(&row) {
 			ids = append(ids, c.readID(item))
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const growingAPIInitialRowCount = 170
@@ -68,25 +67,19 @@ func TestResultCapIsRefusedWhileRowsArriveBeyondIt(t *testing.T) {
 }
 
 func TestResultCapIsRefusedAfterAFullReplyOfArrivals(t *testing.T) {
-	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) {
-		_, err := walkRows(t, growingAPI{resultCap: 100}.openConnector(t), source.PageRequest{Order: source.OrderOldest})
-		require.ErrorContains(t, err, "result cap")
-	})
+	_, err := walkRows(t, growingAPI{resultCap: 100}.openConnector(t), source.PageRequest{Order: source.OrderOldest})
+	require.ErrorContains(t, err, "result cap")
 }
 
 func TestResultCapIsRefusedWhileItsListShifts(t *testing.T) {
-	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) {
-		_, err := walkRows(t, growingAPI{resultCap: 100}.openConnector(t), source.PageRequest{Order: source.OrderNewest})
-		require.ErrorContains(t, err, "result cap")
-	})
+	_, err := walkRows(t, growingAPI{resultCap: 100}.openConnector(t), source.PageRequest{Order: source.OrderNewest})
+	require.ErrorContains(t, err, "result cap")
 }
 
 func TestFalsePushdownIsRefusedWhileItsListShifts(t *testing.T) {
-	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) {
-		opened := growingAPI{hasFalsePushdown: true}.openConnector(t)
-		request := conformance.NewRequest(t, opened, "fee")
-		request.Order = source.OrderNewest
-		_, err := walkRows(t, opened, request)
-		require.ErrorContains(t, err, "omits a row")
-	})
+	opened := growingAPI{hasFalsePushdown: true}.openConnector(t)
+	request := conformance.NewRequest(t, opened, "fee")
+	request.Order = source.OrderNewest
+	_, err := walkRows(t, opened, request)
+	require.ErrorContains(t, err, "omits a row")
 }

@@ -153,3 +153,60 @@ fields: {time: {type: time}}
 		assert.ErrorContains(t, err, "result cap", sourceOrder)
 	}
 }
+
+// openRankedAPI serves the first resultCap of rowCount rows. Its own order ends with neither the oldest nor the newest row.
+func openRankedAPI(t *testing.T, rowCount, resultCap int, requestCount *atomic.Int64) source.Connector {
+	const pageSize = 10
+	server := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		requestCount.Add(1)
+		rows := newSearchAPI(rowCount).rows
+		switch request.FormValue("order") {
+		case "desc":
+			slices.Reverse(rows)
+		case "rank":
+			rows = slices.Concat(rows[rowCount/2:], rows[:rowCount/2])
+		}
+		offset, _ := strconv.Atoi(request.FormValue("cursor")) // The first request has no cursor.
+		if offset+pageSize > resultCap {
+			return object{"rows": rows[offset:resultCap]}
+		}
+		return object{"rows": rows[offset : offset+pageSize], "next": strconv.Itoa(offset + pageSize)}
+	})
+	return openConnector(t, server.url, searchAPIEntry)
+}
+
+func TestRankedListWithOffsetCursorsNeedsNoSecondPass(t *testing.T) {
+	for _, rowCount := range []int{300, 305} {
+		var requestCount atomic.Int64
+		rows, err := walkRows(t, openRankedAPI(t, rowCount, rowCount, &requestCount), source.PageRequest{})
+		require.NoError(t, err)
+		assert.Len(t, rows, rowCount)
+		assert.LessOrEqual(t, requestCount.Load(), int64(31+3))
+
+		_, err = walkRows(t, openRankedAPI(t, rowCount+1, rowCount, &requestCount), source.PageRequest{})
+		assert.ErrorContains(t, err, "result cap")
+	}
+}
+
+func TestRetryAfterARateLimitMakesNoSecondPass(t *testing.T) {
+	mock := newSearchAPI(600)
+	mock.quota.Store(30)
+	opened := mock.openConnector(t)
+	for _, expectedCount := range []int64{31, 3} {
+		isUnverified := false
+		_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("600"), IsUnverified: &isUnverified})
+		require.NoError(t, err)
+		assert.True(t, isUnverified)
+		assert.Equal(t, expectedCount, mock.requestCount.Swap(0))
+	}
+}
+
+func TestSecondPassIsSharedByTheLastCursorsOfAList(t *testing.T) {
+	mock := newSearchAPI(600)
+	opened := mock.openConnector(t)
+	for _, cursorText := range []string{"600", "0600"} {
+		_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor(cursorText)})
+		require.NoError(t, err)
+	}
+	assert.EqualValues(t, 2*3+60, mock.requestCount.Load())
+}

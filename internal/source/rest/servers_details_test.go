@@ -20,7 +20,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -230,11 +229,9 @@ func TestGiteaReviews(t *testing.T) {
 }
 
 func TestMigratedGiteaIssueIsFoundByItsAuthor(t *testing.T) {
-	knownbug.Run(t, "elements differ", func(t *testing.T) {
-		gitea := testserver.StartGitea(t, nil)
-		gitea.RestoreRepository("migrated", "- {number: 1, poster_id: 7, poster_name: dana, title: Invoice, state: open, created: 2024-03-01T08:00:00Z}")
-		connector := openConnector(t, "http://"+gitea.Address(), strings.Replace(formatGiteaEntry(gitea), "records", "migrated", 1))
-		require.Len(t, conformance.ReadRows(t, connector, source.PageRequest{}), 1)
-		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "author:dana OR unsearchable:true"}, []string{"1"})
-	})
+	gitea := testserver.StartGitea(t, nil)
+	gitea.RestoreRepository("migrated", "- {number: 1, poster_id: 7, poster_name: dana, title: Invoice, state: open, created: 2024-03-01T08:00:00Z}")
+	connector := openConnector(t, "http://"+gitea.Address(), strings.Replace(formatGiteaEntry(gitea), "records", "migrated", 1))
+	require.Len(t, conformance.ReadRows(t, connector, source.PageRequest{}), 1)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "author:dana OR unsearchable:true"}, []string{"1"})
 }

@@ -40,12 +40,18 @@ func Unescape(text string) string {
 
 // parseEscape reads the escape at the start of text. An invalid escape is its backslash.
 func parseEscape(text string) (character rune, length int) {
-	for _, form := range []string{`\u0000`, `\x00`} {
+	for _, form := range []string{`\u0000`, `\x00`, `\U00000000`} {
 		if len(text) < len(form) || text[1] != form[1] {
 			continue
 		}
-		if value, err := strconv.ParseUint(text[2:len(form)], 16, 16); err == nil {
+		if value, err := strconv.ParseUint(text[2:len(form)], 16, 20); err == nil {
 			return rune(value), len(form)
+		}
+	}
+	// Git and C write the bytes of UTF-8 in octal.
+	if len(text) >= 4 && text[1] >= '2' {
+		if value, err := strconv.ParseUint(text[1:4], 8, 8); err == nil {
+			return rune(value), 4
 		}
 	}
 	if len(text) >= 2 && characterByEscape[text[1]] != 0 {

@@ -31,7 +31,7 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) lineR
 	}
 	passage := linePassage{x: x}
 	for rest := text; rest != ""; {
-		segment := rest[:extendPastOpenTags(rest, findSegmentEnd(rest))]
+		segment := rest[:extendPastOpenTags(rest, extendPastContinuations(rest, findSegmentEnd(rest)))]
 		rest = rest[len(segment):]
 		reading := decodeLine(segment)
 		err := passage.addLine(reading)
@@ -74,6 +74,18 @@ func extendPastOpenTags(text string, end int) int {
 			break
 		}
 		start, end = index, nextEnd
+	}
+	return end
+}
+
+// extendPastContinuations returns end, or if a backslash directly after a word continues the line there, the end of the last continued line.
+func extendPastContinuations(text string, end int) int {
+	for end < min(len(text), maxSegmentBytes) {
+		line, isContinued := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(text[:end], "\n"), "\r"), `\`)
+		if !isContinued || line == "" || strings.ContainsAny(line[len(line)-1:], " \t\\") {
+			break
+		}
+		end += findSegmentEnd(text[end:])
 	}
 	return end
 }

@@ -1,7 +1,6 @@
 package extract
 
 import (
-	"encoding/hex"
 	"html"
 	"strings"
 	"unicode/utf8"
@@ -9,6 +8,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"github.com/fedsearch/fedsearch/internal/base/backslash"
+	"github.com/fedsearch/fedsearch/internal/base/percent"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/htmltext"
 )
@@ -17,11 +17,12 @@ import (
 // character before it runs a pattern, since they run on every line of every text.
 
 var (
-	getBackslashEscapePattern = compileLazily(`\\([nrt]|u[[:xdigit:]]{4}|x[[:xdigit:]]{2})`)
+	getBackslashEscapePattern = compileLazily(`\\([nrt]|u[[:xdigit:]]{4}|x[[:xdigit:]]{2}|U000[[:xdigit:]]{5}|3[0-7]{2}\\2[0-7]{2})`)
+	// getContinuationPattern matches the end of a line that a quoted string of YAML or a Java property continues past.
+	getContinuationPattern = compileLazily(`\\\r?\n[ \t]*`)
 	// getWindowsPathPattern matches a path whose backslashes are not doubled, which shows that its text has no escapes.
 	getWindowsPathPattern   = compileLazily(`\b[A-Z]:\\[^\\\s"']\S*`)
 	getJSONStringPattern    = compileLazily(`"\s*:\s*\[?\s*\\*"`)
-	getPercentEscapePattern = compileLazily(`(%[[:xdigit:]]{2})+`)
 	getTerminalStylePattern = compileLazily(`\x1b\[[\d;]*[mK]`)
 	// getInlineMarkupPattern matches the HTML that interrupts a word or a phrase.
 	getInlineMarkupPattern       = compileLazily(`<(?i:/(a|b|i|u|em|strong|bold|italic|underline|span|font|sub|sup|del|ins|mark|div|p|li|td|th|h[1-6])>|(br|wbr|div|p)\s*/?>)`)
@@ -40,6 +41,9 @@ type lineReading struct {
 func decodeEscapes(line string) lineReading {
 	const maxLevelCount = 4
 	original := line
+	if strings.Contains(strings.TrimSuffix(line, "\n"), "\n") && getContinuationPattern().MatchString(line) {
+		line += "\n" + getContinuationPattern().ReplaceAllString(line, "")
+	}
 	for range maxLevelCount {
 		if !hasBackslashEscape(line) {
 			break
@@ -122,11 +126,7 @@ func repairDoubleEncoding(line string) string {
 
 // decodePercentEscapes decodes the URLs and form data in line.
 func decodePercentEscapes(line string) string {
-	if strings.IndexByte(line, '%') < 0 {
-		return line
-	}
-	return getPercentEscapePattern().ReplaceAllStringFunc(line, func(escapes string) string {
-		content, _ := hex.DecodeString(strings.ReplaceAll(escapes, "%", "")) // The pattern has checked the digits.
+	return percent.Decode(line, func(content []byte) string {
 		text, _ := email.DecodeCharset("", content)
 		return text
 	})

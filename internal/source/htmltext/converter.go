@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
 
 // separatingProperties holds the CSS by which an inline element may be displayed apart from its neighbors.
@@ -55,7 +57,7 @@ func convertDocument(document string, convertInner func(string) string) (text, m
 	c.endCode()
 	c.revisions.endLine()
 	text, splitLines := resolveMarkers(c.blocks.String())
-	if splitLines != "" {
+	if splitLines != "" || strings.Contains(c.blocks.String(), wordbreak.Marker) {
 		mixedReadings = listMixedReadings(c.blocks.String())
 	}
 	revisedLines, splitRevisedLines := resolveMarkers(c.revisions.lines.String())

@@ -3,13 +3,13 @@ package htmltext
 
 import (
 	"bytes"
-	"net/url"
 	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/net/html/atom"
 
+	"github.com/fedsearch/fedsearch/internal/base/percent"
 	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
@@ -129,10 +129,5 @@ func readAttribute(element atom.Atom, key, value []byte, convertInner func(strin
 		return ""
 	}
 	// A mail filter that rewrites links percent-encodes the original target.
-	return percentEscapePattern.ReplaceAllStringFunc(strings.TrimSpace(string(value)), func(escapes string) string {
-		decoded, _ := url.PathUnescape(escapes) // The pattern has checked the digits.
-		return strings.ToValidUTF8(decoded, "\ufffd")
-	})
+	return percent.Decode(strings.TrimSpace(string(value)), func(content []byte) string { return strings.ToValidUTF8(string(content), "\ufffd") })
 }
-
-var percentEscapePattern = regexp.MustCompile(`(%[[:xdigit:]]{2})+`)

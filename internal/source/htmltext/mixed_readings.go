@@ -1,6 +1,7 @@
 package htmltext
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
@@ -11,18 +12,29 @@ const (
 	maxMixedBoundaryCount = 5
 	// mixedContextBytes is the greatest distance between two such boundaries, and the most context on either side of them.
 	mixedContextBytes = 48
-	// maxMixedBytes bounds the result of listMixedReadings, and maxMixedRatio its length as a multiple of the text's.
+	// maxMixedBytes bounds all combinations together, and maxMixedRatio their length as a multiple of the text's.
 	maxMixedBytes, maxMixedRatio = 16 << 10, 8
 )
 
-// listMixedReadings returns the passages of text in which only some of several nearby markers separate words, one in each line.
+// footnoteMarkPattern matches a superscript of numbers or reference signs.
+var footnoteMarkPattern = regexp.MustCompile(wordbreak.Marker + `(?:[\[(]?(?:\d{1,3}|[*†‡§]+)[\]),–-]*)+` + wordbreak.Marker)
+
+// listMixedReadings returns the passages of text without their footnote marks, and those in which only some of several nearby markers
+// separate words, one in each line.
 func listMixedReadings(text string) string {
 	var readings strings.Builder
+	for _, passage := range listPassages(text, wordbreak.Marker) {
+		passage = strings.ReplaceAll(passage, styleMarker, "")
+		if unmarked := footnoteMarkPattern.ReplaceAllString(passage, ""); unmarked != passage {
+			readings.WriteString(strings.ReplaceAll(unmarked, wordbreak.Marker, "") + "\n")
+		}
+	}
+	maxBytes := readings.Len() + min(maxMixedBytes, maxMixedRatio*len(text))
 	for line := range strings.Lines(text) {
 		var fragments []string
 		isWritten := false
 		for fragment := range wordbreak.SplitFragments(strings.ReplaceAll(line, styleMarker, wordbreak.Marker)) {
-			if readings.Len() >= min(maxMixedBytes, maxMixedRatio*len(text)) {
+			if readings.Len() >= maxBytes {
 				break
 			}
 			fragments, isWritten = append(fragments, fragment), false

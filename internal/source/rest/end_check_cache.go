@@ -30,6 +30,7 @@ type checkOutcome string
 const (
 	outcomeNoResultCap   checkOutcome = "no result cap"
 	outcomeRateLimited   checkOutcome = "rate limited"
+	outcomeSampleTimeout checkOutcome = "sample timeout"
 	outcomeValidPushdown checkOutcome = "valid pushdown"
 )
 

@@ -88,10 +88,27 @@ func (c *connector) newSampleCall(request source.PageRequest) call {
 	return sent
 }
 
+// withSampleTimeout ends a sample before the timeout of the source does, since an API may be slow without a filter.
+func (c *connector) withSampleTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.environment.Timeout <= 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, c.environment.Timeout/3)
+}
+
 // sampleMatches returns the matches in the reply to newSampleCall. A failure gives no ids, since an API may require the filter.
 func (c *connector) sampleMatches(ctx context.Context, request source.PageRequest) []string {
-	sample, err := c.readPage(ctx, c.newSampleCall(request))
+	unfiltered := source.PageRequest{Order: request.Order}
+	if c.endChecks.hasOutcome(unfiltered, outcomeSampleTimeout, "") {
+		return nil
+	}
+	sampleContext, cancel := c.withSampleTimeout(ctx)
+	defer cancel()
+	sample, err := c.readPage(sampleContext, c.newSampleCall(request))
 	if err != nil {
+		if sampleContext.Err() != nil && ctx.Err() == nil {
+			c.endChecks.addOutcome(unfiltered, outcomeSampleTimeout, "")
+		}
 		return nil
 	}
 	return c.listMatchIDs(request, sample)

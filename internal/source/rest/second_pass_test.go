@@ -210,3 +210,17 @@ func TestSecondPassIsSharedByTheLastCursorsOfAList(t *testing.T) {
 	}
 	assert.EqualValues(t, 2*3+60, mock.requestCount.Load())
 }
+
+func TestSlowSampleDoesNotFailAFilteredSearch(t *testing.T) {
+	server := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		if request.FormValue("q") == "" {
+			<-request.Context().Done()
+		}
+		return object{"rows": newSearchAPI(5).rows}
+	})
+	opened := openConnector(t, server.url, searchAPIEntry).(*connector)
+	opened.environment.Timeout = 30 * time.Millisecond
+	rows, _, err := fetchRows(t, opened, conformance.NewRequest(t, opened, "fee"))
+	require.NoError(t, err)
+	assert.Len(t, rows, 5)
+}

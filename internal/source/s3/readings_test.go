@@ -252,6 +252,19 @@ func TestIrregularTextIsFoundOrListed(t *testing.T) {
 		{"touching_capitals.pdf", filesample.BuildPDF("BT /F 10 Tf 100 700 Td (USD) Tj ET BT 121.1 700 Td (Bern) Tj ET"), "USD Bern"},
 		{"touching_number.pdf", filesample.BuildPDF("BT /F 10 Tf 100 700 Td (fee) Tj ET BT 113.9 700 Td (4711) Tj ET"), "fee 4711"},
 		{"spaced_phrase.pdf", filesample.BuildPDF("BT /F 10 Tf 20 Tc (TO BE KEPT SECRET) Tj ET"), `"to be kept secret"`},
+		{"rewritten_link.eml", []byte("Subject: fee\n\nsee https://filter.example/?url=Project%2520Falcon%2FZ%25C3%25BCrich"), "Falcon Zürich"},
+		{"rewritten_link.html", []byte(`<a href="//filter.example/?url=Project%2520Falcon%2FZ%25C3%25BCrich">fee</a>`), "Falcon Zürich"},
+		{"continued.yaml", []byte("note: \"to Z\\xFC\\\n  rich\\\n  \\ now\"\n"), `"to Zürich now"`},
+		{"octal.log", []byte(`A "Z\303\274rich.txt"`), "Zürich"},
+		{"footnote.html", []byte(`<p>the fee<sup><a class=n href=#n>[12]</a></sup> was paid`), `"fee was paid"`},
+		{"footnote.pdf", filesample.BuildPDF("BT /F 10 Tf (the fee) Tj /F 6 Tf 4 Ts (12) Tj /F 10 Tf 0 Ts ( was paid) Tj ET"), `"fee was paid"`},
+		{"kerned.pdf", filesample.BuildPDF("BT /F 10 Tf 1.5 Tc [(ROYAL) 140 (TY OF T) 160 (om)] TJ ET"), `"royalty of Tom"`},
+		{"positioned.pdf", filesample.BuildPDF("BT /F 10 Tf 100 712 Td (the) Tj 0 -12 Td (fee) Tj 44.5 0 Td (paid CO) Tj 0 -200 Td (end) Tj ET " +
+			"BT 116.7 700 Td (never) Tj ET BT /F 7 Tf 181.2 698 Td (2) Tj ET"), `"the fee never paid CO2"`},
+		{"close_header.pdf", filesample.PDF{PageEntries: "/Kids [<< /Contents 5 0 R >> << /Contents 6 0 R >>]", Objects: []string{
+			filesample.FormatStream("", "BT /F 10 Tf 12 TL 100 700 Td (He asked) ' (for a wire) ' T* (Page 1) ' ET"),
+			filesample.FormatStream("", "BT /F 10 Tf 12 TL 100 700 Td (Confidential) ' T* (transfer to be) ' (made on Friday) ' ET"),
+		}}.Build(), `"wire transfer"`},
 		{"cut_word.eml", []byte("Subject: =?utf-8?B?a2lja2JhY2s=\n\nfee"), "kickback"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {

@@ -72,6 +72,7 @@ type layout struct {
 	pageLines, previousEnds []textLine
 	columns                 []column
 	segmentCount            int
+	pageWords               pageWords
 	// markedText is the text whose second readings have not been written.
 	markedText []byte
 	// visualOrderScore is the sum of scoreVisualOrder over the lines of the file.
@@ -298,6 +299,28 @@ func markWordStarts(line []lineGlyph) {
 			// Word processors widen the gap between Hangul and another script inside a word.
 			line[index].isScriptEdge = line[index].isWordStart && isHangul(line[index].text) != isHangul(line[index-1].text)
 		}
+		markKernedLetters(line[start:end])
+	}
+}
+
+// markKernedLetters gives run, which has no space, a second reading as a word with letter spacing. Kerning closes some of its gaps.
+func markKernedLetters(run []lineGlyph) {
+	var gaps []float64
+	for _, drawn := range run[1:] {
+		if drawn.gap > minWordGap/2 {
+			gaps = append(gaps, drawn.gap)
+		}
+	}
+	if len(gaps) == 0 || 2*len(gaps) < len(run)-1 {
+		return
+	}
+	slices.Sort(gaps)
+	for index := 1; index < len(run); index++ {
+		drawn := &run[index]
+		if drawn.isWordStart && drawn.gap <= gaps[len(gaps)/2]+minWordGap &&
+			unicode.IsLetter(getFirstRune(drawn.text)) && unicode.IsLetter(getFirstRune(run[index-1].text)) {
+			drawn.isScriptEdge = true
+		}
 	}
 }
 
@@ -334,6 +357,7 @@ func (l *layout) endLine() {
 	markCapitalizedCells(l.line)
 	markSpacedLetters(l.line)
 	l.addColumnSegments()
+	l.pageWords.addLine(l.line)
 	ended := textLine{text: strings.TrimSpace(l.orderLine(listTexts(l.line))), first: l.line[0].placed, last: l.previous}
 	wordCount := 0
 	for index := range l.line {
@@ -360,6 +384,7 @@ func (l *layout) endText(isPage bool) {
 	l.addLine(textLine{})
 	l.writeSecondReadings()
 	l.writeDropCaps()
+	l.writeReorderedLines()
 	l.writeColumns(len(l.columns))
 	if isPage {
 		l.writePageJoins()

@@ -10,7 +10,7 @@ import (
 )
 
 // maxJoinedParagraphCount and maxJoinedBlockCount bound the candidates on either side of a page break.
-const maxJoinedParagraphCount, maxJoinedBlockCount = 2, 3
+const maxJoinedParagraphCount, maxJoinedBlockCount = 2, 4
 
 // writePageJoins joins the last paragraphs and blocks of the previous page with the first ones of this page that have the same font size.
 // Headers, footers and footnotes are drawn between them.
@@ -65,16 +65,20 @@ func listParagraphBounds(lines []textLine) (starts, ends []textLine) {
 	return starts, ends
 }
 
-// listBlockBounds returns the first and the last lines of the blocks. A block has one or more lines of one font size, at most
-// maxLeading apart.
+// listBlockBounds returns the first and the last lines of the blocks. A block has one or more lines of one font size, evenly
+// spaced and at most maxLeading apart.
 func listBlockBounds(lines []textLine) (starts, ends []textLine) {
-	continuesBlock := func(index int) bool {
-		if index == 0 || index == len(lines) {
-			return false
+	// maxLeadingRatio separates a header or a footer that is close to the text.
+	const maxLeadingRatio = 1.25
+	measureLeading := func(index int) float64 {
+		if index <= 0 || index >= len(lines) || !hasSameSize(lines[index-1].last, lines[index].first) {
+			return math.Inf(1)
 		}
-		previous, next := lines[index-1].last, lines[index].first
-		_, above := previous.measureOffset(next)
-		return hasSameSize(previous, next) && math.Abs(above) < maxLeading*next.size
+		_, above := lines[index-1].last.measureOffset(lines[index].first)
+		return math.Abs(above) / lines[index].first.size
+	}
+	continuesBlock := func(index int) bool {
+		return measureLeading(index) < min(maxLeading, maxLeadingRatio*max(1, min(measureLeading(index-1), measureLeading(index+1))))
 	}
 	for index, line := range lines {
 		if !continuesBlock(index) {

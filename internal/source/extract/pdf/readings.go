@@ -33,7 +33,10 @@ var (
 	firstReading  = strings.NewReplacer(markerScript, " ", markerOptionalHyphen, "", markerSoftHyphen, "-", markerFinalHyphen, "-\n", markerWrap, "\n")
 	secondReading = strings.NewReplacer(markerScript, "", markerOptionalHyphen, "-", markerSoftHyphen, "", markerFinalHyphen, "", markerWrap, "")
 
-	cellJoiner     = strings.NewReplacer(markerCell, "", markerRedrawn, "")
+	cellJoiner = strings.NewReplacer(markerCell, "", markerRedrawn, "")
+	// footnoteMarkPattern matches a superscript of numbers or reference signs at the end of a word. Group 1 ends in the next word.
+	footnoteMarkPattern = regexp.MustCompile(markerScript + `(?:(?:[\[(]?(?:\d{1,3}|[*†‡§]+)[\]),–-]*)+|[ivx]{2,4}|[a-z])` + markerScript +
+		`?([^\pL\pN` + markerScript + `]+[\pL\pN])`)
 	redrawnPattern = regexp.MustCompile(markerRedrawn + "(.?)")
 )
 
@@ -71,6 +74,14 @@ func (l *layout) writeMarkedNote(text string) {
 	}
 	if strings.Contains(text, markerScript) {
 		l.reader.writeNote(secondReading.Replace(cellJoiner.Replace(text)))
+		l.writeWithoutFootnoteMarks(cellJoiner.Replace(text))
+	}
+}
+
+// writeWithoutFootnoteMarks adds text to the notes without the marks that may interrupt a phrase, if it has any.
+func (l *layout) writeWithoutFootnoteMarks(text string) {
+	if unmarked := footnoteMarkPattern.ReplaceAllString(text, "${1}"); unmarked != text {
+		l.reader.writeNote(firstReading.Replace(unmarked))
 	}
 }
 
@@ -133,6 +144,7 @@ func (l *layout) writePassage(words []string, indexes []int) {
 		// A line may end between two words, of which one has a markerScript inside. Most lines of Korean end in a markerWrap.
 		l.reader.writeNote(secondReading.Replace(strings.ReplaceAll(text, markerWrap, " ")))
 	}
+	l.writeWithoutFootnoteMarks(text)
 	if len(indexes) == 1 {
 		return
 	}

@@ -1,0 +1,134 @@
+package pdf
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+)
+
+// A browser draws a positioned or translucent element after the rest of its page. This file reads the lines that have one by position.
+
+const (
+	// maxPageWordCount and maxPageWordBytes bound the words of a page that are kept.
+	maxPageWordCount, maxPageWordBytes = 2048, 32 << 10
+	// maxNeighborCount bounds the words above and below a word, in the order of their baselines, that are compared with it.
+	maxNeighborCount = 64
+)
+
+// pageWord is a word of horizontal text. Its text is pageWords.text[startOffset:endOffset].
+type pageWord struct {
+	left, right, baseline, size float64
+	startOffset, endOffset      int
+	// nextIndex is the index of the word that follows it in its line, or -1. hasPrevious is true if it follows another.
+	nextIndex   int
+	hasPrevious bool
+}
+
+type pageWords struct {
+	words []pageWord
+	text  []byte
+}
+
+// visualLine is a sequence of adjacent words. isReordered is true if they were not drawn in sequence.
+type visualLine struct {
+	firstIndex, lastIndex int
+	isReordered           bool
+}
+
+func (p *pageWords) addLine(line []lineGlyph) {
+	if line[0].placed.directionX < 0.99 || slices.ContainsFunc(line, func(drawn lineGlyph) bool { return isRightToLeft(drawn.text) }) {
+		return
+	}
+	for index := range line {
+		drawn := &line[index]
+		if len(p.words) == maxPageWordCount || len(p.text)+len(drawn.text) > maxPageWordBytes {
+			return
+		}
+		// Text without spaces has no word start at the gap that another element fills.
+		if index == 0 || drawn.isWordStart || isUnspaced(drawn.text) && drawn.gap > minScriptShift {
+			p.words = append(p.words, pageWord{left: drawn.placed.x, baseline: drawn.placed.y, size: drawn.placed.size, startOffset: len(p.text), nextIndex: -1})
+		}
+		p.text = append(p.text, drawn.text...)
+		word := &p.words[len(p.words)-1]
+		word.right, word.endOffset = drawn.placed.x+drawn.placed.width, len(p.text)
+	}
+}
+
+// measureGap returns the distance from w to next as a fraction of the font size, and reports whether next can follow w in a line.
+func (w *pageWord) measureGap(next *pageWord) (gap float64, isAdjacent bool) {
+	size := max(w.size, next.size)
+	gap = (next.left - w.right) / size
+	return gap, gap > -minScriptShift && gap < minColumnGap && next.left > w.left &&
+		math.Abs(next.baseline-w.baseline) < minLineShift*size && size < 2*min(w.size, next.size)
+}
+
+// listVisualLines sorts and links the words, and returns their lines from the top of the page.
+func (p *pageWords) listVisualLines() (lines []visualLine) {
+	words := p.words
+	slices.SortStableFunc(words, func(a, b pageWord) int { return cmp.Compare(b.baseline, a.baseline) })
+	for index := range words {
+		word, minGap := &words[index], math.Inf(1)
+		for other := max(0, index-maxNeighborCount); other < min(len(words), index+maxNeighborCount); other++ {
+			if gap, isAdjacent := word.measureGap(&words[other]); isAdjacent && gap < minGap && !words[other].hasPrevious {
+				word.nextIndex, minGap = other, gap
+			}
+		}
+		if word.nextIndex >= 0 {
+			words[word.nextIndex].hasPrevious = true
+		}
+	}
+	for index := range words {
+		if words[index].hasPrevious {
+			continue
+		}
+		line := visualLine{firstIndex: index, lastIndex: index}
+		for word := &words[index]; word.nextIndex >= 0; word = &words[word.nextIndex] {
+			line.lastIndex, line.isReordered = word.nextIndex, line.isReordered || words[word.nextIndex].startOffset != word.endOffset
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func (p *pageWords) formatLine(line visualLine) string {
+	var text strings.Builder
+	for word := &p.words[line.firstIndex]; ; word = &p.words[word.nextIndex] {
+		text.Write(p.text[word.startOffset:word.endOffset])
+		if word.nextIndex < 0 {
+			return text.String()
+		}
+		separator := " "
+		if gap, _ := word.measureGap(&p.words[word.nextIndex]); gap < minWordGap {
+			separator = markerScript
+		}
+		text.WriteString(separator)
+	}
+}
+
+// formatAdjacentLine returns the text directly above lines[index] if step is -1, and directly below it if step is 1.
+func (p *pageWords) formatAdjacentLine(lines []visualLine, index, step int) string {
+	first, last := &p.words[lines[index].firstIndex], &p.words[lines[index].lastIndex]
+	for index += step; index >= 0 && index < len(lines); index += step {
+		other := &p.words[lines[index].firstIndex]
+		if math.Abs(other.baseline-first.baseline) > maxLeading*first.size {
+			break
+		}
+		if other.left < last.right && p.words[lines[index].lastIndex].right > first.left {
+			return p.formatLine(lines[index])
+		}
+	}
+	return ""
+}
+
+// writeReorderedLines adds each line that was not drawn in sequence to the notes, between its neighbors, and empties the words.
+func (l *layout) writeReorderedLines() {
+	p := &l.pageWords
+	lines := p.listVisualLines()
+	for index, line := range lines {
+		if line.isReordered {
+			l.writeMarkedNote(strings.TrimSpace(p.formatAdjacentLine(lines, index, -1) + "\n" + p.formatLine(line) + "\n" + p.formatAdjacentLine(lines, index, 1)))
+		}
+	}
+	p.words, p.text = p.words[:0], p.text[:0]
+}

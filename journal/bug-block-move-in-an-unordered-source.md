@@ -5,4 +5,4 @@
 - **Cause:** The move looked like an insertion before them.
 - **Fix:** Each request reads one row beyond the anchor. If the anchor has moved forward and left that row behind, the position moves back to it, within the limits in [bug-chance-match-of-the-successor.md](bug-chance-match-of-the-successor.md).
 - **Cost:** One row for each request to an unordered source with opaque cursors: 2.20 instead of at most 2.11 rows for each row needed in `TestPageCost`, and 8.14 instead of at most 8.1 in `newest`.
-- **Test:** `TestLastRowsOfAnUnorderedSourceThatMoveTogetherHideNone`. `TestShuffleAroundAnUnorderedPosition` is expected to fail. Of 10,000 seeds without allowances, 2 lost a row of an unordered source and 2 repeated one without the mark. After an arbitrary reordering, naming the n consumed rows of 2n takes about 2n bits, and a row that moved before the position answers every request as an inserted one does.
+- **Test:** `TestLastRowsOfAnUnorderedSourceThatMoveTogetherHideNone`. For shuffles, see bug-shuffle-around-an-unordered-position.md.

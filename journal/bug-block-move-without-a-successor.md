@@ -6,6 +6,8 @@
 - **Fix:** without a successor, the whole history is compared, up to 1,000 rows or 32 replies. The position moves back before the block, whose rows are marked.
 - **Several blocks:** the replay settled on the first moved block before it saw the anchor, or had dropped the rows before that block. It rejects a shifted run once the anchor is known to have moved, and keeps the rows from the expected start of the history.
 - **Cost:** at such a position, an insertion of several rows within that history repeats the rows after it, marked.
-- **Open:** a cursor that hides an offset leads into the block; only a full replay after every insertion would tell. A block that passes one row answers as one insertion does; moving back there failed `TestInsertionThreeRowsBeforeAnUnorderedPositionRepeatsNone`. Taking the successor from the second cursor of the token did not fix the original case.
-- **Why the rest stays open:** one history is `A B U`, and then `A U B`. The other is `A B V`, and then `A U B`, where `U` was inserted and `V` deleted; any later rows are the same. If the last reply ended with `B`, both give the same token and answer every later request alike. `U` must come in the first, and is behind the position in the second. Delivering it in both repeats the source from every insertion on. Reading the successor first takes a second round trip for each page that ends with a full reply.
-- **Test:** `TestRowsThatMoveFromTheEndOfAFullReplyHideNone`, `TestRowsThatMoveInSeveralBlocksHideNone`. Expected to fail: `TestRowsThatMoveAcrossAHiddenOffsetHideNone`, `TestRowsThatMovePastOneUnknownRowHideNone`.
+- **Reading the successor:** a block that passes one row, or into which a hidden offset leads, answers as an insertion does. If a page is expected to end with a reply, and neither ids nor times keep an order, the stream reads the next row. It discards that row if a shift or a loop may have put a consumed one there.
+- **Cost of that read:** one request and one round trip for such a page.
+- **Open:** the successor stays unknown while the ids or times keep an order, where the read would double the round trips of filtered pages in plain use. So it does in a full token, and if a page ends with an earlier reply than was forecast.
+- **Why no later read helps:** one history is `A B U`, and then `A U B`. The other is `A B V`, and then `A U B`, where `U` was inserted and `V` deleted; any later rows are the same. Without the successor, both give the same token and answer every later request alike. `U` must come in the first, and is behind the position in the second. Delivering it in both repeats the source from every insertion on.
+- **Test:** `TestRowsThatMoveFromTheEndOfAFullReplyHideNone`, `TestRowsThatMoveInSeveralBlocksHideNone`, `TestRowsThatMoveAcrossAHiddenOffsetHideNone`, `TestRowsThatMovePastOneUnknownRowHideNone`. Expected to fail: `TestRowsOfASourceWithRisingIDsThatMoveAcrossAHiddenOffsetHideNone`.

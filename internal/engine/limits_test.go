@@ -88,15 +88,24 @@ func TestLostPositionOfAnUnorderedSourceIsRestarted(t *testing.T) {
 	}
 }
 
-// The position takes each index of a reply. An offset resumes without repeats unless the reply ended there.
+// The successor is not read while the ids rise.
 func TestInsertionBeforeThePositionOfAnUnorderedSourceRepeatsMarkedRows(t *testing.T) {
+	checkInsertionBeforePosition(t, false)
+}
+
+func TestInsertionBeforeThePositionOfAnOrderlessSourceMarksNoRow(t *testing.T) {
+	checkInsertionBeforePosition(t, true)
+}
+
+// checkInsertionBeforePosition gives the position each index of a reply. Rows repeat only if the successor is unknown.
+func checkInsertionBeforePosition(t *testing.T, scramblesIDs bool) {
 	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
 		runOnFakeClock(t, fmt.Sprintf("cursor type %d", cursorType), func(t *testing.T) {
 			hasMarkedRepeats := false
-			for consumedCount := 101; consumedCount < 112; consumedCount++ {
+			for consumedCount := 101; consumedCount < 123; consumedCount++ {
 				sources := newOrderlessSources(1, 200, cursorType)
 				node, changed := newTestEngine(t, sources), sources[0]
-				changed.hidesOffsets = true
+				changed.hidesOffsets, changed.scramblesIDs = true, scramblesIDs
 				bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
 				changed.update(func() {
 					changed.rows = slices.Insert(changed.rows, consumedCount-2, testRow{key: changed.rows[consumedCount-3].key + 2})
@@ -105,9 +114,10 @@ func TestInsertionBeforeThePositionOfAnUnorderedSourceRepeatsMarkedRows(t *testi
 				require.NoError(t, err)
 				requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
 				marked := selectRows(rows, isMarked)
+				require.False(t, scramblesIDs && len(marked) > 0, "%d marked rows after %d consumed ones", len(marked), consumedCount)
 				hasMarkedRepeats = hasMarkedRepeats || slices.Contains(marked, names[consumedCount-2]) && slices.Contains(marked, names[consumedCount-1])
 			}
-			require.True(t, hasMarkedRepeats)
+			require.Equal(t, !scramblesIDs, hasMarkedRepeats)
 		})
 	}
 }
@@ -156,18 +166,21 @@ func TestRowsThatMoveInSeveralBlocksHideNone(t *testing.T) {
 // With an unknown successor, this move gives the replies of TestInsertionThreeRowsBeforeAnUnorderedPositionRepeatsNone.
 func TestRowsThatMovePastOneUnknownRowHideNone(t *testing.T) {
 	requireNoRowIsPassed(t, newOrderlessSources(2, 400, source.CursorOffset), 301, 1, 1)
-	t.Run("3 rows", func(t *testing.T) {
-		knownbug.Run(t, "expected: 1", func(t *testing.T) {
-			requireNoRowIsPassed(t, newOrderlessSources(2, 400, source.CursorOffset), 301, 3, 1)
-		})
-	})
+	requireNoRowIsPassed(t, newOrderlessSources(2, 400, source.CursorOffset), 301, 3, 1)
 }
 
-// The successor is unknown, and the cursor leads into the moved rows, as it does after an insertion at the start of the source.
+// A reply has ended with the anchor, and the cursor leads into the moved rows, as it does after an insertion at the start of the source.
 func TestRowsThatMoveAcrossAHiddenOffsetHideNone(t *testing.T) {
+	sources := newOrderlessSources(2, 400, source.CursorOpaque)
+	sources[0].hidesOffsets = true
+	requireNoRowIsPassed(t, sources, 301, 90, 20)
+}
+
+// The ids have risen so far, so the row after the last reply was not read.
+func TestRowsOfASourceWithRisingIDsThatMoveAcrossAHiddenOffsetHideNone(t *testing.T) {
 	knownbug.Run(t, "expected: 1", func(t *testing.T) {
 		sources := newOrderlessSources(2, 400, source.CursorOpaque)
-		sources[0].hidesOffsets = true
+		sources[0].hidesOffsets, sources[0].scramblesIDs = true, false
 		requireNoRowIsPassed(t, sources, 301, 90, 20)
 	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // runRandomCases runs check on a fake clock for the seeds of the flags, whose count is divided by divisor, and for
@@ -111,12 +110,8 @@ func TestChangesAroundThePosition(t *testing.T) {
 }
 
 func TestShuffleAroundAnUnorderedPosition(t *testing.T) {
-	for seed, failure := range map[uint64]string{800921: "repeats without a mark", 904301: "was lost"} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			knownbug.Run(t, failure, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { checkChangesAroundThePosition(t, newRandom(seed), true) })
-			})
-		})
+	for _, seed := range []uint64{800921, 904301} {
+		runOnFakeClock(t, fmt.Sprint(seed), func(t *testing.T) { checkChangesAroundThePosition(t, newRandom(seed), true) })
 	}
 }
 
@@ -157,7 +152,7 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 	f.requireUnchangedRows(t, delivered)
 }
 
-// allowUnorderedFaults excuses what TestShuffleAroundAnUnorderedPosition shows, unless isStrict.
+// allowUnorderedFaults excuses what TestShuffleThatKeepsTheSuccessorHidesNoRow shows, unless isStrict.
 func (s *modelSource) allowUnorderedFaults(delivered *deliveries, isStrict bool) {
 	if isStrict {
 		return

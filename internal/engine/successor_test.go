@@ -126,11 +126,10 @@ func TestChangeThatRepeatsNoPredecessorMarksFewRows(t *testing.T) {
 }
 
 func TestChangeThatRepeatsPredecessorsMarksFewRows(t *testing.T) {
-	for name, changes := range map[string][]anchorChange{"deletion": {deleteConsumedRows(2)}, "insertions": {insertBeforeAnchor, insertBeforeAnchor}} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { checkFewRowsAreMarked(t, changes...) })
-		})
-	}
+	checkFewRowsAreMarked(t, insertBeforeAnchor, insertBeforeAnchor)
+	t.Run("deletion", func(t *testing.T) {
+		knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { checkFewRowsAreMarked(t, deleteConsumedRows(2)) })
+	})
 }
 
 type anchorChange func(rows []testRow, anchorIndex int) []testRow

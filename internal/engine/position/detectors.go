@@ -43,6 +43,14 @@ func (d *Detectors) AddRank(tieCount int64, hash uint64) (isRepeat bool) {
 	return isRepeat
 }
 
+// SetSuccessor records that the row with hash follows tieCount consumed ones.
+func (d *Detectors) SetSuccessor(tieCount int64, hash uint64) {
+	d.Successor = uint16(hash)
+	if tieCount >= minWideSuccessorTies {
+		d.SuccessorHighBits = uint16(hash >> neighborWidth)
+	}
+}
+
 // CountRowsBeforeAnyRepeat returns how many leading ties are certainly distinct, given that AddRank raised no alarm in
 // the first tieCount. A cycle that began in the first quarter of the current epoch's start would have fitted twice into
 // the previous epoch.

@@ -203,6 +203,9 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	if err := s.markIrreversibleTail(ctx, batch); err != nil {
 		return nil, err
 	}
+	if err := head.learnSuccessor(ctx, batch, head.needed); err != nil {
+		return nil, err
+	}
 	head.batches = head.batches[1:]
 	s.joinBatch(head, batch, endsRange)
 	s.splitter.addBatch(s, batch, endsRange, s.CountMissingRows(demand))

@@ -122,6 +122,11 @@ func (r *reader) restoreWindow(ctx context.Context) error {
 func (r *reader) getSegment(rowCount int) verify.Segment {
 	segment := verify.Segment{Rows: r.window.Slice(0, rowCount), RepeatedCount: r.window.countMissingOffsets()}
 	segment.HasLedBack = r.hasLedBack && !r.stream.IsAddressable()
+	for _, checkpoint := range r.window.checkpoints.List {
+		if checkpoint.Limit > 0 && checkpoint.Offset > 0 {
+			segment.ReplyStarts = append(segment.ReplyStarts, int(checkpoint.Offset))
+		}
+	}
 	segment.ExpectedCut = r.position.Hint.Skip - segment.RepeatedCount
 	switch {
 	case !r.position.Hint.Cursor.Valid:

@@ -6,6 +6,7 @@
 package unordered
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
@@ -26,6 +27,8 @@ const (
 	minAttachedRows = 2
 	// runLength is the number of fingerprints that identify consumed rows at any distance.
 	runLength = 12
+	// maxShuffledRows is the distance within which rows are assumed to have changed their order together.
+	maxShuffledRows = 2 * runLength
 	// DoubtfulRows is the number of rows at the end of such a run that are delivered again. A new row has the fingerprint of a
 	// deleted one 1 time in 16.
 	DoubtfulRows = 5
@@ -83,6 +86,9 @@ func (l *locator) locate() verify.Result {
 	}
 	switch {
 	case l.ExpectedCut > 0 && l.ExpectedCut <= rowCount && l.isUnmoved(int(l.ExpectedCut)):
+		if l.needsEarlierRows(int(l.ExpectedCut)) {
+			return verify.Result{Outcome: verify.Missed}
+		}
 		l.markAfterEditedAnchor()
 		return l.accept(int(l.ExpectedCut))
 	case !current.Replay.IsActive && l.ExpectedCut > rowCount && !l.IsLast:
@@ -133,6 +139,9 @@ func (l *locator) isUnmoved(cut int) bool {
 	if l.current.Anchor.FindID(l.Hashes[cut-1:cut]) < 0 {
 		return false
 	}
+	if cut > 1 && l.hasOtherSuccessor(cut) && l.findPassedPredecessor(cut) >= 0 { // Equal fingerprints would hide their exchange.
+		return false
+	}
 	var balance [1 << position.FingerprintWidth]int
 	expected := l.current.Detectors.History.Truncate(cut)
 	for index, fingerprint := range []byte(position.NewHistory(l.Hashes[cut-len(expected) : cut])) {
@@ -157,15 +166,33 @@ func (l *locator) accept(cut int) verify.Result {
 	if cut > 1 {
 		current.Detectors.Predecessor = uint16(l.Hashes[cut-2])
 	}
+	if l.hasOtherSuccessor(cut) || current.Replay.IsActive && cut == l.CountRows() { // The next read must not start another replay.
+		current.Detectors.Successor, current.Detectors.SuccessorHighBits = 0, 0
+	}
 	history := &current.Detectors.History
 	if read := position.History("").AddRows(l.Hashes[:cut], len(*history)); !haveSameEnd(*history, read) {
-		*history = read // Rows before the anchor were inserted or deleted.
+		// Rows before the anchor were inserted or deleted.
+		if start := l.findUnprovenJoin(cut); start > 0 {
+			read = (*history)[:max(len(*history)-(cut-start), 0)].AddRows(l.Hashes[start:cut], len(*history))
+		}
+		*history = read
 	}
 	result := verify.NewFound(cut)
 	if int64(cut) != l.ExpectedCut {
 		result.FirstEvidence = max(cut-1-minNeighborCount, 0)
 	}
 	return result
+}
+
+// findUnprovenJoin returns the start of the last reply before cut that follows rows which the history lacks, or 0. The source may
+// have shifted between the two replies, so that those rows are unread.
+func (l *locator) findUnprovenJoin(cut int) int {
+	for _, start := range slices.Backward(l.ReplyStarts) {
+		if start < cut && !l.current.Detectors.History.Contains(position.NewHistory(l.Hashes[max(start-neighborCount, 0):start])) {
+			return start
+		}
+	}
+	return 0
 }
 
 // haveSameEnd reports whether the shorter history ends the longer one.
@@ -233,8 +260,7 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	case followingCount < neighborCount && !l.IsLast && (!isAttached || followingCount == 0):
 		return l.newNeedsRows(cut), true
 	case shift < 0 && !l.precedesConsumedRows(cut):
-		l.markSwappedRows(cut, shift, attachedCount)
-		return l.accept(cut), true
+		return l.locateByEarlierAnchor(index, attachedCount), true
 	case shift <= 0:
 	case shift <= neighborCount && (l.precedesSuccessor(cut) || attachedCount >= maxAttachedRows):
 		return l.accept(cut), true
@@ -252,13 +278,34 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 	return verify.Result{}, false
 }
 
+// locateByEarlierAnchor accepts an anchor at index, before its expected one, unless it may have been shuffled with its neighbors.
+func (l *locator) locateByEarlierAnchor(index, attachedCount int) verify.Result {
+	cut := index + 1
+	if l.needsEarlierRows(cut) {
+		return verify.Result{Outcome: verify.Missed}
+	}
+	hasKnownRun, hasOnlyDeletions := l.compareRowsBefore(index)
+	isDetached := attachedCount < min(index, len(l.predecessors), runLength) && !hasOnlyDeletions
+	if isDetached && (l.hasOtherSuccessor(cut) || hasKnownRun && !l.precedesSuccessor(cut)) {
+		if result, isDecided := l.moveBackToSuccessor(index, maxShuffledRows); isDecided {
+			return result
+		}
+		return verify.Result{Outcome: verify.Missed}
+	}
+	l.markSwappedRows(cut, int64(cut)-l.ExpectedCut, attachedCount)
+	return l.accept(cut)
+}
+
 // locateBeforeMovedAnchor is the last resort for an anchor at index, which is not before its expected one. It and its attached
 // rows have passed at most as many rows as they have moved, or follow as many new ones. The rows before them were not recognized,
 // so they may have moved too.
 func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
 	cut := l.ExpectedCut - 1 - int64(l.countAttachedRows(index)+runLength)
-	if l.Start == verify.StartOfRange && cut > -runLength {
-		cut = max(cut, 1)
+	if l.Start == verify.StartOfRange && cut > -runLength && cut <= 0 {
+		if l.current.Replay.IsActive && index > 0 && uint16(l.Hashes[0]) != l.current.Detectors.FirstRow && !l.continuesIDTrend(1) {
+			return l.moveBackToStart()
+		}
+		cut = 1
 	}
 	if cut <= 0 || !l.current.Replay.IsActive {
 		return verify.Result{Outcome: verify.Missed}
@@ -269,17 +316,31 @@ func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
 
 // markSwappedRows marks the rows from cut on that may have preceded the anchor until it moved back by shift.
 func (l *locator) markSwappedRows(cut int, shift int64, attachedCount int) {
-	if attachedCount >= min(neighborCount-1, cut-1) && cut > 1 {
+	if attachedCount >= min(neighborCount-1, cut-1) && cut > 1 && !l.hasOtherSuccessor(cut) {
 		return
 	}
-	l.current.Detectors.Extreme = 0 // Such a row is no cycle.
-	count := int(min(-shift, neighborCount))
+	l.current.Detectors.Extreme = 0                        // Such a row is no cycle.
+	if index := l.findPassedPredecessor(cut); index >= 0 { // Other consumed rows may have moved with it.
+		l.current.Repeats.RowCount = max(l.current.Repeats.RowCount, int64(index+1)+min(-shift-1, 1)*maxShuffledRows)
+	}
+	count := neighborCount
+	if !l.hasOtherSuccessor(cut) {
+		count = int(min(-shift, neighborCount))
+	}
 	lastPredecessors := string(position.History(l.predecessors).Truncate(count))
 	for offset, fingerprint := range []byte(l.read[cut:min(cut+count, len(l.read))]) {
 		if strings.IndexByte(lastPredecessors, fingerprint) >= 0 {
 			l.current.Repeats.RowCount = max(l.current.Repeats.RowCount, int64(offset+1))
 		}
 	}
+}
+
+// findPassedPredecessor returns the distance from cut to a later row that may be the predecessor of the anchor, or -1.
+func (l *locator) findPassedPredecessor(cut int) int {
+	predecessor := l.current.Detectors.Predecessor
+	return slices.IndexFunc(l.Hashes[cut:min(cut+maxShuffledRows, l.CountRows())], func(hash uint64) bool {
+		return predecessor != 0 && uint16(hash) == predecessor
+	})
 }
 
 // precedesConsumedRows reports whether rows of the history follow cut.

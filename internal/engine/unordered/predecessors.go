@@ -82,6 +82,21 @@ func (l *locator) continuesIDTrend(cut int) bool {
 	return trends != 0
 }
 
+// compareRowsBefore reports whether a run of the history ends shortly before index, and whether deletions explain the rows between.
+func (l *locator) compareRowsBefore(index int) (hasKnownRun, hasOnlyDeletions bool) {
+	for end := index; end >= max(runLength, index-maxShuffledRows); end-- {
+		_, remaining, isKnown := strings.Cut(l.predecessors, l.read[end-runLength:end])
+		if !isKnown {
+			continue
+		}
+		for ; end < index && isKnown; end++ {
+			_, remaining, isKnown = strings.Cut(remaining, l.read[end:end+1])
+		}
+		return true, isKnown
+	}
+	return false, false
+}
+
 // findLastRun returns the end of the run of rows that comes closest to the anchor in the history, and the number of consumed rows
 // that followed that run.
 func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {

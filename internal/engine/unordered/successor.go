@@ -1,12 +1,33 @@
 package unordered
 
 import (
+	"strings"
+
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
 )
 
 // Consumed rows that move forward together look like rows after an insertion. But they leave behind the successor, the first
 // unread row.
+
+// NeedsSuccessor reports whether the row after batch is unknown, and no order of the ids or times makes a move of its rows unlikely.
+func NeedsSuccessor(batch *position.Batch) bool {
+	last := batch.CountRows() - 1
+	hasTimeTrend := batch.End.BrokenTrends&position.TimeTrends != position.TimeTrends
+	hasTimeOrder := hasTimeTrend && last > 0 && batch.Keys != nil && batch.Keys[last] != batch.Keys[last-1]
+	return last >= 0 && batch.End.Detectors.Successor == 0 && !batch.End.HasIDTrend() && !hasTimeOrder
+}
+
+// LearnSuccessor records the row at cut of one reply as the successor of current, unless a shift or a loop may have put a consumed row there.
+func LearnSuccessor(current *position.Position, hashes []uint64, cut int) {
+	switch {
+	case cut >= len(hashes):
+	case cut > 0 && current.Anchor.FindID(hashes[cut-1:cut]) < 0:
+	case cut == 0 && (current.Anchor.FindID(hashes) >= 0 || current.Detectors.History.Contains(position.NewHistory(hashes))):
+	default:
+		current.Detectors.SetSuccessor(current.TieCount, hashes[cut])
+	}
+}
 
 // findSuccessor returns the index of the first of hashes that may be the successor of current, or -1. More than maxShift rows before
 // expectedCut, 16 bits often match by chance, so it takes 32.
@@ -63,19 +84,53 @@ func (l *locator) locateBySuccessor(anchorIndex int) (_ verify.Result, isDecided
 	return verify.Result{Outcome: verify.Missed}, replay.HasPassedSuccessor || index < anchorIndex && !hasSeenEarlierRows && !l.HasLedBack
 }
 
-// moveBackToSuccessor moves the position before the row at index, unless the row before that is unknown. It marks
+// hasOtherSuccessor reports whether the row at cut is known not to be the one that followed the anchor.
+func (l *locator) hasOtherSuccessor(cut int) bool {
+	return l.current.Detectors.Successor != 0 && !l.precedesSuccessor(cut) && (cut < l.CountRows() || l.IsLast)
+}
+
+// needsEarlierRows reports whether the anchor before cut has lost its successor, which may then precede the segment.
+func (l *locator) needsEarlierRows(cut int) bool {
+	hasEarlierRows := cut > runLength || l.Start == verify.StartOfRange || l.current.Replay.IsWhole
+	return !hasEarlierRows && l.hasOtherSuccessor(cut)
+}
+
+// findConsumedEnd returns a cut that precedes the successor at index and the unread rows that may have passed it, or 0 if the segment
+// starts too late for that.
+func (l *locator) findConsumedEnd(index int) int {
+	if index == 0 || l.countAttachedRows(index) >= runLength {
+		return index
+	}
+	for end := index; end >= runLength && end > index-maxShift; end-- {
+		if strings.Contains(l.predecessors, l.read[end-runLength:end]) {
+			return end - DoubtfulRows
+		}
+	}
+	if l.current.Replay.IsWhole && l.Start != verify.StartOfRange { // No replay starts earlier.
+		return max(index-maxShuffledRows, 1)
+	}
+	return max(index-maxShuffledRows, 0)
+}
+
+// moveBackToSuccessor moves the position before the row at index, unless the rows before that are unknown. It marks
 // extraMarkedRows beyond the rows up to the expected index of the anchor.
 func (l *locator) moveBackToSuccessor(index int, extraMarkedRows int64) (_ verify.Result, isDecided bool) {
-	current, lostCount := l.current, max(l.ExpectedCut-int64(index), 1)
+	current, cut := l.current, l.findConsumedEnd(index)
+	lostCount := max(l.ExpectedCut-int64(cut), 1)
 	switch {
-	case index > 0:
-		result := l.moveBack(index, int(lostCount), lostCount-1+extraMarkedRows)
+	case cut > 0:
+		result := l.moveBack(cut, int(lostCount), lostCount-1+extraMarkedRows)
 		markUnlessOrdered(current)
 		return result, true
 	case l.Start != verify.StartOfRange:
 		return verify.Result{}, false
 	}
-	*current = Restart(current)
-	current.Repeats.RowCount = position.MaxCount
-	return verify.NewFound(0), true
+	return l.moveBackToStart(), true
+}
+
+// moveBackToStart moves the position before the first row of the stream, which starts the segment, and marks all rows.
+func (l *locator) moveBackToStart() verify.Result {
+	*l.current = Restart(l.current)
+	l.current.Repeats.RowCount = position.MaxCount
+	return verify.NewFound(0)
 }

@@ -40,6 +40,8 @@ type Segment struct {
 	ExpectedCut int64
 	// RepeatedCount is the number of rows that two replies held. ExpectedCut counts them twice, as the source's offsets do.
 	RepeatedCount int64
+	// ReplyStarts holds the index of the first row of each reply, in ascending order.
+	ReplyStarts []int
 	// HasLedBack is true if an opaque cursor has given rows again, which explains a cut other than ExpectedCut.
 	HasLedBack bool
 	// MarkedHashes belong to the rows that a gateway has sent with MayRepeat, after it moved its own position back.

@@ -37,7 +37,7 @@ const (
 	// Up to maxSeparateClauses in all, the words that common terms cover get more selective clauses of their own.
 	maxSeparateClauses = 700
 	// These bound the scans of the term dictionary for first fragments, and for those and splitEvidence.joinedRegexp together.
-	maxStartScans, maxFragmentScans = 26, 32
+	maxStartScans, maxFragmentScans = 6, 12
 )
 
 // fragmentRegexps finds a word that may be split. A text with the word has a term that matches joined, or a term for each of covering.
@@ -167,6 +167,7 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 	})
 	chunkSize := 1 + (b.lenientWordCount*letterCount-1)/targetFragmentClauses
 	var heads []string
+	needsStartScan := map[string]bool{}
 	clausesByHead, startsByHead := map[string][]object{}, map[string][]string{}
 	for maxCount := maxSeparateClauses * len(words) / b.lenientWordCount; len(words) > 0; words = words[1:] {
 		clause, clauseCount := b.buildSeparateClause(path, words[0], letterCount)
@@ -174,6 +175,7 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 			break
 		}
 		head := words[0].head
+		needsStartScan[head] = needsStartScan[head] || words[0].rareLetterCount < minCoveredLetters
 		if clausesByHead[head] == nil {
 			heads = append(heads, head)
 		}
@@ -183,7 +185,7 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 	for _, head := range heads {
 		required := []object{buildOr(clausesByHead[head]...)}
 		start := formatAlternation(append(startsByHead[head], joinedStartRegexp+head))
-		if head != "" && b.fragmentScanCount < maxStartScans && len(start) <= maxRegexpLength {
+		if head != "" && needsStartScan[head] && b.fragmentScanCount < maxStartScans && len(start) <= maxRegexpLength {
 			b.fragmentScanCount++
 			regexpCount++
 			required = append(required, buildRegexpClauses(path, start)...)

@@ -6,4 +6,4 @@ Found by running the browser tests on two starved cores and with `RANDOM_DELAY_M
 | --- | --- |
 | A test aborted a request before the route that was to hold it had seen it. The route then held the next request. | `holdRequest` reports the interception, and the test waits for it. |
 | Chromium's limit on history updates ended between two moves, which gave one more history entry. | The test ignores the updates itself. Another test keeps the real limit, and waits for the last address. |
-| A test checked that a row is in view before the total had arrived, which moves the rows in a narrow window. | It waits for the total first. |
+| A test checked that a row is in view before the total and the Export button had appeared, which move the rows in a narrow window. | It waits for both first. |

@@ -117,7 +117,8 @@ test("an open row survives a reload, and Back in a narrow window only closes it"
   const title = await user.detail.getByRole("heading").textContent();
   await user.page.reload();
   assert.equal(await user.detail.getByRole("heading").textContent(), title);
-  // The total and the Export button wait for the bookmark's explanation, and move the rows in this window.
+  // The total and the Export button wait for their own responses, and move the rows in this window.
+  await user.page.locator("#open-export:not([hidden])").waitFor({ state: "attached" });
   await user.waitForText("At least 50 rows");
   await user.page.goBack();
   await user.detail.waitFor({ state: "hidden" });

@@ -190,3 +190,20 @@ func TestLargeRowShowsProgressWhileItArrives(t *testing.T) {
 	require.Len(t, rows, 1)
 	assert.Less(t, slices.Max(monitor.byteCounts), rowBytes)
 }
+
+func TestRequestThatWaitsForATableRewriteKeepsItsRows(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t, "-c", "default_transaction_isolation=serializable")}
+	f.Execute(t, "CREATE TABLE notes AS SELECT generate_series(1, 3) AS id")
+	connector := f.newSubject(t, "table: notes\nid_column: id").OpenConnector(t)
+	require.Len(t, conformance.ReadRows(t, connector, source.PageRequest{}), 3)
+	migration := f.Connect(t, "postgres")
+	_, err := migration.Exec(t.Context(), "BEGIN; ALTER TABLE notes ADD COLUMN weight float8 DEFAULT random()")
+	require.NoError(t, err)
+	commitErr := make(chan error, 1)
+	go func() {
+		_, err := migration.Exec(t.Context(), "DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.01); END LOOP; END'; COMMIT")
+		commitErr <- err
+	}()
+	assert.Len(t, conformance.ReadRows(t, connector, source.PageRequest{}), 3)
+	require.NoError(t, <-commitErr)
+}

@@ -127,6 +127,9 @@ func (s *session) Close() {
 // unnamed, so each is planned for its parameters. After an error the session must be closed.
 func (s *session) execute(ctx context.Context, readRow func(values [][]byte) error, statements ...statement) error {
 	var batch pgconn.Batch
+	// At a higher level, the snapshot would precede the wait for the table's lock, and a table that is rewritten meanwhile would be empty.
+	// The setting ends with the transaction.
+	batch.ExecParams("SET transaction_isolation = 'read committed'", nil, nil, nil, nil)
 	// Only the given statements return columns.
 	batch.ExecParams(configureTransaction, [][]byte{
 		strconv.AppendInt(nil, s.connector.timeout.Milliseconds(), 10),

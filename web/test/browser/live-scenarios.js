@@ -157,6 +157,7 @@ export function defineLiveTests(label, openPage, createSource) {
     );
     await user.submitRequest({ sources: [source.name], order: "oldest" });
     await prefetch;
+    await user.waitUntilPrefetched();
     await source.deleteOldestRows(60);
     await user.movePages(1);
     const actualTexts = await user.rows.allTextContents();

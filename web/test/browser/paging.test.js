@@ -48,6 +48,7 @@ test("pages that were read during an outage are marked as changed when other tok
   const { rows } = await demo.fetchRows(request, 300);
   const user = await openBookmark(context, request, 100);
   await user.waitForText("Rows 101 to 150");
+  await user.waitUntilPrefetched();
   await demo.startOutage(context, "tickets");
   await user.page.clock.setFixedTime(Date.now() + 3_600_000);
   await user.clickButton("Next page");

@@ -176,7 +176,10 @@ class RandomReview {
   async performStep(step) {
     const url = this.user.page.url();
     this.responseRowLimit = this.drawItem([50, 50, 49, 31, 13]);
-    if (step === "outage" || step === "recovery") await this.setOutage(step === "outage");
+    if (step === "outage" || step === "recovery") {
+      await this.user.waitUntilPrefetched();
+      await this.setOutage(step === "outage");
+    }
     if (step === "recount") await this.recount();
     if (step === "next" || step === "previous") await this.user.movePages(step === "next" ? 1 : -1);
     if (step === "reload") await this.user.page.reload();

@@ -15,6 +15,25 @@ export function launchBrowser(launchOptions) {
   return chromium.launch({ executablePath: getProgramPath("CHROMIUM"), ...launchOptions });
 }
 
+/** Runs in the page. It keeps the searches whose response the page has yet to read in window.pendingSearches. */
+function trackPendingSearches() {
+  const { fetch } = window;
+  const pendingSearches = new Set();
+  Reflect.set(window, "pendingSearches", pendingSearches);
+  window.fetch = async (path, options) => {
+    const request = fetch(path, options);
+    if (!String(path).startsWith("/v1/search")) return request;
+    const removeRequest = () => pendingSearches.delete(request);
+    pendingSearches.add(request);
+    request.catch(removeRequest);
+    const response = await request;
+    for (const name of /** @type {const} */ (["text", "json"])) {
+      response[name] = () => Response.prototype[name].call(response).finally(removeRequest);
+    }
+    return response;
+  };
+}
+
 /**
  * Starts a demo and a browser for the tests of one file.
  * @param {object} [federation]
@@ -46,6 +65,7 @@ export function setUpBrowser(getDefaultUrl, launchOptions) {
     const viewport = { width: 1360, height: 800 };
     const profile = await browser.newContext({ viewport, permissions: ["clipboard-read", "clipboard-write"] });
     if (RANDOM_DELAY_MILLISECONDS > 0) await profile.addInitScript(injectRandomDelays, RANDOM_DELAY_MILLISECONDS);
+    await profile.addInitScript(trackPendingSearches);
     const page = await profile.newPage();
     page.setDefaultTimeout(TIMEOUT_MILLISECONDS);
     /** @type {string[]} */
@@ -128,6 +148,12 @@ export class SearchPage {
   /** Waits until the current page has no request in flight and no pending move. */
   waitUntilLoaded() {
     return this.page.locator("body:not(.loading)").waitFor();
+  }
+
+  /** Waits until the page has read its prefetch too. Next does not repeat a request that is still in flight. */
+  async waitUntilPrefetched() {
+    await this.waitUntilLoaded();
+    await this.page.waitForFunction(() => Reflect.get(window, "pendingSearches").size === 0);
   }
 
   /** Waits until neither a count nor the check for arrivals that follows it is running. */

@@ -38,6 +38,11 @@ func (c *connector) checkCursorEnd(ctx context.Context, request source.PageReque
 		c.endChecks.addLink(hashListCursor(request, read.next), sentText)
 		return nil
 	}
+	return c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.probeCursorEnd(ctx, request, sentText, read, isSourceStart) })
+}
+
+// probeCursorEnd sends the requests of checkCursorEnd.
+func (c *connector) probeCursorEnd(ctx context.Context, request source.PageRequest, sentText string, read *page, isSourceStart bool) error {
 	cursorHash := hashListCursor(request, sentText)
 	needsPass := func(id string) bool {
 		return id != "" && !slices.Contains(c.listIDs(read), id) && !c.endChecks.hasRow(cursorHash, id)
@@ -110,9 +115,7 @@ func (c *connector) checkLastRowIsListed(ctx context.Context, request source.Pag
 		isRateLimited = true
 	}
 	if isRateLimited {
-		if request.IsUnverified != nil {
-			*request.IsUnverified = true
-		}
+		reportUnverified(request)
 		return nil
 	}
 	if rowCount < 0 && err == nil {

@@ -151,6 +151,14 @@ func (c *connector) checkLastPage(ctx context.Context, request source.PageReques
 	if last.endOffset < minResultCap || request.Order == source.OrderSource && !c.mayHideResultCap() {
 		return nil
 	}
+	if request.Order == source.OrderSource {
+		return c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.probeLastPage(ctx, request, last) })
+	}
+	return c.probeLastPage(ctx, request, last)
+}
+
+// probeLastPage sends the requests of checkLastPage.
+func (c *connector) probeLastPage(ctx context.Context, request source.PageRequest, last *page) error {
 	if request.Order == source.OrderSource { // A cap ends each order at the same offset.
 		request.Order = source.OrderOldest
 		sent := c.newCall(request)

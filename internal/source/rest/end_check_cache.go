@@ -28,10 +28,13 @@ type cursorLink struct {
 type checkOutcome string
 
 const (
-	outcomeNoResultCap   checkOutcome = "no result cap"
-	outcomeRateLimited   checkOutcome = "rate limited"
-	outcomeSampleTimeout checkOutcome = "sample timeout"
-	outcomeValidPushdown checkOutcome = "valid pushdown"
+	outcomeNoResultCap        checkOutcome = "no result cap"
+	outcomeProbeFailed        checkOutcome = "probe failed"
+	outcomeProbesUnavailable  checkOutcome = "probes unavailable"
+	outcomeSampleExceedsQuota checkOutcome = "sample exceeds quota"
+	outcomeRateLimited        checkOutcome = "rate limited"
+	outcomeSampleTimeout      checkOutcome = "sample timeout"
+	outcomeValidPushdown      checkOutcome = "valid pushdown"
 )
 
 // outcomeLifetimeSeconds is the least time for which an outcome is cached, and half of the greatest.

@@ -8,10 +8,12 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
 const (
@@ -39,11 +41,14 @@ func (c *connector) needsPushdownCheck(request source.PageRequest) bool {
 
 // readCheckedBatch is readBatch, but fails if the list of request lacks a result of sampleMatches.
 func (c *connector) readCheckedBatch(ctx context.Context, request source.PageRequest) (*batch, error) {
-	if !c.needsPushdownCheck(request) {
+	if !c.needsPushdownCheck(request) || c.endChecks.hasOutcome(request, outcomeSampleExceedsQuota, "") {
 		return c.readBatch(ctx, request)
 	}
 	missingIDs := c.sampleMatches(ctx, request)
 	first, err := c.readBatch(ctx, request)
+	if httpsource.HasCode(err, api.SourceRateLimited) { // Each retry would spend the quota on the sample again.
+		c.endChecks.addOutcome(request, outcomeSampleExceedsQuota, "")
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +60,11 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 	if len(missingIDs) == 0 || c.endChecks.hasOutcome(request, outcomeValidPushdown, missingKey) {
 		return first, nil
 	}
+	return first, c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.checkMatchesAreListed(ctx, request, missingIDs, missingKey) })
+}
+
+// checkMatchesAreListed fails if the list of request lacks one of missingIDs. missingKey identifies those in the cache.
+func (c *connector) checkMatchesAreListed(ctx context.Context, request source.PageRequest, missingIDs []string, missingKey string) error {
 	maxReplyCount := maxSecondPassReplyCount
 	if request.Order == source.OrderSource && slices.ContainsFunc(listPredicates(request.Filter), isTextPredicate) {
 		maxReplyCount = maxRankedReplyCount
@@ -62,13 +72,13 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 	// The rows must match before and after each of two passes, since one may be changing, or the list shifting.
 	for passCount, confirmedCount := 0, 0; confirmedCount < 2; passCount++ {
 		if len(missingIDs) == 0 || passCount == maxPushdownPassCount {
-			return first, nil
+			return nil
 		}
 		if rowCount, err := c.countRowsWithout(ctx, request, maxReplyCount, missingIDs...); rowCount < 0 {
 			if err == nil {
 				c.endChecks.addOutcome(request, outcomeValidPushdown, missingKey)
 			}
-			return first, ignoreRejection(err)
+			return ignoreRejection(err)
 		}
 		// After a failure, the rows that were not seen count as changed.
 		changedIDs, _ := c.listMissingIDs(ctx, c.newSampleCall(request), func(read *page) []string { return c.listMatchIDs(request, read) }, missingIDs...)
@@ -77,7 +87,7 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 			missingIDs, confirmedCount = removeIDs(missingIDs, changedIDs), 0
 		}
 	}
-	return nil, newInvalidReplyError("the API's filter omits a row that matches; remove pushdown from the fields %q", request.Filter.ListFields())
+	return newInvalidReplyError("the API's filter omits a row that matches; remove pushdown from the fields %q", request.Filter.ListFields())
 }
 
 // newSampleCall returns the call for one page with only the time bounds of request.

@@ -8,3 +8,5 @@
 - **Test:** `TestCapitalizedTermBeforeAFullNameIsRefused`
 - **Same cause:** With an address such as `legal@x.example`, only the meaning of the word tells `Kickback Dana Weiss` from `Kiran Dana Weiss`. That form is refused too,
   so such a name needs quotes or a field. Tests: `TestCapitalizedTermBeforeANameIsKept`, `TestCapitalizedWordThatTheAddressDoesNotExplainIsRefused`.
+- **Open:** `Kickback Dana <dana@x.example>` has the form of `Weiss Dana <dana@x.example>`, so the term is dropped. No fix was tried.
+  `TestCapitalizedTermBeforeANameOfOneWordIsKeptOrRefused` is expected to fail.

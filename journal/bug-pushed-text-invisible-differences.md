@@ -8,6 +8,7 @@
   so a stored token keeps its rows. Its tokens have format 5, because a node of format 4 ignores the trait and would skip the added rows.
 - **Cost:** PostgreSQL reads each text once more, and looks words up only with one more partial index. OpenSearch scans the term dictionary once more for each field, and returns more documents that do not match:
   for a list of 100 names, [a few percent of an index](bug-lenient-filters-read-most-rows.md). Only the zero-width space needs that.
+  `testTermLists` therefore allows hits for under 2% of its documents, and requires exactly the match only of a stored filter. The results are exact in both.
 - **Test:** `TestPushedTermsMatchLeniently` of both connectors, `TestPushedAndUnpushedTermsGiveTheSameRows`, `TestOnlyANewWalkFiltersLeniently`, `TestOnlyAWalkWithLenientFiltersHasFormat5`
 - **Same cause:** The engine rejected such a row even if the `inexact` filter of a REST API returned it. A new walk keeps it, with token format 5.
   Test: `TestLenientMatchThatTheAPIReturnsIsKept`.

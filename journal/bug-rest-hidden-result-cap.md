@@ -21,5 +21,5 @@ It must have both (`TestResultCapOfOneReplyIsRefusedInTheOrderSource`).
 ## Still open
 - Without a key or a second order, no fix exists. An API with 100 rows, and one with 170 that serves and counts only the first 100, answer every request of the description
   alike. `TestHiddenResultCapOfAnUnsortableSourceLosesNoRow` is expected to fail. The same holds for an API that answers wrong credentials with its public rows, unless the entry has
-  `request.credentials_check`.
+  `request.credentials_check` (`TestRevokedTokenWithoutACredentialsCheckLosesNoRow`).
 - A second pass stops after 10,000 rows, since it runs inside the last request of a walk. It misses a greater cap, and one beyond a rate limit.

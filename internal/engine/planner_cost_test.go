@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	simscenario "github.com/fedsearch/fedsearch/internal/sim/scenario"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // disableTextSearch returns settings for sources that leave every word to the engine.
@@ -73,6 +74,15 @@ func TestKnownMissesOfTheRequestBoundDoNotGrow(t *testing.T) {
 	for _, seed := range []uint64{218, 408, 409, 429} {
 		runOnFakeClock(t, fmt.Sprint(seed), func(t *testing.T) { measureBoundedWalks(t, seed, 1.75) })
 	}
+}
+
+func TestEveryWalkKeepsTheRequestBound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
+	}
+	knownbug.Run(t, "is not less than or equal to", func(t *testing.T) {
+		runOnFakeClock(t, "218", func(t *testing.T) { measureBoundedWalks(t, 218, 1.5) })
+	})
 }
 
 // measureBoundedWalks returns the costs of the popular searches of a federation. Each may take maxWalkRatio times its bound.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const caseCount = 100
@@ -251,4 +253,20 @@ func TestInterleaveKeepsItsOrderAfterAChangeOfPageSizeAtAGateway(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestInterleaveUnderAnEntryWithoutMarkerPageSizeKeepsItsOrder(t *testing.T) {
+	knownbug.Run(t, "the bookmark leads to other pages", func(t *testing.T) {
+		entry := strings.Replace(serveCases(t), "next: next", "next: next, variable_limit: true", 1)
+		startNode := func(maxPageSize string) *engine.Engine {
+			remote := startGateway(t, "source_timeout: 1m", strings.Replace(entry, "max_page_size: 20", "max_page_size: "+maxPageSize, 1))
+			earlierEntry := regexp.MustCompile(` +marker_page_size:.*\n`).ReplaceAllString(remote.entry, "")
+			return newEngine(t, earlierEntry, earlierEntry)
+		}
+		w := newWalk(startNode("20"), "owner:ann author:lee", api.OrderInterleave, 4)
+		expected := newWalk(w.node, "owner:ann author:lee", api.OrderInterleave, 4).readRows(t, 4*caseCount)
+		w.readRows(t, 4)
+		w.node = startNode("1000")
+		assert.Equal(t, expected, w.readRows(t, 4*caseCount), "the bookmark leads to other pages")
+	})
 }

@@ -171,7 +171,12 @@ func (f *restFederation) isOnUnverifiedPage(sourceName string, row restRow) bool
 	})
 }
 
-// requireConstantRows requires each constant match that belongs on no unverified page, and a mark on its repeats.
+// canHideRows reports whether the source has fixed pages or may be unordered. Only those can lose a row of an unverified page.
+func (r restTraits) canHideRows() bool {
+	return r.paging == "page" || r.paging == "cursor" && !r.hasVariableLimit || !r.isSeekable && !r.ordersTiesByID
+}
+
+// requireConstantRows requires each constant match, and a mark on its repeats unless it belongs on an unverified page.
 func (f *restFederation) requireConstantRows(t *testing.T) {
 	isDelivered, hasUnmarkedRepeat := map[string]bool{}, map[string]bool{}
 	for _, row := range f.rows {
@@ -182,9 +187,10 @@ func (f *restFederation) requireConstantRows(t *testing.T) {
 	for index, model := range f.models {
 		sourceName := string(rune('a' + index))
 		for _, row := range model.selectRows(nil) {
-			if name := fmt.Sprint(sourceName, "/", row.id); row.isMatch && !row.isVolatile && !f.isOnUnverifiedPage(sourceName, row) {
-				require.True(t, isDelivered[name], "lost: %s at second %d", name, row.second)
-				require.False(t, hasUnmarkedRepeat[name], "repeated without a mark: %s at second %d", name, row.second)
+			if name := fmt.Sprint(sourceName, "/", row.id); row.isMatch && !row.isVolatile {
+				isUnverified := f.isOnUnverifiedPage(sourceName, row)
+				require.True(t, isDelivered[name] || isUnverified && model.canHideRows(), "lost: %s at second %d", name, row.second)
+				require.False(t, hasUnmarkedRepeat[name] && !isUnverified, "repeated without a mark: %s at second %d", name, row.second)
 			}
 		}
 	}

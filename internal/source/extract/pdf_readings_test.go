@@ -147,7 +147,7 @@ func TestListsAWordWithAnUnmappedLigature(t *testing.T) {
 func TestListsAFontWithAWrongButPlausibleMapping(t *testing.T) {
 	knownbug.Run(t, `neither searched nor listed`, func(t *testing.T) {
 		result := readLigature(t, "<61> <0061> <62> <0062> <63> <0063> <69> <0069> <6b> <0074>", "(kickback) Tj")
-		assert.True(t, len(result.UnsearchableParts) > 0 || strings.Contains(listWords(result), joinWords("kickback")), "neither searched nor listed")
+		assertSearchedOrListed(t, result, "kickback")
 	})
 }
 
@@ -157,4 +157,24 @@ func TestDoesNotRepeatTheLinesOfUnspacedText(t *testing.T) {
 		FontEntries: "/G << /Subtype /Type0 /DescendantFonts [<< >>] /Encoding /UniGB-UCS2-H >>",
 	}.Build())
 	assert.Equal(t, Result{Texts: []Text{{"a", "北京市\n北京市\n北京市"}}}, result)
+}
+
+func assertSearchedOrListed(t *testing.T, result Result, phrase string) {
+	t.Helper()
+	assert.True(t, len(result.UnsearchableParts) > 0 || strings.Contains(listWords(result), joinWords(phrase)), "neither searched nor listed")
+}
+
+func TestJoinsACenteredColumnThatIsDrawnLineByLine(t *testing.T) {
+	knownbug.Run(t, `neither searched nor listed`, func(t *testing.T) {
+		result := readPage(t, `(the wire) Tj 200 0 Td (a secret fee) Tj -225 -12 Td (transfer was made) Tj 225 0 Td (went to him) Tj`)
+		assertSearchedOrListed(t, result, "wire transfer")
+	})
+}
+
+// The second cell starts where the first ends, and neither is clipped.
+func TestSeparatesTheWordsOfTouchingCells(t *testing.T) {
+	knownbug.Run(t, `neither searched nor listed`, func(t *testing.T) {
+		result := readPage(t, `(paid) Tj ET BT 118.9 700 Td (kickback) Tj`)
+		assertSearchedOrListed(t, result, "kickback")
+	})
 }

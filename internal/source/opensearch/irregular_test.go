@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -180,6 +181,10 @@ func TestExplanationOmitsAConditionThatIsNotPushed(t *testing.T) {
 	f := fixture{testserver.StartOpenSearch(t)}
 	f.createIndex(t, "stemmed", `"body": {"type": "text", "analyzer": "english"}`, `{"id": 1}`)
 	subject := f.newSubject(t, "index: stemmed\nid_field: id\nfields: {body: {type: text}}")
+	startTime := time.Now()
+	coldFilter := conformance.ExplainQuery(t, subject, "zebra").PushedFilter
+	assert.True(t, coldFilter == "" || time.Since(startTime) >= 2*time.Second, "the explanation has %q without having waited for the mappings", coldFilter)
+
 	opened := subject.OpenConnector(t)
 	conformance.CheckSearches(t, opened, map[string]string{"*": "1"})
 	subject.Open = func(*config.Source, source.Environment) (source.Connector, error) { return opened, nil }

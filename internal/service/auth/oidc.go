@@ -85,7 +85,6 @@ func NewOIDC(settings config.OIDC, provider *Provider, keys *token.KeyRing, sour
 	}
 	o.grantedGroups = slices.Sorted(maps.Keys(o.grants))
 	o.grantDigest = computeGrantDigest(o.grantedGroups)
-	provider.initialGrantDigest.CompareAndSwap(nil, new(o.grantDigest))
 	return o, nil
 }
 

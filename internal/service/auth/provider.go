@@ -101,8 +101,6 @@ type Provider struct {
 
 	// userByBearer holds verified bearer tokens, so a signature is checked once a node.
 	userByBearer *lru.Cache[bearerKey, *cachedUser]
-	// initialGrantDigest is the grantDigest of the first OIDC that used this Provider.
-	initialGrantDigest atomic.Pointer[[]byte]
 
 	keys       atomic.Pointer[keySet]
 	keyFetches singleflight.Group

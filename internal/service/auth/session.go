@@ -70,7 +70,7 @@ func (o *OIDC) authenticateSession(purpose, session, refusal string) (Identity, 
 		return Identity{}, api.NewProblem(api.CodeUnauthenticated, "%s", refusal)
 	}
 	if !o.hasAllGrantedGroups(&caller) {
-		return Identity{}, api.NewProblem(api.CodeUnauthenticated, "the groups in auth.grants have changed since the session began")
+		return Identity{}, api.NewProblem(api.CodeUnauthenticated, "the session is of an earlier release, or the groups in auth.grants have changed since it began")
 	}
 	if caller.GroupMask != nil {
 		for index, group := range o.grantedGroups {
@@ -90,8 +90,16 @@ func (o *OIDC) hasAllGrantedGroups(session *user) bool {
 	case session.GrantDigest != nil:
 		return slices.Equal(session.GrantDigest, o.grantDigest)
 	}
-	// Release 311a144 stored the granted groups without a digest, so the grants at the start of this process stand in for it.
-	return slices.Equal(*o.provider.initialGrantDigest.Load(), o.grantDigest) && len(o.grants.selectGroups(session.Groups)) == len(session.Groups)
+	// Release 311a144 stored the granted groups without a digest. No omitted group matters if they give every granted source.
+	canRead := o.buildIdentity(*session).CanRead
+	for _, grantedNames := range o.grants {
+		for name := range grantedNames {
+			if !canRead(name) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // buildIdentity applies the current grants to the groups of caller.

@@ -13,7 +13,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/service/auth/authtest"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // reloadGrants returns the authenticator that follows previous after a reload.
@@ -123,14 +122,11 @@ func TestUnmarkedSessionEndsWhenGrantedGroupsChange(t *testing.T) {
 }
 
 func TestUnmarkedSessionEndsWhenARestartAddsAGrantedGroup(t *testing.T) {
-	knownbug.Run(t, "the session lacks a source", func(t *testing.T) {
-		grants := map[string][]string{"legal": {"mail-de"}, "legal-fr": {"mail-fr"}, "support": {"tickets"}}
-		upgraded := restartWithGrants(t, newTestOIDC(t, authtest.StartProvider(t)), grants)
-		// The user is in legal-fr too, which had no grant at the sign-in.
-		if identity, problem := upgraded.Authenticate(newUnmarkedSessionRequest(upgraded, "legal", "support")); problem == nil {
-			assert.Equal(t, sourceNames, listReadableSources(identity), "the session lacks a source")
-		}
-	})
+	grants := map[string][]string{"legal": {"mail-de"}, "legal-fr": {"mail-fr"}, "support": {"tickets"}}
+	upgraded := restartWithGrants(t, newTestOIDC(t, authtest.StartProvider(t)), grants)
+	// The user is in legal-fr too, which had no grant at the sign-in.
+	_, problem := upgraded.Authenticate(newUnmarkedSessionRequest(upgraded, "legal", "support"))
+	assertProblem(t, problem, api.CodeUnauthenticated, "earlier release")
 }
 
 // By default, nginx answers 502 to a response whose header exceeds 4 KiB.

@@ -6,4 +6,13 @@
 - **Fix:** A waiting page suspends the download, which continues with `Range` and `If-Match`. No other download starts meanwhile.
 - **Cost:** Each request of the page waits an eighth of `source_timeout`. A download fails if its original is replaced while it is suspended.
 - **Test:** `TestResumableDownloadsShareOneSlotWithPages`, `TestResumerContinuesOnlyTheSameVersion`.
-- **Open:** A source without ranges. A second request would exceed the limit, and a transfer that restarts after each page may never end. A gateway offers no ranges either, which was not attempted; declare `limits` in its own file. `TestDownloadLeavesASlotForPagesOnANodeWithOneSlot` is marked as expected to fail.
+- **Without ranges,** as behind a gateway: A page that is about to time out suspends the download. That reads the original again and compares a hash
+  of what it has sent. It costs the repeated bytes, and fails if the source renders other bytes each time.
+  `TestDownloadLeavesASlotForPagesOnANodeWithOneSlot`, `TestDownloadWithoutRangesEndsBesideContinuousPages`, `TestShortDownloadWithoutRangesIsNotRestarted`.
+
+## What cannot hold
+
+Let a source without ranges need longer than `source_timeout` to send an original. Its last byte arrives only in a request that was in
+flight for that long. A page that arrives just after that request starts must be sent beside it, which exceeds `max_concurrency: 1`, or wait
+beyond its timeout, or cancel it. If pages always cancel it, a page in each such interval keeps the download from ever ending. The node keeps the
+limit and ends the download. `TestSlowDownloadWithoutRangesFailsNoPage` is marked as expected to fail.

@@ -1,8 +1,11 @@
 package fleet
 
 import (
+	"context"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -55,4 +58,32 @@ func TestOwnerClosesTheDownloadOfASilentNode(t *testing.T) {
 	nodes[0].listener.gate.Lock()
 	defer nodes[0].listener.gate.Unlock()
 	waitUntil(t, func() bool { return nodes[0].exchangeCount.Load() == 0 })
+}
+
+func TestDownloadOnAFormerOwnerGivesTheOnlySlotToPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startVirtualFleet(t, 3, oneSlot, testTimeout)
+		f.killNode(0)
+		successor := f.nodes[1]
+		content, err := policy.OpenContent(t.Context(), successor.source.policy, policy.Call{}, successor.source, streamingID)
+		require.NoError(t, err)
+		defer content.Body.Close()
+		f.startNode(0)
+		f.nodes[0].setHook(func(context.Context, int) error {
+			assert.Zero(t, successor.connector.downloadCount.Load(), "downloads beside the page")
+			return nil
+		})
+		// The download holds the votes at the first page, and a permit of the owner afterwards.
+		received := make([]byte, 3)
+		for index := range received {
+			time.Sleep(time.Minute)
+			require.NoError(t, f.nodes[2].fetchSmallPage(), "page %d", index)
+			_, err := io.ReadFull(content.Body, received[index:index+1])
+			require.NoError(t, err)
+		}
+		rest, err := io.ReadAll(content.Body)
+		require.NoError(t, err)
+		assert.Equal(t, testContent, append(received, rest...))
+		assert.EqualValues(t, len(received), f.nodes[0].connector.requestCount.Load())
+	})
 }

@@ -36,13 +36,15 @@ const (
 	oneSlot       = "limits: {max_concurrency: 1}"
 	panicOnOpenID = "panic on open"
 	panicOnReadID = "panic on read"
+	// streamingID names an original whose download holds a slot.
+	streamingID = "streaming"
 )
 
 var testContent = bytes.Repeat([]byte("0123456789"), chunkBytes/2)
 
 // fakeConnector serves request.Limit rows, of which every tenth holds the word zebra.
 type fakeConnector struct {
-	requestCount atomic.Int64
+	requestCount, downloadCount atomic.Int64
 	// isWarm is true while a whole pool is kept, and isMinimallyWarm while a minimal one is.
 	isWarm, isMinimallyWarm atomic.Bool
 	// beforeRow, if set, can delay or fail a request.
@@ -116,6 +118,9 @@ func (c *fakeConnector) OpenContent(ctx context.Context, id string) (*source.Con
 	switch id {
 	case panicOnOpenID:
 		panic("parser fault")
+	case streamingID:
+		c.downloadCount.Add(1)
+		return &source.Content{Body: countedBody{bytes.NewReader(testContent), &c.downloadCount}, ByteCount: -1, IsRequestInFlight: true}, nil
 	case panicOnReadID:
 		return &source.Content{Body: io.NopCloser(nil)}, nil
 	}
@@ -126,6 +131,17 @@ func (c *fakeConnector) OpenContent(ctx context.Context, id string) (*source.Con
 		writer.CloseWithError(err)
 	}()
 	return &source.Content{Body: reader, FileName: id + ".eml", ByteCount: -1}, nil
+}
+
+// countedBody decrements openCount when it is closed.
+type countedBody struct {
+	io.Reader
+	openCount *atomic.Int64
+}
+
+func (b countedBody) Close() error {
+	b.openCount.Add(-1)
+	return nil
 }
 
 // pausableListener records what its connections write, and holds their reads while gate is locked.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
@@ -74,11 +75,34 @@ func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, call polic
 			return nil, err
 		}
 		if time.Since(sendTime) < leaseDuration {
+			if call.Class == policy.ClassDownload && s.policy.GetDeclaredLimits().MaxConcurrency == 1 {
+				return s.watchSuspensionRequests(ctx, permit), nil
+			}
 			return permit.close, nil
 		}
 		sendTime = time.Now()
 		permit.call.Signal()
 	}
+}
+
+// watchSuspensionRequests suspends this node's download when the owner of its permit asks for that, or has ended.
+func (s *Source) watchSuspensionRequests(ctx context.Context, permit *hop) (release func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer permit.close()
+		for {
+			switch err := permit.receive(ctx); {
+			case ctx.Err() != nil:
+				return
+			case err == nil:
+				s.policy.SuspendDownload(string(permit.chunk) == strconv.FormatBool(true))
+			case !errors.Is(err, link.ErrSilent):
+				s.policy.SuspendDownload(false)
+				return
+			}
+		}
+	}()
+	return cancel
 }
 
 // servePermit holds a slot of the source's queue until the client closes its call or is silent. assumedRank is this node's index
@@ -106,10 +130,17 @@ func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call 
 	defer releaseShare()
 	ctx, cancel := exchange.WatchClient(ctx, s.getHoldDuration())
 	defer cancel()
+	var suspensionRequests <-chan bool
+	if call.Class == policy.ClassDownload {
+		suspensionRequests = s.policy.GetSuspensionRequests()
+	}
+	exchange.Send(nil, false)
 	for {
-		exchange.Send(nil, false)
 		select {
 		case <-exchange.Signals:
+			exchange.Send(nil, false)
+		case allowsRestart := <-suspensionRequests:
+			exchange.Send(strconv.AppendBool(nil, allowsRestart), false)
 		case <-ctx.Done():
 			return errDeclined
 		}

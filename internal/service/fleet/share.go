@@ -100,6 +100,9 @@ func (l *limitShare) serveVote(asked voteRequest, linkClosure <-chan struct{}) v
 			l.adjustVotes()
 		}
 	}
+	if asked.HoldDuration > 0 && l.activeCount > 0 {
+		l.source.policy.SuspendDownload(true)
+	}
 	defer l.updateShare()
 	reply := voteReply{IsGranted: l.ownVote.apply(asked, linkClosure, l.needsOwnVote, time.Now()), UsedSlotCount: l.activeCount}
 	if l.waitingCount > 0 || l.permits.IsRateSpent() {

@@ -29,10 +29,13 @@ func OpenContent(ctx context.Context, p *Policy, call Call, reader source.Record
 	call.Class = ClassDownload
 	open := func(ctx context.Context) (*source.Content, error) { return reader.OpenContent(ctx, id) }
 	content, err := p.executeDownload(ctx, call, open)
-	if err == nil && content.Resume != nil {
+	if err != nil {
+		return nil, err
+	}
+	if _, holdsSlot := content.Body.(*downloadBody); holdsSlot && p.limits.MaxConcurrency > 0 || content.Resume != nil {
 		content.Body = p.newResumableBody(ctx, call, content, open)
 	}
-	return content, err
+	return content, nil
 }
 
 func (p *Policy) executeDownload(ctx context.Context, call Call, open openFunc) (*source.Content, error) {

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -222,15 +223,94 @@ func TestDownloadWhoseRangeIsRefusedContinuesOnlyAfterTheSameBytes(t *testing.T)
 
 // The source offers no byte ranges.
 func TestDownloadLeavesASlotForPagesOnANodeWithOneSlot(t *testing.T) {
-	knownbug.Run(t, "more requests are waiting", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			p := newPolicy(config.Source{Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 200}}, 200)
-			content, err := OpenContent(t.Context(), p, Call{}, streamingReader{}, "1")
-			require.NoError(t, err)
-			defer content.Body.Close()
-			release, err := p.Acquire(t.Context(), Call{})
-			require.NoError(t, err)
-			release()
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 200}}, 200)
+		content, err := OpenContent(t.Context(), p, Call{}, streamingReader{}, "1")
+		require.NoError(t, err)
+		defer content.Body.Close()
+		release, err := p.Acquire(t.Context(), Call{})
+		require.NoError(t, err)
+		release()
+	})
+}
+
+// rangelessReader serves text only from its start, and takes byteDuration for each byte.
+type rangelessReader struct {
+	*rangeReader
+	byteDuration time.Duration
+}
+
+type delayedReader struct {
+	io.ReadCloser
+	byteDuration time.Duration
+	monitor      source.Monitor
+}
+
+func (r delayedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(r.byteDuration)
+	r.monitor.RecordProgress()
+	return r.ReadCloser.Read(buffer[:1])
+}
+
+func (r rangelessReader) OpenContent(ctx context.Context, _ string) (*source.Content, error) {
+	body, err := r.openRange(ctx, 0)
+	return &source.Content{Body: delayedReader{body, r.byteDuration, source.GetMonitor(ctx)}, ByteCount: -1, IsRequestInFlight: true}, err
+}
+
+func TestDownloadWithoutRangesEndsBesideContinuousPages(t *testing.T) {
+	assert.Zero(t, countPageFailuresBesideDownload(t, 0))
+	countPageFailuresBesideDownload(t, time.Second)
+}
+
+func TestSlowDownloadWithoutRangesFailsNoPage(t *testing.T) {
+	knownbug.Run(t, "failed pages", func(t *testing.T) { assert.Zero(t, countPageFailuresBesideDownload(t, time.Second), "failed pages") })
+}
+
+// countPageFailuresBesideDownload checks a download of which each byte takes a second: sourceDelay at the source, and the rest at the client.
+func countPageFailuresBesideDownload(t *testing.T, sourceDelay time.Duration) (failureCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 1}}, 1)
+		reader := rangelessReader{&rangeReader{t: t, text: strings.Repeat("abcdefghijklmnopqrstuvwxyz", 4)}, sourceDelay}
+		content, err := OpenContent(t.Context(), p, Call{}, reader, "1")
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Duration(len(reader.text))*time.Second)
+		var pages sync.WaitGroup
+		pages.Go(func() {
+			for sleep.For(ctx, roundTrip) == nil {
+				_, err := Execute(t.Context(), p, Call{}, func(ctx context.Context) (int, error) {
+					assert.Zero(t, reader.activeCount.Load(), "downloads in flight")
+					return 0, sleep.For(ctx, roundTrip)
+				})
+				if err != nil {
+					failureCount++
+				}
+			}
 		})
+		received, err := io.ReadAll(delayedReader{content.Body, time.Second - sourceDelay, source.GetMonitor(ctx)})
+		assert.NoError(t, errors.Join(err, ctx.Err(), content.Body.Close())) //nolint:testifylint // The pages must still end.
+		assert.Equal(t, reader.text, string(received))
+		cancel()
+		pages.Wait()
+	})
+	return failureCount
+}
+
+func TestShortDownloadWithoutRangesIsNotRestarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPolicy(config.Source{Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 1}}, 1)
+		reader := rangelessReader{&rangeReader{t: t, text: "abcd"}, testTimeout / 8}
+		content, err := OpenContent(t.Context(), p, Call{}, reader, "1")
+		require.NoError(t, err)
+		reader.text = "ABCD"
+		var pages sync.WaitGroup
+		defer pages.Wait()
+		defer content.Body.Close()
+		pages.Go(func() {
+			_, err := Execute(t.Context(), p, Call{}, func(context.Context) (int, error) { return 0, nil })
+			assert.NoError(t, err)
+		})
+		received, err := io.ReadAll(content.Body)
+		require.NoError(t, err)
+		assert.Equal(t, "abcd", string(received))
 	})
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	queueTimeoutFactor = 6
 	// downloadQueueTimeoutFactor is greater, because a download waits for the end of a whole transfer.
 	downloadQueueTimeoutFactor = 20
+	// restartTickCount is how many ticks before its timeout a waiter suspends a download without byte ranges.
+	restartTickCount = 3
 	// untilRelease is a delay that the end of a request ends, and time does not.
 	untilRelease = time.Duration(math.MaxInt64)
 )
@@ -58,8 +61,9 @@ type queue struct {
 	idleFactor float64
 	timeout    time.Duration
 	// suspendable is the download that may give up its slot, or nil. No download starts while suspendedCount is positive.
-	suspendable    *resumableBody
-	suspendedCount int
+	suspendable        *suspendableDownload
+	suspendedCount     int
+	suspensionRequests chan bool
 
 	quota                                             quota
 	window                                            window
@@ -101,7 +105,7 @@ type waiter struct {
 }
 
 func newQueue(limits config.Limits, environment source.Environment, queuedGauge prometheus.Gauge) *queue {
-	q := &queue{queuedGauge: queuedGauge, window: newWindow()}
+	q := &queue{queuedGauge: queuedGauge, window: newWindow(), suspensionRequests: make(chan bool)}
 	q.setLimits(limits, environment)
 	return q
 }
@@ -214,7 +218,8 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 			return
 		case <-ticker.C:
 			if pending.call.Class <= ClassScan {
-				q.suspendDownload()
+				// A restart fails if the source renders the original anew, so only a waiter that is about to fail asks for one.
+				q.suspendDownload(tickCount >= cmp.Or(maxTickCount, minCheckCount*queueTimeoutFactor)-restartTickCount)
 			}
 			isReduced, isSuspended := permits.checkShare()
 			if isReduced {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"hash"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -26,15 +28,20 @@ type openFunc func(context.Context) (*source.Content, error)
 type resumableBody struct {
 	queue     *queue
 	byteCount int64
-	reopen    func(offset int64, prefixDigest []byte) resumption
+	// maxRestartDuration is far below the bound on one attempt, which a restart must not reach.
+	maxRestartDuration time.Duration
+	reopen             func(offset int64, prefixDigest []byte) resumption
 	// cancel ends a call of reopen.
 	cancel context.CancelFunc
 
 	// lock holds a value while the following fields are in use.
 	lock chan struct{}
 	// body is nil while the download is suspended, and after err is set.
-	body   io.ReadCloser
-	offset int64
+	body     io.ReadCloser
+	offset   int64
+	hasEnded bool
+	// readDuration is the time for which the present request was awaited. A restart takes at least as long.
+	readDuration time.Duration
 	// prefixHash covers the bytes before offset.
 	prefixHash hash.Hash
 	// pending receives the result of reopen. It is nil unless that result is awaited.
@@ -46,28 +53,45 @@ type resumableBody struct {
 type resumption struct {
 	rest *source.Content
 	err  error
-	// isRestart is true if the source refused the range. Such a download keeps its slot, since repeated restarts may never end.
-	isRestart bool
+	// isRestart is true if the original was read from its start, which took restartDuration.
+	isRestart       bool
+	restartDuration time.Duration
+}
+
+// suspendableDownload is a download that may give up its slot.
+type suspendableDownload struct {
+	body *resumableBody
+	// needsRestart is true if the source serves no range.
+	needsRestart bool
+	// A restarted download keeps its slot until holdEndTime, for as long again as the restart took, so that it ends.
+	holdEndTime time.Time
 }
 
 func (p *Policy) newResumableBody(ctx context.Context, call Call, content *source.Content, open openFunc) *resumableBody {
 	call.IsResumption, call.IsLocal = true, true
 	b := &resumableBody{queue: p.queue, byteCount: content.ByteCount, lock: make(chan struct{}, 1), body: content.Body, prefixHash: sha256.New()}
+	b.maxRestartDuration = p.GetMaxPageWait(true)
 	ctx, b.cancel = context.WithCancel(ctx)
+	needsRestart := content.Resume == nil
 	b.reopen = func(offset int64, prefixDigest []byte) resumption {
-		rest, err := p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) {
-			body, err := content.Resume(ctx, offset)
-			return &source.Content{Body: body, IsRequestInFlight: true}, err
-		})
-		isRestart := hasCode(err, api.SourceChanged) || hasCode(err, api.SourceInvalidResponse)
-		if isRestart {
-			rest, err = p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) {
-				return b.restartDownload(ctx, open, offset, prefixDigest)
+		if !needsRestart {
+			rest, err := p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) {
+				body, err := content.Resume(ctx, offset)
+				return &source.Content{Body: body, IsRequestInFlight: true}, err
 			})
+			needsRestart = hasCode(err, api.SourceChanged) || hasCode(err, api.SourceInvalidResponse)
+			if !needsRestart {
+				return resumption{rest: rest, err: err}
+			}
 		}
-		return resumption{rest, err, isRestart}
+		var restartDuration atomic.Int64
+		rest, err := p.executeDownload(ctx, call, func(ctx context.Context) (*source.Content, error) {
+			defer func(startTime time.Time) { restartDuration.Store(int64(time.Since(startTime))) }(time.Now())
+			return b.restartDownload(ctx, open, offset, prefixDigest)
+		})
+		return resumption{rest, err, true, time.Duration(restartDuration.Load())}
 	}
-	p.queue.updateDownloads(b, 0)
+	p.queue.updateDownloads(&suspendableDownload{body: b, needsRestart: needsRestart}, 0)
 	return b
 }
 
@@ -94,7 +118,7 @@ func (b *resumableBody) Read(buffer []byte) (int, error) {
 	b.lock <- struct{}{}
 	defer func() { <-b.lock }()
 	if b.body == nil && b.err == nil {
-		if b.offset == b.byteCount {
+		if b.offset == b.byteCount || b.hasEnded {
 			return 0, io.EOF
 		}
 		b.waitForResumption()
@@ -102,9 +126,12 @@ func (b *resumableBody) Read(buffer []byte) (int, error) {
 	if b.body == nil {
 		return 0, b.err
 	}
+	startTime := time.Now()
 	length, err := b.body.Read(buffer)
+	b.readDuration += time.Since(startTime)
 	b.offset += int64(length)
 	b.prefixHash.Write(buffer[:length])
+	b.hasEnded = errors.Is(err, io.EOF)
 	return length, err
 }
 
@@ -124,20 +151,18 @@ func (b *resumableBody) waitForResumption() {
 
 func (b *resumableBody) finishResumption(resumed resumption) {
 	b.pending, b.err = nil, resumed.err
-	var suspendable *resumableBody
+	var suspendable *suspendableDownload
 	if resumed.err == nil {
-		b.body = resumed.rest.Body
-		if !resumed.isRestart {
-			suspendable = b
-		}
+		b.body, b.readDuration = resumed.rest.Body, resumed.restartDuration
+		suspendable = &suspendableDownload{body: b, needsRestart: resumed.isRestart, holdEndTime: time.Now().Add(resumed.restartDuration)}
 	}
 	b.queue.updateDownloads(suspendable, -1)
 }
 
-func (b *resumableBody) suspend() {
+func (b *resumableBody) suspend(needsRestart bool) {
 	b.lock <- struct{}{}
 	defer func() { <-b.lock }()
-	if b.body != nil {
+	if b.body != nil && (!needsRestart || b.readDuration <= b.maxRestartDuration) {
 		b.queue.updateDownloads(nil, 1)
 		_ = b.body.Close() // Nothing is lost: the rest is read again.
 		b.body = nil
@@ -162,7 +187,7 @@ func (b *resumableBody) Close() (err error) {
 }
 
 // updateDownloads adds change to suspendedCount. opened, unless it is nil, is a download that has just taken a slot.
-func (q *queue) updateDownloads(opened *resumableBody, change int) {
+func (q *queue) updateDownloads(opened *suspendableDownload, change int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if opened != nil {
@@ -172,13 +197,26 @@ func (q *queue) updateDownloads(opened *resumableBody, change int) {
 	q.dispatch(time.Now())
 }
 
-// suspendDownload frees the only slot if a resumable download holds it. With more slots, downloads always leave one.
-func (q *queue) suspendDownload() {
+// SuspendDownload frees the only slot for another node, if a download holds it. Unless allowsRestart is true, that needs byte ranges.
+func (p *Policy) SuspendDownload(allowsRestart bool) { p.queue.suspendDownload(allowsRestart) }
+
+// GetSuspensionRequests returns the arguments with which a node whose download holds a permit of p should call SuspendDownload.
+func (p *Policy) GetSuspensionRequests() <-chan bool { return p.queue.suspensionRequests }
+
+// suspendDownload frees the only slot if a download holds it. With more slots, downloads always leave one.
+func (q *queue) suspendDownload(allowsRestart bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.suspendable != nil && q.slotCount == 1 {
-		go q.suspendable.suspend()
+	if q.slotCount != 1 {
+		return
+	}
+	if download := q.suspendable; download != nil && (allowsRestart || !download.needsRestart) && !time.Now().Before(download.holdEndTime) {
+		go download.body.suspend(download.needsRestart)
 		q.suspendable = nil
+	}
+	select {
+	case q.suspensionRequests <- allowsRestart:
+	default:
 	}
 }
 

@@ -63,7 +63,7 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 		if err != nil {
 			return err
 		}
-		err = job.emitPages(run)
+		err = job.emitPages(ctx, run)
 		neededBytes := run.prefetcher.GetRefusedSize()
 		if !errors.Is(err, errExportSpace) {
 			return err
@@ -79,7 +79,7 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 }
 
 // emitPages emits the pages of run, and releases its memory. After errExportSpace, run.pageToken resumes the export.
-func (j *exportJob) emitPages(run *walkRun) error {
+func (j *exportJob) emitPages(ctx context.Context, run *walkRun) error {
 	defer run.prefetcher.Close()
 	for {
 		page, err := j.waitForPage(run.pageToken, func() (*Page, error) { return readExportPage(run) })
@@ -87,7 +87,7 @@ func (j *exportJob) emitPages(run *walkRun) error {
 			return err
 		}
 		if page.StopReason == api.StopEnd || page.StopReason == api.StopUnavailable {
-			return j.emitLastPage(run, page)
+			return j.emitLastPage(ctx, run, page)
 		}
 		if err := j.emit(page); err != nil {
 			return err
@@ -169,9 +169,9 @@ func (j *exportJob) emitPreviousPage(ctx context.Context, current *openedWalk) (
 
 // emitLastPage fails after the page if the walk lacks a source that the caller did not drop, since a stream has no other
 // way to say so. The page then has a checkpoint, without which a client would discard its rows.
-func (j *exportJob) emitLastPage(run *walkRun, page *Page) (err error) {
+func (j *exportJob) emitLastPage(ctx context.Context, run *walkRun, page *Page) (err error) {
 	if !slices.ContainsFunc(page.UnavailableSources, j.isUnrequestedOmission) {
-		page.ExportedSources = run.describeExportedSources()
+		page.ExportedSources = run.describeExportedSources(ctx)
 		return j.emit(page)
 	}
 	if page.NextPageToken == "" {
@@ -192,17 +192,22 @@ func (j *exportJob) isUnrequestedOmission(failure api.SourceFailure) bool {
 }
 
 // describeExportedSources explains the state after the last page, with the configuration that has read that page.
-func (r *walkRun) describeExportedSources() []api.ExportedSource {
+func (r *walkRun) describeExportedSources(ctx context.Context) []api.ExportedSource {
 	endToken, endWalk := *r.token, *r.openedWalk
 	endToken.State, endWalk.token = r.state, &endToken
-	var described []api.ExportedSource
-	for _, explanation := range endWalk.explainSources(nil) {
+	explanations := endWalk.explainSources(nil)
+	described, scopeByName := make([]api.ExportedSource, len(explanations)), map[string]*string{}
+	for index, explanation := range explanations {
 		var info api.SourceInfo
 		if bound := r.engine.sourcesByName[explanation.Source]; bound != nil && r.caller.canRead(bound.Name) {
 			info.Type = bound.Type
 			bound.describe(&info)
+			if explanation.Searched {
+				scopeByName[bound.Name] = &described[index].Scope
+			}
 		}
-		described = append(described, api.ExportedSource{SourceExplanation: explanation, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent})
+		described[index] = api.ExportedSource{SourceExplanation: explanation, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent}
 	}
+	r.engine.fetchScopes(ctx, scopeByName)
 	return described
 }

@@ -139,7 +139,7 @@ func handleExplain(x *exchange) error {
 }
 
 func handleSources(x *exchange) error {
-	return x.writeJSON(http.StatusOK, contentTypeJSON, x.backend.Engine.ListSources(x.getCaller()))
+	return x.writeJSON(http.StatusOK, contentTypeJSON, x.backend.Engine.FetchSources(x.request.Context(), x.getCaller()))
 }
 
 func handleSession(x *exchange) error {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -33,6 +34,8 @@ type gatewayConnector struct {
 	*connector
 	// description is zero if the entry has none.
 	description GatewayDescription
+	// fetchedScope is nil until the gateway has described its source.
+	fetchedScope atomic.Pointer[string]
 }
 
 // OpenGateway returns the connector of a source of type gateway.

@@ -2,11 +2,14 @@ package native
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -134,6 +137,18 @@ func (c *gatewayConnector) ClassifyPredicate(predicate *query.Predicate) query.P
 
 func (c *gatewayConnector) DescribeScope() string { return c.description.Scope }
 
+func (c *gatewayConnector) FetchScope(ctx context.Context) string {
+	if !c.capabilities.AppliesWholeFilter {
+		return ""
+	}
+	var reply GatewayDescribeReply
+	if encoded, err := c.fetchDescription(ctx); err == nil && json.Unmarshal(encoded, &reply) == nil && reply.Upstream.Protocol > 0 {
+		c.fetchedScope.Store(&reply.Upstream.Scope)
+		return reply.Upstream.Scope
+	}
+	return *cmp.Or(c.fetchedScope.Load(), &c.description.Scope)
+}
+
 // Diagnose reports an entry that differs from the one that its gateway would print now.
 func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) []source.Finding {
 	if !c.capabilities.AppliesWholeFilter {
@@ -151,20 +166,24 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 	switch {
 	case slices.Equal(configured, current):
 		return nil
-	case slices.Equal(configured, removeOptionalMembers(current)):
+	case slices.Equal(configured, removeOptionalMembers(current, c.description.Scope)):
 		return []source.Finding{{Message: "the entry lacks matches and settings that the gateway's release adds; once all nodes are upgraded, " + reprintAdvice}}
 	}
 	return []source.Finding{{IsFault: true, Message: "`fields` or `upstream` differs from the source behind the gateway; " + reprintAdvice}}
 }
 
 // removeOptionalMembers returns the GatewayDescribeReply in encoded without what an entry of an earlier release lacks, or nil if it is malformed.
-func removeOptionalMembers(encoded []byte) []byte {
+func removeOptionalMembers(encoded []byte, configuredScope string) []byte {
 	var reply GatewayDescribeReply
 	if json.Unmarshal(encoded, &reply) != nil {
 		return nil
 	}
 	description := &reply.Upstream
 	description.MarkerPageSize, description.MaxFileMemoryBytes, description.FileLimit = 0, 0, nil
+	// Releases up to dfc307c state no hash of an IMAP source's mailboxes, and do not sort its excluded folders.
+	if slices.Equal(sortWords(mailboxListHashPattern.ReplaceAllString(description.Scope, "")), sortWords(configuredScope)) {
+		description.Scope = configuredScope
+	}
 	for name := range description.TraitsByField {
 		if description.TraitsByField[name] &^= query.TraitLenientFilter; description.TraitsByField[name] == 0 {
 			delete(description.TraitsByField, name)
@@ -173,6 +192,10 @@ func removeOptionalMembers(encoded []byte) []byte {
 	encoded, _ = json.Marshal(reply) // It holds only plain data.
 	return encoded
 }
+
+var mailboxListHashPattern = regexp.MustCompile(` \(list [0-9a-f]{8}\)`)
+
+func sortWords(text string) []string { return slices.Sorted(strings.FieldsSeq(text)) }
 
 func (c *gatewayConnector) fetchDescription(ctx context.Context) ([]byte, error) {
 	response, err := c.postToEndpoint(ctx, "describe", identityHeader, []byte("{}"))

@@ -202,6 +202,7 @@ func (w *openedWalk) resume(request *api.SearchRequest, acceptsCheckpoint bool) 
 		return false, newCheckpointProblem()
 	}
 	isChanged = w.adoptPageSizes() || !opened.IsKeyCurrent && opened.Bookmark == nil // Opening a bookmark seals it again.
+	isChanged = w.adoptFileLimits() || isChanged
 	if request.PageSize != nil && *request.PageSize != opened.PageSize {
 		opened.PageSize = *request.PageSize
 		isChanged = true

@@ -38,3 +38,20 @@ func (w *openedWalk) adoptPageSizes() (isChanged bool) {
 	}
 	return isChanged
 }
+
+// adoptFileLimits pins the present file limits in a walk that began without them, and reports whether there are any. A row list
+// describes the unchanged token, so its walk adopts them with the next page.
+func (w *openedWalk) adoptFileLimits() (isChanged bool) {
+	if w.token.Bookmark != nil || w.token.IsCheckpoint() {
+		return false
+	}
+	walkPlan, limitByIndex := w.token.Plan, map[int]int{}
+	for index := range walkPlan.Sources {
+		if bound := w.engine.sourcesByName[walkPlan.Sources[index].Name]; bound != nil {
+			if limit := walkPlan.FindMissingFileLimit(index, bound.Connector, bound.capabilities.FileLimit); limit > 0 {
+				limitByIndex[index] = limit
+			}
+		}
+	}
+	return len(limitByIndex) > 0 && w.token.RecordFileLimits(limitByIndex)
+}

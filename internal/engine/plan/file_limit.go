@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -12,4 +13,14 @@ func selectMaxFileBytes(limit *source.FileLimit, fieldNames []string) int {
 		return 0
 	}
 	return min(max(limit.MaxBytes, 0), MaxFileMemoryBytes)
+}
+
+// FindMissingFileLimit returns the Source.MaxFileBytes that the source at index lacks because an earlier release planned it, or zero.
+func (p *Plan) FindMissingFileLimit(index int, connector source.Connector, limit *source.FileLimit) int {
+	planned := &p.Sources[index]
+	dependsOnLimit := func(field query.Field) bool { return slices.Contains(limit.FieldNames, field.Name) }
+	if planned.MaxFileBytes > 0 || limit == nil || !slices.ContainsFunc(planned.Schema, dependsOnLimit) {
+		return 0
+	}
+	return p.buildSource(Input{Name: planned.Name, Connector: connector}).MaxFileBytes
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
@@ -67,4 +69,44 @@ func TestLoweredFileLimitIsRefusedOnlyWhereItDecidesAMatch(t *testing.T) {
 	lower, initial := startGateway(t, "", entry+"100"), startGateway(t, "", entry+"1MiB")
 	outdated := newEngine(t, strings.Replace(initial.entry, initial.url, lower.url, 1))
 	require.ErrorContains(t, newWalk(outdated, "invoice", api.OrderInterleave, 3).readPage(t.Context()), "max_file_bytes was lowered")
+}
+
+// removeFileLimits returns pageToken as release dfc307c writes it.
+func removeFileLimits(t *testing.T, pageToken string) string {
+	keys, err := token.ParseKeyRing([]byte(tokenKey))
+	require.NoError(t, err)
+	directory, err := token.NewDirectory([]string{"a"})
+	require.NoError(t, err)
+	opened, err := keys.Open(pageToken, directory)
+	require.NoError(t, err)
+	opened.Plan.Sources[0].MaxFileBytes = 0
+	opened.EncodePlan()
+	pageToken, err = keys.Seal(opened, opened.State)
+	require.NoError(t, err)
+	return pageToken
+}
+
+func TestSearchOfAnEarlierReleaseAdoptsTheFileLimit(t *testing.T) { checkLimitLoweredAfterRows(t, 2) }
+
+func TestStoredTokenWithoutAFileLimitIsRefusedAfterItIsLowered(t *testing.T) {
+	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) { checkLimitLoweredAfterRows(t, 1) })
+}
+
+// checkLimitLoweredAfterRows lowers max_file_bytes after rowCount rows of a search whose first row an earlier release served.
+func checkLimitLoweredAfterRows(t *testing.T, rowCount int) {
+	bucket := s3mock.Start(t)
+	bucket.Put("1.txt", []byte("invoice"))
+	bucket.Put("2.txt", []byte("invoice"))
+	bucket.Put("3.txt", []byte(strings.Repeat("invoice ", 1000)))
+	entry := "name: files\ntype: s3\nmax_page_size: 1\nurl: " + bucket.URL + "\nmax_file_bytes: "
+	for _, hasGateway := range []bool{false, true} {
+		w := newWalk(newRoutedEngine(t, entry+"1MiB", hasGateway), "invoice", api.OrderInterleave, 1)
+		w.readRows(t, 1)
+		w.request.PageToken = removeFileLimits(t, w.request.PageToken)
+		w.readRows(t, rowCount)
+		lowered := *w
+		lowered.node = newRoutedEngine(t, entry+"100", hasGateway)
+		require.ErrorContains(t, lowered.readPage(t.Context()), "max_file_bytes was lowered from 1048576 to 100")
+		assert.Equal(t, []string{"a/1.txt", "a/2.txt", "a/3.txt"}, w.readRows(t, 4))
+	}
 }

@@ -1,0 +1,19 @@
+package token
+
+// RecordFileLimits sets plan.Source.MaxFileBytes of the sources in limitByIndex, unless that would take space from a later position.
+// It reports whether it has changed t.
+func (t *Token) RecordFileLimits(limitByIndex map[int]int) bool {
+	recorded := *t
+	for index, limit := range limitByIndex {
+		t.Plan.Sources[index].MaxFileBytes = limit
+	}
+	tightExcess, worstExcess := recorded.measureExcess()
+	if max(tightExcess, worstExcess) <= 0 && recorded.checkRepositionedSize() == nil {
+		t.EncodePlan()
+		return true
+	}
+	for index := range limitByIndex {
+		t.Plan.Sources[index].MaxFileBytes = 0
+	}
+	return false
+}

@@ -15,3 +15,11 @@
 - **Test:** `TestReconfiguredSourceKeepsItsRowsOrIsRefused`, `TestPositionWithoutFormatAndCursorIsFoundInItsOwnOrder`,
   `TestFullTokensOfAnEarlierReleaseKeepTheirRows`, `TestRESTBookmarksOfAnEarlierReleaseKeepTheirRows`. Expected to fail:
   `TestEarlierNodeWithAnOlderEntryGetsTheOrderOfAFormat3Gateway`.
+
+## What cannot hold
+
+Take a node of 311a144 with an entry without `upstream`, and a seekable source. In one history it began a walk through a gateway of 4153d1c, in
+the source's order. In the other it began through a gateway of 311a144, in the order of time. Once the token drops the cursor, the node asks
+for the stream from its start and skips rows by itself. In both histories the upgraded gateway has the same file, source and request bytes, and
+keeps no state, so it gives one order, which is wrong for one of them. The node is released and cannot send more. A refusal would also hit the
+first request of each new search, which has the same bytes. `TestEarlierNodeGetsTheOrderOfTheGatewayThatPrintedItsEntry` requires the other order for that request.

@@ -14,6 +14,8 @@ A node cannot tell a refused link from an ended process. If it leaves that peer'
 a source with one slot for good. Two fleets, several gateways and nodes without `peers` have no link at all.
 `TestNodesThatRefuseEachOthersLinksShareOneLimit` is marked as expected to fail.
 
-Nor can it tell a request that was lost from one on which the source still works: both are silent. If the slot stays taken, each lost
-request removes one for good. So a request that has timed out, or that a hedge has replaced, frees its slot.
+Nor can it tell a request that was lost from one on which the source still works. With one slot, let a request get no byte. If it was lost, the
+node must send another at some time T, or the source is never searched again. Now let the source work on it until after T. The node has
+observed the same up to T, so it sends, and two are in flight. A longer hold only moves T, and refuses the pages of a recovered source
+meanwhile. So a request that has timed out, or that a hedge has replaced, frees its slot.
 `TestRequestThatOutlivesItsTimeoutKeepsItsSlot` is marked as expected to fail.

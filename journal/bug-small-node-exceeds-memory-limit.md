@@ -12,7 +12,8 @@
   since then, the capacity falls at once above 62% live memory, and new connections and requests wait for an overdue collection.
   On a loaded machine, 9 of 10 runs kept 128 MiB (119 to 135), against 2 of 14 before (123 to 160). Without that wait, 2 of 6 did.
   Assuming 28 MiB for the binary as well lowered no peak, and served a third of the pages.
- An idle node has 33 MiB resident, of which 24 MiB are pages of the binary, so no bound on clients can keep the minimum
+- **What admission cannot do:** `fedsearch --version` alone peaks at 33,412 KiB (`/usr/bin/time -f %M`), before any file is read.
+  An idle node has 33 MiB resident, of which 24 MiB are pages of the binary, so no bound on clients can keep the minimum
   `memory_limit` of 32 MiB. One more run at 128 MiB peaked at 138 MiB, with 25 MiB of such pages. A lower bound on connections would turn
   `overloaded` into closed connections, and was not tried.
 - **Cost:** Beyond about 8,400 busy connections at 512 MiB, a new connection is closed. A burst gets `overloaded` sooner.

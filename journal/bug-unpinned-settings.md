@@ -11,3 +11,10 @@
   1,000 bytes, one fewer.
 - **Test:** `TestEverySettingIsPinnedOrHarmless`, `TestChangeVoidsOnlyThePositionsThatDependOnIt`,
   `TestReconfiguredSourceKeepsItsRowsOrIsRefused`. Expected to fail: `TestTokenBeforeFormat4IsRefusedAfterAChangeOfItsTime`.
+
+## What cannot hold
+
+Take a source whose `created` and `updated` are equal in the rows of the first page, and differ in later rows. Two fleets of 311a144 with one key map
+`time` to one each, and issue the same token. Upgrade both, and change the first to `updated`. Token, configuration and source are then equal, and
+nodes keep no history. The second bookmark must give its rows, so the first cannot be refused. Where the last consumed row has another time
+after the change, the node sees the same as after an edit of that row, which must not end a walk.

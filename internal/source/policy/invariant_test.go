@@ -252,7 +252,7 @@ func TestBulkWorkProgressesUnderRandomTightQuotas(t *testing.T) {
 func TestDistantSourceWithATightQuotaRefusesFewRequests(t *testing.T) {
 	for _, seed := range []uint64{2531, 5655} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			knownbug.Run(t, `Messages:\s+refused requests`, func(t *testing.T) { checkTightQuota(t, seed) })
+			checkTightQuota(t, seed)
 		})
 	}
 }

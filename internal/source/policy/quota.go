@@ -24,6 +24,8 @@ const (
 	unconfirmedDoublingTime = time.Second
 	// minLearnedRate is needed because quota.acceptedRate decays too fast to measure a rate near one request a second.
 	minLearnedRate = 0.6
+	// maxGrowthPerRequest keeps a low rate from passing a confirmed quota by two steps before the first refusal has arrived.
+	maxGrowthPerRequest = time.Second
 	// Each 429 pauses the pages too, so beside readers the rate grows this much more slowly for the sake of bulk work.
 	readerGrowthDivisor = 8
 
@@ -112,6 +114,9 @@ func (q *quota) getDelay(class Class, now time.Time) time.Duration {
 func (q *quota) charge(class Class, hasReaders bool, now time.Time) {
 	interval := scale(time.Second, 1/q.getRate(now))
 	growth := interval
+	if q.isConfirmed {
+		growth = min(growth, maxGrowthPerRequest)
+	}
 	isPageHeldBack := class == ClassPage && now.Sub(q.pageSpentTime) < maxTimerLag
 	if q.isConfirmed && hasReaders && !isPageHeldBack {
 		growth /= readerGrowthDivisor

@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/fedsearch/fedsearch/api"
+import (
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+)
 
 // renewPlan plans the restarted source at index again if its configuration no longer fits the token's plan.
 func (w *openedWalk) renewPlan(index int) error {
@@ -45,10 +48,10 @@ func (w *openedWalk) adoptFileLimits() (isChanged bool) {
 	if w.token.Bookmark != nil || w.token.IsCheckpoint() {
 		return false
 	}
-	walkPlan, limitByIndex := w.token.Plan, map[int]int{}
+	walkPlan, limitByIndex := w.token.Plan, map[int]plan.ContentLimits{}
 	for index := range walkPlan.Sources {
 		if bound := w.engine.sourcesByName[walkPlan.Sources[index].Name]; bound != nil {
-			if limit := walkPlan.FindMissingFileLimit(index, bound.Connector, bound.capabilities.FileLimit); limit > 0 {
+			if limit := walkPlan.FindMissingLimits(index, bound.Connector, bound.capabilities.FileLimit); limit != (plan.ContentLimits{}) {
 				limitByIndex[index] = limit
 			}
 		}

@@ -8,6 +8,16 @@ type FileLimit struct {
 	MaxBytes    int    `json:"max_bytes" yaml:"max_bytes"`
 	// FieldNames are the fields whose values depend on it.
 	FieldNames []string `json:"fields" yaml:"fields,flow"`
+	// TextLimit, if not nil, is a separate limit on the text of a message.
+	TextLimit *FileLimit `json:"text_limit,omitempty" yaml:"text_limit,omitempty"`
+}
+
+// GetTextLimit returns TextLimit, or nil for a nil limit.
+func (l *FileLimit) GetTextLimit() *FileLimit {
+	if l == nil {
+		return nil
+	}
+	return l.TextLimit
 }
 
 // CheckMinimum refuses a limit below minBytes, up to which a walk has searched files. A nil limit bounds nothing.

@@ -110,8 +110,8 @@ type PageRequest struct {
 	ReplyStreamFormat *StreamFormat
 	// MaxFileMemoryBytes, unless it is zero, replaces Environment.MaxFileMemoryBytes, as FileMemory describes.
 	MaxFileMemoryBytes int
-	// MaxFileBytes makes a gateway refuse the request if the FileLimit of its source is lower.
-	MaxFileBytes int
+	// MaxFileBytes and MaxTextBytes make a gateway refuse the request if the FileLimit of its source is lower.
+	MaxFileBytes, MaxTextBytes int
 	// Memory, if set, is charged by a connector that buffers a reply. The charge ends when FetchPage returns.
 	Memory MemoryAccount
 	// IsRecovering, if set, receives true if the reply is empty because a gateway is seeking an expired cursor again.

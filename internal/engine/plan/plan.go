@@ -62,8 +62,7 @@ type Source struct {
 	MaxFileMemoryBytes int
 	// MarkerPageSize is source.Capabilities.MarkerPageSize as it was on the first page, or zero if the gateway has no filter to apply.
 	MarkerPageSize int
-	// MaxFileBytes is source.FileLimit.MaxBytes as it was on the first page. It is zero if that cannot decide a match, or is unknown.
-	MaxFileBytes int
+	ContentLimits
 	// HasTail is true if the walk knew, before it turned around, that rows without a time may end the order "oldest".
 	HasTail bool
 	// HasPreciseTimes selects source.KeyRulesTruncatedTime. It requires token format 5.
@@ -120,7 +119,7 @@ func (p *Plan) buildSource(input Input) Source {
 	}
 	if filters.residual.Kind != query.KindTrue || common.MarkerPageSize > 0 {
 		common.MaxFileMemoryBytes = min(capabilities.MaxFileMemoryBytes, MaxFileMemoryBytes)
-		common.MaxFileBytes = selectMaxFileBytes(capabilities.FileLimit, slices.Concat(filters.pushed.ListFields(), filters.residual.ListFields()))
+		common.ContentLimits = selectContentLimits(capabilities.FileLimit, slices.Concat(filters.pushed.ListFields(), filters.residual.ListFields()))
 	}
 	common.IsSparse = requiresText(filters.residual) && !requiresText(filters.pushed)
 	pushedFields := filters.pushed.ListFields()
@@ -280,7 +279,7 @@ func (p *Plan) selectConnector(index int, connector source.Connector) source.Con
 func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *source.Capabilities) *source.Error {
 	planned := &p.Sources[index]
 	method := &planned.Method
-	if failure := cmp.Or(checkFields(planned.Schema, capabilities), capabilities.FileLimit.CheckMinimum(planned.MaxFileBytes)); failure != nil {
+	if failure := cmp.Or(checkFields(planned.Schema, capabilities), planned.CheckFileLimit(capabilities.FileLimit)); failure != nil {
 		return failure
 	}
 	if planned.HasPreciseTimes && !supportsPreciseTimes(capabilities) {

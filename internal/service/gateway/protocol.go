@@ -44,10 +44,11 @@ type request struct {
 	KeyRules     source.KeyRules      `json:"key_rules"`
 	// MaxCursorBytes bounds the cursors of the reply. If it is zero, they fit an entry that the first release printed.
 	MaxCursorBytes int `json:"max_cursor_bytes"`
-	// MarkerPageSize, MaxFileMemoryBytes and MaxFileBytes are those of source.PageRequest.
+	// MarkerPageSize, MaxFileMemoryBytes, MaxFileBytes and MaxTextBytes are those of source.PageRequest.
 	MarkerPageSize     int `json:"marker_page_size"`
 	MaxFileMemoryBytes int `json:"max_file_memory_bytes"`
 	MaxFileBytes       int `json:"max_file_bytes"`
+	MaxTextBytes       int `json:"max_text_bytes"`
 	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
 	Range json.RawMessage `json:"range"`
 	// MarkerIDs asks for the true id and key in each marker of a stream that has keys.

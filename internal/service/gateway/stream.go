@@ -27,7 +27,11 @@ func (x *exchange) defineStream() error {
 	if err != nil {
 		return source.Errorf(api.SourceReconfigured, "%v; the engine's entry must have the fields that --print-sources prints", err)
 	}
-	if failure := target.capabilities.FileLimit.CheckMinimum(asked.MaxFileBytes); failure != nil {
+	pinned := plan.Source{
+		MarkerPageSize: asked.MarkerPageSize, MaxFileMemoryBytes: asked.MaxFileMemoryBytes,
+		ContentLimits: plan.ContentLimits{MaxFileBytes: asked.MaxFileBytes, MaxTextBytes: asked.MaxTextBytes},
+	}
+	if failure := pinned.CheckFileLimit(target.capabilities.FileLimit); failure != nil {
 		return failure
 	}
 	if asked.ProgressMarkers && !asked.AnyOrder { // The client's walk began with token format 1, and keeps its grammar.
@@ -43,7 +47,6 @@ func (x *exchange) defineStream() error {
 		x.definition.KeyRules = source.KeyRulesFormat3
 	}
 	x.applyRange(bounds)
-	pinned := plan.Source{MarkerPageSize: asked.MarkerPageSize, MaxFileMemoryBytes: asked.MaxFileMemoryBytes, MaxFileBytes: asked.MaxFileBytes}
 	x.definition.Connector = pinned.PinRequestSettings(x.definition.Connector)
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,

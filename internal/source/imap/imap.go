@@ -112,6 +112,10 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		FileLimit: &source.FileLimit{
 			SettingName: "max_attachment_bytes", MaxBytes: int(c.options.MaxAttachmentBytes),
 			FieldNames: []string{email.FieldAttachmentText, query.UnsearchablePartsField},
+			TextLimit: &source.FileLimit{
+				SettingName: "bound on the text of a message (16 times max_row_bytes)", MaxBytes: computeMaxTextBytes(settings.MaxRowBytes),
+				FieldNames: []string{email.FieldText, email.FieldLinks, email.FieldAttachmentText, query.UnsearchablePartsField},
+			},
 		},
 	}
 	if c.layout.hasFolders {

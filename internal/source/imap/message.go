@@ -153,8 +153,10 @@ func (r *request) dependsOnBody(root *email.Part, items *fetchedItems) bool {
 }
 
 // getMaxTextBytes bounds the text that is searched of one message, which may be far longer than its row.
-func (c *connector) getMaxTextBytes() int {
-	return min(max(16*c.capabilities.MaxRowBytes, 1<<20), wire.MaxLiteralBytes)
+func (c *connector) getMaxTextBytes() int { return computeMaxTextBytes(c.capabilities.MaxRowBytes) }
+
+func computeMaxTextBytes(maxRowBytes int) int {
+	return min(max(16*maxRowBytes, 1<<20), wire.MaxLiteralBytes)
 }
 
 // buildRow returns the row of a message. One that fails the residual filter is reduced to its id and its time, so that a

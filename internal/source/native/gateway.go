@@ -111,6 +111,9 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.MaxFileBytes > 0 {
 		members = fmt.Appendf(members, `,"max_file_bytes":%d`, request.MaxFileBytes)
 	}
+	if request.MaxTextBytes > 0 {
+		members = fmt.Appendf(members, `,"max_text_bytes":%d`, request.MaxTextBytes)
+	}
 	if bounds.Kind != query.KindTrue {
 		members = bounds.AppendJSON(append(members, `,"range":`...))
 	}

@@ -52,10 +52,7 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 	}
 	c.capabilities.MaxRowBytes = c.computeMaxRowBytes(c.capabilities.MaxRowBytes)
 	for _, alias := range c.aliases {
-		if limit := c.capabilities.FileLimit; limit != nil && slices.Contains(limit.FieldNames, c.targetByAlias[alias]) {
-			c.capabilities.FileLimit = new(*limit)
-			c.capabilities.FileLimit.FieldNames = append(slices.Clip(limit.FieldNames), alias)
-		}
+		c.capabilities.FileLimit = addLimitedAlias(c.capabilities.FileLimit, alias, c.targetByAlias[alias])
 		for _, notice := range inner.Capabilities().Notices {
 			if notice.Field == c.targetByAlias[alias] {
 				notice.Field = alias
@@ -64,6 +61,19 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 		}
 	}
 	return c, nil
+}
+
+// addLimitedAlias returns a copy of limit, which may be nil, that covers alias wherever it covers target.
+func addLimitedAlias(limit *source.FileLimit, alias, target string) *source.FileLimit {
+	if limit == nil {
+		return nil
+	}
+	extended := *limit
+	if slices.Contains(limit.FieldNames, target) {
+		extended.FieldNames = append(slices.Clip(limit.FieldNames), alias)
+	}
+	extended.TextLimit = addLimitedAlias(limit.TextLimit, alias, target)
+	return &extended
 }
 
 // computeMaxRowBytes returns the size that a row of innerBytes can have once it is extended.

@@ -16,7 +16,7 @@ var commonRuleByPath = map[string]rule{
 	"loop_guard":    ignorePinnedByPlan,
 
 	"max_cursor_bytes": ignoreHarmless,
-	"max_row_bytes":    ignoreHarmless,
+	"max_row_bytes":    ignorePinnedByPlan,
 	"limits":           ignoreHarmless,
 	"hedging":          ignoreHarmless,
 }

@@ -114,8 +114,11 @@ type ExportLine struct {
 	PageToken string `json:"page_token,omitempty"`
 	// UnverifiedSources accompanies PageToken. It is that of PageInfo, for the rows since the previous checkpoint.
 	UnverifiedSources []string `json:"unverified_sources,omitempty"`
-	End               bool     `json:"end,omitempty"`
-	Error             *Problem `json:"error,omitempty"`
+	// ScopeBySource accompanies PageToken if the request's URL has summary=true, at the start of a stream and after each reload. It holds
+	// the scopes of the sources that had remaining rows.
+	ScopeBySource map[string]string `json:"scopes,omitempty"`
+	End           bool              `json:"end,omitempty"`
+	Error         *Problem          `json:"error,omitempty"`
 	// Summary accompanies End if a source was skipped or unverified, or if the request's URL has summary=true.
 	Summary *ExportSummary `json:"summary,omitempty"`
 }

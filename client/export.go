@@ -18,6 +18,8 @@ type Batch struct {
 	NextPageToken string
 	// UnverifiedSources is that of api.PageInfo, for Rows. In the last batch, Summary holds it instead.
 	UnverifiedSources []string
+	// ScopeBySource is that of api.ExportLine.
+	ScopeBySource map[string]string
 	// Summary is set in the last batch. It names the sources that the query could not search.
 	Summary *api.ExportSummary
 }
@@ -54,7 +56,8 @@ func (c *Client) Export(ctx context.Context, request api.SearchRequest) iter.Seq
 				hasAdvanced, isSeen[digest] = !isSeen[digest], true
 				event.checkpoint = line.PageToken
 				event.isProgress = event.isProgress || len(rows) > 0
-				event.isLast = !yield(&Batch{Rows: rows, NextPageToken: line.PageToken, UnverifiedSources: line.UnverifiedSources, Summary: line.Summary}, nil) || line.End
+				batch := &Batch{Rows: rows, NextPageToken: line.PageToken, UnverifiedSources: line.UnverifiedSources, ScopeBySource: line.ScopeBySource, Summary: line.Summary}
+				event.isLast = !yield(batch, nil) || line.End
 				rows = nil
 			}
 			return event, nil

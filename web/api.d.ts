@@ -108,6 +108,7 @@ declare namespace Api {
     page_token?: string;
     end?: boolean;
     unverified_sources?: string[];
+    scopes?: Record<string, string>;
     summary?: ExportSummary;
     error?: Problem;
   }

@@ -81,10 +81,13 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 // emitPages emits the pages of run, and releases its memory. After errExportSpace, run.pageToken resumes the export.
 func (j *exportJob) emitPages(ctx context.Context, run *walkRun) error {
 	defer run.prefetcher.Close()
-	for {
+	for isFirst := true; ; isFirst = false {
 		page, err := j.waitForPage(run.pageToken, func() (*Page, error) { return readExportPage(run) })
 		if err != nil {
 			return err
+		}
+		if isFirst && (page.StopReason != api.StopEnd || len(page.UnavailableSources) > 0) {
+			page.ScopeBySource = run.fetchActiveScopes(ctx)
 		}
 		if page.StopReason == api.StopEnd || page.StopReason == api.StopUnavailable {
 			return j.emitLastPage(ctx, run, page)
@@ -208,6 +211,6 @@ func (r *walkRun) describeExportedSources(ctx context.Context) []api.ExportedSou
 		}
 		described[index] = api.ExportedSource{SourceExplanation: explanation, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent}
 	}
-	r.engine.fetchScopes(ctx, scopeByName)
+	r.engine.fetchScopes(ctx, scopeByName, true)
 	return described
 }

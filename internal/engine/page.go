@@ -26,6 +26,8 @@ type Page struct {
 	RowListResult RowListResult
 	// IsHeartbeat marks a page of an export that only repeats the last checkpoint. It holds nothing but its tokens.
 	IsHeartbeat bool
+	// ScopeBySource is that of api.ExportLine.
+	ScopeBySource map[string]string
 	// ExportedSources is set on the page that ends an export.
 	ExportedSources []api.ExportedSource
 
@@ -112,6 +114,10 @@ func (p *Page) AppendExportLines(buffer []byte) []byte {
 	buffer = appendToken(append(buffer, `{"page_token":`...), p.NextPageToken)
 	if len(p.UnverifiedSources) > 0 {
 		buffer = appendArray(append(buffer, `,"unverified_sources":`...), p.UnverifiedSources, record.AppendString)
+	}
+	if len(p.ScopeBySource) > 0 {
+		encoded, _ := json.Marshal(p.ScopeBySource) // Strings cannot fail.
+		buffer = append(append(buffer, `,"scopes":`...), encoded...)
 	}
 	return append(buffer, "}\n"...)
 }

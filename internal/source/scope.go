@@ -12,5 +12,5 @@ type ScopeDescriber interface {
 // ScopeFetcher is implemented by a connector whose scope is configured in another process.
 type ScopeFetcher interface {
 	// FetchScope returns the present scope, or the last known one if that process does not answer.
-	FetchScope(ctx context.Context) string
+	FetchScope(ctx context.Context) (scope string, isCurrent bool)
 }

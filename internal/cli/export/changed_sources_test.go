@@ -80,6 +80,20 @@ func TestRevertedScopeCountsOnlyIfARunCouldReadIt(t *testing.T) {
 	}
 }
 
+func TestScopeThatChangesBackWithinOneStreamMakesTheExportIncomplete(t *testing.T) {
+	for streamedScope, expected := range map[string][]string{"every folder": nil, "one folder": {"one folder"}} {
+		f := newFixture(t, "rows.jsonl", 0)
+		f.overridePath("/v1/export", func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "application/x-ndjson")
+			_, _ = writer.Write([]byte(`{"page_token":"1","scopes":{"mail":"` + streamedScope + `"}}` + "\n" +
+				`{"end":true,"summary":{"sources":[{"source":"mail","searched":true,"type":"imap","scope":"every folder"}]}}` + "\n"))
+		})
+		manifest := f.runExport()
+		assert.Equal(t, expected == nil, manifest.Complete)
+		assert.Equal(t, expected, manifest.SourcesSearched[0].EarlierScopes)
+	}
+}
+
 func TestChangedScopeIsCompleteOnlyAfterARestart(t *testing.T) {
 	for _, status := range []api.SourceStatus{api.StatusReconfigured, api.StatusExhausted} {
 		for _, isRestarted := range []bool{false, true} {

@@ -264,6 +264,7 @@ func (e *exporter) writeBatch(batch *client.Batch) (err error) {
 	e.state.UnverifiedSources = append(e.state.UnverifiedSources, batch.UnverifiedSources...)
 	slices.Sort(e.state.UnverifiedSources)
 	e.state.UnverifiedSources = slices.Compact(e.state.UnverifiedSources)
+	e.recordScopes(batch.ScopeBySource)
 	e.state.Summary = batch.Summary
 	return nil
 }

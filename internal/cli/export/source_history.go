@@ -39,6 +39,16 @@ func (e *exporter) recordSources(ctx context.Context) (err error) {
 	return err
 }
 
+// recordScopes adds the scopes in which a stream reads. A reload or another node can change them within one run.
+func (e *exporter) recordScopes(scopeBySource map[string]string) {
+	for name, scope := range scopeBySource {
+		if history := e.state.HistoryBySource[name]; !slices.Contains(history.Scopes, scope) {
+			history.Scopes = append(history.Scopes, scope)
+			e.state.HistoryBySource[name] = history
+		}
+	}
+}
+
 // listUnreadSources returns the sources with a new scope that the stream will not read, because they are exhausted or their position is void.
 func (e *exporter) listUnreadSources(ctx context.Context) (names []string) {
 	hasNewScope := func(name string) bool {

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"encoding/json"
 	"regexp"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
@@ -35,6 +37,25 @@ func TestScopeIsThatOfTheGatewayAndNotOfItsEntry(t *testing.T) {
 	for _, ctx := range []context.Context{t.Context(), cancelled} {
 		assert.Equal(t, exported[0].Scope, node.FetchSources(ctx, engine.Caller{}).Sources[0].Scope)
 	}
+}
+
+func TestFirstCheckpointStatesTheScopesOfTheSourcesWithRemainingRows(t *testing.T) {
+	bucket := s3mock.Start(t)
+	bucket.Put("beta/1.txt", []byte("invoice"))
+	entry := "name: files\ntype: s3\nurl: " + bucket.URL + "\nprefix: "
+	earlier, current := startGateway(t, "", entry+"alpha/"), startGateway(t, "", entry+"beta/")
+	long := serveLocalSource(t, newSimulator(t, federation.Settings{"row_count": 11_000, "mean_row_bytes": 250}), "")
+	node := newEngine(t, strings.Replace(earlier.entry, earlier.url, current.url, 1), entry+"dropped/", long)
+	var checkpoint api.ExportLine
+	require.NoError(t, node.Export(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "*", DropSources: []string{"b"}}, func(page *engine.Page) error {
+		if checkpoint.PageToken != "" || page.IsHeartbeat {
+			return nil
+		}
+		lines := strings.Split(strings.TrimSpace(string(page.AppendExportLines(nil))), "\n")
+		return json.Unmarshal([]byte(lines[len(lines)-1]), &checkpoint)
+	}))
+	assert.Len(t, checkpoint.ScopeBySource, 1)
+	assert.Contains(t, checkpoint.ScopeBySource["a"], "beta/")
 }
 
 func TestIMAPScopeInTheWordsOfAnEarlierReleaseIsNoFault(t *testing.T) {

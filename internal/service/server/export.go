@@ -10,23 +10,24 @@ import (
 
 type exportStream struct {
 	lineStream
-	summary  api.ExportSummary
-	recorder *profile.Page
+	summary            api.ExportSummary
+	recorder           *profile.Page
+	isSummaryRequested bool
 }
 
 func handleExport(x *exchange) error {
 	ctx, recorder := profile.StartPage(x.request.Context())
 	s := &exportStream{lineStream: lineStream{exchange: x}, recorder: recorder, summary: api.ExportSummary{UnverifiedSources: []string{}}}
+	s.isSummaryRequested = x.request.URL.Query().Get("summary") == "true"
 	return s.serve(func(request *api.SearchRequest) error {
 		if err := s.backend.Engine.Export(ctx, s.getCaller(), request, s.writePage); err != nil {
 			return err
 		}
 		lastLine := api.ExportLine{End: true}
-		isSummaryRequested := s.request.URL.Query().Get("summary") == "true"
-		if !isSummaryRequested {
+		if !s.isSummaryRequested {
 			s.summary.Sources = nil
 		}
-		if len(s.summary.SkippedSources)+len(s.summary.UnverifiedSources) > 0 || isSummaryRequested {
+		if len(s.summary.SkippedSources)+len(s.summary.UnverifiedSources) > 0 || s.isSummaryRequested {
 			lastLine.Summary = &s.summary
 		}
 		return s.writeLine(lastLine)
@@ -42,6 +43,9 @@ func (s *exportStream) writePage(page *engine.Page) error {
 			return err
 		}
 		s.updateSummary(page)
+	}
+	if !s.isSummaryRequested {
+		page.ScopeBySource = nil
 	}
 	s.sourceRequestCount = s.recorder.CountRequests()
 	s.lines.bytes = page.AppendExportLines(growForRows(s.lines.bytes, page))

@@ -137,16 +137,16 @@ func (c *gatewayConnector) ClassifyPredicate(predicate *query.Predicate) query.P
 
 func (c *gatewayConnector) DescribeScope() string { return c.description.Scope }
 
-func (c *gatewayConnector) FetchScope(ctx context.Context) string {
+func (c *gatewayConnector) FetchScope(ctx context.Context) (scope string, isCurrent bool) {
 	if !c.capabilities.AppliesWholeFilter {
-		return ""
+		return "", false
 	}
 	var reply GatewayDescribeReply
 	if encoded, err := c.fetchDescription(ctx); err == nil && json.Unmarshal(encoded, &reply) == nil && reply.Upstream.Protocol > 0 {
 		c.fetchedScope.Store(&reply.Upstream.Scope)
-		return reply.Upstream.Scope
+		return reply.Upstream.Scope, true
 	}
-	return *cmp.Or(c.fetchedScope.Load(), &c.description.Scope)
+	return *cmp.Or(c.fetchedScope.Load(), &c.description.Scope), false
 }
 
 // Diagnose reports an entry that differs from the one that its gateway would print now.

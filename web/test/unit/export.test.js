@@ -58,3 +58,28 @@ for (const hasCheckpoint of [true, false]) {
     assert.deepEqual(job.result?.manifest.sources_searched[0]?.scopes_before_restart, expected);
   });
 }
+
+test("an export is incomplete if a scope changed and changed back within its stream", async () => {
+  const sources = [{ source: "mail", searched: true, status: "exhausted", type: "imap", scope: FINAL_SCOPE }];
+  const lines = [
+    ...["the folder INBOX", FINAL_SCOPE].map((mail) => ({ page_token: "t", scopes: { mail } })),
+    { end: true, summary: { sources } },
+  ];
+  /** @type {any} */
+  const client = {
+    fetchSources: async () => [{ name: "mail", scope: FINAL_SCOPE }],
+    fetchSession: async () => ({}),
+    fetchExplanation: async () => ({ sources }),
+    streamLines: async (/** @type {any[]} */ ...parameters) => {
+      for (const line of lines) parameters.at(-1)(JSON.stringify(line));
+    },
+  };
+  const job = new ExportJob(
+    { request: { query: "*" }, format: "jsonl", sources: [], operator: { server: "" } },
+    client,
+    () => {},
+  );
+  await job.start();
+  assert.equal(job.result?.manifest.complete, false);
+  assert.deepEqual(job.result?.manifest.sources_searched[0]?.earlier_scopes, ["the folder INBOX"]);
+});

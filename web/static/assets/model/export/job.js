@@ -60,6 +60,8 @@ export class ExportJob {
   #initialSources = [];
   /** @type {Map<string, string[]>} */
   #scopesBeforeRestart = new Map();
+  /** @type {Map<string, Set<string>>} The scopes that checkpoints have stated for each source since its last restart. */
+  #streamedScopes = new Map();
   /** @type {string[]} The dropped sources that the user could not read at the start, and that #token therefore lacks. */
   #omittedNames = [];
   /** @type {import("./manifest.js").ExportRecord["operators"]} */
@@ -155,11 +157,14 @@ export class ExportJob {
     if (restart_sources.length === 0) return;
     const restarted = (await this.#client.fetchSources()).filter(({ name }) => restart_sources.includes(name));
     this.#initialSources = this.#initialSources.map((initial) => {
-      const present = restarted.find(({ name }) => name === initial.name) ?? initial;
-      if (initial.scope && initial.scope !== present.scope) {
-        const scopes = new Set(this.#scopesBeforeRestart.get(initial.name)).add(initial.scope);
-        this.#scopesBeforeRestart.set(initial.name, [...scopes].filter((scope) => scope !== present.scope).sort());
-      }
+      const present = restarted.find(({ name }) => name === initial.name);
+      if (!present) return initial;
+      const { name } = initial;
+      const scopes = new Set([...(this.#scopesBeforeRestart.get(name) ?? []), ...(this.#streamedScopes.get(name) ?? [])]);
+      if (initial.scope) scopes.add(initial.scope);
+      scopes.delete(present.scope ?? "");
+      if (scopes.size > 0) this.#scopesBeforeRestart.set(name, [...scopes].sort());
+      this.#streamedScopes.delete(name);
       return present;
     });
   }
@@ -192,6 +197,7 @@ export class ExportJob {
       ],
       operators: this.#operators,
       initialSources: this.#initialSources,
+      streamedScopes: this.#streamedScopes,
       scopesBeforeRestart: this.#scopesBeforeRestart,
       startTime: this.#startTime,
       summary: this.#endLine.summary,
@@ -215,6 +221,8 @@ export class ExportJob {
     } else if (line.page_token) {
       this.#writePendingRows(false);
       this.#token = line.page_token;
+      for (const [name, scope] of Object.entries(line.scopes ?? {}))
+        this.#streamedScopes.set(name, new Set(this.#streamedScopes.get(name)).add(scope));
       // A token does not record that the user has dropped a source that cannot serve the order, so drops are repeated.
       this.#changes.restart_sources = [];
       this.#onChange();

@@ -11,6 +11,7 @@ import { OutputFile } from "./output-file.js";
  * @property {(Api.Session & {after_row: number, server: string})[]} operators
  * @property {Api.ExportedSource[]} explanations The sources at the end of the walk.
  * @property {Api.SourceInfo[]} initialSources The sources at its start, or at their last restart.
+ * @property {Map<string, Set<string>>} streamedScopes By source name.
  * @property {Map<string, string[]>} scopesBeforeRestart By source name.
  * @property {Api.ExportSummary} [summary]
  * @property {string[]} restartedNames
@@ -25,9 +26,11 @@ const SCOPE_ADDRESS_PATTERN = / on [^ ;]+(?:;|$|, without the rows )| the bucket
  * @param {string} sourceName
  * @param {string | undefined} finalScope
  */
-function listEarlierScopes({ initialSources }, sourceName, finalScope) {
+function listEarlierScopes({ initialSources, streamedScopes }, sourceName, finalScope) {
   const scope = initialSources.find(({ name }) => name === sourceName)?.scope;
-  return scope && finalScope && scope !== finalScope ? [scope] : undefined;
+  const scopes = new Set([scope ?? "", ...(streamedScopes.get(sourceName) ?? [])]);
+  const earlierScopes = [...scopes].filter((earlier) => earlier && earlier !== finalScope);
+  return finalScope && earlierScopes.length > 0 ? earlierScopes : undefined;
 }
 
 /** @param {string} [scope] */

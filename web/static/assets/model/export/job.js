@@ -160,7 +160,10 @@ export class ExportJob {
       const present = restarted.find(({ name }) => name === initial.name);
       if (!present) return initial;
       const { name } = initial;
-      const scopes = new Set([...(this.#scopesBeforeRestart.get(name) ?? []), ...(this.#streamedScopes.get(name) ?? [])]);
+      const scopes = new Set([
+        ...(this.#scopesBeforeRestart.get(name) ?? []),
+        ...(this.#streamedScopes.get(name) ?? []),
+      ]);
       if (initial.scope) scopes.add(initial.scope);
       scopes.delete(present.scope ?? "");
       if (scopes.size > 0) this.#scopesBeforeRestart.set(name, [...scopes].sort());

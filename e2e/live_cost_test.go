@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,26 +16,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 )
 
-// overlapDelay holds each request at the source until those that were sent with it have arrived.
-const overlapDelay = 250 * time.Millisecond
-
-// countRoundTrips returns the sequential requests that source serves until the walk has its next rows.
-func (w *walker) countRoundTrips(source *admin.Client) int64 {
-	w.t.Helper()
-	require.NoError(w.t, source.SetFaults(w.t.Context(), admin.Fault{Kind: admin.FaultSlow, Delay: overlapDelay}))
-	before, err := source.GetCounters(w.t.Context())
-	require.NoError(w.t, err)
-	after := before
-	for rowOffset := w.state.RowOffset; w.state.RowOffset == rowOffset; {
-		require.Less(w.t, after.RoundTrips-before.RoundTrips, int64(40), "no row after that many round trips")
-		require.Nil(w.t, w.fetchPage().Problem)
-		after, err = source.GetCounters(w.t.Context())
-		require.NoError(w.t, err)
-	}
-	return after.RoundTrips - before.RoundTrips
-}
-
-func TestDeepResumeAfterAChangeTakesFewRoundTrips(t *testing.T) {
+// The tests of the engine count the round trips of the same cases, in virtual time.
+func TestDeepResumeAfterAChangeGivesTheNextRows(t *testing.T) {
 	const page2000 = 1999 * api.DefaultPageSize
 	expiry, retention := live.Change{Kind: live.Expiry}, live.Change{Kind: live.Retention, Count: 20_000}
 	cases := []struct {
@@ -44,17 +25,14 @@ func TestDeepResumeAfterAChangeTakesFewRoundTrips(t *testing.T) {
 		order                 api.Order
 		bookmarkOffset        int
 		change                live.Change
-		maxRoundTrips         int64
 	}{
-		{"expiry", "cursor_bytes: 150", "heron", api.OrderInterleave, page2000, expiry, 1},
-		{"expiry-newest", "cursor_bytes: 150", "heron", api.OrderNewest, page2000, expiry, 1},
-		{"hidden-shift", hiddenOffsets, "heron", api.OrderInterleave, page2000, retention, 1},
-		{"shift", offsets, "heron", api.OrderOldest, page2000, retention, 1},
-		// A page of this scan fills 25 replies, and the ranges of one round trip hold them only on average.
-		{"expiry-scan", "field_pushdown: {text: none}", "zebra", api.OrderInterleave, 500, expiry, 2},
-		// An exponential and a binary search over a shift of 10,000 matches take at most 14 steps each.
-		{"ordered-shift", offsets + ", " + sourceClasses["ordered-by-id"], "heron", api.OrderInterleave, page2000, retention, 30},
-		{"ordered-fixed-pages-shift", offsets + ", fixed_page_size: true, " + sourceClasses["ordered-by-time"], "heron", api.OrderInterleave, page2000, retention, 30},
+		{"expiry", "cursor_bytes: 150", "heron", api.OrderInterleave, page2000, expiry},
+		{"expiry-newest", "cursor_bytes: 150", "heron", api.OrderNewest, page2000, expiry},
+		{"hidden-shift", hiddenOffsets, "heron", api.OrderInterleave, page2000, retention},
+		{"shift", offsets, "heron", api.OrderOldest, page2000, retention},
+		{"expiry-scan", "field_pushdown: {text: none}", "zebra", api.OrderInterleave, 500, expiry},
+		{"ordered-shift", offsets + ", " + sourceClasses["ordered-by-id"], "heron", api.OrderInterleave, page2000, retention},
+		{"ordered-fixed-pages-shift", offsets + ", fixed_page_size: true, " + sourceClasses["ordered-by-time"], "heron", api.OrderInterleave, page2000, retention},
 	}
 	spec := "defaults: {row_count: 1000000, mean_row_bytes: 250}\nsources:\n"
 	for _, testCase := range cases {
@@ -66,7 +44,7 @@ func TestDeepResumeAfterAChangeTakesFewRoundTrips(t *testing.T) {
 			walk := c.startWalk(t, oracle.Definition{Query: testCase.query, Sources: []string{testCase.name}, Order: testCase.order}, api.DefaultPageSize)
 			walk.fetchRows(testCase.bookmarkOffset)
 			c.applyChanges(t, index, testCase.change)
-			assert.LessOrEqual(t, walk.countRoundTrips(c.Sources[index].Admin), testCase.maxRoundTrips)
+			walk.fetchRows(testCase.bookmarkOffset + api.DefaultPageSize)
 		})
 	}
 }

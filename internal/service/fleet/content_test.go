@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,7 +84,7 @@ func TestDownloadOnAFormerOwnerGivesTheOnlySlotToPages(t *testing.T) {
 		}
 		rest, err := io.ReadAll(content.Body)
 		require.NoError(t, err)
-		assert.Equal(t, testContent, append(received, rest...))
+		assert.Equal(t, testContent, slices.Concat(received, rest))
 		assert.EqualValues(t, len(received), f.nodes[0].connector.requestCount.Load())
 	})
 }

@@ -71,7 +71,7 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 		}
 	}
 	coverage{
-		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber",
+		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber ScopeFetcher",
 		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor DatasetNamer CursorShortener PushdownExplainer",
 	}.check(t, "package source", names)
 }

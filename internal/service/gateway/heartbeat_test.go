@@ -41,6 +41,9 @@ func fetchAfterHeartbeat(t *testing.T, simulator, handler http.Handler) ([]confo
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {
+		if !strings.HasPrefix(response.Request.URL.Path, "/mail/search") { // A client of the previous owner of the port can still call it.
+			return nil
+		}
 		defer signalHeartbeat()
 		start, err := io.ReadAll(io.LimitReader(response.Body, 1000))
 		assert.Equal(t, strings.Repeat(" ", 1000), string(start))

@@ -187,24 +187,34 @@ func (s *Source) delayCancellation(ctx context.Context) (_ context.Context, stop
 // the others is no silence of the source.
 func (s *Source) iterateRelays(ctx context.Context, index *int) iter.Seq[*link.Peer] {
 	monitor := source.GetMonitor(ctx)
-	isReachable := func(candidate *link.Peer) bool {
+	isReachable := func(candidate *link.Peer, timeout time.Duration) bool {
+		if !s.isAvailableWithin(candidate, timeout) {
+			return false
+		}
 		defer monitor.SuspendTimeout()()
-		return candidate.IsReachable(ctx, s.getSilenceTimeout())
+		return candidate.IsReachable(ctx, timeout) && ctx.Err() == nil
 	}
 	return func(yield func(*link.Peer) bool) {
 		candidates := s.getCandidates()
+		var skipped []*link.Peer
 		for range candidates {
 			candidate := candidates[*index%len(candidates)]
-			if s.isAvailable(candidate) && isReachable(candidate) && ctx.Err() == nil {
-				if !yield(candidate) {
-					return
-				}
-				if !s.declines.contains(candidate) {
-					monitor.RecordProgress()
-				}
+			switch {
+			case !isReachable(candidate, s.getSilenceTimeout()):
+				skipped = append(skipped, candidate)
+			case !yield(candidate):
+				return
+			case !s.declines.contains(candidate):
+				monitor.RecordProgress()
 			}
 			candidate.Ping(silenceTimeout)
 			*index++
+		}
+		// The peers may only be late. Without one, the only hedge would take the silent path too.
+		for _, candidate := range skipped {
+			if s.getSilenceTimeout() < exclusiveSilenceTimeout && isReachable(candidate, exclusiveSilenceTimeout) && !yield(candidate) {
+				return
+			}
 		}
 	}
 }

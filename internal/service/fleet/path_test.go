@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -172,6 +173,23 @@ func TestOwnerWhosePacketsToTheSourceAreLostBlamesNoSource(t *testing.T) {
 		})
 	}
 	reads.Wait()
+}
+
+func TestHedgeOfASilentPathWaitsForPeersThatAreAllLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startVirtualFleet(t, 3, "hedging: late", testTimeout)
+		owner := f.nodes[0]
+		for range 8 {
+			owner.assertPage(1)
+		}
+		f.dialDelay.Store(int64(3 * silenceTimeout))
+		for _, index := range []int{1, 2} {
+			f.killNode(index)
+			f.startNode(index)
+		}
+		owner.setHook(dropPackets)
+		owner.assertPage(1)
+	})
 }
 
 func TestOnlyAnOwnerThatIsCutOffForgetsTheSilenceOfItsSource(t *testing.T) {

@@ -115,7 +115,11 @@ func (s *Source) getSilenceTimeout() time.Duration {
 
 // isAvailable reports whether a request to candidate is worth trying.
 func (s *Source) isAvailable(candidate *link.Peer) bool {
-	return !candidate.IsSelf() && !candidate.IsSilent(s.getSilenceTimeout()) && !candidate.HasJustRefused() && !s.declines.contains(candidate)
+	return s.isAvailableWithin(candidate, s.getSilenceTimeout())
+}
+
+func (s *Source) isAvailableWithin(candidate *link.Peer, timeout time.Duration) bool {
+	return !candidate.IsSelf() && !candidate.IsSilent(timeout) && !candidate.HasJustRefused() && !s.declines.contains(candidate)
 }
 
 // iterateOwners yields the available candidates up to this node: the one at startIndex, and then the others in order. The caller

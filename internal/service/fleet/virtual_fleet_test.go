@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ type virtualFleet struct {
 	sourceTimeout  time.Duration
 	// listenerByAddress holds a *pipeListener.
 	listenerByAddress sync.Map
+	// dialDelay holds the time.Duration of each dial.
+	dialDelay atomic.Int64
 }
 
 // pipeListener is the port of one process. Close also closes every connection from and to that process.
@@ -91,6 +94,7 @@ func (f *virtualFleet) silenceNode(index int) {
 }
 
 func (f *virtualFleet) connectTo(ctx context.Context, origin *pipeListener, address string) (net.Conn, error) {
+	time.Sleep(time.Duration(f.dialDelay.Load()))
 	target := f.getListener(address)
 	clientEnd, serverEnd := net.Pipe()
 	context.AfterFunc(origin.ctx, func() { _ = clientEnd.Close() })

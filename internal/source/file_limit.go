@@ -8,16 +8,17 @@ type FileLimit struct {
 	MaxBytes    int    `json:"max_bytes" yaml:"max_bytes"`
 	// FieldNames are the fields whose values depend on it.
 	FieldNames []string `json:"fields" yaml:"fields,flow"`
-	// TextLimit, if not nil, is a separate limit on the text of a message.
-	TextLimit *FileLimit `json:"text_limit,omitempty" yaml:"text_limit,omitempty"`
+	// MaxTextBytes, if positive, is a separate limit on the text of a message, on which TextFieldNames depend.
+	MaxTextBytes   int      `json:"max_text_bytes,omitempty" yaml:"max_text_bytes,omitempty"`
+	TextFieldNames []string `json:"text_fields,omitempty" yaml:"text_fields,omitempty,flow"`
 }
 
-// GetTextLimit returns TextLimit, or nil for a nil limit.
+// GetTextLimit returns MaxTextBytes as a limit of its own, or nil if there is none. l may be nil.
 func (l *FileLimit) GetTextLimit() *FileLimit {
-	if l == nil {
+	if l == nil || l.MaxTextBytes <= 0 {
 		return nil
 	}
-	return l.TextLimit
+	return &FileLimit{SettingName: "bound on the text of a message (16 times max_row_bytes)", MaxBytes: l.MaxTextBytes, FieldNames: l.TextFieldNames}
 }
 
 // CheckMinimum refuses a limit below minBytes, up to which a walk has searched files. A nil limit bounds nothing.

@@ -8,7 +8,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// ContentLimits holds source.FileLimit and its TextLimit as they were on the first page. Each is zero if it cannot decide a match, or is unknown.
+// ContentLimits holds the limits of a source.FileLimit as they were on the first page. Each is zero if it cannot decide a match, or is unknown.
 type ContentLimits struct{ MaxFileBytes, MaxTextBytes int }
 
 // CheckFileLimit refuses a limit that is below l.

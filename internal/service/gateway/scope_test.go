@@ -62,7 +62,7 @@ func TestIMAPScopeInTheWordsOfAnEarlierReleaseIsNoFault(t *testing.T) {
 	remote := startGateway(t, "", "name: mail\ntype: imap\nurl: imaps://mail.invalid/*\nusername: u\npassword: p\n"+
 		"mailboxes: [dana, erin]\nexclude_folders: [Trash, Junk]")
 	printedScope := regexp.MustCompile(`scope: .*`)
-	earlierEntry := regexp.MustCompile(` +(marker_page_size|max_file_memory_bytes|file_limit|text_limit|setting|max_bytes):.*\n| +fields: \[.*\n`).ReplaceAllString(remote.entry, "")
+	earlierEntry := regexp.MustCompile(` +(marker_page_size|max_file_memory_bytes|file_limit|max_text_bytes|text_fields|setting|max_bytes):.*\n| +fields: \[.*\n`).ReplaceAllString(remote.entry, "")
 	earlierEntry = regexp.MustCompile(`traits: .*`).ReplaceAllStringFunc(earlierEntry, func(line string) string {
 		return regexp.MustCompile(`\d+`).ReplaceAllStringFunc(line, func(digits string) string {
 			traits, err := strconv.Atoi(digits)

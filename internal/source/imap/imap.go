@@ -111,11 +111,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		ReversesTies:       true, ReversesCursors: !c.layout.hasFolders,
 		FileLimit: &source.FileLimit{
 			SettingName: "max_attachment_bytes", MaxBytes: int(c.options.MaxAttachmentBytes),
-			FieldNames: []string{email.FieldAttachmentText, query.UnsearchablePartsField},
-			TextLimit: &source.FileLimit{
-				SettingName: "bound on the text of a message (16 times max_row_bytes)", MaxBytes: computeMaxTextBytes(settings.MaxRowBytes),
-				FieldNames: []string{email.FieldText, email.FieldLinks, email.FieldAttachmentText, query.UnsearchablePartsField},
-			},
+			FieldNames:     []string{email.FieldAttachmentText, query.UnsearchablePartsField},
+			MaxTextBytes:   computeMaxTextBytes(settings.MaxRowBytes),
+			TextFieldNames: []string{email.FieldText, email.FieldLinks, email.FieldAttachmentText, query.UnsearchablePartsField},
 		},
 	}
 	if c.layout.hasFolders {

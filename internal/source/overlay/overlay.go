@@ -72,7 +72,9 @@ func addLimitedAlias(limit *source.FileLimit, alias, target string) *source.File
 	if slices.Contains(limit.FieldNames, target) {
 		extended.FieldNames = append(slices.Clip(limit.FieldNames), alias)
 	}
-	extended.TextLimit = addLimitedAlias(limit.TextLimit, alias, target)
+	if slices.Contains(limit.TextFieldNames, target) {
+		extended.TextFieldNames = append(slices.Clip(limit.TextFieldNames), alias)
+	}
 	return &extended
 }
 

@@ -79,6 +79,7 @@ function describeSources(record) {
       earlier_scopes: listEarlierScopes(record, source, scope),
       scopes_before_restart: record.scopesBeforeRestart.get(source),
       has_content,
+      rows_only: (Boolean(type) && !has_content) || undefined,
       row_count: statistics.rowCounts.get(source) ?? 0,
       pushed_filter,
       engine_filter,

@@ -124,6 +124,8 @@ test("the source panel explains each source, and only it asks for counts", async
   const searched = user.page.getByRole("list", { name: "Searched" });
   await searched.getByText(/^[\d,]+ \(exact\)$/).waitFor();
   assert.match((await searched.textContent()) ?? "", /tickets-01.*Pushed to sourcestatus:.?open/);
+  // The exact hits may come from the search's count, before the panel has sent its own request.
+  await user.page.locator("#source-reports[aria-busy=false]").waitFor();
   assert.equal(countRequestCount, 1);
 });
 

@@ -20,7 +20,8 @@ func newDownloadProblem(sourceName string, code api.SourceCode) *api.Problem {
 }
 
 func TestOriginalsOfASourceThatIsDownGetOneAttemptEach(t *testing.T) {
-	const rowCount = 10 * maxDownloadCount
+	// The last download succeeds, which ends the outage. In a directory of its own, it starts after all others have ended.
+	const rowCount = rowsPerDirectory + 1
 	f := newFixture(t, "rows.jsonl", rowCount)
 	f.SaveOriginals, f.Request.AllowIncomplete = true, true
 	var failureCount atomic.Int64

@@ -114,7 +114,7 @@ type ExportLine struct {
 	PageToken string `json:"page_token,omitempty"`
 	// UnverifiedSources accompanies PageToken. It is that of PageInfo, for the rows since the previous checkpoint.
 	UnverifiedSources []string `json:"unverified_sources,omitempty"`
-	// ScopeBySource accompanies PageToken if the request's URL has summary=true, at the start of a stream and after each reload. It holds
+	// ScopeBySource accompanies PageToken if the request's URL has summary=true, at the start of a stream and after a change. It holds
 	// the scopes of the sources that had remaining rows.
 	ScopeBySource map[string]string `json:"scopes,omitempty"`
 	End           bool              `json:"end,omitempty"`

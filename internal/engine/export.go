@@ -81,13 +81,14 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 // emitPages emits the pages of run, and releases its memory. After errExportSpace, run.pageToken resumes the export.
 func (j *exportJob) emitPages(ctx context.Context, run *walkRun) error {
 	defer run.prefetcher.Close()
-	for isFirst := true; ; isFirst = false {
+	var scopes scopeTracker
+	for {
 		page, err := j.waitForPage(run.pageToken, func() (*Page, error) { return readExportPage(run) })
 		if err != nil {
 			return err
 		}
-		if isFirst && (page.StopReason != api.StopEnd || len(page.UnavailableSources) > 0) {
-			page.ScopeBySource = run.fetchActiveScopes(ctx)
+		if page.StopReason != api.StopEnd || len(page.UnavailableSources) > 0 {
+			scopes.addScopes(ctx, run, page)
 		}
 		if page.StopReason == api.StopEnd || page.StopReason == api.StopUnavailable {
 			return j.emitLastPage(ctx, run, page)

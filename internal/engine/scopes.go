@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -27,11 +30,40 @@ func (e *Engine) FetchSources(ctx context.Context, caller Caller) api.SourceList
 	return list
 }
 
-// fetchActiveScopes returns the present scopes of the sources that the run can read.
-func (r *walkRun) fetchActiveScopes(ctx context.Context) map[string]string {
+// scopePollInterval separates the requests of an export for the scopes. Gateways behind a balancer can change without ending its stream.
+const scopePollInterval = 5 * time.Second
+
+// scopeTracker follows the scopes during one run of an export.
+type scopeTracker struct {
+	// fetchTime, state and scopeByName belong to the last fetch.
+	fetchTime   time.Time
+	state       *merge.State
+	scopeByName map[string]string
+}
+
+// addScopes sets page.ScopeBySource if a fetch is due and finds a scope that the last one did not.
+func (s *scopeTracker) addScopes(ctx context.Context, run *walkRun, page *Page) {
+	if time.Since(s.fetchTime) < scopePollInterval {
+		return
+	}
+	fetched := run.fetchActiveScopes(ctx, cmp.Or(s.state, run.token.State), page.UnavailableSources)
+	for name, scope := range fetched {
+		if scope != s.scopeByName[name] {
+			page.ScopeBySource = fetched
+		}
+	}
+	s.fetchTime, s.state, s.scopeByName = time.Now(), run.state, fetched
+}
+
+// fetchActiveScopes returns the present scopes of the sources that the run can read from start. It asks no gateway in failures.
+func (r *walkRun) fetchActiveScopes(ctx context.Context, start *merge.State, failures []api.SourceFailure) map[string]string {
 	scopeByName := map[string]*string{}
 	for index, bound := range r.sources {
-		if r.token.State.Sources[index].HasRemainingRows() && r.checkSource(index) == nil {
+		if !start.Sources[index].HasRemainingRows() || r.checkSource(index) != nil {
+			continue
+		}
+		_, needsRequest := source.As[source.ScopeFetcher](bound.Connector)
+		if !needsRequest || !slices.ContainsFunc(failures, func(failure api.SourceFailure) bool { return failure.Source == bound.Name }) {
 			var info api.SourceInfo
 			bound.describe(&info)
 			scopeByName[bound.Name] = &info.Scope

@@ -2,7 +2,6 @@ package rest
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -41,7 +40,7 @@ func (c *connector) needsPushdownCheck(request source.PageRequest) bool {
 
 // readCheckedBatch is readBatch, but fails if the list of request lacks a result of sampleMatches.
 func (c *connector) readCheckedBatch(ctx context.Context, request source.PageRequest) (*batch, error) {
-	if !c.needsPushdownCheck(request) || c.endChecks.hasOutcome(request, outcomeSampleExceedsQuota, "") {
+	if !c.needsPushdownCheck(request) || c.endChecks.hasOutcome(request, outcomeSampleExceedsQuota, "") || c.endChecks.hasOutcome(request, outcomeValidPushdown, "") {
 		return c.readBatch(ctx, request)
 	}
 	missingIDs := c.sampleMatches(ctx, request)
@@ -56,15 +55,18 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 		listedID := c.readID(listed.item)
 		missingIDs = slices.DeleteFunc(missingIDs, func(id string) bool { return id == listedID })
 	}
-	missingKey := fmt.Sprintf("%q", missingIDs)
-	if len(missingIDs) == 0 || c.endChecks.hasOutcome(request, outcomeValidPushdown, missingKey) {
+	if len(missingIDs) == 0 {
 		return first, nil
 	}
-	return first, c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.checkMatchesAreListed(ctx, request, missingIDs, missingKey) })
+	err = c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.checkMatchesAreListed(ctx, request, missingIDs) })
+	if err == nil && !c.endChecks.hasOutcome(request, outcomeProbesUnavailable, "") {
+		c.endChecks.addOutcome(request, outcomeValidPushdown, "")
+	}
+	return first, err
 }
 
-// checkMatchesAreListed fails if the list of request lacks one of missingIDs. missingKey identifies those in the cache.
-func (c *connector) checkMatchesAreListed(ctx context.Context, request source.PageRequest, missingIDs []string, missingKey string) error {
+// checkMatchesAreListed fails if the list of request lacks one of missingIDs.
+func (c *connector) checkMatchesAreListed(ctx context.Context, request source.PageRequest, missingIDs []string) error {
 	maxReplyCount := maxSecondPassReplyCount
 	if request.Order == source.OrderSource && slices.ContainsFunc(listPredicates(request.Filter), isTextPredicate) {
 		maxReplyCount = maxRankedReplyCount
@@ -75,9 +77,6 @@ func (c *connector) checkMatchesAreListed(ctx context.Context, request source.Pa
 			return nil
 		}
 		if rowCount, err := c.countRowsWithout(ctx, request, maxReplyCount, missingIDs...); rowCount < 0 {
-			if err == nil {
-				c.endChecks.addOutcome(request, outcomeValidPushdown, missingKey)
-			}
 			return ignoreRejection(err)
 		}
 		// After a failure, the rows that were not seen count as changed.

@@ -224,3 +224,13 @@ func TestSlowSampleDoesNotFailAFilteredSearch(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, rows, 5)
 }
+
+func TestRepeatedFirstPageIsNotSampledAfterAPass(t *testing.T) {
+	mock := newSearchAPI(600)
+	opened := mock.openConnector(t)
+	for _, expectedCount := range []int64{2 + maxRankedReplyCount, 1} {
+		_, _, err := fetchRows(t, opened, conformance.NewRequest(t, opened, "fee"))
+		require.NoError(t, err)
+		assert.Equal(t, expectedCount, mock.requestCount.Swap(0))
+	}
+}

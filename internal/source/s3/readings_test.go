@@ -265,6 +265,13 @@ func TestIrregularTextIsFoundOrListed(t *testing.T) {
 			filesample.FormatStream("", "BT /F 10 Tf 12 TL 100 700 Td (He asked) ' (for a wire) ' T* (Page 1) ' ET"),
 			filesample.FormatStream("", "BT /F 10 Tf 12 TL 100 700 Td (Confidential) ' T* (transfer to be) ' (made on Friday) ' ET"),
 		}}.Build(), `"wire transfer"`},
+		{"escapes.eml", []byte("Subject: fee\n\n" + `line\nkickback Z\u00fcrich`), "kickback Zürich"},
+		{"reference.eml", []byte("Subject: fee\n\nZ&#252;rich"), "Zürich"},
+		{"colors.eml", []byte("Subject: fee\n\n\x1b[31mkickback\x1b[0m"), "kickback"},
+		{"split_row.pdf", filesample.PDF{PageEntries: "/Kids [<< /Contents 5 0 R >> << /Contents 6 0 R >>]", Objects: []string{
+			filesample.FormatStream("", "BT /F 10 Tf 12 TL 10 100 Td (He asked) ' (for a wire) '"+strings.Repeat(" 80 24 Td (a b) ' (c d) '", 6)+" ET"),
+			filesample.FormatStream("", "BT /F 10 Tf 12 TL 10 700 Td (transfer to) ' (be made) ' ET"),
+		}}.Build(), `"wire transfer"`},
 		{"cut_word.eml", []byte("Subject: =?utf-8?B?a2lja2JhY2s=\n\nfee"), "kickback"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {

@@ -70,6 +70,7 @@ type layout struct {
 	pendingLine textLine
 	// previousEnds holds the lines that end the last paragraphs of the previous page.
 	pageLines, previousEnds []textLine
+	previousColumnEnds      [][]textLine
 	columns                 []column
 	segmentCount            int
 	pageWords               pageWords
@@ -384,11 +385,13 @@ func (l *layout) endText(isPage bool) {
 	l.addLine(textLine{})
 	l.writeSecondReadings()
 	l.writeDropCaps()
-	l.writeReorderedLines()
+	visualLines := l.pageWords.listVisualLines()
+	l.writeReorderedLines(visualLines)
 	l.writeColumns(len(l.columns))
 	if isPage {
-		l.writePageJoins()
+		l.writePageJoins(l.pageWords.listColumns(visualLines))
 	}
+	l.pageWords = pageWords{words: l.pageWords.words[:0], text: l.pageWords.text[:0]}
 	l.pageLines = l.pageLines[:0]
 	l.replacement = ""
 	l.unmappedCount = 0

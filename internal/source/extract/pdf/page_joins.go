@@ -9,23 +9,67 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
-// maxJoinedParagraphCount and maxJoinedBlockCount bound the candidates on either side of a page break.
-const maxJoinedParagraphCount, maxJoinedBlockCount = 2, 4
+// These counts bound the candidates on either side of a page break.
+const maxJoinedParagraphCount, maxJoinedBlockCount, maxJoinedCellCount = 2, 4, 2
 
 // writePageJoins joins the last paragraphs and blocks of the previous page with the first ones of this page that have the same font size.
 // Headers, footers and footnotes are drawn between them.
-func (l *layout) writePageJoins() {
+func (l *layout) writePageJoins(columns [][]textLine) {
 	starts, ends := listParagraphBounds(l.pageLines)
-	blockStarts, blockEnds := listBlockBounds(mergeLeftwardRuns(l.pageLines))
-	starts = appendNewLines(starts[:min(len(starts), maxJoinedParagraphCount)], blockStarts[:min(len(blockStarts), maxJoinedBlockCount)])
-	for _, end := range l.previousEnds {
-		for _, start := range starts {
-			if hasSameSize(end.last, start.first) && !strings.HasSuffix(end.text, ".") {
-				l.writePageJoin(end.text, start.text)
+	blockStarts, blockEnds := listOuterBlockBounds(mergeLeftwardRuns(l.pageLines), maxJoinedBlockCount)
+	starts = appendNewLines(starts[:min(len(starts), maxJoinedParagraphCount)], blockStarts)
+	isJoined := map[[2]string]bool{}
+	joinLines := func(ends, starts []textLine) {
+		for _, end := range ends {
+			for _, start := range starts {
+				if pair := [2]string{end.text, start.text}; hasSameSize(end.last, start.first) && !strings.HasSuffix(end.text, ".") && !isJoined[pair] {
+					isJoined[pair] = true
+					l.writePageJoin(end.text, start.text)
+				}
 			}
 		}
 	}
-	l.previousEnds = appendNewLines(ends[max(0, len(ends)-maxJoinedParagraphCount):], blockEnds[max(0, len(blockEnds)-maxJoinedBlockCount):])
+	joinLines(l.previousEnds, starts)
+	l.previousEnds = appendNewLines(ends[max(0, len(ends)-maxJoinedParagraphCount):], blockEnds)
+
+	// Each cell of a table's row continues at its own position.
+	var columnEnds [][]textLine
+	for _, lines := range columns {
+		starts, ends := listOuterBlockBounds(lines, maxJoinedCellCount)
+		for _, previous := range l.previousColumnEnds {
+			if isAligned(previous[0].first, lines[0].first) {
+				joinLines(previous, starts)
+			}
+		}
+		// A column of single words or numbers has no running text.
+		if slices.ContainsFunc(lines, func(line textLine) bool { return strings.Contains(line.text, " ") }) {
+			columnEnds = append(columnEnds, ends)
+		}
+	}
+	l.previousColumnEnds = columnEnds
+}
+
+func isAligned(left, right glyph) bool {
+	return math.Abs(left.x-right.x) < left.size/2 && hasSameSize(left, right)
+}
+
+// listOuterBlockBounds returns the first maxCount starts and the last maxCount ends of listBlockBounds for each font size.
+func listOuterBlockBounds(lines []textLine, maxCount int) (starts, ends []textLine) {
+	const maxSizeCount = 4
+	selectFirst := func(candidates []textLine) (selected []textLine) {
+		countBySize := map[float64]int{}
+		for _, line := range candidates {
+			size := math.Round(line.first.size)
+			countBySize[size]++
+			if countBySize[size] <= maxCount && len(selected) < maxSizeCount*maxCount {
+				selected = append(selected, line)
+			}
+		}
+		return selected
+	}
+	starts, ends = listBlockBounds(lines)
+	slices.Reverse(ends)
+	return selectFirst(starts), selectFirst(ends)
 }
 
 func (l *layout) writePageJoin(end, start string) {
@@ -78,7 +122,10 @@ func listBlockBounds(lines []textLine) (starts, ends []textLine) {
 		return math.Abs(above) / lines[index].first.size
 	}
 	continuesBlock := func(index int) bool {
-		return measureLeading(index) < min(maxLeading, maxLeadingRatio*max(1, min(measureLeading(index-1), measureLeading(index+1))))
+		before, leading, after := measureLeading(index-1), measureLeading(index), measureLeading(index+1)
+		// Beside widely spaced text, a header can be closer than the next line.
+		isCloseEdge := max(before, after) > 2*maxLeading && min(before, after) < 2*maxLeading && leading > 1 && leading < 0.95*min(before, after)
+		return !isCloseEdge && leading < min(maxLeading, maxLeadingRatio*max(1, min(before, after)))
 	}
 	for index, line := range lines {
 		if !continuesBlock(index) {

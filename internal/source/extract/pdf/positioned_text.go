@@ -121,14 +121,33 @@ func (p *pageWords) formatAdjacentLine(lines []visualLine, index, step int) stri
 	return ""
 }
 
-// writeReorderedLines adds each line that was not drawn in sequence to the notes, between its neighbors, and empties the words.
-func (l *layout) writeReorderedLines() {
+// writeReorderedLines adds each line that was not drawn in sequence to the notes, between its neighbors.
+func (l *layout) writeReorderedLines(lines []visualLine) {
 	p := &l.pageWords
-	lines := p.listVisualLines()
 	for index, line := range lines {
 		if line.isReordered {
 			l.writeMarkedNote(strings.TrimSpace(p.formatAdjacentLine(lines, index, -1) + "\n" + p.formatLine(line) + "\n" + p.formatAdjacentLine(lines, index, 1)))
 		}
 	}
-	p.words, p.text = p.words[:0], p.text[:0]
+}
+
+// listColumns groups lines by their left edges and font sizes. It keeps only the first and the last lines of a long column.
+func (p *pageWords) listColumns(lines []visualLine) (columns [][]textLine) {
+	const maxLineCount = 96
+	for _, line := range lines {
+		word := &p.words[line.firstIndex]
+		start := glyph{x: word.left, y: word.baseline, size: word.size, directionX: 1}
+		index := slices.IndexFunc(columns, func(column []textLine) bool { return isAligned(column[0].first, start) })
+		added := textLine{text: p.formatLine(line), first: start, last: start}
+		switch {
+		case len(added.text) > maxPageLineBytes:
+		case index >= 0 && len(columns[index]) == maxLineCount:
+			columns[index] = append(slices.Delete(columns[index], maxLineCount/2, maxLineCount/2+1), added)
+		case index >= 0:
+			columns[index] = append(columns[index], added)
+		case len(columns) < maxColumnCount:
+			columns = append(columns, []textLine{added})
+		}
+	}
+	return columns
 }

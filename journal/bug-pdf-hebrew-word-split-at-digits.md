@@ -7,3 +7,4 @@
 - **Cost:** The words around each such position are repeated in the notes.
 - **Test:** The samples `hebrew_runs.pdf` and `hebrew_spaced_runs.pdf` in `TestSearchesExtractedTextDirectlyAndThroughAGateway`.
 - **Same cause:** `writePageJoins` missed a phrase across a page break. It merges the runs first. Sample: `hebrew_runs_at_page_break.pdf` in `TestIrregularTextIsFoundOrListed`.
+- **Same cause:** Such a word at the end of a line was only read joined with the next line. Its runs have the marker of a superscript, which is resolved apart from that of a line end.

@@ -178,3 +178,11 @@ func TestSeparatesTheWordsOfTouchingCells(t *testing.T) {
 		assertSearchedOrListed(t, result, "kickback")
 	})
 }
+
+func TestDoesNotJoinTheMiddleOfAPageWithTheNext(t *testing.T) {
+	first := `200 0 Td (a wire) ' -200 -30 Td ` + strings.Repeat(`(It was) ' (paid.) ' 0 -30 Td `, 3)
+	result := readTwoPages(t, first, `(transfer was) ' (made) '`)
+	assert.Empty(t, result.UnsearchableParts)
+	assertPhrases(t, result, "transfer was made")
+	assert.NotContains(t, fmt.Sprint(result.Texts), "wire transfer")
+}

@@ -130,7 +130,9 @@ func (l *layout) addLine(next textLine) {
 		l.writeText(markerFinalHyphen)
 	case hasHyphen:
 		l.writeText("-\n")
-	case pending.mayWrapInto(&next), pending.continuesLeftward(&next):
+	case pending.continuesLeftward(&next):
+		l.writeText(markerScript)
+	case pending.mayWrapInto(&next):
 		l.writeText(markerWrap)
 	default:
 		l.writeText("\n")

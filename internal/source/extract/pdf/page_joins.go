@@ -16,7 +16,7 @@ const maxJoinedParagraphCount, maxJoinedBlockCount, maxJoinedCellCount = 2, 4, 2
 // Headers, footers and footnotes are drawn between them.
 func (l *layout) writePageJoins(columns [][]textLine) {
 	starts, ends := listParagraphBounds(l.pageLines)
-	blockStarts, blockEnds := listOuterBlockBounds(mergeLeftwardRuns(l.pageLines), maxJoinedBlockCount)
+	blockStarts, blockEnds := l.listOuterBlockBounds(mergeLeftwardRuns(l.pageLines), maxJoinedBlockCount)
 	starts = appendNewLines(starts[:min(len(starts), maxJoinedParagraphCount)], blockStarts)
 	isJoined := map[[2]string]bool{}
 	joinLines := func(ends, starts []textLine) {
@@ -35,14 +35,14 @@ func (l *layout) writePageJoins(columns [][]textLine) {
 	// Each cell of a table's row continues at its own position.
 	var columnEnds [][]textLine
 	for _, lines := range columns {
-		starts, ends := listOuterBlockBounds(lines, maxJoinedCellCount)
+		starts, ends := l.listOuterBlockBounds(lines, maxJoinedCellCount)
 		for _, previous := range l.previousColumnEnds {
 			if isAligned(previous[0].first, lines[0].first) {
 				joinLines(previous, starts)
 			}
 		}
 		// A column of single words or numbers has no running text.
-		if slices.ContainsFunc(lines, func(line textLine) bool { return strings.Contains(line.text, " ") }) {
+		if len(ends) > 0 && slices.ContainsFunc(lines, func(line textLine) bool { return strings.Contains(line.text, " ") }) {
 			columnEnds = append(columnEnds, ends)
 		}
 	}
@@ -54,11 +54,15 @@ func isAligned(left, right glyph) bool {
 }
 
 // listOuterBlockBounds returns the first maxCount starts and the last maxCount ends of listBlockBounds for each font size.
-func listOuterBlockBounds(lines []textLine, maxCount int) (starts, ends []textLine) {
+// It omits those that are too far inside the page to be next to a header or a footer.
+func (l *layout) listOuterBlockBounds(lines []textLine, maxCount int) (starts, ends []textLine) {
 	const maxSizeCount = 4
-	selectFirst := func(candidates []textLine) (selected []textLine) {
+	selectFirst := func(candidates []textLine, direction float64) (selected []textLine) {
 		countBySize := map[float64]int{}
 		for _, line := range candidates {
+			if !l.isNearPageEdge(line.first, direction) {
+				continue
+			}
 			size := math.Round(line.first.size)
 			countBySize[size]++
 			if countBySize[size] <= maxCount && len(selected) < maxSizeCount*maxCount {
@@ -69,7 +73,24 @@ func listOuterBlockBounds(lines []textLine, maxCount int) (starts, ends []textLi
 	}
 	starts, ends = listBlockBounds(lines)
 	slices.Reverse(ends)
-	return selectFirst(starts), selectFirst(ends)
+	return selectFirst(starts, 1), selectFirst(ends, -1)
+}
+
+// isNearPageEdge reports whether few baselines in the font size of start lie above it if direction is 1, or below it if direction is -1.
+func (l *layout) isNearPageEdge(start glyph, direction float64) bool {
+	const maxBaselineCount = 2
+	var distances []float64
+	for index := range l.pageLines {
+		other := l.pageLines[index].first
+		distance := math.Round(direction * dot(other.y-start.y, start.x-other.x, start.directionX, start.directionY) / start.size)
+		if distance > 0 && hasSameSize(start, other) && !slices.Contains(distances, distance) {
+			if len(distances) == maxBaselineCount {
+				return false
+			}
+			distances = append(distances, distance)
+		}
+	}
+	return true
 }
 
 func (l *layout) writePageJoin(end, start string) {

@@ -9,7 +9,8 @@
 - **Test:** `TestRandomUnreadableTimesGiveEachRowOnce`, `TestRandomDeletionsAmongUnreadableTimesSkipNoRow`,
   `TestEnginePagesByTimeThroughUnreadableTimes`.
 
-## Still open
-If the API also reorders ties, such a row can end one run in a reply and lie inside the next run in the following reply. It then comes twice without a mark. A cursor
-cannot tell that row from one that it has never covered, and so counts both as unread. Restarting the run in that case was tried, and lost rows in 3 of 1,000 walks.
-`TestReorderedTiesWithUnreadableTimesMarkEachRepeat` is expected to fail, and `TestReorderedTiesWithUnreadableTimesLoseNoRow` passes.
+## Reordered ties
+
+If the API also reorders ties, a consumed row of that kind can follow the anchor, or lie inside the next run. It came again without a mark. A cursor that has seen
+this marks all such rows until a run has a single row. It stores that as the membership of a fictitious row in its set of ties, so its length and
+its meaning for earlier releases stay the same. `TestReorderedTiesWithUnreadableTimesMarkEachRepeat` and `TestReorderedTiesWithUnreadableTimesLoseNoRow` check it.

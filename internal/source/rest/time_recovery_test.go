@@ -13,7 +13,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // requireUnreadRows checks that rows are expectedIDs, after any number of repeats with may_repeat. It reports whether there is none.
@@ -145,11 +144,9 @@ func TestReorderedTiesWithUnreadableTimesLoseNoRow(t *testing.T) {
 }
 
 func TestReorderedTiesWithUnreadableTimesMarkEachRepeat(t *testing.T) {
-	knownbug.Run(t, "repeats without may_repeat", func(t *testing.T) {
-		forEachShuffledWalk(t, func(_ []string, rows []fetchedRow) {
-			for index, row := range rows {
-				require.True(t, row.mayRepeat || !slices.Contains(listIDs(rows[:index]), row.id), "row %s repeats without may_repeat", row.id)
-			}
-		})
+	forEachShuffledWalk(t, func(_ []string, rows []fetchedRow) {
+		for index, row := range rows {
+			assert.True(t, row.mayRepeat || !slices.Contains(listIDs(rows[:index]), row.id), "row %s of %v repeats without may_repeat", row.id, listIDs(rows))
+		}
 	})
 }

@@ -17,6 +17,9 @@ const tieOverlap = 3
 // endOfRunHash stands for a successor beyond the end of a run.
 const endOfRunHash = 1
 
+// reorderedRowHash is the hash of a fictitious row. It is a member of a tieSet once a consumed row without a stated time has followed the anchor.
+const reorderedRowHash = 1 << (tieSetWidth - 1)
+
 // timedRow is a row of a reply in a time order.
 type timedRow struct {
 	item   gjson.Result
@@ -38,6 +41,8 @@ type timeWindow struct {
 	offset int64
 	// isLast is true if no row follows rows.
 	isLast bool
+	// marksUnstatedTimes is true if any row without a stated time may have been consumed.
+	marksUnstatedTimes bool
 }
 
 func (w *timeWindow) compareTimes(left, right time.Time) int {
@@ -87,6 +92,7 @@ type selection struct {
 func (w *timeWindow) selectEntries() (selection, error) {
 	start, end := w.findRun(w.position.time)
 	position := w.convertAnchorToTieSet(start, end)
+	w.marksUnstatedTimes = w.position.consumed.contains(reorderedRowHash) || w.hasMemberAfterAnchor(start, end)
 	// Only an earlier row proves that deletions have not moved rows of the run to before the offset.
 	hasRunStart := start > 0 || position.offset == 0
 	isLong := end-start > w.maxShortRun
@@ -110,6 +116,21 @@ func (w *timeWindow) selectEntries() (selection, error) {
 		return w.selectAfterAnchor(start, end, hasRunStart)
 	}
 	return w.appendLaterRuns(entries, end), nil
+}
+
+// hasMemberAfterAnchor reports whether a consumed row without a stated time follows the anchor of the run from start to end. If the anchor is
+// such a row too, it may have ended that run with ties of the next one.
+func (w *timeWindow) hasMemberAfterAnchor(start, end int) bool {
+	anchorIndex := w.findAnchor(start, end)
+	hasUnreadTime := slices.ContainsFunc(w.rows[start:end], func(row timedRow) bool { return row.hasStatedTime && !w.position.consumed.contains(row.idHash) })
+	if end < len(w.rows) && !hasUnreadTime && (anchorIndex < 0 || !w.rows[anchorIndex].hasStatedTime) {
+		if _, nextEnd := w.findRun(w.rows[end].time); nextEnd-end <= w.maxShortRun {
+			end = nextEnd
+		}
+	}
+	return slices.ContainsFunc(w.rows[max(start, anchorIndex+1):end], func(row timedRow) bool {
+		return !row.hasStatedTime && w.position.consumed.contains(row.idHash)
+	})
 }
 
 // convertAnchorToTieSet returns the position. If that follows a single row that others have joined since, it gets a tieSet, so that those
@@ -220,7 +241,7 @@ func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 	for rank := range rows {
 		// Without the anchor, a member stays one, so that a later reply marks it too.
 		if index := setStart + rank; index < start || index >= end || anchorIndex >= 0 && slices.Contains(unreadIndexes, index) {
-			setMembership(rank, index < start)
+			setMembership(rank, index < start || rows[rank].idHash == reorderedRowHash)
 		}
 	}
 	var entries []entry
@@ -251,6 +272,9 @@ func (w *timeWindow) buildRunBasis(start, end int) ([]timedRow, []tieSet) {
 		if !row.hasStatedTime && len(rows) < maxTieSetSize {
 			rows = append(rows, row)
 		}
+	}
+	if w.marksUnstatedTimes {
+		rows = append(rows, timedRow{idHash: reorderedRowHash})
 	}
 	return rows, buildTieBasis(rows)
 }
@@ -299,7 +323,8 @@ func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
 	// No row before it in its run states the time, so it may belong to an earlier run.
 	previous := w.findStatedTime(index + 1)
 	hasUnknownRun := hasFourDigitYear(row.time) && (previous < 0 && w.position.offset == 0 || previous >= 0 && !w.rows[previous].time.Equal(row.time))
-	return entry{item: row.item, time: row.time, cursor: cursor.encode(), mayRepeat: cursor.restartCount > 0 || hasUnknownRun}
+	mayRepeat := cursor.restartCount > 0 || hasUnknownRun || w.marksUnstatedTimes && !row.hasStatedTime
+	return entry{item: row.item, time: row.time, cursor: cursor.encode(), mayRepeat: mayRepeat}
 }
 
 // getSuccessorHash returns what timeCursor.successorHashes holds for the row at index, in a run that ends at end.

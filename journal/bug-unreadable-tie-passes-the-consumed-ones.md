@@ -3,6 +3,10 @@
 - **Found by:** the engine's fuzzers.
 - **How it showed:** The row never came. Its source was listed as unverified.
 - **Cause:** At the start of its run, it takes the key of the previous run, which counts as consumed.
-- **Fix:** If the stream has consumed no such row, it counts as a tie, so the run starts again.
-- **Cost:** Marked repeats of that run.
-- **Test:** `TestUnreadableTimeAmongReorderedTies`. `TestSecondUnreadableTimeAmongReorderedTies` is expected to fail. A range returns any subset of the consumed rows of that kind before the run, so the token would need the hash of each. A gateway does not know whether its stream began at the first row, and does not apply the fix.
+- **Fix:** It counts as a tie, so the run starts again, unless it preceded the run when that was entered. Once a stream has consumed such a row, its position names the
+  row before the run in `Repeats.AnchorDigest`, which format 4 already defines as a consumed row. The same applies to an omitted time, across two replies, and in a gateway.
+- **Cost:** Marked repeats of that run, and 24 bits for such a source. Up to four probes tell a moved row from one that leads the source or that every range returns.
+- **Tests:** `TestUnreadableTimeAmongReorderedTies`, `TestSecondUnreadableTimeAmongReorderedTies`, `TestUnreadableTieBehindAGatewayThatPassesTheAnchorIsDelivered`.
+  `TestRandomUnreadableTimesAmongReorderedTiesLoseNoRow` lost rows in 62 of 600 seeds while only the first such row was handled.
+- **Open:** `TestUnreadableTieThatPassesAnotherOneIsDelivered` is expected to fail. After `1 u t`, where u is unreadable, the source serves `1 w u t`. An unchanged source that always
+  served `1 w u t` needs no repeat. Telling them apart takes the number or the digest of all such rows before the run, and the key before them to read them again. Format 4 has no field for these.

@@ -230,8 +230,9 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 		federation.applyRandomChanges(random, page)
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
-	for _, row := range initialRows { // TestSecondUnreadableTimeAmongReorderedTies shows this open bug.
-		if id := fmt.Sprint(row.id); row.hidesTime && delivered.isUnverified && !model.ranksByID && model.hasChangedTies[row.second] {
+	for _, row := range initialRows { // TestUnreadableTieThatPassesAnotherOneIsDelivered shows this open bug.
+		hasHiddenTie := slices.ContainsFunc(initialRows, func(other modelRow) bool { return other.hidesTime && other.second == row.second && other.id != row.id })
+		if id := fmt.Sprint(row.id); row.hidesTime && hasHiddenTie && delivered.isUnverified && !model.ranksByID && model.hasChangedTies[row.second] {
 			delete(model.isUnchanged, id)
 			delivered.unmarkedRepeats = slices.DeleteFunc(delivered.unmarkedRepeats, func(repeated string) bool { return repeated == id })
 		}
@@ -253,18 +254,44 @@ func (s *modelSource) forgetLeadingRows(order api.Order) {
 	}
 }
 
-// Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that they end it. It does
-// so once the merge has needed the head of that source, which here takes a page of 2 rows. A change of direction keeps that record.
+// Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that it had one. A change of
+// direction keeps that record.
 func TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers(t *testing.T) {
-	page := resumeAfterDeletingAllTimes(t, 2, false)
-	require.Equal(t, []string{"a/4", "b/9"}, listRowNames(page.Rows))
-	page = resumeAfterDeletingAllTimes(t, 2, true)
+	require.Equal(t, []string{"a/3", "a/4", "b/9"}, listRowNames(resumeAfterDeletingAllTimes(t, 1, false).Rows))
+	require.Equal(t, []string{"a/4", "b/9"}, listRowNames(resumeAfterDeletingAllTimes(t, 2, false).Rows))
+	page := resumeAfterDeletingAllTimes(t, 2, true)
 	require.Equal(t, []string{"a/2", "a/3", "a/4", "b/9"}, listRowNames(page.Rows))
 	require.True(t, page.Rows[3].MayRepeat)
-	t.Run("not recorded", func(t *testing.T) {
-		knownbug.Run(t, `"a/3", "a/4"} does not contain "b/9"`, func(t *testing.T) {
-			require.Contains(t, listRowNames(resumeAfterDeletingAllTimes(t, 1, false).Rows), "b/9")
-		})
+}
+
+// Each source ends with a row without a time. One loses all its other rows after some pages in either direction.
+func TestRandomSourceThatLosesAllTimesKeepsItsTail(t *testing.T) {
+	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
+		const lastSecond = 1000
+		sources := make([]*listSource, pick(random, 1, 2, 5))
+		for index := range sources {
+			created := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pick(random, query.PushdownExact, query.PushdownInexact)})
+			created.capabilities.OrdersTiesByID, created.capabilities.MaySortNullsLast = true, random.IntN(2) == 0
+			created.capabilities.CursorType, created.capabilities.MaxPageSize = pick(random, source.CursorOpaque, source.CursorOffset), pick(random, 5, 100)
+			firstSecond, runLength := pick(random, 0, 0, 50)*min(index, 1), pick(random, 1, 10)
+			for id := range pick(random, 0, 100, 100) {
+				created.rows = append(created.rows, formatTimedRow(id, firstSecond+id/runLength))
+			}
+			for id := range 30 {
+				created.rows = append(created.rows, formatTimedRow(100+id, lastSecond+id))
+			}
+			created.rows = append(created.rows, `{"id":"999"}`)
+			sources[index] = created
+		}
+		node, changedIndex := newListEngine(t, sources...), random.IntN(len(sources))
+		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: pick(random, "", formatSecond(2)), PageSize: new(pick(random, 1, 2, 5))})
+		for range random.IntN(5) {
+			page = requirePage(t, node, api.SearchRequest{PageToken: cmp.Or(pick(random, "", page.PreviousPageToken), page.NextPageToken)})
+		}
+		changed := sources[changedIndex]
+		changed.update(func() { changed.rows = changed.rows[len(changed.rows)-1:] })
+		names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(200)})
+		require.True(t, slices.Contains(names, fmt.Sprintf("%c/999", 'a'+changedIndex)), "the row without a time was lost")
 	})
 }
 
@@ -328,9 +355,25 @@ func TestUnreadableTimeAmongReorderedTies(t *testing.T) {
 	}
 }
 
-// The token does not say which rows with an unreadable time were consumed.
 func TestSecondUnreadableTimeAmongReorderedTies(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) { swapUnreadableTie(t, "", 5, 2) })
+	for _, startTime := range []string{"", formatSecond(1)} {
+		swapUnreadableTie(t, startTime, 5, 2)
+	}
+}
+
+// Row 4 passes the consumed rows 2 and 3, so the row that directly precedes the ties stays the same.
+func TestUnreadableTieThatPassesAnotherOneIsDelivered(t *testing.T) {
+	knownbug.Run(t, "lost rows", func(t *testing.T) {
+		model := newUnreadableTimeSource(5, func(id int) bool { return id == 2 || id == 4 })
+		ties := model.rows[1:4]
+		model.capabilities.OrdersTiesByID, ties[1].second, ties[2].second = false, 2, 2
+		node := newModelFederation(t, []*modelSource{model}).node
+		var delivered deliveries
+		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)}, 1)
+		model.update(func() { ties[0], ties[1], ties[2] = ties[2], ties[0], ties[1]; ties[0].rank = 0 })
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, model.listUnchangedMatchIDs())
+	})
 }
 
 // After a start time, a tie whose time is left out moves to the first row of its source, and passes for a leading row.
@@ -479,8 +522,43 @@ func TestRowThatARangeHasOmittedIsReported(t *testing.T) {
 }
 
 func TestRowThatInexactRangesOmitAfterTheFirstPageIsDelivered(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
+	knownbug.Run(t, "omit rows without that value", func(t *testing.T) {
 		walkPastRowsThatRangesOmit(t, newOmittingSource(query.PushdownInexact, 40), api.OrderOldest)
+	})
+}
+
+// requireOmittedRowIsReported requires that a walk over listed delivers the row with omittedID, or is refused because ranges omit it.
+func requireOmittedRowIsReported(t *testing.T, listed *listSource, order api.Order, omittedID int) {
+	t.Helper()
+	node := newListEngine(t, listed)
+	page, err := search(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)})
+	for ; err == nil; page, err = search(t, node, api.SearchRequest{PageToken: page.NextPageToken}) {
+		if slices.Contains(listRowNames(page.Rows), fmt.Sprint("a/", omittedID)) {
+			return
+		}
+		require.NotEmpty(t, page.NextPageToken, "row %d was lost in the order %s", omittedID, order)
+	}
+	requireSourceFailure(t, err, "a", api.SourceInvalidResponse)
+}
+
+func TestRowThatInexactRangesOmitIsDeliveredOrReported(t *testing.T) {
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber} {
+		for _, order := range allOrders {
+			for id := range 60 {
+				listed := newOmittingSource(query.PushdownInexact, id)
+				listed.capabilities.CursorType, listed.capabilities.FixedPageSize = cursorType, cursorType == source.CursorPageNumber
+				listed.capabilities.MaxPageSize, listed.capabilities.MaySortNullsLast = 7, id%2 == 0
+				requireOmittedRowIsReported(t, listed, order, id)
+			}
+		}
+	}
+}
+
+func TestRowThatInexactRangesOmitAfterTenRepliesIsReported(t *testing.T) {
+	knownbug.Run(t, "row 40 was lost", func(t *testing.T) {
+		listed := newOmittingSource(query.PushdownInexact, 40)
+		listed.capabilities.MaxPageSize = 3
+		requireOmittedRowIsReported(t, listed, api.OrderOldest, 40)
 	})
 }
 
@@ -562,5 +640,51 @@ func TestTiesThatMoveDuringTheirSecondReadAreMarked(t *testing.T) {
 		time.AfterFunc(time.Millisecond/2, func() { tied.setTies([]int{1, 5, 4, 2, 3}) })
 		delivered.readPages(t, node, request, maxTestPages)
 		delivered.requireAll(t, ids)
+	})
+}
+
+// Short runs of ties, no two of whose unreadable times can be adjacent, are shuffled between pages.
+func TestRandomUnreadableTimesAmongReorderedTiesLoseNoRow(t *testing.T) {
+	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
+		const runLength = 4
+		model := newUnreadableTimeSource(10*runLength, func(id int) bool { return id%(2*runLength) == runLength+2 })
+		for index := range model.rows {
+			model.rows[index].second = 1 + index/runLength
+		}
+		capabilities := &model.capabilities
+		capabilities.OrdersTiesByID, capabilities.MaxPageSize = false, pick(random, 1, 3, 10, 100)
+		capabilities.CursorType = pick(random, source.CursorOpaque, source.CursorOffset)
+		capabilities.Schema[0].Pushdown = pick(random, query.PushdownExact, query.PushdownInexact, query.PushdownNone)
+		model.omitsHiddenTimes, model.hidesOffsets = random.IntN(2) == 0, random.IntN(2) == 0
+		shuffleTies := func() {
+			for run := range slices.Chunk(model.rows, runLength) {
+				random.Shuffle(runLength, func(left, right int) { run[left].rank, run[right].rank = run[right].rank, run[left].rank })
+				slices.SortFunc(run, modelRow.compare)
+			}
+		}
+		shuffleTies()
+		node, isChanging := newModelFederation(t, []*modelSource{model}).node, random.IntN(4) > 0
+		request := api.SearchRequest{Query: "*", Order: pick(random, api.OrderOldest, api.OrderNewest), PageSize: new(pick(random, 1, 3, 7))}
+		t.Logf("%s, omitted times %t, %+v", request.Order, model.omitsHiddenTimes, capabilities)
+		var delivered deliveries
+		for request.Query+request.PageToken != "" {
+			request = delivered.readPages(t, node, request, 1)
+			if synctest.Wait(); isChanging && random.IntN(2) == 0 {
+				model.update(shuffleTies)
+			}
+		}
+		delivered.requireAll(t, model.listUnchangedMatchIDs())
+		require.True(t, isChanging || len(delivered.markedIDs) == 0, "marks without a change")
+	})
+}
+
+// Row 3 of the first source has an unreadable time. It ties with row 2 in the whole walk, and with the start time in the other.
+func TestUnreadableTimeKeepsItsIndexAfterAStartTime(t *testing.T) {
+	knownbug.Run(t, "is not the end of the whole walk", func(t *testing.T) {
+		sources := []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 }), newUnreadableTimeSource(5, func(int) bool { return false })}
+		node := newModelFederation(t, sources).node
+		whole := requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest})
+		started := requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(3)})
+		require.Equal(t, whole[len(whole)-len(started):], started, "the walk from the start time is not the end of the whole walk")
 	})
 }

@@ -99,7 +99,7 @@ func TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop(t *testing.T) {
 }
 
 func TestSourceThatKeepsChangingIsNotRefusedForALoop(t *testing.T) {
-	for _, seed := range []uint64{160003871, 160005347, 210006064} {
+	for _, seed := range []uint64{160003871, 160005347, 170008480, 210006064} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { checkChangesBeforeMostRequests(t, newRandom(seed)) })
 		})

@@ -175,7 +175,7 @@ func (r *walkRun) addPreviousToken(page *Page) (err error) {
 // recordTails stores in the previous_page_token of page, which ends at end, which sources put their rows without a time last. A turn
 // replaces the positions, and a source that has lost its other rows no longer shows it. A row list describes the token without this.
 func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
-	if page.PreviousPageToken == "" || end.IsBackward || w.token.Plan.Order != api.OrderOldest {
+	if !w.canRecordTails(page) {
 		return nil
 	}
 	var indexes []int
@@ -190,14 +190,18 @@ func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
 	return err
 }
 
+func (w *openedWalk) canRecordTails(page *Page) bool {
+	return page.PreviousPageToken != "" && !w.token.State.IsBackward && w.token.Plan.Order == api.OrderOldest
+}
+
 // showsTail reports whether state has plan.Source.HasTail for the source at index. Leading rows would have set position.TailAbsent.
 func (w *openedWalk) showsTail(state *merge.State, index int) bool {
 	if !state.Sources[index].HasRemainingRows() || w.sources[index] == nil || !w.token.Plan.Sources[index].Method.HasKey {
 		return false // A token stores no key and no tail for these.
 	}
 	current := &state.Sources[index].Position
-	startsWithTime := !state.IsRepositioned && current.Tail == position.TailUnknown && current.Key.HasValue()
-	return current.Tail == position.TailPresent || startsWithTime && w.sources[index].capabilities.MaySortNullsLast
+	hasTime := current.Key.HasValue() && (!state.IsRepositioned || current.RowCount > 0) || state.Sources[index].HasTimedHead()
+	return current.Tail == position.TailPresent || current.Tail == position.TailUnknown && hasTime
 }
 
 // readBackwardPage returns the page that ends where the run starts, in the user's order.

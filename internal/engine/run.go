@@ -116,6 +116,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
 	definition.IsBackward, definition.HasStartTime = w.token.State.IsBackward, w.token.State.HasStartTime()
 	definition.CanTurn = w.token.Plan.Order != api.OrderInterleave && !w.token.State.HasUnorderedTies && !w.token.State.IsIncomplete
+	definition.HasTail = definition.HasTail || w.token.State.IsRepositioned && !definition.IsBackward && state.Position.RowCount == 0 && state.HasTimedHead()
 	start := state.Position
 	if definition.Class == position.Keyset { // Token format 1 stores detectors for a keyset, which its stream does not update.
 		start.Detectors = position.Detectors{}
@@ -140,7 +141,14 @@ func (r *walkRun) readOnlyPage() (*Page, error) {
 	if err := r.addRowList(page); err != nil {
 		return page, err
 	}
-	return page, r.recordTails(page, r.state)
+	if !r.canRecordTails(page) || page.NextPageToken == "" {
+		return page, r.recordTails(page, r.state)
+	}
+	next, err := r.engine.keys.Open(page.NextPageToken, r.engine.directory) // A reopened page knows only what this token holds.
+	if err != nil {
+		return nil, err
+	}
+	return page, r.recordTails(page, next.State)
 }
 
 func (r *walkRun) readForwardPage() (*Page, error) {

@@ -155,6 +155,9 @@ func (s *State) Drop(index int) {
 // HasRemainingRows reports whether the source may have rows that the walk has yet to deliver.
 func (s *SourceState) HasRemainingRows() bool { return s.Status == Active && !s.Position.AtEnd }
 
+// HasTimedHead reports whether the source's next row was seen, matches and has a time.
+func (s *SourceState) HasTimedHead() bool { return s.HasHead && s.Bound.HasValue() }
+
 // IsAtEnd reports whether no source has remaining rows.
 func (s *State) IsAtEnd() bool {
 	for index := range s.Sources {

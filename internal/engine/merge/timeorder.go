@@ -43,6 +43,9 @@ func (w *Walk) mergeByTime() error {
 		merge.seekMatch(index)
 	}
 	merge.forecastHeads()
+	if err := merge.loadFirstBatches(); err != nil {
+		return err
+	}
 	for !w.isPageFinished() {
 		index := merge.findLeastHead()
 		if index < 0 {
@@ -63,6 +66,22 @@ func (w *Walk) mergeByTime() error {
 	if !w.state.HasFirstWatermark {
 		w.state.FirstWatermark = w.state.Watermark.Key
 		w.state.HasFirstWatermark = true
+	}
+	return nil
+}
+
+// loadFirstBatches reads every source before the first row after a start time in "oldest". Only a source that has a time then can
+// end with rows without one, and it may lose that time before its head is the least.
+func (m *timeMerge) loadFirstBatches() error {
+	if m.plan.Order != api.OrderOldest || !m.state.HasStartTime() || m.state.IsBackward || m.state.RowOffset > 0 {
+		return nil
+	}
+	for index := range m.inputs {
+		for state := &m.state.Sources[index]; m.isAvailable(index) && !state.HasHead && state.Position.RowCount == 0 && !m.isPageFinished(); {
+			if err := m.advance(index); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -129,7 +129,10 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 		return position
 	}
 	position.RowCount += int64(rowCount - start)
-	position.Inference.HasConsumedRows = position.Inference.HasConsumedRows || b.Rules.HasKey && b.HasInferredKey(start, rowCount)
+	if !position.Inference.HasConsumedRows && b.Rules.HasKey && b.HasInferredKey(start, rowCount) {
+		position.Inference.HasConsumedRows = true
+		b.recordRunPredecessor(&position.Proof, b.Hashes[start]) // No such row precedes the ties, so any of them can stand in.
+	}
 	if b.Rules.HasKey && b.Keys[last] != position.Key {
 		if position.Key == FirstKey {
 			b.recordLeadEnd(&position.Proof)
@@ -142,7 +145,11 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 			b.SetAnchor(&position.Proof, start-1)
 			position.TieCount = 1
 		}
+		previous := position.Proof
 		position.Proof = position.resetTies(b.Keys[last])
+		if previous.TieCount > 0 {
+			b.recordRunPredecessor(&position.Proof, previous.Anchor.Bits)
+		}
 		position.Detectors = Detectors{}
 	}
 	ties := b.Hashes[start:rowCount]
@@ -157,6 +164,14 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 	position.Replay = Replay{}
 	position.Hint = b.getHint(&position.Proof, rowCount)
 	return position
+}
+
+// recordRunPredecessor makes the consumed row with hash the earlier anchor of proof, if its ties have no order and a consumed row has an
+// inferred key. Any other such row that directly precedes the ties may then be an unread one that has passed them.
+func (b *Batch) recordRunPredecessor(proof *Proof, hash uint64) {
+	if proof.Inference.HasConsumedRows && proof.Key.HasValue() && !b.Rules.OrdersTies(proof) && proof.Repeats == (Repeats{}) {
+		proof.Repeats.AnchorDigest = AddToDigest(0, hash)
+	}
 }
 
 // recordLeadEnd sets the LeadEnd of proof, whose key is FirstKey. A later row of the batch has another key.

@@ -15,6 +15,9 @@ import (
 // tailProbeRows is the number of the first rows of the tail among which a row of a reply is sought.
 const tailProbeRows = 64
 
+// distantKeyStep is 40 days in Key.Major, which exceeds the rounding of an inexact range.
+const distantKeyStep = 40 * 24 * 3600 * 1_000_000
+
 // passedKey stands for the unknown value of the last row that a replay has passed. It precedes every other value. Unlike
 // position.FirstKey, it lets rows without a value end the stream.
 var passedKey = position.Key{Minor: 2}
@@ -170,32 +173,78 @@ func (r *reader) isLeadEnd(hash uint64) bool {
 	return r.position.LeadEnd != 0 && uint16(hash) == r.position.LeadEnd
 }
 
-// adoptUnreadTies sets HasLeadingTies if a row of reply with an unreadable value directly precedes ties in no order, and the stream
-// has consumed no such row. It may be a tie that has passed them. The keys of reply are yet to be assigned.
-func (r *reader) adoptUnreadTies(ctx context.Context, reply *Reply) error {
+// adoptUnreadTies sets HasLeadingTies if a row of reply without a readable value directly precedes ties in no order, and did not when
+// they were consumed. It may be a tie that has passed them. The keys of reply are yet to be assigned, and previous is that of the row before it.
+func (r *reader) adoptUnreadTies(ctx context.Context, reply *Reply, previous position.Key) error {
 	s, current := r.stream, &r.position
-	hasReadRunStart := s.tracksInferredRows() || s.tracksRangeLead()
-	if !s.HasKey || s.rules.OrdersTies(&current.Proof) || !hasReadRunStart || current.Inference.HasConsumedRows ||
+	hasReadRunStart := s.tracksInferredRows() || s.tracksRunStarts()
+	knowsPredecessor := !current.Inference.HasConsumedRows || current.Repeats.AnchorDigest != 0 || current.Repeats.RestartCount > 0
+	if !s.HasKey || s.rules.OrdersTies(&current.Proof) || !hasReadRunStart || !knowsPredecessor || current.Inference.HasLeadingTies ||
 		!current.Key.HasValue() || current.TieCount == 0 {
 		return nil
 	}
-	switch start := slices.IndexFunc(reply.Keys, func(key position.Key) bool { return key.Compare(current.Key) >= 0 }); {
-	case start <= 0 || current.Inference.HasLeadingTies:
-	case reply.Keys[start-1] == verify.UnreadableKey:
-		current.Inference.HasLeadingTies = true
-	case reply.Keys[start-1] == position.FirstKey && s.tracksRangeLead() && current.TieCount == current.RowCount:
-		// The first range of the walk had no such row, so one that a range returns now has an omitted value or is new.
-		isOmitted, err := s.probeOmittedRow(ctx, current.Key, reply.Hashes[start-1])
-		current.Inference.HasLeadingTies = !isOmitted
-		return err
+	start := slices.IndexFunc(reply.Keys, func(key position.Key) bool { return key.Compare(current.Key) >= 0 })
+	if start < 0 {
+		start = reply.CountRows()
 	}
-	return nil
+	if start == 0 || verify.IsReadableValue(reply.Keys[start-1]) || current.Repeats.IsEarlierAnchor(reply.Hashes[start-1]) {
+		return nil
+	}
+	hasEarlierValue := slices.ContainsFunc(reply.Keys[:start], verify.IsReadableValue)
+	if !hasEarlierValue && previous.Compare(current.Key) >= 0 { // It does not precede the ties.
+		return nil
+	}
+	if start == reply.CountRows() {
+		next, err := r.findKeyAfter(ctx, reply, position.FirstKey, 1, verify.IsReadableValue)
+		if err != nil || next.key != current.Key {
+			return err
+		}
+	}
+	followsValue := r.window.CountRows() > 0 && previous.HasValue() || hasEarlierValue
+	var err error
+	current.Inference.HasLeadingTies, err = r.probeUnreadTie(ctx, reply.Keys[start-1], reply.Hashes[start-1], followsValue)
+	return err
+}
+
+// probeUnreadTie reports whether the row of adoptUnreadTies, which has key and hash, may tie with the position in the source. followsValue
+// is true if a row with a readable value is known to precede it.
+func (r *reader) probeUnreadTie(ctx context.Context, key position.Key, hash uint64, followsValue bool) (bool, error) {
+	s, current := r.stream, &r.position
+	hasConsumedRows := current.Inference.HasConsumedRows
+	// If the first range of the walk had no such row, one that a range returns now has an omitted value or is new.
+	isInFirstRun := !hasConsumedRows && s.tracksRangeLead() && current.TieCount == current.RowCount
+	switch {
+	case key == verify.UnreadableKey && !hasConsumedRows:
+		return true, nil
+	case r.isLeadEnd(hash):
+		return false, nil
+	case key == position.FirstKey && !followsValue && current.LeadEnd == 0 && current.TieCount < current.RowCount && current.Repeats.RestartCount == 0:
+		// It may be a consumed row that leads the stream, since a token does not always hold LeadEnd.
+		first, err := s.findRow(ctx, request{}, maxProbeRows, func(rowKey position.Key, rowHash uint64) bool { return hasAnyValue(rowKey) || rowHash == hash })
+		if !hasAnyValue(first.key) {
+			return false, err
+		}
+	}
+	if s.Class != position.Seekable || !s.canSeek(current.Key) {
+		return true, nil
+	}
+	if isOmitted, err := s.probeOmittedRow(ctx, current.Key, hash); isOmitted || err != nil || followsValue || isInFirstRun {
+		return !isOmitted, err
+	}
+	distantKey := position.Key{Major: current.Key.Major + distantKeyStep}
+	if distantKey.Compare(current.Key) <= 0 || !s.canSeek(distantKey) {
+		return false, nil
+	}
+	return s.probeOmittedRow(ctx, distantKey, hash) // A row that every range returns may lie anywhere before the ties.
 }
 
 // tracksRangeLead reports whether position.Inference.HasConsumedRows covers the rows without a value that led the range of the
-// start time. Without a declared order of ties, the walk has not turned.
-func (s *Stream) tracksRangeLead() bool {
-	return s.HasStartTime && s.rules.IDTrends == 0 && !s.rules.HasFixedTies && s.KeyRules.HasCurrentTieOrder()
+// start time.
+func (s *Stream) tracksRangeLead() bool { return s.HasStartTime && s.tracksRunStarts() }
+
+// tracksRunStarts reports whether position.Inference covers each run from its first tie. Without a declared order of ties, the walk has not turned.
+func (s *Stream) tracksRunStarts() bool {
+	return s.rules.IDTrends == 0 && !s.rules.HasFixedTies && s.KeyRules.HasCurrentTieOrder()
 }
 
 // addLeadingTies gives the key of the position to the rows with an inferred key that directly precede its ties, unless a

@@ -73,7 +73,7 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	if err := r.checkAnchorInTail(ctx, reply, previous, tailStart); err != nil {
 		return err
 	}
-	if err := r.adoptUnreadTies(ctx, reply); err != nil {
+	if err := r.adoptUnreadTies(ctx, reply, previous); err != nil {
 		return err
 	}
 	reply.endsWithUnreadableKey = !verify.IsReadableValue(reply.Keys[len(reply.Keys)-1])

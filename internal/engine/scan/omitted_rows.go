@@ -6,11 +6,15 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A source may sort a row without a readable value among the others, and yet omit it from every range. Unless a filter selects
 // such rows, only a reply without a range shows them.
+
+// maxComparedReplies bounds the full replies that are read a second time for that, at the end of a stream.
+const maxComparedReplies = 10
 
 // checkOmittedRows stops the use of ranges if they omit the first such row of reply, whose keys are assigned. It refuses the page
 // if a range has already passed over that row.
@@ -22,7 +26,7 @@ func (r *reader) checkOmittedRows(ctx context.Context, reply *Reply) error {
 	}
 	for index, key := range reply.Keys {
 		isPassed := key.Compare(current.Key) < 0
-		if !reply.IsKeyInferred[index] || !s.canSeek(key) || isPassed && (!s.tracksInferredRows() || !reply.isAmongValues(index) || !reply.mayMatch(index)) {
+		if !reply.IsKeyInferred[index] || !s.canSeek(key) || isPassed && (!s.tracksInferredRows() || !reply.mayMatch(index)) {
 			continue
 		}
 		if !slices.Contains(reply.IsKeyInferred[:index], false) && r.window.CountRows() == 0 { // It may lead the stream.
@@ -36,13 +40,66 @@ func (r *reader) checkOmittedRows(ctx context.Context, reply *Reply) error {
 			current.Estimates.IsRangeLoose = true
 			return nil
 		}
+		if !reply.isAmongValues(index) {
+			return s.compareRanges(ctx, current.RowCount+maxProbeRows)
+		}
 		if err := r.checkReplyEnd(ctx, reply); err != nil {
 			return err
 		}
-		return source.Errorf(api.SourceInvalidResponse,
-			"its ranges on %q omit rows without that value which it sorts among the others, so this search has missed some; do not push that field down", s.Ordering.Field)
+		return s.newOmittedRowsError()
 	}
 	return nil
+}
+
+func (s *Stream) newOmittedRowsError() error {
+	return source.Errorf(api.SourceInvalidResponse,
+		"its ranges on %q omit rows without that value which it sorts among the others, so this search has missed some; do not push that field down", s.Ordering.Field)
+}
+
+// needsRangeComparison reports whether the stream must be read without a range before it ends with batch, the last of its ranges. A connector
+// with keysets sorts its rows itself.
+func (s *Stream) needsRangeComparison(batch *position.Batch) bool {
+	isReplayedAnyway := s.Capabilities.MaySortNullsLast && !s.IsAddressable()
+	if s.rules.CanSeekTail || s.HasStableCursors() || s.Capabilities.ProgressMarkers || s.HasTightQuota || isReplayedAnyway || !s.tracksInferredRows() {
+		return false
+	}
+	return batch.Checkpoints.Origin.HasValue() && !s.position.Inference.HasConsumedRows && !batch.End.Inference.HasConsumedRows
+}
+
+// compareRanges reads rowCount rows without a range. It refuses the page if the ranges omit the first row without a value that lies among others.
+func (s *Stream) compareRanges(ctx context.Context, rowCount int64) error {
+	first, err := s.findRowAmongValues(ctx, rowCount)
+	if !first.isFound || !s.canSeek(first.key) {
+		return err
+	}
+	if isOmitted, err := s.probeOmittedRow(ctx, first.key, first.hash); !isOmitted {
+		return err
+	}
+	if again, err := s.findRowAmongValues(ctx, rowCount); again != first { // It was deleted meanwhile, or rows have shifted between two replies.
+		return err
+	}
+	return s.newOmittedRowsError()
+}
+
+// findRowAmongValues seeks the first row without a readable value that lies between two with one. The result has its inferred key.
+func (s *Stream) findRowAmongValues(ctx context.Context, rowCount int64) (probeResult, error) {
+	var row probeResult
+	isRead := map[uint64]bool{}
+	next, err := s.findRow(ctx, request{}, rowCount, func(key position.Key, hash uint64) bool {
+		switch hasValue := verify.IsReadableValue(key); {
+		case isRead[hash] || hasValue && key.Compare(row.key) < 0:
+		case hasValue && row.isFound:
+			return true
+		case hasValue:
+			row.key = key
+		case row.key.HasValue() && !row.isFound:
+			row.hash, row.isFound = hash, true
+		}
+		isRead[hash] = true
+		return false
+	})
+	row.isFound = next.isFound
+	return row, err
 }
 
 // isAmongValues reports whether r has a readable value on each side of the row at index. A shift between replies cannot cause that.

@@ -108,12 +108,21 @@ func (r *reader) checkReplyEnd(ctx context.Context, reply *Reply) error {
 	return err
 }
 
-// probeTail learns whether rows without a time end the stream. No reader recovers its cursors, so it starts again if one expires.
-func (s *Stream) probeTail(ctx context.Context) (position.Tail, error) {
-	tail, err := s.runTailProbes(ctx)
+// retryAfterExpiry runs probe, whose cursors no reader recovers, and starts it again if one expires.
+func retryAfterExpiry(probe func() error) error {
+	err := probe()
 	if failure, isFailure := errors.AsType[*source.Error](err); isFailure && failure.Code == api.SourceCursorExpired {
-		return s.runTailProbes(ctx)
+		return probe()
 	}
+	return err
+}
+
+// probeTail learns whether rows without a time end the stream.
+func (s *Stream) probeTail(ctx context.Context) (tail position.Tail, err error) {
+	err = retryAfterExpiry(func() (err error) {
+		tail, err = s.runTailProbes(ctx)
+		return err
+	})
 	return tail, err
 }
 

@@ -188,12 +188,20 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 		return s.Next(ctx, demand)
 	}
 	batch := head.batches[0]
-	if head.isAtLastBatch() && batch.CountRows() > 0 && batch.Checkpoints.Origin.HasValue() && s.needsTailProbe() {
+	needsComparison := head.bound == position.FirstKey && s.needsRangeComparison(batch)
+	if head.isAtLastBatch() && batch.CountRows() > 0 && batch.Checkpoints.Origin.HasValue() && (s.needsTailProbe() || needsComparison) {
 		end := head.newEmptyBatch() // Only the end waits for the probe, not the rows before it.
 		end.Checkpoints.Origin = batch.Checkpoints.Origin
 		head.batches = append(head.batches, end)
 	}
 	endsRange := head.isAtLastBatch()
+	if endsRange && needsComparison {
+		s.probeTailAhead(ctx)
+		rowCount := int64(min(maxProbeRows, maxComparedReplies*s.Capabilities.MaxPageSize))
+		if err := retryAfterExpiry(func() error { return s.compareRanges(ctx, rowCount) }); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.learnTail(ctx, batch, endsRange); err != nil {
 		return nil, err
 	}

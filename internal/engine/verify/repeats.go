@@ -11,7 +11,8 @@ import (
 // MarkRepeats sets MayRepeat on the rows of batch that may have been consumed before its start was moved back.
 func MarkRepeats(batch *position.Batch) {
 	repeats, marksInferredRows := &batch.Start.Repeats, batch.Start.Inference.MarksRows
-	if *repeats == (position.Repeats{}) && !marksInferredRows {
+	leadEnd := batch.Start.LeadEnd // A row that has led the stream may be a tie of its first value.
+	if *repeats == (position.Repeats{}) && !marksInferredRows && (leadEnd == 0 || !batch.HasInferredKey(0, batch.CountRows())) {
 		return
 	}
 	_, tieCount := findTies(batch.Rules, batch.Start.Key, &batch.Rows)
@@ -19,6 +20,7 @@ func MarkRepeats(batch *position.Batch) {
 	batch.MayRepeat = make([]bool, batch.CountRows())
 	for index, hash := range batch.Hashes {
 		batch.MayRepeat[index] = index < tieCount && (int64(index) < markedCount || repeats.IsEarlierAnchor(hash)) ||
+			leadEnd != 0 && uint16(hash) == leadEnd && batch.HasInferredKey(index, index+1) ||
 			marksInferredRows && (batch.HasInferredKey(index, index+1) || batch.Keys[index] == position.LastKey && batch.Start.Inference.HasConsumedRows)
 	}
 	for index := range batch.Matches {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -65,5 +66,40 @@ func TestInsertedTieMarksNoRowAfterTheAnchor(t *testing.T) {
 func TestInsertedTieBehindAGatewayMarksNoRowAfterTheAnchor(t *testing.T) {
 	for _, pageSize := range []int{1, 2, 100} {
 		checkMarksAfterTieInsertion(t, true, pageSize)
+	}
+}
+
+// Row 5 has an unreadable time and ties with row 4 in the source, which declares no order of ties. It passes that row once that is consumed.
+func TestUnreadableTieBehindAGatewayThatPassesTheAnchorIsDelivered(t *testing.T) {
+	formatYear := func(year int) string { return fmt.Sprintf("%d-01-01T00:00:00Z", year) }
+	for _, secondTime := range []string{formatYear(2002), "n/a"} {
+		before := []ticket{{"1", formatYear(2001)}, {"2", secondTime}, {"3", formatYear(2003)}, {"4", formatYear(2004)}, {"5", "n/a"}, {"6", formatYear(2006)}}
+		var current atomic.Pointer[[]ticket]
+		current.Store(&before)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			offset, _ := strconv.Atoi(request.URL.Query().Get("offset"))
+			_ = json.NewEncoder(writer).Encode((*current.Load())[min(offset, len(before)):])
+		}))
+		t.Cleanup(server.Close)
+		node := newEngine(t, startGateway(t, "", fmt.Sprintf(`
+name: a
+type: rest
+url: %s
+max_page_size: 20
+paging: {type: offset}
+request: {path: /rows, query: {order: "{order}", offset: "{offset}"}}
+orders: {source: oldest, oldest: oldest, newest: newest}
+fields: {time: {type: time}}`, server.URL)).entry)
+		page := fetchPage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(4)})
+		current.Store(new(slices.Concat(before[:3], []ticket{before[4], before[3], before[5]})))
+		var ids []string
+		for page.NextPageToken != "" {
+			page = fetchPage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+			for _, row := range page.Rows {
+				require.True(t, row.MayRepeat || row.ID > "4", "row %s repeats without a mark", row.ID)
+				ids = append(ids, row.ID)
+			}
+		}
+		require.Subset(t, ids, []string{"5", "6"})
 	}
 }

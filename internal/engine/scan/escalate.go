@@ -218,6 +218,9 @@ func (r *reader) replaceExpiredCursor(ctx context.Context, failure *source.Error
 		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
 	}
 	r.expiryCount++
+	if candidate := &r.position.Detectors.Candidate; candidate.Result == position.CheckRepeat { // That replay may have run past the position.
+		candidate.Result = position.CheckNew
+	}
 	r.replayCount = max(r.replayCount-1, 0) // The interrupted replay has not shown that rows moved.
 	return r.startReplay(ctx)
 }

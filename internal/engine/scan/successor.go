@@ -12,7 +12,10 @@ import (
 
 // learnSuccessor reads the row after batch, the last one of r, if the page is expected to end with its reply. Only that row tells a
 // move of consumed rows from an insertion before them.
-func (r *reader) learnSuccessor(ctx context.Context, batch *position.Batch, needed need) error {
+func (r *keyRange) learnSuccessor(ctx context.Context, batch *position.Batch, needed need) error {
+	if r.getBatch != nil { // A read in flight owns the reader. Only a seekable stream has one.
+		return nil
+	}
 	s, end := r.stream, &batch.End
 	needsRead := s.Class == position.Unordered && !s.HasStableCursors() && !s.Capabilities.ProgressMarkers && unordered.NeedsSuccessor(batch)
 	if rowCount := int64(batch.CountRows()); !needsRead || r.isFinished || needed.consumedRows != rowCount && needed.missingRows != rowCount {

@@ -16,3 +16,4 @@
   requests. Until then, both answer alike. To go on is right for the first, and loses the unread rows of the second.
 - **Test:** `TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows` is expected to fail. `TestLostPositionOfAnUnorderedSourceIsRestarted` and
   `TestBrieflyPartialSourceKeepsItsPosition` cover the refusal.
+  `TestRandomChangesOfADescendingSource` accepts it after a change, and continues with `restart_sources`.

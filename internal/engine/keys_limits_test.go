@@ -329,7 +329,9 @@ func TestUnreadableTimeWhosePredecessorChanges(t *testing.T) {
 	deleteRow := func(rows []modelRow) []modelRow { return slices.Delete(rows, 1, 2) }
 	require.Equal(t, []string{"000/3", "000/4"}, listRowNames(resumeAfter(2, deleteRow, 2)))
 	insertRow := func(rows []modelRow) []modelRow { return slices.Insert(rows, 2, modelRow{second: 3}) }
-	requireEachRowOnce(t, []string{"000/4"}, resumeAfter(3, insertRow, 4), "000/1", "000/2", "000/3")
+	rows := resumeAfter(3, insertRow, 4)
+	require.Equal(t, []string{"000/0", "000/3", "000/4"}, listRowNames(rows))
+	requireEachRowOnce(t, []string{"000/4"}, rows, "000/1", "000/2", "000/3")
 }
 
 // The unread tie 0 moves before the consumed ones. Every reply keeps the declared order, so that looks like an insertion.

@@ -8,3 +8,4 @@
   for one to two minutes.
 - **Cost:** One request. An API whose cursors hold their order still gets one pass, after which a quota can refuse the page once.
 - **Test:** `TestRankedListWithOffsetCursorsNeedsNoSecondPass`, `TestSecondPassIsSharedByTheLastCursorsOfAList`, `TestRetryAfterARateLimitMakesNoSecondPass`.
+- **Open:** That pass is the only evidence against a cap of such a list, so omitting it would lose rows. `TestRankedListWithOpaqueCursorsNeedsNoSecondPass` is expected to fail.

@@ -165,10 +165,8 @@ func assertSearchedOrListed(t *testing.T, result Result, phrase string) {
 }
 
 func TestJoinsACenteredColumnThatIsDrawnLineByLine(t *testing.T) {
-	knownbug.Run(t, `neither searched nor listed`, func(t *testing.T) {
-		result := readPage(t, `(the wire) Tj 200 0 Td (a secret fee) Tj -225 -12 Td (transfer was made) Tj 225 0 Td (went to him) Tj`)
-		assertSearchedOrListed(t, result, "wire transfer")
-	})
+	result := readPage(t, `(the wire) Tj 200 0 Td (a secret fee) Tj -225 -12 Td (transfer was made) Tj 225 0 Td (went to him) Tj`)
+	assertSearchedOrListed(t, result, "wire transfer")
 }
 
 // The second cell starts where the first ends, and neither is clipped.

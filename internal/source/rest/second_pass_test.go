@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const searchAPIEntry = `request: {query: {cursor: "{cursor}", order: "{order}", q: "{text.match}"}}
@@ -155,22 +157,31 @@ fields: {time: {type: time}}
 }
 
 // openRankedAPI serves the first resultCap of rowCount rows. Its own order ends with neither the oldest nor the newest row.
-func openRankedAPI(t *testing.T, rowCount, resultCap int, requestCount *atomic.Int64) source.Connector {
+// With hasOpaqueCursors, a cursor also holds its order.
+func openRankedAPI(t *testing.T, rowCount, resultCap int, hasOpaqueCursors bool, requestCount *atomic.Int64) source.Connector {
 	const pageSize = 10
 	server := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
 		requestCount.Add(1)
 		rows := newSearchAPI(rowCount).rows
-		switch request.FormValue("order") {
+		offsetText, order, hasOrder := strings.Cut(request.FormValue("cursor"), "_")
+		if !hasOrder {
+			order = request.FormValue("order")
+		}
+		suffix := ""
+		if hasOpaqueCursors {
+			suffix = "_" + order
+		}
+		switch order {
 		case "desc":
 			slices.Reverse(rows)
 		case "rank":
 			rows = slices.Concat(rows[rowCount/2:], rows[:rowCount/2])
 		}
-		offset, _ := strconv.Atoi(request.FormValue("cursor")) // The first request has no cursor.
+		offset, _ := strconv.Atoi(offsetText) // The first request has no cursor.
 		if offset+pageSize > resultCap {
 			return object{"rows": rows[offset:resultCap]}
 		}
-		return object{"rows": rows[offset : offset+pageSize], "next": strconv.Itoa(offset + pageSize)}
+		return object{"rows": rows[offset : offset+pageSize], "next": strconv.Itoa(offset+pageSize) + suffix}
 	})
 	return openConnector(t, server.url, searchAPIEntry)
 }
@@ -178,12 +189,12 @@ func openRankedAPI(t *testing.T, rowCount, resultCap int, requestCount *atomic.I
 func TestRankedListWithOffsetCursorsNeedsNoSecondPass(t *testing.T) {
 	for _, rowCount := range []int{300, 305} {
 		var requestCount atomic.Int64
-		rows, err := walkRows(t, openRankedAPI(t, rowCount, rowCount, &requestCount), source.PageRequest{})
+		rows, err := walkRows(t, openRankedAPI(t, rowCount, rowCount, false, &requestCount), source.PageRequest{})
 		require.NoError(t, err)
 		assert.Len(t, rows, rowCount)
 		assert.LessOrEqual(t, requestCount.Load(), int64(31+3))
 
-		_, err = walkRows(t, openRankedAPI(t, rowCount+1, rowCount, &requestCount), source.PageRequest{})
+		_, err = walkRows(t, openRankedAPI(t, rowCount+1, rowCount, false, &requestCount), source.PageRequest{})
 		assert.ErrorContains(t, err, "result cap")
 	}
 }
@@ -233,4 +244,13 @@ func TestRepeatedFirstPageIsNotSampledAfterAPass(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expectedCount, mock.requestCount.Swap(0))
 	}
+}
+
+func TestRankedListWithOpaqueCursorsNeedsNoSecondPass(t *testing.T) {
+	knownbug.Run(t, `is not less than or equal to "34"`, func(t *testing.T) {
+		var requestCount atomic.Int64
+		_, err := walkRows(t, openRankedAPI(t, 305, 305, true, &requestCount), source.PageRequest{})
+		require.NoError(t, err)
+		assert.LessOrEqual(t, requestCount.Load(), int64(31+3))
+	})
 }

@@ -13,11 +13,12 @@ const (
 	maxColumnCount, maxColumnBytes = 32, 4 << 10
 )
 
-// column is text whose lines start at one position. isInterrupted is true if other text was drawn between them.
+// column is text whose lines start, end or are centered at one position. isInterrupted is true if other text was drawn between them.
 type column struct {
 	text string
-	// start is the first glyph of the last line.
+	// start is the first glyph of the last line, and width is the width of that line.
 	start glyph
+	width float64
 	// serial is the value of layout.segmentCount at the last line.
 	serial        int
 	isInterrupted bool
@@ -31,18 +32,20 @@ func (l *layout) addColumnSegments() {
 			end = len(rest)
 		}
 		texts, _ := listTexts(rest[:end])
-		l.addColumnSegment(rest[0].placed, strings.Join(texts, ""))
+		l.addColumnSegment(rest[0].placed, rest[0].placed.measureWidth(rest[end-1].placed), strings.Join(texts, ""))
 		rest = rest[end:]
 	}
 }
 
-func (l *layout) addColumnSegment(start glyph, text string) {
+func (l *layout) addColumnSegment(start glyph, width float64, text string) {
 	l.segmentCount++
 	for index := range l.columns {
 		open := &l.columns[index]
 		along, above := open.start.measureOffset(start)
 		leading := math.Abs(above) / start.size
-		if leading < minLineShift || leading > maxLeading || math.Abs(along) > start.size/2 || !hasSameSize(open.start, start) || len(open.text) > maxColumnBytes {
+		rightOffset := along + width - open.width
+		hasAlignment := math.Abs(along) <= start.size/2 || min(math.Abs(along+rightOffset)/2, math.Abs(rightOffset)) < start.size/4
+		if leading < minLineShift || leading > maxLeading || !hasAlignment || !hasSameSize(open.start, start) || len(open.text) > maxColumnBytes {
 			continue
 		}
 		stem, hasHyphen := cutFinalHyphen(open.text)
@@ -50,13 +53,13 @@ func (l *layout) addColumnSegment(start glyph, text string) {
 		if hasHyphen {
 			separator = markerOptionalHyphen
 		}
-		*open = column{text: stem + separator + text, start: start, serial: l.segmentCount, isInterrupted: open.isInterrupted || open.serial+1 < l.segmentCount}
+		*open = column{text: stem + separator + text, start: start, width: width, serial: l.segmentCount, isInterrupted: open.isInterrupted || open.serial+1 < l.segmentCount}
 		return
 	}
 	// A single word or number starts no running text.
 	if strings.Contains(text, " ") {
 		l.writeColumns(len(l.columns) + 1 - maxColumnCount)
-		l.columns = append(l.columns, column{text: text, start: start, serial: l.segmentCount})
+		l.columns = append(l.columns, column{text: text, start: start, width: width, serial: l.segmentCount})
 	}
 }
 

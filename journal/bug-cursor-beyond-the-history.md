@@ -17,6 +17,7 @@
   Take a source with fixed pages and a new cursor in each reply. In one history, page n + 1 equals page k; in another, page k was a different one.
   Both answer alike until page k is read again or a whole lap is read ahead. To tell them apart without that, for every k, a token needs at least one
   bit for each consumed page, and it has 400 bits for each of 60 sources. `loop_guard: run_ahead` reads ahead, with a second cursor that 60 sources
-  have no space for.
+  have no space for. The same count applies to a source that ends all replies at some row, or has a cursor for each row: no reply spans the jump, so a
+  bounded token must read the consumed rows again at each such end. That is quadratic in a healthy source, and is done only within 256 replies.
 - **Test:** `TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow`, `TestRandomCycleBeyondTheHistoryRepeatsNoRow`, `TestShortCycleOfFixedOrShortRepliesAmongSixtyRepeatsNoRow`.
   `TestCycleOfFixedPagesAmongSixtyRepeatsNoRow` and `TestLongJumpOfAnOrderlessSourceRepeatsNoRow` are expected to fail.

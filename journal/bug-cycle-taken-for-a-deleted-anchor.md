@@ -8,3 +8,4 @@
   reply, and reports a loop if they differ. With fixed pages it looks for a cycle in up to 128 replies; a longer one still gives marked repeats.
 - **Cost:** Two requests after such a deletion, or up to 128 with fixed pages.
 - **Test:** that seed, `TestLongCycleBeforeThePositionRepeatsNoRow` and `TestRandomLongCycleBeforeThePositionRepeatsNoRow`.
+  `TestCycleOfManyFixedPagesBeforeThePositionRepeatsNoRow` is expected to fail.

@@ -13,7 +13,10 @@
 - **Cost:** In a source without such an order, a deleted or edited anchor together with a shift marks all remaining rows. So does any
   change that repeats the predecessors, since later insertions among them would use up a count.
 - **Needless marks:** see bug-one-change-marks-all-remaining-rows.md.
-- **Open:** Such insertions keep an order of the ids, so they can still use up the marks of a source that has one. The token lacks the anchor's id, at which they could end.
+- **Ordered ids:** Such insertions keep that order, and used up the count. The marks end at a row instead, whose digest replaces that of the lost anchor.
+  The token stores this as a count that earlier releases read as all remaining rows. If that row is deleted before it comes, all remaining rows are marked.
+- **Open:** If only the times rise, the one digest is needed for the anchor, which an edit moves to the end without breaking that order.
+  The count also stays if the rows that were read reach neither the last marked row nor the successor.
   That case of `TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked` is expected to fail.
 - **Test:** `TestEditAroundADeletedAnchorRepeatsNoRowUnmarked`, `TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked`,
   `TestRepeatsAfterMoreThanAThousandArrivalsAreMarked`. The random search is `TestRandomChangesOfADescendingSource`.

@@ -5,6 +5,12 @@
 - **Cause:** Every count of marks was made unbounded, although only repeated predecessors need that.
 - **Fix:** The count stays bounded if the position moves back by the anchor alone, at its expected index. The digest marks that row wherever it comes.
 - **Cost:** None.
-- **Open:** If predecessors come again, as after the deletion of the last two consumed rows, all remaining rows have the mark. A count would leave
-  repeats unmarked after later insertions. To end the marks at the last repeated row, the token would need its hash beside that of the anchor.
-- **Test:** `TestChangeThatRepeatsNoPredecessorMarksFewRows`. `TestChangeThatRepeatsPredecessorsMarksFewRows` is expected to fail.
+- **A moved successor:** An edit that moved the first unread row to the head marked the whole source. The marks end at the anchor if 12 predecessors are
+  still attached to it, and the rows that are compared hold both. Ending them at an anchor that only an earlier read had shown was tried: in seed
+  106942 of `TestRandomChangesOfADescendingSource`, a second edit had moved that anchor to the head, and rows repeated without the mark.
+- **Open:** After the loss of several consumed rows, all remaining rows have the mark. Take one history that deletes the last k consumed rows, and one that
+  moves them beyond every row that the page reads. Both give the same next token, and in the second those k rows need the mark wherever they come.
+  To mark at most a share e of the other rows, the token needs k log2(1/e) bits, which no token has for every k. The layout holds one digest,
+  so from k = 2 on, fewer marks mean repeats without one; more digests would move that limit. The same holds once an order breaks after a lost anchor, since any number of consumed rows can follow the break.
+- **Test:** `TestChangeThatRepeatsNoPredecessorMarksFewRows`, `TestMarksAfterAMovedSuccessorEndAtTheAnchor`. Expected to fail: the deletion in
+  `TestChangeThatRepeatsPredecessorsMarksFewRows`, and `TestOrderThatBreaksAfterADeletedAnchorMarksFewRows`.

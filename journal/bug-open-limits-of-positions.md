@@ -19,6 +19,10 @@ These four changes were built together, run against the tests of `internal/engin
 - **Previous after an unreadable time.** Without the obstacle, row 3 appears on the pages on both sides of the turn. A second attempt turned only walks over one source, at the first match of the page. Of 104 previous pages, 13 lacked the row with the unreadable time.
 - **The deep walk with `run_ahead`.** Without the bound of 128 replies the bug's test passes. Each page of a source that still loops would then replay the whole walk before it names the source, with no limit on its requests.
 
+## Proof for `run_ahead`
+
+Let a token be refused because its second cursor has passed a bad link and has come round to the first. A refusal gives no new token, so the same one is sent after the repair. The looping source and the repaired one differ only in the reply at that link. Opaque cursors reach it only through every reply before it, from the start or from a cursor of the token, and a long cycle puts it any number of replies beyond all three. A page with a bounded number of requests thus treats both sources alike. If it goes on in both, no token reports the loop. A fix has to refuse with a token whose cursor lies at the link, which takes the second phase of Floyd's algorithm and a third cursor.
+
 ## Proofs for sources with a key
 
 This pair of histories answers every request after the change alike. Before the change they differ only in rows beyond the page, so only a read of the whole source for the first page could tell them apart, and no token could hold its result.

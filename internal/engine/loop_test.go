@@ -483,3 +483,41 @@ func TestShortCycleAmongConsumedRowsRepeatsNoRow(t *testing.T) {
 		require.Equal(t, faulty.listRowNames()[consumedCount:], append(names, requireWalk(t, node, request)...))
 	})
 }
+
+func newLongCycleSources() []*testSource {
+	sources := newOrderlessSources(1, 3000, source.CursorOpaque)
+	sources[0].capabilities.MaxPageSize, sources[0].capabilities.FixedPageSize = 10, true
+	return sources
+}
+
+// A lap has 260 replies, so its first repeated row may also have been moved by an edit.
+func TestCycleBeyondTheLookaheadIsRefused(t *testing.T) {
+	const cycleEnd = 2700
+	sources := newLongCycleSources()
+	faulty := sources[0]
+	faulty.intercept = goBackAt(100, cycleEnd)
+	rows, _, err := readUntilError(t, newTestEngine(t, sources), api.SearchRequest{Query: "*", PageSize: new(500)}, faulty.name)
+	failure := requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+	require.Less(t, len(rows)-len(selectRows(rows, isMarked)), 6*cycleEnd)
+	require.Less(t, len(rows), 8*cycleEnd)
+	var rowOffset int
+	_, err = fmt.Sscanf(failure.Detail, "the source repeats its rows in a cycle; they may have repeated from row_offset %d", &rowOffset)
+	require.NoError(t, err)
+	require.LessOrEqual(t, rowOffset, cycleEnd)
+}
+
+// The cycle arises shortly before the position, whose cursors expire. The rows that it hides from the replay look deleted.
+func TestCycleOfManyFixedPagesBeforeThePositionRepeatsNoRow(t *testing.T) {
+	const consumedCount = 2705
+	knownbug.Run(t, "repeated rows", func(t *testing.T) {
+		sources := newLongCycleSources()
+		node, faulty := newTestEngine(t, sources), sources[0]
+		bookmark := bookmarkAfter(t, node, consumedCount)
+		faulty.update(func() { faulty.intercept, faulty.generation = goBackAt(100, 2700), 1 })
+		names, request, err := walkUntilError(t, node, bookmark)
+		requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+		require.Empty(t, names[:min(len(names), 10)], "repeated rows")
+		faulty.update(func() { faulty.intercept = nil })
+		require.Equal(t, faulty.listRowNames()[consumedCount:], requireWalk(t, node, request))
+	})
+}

@@ -157,7 +157,7 @@ func (s *modelSource) allowUnorderedFaults(delivered *deliveries, isStrict bool)
 	if isStrict {
 		return
 	}
-	if s.isShuffled || len(delivered.markedIDs) > 0 { // TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked shows the second case.
+	if s.isShuffled || s.capabilities.Sortable && len(delivered.markedIDs) > 0 { // TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked shows the second case.
 		delivered.unmarkedRepeats = nil
 	}
 	if s.isShuffled {

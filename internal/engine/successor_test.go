@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,22 +77,50 @@ func checkMoveOfConsumedRows(t *testing.T, cursorType source.CursorType, maxPage
 
 func TestConsumedRowsThatMoveBeforeManyOthersAreNoLoop(t *testing.T) {
 	checkMoveOfConsumedRows(t, source.CursorOpaque, 11, 3000)
-	t.Run("over 128 replies on both sides", func(t *testing.T) {
-		knownbug.Run(t, "repeats its rows in a cycle", func(t *testing.T) { checkMoveOfConsumedRows(t, source.CursorOffset, 3, 3000) })
-	})
+	t.Run("over 128 replies on both sides", func(t *testing.T) { checkMoveOfConsumedRows(t, source.CursorOffset, 3, 3000) })
+}
+
+// The edit moves the first unread row to the head, so the consumed rows come again.
+func TestMarksAfterAMovedSuccessorEndAtTheAnchor(t *testing.T) {
+	const consumedCount = 200
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for _, scramblesIDs := range []bool{false, true} {
+			sources := newDeepOrderlessSource(1000)
+			sources[0].scramblesIDs, sources[0].capabilities.CursorType = scramblesIDs, cursorType
+			node, changed := newTestEngine(t, sources), sources[0]
+			bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
+			changed.update(func() {
+				changed.rows = slices.Concat(changed.rows[consumedCount:][:1], changed.rows[:consumedCount], changed.rows[consumedCount+1:])
+			})
+			bookmark.PageSize = new(70)
+			rows := requireRows(t, node, bookmark)
+			requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
+			require.Equal(t, changed.listRowNames()[:consumedCount+1], selectRows(rows, isMarked))
+		}
+	}
 }
 
 // The deletion moves the position back, and the insertions then use up the marks of the rows that come again.
 func TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
-	checkInsertionsAmongRepeatedRows(t, true)
+	checkInsertionsAmongRepeatedRows(t, newDeepOrderlessSource(200))
 	t.Run("rising ids", func(t *testing.T) {
-		knownbug.Run(t, "repeats without a mark", func(t *testing.T) { checkInsertionsAmongRepeatedRows(t, false) })
+		sources := newDeepOrderlessSource(200)
+		sources[0].scramblesIDs = false
+		rows := checkInsertionsAmongRepeatedRows(t, sources)
+		require.Empty(t, selectRows(rows[len(rows)-90:], isMarked))
+	})
+	t.Run("rising times", func(t *testing.T) {
+		knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
+			sources := newDeepOrderlessSource(200)
+			for index := range sources[0].rows {
+				sources[0].rows[index].time = baseTime.Add(time.Duration(index) * time.Second)
+			}
+			checkInsertionsAmongRepeatedRows(t, sources)
+		})
 	})
 }
 
-func checkInsertionsAmongRepeatedRows(t *testing.T, scramblesIDs bool) {
-	sources := newDeepOrderlessSource(200)
-	sources[0].scramblesIDs = scramblesIDs
+func checkInsertionsAmongRepeatedRows(t *testing.T, sources []*testSource) []api.Row {
 	node, changed := newTestEngine(t, sources), sources[0]
 	bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
 	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
@@ -99,10 +128,12 @@ func checkInsertionsAmongRepeatedRows(t *testing.T, scramblesIDs bool) {
 	bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
 	for offset := range 50 {
 		changed.update(func() {
-			changed.rows = slices.Insert(changed.rows, 97+offset, testRow{key: changed.rows[96].key + 1 + offset})
+			changed.rows = slices.Insert(changed.rows, 97+offset, testRow{key: changed.rows[96].key + 1 + offset, time: changed.rows[96].time})
 		})
 	}
-	requireEachRowOnce(t, names[100:], requireRows(t, node, bookmark), names[:100]...)
+	rows := requireRows(t, node, bookmark)
+	requireEachRowOnce(t, names[100:], rows, names[:100]...)
+	return rows
 }
 
 func TestBrieflyPartialSourceKeepsItsPosition(t *testing.T) {
@@ -129,6 +160,17 @@ func TestChangeThatRepeatsPredecessorsMarksFewRows(t *testing.T) {
 	checkFewRowsAreMarked(t, insertBeforeAnchor, insertBeforeAnchor)
 	t.Run("deletion", func(t *testing.T) {
 		knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { checkFewRowsAreMarked(t, deleteConsumedRows(2)) })
+	})
+}
+
+func TestOrderThatBreaksAfterADeletedAnchorMarksFewRows(t *testing.T) {
+	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) {
+		sources := newDeepOrderlessSource(1000)
+		node, changed := newTestEngine(t, sources), sources[0]
+		changed.scramblesIDs, changed.rows[500].id = false, 1
+		bookmark := bookmarkAfter(t, node, 100)
+		changed.update(func() { changed.rows = deleteConsumedRows(1)(changed.rows, 99) })
+		require.LessOrEqual(t, len(selectRows(requireRows(t, node, bookmark), isMarked)), 30, "rows with may_repeat")
 	})
 }
 

@@ -106,13 +106,20 @@ type Repeats struct {
 	RestartCount int64
 }
 
+// MarksUntilAnchor is the Repeats.RowCount of a stream without a key that marks every row up to the one that AnchorDigest names. A
+// reader that takes it for a count marks all remaining rows.
+const MarksUntilAnchor = MaxCount / 2
+
 // CountMarkedRows returns how many of the ties with hashes, which follow the position, are marked without a gap.
 func (r *Repeats) CountMarkedRows(hashes []uint64) int64 {
-	if !r.EndsAtAnchor {
+	if !r.EndsAtAnchor && r.RowCount != MarksUntilAnchor {
 		return r.RowCount
 	}
 	if index := slices.IndexFunc(hashes, r.IsEarlierAnchor); index >= 0 {
 		return min(r.RowCount, int64(index+1))
+	}
+	if r.RowCount == MarksUntilAnchor { // It has the same value once hashes are consumed.
+		return r.RowCount + int64(len(hashes))
 	}
 	return r.RowCount
 }

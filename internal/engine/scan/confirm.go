@@ -250,7 +250,7 @@ func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (
 	check := unordered.RepeatCheck{
 		Rows: r.window.Slice(cut, r.window.CountRows()), Known: known,
 		IsTimeOrder: r.stream.hasDeclaredKeys(), IsFiltered: r.stream.IsFiltered(), HasLookahead: lookaheadRows > 0,
-		MayRecur: func(hash uint64) (bool, error) { return r.mayRecur(ctx, reply, hash) },
+		FindRecurrence: func(hash uint64) (bool, bool, error) { return r.probeRecurrence(ctx, reply, hash) },
 		ReadMore: func(rowCount int) ([]uint64, error) {
 			if !reply.next.Valid {
 				return nil, nil

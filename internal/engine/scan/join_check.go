@@ -80,10 +80,10 @@ func (r *reader) findRecurrence(ctx context.Context, reply *Reply, firstHash uin
 	return checkPassed, nil
 }
 
-// mayRecur reports whether the row of reply with hash may come again after reply.
-func (r *reader) mayRecur(ctx context.Context, reply *Reply, hash uint64) (bool, error) {
+// probeRecurrence implements unordered.RepeatCheck.FindRecurrence for the rows of reply.
+func (r *reader) probeRecurrence(ctx context.Context, reply *Reply, hash uint64) (isFound, isDecided bool, err error) {
 	result, err := r.findRecurrence(ctx, reply, hash, maxRebuildReplies, (*Reply).hasNext)
-	return result != checkPassed, err
+	return result == checkFailed, result != checkUndecided, err
 }
 
 // showsShortCycles reports whether the known rows cover every cycle that a lookahead would find in replies of rowCount rows.

@@ -310,8 +310,12 @@ func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
 	if cut <= 0 || !l.current.Replay.IsActive {
 		return verify.Result{Outcome: verify.Missed}
 	}
-	lostCount := l.ExpectedCut - cut
-	return l.moveBack(int(cut), int(lostCount), lostCount-1)
+	lostCount, isLastRepeatRead := l.ExpectedCut-cut, !hasCountedMarks(l.current)
+	result := l.moveBack(int(cut), int(lostCount), lostCount-1)
+	if isLastRepeatRead {
+		l.endMarksAtRow(int(cut))
+	}
+	return result
 }
 
 // markSwappedRows marks the rows from cut on that may have preceded the anchor until it moved back by shift.

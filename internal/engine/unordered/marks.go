@@ -29,8 +29,25 @@ func markUnlessOrdered(current *position.Position) {
 
 // renewUnboundedMarks keeps the marks of all remaining rows from running out, with a count that takes fewer bits than MaxCount.
 func renewUnboundedMarks(current *position.Position) {
-	if current.Repeats.RowCount >= minUnboundedMarks {
+	if current.Repeats.RowCount >= minUnboundedMarks && current.Repeats.RowCount != position.MarksUntilAnchor {
 		current.Repeats.RowCount = min(2*minUnboundedMarks+current.RowCount, position.MaxCount)
+	}
+}
+
+// hasCountedMarks reports whether current has marks that end at no known row.
+func hasCountedMarks(current *position.Position) bool {
+	return current.Repeats.RowCount > 0 && current.Repeats.RowCount != position.MarksUntilAnchor
+}
+
+// endMarksAtRow replaces the count of the marks after cut by the last marked row, since later insertions would use up a count. That row
+// takes the place of the earlier anchor, which would break the order of the ids if it came later.
+func (l *locator) endMarksAtRow(cut int) {
+	repeats := &l.current.Repeats
+	if !l.current.HasIDTrend() || repeats.RowCount == 0 || repeats.RowCount >= maxShift {
+		return
+	}
+	if end := min(cut+int(repeats.RowCount), l.CountRows()); end > cut {
+		*repeats = position.Repeats{RowCount: position.MarksUntilAnchor, AnchorDigest: position.AddToDigest(0, l.Hashes[end-1])}
 	}
 }
 

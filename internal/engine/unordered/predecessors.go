@@ -52,7 +52,17 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	if cut <= 0 {
 		return verify.Result{}, false
 	}
-	return l.moveBack(cut, lostCount, markedRows), true
+	return l.moveBackToRun(cut, lostCount, markedRows), true
+}
+
+// moveBackToRun is moveBack, with marks that end at a row if the segment holds every row that may repeat.
+func (l *locator) moveBackToRun(cut, lostCount int, markedRows int64) verify.Result {
+	isLastRepeatRead := !hasCountedMarks(l.current) && (l.IsLast || findSuccessor(l.current, l.Hashes[cut:], 0) >= 0)
+	result := l.moveBack(cut, lostCount, markedRows)
+	if isLastRepeatRead || l.current.Repeats.RowCount <= int64(l.CountRows()-cut) {
+		l.endMarksAtRow(cut)
+	}
+	return result
 }
 
 // countInsertedRows returns how many more than lostCount rows lie between cut and the successor, or 0 if only the anchor is lost.
@@ -136,6 +146,9 @@ func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {
 // moveBack makes the row before cut the anchor of the position, which gives up its last lostCount rows and marks markedRows more.
 func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
 	current := l.current
+	if current.HasIDTrend() { // The segment may hold the row at which earlier marks end.
+		current.Repeats.RowCount = current.Repeats.CountMarkedRows(l.Hashes[cut:])
+	}
 	markedRows += current.Repeats.RowCount + current.Replay.MovedAnchorShift
 	// A position names one lost anchor, so the one before it is covered by a count.
 	forgetsAnchor := current.Repeats.AnchorDigest != 0 && !current.Repeats.IsEarlierAnchor(current.Anchor.Bits)

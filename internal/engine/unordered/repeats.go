@@ -64,8 +64,8 @@ type RepeatCheck struct {
 	HasLookahead bool
 	// ReadMore returns the hashes of up to rowCount rows after Rows.
 	ReadMore func(rowCount int) ([]uint64, error)
-	// MayRecur reports whether the row with hash may come again after Rows.
-	MayRecur func(hash uint64) (bool, error)
+	// FindRecurrence reports whether the row with hash comes again after Rows, and whether enough rows were read to tell.
+	FindRecurrence func(hash uint64) (isFound, isDecided bool, err error)
 
 	// current follows the rows that were checked, in its key, tie count, last id, trends and rank.
 	current position.Position
@@ -105,8 +105,8 @@ func (c *RepeatCheck) CountNewRows(start *position.Position, rowCount int) (newC
 	if newCount > 0 {
 		setBrokenTrends(start, c.current.BrokenTrends)
 	}
-	if newCount > 0 && c.hasMovedRow { // Others may have moved with it.
-		start.Repeats.RowCount = position.MaxCount
+	if newCount > 0 && c.hasMovedRow {
+		start.Repeats = c.current.Repeats
 	}
 	renewUnboundedMarks(start)
 	return newCount, err
@@ -132,10 +132,9 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 		// Marks that never end cannot stand in for this guard.
 		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < minUnboundedMarks
 		if repeatsRank && !isProven && !isMarked {
-			if mayRecur, err := c.MayRecur(hash); mayRecur || err != nil {
-				return false, cmp.Or(err, c.newCycleError())
+			if err := c.addRecurringRow(hash); err != nil {
+				return false, err
 			}
-			c.hasMovedRow = true
 		}
 	}
 	if c.seen != nil {
@@ -144,6 +143,18 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 	current.TieCount++
 	c.Rows.SetAnchor(&current.Proof, index)
 	return false, nil
+}
+
+// addRecurringRow records that the consumed row with hash has moved, or returns a cursor_loop error. A cycle that is too long to be read
+// ahead brings that row a third time.
+func (c *RepeatCheck) addRecurringRow(hash uint64) error {
+	isFound, isDecided, err := c.FindRecurrence(hash)
+	if err != nil || isFound || !isDecided && c.current.Repeats.IsEarlierAnchor(hash) {
+		return cmp.Or(err, c.newCycleError())
+	}
+	c.hasMovedRow = true
+	c.current.Repeats = position.Repeats{RowCount: position.MaxCount, AnchorDigest: position.AddToDigest(0, hash)} // Others may have moved with it.
+	return nil
 }
 
 // compareTrends returns the trends that held before the row at index and can be tested on it, and those that it keeps.
@@ -246,6 +257,9 @@ func (c *RepeatCheck) newCycleError() error {
 	var rowOffset int64
 	if !c.IsFiltered { // Only then is each source row a row of the walk.
 		rowOffset = position.CountRowsBeforeAnyRepeat(min(current.TieCount, current.RowCount))
+	}
+	if current.Repeats.RowCount >= minUnboundedMarks { // addRecurringRow may have accepted the first alarm, an epoch earlier.
+		rowOffset /= 2
 	}
 	return source.Errorf(api.SourceCursorLoop, "the source repeats its rows in a cycle; they may have repeated from row_offset %d", rowOffset)
 }

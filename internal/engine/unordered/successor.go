@@ -76,7 +76,7 @@ func (l *locator) locateBySuccessor(anchorIndex int) (_ verify.Result, isDecided
 	replay.MovedAnchorShift = max(replay.MovedAnchorShift, shift+1)
 	if index >= 0 && index < anchorIndex {
 		replay.HasPassedSuccessor = !replay.IsWhole
-		if result, isDecided := l.moveBackToSuccessor(index, 0); isDecided {
+		if result, isDecided := l.repeatFromSuccessor(index, anchorIndex); isDecided {
 			return result, true
 		}
 	}
@@ -110,6 +110,17 @@ func (l *locator) findConsumedEnd(index int) int {
 		return max(index-maxShuffledRows, 1)
 	}
 	return max(index-maxShuffledRows, 0)
+}
+
+// repeatFromSuccessor is moveBackToSuccessor in a segment that holds the anchor too. If its predecessors are attached, the marks end there.
+func (l *locator) repeatFromSuccessor(index, anchorIndex int) (_ verify.Result, isDecided bool) {
+	endsAtAnchor := l.current.Repeats == position.Repeats{} && l.countAttachedRows(anchorIndex) >= runLength
+	result, isDecided := l.moveBackToSuccessor(index, 0)
+	if isDecided && endsAtAnchor {
+		l.current.Repeats.RowCount = position.MarksUntilAnchor
+		l.current.BrokenTrends |= position.IDTrends | position.TimesRise // The marks do not rely on them.
+	}
+	return result, isDecided
 }
 
 // moveBackToSuccessor moves the position before the row at index, unless the rows before that are unknown. It marks

@@ -110,6 +110,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	definition := w.token.Plan.Define(index, bound.Connector)
+	definition.MayStartInsideRun = index == w.token.State.GetWatermarkIndex(w.token.Plan.Order) && state.Bound.Compare(w.token.State.Watermark.Key) <= 0
 	if definition.Capabilities.ReportsStreamFormat {
 		definition.Connector = w.token.Plan.PinStreamFormat(index, definition.Connector, &state.Position, &w.formatPins[index])
 	}

@@ -111,5 +111,13 @@ func (c *Capabilities) GetMaxCursorBytes(order Order) int {
 	return c.MaxTimeCursorBytes
 }
 
+// HasMovableTies reports whether a row that is moved to another folder gets a new id, and keeps its rank among the ties except
+// for its own copies. Only the row cursors follow such a move. The result is derived, so that any entry of a gateway gives it too.
+func (c *Capabilities) HasMovableTies() bool {
+	_, hasFolders := c.Schema.Find("folder")
+	_, hasMessageIDs := c.Schema.Find("message_id")
+	return hasFolders && hasMessageIDs && c.ReversesTies && !c.ReversesCursors && !c.OrdersTiesByID
+}
+
 // GetMaxLimit returns the greatest PageRequest.Limit.
 func (c *Capabilities) GetMaxLimit() int { return max(c.MaxPageSize, c.MaxLimit) }

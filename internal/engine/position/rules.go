@@ -4,6 +4,9 @@ const (
 	// MinOrderedTies is the number of consumed ties from which their declared order of ids is trusted even against the count.
 	// Not every API keeps the order that it declares, and 8 rows do so by chance 1 time in 40,000.
 	MinOrderedTies = 8
+	// MinDigestTies is the number of movable ties up to the anchor whose digest stands for all consumed ties. A move that leaves
+	// them unchanged can cross the anchor only if all of them are copies of the moved row.
+	MinDigestTies = 16
 	// maxRereadOrderedTies is the longest run of ordered ties that a seekable stream reads again on each request. A longer one is
 	// followed by cursor, which takes a second request and space in the token.
 	maxRereadOrderedTies = 32
@@ -23,6 +26,8 @@ type Rules struct {
 	IDTrends Trends
 	// HasFixedTies is true if the connector itself keeps ties in one order, whether or not their ids show it.
 	HasFixedTies bool
+	// HasMovableTies is source.Capabilities.HasMovableTies for a stream of class Seekable.
+	HasMovableTies bool
 	// CanSeekTail is true if a filter can select the rows without a key.
 	CanSeekTail bool
 }
@@ -46,7 +51,7 @@ func (r *Rules) CanRereadTies(proof *Proof) bool {
 
 // CountOverlapRows returns the number of consumed rows that a reply to a cursor must start with to verify proof.
 func (r *Rules) CountOverlapRows(proof *Proof) int64 {
-	if r.HasKey && !r.OrdersTies(proof) && r.CanRereadTies(proof) {
+	if r.HasKey && (!r.OrdersTies(proof) || r.HasMovableTies) && r.CanRereadTies(proof) {
 		return proof.TieCount + 1 // The row before the ties shows where they start.
 	}
 	return 1
@@ -54,6 +59,9 @@ func (r *Rules) CountOverlapRows(proof *Proof) int64 {
 
 // CanReopen reports whether a range at the key of position is a better way to it than its cursors.
 func (r *Rules) CanReopen(position *Position) bool {
+	if r.HasMovableTies && position.HasDirectCursor() {
+		return false
+	}
 	isCountKnown := position.TieCount == 0 || position.TieDigest != UnknownDigest
 	return r.Class == Seekable && !position.Estimates.IsRangeLoose && !position.IsStalled() && isCountKnown &&
 		position.TieCount <= r.getMaxRereadTies(&position.Proof) && (position.Key != LastKey || r.CanSeekTail)

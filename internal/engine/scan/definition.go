@@ -75,6 +75,8 @@ type Definition struct {
 	StartsAtFirstRow bool
 	// CanTurn is true if the walk offers previous pages, IsBackward if it reads one, and HasStartTime if it has started at a time.
 	CanTurn, IsBackward, HasStartTime bool
+	// MayStartInsideRun is true if the page may start between two ties of this stream.
+	MayStartInsideRun bool
 	// HasTail is true if rows without a time may end the order "oldest", also once no row has a time.
 	HasTail bool
 	// IsOptional is true if the page can go on without this source.
@@ -115,8 +117,9 @@ func (d *Definition) buildRules() position.Rules {
 	capabilities := &d.Capabilities
 	rules := position.Rules{
 		Layout: d.Layout, MaxPageSize: capabilities.MaxPageSize, MaxHistoryLength: d.MaxHistoryLength,
-		HasFixedTies: d.Class == position.Keyset || capabilities.ReversesTies,
-		CanSeekTail:  d.RangePushdown == query.PushdownExact && !capabilities.ConjunctionsOnly,
+		HasFixedTies:   d.Class == position.Keyset || capabilities.ReversesTies,
+		HasMovableTies: d.Class == position.Seekable && capabilities.HasMovableTies(),
+		CanSeekTail:    d.RangePushdown == query.PushdownExact && !capabilities.ConjunctionsOnly,
 	}
 	switch {
 	case d.Class == position.Unordered || d.Class == position.Keyset || d.Order != source.OrderSource && !capabilities.OrdersTiesByID:

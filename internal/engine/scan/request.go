@@ -90,6 +90,9 @@ func (r *reader) widenRequest(missingRows int64) int64 {
 	if s.HasTightQuota && s.IsFiltered() {
 		missingRows = max(missingRows, int64(s.Window))
 	}
+	if s.CanTurn && s.MayStartInsideRun && r.hasStoredCursors && current.TieCount > 0 && s.Capabilities.HasMovableTies() {
+		missingRows = max(missingRows, position.MinDigestTies) // ReversePosition needs their hashes.
+	}
 	if s.Class == position.Unordered {
 		missingRows = max(missingRows, unordered.GetMinNewRows(current)) + int64(r.countLookaheadRows())
 		if !s.HasStableCursors() {

@@ -30,8 +30,12 @@ func ReversePosition(batch *position.Batch, capabilities *source.Capabilities, i
 	if tieCount < 0 {
 		tieCount = batch.CountRows() - match.Index
 	}
+	hasPartialDigest := !isRunEnded && tieCount >= position.MinDigestTies && capabilities.HasMovableTies()
+	if hasPartialDigest {
+		tieCount = position.MinDigestTies
+	}
 	reversed.TieCount = int64(tieCount)
-	if isRunEnded {
+	if isRunEnded || hasPartialDigest {
 		reversed.TieDigest = position.AddToDigest(0, batch.Hashes[match.Index:][:tieCount]...)
 	} else {
 		reversed.TieCount++ // It is a lower bound, and a single tie would imply its digest.

@@ -67,8 +67,14 @@ func (r *tieRun) locate(wasOrdered bool) (Result, error) {
 		return r.accept(cut), nil
 	}
 	if isOrdered && current.TieCount > 0 {
-		if orderedCut, isFound := r.findOrderedCut(); isFound {
+		switch orderedCut, isFound := r.findOrderedCut(); {
+		case !isFound:
+		case !r.mayHaveMovedTies(orderedCut):
 			return r.acceptByOrder(orderedCut)
+		case r.isWhole:
+			return r.restartRun(position.Repeats{RowCount: position.MaxCount})
+		default:
+			return Result{Outcome: Missed}, nil
 		}
 	}
 	if !r.isWhole {
@@ -178,6 +184,16 @@ func (r *tieRun) acceptByOrder(cut int) (Result, error) {
 	return r.accept(cut), nil
 }
 
+// mayHaveMovedTies reports whether a movable tie may have crossed the anchor, which precedes cut. It requires that the ties from
+// the start of the run to cut do not match the digest.
+func (r *tieRun) mayHaveMovedTies(cut int) bool {
+	current := r.current
+	if !r.rules.HasMovableTies || current.TieDigest == position.UnknownDigest || !r.rules.CanRereadTies(&current.Proof) {
+		return false
+	}
+	return current.TieCount < position.MinDigestTies || int64(cut-r.start) < current.TieCount || r.contradictsDigest(int64(cut))
+}
+
 // trustsOrder reports whether a tie that appears before the anchor in the declared order counts as inserted.
 func (r *tieRun) trustsOrder() bool {
 	return r.current.TieCount >= position.MinOrderedTies || r.current.TieDigest == position.UnknownDigest || !r.rules.HasKey
@@ -239,6 +255,14 @@ func (r *tieRun) accept(cut int) Result {
 	return result
 }
 
+// buildAnchorRepeats returns the Repeats that cover the anchor with anchorDigest. A movable tie can come again with any id.
+func (r *tieRun) buildAnchorRepeats(anchorDigest uint32) position.Repeats {
+	if r.rules.HasMovableTies {
+		return position.Repeats{RowCount: position.MaxCount}
+	}
+	return position.Repeats{AnchorDigest: anchorDigest}
+}
+
 // restartAt gives up the anchor alone, because the ties before cut are all the others that were consumed.
 func (r *tieRun) restartAt(cut int) (Result, error) {
 	current := r.current
@@ -246,7 +270,7 @@ func (r *tieRun) restartAt(cut int) (Result, error) {
 		return r.restartRun(position.Repeats{})
 	}
 	r.markInferredRows()
-	err := addRepeats(current, position.Repeats{AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)})
+	err := addRepeats(current, r.buildAnchorRepeats(position.AddToDigest(0, current.Anchor.Bits)))
 	current.Detectors = position.Detectors{} // They would take that anchor for a cycle when it comes again.
 	current.TieCount--
 	current.TieDigest = r.digestTiesBefore(cut)
@@ -258,7 +282,7 @@ func (r *tieRun) restartAt(cut int) (Result, error) {
 func (r *tieRun) restartRun(repeats position.Repeats) (Result, error) {
 	current := r.current
 	if current.TieCount == 1 {
-		repeats = position.Repeats{AnchorDigest: current.TieDigest}
+		repeats = r.buildAnchorRepeats(current.TieDigest)
 	}
 	r.markInferredRows()
 	err := addRepeats(current, repeats)

@@ -195,9 +195,14 @@ func CheckWalks(t *testing.T, connector source.Connector, request api.SearchRequ
 	}
 }
 
+// NewEngine returns an engine whose only source is subject.
+func NewEngine(t *testing.T, subject Subject) *engine.Engine {
+	return (&suite{Subject: subject}).newEngine(t, generateKeyRing(t), subject.OpenConnector(t))
+}
+
 // WalkWithChange returns the ids of a walk of request through an engine, up to its end or its first error. It calls change after the first page.
 func WalkWithChange(t *testing.T, subject Subject, request api.SearchRequest, change func()) (ids []string, err error) {
-	node := (&suite{Subject: subject}).newEngine(t, generateKeyRing(t), subject.OpenConnector(t))
+	node := NewEngine(t, subject)
 	for pageIndex := 0; pageIndex == 0 || request.PageToken != ""; pageIndex++ {
 		page, err := node.Search(t.Context(), engine.Caller{}, &request)
 		if err != nil {

@@ -23,5 +23,12 @@ func (t *Token) RenewSource(index int, candidates []plan.Source) error {
 	return &BudgetError{Usage: t.GetUsage(), Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
 }
 
-// EncodePlan makes the tokens that are sealed from t hold the changes of t.Plan.
-func (t *Token) EncodePlan() { t.encodedPlan = encodePlan(t.Plan) }
+// EncodePlan makes the tokens that are sealed from t hold the changes of t.Plan. The encoded plan has the user's order,
+// which codeNavigation reverses for a backward state.
+func (t *Token) EncodePlan() {
+	userPlan := t.Plan
+	if t.State != nil && t.State.IsBackward {
+		userPlan = t.Plan.Reposition(t.GetUserOrder())
+	}
+	t.encodedPlan = encodePlan(userPlan)
+}

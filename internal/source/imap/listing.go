@@ -103,7 +103,9 @@ func (s *session) finishListing(l listing) error {
 	if err := assignFolderKeys(folders); err != nil {
 		return err
 	}
-	s.recordRemovals(folders)
+	for _, known := range s.knownFolders {
+		s.recordRemovals(&known, findFolder(folders, known.key))
+	}
 	s.knownFolders = folders
 	return nil
 }

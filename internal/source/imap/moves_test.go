@@ -4,10 +4,12 @@ package imap
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -112,5 +114,49 @@ func (f fixture) testMoveDuringARequest(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// testUnrelatedChangesDuringARequest delivers a message and deletes another before each command.
+func (f fixture) testUnrelatedChangesDuringARequest(t *testing.T) {
+	f.CreateMailbox(t, "old", generateMessages("old", 2))
+	f.CreateMailbox(t, "trash", nil)
+	f.CreateMailbox(t, "new", nil)
+	client := f.Connect(t)
+	var (
+		mutex        sync.Mutex
+		arrivalCount int
+		isStopped    bool
+	)
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStopped = true
+	}()
+	_, err := client.Select("trash", nil).Wait()
+	require.NoError(t, err)
+	address := startCommandProxy(t, f.Address(), func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isStopped {
+			return
+		}
+		arrivalCount++
+		content := fmt.Sprintf("Subject: new\r\nDate: 1 Mar 2030 08:00:00 +0000\r\nMessage-ID: <%d@example.com>\r\n\r\nText\r\n", arrivalCount)
+		for _, name := range []string{"new", "trash"} {
+			command := client.Append(name, int64(len(content)), &imap.AppendOptions{Flags: map[string][]imap.Flag{"trash": {imap.FlagDeleted}}[name]})
+			_, writeErr := io.WriteString(command, content)
+			closeErr := command.Close()
+			_, err := command.Wait()
+			assert.NoError(t, errors.Join(writeErr, closeErr, err))
+		}
+		assert.NoError(t, client.Expunge().Close())
+	})
+	connector := openConnector(t, strings.Replace(f.FormatEntry("*"), f.Address(), address, 1)+"sortable: true")
+	for _, order := range []source.Order{source.OrderSource, source.OrderOldest} {
+		rows, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Order: order, Limit: 2})
+		require.NoError(t, err, "order %v", order)
+		assert.Len(t, rows, 2)
+		assert.True(t, next.Valid)
 	}
 }

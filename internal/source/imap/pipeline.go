@@ -158,7 +158,7 @@ func (s *session) verifyFolder(target *folder, opening *wire.Command) error {
 	if !s.owner.layout.hasFolders {
 		s.knownFolders = []folder{*target}
 	} else if known := findFolder(s.knownFolders, target.key); known != nil {
-		s.hasRemovals = s.hasRemovals || known.countRemovals() != target.countRemovals()
+		s.recordRemovals(known, target)
 		known.folderState = target.folderState
 	}
 	return nil

@@ -208,6 +208,9 @@ func (p progress) getRemovalMask() uint32 {
 	return catchingUpFlag - 1
 }
 
+// addRemoval makes hasRemovals true at the end of the walk.
+func (p *progress) addRemoval() { p.removals = (p.removals + 1) & p.getRemovalMask() }
+
 // hasRemovals reports whether a message may have left a folder before the walk had read it. It requires that all folders are finished.
 //
 // The hash of a folder that was created during the walk has been subtracted and never added. Such folders have the highest

@@ -42,6 +42,7 @@ var commonTests = map[string]func(fixture, *testing.T){
 	"IrregularParts": fixture.testIrregularParts, "RowsDoNotDependOnSize": fixture.testRowsDoNotDependOnSize,
 	"IrregularHeaders": fixture.testIrregularHeaders, "DistantYears": fixture.testDistantYears, "CreatedFolders": fixture.testCreatedFolders,
 	"MovedTies": fixture.testMovedTies, "MoveDuringARequest": fixture.testMoveDuringARequest,
+	"UnrelatedChangesDuringARequest": fixture.testUnrelatedChangesDuringARequest,
 }
 
 func TestDovecot(t *testing.T) {

@@ -34,8 +34,8 @@ type session struct {
 	// isSynchronized is true if the selected folder was opened or polled during this request. hasArrivals and hasExpunges
 	// are true if the server has reported such changes to it.
 	isSynchronized, hasArrivals, hasExpunges bool
-	// hasRemovals is true if this attempt has found that one of knownFolders has lost a message.
-	hasRemovals bool
+	// removalKeys lists those of knownFolders that this attempt has found to have lost a message.
+	removalKeys []uint32
 }
 
 // connection is the state that ends with the socket.
@@ -112,7 +112,7 @@ func (s *session) startAttempt(ctx context.Context) error {
 	s.isSynchronized = false
 	s.hasArrivals = false
 	s.hasExpunges = false
-	s.hasRemovals = false
+	s.removalKeys = nil
 	return nil
 }
 

@@ -73,7 +73,7 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 	}
 	keys, err := k.fetchKeys(segments)
 	if err == nil {
-		err = o.checkMoves(folders)
+		keys, err = k.appendMovedKeys(keys, folders, result.horizon)
 	}
 	result.isExhaustive = !o.trustsDates()
 	result.undatedDigest = k.undatedDigest

@@ -34,6 +34,8 @@ type searchPlan struct {
 	// starts holds the position before each segment, and end the one after the last.
 	starts []uidPosition
 	end    uidPosition
+	// unreadKeys lists the folders up to end that had UIDs after the position, with or without a message.
+	unreadKeys []uint32
 	// leavesFolder is true if the plan goes beyond the folder of the cursor, and isAtEnd if beyond the last one.
 	leavesFolder, isAtEnd bool
 	// err says why the walk cannot go on from end.
@@ -81,9 +83,7 @@ func (w *folderWalk) listMessages() (page, error) {
 	if err := w.skipUnusedUIDs(&plan); err != nil {
 		return page{}, err
 	}
-	if plan.leavesFolder {
-		err = w.checkMoves(folders)
-	}
+	err = w.checkMoves(&plan, folders)
 	return w.buildPage(plan, prefetched), err
 }
 
@@ -125,6 +125,9 @@ func (w *folderWalk) planSearch(folders []folder) searchPlan {
 	current := findFolder(folders, plan.end.folderKey)
 	uidBudget, messageBudget := w.computeBudgets()
 	for len(plan.segments) < maxSegmentCount {
+		if current != nil && plan.end.uid < current.lastUID {
+			plan.unreadKeys = append(plan.unreadKeys, current.key)
+		}
 		if current == nil || current.messageCount == 0 || plan.end.uid >= current.lastUID {
 			current = w.leaveFolder(&plan, current, folders)
 			if current == nil {

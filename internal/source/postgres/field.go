@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 )
@@ -20,8 +21,8 @@ type field struct {
 	locale locale
 	// roundsTime is true for the field by which rows sort, unless the walk has source.KeyRulesTruncatedTime.
 	roundsTime bool
-	// keepsExponent is true if a float is written as the server writes it, such as 1.25e+06, instead of in digits.
-	keepsExponent bool
+	// A float is written in digits unless the server's text of it is LIKE one of exponentTerms, which need no quoting.
+	exponentTerms []string
 }
 
 func (f field) isJSON() bool { return f.column.hasType("json", "jsonb") }
@@ -59,8 +60,12 @@ func (f field) formatCast(value string) string {
 	case f.fieldType == query.Number:
 		// A direct cast would round a float to 15 digits.
 		return value + "::text::numeric"
-	case f.column.hasType("float4", "float8") && !f.keepsExponent:
-		return fmt.Sprintf("CASE WHEN strpos(%[1]s::text, 'e') > 0 THEN %[1]s::text::numeric::text ELSE %[1]s::text END", value)
+	case f.column.hasType("float4", "float8"):
+		condition := "strpos(" + value + "::text, 'e') > 0"
+		if f.exponentTerms != nil {
+			condition += fmt.Sprintf(" AND %s::text NOT LIKE ALL ('{%s}')", value, strings.Join(f.exponentTerms, ","))
+		}
+		return fmt.Sprintf("CASE WHEN %s THEN %[2]s::text::numeric::text ELSE %[2]s::text END", condition, value)
 	case f.column.hasType("inet"):
 		// A cast would append the netmask to the address of a host.
 		return "abbrev(" + value + ")"

@@ -147,6 +147,9 @@ func TestRealInAKeywordFieldIsFoundByItsDigits(t *testing.T) {
 	for queryText, expected := range map[string][]string{
 		"value:1250000": {"1"}, "value:*250000": {"1"}, "value:1.25e+06": {"1"}, "value:~1.25e+06": {"1"}, "value:0.00005": {"2"}, "value:nan": {"3"},
 		"-value:1250000": {"2", "3", "4"}, "4111111111111111": {"1"}, "4111111111111111 OR zebra": {"1"}, "account:17": {"2"},
+		"value:5e+06 OR value:1250000": {"1"}, "account:1e+308 OR account:4111111111111111": {"1", "3"},
+		"value:1.25E+06 OR value:0.00005": {"1", "2"}, "-value:5e-05 -value:1250000": {"3", "4"},
+		"4111111111111111 OR 550e8400-e29b-41d4-a71e-446655440000": {"1"},
 	} {
 		conformance.CheckWalks(t, connector, api.SearchRequest{Query: queryText}, expected)
 	}

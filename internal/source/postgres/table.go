@@ -115,18 +115,37 @@ func (t *table) selectTimeRule(isTruncated bool) *table {
 	return &copied
 }
 
-var exponentPattern = regexp.MustCompile(`\d[eE][-+]\d`)
+var exponentPattern = regexp.MustCompile(`-?[\d.]*\de[-+]\d+`)
 
-// selectFloatFormat returns a copy of t whose fields have keepsExponent if filter searches them for a number with an exponent.
+// selectFloatFormat returns a copy of t whose fields have the exponentTerms for which filter searches them.
 func (t *table) selectFloatFormat(filter query.Filter) *table {
 	copied := *t
 	copied.fields = slices.Clone(t.fields)
 	for index, field := range t.fields {
-		copied.fields[index].keepsExponent = field.column.hasType("float4", "float8") && t.hasPredicate(filter, func(predicate *query.Predicate) bool {
-			return predicate.Field == field.name && exponentPattern.MatchString(predicate.Value)
-		})
+		if field.column.hasType("float4", "float8") {
+			copied.fields[index].exponentTerms = listExponentTerms(filter, field.name)
+		}
 	}
 	return &copied
+}
+
+func listExponentTerms(filter query.Filter, fieldName string) (terms []string) {
+	if filter.Kind == query.KindPredicate && filter.Predicate.Field == fieldName {
+		for _, term := range exponentPattern.FindAllString(strings.ToLower(filter.Predicate.Value), -1) {
+			switch filter.Predicate.Operator {
+			case query.OpEqual:
+				terms = append(terms, term)
+			case query.OpMatch:
+				terms = append(terms, term, "%."+term, "-"+term)
+			default:
+				terms = append(terms, "%"+term+"%")
+			}
+		}
+	}
+	for _, child := range filter.Children {
+		terms = append(terms, listExponentTerms(child, fieldName)...)
+	}
+	return terms
 }
 
 func (s *session) describeTable(ctx context.Context) (*table, error) {

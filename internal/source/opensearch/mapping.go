@@ -68,6 +68,7 @@ type indexDescription struct {
 				IgnoreAbove     json.Number `json:"ignore_above"`
 				IgnoreMalformed bool        `json:"ignore_malformed,string"`
 			} `json:"mapping"`
+			UUID            string `json:"uuid"`
 			Mode            string `json:"mode"`
 			MaxResultWindow int    `json:"max_result_window,string"`
 		} `json:"index"`
@@ -106,7 +107,8 @@ type mapping struct {
 	// isUnchanged is the result of verifyUnchangedMappings. It is false in a result of getMapping.
 	isUnchanged bool
 	// indexNames lists the indexes that had a mapping.
-	indexNames []string
+	indexNames  []string
+	uuidByIndex map[string]string
 	// topLevelNames lists the mapped members of a document.
 	topLevelNames []string
 	// maxResultWindow is the greatest size of a search that every index allows.
@@ -146,12 +148,17 @@ func (c *connector) getMapping(ctx context.Context) (*mapping, error) {
 func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 	defer profile.FromContext(ctx).StartConnect().End()
 	defer network.TrackDial()()
+	monitor := new(source.GetMonitor(ctx))
+	c.mappingWaiters.Store(monitor, nil)
+	defer c.mappingWaiters.Delete(monitor)
 	results := c.mappingLoads.DoChan("", func() (any, error) {
 		// The load is shared, so it must not end with its first caller.
-		ctx, cancel := sleep.WithRunningTimeout(context.WithoutCancel(ctx), c.environment.Timeout)
+		ctx, cancel := c.newLoadContext(ctx)
 		defer cancel()
 		var indexByName map[string]indexDescription
-		if err := c.fetchDocument(ctx, "", mappingParameters, nil, &indexByName); err != nil {
+		if err := c.fetchDocument(ctx, "", mappingParameters, nil, &indexByName); err != nil && ctx.Err() != nil {
+			return nil, httpsource.NewTimeoutError()
+		} else if err != nil {
 			return nil, err
 		}
 		loaded, err := c.buildMapping(indexByName)
@@ -180,7 +187,9 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 	m.nullValues = map[[2]string]json.RawMessage{}
 	m.indexNames = slices.DeleteFunc(slices.Sorted(maps.Keys(indexByName)), func(name string) bool { return indexByName[name].isEmpty() })
 	m.maxResultWindow = maxResultWindow
-	for _, index := range indexes {
+	m.uuidByIndex = map[string]string{}
+	for name, index := range indexByName {
+		m.uuidByIndex[name] = index.Settings.Index.UUID
 		m.maxResultWindow = min(m.maxResultWindow, cmp.Or(index.Settings.Index.MaxResultWindow, maxResultWindow))
 		m.topLevelNames = slices.AppendSeq(m.topLevelNames, maps.Keys(index.Mappings.Properties))
 	}

@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
@@ -76,8 +77,11 @@ type connector struct {
 
 	mapping      atomic.Pointer[mapping]
 	mappingLoads singleflight.Group
+	// mappingWaiters has a *source.Monitor as the key for each call of reloadMapping.
+	mappingWaiters sync.Map
 	// verifiedMapping is the last result of loadVerifiedMapping.
-	verifiedMapping atomic.Pointer[mapping]
+	verifiedMapping           atomic.Pointer[mapping]
+	isSettingsEndpointRefused atomic.Bool
 }
 
 // Open returns the connector of a source of type opensearch.
@@ -156,10 +160,13 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if err := request.ReportStreamFormat(source.NewStreamFormat(mapping.getIDType())); err != nil {
 		return source.Cursor{}, cmp.Or(c.verifyIDType(ctx, mapping), err)
 	}
-	hasRows := false
-	next, err := c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request), func(row *source.Row) error {
-		hasRows = true
-		return yield(row)
+	hasRows, next := false, source.Cursor{}
+	err = c.runWithIndexCheck(ctx, mapping, request.Filter, func() (err error) {
+		next, err = c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request), func(row *source.Row) error {
+			hasRows = true
+			return yield(row)
+		})
+		return err
 	})
 	// Only the sort values of a hit show the type by which the cluster has compared the cursor.
 	if errors.Is(err, errMalformedReply) || err == nil && !hasRows && request.Cursor.Valid {

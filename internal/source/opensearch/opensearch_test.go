@@ -142,6 +142,10 @@ func TestKeywordAboveIgnoreAboveIsNotPushed(t *testing.T) {
 				writer.WriteHeader(http.StatusForbidden)
 				return
 			}
+			if strings.Contains(request.URL.Path, "/_settings/") {
+				_, _ = io.WriteString(writer, `{"cases": {}}`)
+				return
+			}
 			if request.Method == http.MethodGet {
 				assert.Subset(t, strings.Split(request.FormValue("filter_path"), ","), []string{"*.settings.index.mapping.ignore_above", "*.settings.index.mode"})
 				_, _ = fmt.Fprintf(writer, `{"cases": {"settings": {"index": {%s}},

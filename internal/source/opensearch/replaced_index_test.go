@@ -1,0 +1,106 @@
+package opensearch
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+// checkReplacedIndex searches a keyword that the new index does not index. With followsCheck, the index is replaced between verifyIndexes and the search.
+func checkReplacedIndex(t *testing.T, followsCheck, refusesSettings bool) {
+	var metadataRequestCount atomic.Int64
+	checked := make(chan struct{})
+	opened := openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		if refusesSettings && strings.Contains(request.URL.Path, "/_settings") {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		reply := "{}"
+		if request.Method == http.MethodPost {
+			if followsCheck {
+				<-checked
+			}
+			reply = "{" + completeShards + "," + oneHit + "}"
+			if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), "regexp") {
+				reply = "{" + completeShards + "}"
+			}
+		} else if request.Method == http.MethodGet && !strings.HasPrefix(request.URL.Path, "/_cluster/") {
+			uuid, isIndexed, requestCount := "new", "false", metadataRequestCount.Add(1)
+			if requestCount == 2 {
+				close(checked)
+			}
+			if requestCount == 1 || requestCount == 2 && followsCheck {
+				uuid, isIndexed = "old", "true"
+			}
+			reply = `{"cases": {"settings": {"index": {"uuid": "` + uuid + `"}}, "mappings": {"properties": {"key": {"type": "long"},
+				"owner": {"properties": {"name": {"type": "keyword", "index": ` + isIndexed + `}}}}}}}`
+		}
+		_, _ = io.WriteString(writer, reply)
+	})
+	request := source.PageRequest{Filter: query.NewFilter(query.Predicate{Field: "owner", Type: query.Keyword, Operator: query.OpEqual, Value: "ann"})}
+	rows, _, err := conformance.FetchRows(t.Context(), opened, request)
+	if httpsource.HasCode(err, api.SourceUnreachable) {
+		rows, _, err = conformance.FetchRows(t.Context(), opened, request)
+	}
+	require.NoError(t, err)
+	assert.Len(t, rows, 1)
+}
+
+func TestIndexReplacedUnderItsNameLosesNoRow(t *testing.T) {
+	checkReplacedIndex(t, false, false)
+	checkReplacedIndex(t, false, true)
+}
+
+func TestIndexReplacedBetweenItsCheckAndItsSearchLosesNoRow(t *testing.T) {
+	knownbug.Run(t, "should have 1 item", func(t *testing.T) { checkReplacedIndex(t, true, false) })
+}
+
+// slowMappingTransport sends 4 KiB a second for a minute, and then the mapping unless isStalled.
+type slowMappingTransport struct{ isStalled bool }
+
+func (s slowMappingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	for range 60 {
+		source.GetMonitor(ctx).RecordBytes(4 << 10)
+		time.Sleep(time.Second)
+	}
+	if s.isStalled || ctx.Err() != nil {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"cases": {}}`))}, nil
+}
+
+func TestMappingLoadEndsOnlyAfterSilence(t *testing.T) {
+	for _, isStalled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &connector{
+				options: options{IDField: "_id"}, environment: source.Environment{Timeout: 5 * time.Second},
+				indexURL: &url.URL{Scheme: "http", Host: "127.0.0.1"}, client: &http.Client{Transport: slowMappingTransport{isStalled}},
+			}
+			go func() { _, _ = c.reloadMapping(t.Context()) }()
+			time.Sleep(time.Second)
+			waiter := &loadMonitor{Monitor: source.GetMonitor(t.Context()), waiters: new(sync.Map)}
+			_, err := c.reloadMapping(source.WithMonitor(t.Context(), waiter))
+			assert.Equal(t, isStalled, err != nil)
+			assert.Equal(t, isStalled, httpsource.HasCode(err, api.SourceTimeout))
+			assert.Positive(t, waiter.byteCount.Load())
+		})
+	}
+}

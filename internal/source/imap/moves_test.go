@@ -143,14 +143,15 @@ func (f fixture) testUnrelatedChangesDuringARequest(t *testing.T) {
 		}
 		arrivalCount++
 		content := fmt.Sprintf("Subject: new\r\nDate: 1 Mar 2030 08:00:00 +0000\r\nMessage-ID: <%d@example.com>\r\n\r\nText\r\n", arrivalCount)
+		var appendErr error
 		for _, name := range []string{"new", "trash"} {
 			command := client.Append(name, int64(len(content)), &imap.AppendOptions{Flags: map[string][]imap.Flag{"trash": {imap.FlagDeleted}}[name]})
 			_, writeErr := io.WriteString(command, content)
 			closeErr := command.Close()
 			_, err := command.Wait()
-			assert.NoError(t, errors.Join(writeErr, closeErr, err))
+			appendErr = errors.Join(appendErr, writeErr, closeErr, err)
 		}
-		assert.NoError(t, client.Expunge().Close())
+		assert.NoError(t, errors.Join(appendErr, client.Expunge().Close()))
 	})
 	connector := openConnector(t, strings.Replace(f.FormatEntry("*"), f.Address(), address, 1)+"sortable: true")
 	for _, order := range []source.Order{source.OrderSource, source.OrderOldest} {

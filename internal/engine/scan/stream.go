@@ -188,7 +188,8 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 		return s.Next(ctx, demand)
 	}
 	batch := head.batches[0]
-	needsComparison := head.bound == position.FirstKey && s.needsRangeComparison(batch)
+	// The reader of head may be in use while a batch is due.
+	needsComparison := head.isAtLastBatch() && head.bound == position.FirstKey && s.needsRangeComparison(batch)
 	if head.isAtLastBatch() && batch.CountRows() > 0 && batch.Checkpoints.Origin.HasValue() && (s.needsTailProbe() || needsComparison) {
 		end := head.newEmptyBatch() // Only the end waits for the probe, not the rows before it.
 		end.Checkpoints.Origin = batch.Checkpoints.Origin

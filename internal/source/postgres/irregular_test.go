@@ -87,6 +87,9 @@ func checkEndOfDay(t *testing.T, fieldName string) {
 	connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {"+fieldName+": {type: time}}").OpenConnector(t)
 	conformance.CheckWalks(t, connector, api.SearchRequest{Query: fieldName + ":2024-03-01"}, []string{"1"})
 	conformance.CheckWalks(t, connector, api.SearchRequest{Query: fieldName + ":2024-03-02"}, nil)
+	if fieldName != source.TimeField { // A request with the key rules of a stored token rounds only the sort key.
+		conformance.CheckSearches(t, connector, map[string]string{fieldName + ":2024-03-01": "1", fieldName + ":2024-03-02": ""})
+	}
 }
 
 func TestTextTimeIsNotRoundedIntoTheNextDay(t *testing.T) { checkEndOfDay(t, "due") }

@@ -2,6 +2,7 @@
 package backslash
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -48,14 +49,38 @@ func parseEscape(text string) (character rune, length int) {
 			return rune(value), len(form)
 		}
 	}
-	// Git and C write the bytes of UTF-8 in octal.
-	if len(text) >= 4 && text[1] >= '2' {
-		if value, err := strconv.ParseUint(text[1:4], 8, 8); err == nil {
-			return rune(value), 4
-		}
+	if character, length := parseOctalSequence(text); length > 0 {
+		return character, length
 	}
 	if len(text) >= 2 && characterByEscape[text[1]] != 0 {
 		return characterByEscape[text[1]], 2
 	}
 	return '\\', 1
+}
+
+// parseOctalSequence reads the UTF-8 bytes of one character outside ASCII, as Git and C write them. Otherwise length is 0,
+// as for the directory \2024.
+func parseOctalSequence(text string) (character rune, length int) {
+	const escapeBytes = len(`\000`)
+	encoded := make([]byte, 0, utf8.UTFMax)
+	for ; len(text) >= escapeBytes && text[0] == '\\' && (text[1] == '2' || text[1] == '3') && !utf8.FullRune(encoded); text = text[escapeBytes:] {
+		value, err := strconv.ParseUint(text[1:escapeBytes], 8, 8)
+		if err != nil {
+			break
+		}
+		encoded = append(encoded, byte(value))
+	}
+	character, byteCount := utf8.DecodeRune(encoded)
+	if byteCount < 2 {
+		return 0, 0
+	}
+	return character, byteCount * escapeBytes
+}
+
+// windowsPathPattern matches a single backslash after a drive, after the server of a UNC path, or before a capitalized word.
+var windowsPathPattern = regexp.MustCompile(`(?:\b[A-Za-z]:|(?:^|[\s"'(<\[/])\\\\[\w.-]+)\\[^\\\s"']|[^\\]\\[A-Z][a-z]`)
+
+// HasWindowsPath reports whether line is not JSON and has a path whose backslashes are not doubled, so that they are no escapes.
+func HasWindowsPath(line string) bool {
+	return strings.Contains(line, `\`) && !strings.Contains(line, `":`) && windowsPathPattern.MatchString(line)
 }

@@ -13,7 +13,7 @@ const maxDepth = 4
 var escapesPattern = regexp.MustCompile(`(%[[:xdigit:]]{2})+`)
 
 // Decode replaces each run of escapes in text with the result of convert for its bytes. If the result has escapes again,
-// its fully decoded form follows it on a further line.
+// the fully decoded form of each URL with such escapes follows it on a further line.
 func Decode(text string, convert func([]byte) string) string {
 	decodeOnce := func(text string) string {
 		if strings.IndexByte(text, '%') < 0 {
@@ -25,12 +25,18 @@ func Decode(text string, convert func([]byte) string) string {
 		})
 	}
 	outer := decodeOnce(text)
-	inner := outer
-	for range maxDepth - 1 {
-		inner = decodeOnce(inner)
-	}
-	if inner == outer {
+	if strings.IndexByte(outer, '%') < 0 || !escapesPattern.MatchString(outer) {
 		return outer
 	}
-	return outer + "\n" + inner
+	var nestedWords strings.Builder
+	for word := range strings.FieldsSeq(text) {
+		if strings.Contains(word, "%25") {
+			nestedWords.WriteString("\n" + word)
+		}
+	}
+	inner := nestedWords.String()
+	for range maxDepth {
+		inner = decodeOnce(inner)
+	}
+	return outer + inner
 }

@@ -261,6 +261,8 @@ func (e *extractor) addText(part *Part, name string, collector *textCollector) {
 	}
 	if e.readFile != nil && part.mayHoldEncodedText(content, text) {
 		e.addFile(name, part.formatMediaType(), content, strings.TrimSpace(text))
+	} else if e.readFile != nil {
+		e.addEscapedLines(name, text)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"mime"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -39,22 +38,7 @@ func (p *Part) mayHoldEncodedText(content []byte, text string) bool {
 		IsBinary([]byte(text[:min(len(text), SniffBytes)])) ||
 		// A data URL, a URL with an escape, an encoded word, and the source of another message, as in a delivery report.
 		bytes.Contains(content, []byte(";base64,")) || percentPattern.MatchString(text) || encodedWordPattern.MatchString(text) ||
-		strings.Contains(text, "\nContent-Transfer-Encoding:") || hasEscape(text)
-}
-
-// escapePattern matches a backslash escape, a character reference of HTML and the start of a terminal's control sequence.
-var escapePattern = regexp.MustCompile(`^(?:\\(?:[nrt]|[uUx][[:xdigit:]]{2}|3[0-7]{2}\\)|&#?\w+;|\x1b\[)`)
-
-// hasEscape reports whether text has a match of escapePattern, as the alerts of programs do.
-func hasEscape(text string) bool {
-	const maxEscapeBytes = 16
-	for {
-		index := strings.IndexAny(text, "\\&\x1b")
-		if index < 0 || escapePattern.MatchString(text[index:min(len(text), index+maxEscapeBytes)]) {
-			return index >= 0
-		}
-		text = text[index+1:]
-	}
+		strings.Contains(text, "\nContent-Transfer-Encoding:")
 }
 
 // formatMediaType returns the media type with the parameters that say how to read a text.

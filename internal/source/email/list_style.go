@@ -12,7 +12,7 @@ type listStyle uint8
 const (
 	listWithoutSemicolons listStyle = iota
 	listWithSemicolons
-	// listOfInvertedNames has semicolons, and an entry such as "Weiss, Erin".
+	// listOfInvertedNames has semicolons, and an entry such as "Weiss, Erin" or one comma in each of several entries.
 	listOfInvertedNames
 )
 
@@ -23,13 +23,22 @@ func detectListStyle(tokens []string) listStyle {
 	if !slices.Contains(tokens, ";") || slices.Contains(tokens, ":") {
 		return listWithoutSemicolons
 	}
+	entryCount, pairCount := 0, 0
 	for len(tokens) > 0 {
 		var entry []string
 		entry, tokens = cutTokens(tokens, ";")
+		entryCount++
 		surname, givenName := cutTokens(entry, ",")
-		if len(givenName) > 0 && !slices.Contains(givenName, ",") && !strings.Contains(strings.Join(surname, ""), "@") && countNameWords(surname) == 1 {
+		if len(givenName) == 0 || slices.Contains(givenName, ",") || strings.Contains(strings.Join(surname, ""), "@") {
+			continue
+		}
+		if countNameWords(surname) == 1 {
 			return listOfInvertedNames
 		}
+		pairCount++
+	}
+	if pairCount > 1 && pairCount == entryCount {
+		return listOfInvertedNames
 	}
 	return listWithSemicolons
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
@@ -82,7 +83,8 @@ func extendPastOpenTags(text string, end int) int {
 func extendPastContinuations(text string, end int) int {
 	for end < min(len(text), maxSegmentBytes) {
 		line, isContinued := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(text[:end], "\n"), "\r"), `\`)
-		if !isContinued || line == "" || strings.ContainsAny(line[len(line)-1:], " \t\\") {
+		if !isContinued || line == "" || strings.ContainsAny(line[len(line)-1:], " \t\\") ||
+			backslash.HasWindowsPath(text[strings.LastIndexByte(line, '\n')+1:end]) {
 			break
 		}
 		end += findSegmentEnd(text[end:])

@@ -19,13 +19,21 @@ const (
 // footnoteMarkPattern matches a superscript of numbers or reference signs.
 var footnoteMarkPattern = regexp.MustCompile(wordbreak.Marker + `(?:[\[(]?(?:\d{1,3}|[*†‡§]+)[\]),–-]*)+` + wordbreak.Marker)
 
+// innerScriptPattern matches a footnoteMarkPattern between ASCII letters or digits, as in N₂O.
+var innerScriptPattern = regexp.MustCompile(`\b` + footnoteMarkPattern.String() + `\b`)
+
+// removeFootnoteMarks joins no ASCII letters or digits. In Korean, a particle continues the word after its mark.
+func removeFootnoteMarks(passage string) string {
+	return footnoteMarkPattern.ReplaceAllString(innerScriptPattern.ReplaceAllString(passage, " "), "")
+}
+
 // listMixedReadings returns the passages of text without their footnote marks, and those in which only some of several nearby markers
 // separate words, one in each line.
 func listMixedReadings(text string) string {
 	var readings strings.Builder
 	for _, passage := range listPassages(text, wordbreak.Marker) {
 		passage = strings.ReplaceAll(passage, styleMarker, "")
-		if unmarked := footnoteMarkPattern.ReplaceAllString(passage, ""); unmarked != passage {
+		if unmarked := removeFootnoteMarks(passage); unmarked != passage {
 			readings.WriteString(strings.ReplaceAll(unmarked, wordbreak.Marker, "") + "\n")
 		}
 	}

@@ -291,3 +291,47 @@ func TestFullNamesBeforeASemicolonAreSeparatePeople(t *testing.T) {
 	request := api.SearchRequest{Query: `participants:"Bob Weiss"`}
 	conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), request, []string{"one_person.eml"})
 }
+
+const labeledLetters = "BT /F 10 Tf 100 700 Td (fee) Tj ET BT 150 700 Td (N) Tj ET BT 165 700 Td (E) Tj ET BT 180 700 Td (T) Tj ET"
+
+func TestFurtherReadingsHideNoMatch(t *testing.T) {
+	for _, sample := range []extractionSample{
+		{"centered_heading.pdf", filesample.BuildPDF("BT /F 10 Tf 125 700 Td (the wire) Tj -25 -12 Td (net days) Tj 200 0 Td (a secret fee) Tj " +
+			"-200 -12 Td (transfer was made) Tj ET"), `"days transfer"`},
+		{"year_in_path.html", []byte(`<meta name=source content="S:\Audit\2024\Q1"><p>fee`), `"audit 2024"`},
+		{"octal.html", []byte(`<script>city = "Z\303\274rich \346\235\261"</script>`), "Zürich 東"},
+		{"double_names.eml", []byte("To: Garcia Lopez, Ana Maria; Perez Ruiz, Juan Carlos;\nSubject: fee\n\nfee"), `participants:"Garcia Lopez, Ana Maria"`},
+		{"escape_beside_path.eml", []byte("Subject: fee\n\n" + `C:\temp` + "\n" + `C:\\temp\nkickback`), "kickback"},
+		{"json_with_colon.eml", []byte("Subject: fee\n\n" + `{"note":"plan A:\nkickback"}`), "kickback"},
+		{"wrapped_reference.eml", []byte("Subject: fee\n\npaid in\nZ&#252;rich\ntoday"), `"in Zürich today"`},
+		{"form_boxes.pdf", filesample.BuildPDF(labeledLetters), "net"},
+		{"korean_footnote.html", []byte("<p>계약<sup>1</sup>을"), "계약을"},
+		{"close_cells.pdf", filesample.PDF{PageEntries: "/Kids [<< /Contents 5 0 R >> << /Contents 6 0 R >>]", Objects: []string{
+			filesample.FormatStream("", "BT /F 10 Tf 100 100 Td (a fee) Tj ET BT 126 100 Td (a wire) Tj ET BT 156 100 Td (a fee) Tj ET"),
+			filesample.FormatStream("", "BT /F 10 Tf 100 700 Td (due) Tj ET BT 126 700 Td (transfer) Tj ET"),
+		}}.Build(), `"wire transfer"`},
+	} {
+		t.Run(sample.key, func(t *testing.T) {
+			connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: sample.query}, []string{sample.key})
+		})
+	}
+}
+
+func TestFurtherReadingsLoseNoRowUnderNot(t *testing.T) {
+	for _, sample := range []extractionSample{
+		{"share.eml", []byte("Subject: fee\n\n" + `see \\files\training`), "raining"},
+		{"drive.eml", []byte("Subject: fee\n\n" + `see s:\shared files\trust` + "\nAT&amp;T"), "rust"},
+		{"account.eml", []byte("Subject: fee\n\n" + `ask CORP\rsmith.`), "smith"},
+		{"generator.eml", []byte("Subject: fee\nContent-Type: text/html\n\n<meta name=Generator content=Microsoft><p>AT&amp;amp;T"), "Microsoft"},
+		{"directories.txt", []byte("D:\\data\\\nD:\\mail\\\nshare\\Tax\\\nshare\\Fee\\\n"), "(datad OR taxshare)"},
+		{"narrow_letter_cells.pdf", filesample.BuildPDF("BT /F 10 Tf 10 700 Td (May) Tj ET BT 50 700 Td (Bern) Tj ET " + labeledLetters), "net"},
+		{"formula.html", []byte("<p>N<sub>2</sub>O"), "no"},
+		{"letter_cells.pdf", filesample.BuildPDF("BT /F 10 Tf 100 700 Td (fee) Tj ET BT 150 700 Td (N) Tj ET BT 175 700 Td (E) Tj ET BT 200 700 Td (T) Tj ET"), "net"},
+	} {
+		t.Run(sample.key, func(t *testing.T) {
+			connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: "NOT unsearchable:true NOT " + sample.query}, []string{sample.key})
+		})
+	}
+}

@@ -37,8 +37,9 @@ func (l *layout) addColumnSegments() {
 	}
 }
 
-func (l *layout) addColumnSegment(start glyph, width float64, text string) {
-	l.segmentCount++
+// findColumn returns the nearest open column that a line of this start and width continues, or nil.
+func (l *layout) findColumn(start glyph, width float64) (nearest *column) {
+	nearestLeading := math.Inf(1)
 	for index := range l.columns {
 		open := &l.columns[index]
 		along, above := open.start.measureOffset(start)
@@ -48,6 +49,16 @@ func (l *layout) addColumnSegment(start glyph, width float64, text string) {
 		if leading < minLineShift || leading > maxLeading || !hasAlignment || !hasSameSize(open.start, start) || len(open.text) > maxColumnBytes {
 			continue
 		}
+		if leading < nearestLeading {
+			nearest, nearestLeading = open, leading
+		}
+	}
+	return nearest
+}
+
+func (l *layout) addColumnSegment(start glyph, width float64, text string) {
+	l.segmentCount++
+	if open := l.findColumn(start, width); open != nil {
 		stem, hasHyphen := cutFinalHyphen(open.text)
 		separator := " "
 		if hasHyphen {

@@ -116,6 +116,7 @@ func markCapitalizedCells(line []lineGlyph) {
 // markSpacedLetters gives each run of single glyphs with equal column gaps a second reading as a word.
 func markSpacedLetters(line []lineGlyph) {
 	const minGlyphCount = 3
+	wordObjectCount := countWordObjects(line)
 	for start, end := 0, 1; start < len(line); start, end = end, end+1 {
 		letterGap := math.Inf(1)
 		for ; end < len(line) && line[end].gap >= minColumnGap && (end+1 == len(line) || line[end+1].isWordStart); end++ {
@@ -129,10 +130,32 @@ func markSpacedLetters(line []lineGlyph) {
 		if len(run) < minGlyphCount || !slices.ContainsFunc(run, func(drawn lineGlyph) bool { return unicode.IsLetter(getFirstRune(drawn.text)) }) {
 			continue
 		}
+		if areLetterCells(run, letterGap, wordObjectCount) {
+			continue
+		}
 		for index := 1; index < len(run); index++ {
 			run[index].isScriptEdge = run[index].gap < letterGap+2*minWordGap
 		}
 	}
+}
+
+// countWordObjects counts the text objects of line that start with a word of several glyphs.
+func countWordObjects(line []lineGlyph) (objectCount int) {
+	for index := range len(line) - 1 {
+		if (index == 0 || line[index].isObjectStart) && line[index].isWordStart && !line[index+1].isWordStart {
+			objectCount++
+		}
+	}
+	return objectCount
+}
+
+// areLetterCells reports whether the glyphs of run are the cells of a table, rather than a spaced word or the boxes of a form after a label.
+func areLetterCells(run []lineGlyph, letterGap float64, wordObjectCount int) bool {
+	const minCellGap, minOtherCellCount = 1.5, 3
+	if wordObjectCount == 0 || isUnspaced(run[0].text) || isHangul(run[0].text) {
+		return false
+	}
+	return letterGap > 2*minCellGap || run[1].isObjectStart && (letterGap > minCellGap || wordObjectCount >= minOtherCellCount)
 }
 
 func (l *layout) beginReplacement(text string) {
@@ -389,7 +412,7 @@ func (l *layout) endText(isPage bool) {
 	l.writeReorderedLines(visualLines)
 	l.writeColumns(len(l.columns))
 	if isPage {
-		l.writePageJoins(l.pageWords.listColumns(visualLines))
+		l.writePageJoins(append(l.pageWords.listColumns(visualLines), l.pageWords.listColumns(l.pageWords.splitCloseCells(visualLines))...))
 	}
 	l.pageWords = pageWords{words: l.pageWords.words[:0], text: l.pageWords.text[:0]}
 	l.pageLines = l.pageLines[:0]

@@ -23,6 +23,8 @@ type pageWord struct {
 	// nextIndex is the index of the word that follows it in its line, or -1. hasPrevious is true if it follows another.
 	nextIndex   int
 	hasPrevious bool
+	// isObjectStart is true if the word starts a text object or a drawn line.
+	isObjectStart bool
 }
 
 type pageWords struct {
@@ -47,7 +49,10 @@ func (p *pageWords) addLine(line []lineGlyph) {
 		}
 		// Text without spaces has no word start at the gap that another element fills.
 		if index == 0 || drawn.isWordStart || isUnspaced(drawn.text) && drawn.gap > minScriptShift {
-			p.words = append(p.words, pageWord{left: drawn.placed.x, baseline: drawn.placed.y, size: drawn.placed.size, startOffset: len(p.text), nextIndex: -1})
+			p.words = append(p.words, pageWord{
+				left: drawn.placed.x, baseline: drawn.placed.y, size: drawn.placed.size, startOffset: len(p.text), nextIndex: -1,
+				isObjectStart: index == 0 || drawn.isObjectStart,
+			})
 		}
 		p.text = append(p.text, drawn.text...)
 		word := &p.words[len(p.words)-1]
@@ -95,7 +100,7 @@ func (p *pageWords) formatLine(line visualLine) string {
 	var text strings.Builder
 	for word := &p.words[line.firstIndex]; ; word = &p.words[word.nextIndex] {
 		text.Write(p.text[word.startOffset:word.endOffset])
-		if word.nextIndex < 0 {
+		if word == &p.words[line.lastIndex] {
 			return text.String()
 		}
 		separator := " "
@@ -129,6 +134,26 @@ func (l *layout) writeReorderedLines(lines []visualLine) {
 			l.writeMarkedNote(strings.TrimSpace(p.formatAdjacentLine(lines, index, -1) + "\n" + p.formatLine(line) + "\n" + p.formatAdjacentLine(lines, index, 1)))
 		}
 	}
+}
+
+// splitCloseCells splits lines where a text object follows several words of another, as in cells less than minColumnGap apart.
+// It returns nil if it splits no line.
+func (p *pageWords) splitCloseCells(lines []visualLine) (cells []visualLine) {
+	for _, line := range lines {
+		for index := line.firstIndex; index != line.lastIndex; index = p.words[index].nextIndex {
+			word := &p.words[index]
+			next := &p.words[word.nextIndex]
+			if gap, _ := word.measureGap(next); next.isObjectStart && !word.isObjectStart && gap >= minWordGap {
+				cells = append(cells, visualLine{firstIndex: line.firstIndex, lastIndex: index})
+				line.firstIndex = word.nextIndex
+			}
+		}
+		cells = append(cells, line)
+	}
+	if len(cells) == len(lines) {
+		return nil
+	}
+	return cells
 }
 
 // listColumns groups lines by their left edges and font sizes. It keeps only the first and the last lines of a long column.

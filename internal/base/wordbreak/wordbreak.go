@@ -72,14 +72,15 @@ func isWordCharacter(character rune) bool {
 	return unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark)
 }
 
-// SplitFragments splits line at each marker inside a word, and removes the other markers.
-func SplitFragments(line string) iter.Seq[string] {
+// SplitFragments splits line at each marker inside a word, and removes the other markers. A character for which
+// isUnspaced is true is a word of its own.
+func SplitFragments(line string, isUnspaced func(rune) bool) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		var fragment []byte
 		for segment := range strings.SplitSeq(line, Marker) {
 			previous, _ := utf8.DecodeLastRune(fragment)
 			next, _ := utf8.DecodeRuneInString(segment)
-			if isWordCharacter(previous) && isWordCharacter(next) {
+			if isWordCharacter(previous) && isWordCharacter(next) && !isUnspaced(previous) && !isUnspaced(next) {
 				if !yield(string(fragment)) {
 					return
 				}

@@ -60,3 +60,8 @@ func TestReadsTheTextAfterAnUnclosedStyleSheet(t *testing.T) {
 		assert.Equal(t, []string{"kickback"}, links, document)
 	}
 }
+
+func TestElementsInUnspacedTextHaveNoMixedReadings(t *testing.T) {
+	_, mixedReadings := ConvertWithReadings("<style>p {}</style>请在<span>2024</span>年<span>3</span>月付款")
+	assert.Empty(t, mixedReadings)
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
 const (
@@ -41,7 +42,7 @@ func listMixedReadings(text string) string {
 	for line := range strings.Lines(text) {
 		var fragments []string
 		isWritten := false
-		for fragment := range wordbreak.SplitFragments(strings.ReplaceAll(line, styleMarker, wordbreak.Marker)) {
+		for fragment := range wordbreak.SplitFragments(strings.ReplaceAll(line, styleMarker, wordbreak.Marker), fold.IsUnspaced) {
 			if readings.Len() >= maxBytes {
 				break
 			}

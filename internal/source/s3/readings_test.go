@@ -305,6 +305,7 @@ func TestFurtherReadingsHideNoMatch(t *testing.T) {
 		{"json_with_colon.eml", []byte("Subject: fee\n\n" + `{"note":"plan A:\nkickback"}`), "kickback"},
 		{"wrapped_reference.eml", []byte("Subject: fee\n\npaid in\nZ&#252;rich\ntoday"), `"in Zürich today"`},
 		{"form_boxes.pdf", filesample.BuildPDF(labeledLetters), "net"},
+		{"spans_in_chinese.html", []byte("<style>p {}</style>付<span>款</span>wi<span>re</span>fee<span>回</span>扣"), `"wire fee" 付款 回扣`},
 		{"korean_footnote.html", []byte("<p>계약<sup>1</sup>을"), "계약을"},
 		{"close_cells.pdf", filesample.PDF{PageEntries: "/Kids [<< /Contents 5 0 R >> << /Contents 6 0 R >>]", Objects: []string{
 			filesample.FormatStream("", "BT /F 10 Tf 100 100 Td (a fee) Tj ET BT 126 100 Td (a wire) Tj ET BT 156 100 Td (a fee) Tj ET"),

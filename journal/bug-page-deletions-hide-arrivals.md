@@ -4,7 +4,7 @@ Found while fixing the page's change notice. Ten rows arrived behind the positio
 
 - **Cause:** the page compared only the number of rows with the count.
 - **Fix:** if the tab has shown every page and the count shows no arrival, the last page reads the search again and reports a row that was not shown.
-- **Cost:** one more read of the search, at 1,000 rows a request, whenever its last page is shown or recounted. The audit log has those requests.
+- **Cost:** one more read of the search, at 1,000 rows a request, for each count that its last page is shown with. The audit log has those requests.
 - **Tests:** "arrivals are reported although…" and "Recount reports one arrival…" in web/test/browser/changed-rows.test.js. The random steps assert that the notice never comes on unchanged sources.
 
 It is open for a review that resumes from a bookmark, with an expected failure in that file. A bookmark does not say which rows came before it.

@@ -266,8 +266,8 @@ class App {
     const { screen } = this.#pager;
     this.#arrivalCheck.update(this.#pager, this.#walk.request, this.#count);
     document.body.classList.toggle("checking-arrivals", this.#arrivalCheck.isRunning);
-    const [progress, { hasUnreadRow }] = [this.#scanProgress.listSources(), this.#arrivalCheck];
-    const notices = listNotices(this.#pager, this.#sources, progress, this.#count.rowSurplus, hasUnreadRow);
+    const progress = this.#scanProgress.listSources();
+    const notices = listNotices(this.#pager, this.#sources, progress, this.#count.rowSurplus, this.#arrivalCheck);
     if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
     this.#noticeList.render(notices);
     this.#timeline.render(screen, this.#count);
@@ -285,6 +285,7 @@ class App {
         this.#count.pause();
       },
       revalidate: () => this.#pager.revalidation?.start(),
+      toggle_check: () => this.#arrivalCheck.toggle(),
       go_back: () => history.back(),
       pass_over: () => this.#passOverFailures(),
       drop: () => screen?.dropSources(sourceNames),

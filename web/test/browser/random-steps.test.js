@@ -83,6 +83,7 @@ async function fetchAddressedPage(fragment) {
 /** One user's random steps, and what the user has seen so far. The sources' rows never change. */
 class RandomReview {
   isSourceFailing = false;
+  hasHadOutage = false;
   /** The most rows that one response has. */
   responseRowLimit = 50;
   /** The index in allRows of the row with the offset 0. */
@@ -130,6 +131,7 @@ class RandomReview {
   async setOutage(isFailing) {
     if (isFailing !== this.isSourceFailing) await demo.setFault(FAILING_NAME, isFailing ? "malformed_body" : "none");
     this.isSourceFailing = isFailing;
+    this.hasHadOutage ||= isFailing;
   }
 
   /** @param {string} label */
@@ -218,6 +220,7 @@ class RandomReview {
     const hasOtherRows = rows.some((row, index) => (this.rowsByOffset.get(rowOffset + index) ?? row) !== row);
     if (hasOtherRows) assert.ok(reviewRow <= rowOffset + 1, "rows that were read have changed without a notice");
     const allowedIds = this.hasPassedOver ? ["changed", "incomplete", "problem", "count"] : [];
+    if (this.hasHadOutage) allowedIds.push("check");
     for (const id of noticeIds) assert.ok([...allowedIds, "previous", "stale"].includes(id), `unexpected notice ${id}`);
     rows.forEach((row, index) => {
       // The entries of the current screen come last.
@@ -237,6 +240,12 @@ class RandomReview {
     );
     if (unavailableNames.length === 0) assert.ok(!noticeIds.includes("count"), "the count differs from the pages");
     await this.user.waitUntilChecked();
+    const continueButton = this.user.page.locator("#notice-check button");
+    if (!this.isSourceFailing && (await continueButton.isVisible())) {
+      assert.ok(this.hasHadOutage, "the check for arrivals was interrupted without an outage");
+      await continueButton.press("Enter");
+      await continueButton.waitFor({ state: "detached" });
+    }
     assert.equal(await this.user.page.locator("#notice-unread").count(), 0, "rows that were shown count as unread");
   }
 

@@ -60,13 +60,29 @@ export function describeCountMismatch(screen, rowSurplus) {
   };
 }
 
+/**
+ * @param {import("./arrival-check.js").ArrivalCheck} arrivalCheck
+ * @returns {Notice | undefined}
+ */
+export function describeArrivalCheck({ hasUnreadRow, isInterrupted, isRunning }) {
+  if (hasUnreadRow) return describeUnreadRows();
+  if (!isInterrupted) return undefined;
+  return {
+    id: "check",
+    severity: "info",
+    title: "The check for new rows has not finished",
+    text: "It reads the search again to find rows that were not on these pages. It was slow, or a request failed.",
+    actions: [{ kind: "toggle_check", label: isRunning ? "Pause the check" : "Continue the check" }],
+  };
+}
+
 /** @returns {Notice} */
-export function describeUnreadRows() {
+function describeUnreadRows() {
   return {
     id: "unread",
     severity: "warning",
     title: "Some matching rows were not on these pages",
-    text: "They have arrived or changed behind your position.",
+    text: "They have arrived or changed since this search began.",
     actions: [{ kind: "first_page", label: "Search again" }],
   };
 }

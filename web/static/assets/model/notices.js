@@ -1,4 +1,4 @@
-import { describeArrivals, describeCountMismatch, describeOverlap, describeUnreadRows } from "./arrivals.js";
+import { describeArrivalCheck, describeArrivals, describeCountMismatch, describeOverlap } from "./arrivals.js";
 import { formatCount, formatNames, formatNumber } from "./format.js";
 import {
   buildSourceActions,
@@ -12,7 +12,7 @@ import {
  * @typedef {import("./screen.js").Screen} Screen
  *
  * @typedef {"retry" | "stop" | "pass_over" | "drop" | "restart" | "search_without" | "search_only" | "first_page"
- *   | "search_from" | "sign_in" | "go_back" | "revalidate"} ActionKind
+ *   | "search_from" | "sign_in" | "go_back" | "revalidate" | "toggle_check"} ActionKind
  *
  * @typedef {object} Action
  * @property {ActionKind} kind
@@ -21,7 +21,7 @@ import {
  *
  * @typedef {object} Notice
  * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred" | "changed" | "previous" | "export"
- *   | "arrivals" | "limits" | "count" | "overlap" | "stale" | "unread"} id
+ *   | "arrivals" | "limits" | "count" | "overlap" | "stale" | "unread" | "check"} id
  * @property {"error" | "warning" | "info"} severity
  * @property {string} title
  * @property {string} text
@@ -67,10 +67,10 @@ const CONTINUE = { kind: "retry", label: "Continue" };
  * @param {{name: string}[]} sources The sources that the user may read.
  * @param {import("./scan-progress.js").SourceProgress[]} [progress]
  * @param {number} [rowSurplus] By how many rows the row numbers exceed the search's count.
- * @param {boolean} [hasUnreadRow] The result of ArrivalCheck.
+ * @param {import("./arrival-check.js").ArrivalCheck} [arrivalCheck]
  * @returns {Notice[]}
  */
-export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, hasUnreadRow = false) {
+export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, arrivalCheck = undefined) {
   const { screen, reviewRow, isPreviousUnknown, isFirstScreen = false, revalidation, overlapRowCount = 0 } = pager;
   if (!screen) return [];
   return [
@@ -80,7 +80,7 @@ export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, 
     describeOverlap(screen, overlapRowCount),
     describeArrivals(screen),
     describeCountMismatch(screen, rowSurplus),
-    hasUnreadRow ? describeUnreadRows() : undefined,
+    arrivalCheck && describeArrivalCheck(arrivalCheck),
     revalidation?.buildNotice(),
     describeProgress(screen, progress),
     describeIncompleteness(screen, sources),

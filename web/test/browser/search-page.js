@@ -9,10 +9,17 @@ import { injectRandomDelays } from "./random-delays.js";
 /** Bounds a wait for something that never happens. No test depends on how long a step takes. */
 const TIMEOUT_MILLISECONDS = 60_000;
 const RANDOM_DELAY_MILLISECONDS = Number(process.env.RANDOM_DELAY_MILLISECONDS ?? 0);
+/**
+ * GWP-ASan samples allocations at random, and can put an empty string at an odd address. Fontconfig reads such a pointer
+ * as an offset, which crashes the browser. The switch replaces that of Playwright, so it repeats Playwright's two features.
+ */
+const FEATURES_SWITCH =
+  "--enable-features=CDPScreenshotNewSurface,SkipListAccountsWithoutGaiaCookies,GwpAsanMalloc:ProcessSamplingProbability/0";
 
 /** @param {import("playwright-core").LaunchOptions} [launchOptions] */
 export function launchBrowser(launchOptions) {
-  return chromium.launch({ executablePath: getProgramPath("CHROMIUM"), ...launchOptions });
+  const args = [FEATURES_SWITCH, ...(launchOptions?.args ?? [])];
+  return chromium.launch({ executablePath: getProgramPath("CHROMIUM"), ...launchOptions, args });
 }
 
 /** Runs in the page. It keeps the searches whose response the page has yet to read in window.pendingSearches. */
@@ -173,7 +180,9 @@ export class SearchPage {
     await this.waitUntilLoaded();
   }
 
-  listNoticeTitles() {
+  /** Waits for the page first, because it shows cached rows with a notice until it has read them again. */
+  async listNoticeTitles() {
+    await this.waitUntilLoaded();
     return this.page.locator("#notices > * > p > strong").allTextContents();
   }
 

@@ -98,6 +98,7 @@ test("a session that expires in mid-review returns to the same page, with its hi
   await user.pressKeys("p", "p");
   await user.waitForText("Rows 1 to 50");
   assert.deepEqual(await user.rows.allTextContents(), firstRows);
+  await user.waitUntilLoaded();
   assert.equal(await user.page.locator("#notices > *").count(), 0);
 });
 

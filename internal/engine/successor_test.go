@@ -80,6 +80,25 @@ func TestConsumedRowsThatMoveBeforeManyOthersAreNoLoop(t *testing.T) {
 	t.Run("over 128 replies on both sides", func(t *testing.T) { checkMoveOfConsumedRows(t, source.CursorOffset, 3, 3000) })
 }
 
+// A page ends in the reply that holds the moved row with the greatest rank, but before that row.
+func TestPageThatEndsBeforeAMovedRowIsNoLoop(t *testing.T) {
+	const consumedCount, movedEnd = 700, 710
+	for _, pageSize := range []int{1, 2, 3} {
+		runOnFakeClock(t, fmt.Sprintf("page size %d", pageSize), func(t *testing.T) {
+			sources := newOrderlessSources(1, 1400, source.CursorOffset)
+			sources[0].capabilities.MaxPageSize = 5
+			for index := range sources[0].rows {
+				sources[0].rows[index].key *= 20
+			}
+			node, changed := newTestEngine(t, sources), sources[0]
+			request, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
+			changed.moveRows(512, 650, movedEnd-1)
+			request.PageSize = &pageSize
+			require.Subset(t, requireWalk(t, node, request), names[consumedCount:])
+		})
+	}
+}
+
 // The edit moves the first unread row to the head, so the consumed rows come again.
 func TestMarksAfterAMovedSuccessorEndAtTheAnchor(t *testing.T) {
 	const consumedCount = 200

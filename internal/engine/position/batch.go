@@ -197,7 +197,9 @@ func (b *Batch) updateDetectors(position *Position, ties, following []uint64) {
 	detectors, isUnordered := &position.Detectors, b.Rules.Class == Unordered
 	if isUnordered && !position.HasIDTrend() || b.Rules.HasKey && !b.Rules.OrdersTies(&position.Proof) {
 		for index, hash := range ties {
-			detectors.AddRank(position.TieCount+int64(index), hash)
+			if detectors.AddRank(position.TieCount+int64(index), hash) && isUnordered && position.Repeats.MarksAllRows() {
+				position.Repeats.AnchorDigest = AddToDigest(0, hash) // A third occurrence of this row counts as a cycle.
+			}
 		}
 	}
 	if !isUnordered {

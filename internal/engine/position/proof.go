@@ -110,6 +110,14 @@ type Repeats struct {
 // reader that takes it for a count marks all remaining rows.
 const MarksUntilAnchor = MaxCount / 2
 
+// MinUnboundedMarks is the least Repeats.RowCount of an unordered stream that stands for all remaining rows. It exceeds the rows of any reply.
+const MinUnboundedMarks = 1 << 14
+
+// MarksAllRows reports whether all remaining rows of an unordered stream are marked.
+func (r *Repeats) MarksAllRows() bool {
+	return r.RowCount >= MinUnboundedMarks && r.RowCount != MarksUntilAnchor
+}
+
 // CountMarkedRows returns how many of the ties with hashes, which follow the position, are marked without a gap.
 func (r *Repeats) CountMarkedRows(hashes []uint64) int64 {
 	if !r.EndsAtAnchor && r.RowCount != MarksUntilAnchor {

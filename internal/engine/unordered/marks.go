@@ -9,11 +9,6 @@ import (
 // Fingerprints cover only ids. So a position that was moved back to rows at another index may have followed an edit of those
 // rows to the head of the stream, and any number of new rows can then precede the consumed ones.
 
-const (
-	// minUnboundedMarks is the least Repeats.RowCount that stands for all remaining rows. It exceeds the rows of any reply.
-	minUnboundedMarks = 1 << 14
-)
-
 // showsReturnToConsumedRows reports whether a stream with brokenTrends keeps an order that earlier rows would break after a block
 // at its head. Falling times do not, since an edit gives the block the latest time.
 func showsReturnToConsumedRows(brokenTrends position.Trends) bool {
@@ -29,8 +24,8 @@ func markUnlessOrdered(current *position.Position) {
 
 // renewUnboundedMarks keeps the marks of all remaining rows from running out, with a count that takes fewer bits than MaxCount.
 func renewUnboundedMarks(current *position.Position) {
-	if current.Repeats.RowCount >= minUnboundedMarks && current.Repeats.RowCount != position.MarksUntilAnchor {
-		current.Repeats.RowCount = min(2*minUnboundedMarks+current.RowCount, position.MaxCount)
+	if current.Repeats.MarksAllRows() {
+		current.Repeats.RowCount = min(2*position.MinUnboundedMarks+current.RowCount, position.MaxCount)
 	}
 }
 

@@ -105,8 +105,8 @@ func (c *RepeatCheck) CountNewRows(start *position.Position, rowCount int) (newC
 	if newCount > 0 {
 		setBrokenTrends(start, c.current.BrokenTrends)
 	}
-	if newCount > 0 && c.hasMovedRow {
-		start.Repeats = c.current.Repeats
+	if newCount > 0 && c.hasMovedRow { // Batch.ConsumeRows sets AnchorDigest, since a page may end before that row.
+		start.Repeats.RowCount = position.MaxCount
 	}
 	renewUnboundedMarks(start)
 	return newCount, err
@@ -130,7 +130,7 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 		current.BrokenTrends = position.AllTrends &^ kept
 		repeatsRank := !current.HasIDTrend() && current.Detectors.AddRank(current.TieCount, hash)
 		// Marks that never end cannot stand in for this guard.
-		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < minUnboundedMarks
+		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < position.MinUnboundedMarks
 		if repeatsRank && !isProven && !isMarked {
 			if err := c.addRecurringRow(hash); err != nil {
 				return false, err
@@ -258,7 +258,7 @@ func (c *RepeatCheck) newCycleError() error {
 	if !c.IsFiltered { // Only then is each source row a row of the walk.
 		rowOffset = position.CountRowsBeforeAnyRepeat(min(current.TieCount, current.RowCount))
 	}
-	if current.Repeats.RowCount >= minUnboundedMarks { // addRecurringRow may have accepted the first alarm, an epoch earlier.
+	if current.Repeats.RowCount >= position.MinUnboundedMarks { // addRecurringRow may have accepted the first alarm, an epoch earlier.
 		rowOffset /= 2
 	}
 	return source.Errorf(api.SourceCursorLoop, "the source repeats its rows in a cycle; they may have repeated from row_offset %d", rowOffset)

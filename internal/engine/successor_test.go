@@ -119,6 +119,52 @@ func TestMarksAfterAMovedSuccessorEndAtTheAnchor(t *testing.T) {
 	}
 }
 
+// checkSuccessorChange requires that no row repeats after change and that any marks end, in a source whose cursors hold a key.
+func checkSuccessorChange(t *testing.T, change anchorChange) {
+	const consumedCount, maxMarkedCount = 200, 6
+	for _, scramblesIDs := range []bool{true, false} {
+		sources := newDeepOrderlessSource(300)
+		changed := sources[0]
+		changed.hidesOffsets, changed.scramblesIDs = false, scramblesIDs
+		for index := range changed.rows {
+			changed.rows[index].key += 100_000
+		}
+		node := newTestEngine(t, sources)
+		page, names := requirePage(t, node, bookmarkAfter(t, node, consumedCount-api.DefaultPageSize)), changed.listRowNames()
+		changed.update(func() { changed.rows = change(changed.rows, consumedCount-1) })
+		rows := requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		require.Equal(t, names[consumedCount+1:], listRowNames(rows))
+		require.Empty(t, selectRows(rows[maxMarkedCount:], isMarked))
+	}
+}
+
+func TestCursorThatLeadsToTheAnchorSurvivesAChangedSuccessor(t *testing.T) {
+	runOnFakeClock(t, "move to the head", func(t *testing.T) {
+		checkSuccessorChange(t, func(rows []testRow, anchorIndex int) []testRow {
+			return slices.Concat([]testRow{{key: 1, id: rows[anchorIndex+1].key}}, rows[:anchorIndex+1], rows[anchorIndex+2:])
+		})
+	})
+	runOnFakeClock(t, "deletion with retention and an edited anchor", func(t *testing.T) {
+		checkSuccessorChange(t, func(rows []testRow, anchorIndex int) []testRow {
+			rows[anchorIndex].editCount++
+			return slices.Concat(rows[3:anchorIndex+1], rows[anchorIndex+2:])
+		})
+	})
+}
+
+// The deletion starts a replay, which ends 10,000 rows after the expected index of the anchor.
+func TestDeletedSuccessorAfterManyArrivalsKeepsThePosition(t *testing.T) {
+	knownbug.Run(t, "source_changed", func(t *testing.T) {
+		checkSuccessorChange(t, func(rows []testRow, anchorIndex int) []testRow {
+			arrivals := make([]testRow, 12_000)
+			for index := range arrivals {
+				arrivals[index].key = index + 1
+			}
+			return slices.Concat(arrivals, rows[:anchorIndex+1], rows[anchorIndex+2:])
+		})
+	})
+}
+
 // The deletion moves the position back, and the insertions then use up the marks of the rows that come again.
 func TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
 	checkInsertionsAmongRepeatedRows(t, newDeepOrderlessSource(200))

@@ -87,6 +87,7 @@ func (l *locator) locate() verify.Result {
 	switch {
 	case l.ExpectedCut > 0 && l.ExpectedCut <= rowCount && l.isUnmoved(int(l.ExpectedCut)):
 		if l.needsEarlierRows(int(l.ExpectedCut)) {
+			l.recordUnmovedAnchor(int(l.ExpectedCut))
 			return verify.Result{Outcome: verify.Missed}
 		}
 		l.markAfterEditedAnchor()

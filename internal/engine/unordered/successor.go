@@ -95,6 +95,20 @@ func (l *locator) needsEarlierRows(cut int) bool {
 	return !hasEarlierRows && l.hasOtherSuccessor(cut)
 }
 
+// recordUnmovedAnchor prepares a replay for the anchor before cut, to which the stored cursor still leads. If that cursor holds a key, the
+// replay can find the anchor at another index, and must not infer a move from its edited content or from a distant successor.
+func (l *locator) recordUnmovedAnchor(cut int) {
+	current := l.current
+	if current.Replay.IsActive {
+		return
+	}
+	current.Anchor = l.GetSignature(cut - 1)
+	if !l.rules.IsAddressable() && findSuccessor(current, l.Hashes, 0) < 0 {
+		// No row has this hash, so the successor counts as deleted, and the rows before the anchor decide.
+		current.Detectors.SetSuccessor(current.TieCount, ^l.Hashes[cut-1])
+	}
+}
+
 // findConsumedEnd returns a cut that precedes the successor at index and the unread rows that may have passed it, or 0 if the segment
 // starts too late for that.
 func (l *locator) findConsumedEnd(index int) int {

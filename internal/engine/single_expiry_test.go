@@ -2,9 +2,13 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -76,4 +80,55 @@ func TestExpiredReplaysThatAdvanceAreRepeated(t *testing.T) {
 	require.NoError(t, exportWithExpiries(t, 2900, 300, 600, 900))
 	require.NoError(t, exportWithExpiries(t, 2900, 300, 600, 500, 900, 1200, 1500, 1100, 1800, 2100))
 	requireSourceFailure(t, exportWithExpiries(t, 2900, 600, 600, 600), "a", api.SourceCursorExpired)
+}
+
+// coarseRangeSource answers in one second, ignores its inexact ranges and has long cursors. Those of an earlier generation have expired.
+type coarseRangeSource struct {
+	*listSource
+	generation *atomic.Int32
+}
+
+func (s coarseRangeSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	time.Sleep(time.Second)
+	suffix := fmt.Sprint(strings.Repeat("~aZ", 150), s.generation.Load())
+	offset, isCurrent := strings.CutSuffix(request.Cursor.Value, suffix)
+	if request.Cursor.Valid && !isCurrent {
+		return source.Cursor{}, source.Errorf(api.SourceCursorExpired, "status 410")
+	}
+	request.Filter, request.Cursor.Value = query.Filter{Kind: query.KindTrue}, offset
+	next, err := s.listSource.FetchPage(ctx, request, yield)
+	if next.Valid {
+		next.Value += suffix
+	}
+	return next, err
+}
+
+// A token cannot hold the cursors of all 12 replays, so one page has to finish some of them beyond its scan limit.
+func TestReplaysBeyondTheScanLimitRunConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sourceCount, consumedCount, replyCount = 12, 500, 50
+		var generation atomic.Int32
+		var sources []*Source
+		for index := range sourceCount {
+			listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
+			listed.capabilities.OrdersTiesByID, listed.capabilities.MaxPageSize = true, consumedCount/replyCount
+			for id := range 2 * consumedCount {
+				listed.rows = append(listed.rows, formatTimedRow(id, id))
+			}
+			sources = append(sources, newEngineSource(string(rune('a'+index)), coarseRangeSource{listed, &generation}, false))
+		}
+		node := newEngineOf(t, sources, 512<<20)
+		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1000)})
+		for int(page.RowOffset)+len(page.Rows) < sourceCount*consumedCount {
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		}
+		generation.Add(1)
+		startTime := time.Now()
+		for page.Rows = nil; len(page.Rows) == 0; {
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(50)})
+		}
+		assert.Equal(t, "a/500", listRowNames(page.Rows)[0])
+		assert.LessOrEqual(t, time.Since(startTime), 2*replyCount*time.Second)
+		time.Sleep(testTimeout)
+	})
 }

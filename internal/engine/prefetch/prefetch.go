@@ -69,6 +69,8 @@ type Prefetcher struct {
 	delivery      deliveryRate
 	// hasPausedWorker is true if a worker was refused memory since the last call of resumeWorkers.
 	hasPausedWorker bool
+	// isPastScanLimit is true once the merge has needed a batch beyond merge.MaxMatchlessReplies. No stream pauses there afterwards.
+	isPastScanLimit bool
 }
 
 type indexedDemand struct {

@@ -129,7 +129,7 @@ func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
 
 // hasReachedScanLimit reports whether the page ends with scan_limit before it needs another batch. An export continues after that.
 func (w *worker) hasReachedScanLimit() bool {
-	return w.matchlessReplies >= merge.MaxMatchlessReplies && !w.prefetcher.options.IsExport
+	return w.matchlessReplies >= merge.MaxMatchlessReplies && !w.prefetcher.options.IsExport && !w.prefetcher.isPastScanLimit
 }
 
 func (w *worker) selectClass(step cost) policy.Class {
@@ -223,7 +223,8 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 		close(w.needed)
 	}
 	if len(w.batches) == 0 && w.hasReachedScanLimit() { // The merge cannot end this page at the limit.
-		w.matchlessReplies = 0
+		prefetcher.isPastScanLimit, prefetcher.hasPausedWorker = true, true
+		prefetcher.resumeWorkers()
 	}
 	if err := w.checkWaitDuration(); err != nil {
 		return nil, err

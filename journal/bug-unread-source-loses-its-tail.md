@@ -6,5 +6,5 @@
   A first page could also be filled by rows at the start time before it read the source.
 - **Fix:** A head with a time, which the token already holds, counts as that record, and a previous page token keeps it. The first page reads every source.
 - **Cost:** A failed source refuses that first page even if the rows at the start time fill it. Most previous page tokens of `oldest` have the optional column, so their plan is compressed again.
-  The rows come with `may_repeat`. A token that is too full for its forecast or for that column has no record.
+  The rows come with `may_repeat`. For a full token see [its own entry](bug-full-token-omits-its-tails.md).
 - **Tests:** `TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers`, `TestRandomSourceThatLosesAllTimesKeepsItsTail`.

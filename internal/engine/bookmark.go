@@ -238,6 +238,7 @@ func (w *openedWalk) sealReverse(patch bookmark.Patch, end *merge.State) (string
 // fetchListedRows gives page the rows of list. The caller releases page, also after an error.
 func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, page *Page, allowsIncomplete bool) error {
 	streamWalk := *w
+	streamWalk.isReopened = true
 	if list.StreamStart != nil {
 		decoded, err := w.token.Bookmark.DecodePayload(list.StreamStart, w.engine.directory)
 		if err != nil {

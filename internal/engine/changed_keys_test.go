@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,17 +27,61 @@ func TestConsumedRowWhoseTimeIsEditedToFollowThePositionIsMarked(t *testing.T) {
 	})
 }
 
-// The first page consumes only a row of the other source. Row 3 is sent without its time, and rows 1 and 2 are then deleted.
+// deleteTimesOfUnreadSource reads a first page that consumes only a row of another source. Row 3 is sent without its time, and rows 1
+// and 2 are then deleted. If hasOneTime, all rows of that source tie.
+func deleteTimesOfUnreadSource(t *testing.T, hasOneTime bool) {
+	t.Helper()
+	other, unread := newUnreadableTimeSource(4, func(int) bool { return false }), newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
+	unread.omitsHiddenTimes, unread.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
+	for index := 0; hasOneTime && index < len(unread.rows); index++ {
+		unread.rows[index].second = 1
+	}
+	node := newModelFederation(t, []*modelSource{other, unread}).node
+	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(1)})
+	request := api.SearchRequest{PageToken: first.NextPageToken}
+	require.Len(t, requireWalk(t, node, request), 7)
+	unread.update(func() { unread.rows = unread.rows[2:] })
+	require.Contains(t, requireWalk(t, node, request), "001/3")
+}
+
 func TestOmittedTimeOfAnUnreadSourceOutlivesAllEarlierTimes(t *testing.T) {
-	knownbug.Run(t, `does not contain "001/3"`, func(t *testing.T) {
-		other, unread := newUnreadableTimeSource(4, func(int) bool { return false }), newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
+	deleteTimesOfUnreadSource(t, false)
+}
+
+func TestOmittedTimeOfAnUnreadSourceOutlivesItsEarlierTies(t *testing.T) {
+	knownbug.Run(t, `does not contain "001/3"`, func(t *testing.T) { deleteTimesOfUnreadSource(t, true) })
+}
+
+// The second source is sent without some times, and stays unread for some pages. It then loses its first rows, or none.
+func TestRandomOmittedTimesOfAnUnreadSource(t *testing.T) {
+	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
+		const rowCount = 12
+		other := newUnreadableTimeSource(rowCount, func(int) bool { return false })
+		unread := newUnreadableTimeSource(rowCount, func(id int) bool { return id < rowCount && random.IntN(2) == 0 })
 		unread.omitsHiddenTimes, unread.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
+		unread.capabilities.CursorType, unread.capabilities.MaxPageSize = pick(random, source.CursorOpaque, source.CursorOffset), pick(random, 2, 5, 100)
+		unread.hidesOffsets = true // The other opaque cursors of the model cannot hold such times.
+		step := pick(random, 1, 1+random.IntN(1_000_000))
+		for index := range rowCount {
+			other.rows[index].second, unread.rows[index].second = 1+index*step, (rowCount+index)*step
+		}
 		node := newModelFederation(t, []*modelSource{other, unread}).node
-		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(1)})
-		request := api.SearchRequest{PageToken: first.NextPageToken}
-		require.Len(t, requireWalk(t, node, request), 7)
-		unread.update(func() { unread.rows = unread.rows[2:] })
-		require.Contains(t, requireWalk(t, node, request), "001/3")
+		request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1)}
+		expected := requireWalk(t, node, request)
+		request.PageSize = new(1)
+		var names []string
+		for range 1 + random.IntN(rowCount) {
+			page := requirePage(t, node, request)
+			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
+		}
+		request.PageSize = new(pick(random, 1, 3, 50))
+		require.Equal(t, expected, slices.Concat(names, requireWalk(t, node, request)))
+		deleted := unread.rows[:random.IntN(rowCount)]
+		unread.update(func() { unread.rows = unread.rows[len(deleted):] })
+		for _, row := range deleted {
+			names = append(names, fmt.Sprint("001/", row.id))
+		}
+		require.Subset(t, slices.Concat(names, requireWalk(t, node, request)), expected)
 	})
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -186,6 +187,10 @@ func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
 	}
 	if len(indexes) > 0 {
 		page.PreviousPageToken, err = w.engine.keys.RecordTails(w.token, page.PreviousPageToken, indexes)
+	}
+	if errors.Is(err, token.ErrTooLarge) {
+		page.NoPreviousReason = api.NoPreviousTokenSize
+		return nil
 	}
 	return err
 }

@@ -25,6 +25,8 @@ type openedWalk struct {
 	text string
 	// knownFailure, if not nil, is a failure that this request has already waited for.
 	knownFailure *merge.SourceError
+	// isReopened is scan.Definition.IsReopened.
+	isReopened bool
 	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
 	sources []*boundSource
 	// sourceNames is parallel to them too, and is shared by the pages of the request.

@@ -114,10 +114,13 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	if definition.Capabilities.ReportsStreamFormat {
 		definition.Connector = w.token.Plan.PinStreamFormat(index, definition.Connector, &state.Position, &w.formatPins[index])
 	}
+	definition.IsReopened = w.isReopened
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
 	definition.IsBackward, definition.HasStartTime = w.token.State.IsBackward, w.token.State.HasStartTime()
 	definition.CanTurn = w.token.Plan.Order != api.OrderInterleave && !w.token.State.HasUnorderedTies && !w.token.State.IsIncomplete
-	definition.HasTail = definition.HasTail || w.token.State.IsRepositioned && !definition.IsBackward && state.Position.RowCount == 0 && state.HasTimedHead()
+	if w.token.State.IsRepositioned && !definition.IsBackward && state.Position.RowCount == 0 && state.HasTimedHead() {
+		definition.HasTail, definition.MaxHeadKey = true, state.GetMaxHeadKey()
+	}
 	start := state.Position
 	if definition.Class == position.Keyset { // Token format 1 stores detectors for a keyset, which its stream does not update.
 		start.Detectors = position.Detectors{}

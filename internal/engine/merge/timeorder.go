@@ -188,3 +188,11 @@ func (s *State) GetResumeKey(index int) position.Key {
 	}
 	return s.getIdleHead().Key
 }
+
+// GetMaxHeadKey returns an upper bound on the key of the source's next row when it was last seen, if HasTimedHead. A token rounds
+// Bound down by a fraction of its distance from the watermark, which does not precede the position.
+func (s *SourceState) GetMaxHeadKey() position.Key {
+	const roundingDivisor = 64
+	bound := s.Bound.GetValue()
+	return position.NewKey(bound + max(bound-s.Position.Key.GetValue(), 0)/roundingDivisor + 1)
+}

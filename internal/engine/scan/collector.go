@@ -103,7 +103,7 @@ func (c *collector) buildRequest() source.PageRequest {
 	if sent.isReversed {
 		asked.Order = map[source.Order]source.Order{source.OrderOldest: source.OrderNewest, source.OrderNewest: source.OrderOldest}[s.Order]
 	}
-	if sent.isKeysOnly && s.Class != position.Unordered { // The connector can then spare the downloads for each row.
+	if sent.isKeysOnly && !sent.listsMatches && s.Class != position.Unordered { // The connector can then spare the downloads for each row.
 		asked.Residual = query.Filter{Kind: query.KindTrue}
 		asked.OmitsContent = true
 	}
@@ -123,7 +123,7 @@ func (c *collector) addRow(row *source.Row) error {
 		return &oversizedError{acceptedRowCount: index}
 	}
 	c.scannedBytes += row.GetByteCount()
-	needsMatch := !reply.request.isKeysOnly || stream.Class == position.Unordered
+	needsMatch := !reply.request.isKeysOnly || reply.request.listsMatches || stream.Class == position.Unordered
 	isMatch := needsMatch && !row.Excluded && (row.IsMatch || stream.matcher == nil || stream.matcher.Match(&row.Record))
 	if err := c.addKeys(row, isMatch); err != nil {
 		return err
@@ -136,6 +136,10 @@ func (c *collector) addRow(row *source.Row) error {
 	}
 	if isMatch && !isFull && !reply.request.isKeysOnly {
 		return c.addMatch(row, index)
+	}
+	if isMatch && reply.request.listsMatches {
+		reply.byteCount += MatchOverheadBytes
+		reply.matches = append(reply.matches, position.Match{Index: index})
 	}
 	return c.reserveStep()
 }

@@ -79,6 +79,10 @@ type Definition struct {
 	MayStartInsideRun bool
 	// HasTail is true if rows without a time may end the order "oldest", also once no row has a time.
 	HasTail bool
+	// MaxHeadKey, if it has a value, bounds the key of the first row of a stream that was seen, but has no consumed row.
+	MaxHeadKey position.Key
+	// IsReopened is true if the stream is read for the row list of a bookmark, whose page has already checked the ranges.
+	IsReopened bool
 	// IsOptional is true if the page can go on without this source.
 	IsOptional bool
 	// HasTightQuota and MaxConcurrency come from the source's declared limits. Under a tight quota the stream reads full replies,

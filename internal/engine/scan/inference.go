@@ -112,8 +112,11 @@ func (s *Stream) checkLeadingRow(ctx context.Context, first probeResult) error {
 // rowCount of reply. Otherwise deletions may have joined unread rows to them, so it has them all marked.
 func (r *reader) isLeadConsumed(ctx context.Context, reply *Reply, rowCount int) (bool, error) {
 	s, current, hashes := r.stream, &r.position, reply.Hashes[:rowCount]
+	if current.RowCount == 0 {
+		return r.isLeadBeforeHead(ctx, reply, rowCount)
+	}
 	hasReadRange := current.TieCount > 0 || current.Repeats.RestartCount > 0
-	if !s.StartsAtFirstRow && (s.IsBackward || !hasReadRange) || current.RowCount == 0 || slices.ContainsFunc(hashes, r.isLeadEnd) {
+	if !s.StartsAtFirstRow && (s.IsBackward || !hasReadRange) || slices.ContainsFunc(hashes, r.isLeadEnd) {
 		return true, nil
 	}
 	end := s.leadDelimiter.Load()
@@ -141,6 +144,31 @@ func (r *reader) isLeadConsumed(ctx context.Context, reply *Reply, rowCount int)
 		current.Inference.HasConsumedRows, current.Inference.MarksRows = true, true
 	}
 	return !end.isEnded && (end.key.Compare(current.Key) < 0 || r.delimitsLeadByAnchor() && end.key == current.Key), nil
+}
+
+// isLeadBeforeHead is isLeadConsumed for a stream without a consumed row. Unread rows can have joined its leading ones only if the
+// row of MaxHeadKey is gone.
+func (r *reader) isLeadBeforeHead(ctx context.Context, reply *Reply, rowCount int) (bool, error) {
+	s, inference := r.stream, &r.position.Inference
+	if !s.MaxHeadKey.HasValue() || !reply.request.origin.HasValue() || reply.HasInferredKey(0, rowCount) {
+		return true, nil
+	}
+	end := s.leadDelimiter.Load()
+	if rowCount < reply.CountRows() {
+		end = &probeResult{key: reply.Keys[rowCount]}
+	} else if end == nil || r.window.CountRows() == 0 {
+		found, err := s.findRow(ctx, request{}, maxProbeRows, func(key position.Key, _ uint64) bool { return hasAnyValue(key) })
+		if err != nil {
+			return false, err
+		}
+		end = &found
+		s.leadDelimiter.Store(end)
+	}
+	if !verify.IsReadableValue(end.key) || end.key.Compare(s.MaxHeadKey) <= 0 {
+		return true, nil
+	}
+	inference.HasConsumedRows, inference.MarksRows = true, true
+	return false, nil
 }
 
 // probeLongLead seeks the delimiter of more than maxProbeRows leading rows. Each page of a replay through them would repeat that, so

@@ -41,7 +41,7 @@ func (r *reader) checkOmittedRows(ctx context.Context, reply *Reply) error {
 			return nil
 		}
 		if !reply.isAmongValues(index) {
-			return s.compareRanges(ctx, current.RowCount+maxProbeRows)
+			return s.compareRanges(ctx, current.RowCount+maxProbeRows, false)
 		}
 		if err := r.checkReplyEnd(ctx, reply); err != nil {
 			return err
@@ -56,43 +56,49 @@ func (s *Stream) newOmittedRowsError() error {
 		"its ranges on %q omit rows without that value which it sorts among the others, so this search has missed some; do not push that field down", s.Ordering.Field)
 }
 
-// needsRangeComparison reports whether the stream must be read without a range before it ends with batch, the last of its ranges. A connector
+// needsRangeComparison reports whether the stream must be read without a range before it ends with batch, the last of the range up to bound. A connector
 // with keysets sorts its rows itself.
-func (s *Stream) needsRangeComparison(batch *position.Batch) bool {
+func (s *Stream) needsRangeComparison(batch *position.Batch, bound position.Key) bool {
 	isReplayedAnyway := s.Capabilities.MaySortNullsLast && !s.IsAddressable()
 	if s.rules.CanSeekTail || s.HasStableCursors() || s.Capabilities.ProgressMarkers || s.HasTightQuota || isReplayedAnyway || !s.tracksInferredRows() {
 		return false
 	}
-	return batch.Checkpoints.Origin.HasValue() && !s.position.Inference.HasConsumedRows && !batch.End.Inference.HasConsumedRows
+	return !s.IsReopened && bound == position.FirstKey && batch.Checkpoints.Origin.HasValue() && !s.position.Inference.HasConsumedRows && !batch.End.Inference.HasConsumedRows
 }
 
-// compareRanges reads rowCount rows without a range. It refuses the page if the ranges omit the first row without a value that lies among others.
-func (s *Stream) compareRanges(ctx context.Context, rowCount int64) error {
-	first, err := s.findRowAmongValues(ctx, rowCount)
+// compareRanges reads rowCount rows without a range. It refuses the page if the ranges omit the first row without a value that lies among
+// others, and the first such match. Matches can take downloads, so only a second pass has listsMatches.
+func (s *Stream) compareRanges(ctx context.Context, rowCount int64, listsMatches bool) error {
+	first, err := s.findRowAmongValues(ctx, rowCount, listsMatches)
 	if !first.isFound || !s.canSeek(first.key) {
 		return err
 	}
 	if isOmitted, err := s.probeOmittedRow(ctx, first.key, first.hash); !isOmitted {
 		return err
 	}
-	if again, err := s.findRowAmongValues(ctx, rowCount); again != first { // It was deleted meanwhile, or rows have shifted between two replies.
+	if s.IsFiltered() && !listsMatches {
+		return s.compareRanges(ctx, rowCount, true)
+	}
+	if again, err := s.findRowAmongValues(ctx, rowCount, listsMatches); again != first { // It was deleted meanwhile, or rows have shifted between two replies.
 		return err
 	}
 	return s.newOmittedRowsError()
 }
 
-// findRowAmongValues seeks the first row without a readable value that lies between two with one. The result has its inferred key.
-func (s *Stream) findRowAmongValues(ctx context.Context, rowCount int64) (probeResult, error) {
+// findRowAmongValues seeks the first row without a readable value that lies between two with one, and with listsMatches the first such
+// match. The result has its inferred key.
+func (s *Stream) findRowAmongValues(ctx context.Context, rowCount int64, listsMatches bool) (probeResult, error) {
 	var row probeResult
 	isRead := map[uint64]bool{}
-	next, err := s.findRow(ctx, request{}, rowCount, func(key position.Key, hash uint64) bool {
+	next, err := s.findReplyRow(ctx, request{listsMatches: listsMatches}, rowCount, func(reply *Reply, index int) bool {
+		key, hash := reply.Keys[index], reply.Hashes[index]
 		switch hasValue := verify.IsReadableValue(key); {
 		case isRead[hash] || hasValue && key.Compare(row.key) < 0:
 		case hasValue && row.isFound:
 			return true
 		case hasValue:
 			row.key = key
-		case row.key.HasValue() && !row.isFound:
+		case row.key.HasValue() && !row.isFound && (!listsMatches || reply.mayMatch(index)):
 			row.hash, row.isFound = hash, true
 		}
 		isRead[hash] = true

@@ -229,6 +229,11 @@ func (s *Stream) readFirstRow(ctx context.Context, sent request) (probeResult, e
 
 // findRow seeks a row that isSought accepts in the rowCount rows at sent.
 func (s *Stream) findRow(ctx context.Context, sent request, rowCount int64, isSought func(position.Key, uint64) bool) (probeResult, error) {
+	return s.findReplyRow(ctx, sent, rowCount, func(reply *Reply, index int) bool { return isSought(reply.Keys[index], reply.Hashes[index]) })
+}
+
+// findReplyRow is findRow for an isSought that takes the reply and the index of the row.
+func (s *Stream) findReplyRow(ctx context.Context, sent request, rowCount int64, isSought func(*Reply, int) bool) (probeResult, error) {
 	isEmpty, sentCursors := true, map[source.Cursor]bool{}
 	for replyCount := 0; rowCount > 0 && replyCount < maxProbeRows; replyCount++ {
 		sent.limit = s.clampLimit(min(rowCount, maxProbeRows))
@@ -237,7 +242,7 @@ func (s *Stream) findRow(ctx context.Context, sent request, rowCount int64, isSo
 			return probeResult{}, err
 		}
 		for index, key := range reply.Keys[:min(int64(reply.CountRows()), rowCount)] {
-			if isSought(key, reply.Hashes[index]) {
+			if isSought(reply, index) {
 				return probeResult{key: key, hash: reply.Hashes[index], isFound: true}, nil
 			}
 		}

@@ -32,6 +32,8 @@ type request struct {
 	sequence int
 	// isReversed asks for the opposite time order, and isKeysOnly keeps no match.
 	isReversed, isKeysOnly bool
+	// listsMatches makes a request that isKeysOnly keep the index of each match.
+	listsMatches bool
 	// isTailProbe selects the rows without a time by buildTailProbeFilter.
 	isTailProbe bool
 }

@@ -189,7 +189,7 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	}
 	batch := head.batches[0]
 	// The reader of head may be in use while a batch is due.
-	needsComparison := head.isAtLastBatch() && head.bound == position.FirstKey && s.needsRangeComparison(batch)
+	needsComparison := head.isAtLastBatch() && s.needsRangeComparison(batch, head.bound)
 	if head.isAtLastBatch() && batch.CountRows() > 0 && batch.Checkpoints.Origin.HasValue() && (s.needsTailProbe() || needsComparison) {
 		end := head.newEmptyBatch() // Only the end waits for the probe, not the rows before it.
 		end.Checkpoints.Origin = batch.Checkpoints.Origin
@@ -199,7 +199,7 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	if endsRange && needsComparison {
 		s.probeTailAhead(ctx)
 		rowCount := int64(min(maxProbeRows, maxComparedReplies*s.Capabilities.MaxPageSize))
-		if err := retryAfterExpiry(func() error { return s.compareRanges(ctx, rowCount) }); err != nil {
+		if err := retryAfterExpiry(func() error { return s.compareRanges(ctx, rowCount, false) }); err != nil {
 			return nil, err
 		}
 	}

@@ -3,7 +3,7 @@ package token
 import "slices"
 
 // RecordTails returns text, a token of the walk of t, with plan.Source.HasTail set for the sources at indexes. It returns text itself if
-// that has an earlier format, or if some later token might not fit.
+// that has an earlier format, and ErrTooLarge if some later token might not fit.
 func (r *KeyRing) RecordTails(t *Token, text string, indexes []int) (string, error) {
 	payload := r.OpenPayload(t, text)
 	if payload == nil {
@@ -22,7 +22,7 @@ func (r *KeyRing) RecordTails(t *Token, text string, indexes []int) (string, err
 	_, state := cutSection(payload)
 	payload = slices.Concat(appendSection(nil, recorded.encodedPlan), state)
 	if fits := len(payload) <= maxPayloadSize && recorded.checkRepositionedSize() == nil; !fits {
-		return text, nil
+		return "", ErrTooLarge
 	}
 	return r.encrypt(t.selectVersion(), payload)
 }

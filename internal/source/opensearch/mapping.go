@@ -57,8 +57,10 @@ type property struct {
 }
 
 type indexDescription struct {
-	Mappings property `json:"mappings"`
-	Settings struct {
+	Mappings   property            `json:"mappings"`
+	Aliases    map[string]struct{} `json:"aliases"`
+	DataStream string              `json:"data_stream"`
+	Settings   struct {
 		Index struct {
 			Analysis struct {
 				Analyzer map[string]json.RawMessage `json:"analyzer"`

@@ -3,6 +3,8 @@ package opensearch
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -12,7 +14,7 @@ import (
 )
 
 // indexCheckParameters has local, so that the request needs no cluster manager.
-const indexCheckParameters = "expand_wildcards=all&local=true&filter_path=*.settings.index.uuid"
+const indexCheckParameters = "expand_wildcards=all&local=true&filter_path=*.settings.index.uuid,*.aliases,*.data_stream"
 
 // runWithIndexCheck calls search, which translates filter for m, and verifyIndexes at the same time if the source's limits allow.
 func (c *connector) runWithIndexCheck(ctx context.Context, m *mapping, filter query.Filter, search func() error) error {
@@ -23,9 +25,7 @@ func (c *connector) runWithIndexCheck(ctx context.Context, m *mapping, filter qu
 	defer cancel()
 	checkErr := make(chan error, 1)
 	if err := runWithinLimits(ctx, func() error {
-		go func() {
-			checkErr <- runWithinLimits(checkContext, func() error { return c.verifyIndexes(checkContext, m) })
-		}()
+		go func() { checkErr <- c.verifyIndexes(checkContext, m) }()
 		return search()
 	}); err != nil {
 		return err
@@ -51,32 +51,48 @@ func runWithinLimits(ctx context.Context, sendRequest func() error) error {
 	return err
 }
 
-// verifyIndexes fails if a name in m no longer means the same index, since a search takes a new index with that name or alias for the
-// old one. The retry then has the new mapping.
+// verifyIndexes fails if a name in m means a new index, since a search takes an index with that name, alias or data stream for the
+// old one. The retry then has the new mapping. An index that was only deleted hides no match.
 func (c *connector) verifyIndexes(ctx context.Context, m *mapping) error {
-	indexByName, err := c.fetchIndexUUIDs(ctx)
+	indexByName, err := c.fetchIndexIdentities(ctx, m)
 	if err != nil {
 		return err
 	}
-	for _, name := range m.indexNames {
-		if indexByName[name].Settings.Index.UUID != m.uuidByIndex[name] {
+	for name, index := range indexByName {
+		if m.hasIndex(name) && index.Settings.Index.UUID == m.uuidByIndex[name] {
+			continue
+		}
+		if names := slices.AppendSeq([]string{name, index.DataStream}, maps.Keys(index.Aliases)); slices.ContainsFunc(names, m.hasIndex) {
 			c.mapping.Store(nil)
 			c.verifiedMapping.Store(nil)
-			return source.Errorf(api.SourceUnreachable, "an index was replaced or deleted, and the mapping will be read again")
+			return source.Errorf(api.SourceUnreachable, "an index was replaced, and the mapping will be read again")
 		}
 	}
 	return nil
 }
 
-// fetchIndexUUIDs prefers the endpoint for which the cluster renders no mapping. That has a permission of its own.
-func (c *connector) fetchIndexUUIDs(ctx context.Context) (indexByName map[string]indexDescription, err error) {
+func (m *mapping) hasIndex(name string) bool {
+	_, isFound := slices.BinarySearch(m.indexNames, name)
+	return isFound
+}
+
+// fetchIndexIdentities returns the UUIDs, and also the aliases and data streams if a UUID of m is missing. It prefers the endpoint
+// for which the cluster renders no mapping. That has a permission of its own, and returns only the UUIDs.
+func (c *connector) fetchIndexIdentities(ctx context.Context, m *mapping) (map[string]indexDescription, error) {
+	fetchIndexes := func(endpoint string) (indexByName map[string]indexDescription, err error) {
+		err = runWithinLimits(ctx, func() error { return c.fetchDocument(ctx, endpoint, indexCheckParameters, nil, &indexByName) })
+		return indexByName, err
+	}
 	if !c.isSettingsEndpointRefused.Load() {
-		err = c.fetchDocument(ctx, "_settings/index.uuid", indexCheckParameters, nil, &indexByName)
+		indexByName, err := fetchIndexes("_settings/index.uuid")
+		if err == nil && slices.ContainsFunc(m.indexNames, func(name string) bool { return indexByName[name].Settings.Index.UUID != m.uuidByIndex[name] }) {
+			return fetchIndexes("")
+		}
 		if failure, isFailure := errors.AsType[*source.Error](err); !isFailure || failure.IsRetryable() {
 			return indexByName, err
 		}
 	}
-	err = c.fetchDocument(ctx, "", indexCheckParameters, nil, &indexByName)
+	indexByName, err := fetchIndexes("")
 	c.isSettingsEndpointRefused.Store(err == nil)
 	return indexByName, err
 }

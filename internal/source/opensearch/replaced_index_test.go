@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -69,6 +70,46 @@ func TestIndexReplacedUnderItsNameLosesNoRow(t *testing.T) {
 
 func TestIndexReplacedBetweenItsCheckAndItsSearchLosesNoRow(t *testing.T) {
 	knownbug.Run(t, "should have 1 item", func(t *testing.T) { checkReplacedIndex(t, true, false) })
+}
+
+func TestDeletedIndexFailsASearchOnlyIfANewIndexHasItsName(t *testing.T) {
+	formatIndex := func(name, uuid, members string) string {
+		return fmt.Sprintf(`%q: {%s "settings": {"index": {"uuid": %q}}, "mappings": {"properties": {"key": {"type": "long"}}}}`, name, members, uuid)
+	}
+	retained := formatIndex("day-2", "b", "")
+	for name, test := range map[string]struct {
+		indexes    string
+		isReplaced bool
+	}{
+		"retention":              {retained, false},
+		"rollover":               {retained + "," + formatIndex("day-3", "c", `"aliases": {"cases": {}}, "data_stream": "logs",`), false},
+		"alias of a known index": {formatIndex("day-2", "b", `"aliases": {"day-1": {}},`), false},
+		"alias of a new index":   {retained + "," + formatIndex("day-3", "c", `"aliases": {"day-1": {}},`), true},
+		"data stream":            {retained + "," + formatIndex(".ds-day-1-1", "c", `"data_stream": "day-1",`), true},
+		"other index replaced":   {formatIndex("day-2", "c", ""), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			opened := openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+				reply := test.indexes
+				switch filterPath := request.FormValue("filter_path"); {
+				case request.Method == http.MethodPost:
+					reply = completeShards + "," + oneHit
+				case strings.Contains(filterPath, "*.mappings"):
+					reply = formatIndex("day-1", "a", "") + "," + retained
+				case strings.Contains(request.URL.Path, "/_settings") || !strings.Contains(filterPath, "*.aliases,*.data_stream"):
+					reply = strings.NewReplacer("aliases", "omitted", "data_stream", "omitted").Replace(reply)
+				}
+				_, _ = io.WriteString(writer, "{"+reply+"}")
+			})
+			rows, _, err := conformance.FetchRows(t.Context(), opened, conformance.NewRequest(t, opened, "owner:ann"))
+			if test.isReplaced {
+				require.ErrorContains(t, err, "an index was replaced")
+				return
+			}
+			require.NoError(t, err)
+			assert.Len(t, rows, 1)
+		})
+	}
 }
 
 // slowMappingTransport sends 4 KiB a second for a minute, and then the mapping unless isStalled.

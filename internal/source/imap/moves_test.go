@@ -117,8 +117,9 @@ func (f fixture) testMoveDuringARequest(t *testing.T) {
 	}
 }
 
-// testUnrelatedChangesDuringARequest delivers a message and deletes another before each command.
-func (f fixture) testUnrelatedChangesDuringARequest(t *testing.T) {
+// openBusyMailbox returns a connector to a mailbox with 2 old messages, in which one message is delivered and another deleted before each command.
+// With delaysExpunge, each deleted message exists during one command.
+func (f fixture) openBusyMailbox(t *testing.T, delaysExpunge bool) source.Connector {
 	f.CreateMailbox(t, "old", generateMessages("old", 2))
 	f.CreateMailbox(t, "trash", nil)
 	f.CreateMailbox(t, "new", nil)
@@ -128,11 +129,11 @@ func (f fixture) testUnrelatedChangesDuringARequest(t *testing.T) {
 		arrivalCount int
 		isStopped    bool
 	)
-	defer func() {
+	t.Cleanup(func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		isStopped = true
-	}()
+	})
 	_, err := client.Select("trash", nil).Wait()
 	require.NoError(t, err)
 	address := startCommandProxy(t, f.Address(), func() {
@@ -143,17 +144,27 @@ func (f fixture) testUnrelatedChangesDuringARequest(t *testing.T) {
 		}
 		arrivalCount++
 		content := fmt.Sprintf("Subject: new\r\nDate: 1 Mar 2030 08:00:00 +0000\r\nMessage-ID: <%d@example.com>\r\n\r\nText\r\n", arrivalCount)
-		var appendErr error
+		var changeErr error
+		if delaysExpunge {
+			changeErr = client.Expunge().Close()
+		}
 		for _, name := range []string{"new", "trash"} {
 			command := client.Append(name, int64(len(content)), &imap.AppendOptions{Flags: map[string][]imap.Flag{"trash": {imap.FlagDeleted}}[name]})
 			_, writeErr := io.WriteString(command, content)
 			closeErr := command.Close()
 			_, err := command.Wait()
-			appendErr = errors.Join(appendErr, writeErr, closeErr, err)
+			changeErr = errors.Join(changeErr, writeErr, closeErr, err)
 		}
-		assert.NoError(t, errors.Join(appendErr, client.Expunge().Close()))
+		if !delaysExpunge {
+			changeErr = errors.Join(changeErr, client.Expunge().Close())
+		}
+		assert.NoError(t, changeErr)
 	})
-	connector := openConnector(t, strings.Replace(f.FormatEntry("*"), f.Address(), address, 1)+"sortable: true")
+	return openConnector(t, strings.Replace(f.FormatEntry("*"), f.Address(), address, 1)+"sortable: true")
+}
+
+func (f fixture) testUnrelatedChangesDuringARequest(t *testing.T) {
+	connector := f.openBusyMailbox(t, false)
 	for _, order := range []source.Order{source.OrderSource, source.OrderOldest} {
 		rows, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Order: order, Limit: 2})
 		require.NoError(t, err, "order %v", order)

@@ -677,7 +677,7 @@ func TestRandomUnreadableTimesAmongReorderedTiesLoseNoRow(t *testing.T) {
 		}
 		delivered.requireAll(t, model.listUnchangedMatchIDs())
 		require.True(t, isChanging || len(delivered.markedIDs) == 0, "marks without a change")
-	})
+	}, 312000889)
 }
 
 // Row 3 of the first source has an unreadable time. It ties with row 2 in the whole walk, and with the start time in the other.

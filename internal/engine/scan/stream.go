@@ -253,8 +253,23 @@ func (s *Stream) joinBatch(head *keyRange, batch *position.Batch, endsRange bool
 			joined.Inference.MarksRows = joined.Inference.MarksRows || s.position.Inference.MarksRows
 		}
 	}
+	s.joinRunPredecessor(batch)
 	verify.MarkRepeats(batch)
 	batch.End.RowCount += int64(batch.CountRows())
+}
+
+// joinRunPredecessor gives the positions of batch the row before their unordered ties, if it lies in an earlier range.
+func (s *Stream) joinRunPredecessor(batch *position.Batch) {
+	if !s.HasKey || !s.position.Inference.HasConsumedRows || s.rules.OrdersTies(&s.position.Proof) {
+		return
+	}
+	copyPredecessor := func(target *position.Position, known position.Position) {
+		if target.Key == known.Key && target.Repeats == (position.Repeats{}) && known.Repeats.RestartCount == 0 {
+			target.Repeats.AnchorDigest = known.Repeats.AnchorDigest
+		}
+	}
+	copyPredecessor(&batch.Start, s.position)
+	copyPredecessor(&batch.End, batch.ConsumeRows(batch.Start, batch.CountRows()))
 }
 
 func (s *Stream) needsTailProbe() bool {

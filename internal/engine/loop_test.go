@@ -99,7 +99,7 @@ func TestRandomCycleBeyondTheHistoryRepeatsNoRow(t *testing.T) {
 		}
 		names := selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name })
 		require.True(t, slices.Equal(faulty.listRowNames(), names), "%d rows, %d of them marked", len(names), len(selectRows(rows, isMarked)))
-	}, 605, 641, 714)
+	}, 605, 641, 714, 310008207)
 }
 
 func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }

@@ -92,6 +92,10 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 		r.position = unordered.Restart(current)
 		r.position.Repeats.RowCount = position.MaxCount
 		return r.retry()
+	case !r.stream.IsAddressable(): // A cycle that is longer than the window may hide the anchor.
+		if err := r.checkNoCycle(ctx, reply, maxCycleReplies); err != nil {
+			return nil, err
+		}
 	}
 	return nil, source.Errorf(api.SourceChanged,
 		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by", current.RowCount)

@@ -133,7 +133,8 @@ func parseDocument(file string, data []byte) (element, error) {
 	if err != nil {
 		return root, root.errorf("invalid text encoding: %v", err)
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(markReferences(data)))
+	markedText := markReferences(data)
+	decoder := yaml.NewDecoder(bytes.NewReader(markedText))
 	var document, nextDocument yaml.Node
 	switch err := decoder.Decode(&document); {
 	case errors.Is(err, io.EOF):
@@ -144,19 +145,44 @@ func parseDocument(file string, data []byte) (element, error) {
 	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument.Content[0].Tag != nullTag) {
 		return root, root.withNode(&nextDocument).errorf("unexpected text after the first YAML document")
 	}
-	expanded, err := new(expander).expandNode(root.withNode(document.Content[0]), 0)
+	x := expander{bareTagLocations: findBareTags(string(markedText))}
+	expanded, err := x.expandNode(root.withNode(document.Content[0]), 0)
 	return root.withNode(expanded), err
 }
 
 // expander copies a YAML tree into one without aliases, merge keys, duplicate keys or references.
-type expander struct{ nodeCount int }
+type expander struct {
+	nodeCount        int
+	bareTagLocations map[textLocation]bool
+}
+
+// textLocation is 1-based and counts characters, as a yaml.Node does.
+type textLocation struct{ line, column int }
+
+var lineBreakPattern = regexp.MustCompile(`\r\n|[\r\n\x{85}\x{2028}\x{2029}]`)
+
+// findBareTags locates each ! that precedes white space. The parser drops that tag, but its node starts there.
+func findBareTags(text string) map[textLocation]bool {
+	locations := map[textLocation]bool{}
+	for lineIndex, line := range lineBreakPattern.Split(text, -1) {
+		characters := []rune(line + " ")
+		for index, character := range characters {
+			if character == '!' && strings.ContainsRune(" \t", characters[index+1]) {
+				locations[textLocation{lineIndex + 1, index + 1}] = true
+			}
+		}
+	}
+	return locations
+}
 
 func (x *expander) expandNode(e element, depth int) (*yaml.Node, error) {
 	x.nodeCount++
 	if x.nodeCount > maxNodeCount || depth > maxDepth {
 		return nil, e.errorf("the document exceeds %d values or %d levels of nesting", maxNodeCount, maxDepth)
 	}
-	if strings.HasPrefix(e.Tag, "!") && !strings.HasPrefix(e.Tag, "!!") { // The tag may be a password, so the error omits it.
+	// Programs that write YAML can put a bare ! before a quoted value.
+	hasBareTag := e.Kind == yaml.ScalarNode && e.Style == 0 && x.bareTagLocations[textLocation{e.Line, e.Column}]
+	if hasBareTag || strings.HasPrefix(e.Tag, "!") && !strings.HasPrefix(e.Tag, "!!") { // The tag may be a password, so the error omits it.
 		return nil, e.errorf("YAML reads a value that starts with ! as a tag; put the value in quotes")
 	}
 	node := &yaml.Node{Kind: e.Kind, Style: e.Style, Tag: e.Tag, Line: e.Line, Column: e.Column}

@@ -36,7 +36,7 @@ func (c *Config) validateGrants(grants element) error {
 func findGrantFault(list namepattern.List, entry namepattern.Entry, sourceNames []string) string {
 	switch {
 	case entry.IsExclusion && !slices.ContainsFunc(sourceNames, entry.Matches):
-		return "the exclusion matches no configured source" + suggest.FormatHint(entry.Pattern, sourceNames)
+		return "the exclusion matches no configured source" + suggest.FormatHint(entry.Pattern, sourceNames) + " (if the source is retired, remove the exclusion)"
 	case entry.IsExclusion || entry.Pattern == "": // An environment variable can be empty.
 		return ""
 	case !grantPatternSyntax.MatchString(entry.Pattern):

@@ -139,4 +139,6 @@ type ExportedSource struct {
 	Type       string `json:"type,omitempty"`
 	Scope      string `json:"scope,omitempty"`
 	HasContent bool   `json:"has_content,omitempty"`
+	// IsScopeStale is set only for a source that had no rows left when the stream began.
+	IsScopeStale bool `json:"scope_stale,omitempty"`
 }

@@ -15,6 +15,8 @@ type SourceInfo struct {
 	Seekable bool `json:"seekable"`
 	// Scope says which records the source covers, if its connector can describe that.
 	Scope string `json:"scope,omitempty"`
+	// IsScopeStale is true if the source's gateway did not answer, so that Scope is the last one that the node knows.
+	IsScopeStale bool `json:"scope_stale,omitempty"`
 	// HasContent is true if the source may hold an original, such as a message or a file, besides each row.
 	HasContent bool `json:"has_content,omitempty"`
 }

@@ -94,6 +94,7 @@ declare namespace Api {
   interface ExportedSource extends SourceExplanation {
     type?: string;
     scope?: string;
+    scope_stale?: boolean;
     has_content?: boolean;
   }
 
@@ -131,6 +132,7 @@ declare namespace Api {
     type: string;
     sortable: boolean;
     scope?: string;
+    scope_stale?: boolean;
     has_content?: boolean;
     fields: Record<string, { type: string; pushdown: string }>;
   }

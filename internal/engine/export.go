@@ -212,6 +212,15 @@ func (r *walkRun) describeExportedSources(ctx context.Context) []api.ExportedSou
 		}
 		described[index] = api.ExportedSource{SourceExplanation: explanation, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent}
 	}
-	r.engine.fetchScopes(ctx, scopeByName, true)
+	isStale := r.engine.fetchScopes(ctx, scopeByName)
+	for index, bound := range r.sources {
+		// This run could read the source, so an earlier checkpoint is no better evidence of its scope.
+		if bound != nil && r.token.State.Sources[index].HasRemainingRows() {
+			delete(isStale, bound.Name)
+		}
+	}
+	for index := range described {
+		described[index].IsScopeStale = isStale[described[index].Source]
+	}
 	return described
 }

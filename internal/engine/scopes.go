@@ -26,7 +26,10 @@ func (e *Engine) FetchSources(ctx context.Context, caller Caller) api.SourceList
 	for index := range list.Sources {
 		scopeByName[list.Sources[index].Name] = &list.Sources[index].Scope
 	}
-	e.fetchScopes(ctx, scopeByName, true)
+	isStale := e.fetchScopes(ctx, scopeByName)
+	for index := range list.Sources {
+		list.Sources[index].IsScopeStale = isStale[list.Sources[index].Name]
+	}
 	return list
 }
 
@@ -69,7 +72,7 @@ func (r *walkRun) fetchActiveScopes(ctx context.Context, start *merge.State, fai
 			scopeByName[bound.Name] = &info.Scope
 		}
 	}
-	r.engine.fetchScopes(ctx, scopeByName, false)
+	r.engine.fetchScopes(ctx, scopeByName)
 	activeScopes := map[string]string{}
 	for name, scope := range scopeByName {
 		if *scope != "" {
@@ -80,8 +83,10 @@ func (r *walkRun) fetchActiveScopes(ctx context.Context, start *merge.State, fai
 }
 
 // fetchScopes replaces the scope of each source.ScopeFetcher in scopeByName, whose keys are configured sources. Without an answer,
-// that is the last known one if allowsStale is true, and otherwise "".
-func (e *Engine) fetchScopes(ctx context.Context, scopeByName map[string]*string, allowsStale bool) {
+// that is the last known one, and isStale has the name.
+func (e *Engine) fetchScopes(ctx context.Context, scopeByName map[string]*string) (isStale map[string]bool) {
+	isStale = map[string]bool{}
+	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for name, scope := range scopeByName {
 		bound := e.sourcesByName[name]
@@ -89,12 +94,13 @@ func (e *Engine) fetchScopes(ctx context.Context, scopeByName map[string]*string
 			requests.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, min(bound.Policy.GetTimeout(), maxScopeTimeout))
 				defer cancel()
-				*scope = ""
-				if fetched, isCurrent := fetcher.FetchScope(ctx); isCurrent || allowsStale {
-					*scope = fetched
-				}
+				fetched, isCurrent := fetcher.FetchScope(ctx)
+				mutex.Lock()
+				defer mutex.Unlock()
+				*scope, isStale[name] = fetched, !isCurrent && fetched != ""
 			})
 		}
 	}
 	requests.Wait()
+	return isStale
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // overridePath makes handler answer the requests for path in later runs.
@@ -92,6 +93,35 @@ func TestScopeThatChangesBackWithinOneStreamMakesTheExportIncomplete(t *testing.
 		assert.Equal(t, expected == nil, manifest.Complete)
 		assert.Equal(t, expected, manifest.SourcesSearched[0].EarlierScopes)
 	}
+}
+
+func TestStaleScopeOfAnUnreachableGatewayIsNoChange(t *testing.T) {
+	for _, finalScope := range []string{`"scope":"current"`, `"scope":"outdated","scope_stale":true`} {
+		f := newFixture(t, "rows.jsonl", 0)
+		f.overridePath("/v1/{endpoint}", func(writer http.ResponseWriter, request *http.Request) {
+			if request.PathValue("endpoint") != "export" {
+				apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: "outdated", IsScopeStale: true}}})(writer, request)
+				return
+			}
+			writer.Header().Set("Content-Type", "application/x-ndjson")
+			_, _ = writer.Write([]byte(`{"page_token":"1","scopes":{"mail":"current"}}` + "\n" +
+				`{"end":true,"summary":{"sources":[{"source":"mail","searched":true,"type":"gateway",` + finalScope + `}]}}` + "\n"))
+		})
+		manifest := f.runExport()
+		assert.True(t, manifest.Complete, finalScope)
+		assert.Equal(t, "current", manifest.SourcesSearched[0].Scope)
+		assert.Empty(t, manifest.SourcesSearched[0].EarlierScopes)
+	}
+}
+
+func TestExportAcrossTheUpgradeOfAnIMAPGatewayIsComplete(t *testing.T) {
+	knownbug.Run(t, "the scope of source mail changed", func(t *testing.T) {
+		f := newFixture(t, "rows.jsonl", 7)
+		f.setSourceState("all folders of 2 listed mailboxes on mail.example", api.StatusActive)
+		f.interruptExport()
+		f.setSourceState("all folders of 2 listed mailboxes (list 0123abcd) on mail.example", api.StatusActive)
+		assert.Empty(t, f.runExport().IncompleteReasons)
+	})
 }
 
 func TestChangedScopeIsCompleteOnlyAfterARestart(t *testing.T) {

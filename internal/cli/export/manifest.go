@@ -271,7 +271,8 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 	}
 	for index := range manifest.SourcesSearched {
 		searched := &manifest.SourcesSearched[index]
-		searched.addHistory(e.state.HistoryBySource[searched.Source])
+		hasStaleScope := func(source api.ExportedSource) bool { return source.Source == searched.Source && source.IsScopeStale }
+		searched.addHistory(e.state.HistoryBySource[searched.Source], slices.ContainsFunc(sources, hasStaleScope))
 	}
 	for index := range manifest.SourcesLeftOut {
 		omitted := &manifest.SourcesLeftOut[index]

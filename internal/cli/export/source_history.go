@@ -30,7 +30,7 @@ func (e *exporter) recordSources(ctx context.Context) (err error) {
 	unreadNames := e.listUnreadSources(ctx)
 	for name, info := range e.sourceInfoByName {
 		history := e.state.HistoryBySource[name]
-		if info.Scope != "" && !slices.Contains(history.Scopes, info.Scope) && !slices.Contains(unreadNames, name) {
+		if info.Scope != "" && !info.IsScopeStale && !slices.Contains(history.Scopes, info.Scope) && !slices.Contains(unreadNames, name) {
 			history.Scopes = append(history.Scopes, info.Scope)
 		}
 		history.HadContent = history.HadContent || info.HasContent
@@ -76,15 +76,18 @@ func (e *exporter) recordRestart(sourceName string) {
 	if scope == "" {
 		return
 	}
-	history.ScopesBeforeRestart = slices.DeleteFunc(uniteNames(history.ScopesBeforeRestart, history.Scopes), func(earlier string) bool { return earlier == scope })
-	history.Scopes = []string{scope}
+	history.ScopesBeforeRestart, history.Scopes = uniteNames(history.ScopesBeforeRestart, history.Scopes), nil
+	if !e.sourceInfoByName[sourceName].IsScopeStale {
+		history.ScopesBeforeRestart = slices.DeleteFunc(history.ScopesBeforeRestart, func(earlier string) bool { return earlier == scope })
+		history.Scopes = []string{scope}
+	}
 	e.state.HistoryBySource[sourceName] = history
 }
 
-// addHistory sets EarlierScopes, ScopesBeforeRestart, and the Scope of a retired source.
-func (s *SearchedSource) addHistory(history sourceHistory) {
+// addHistory sets EarlierScopes, ScopesBeforeRestart, and the Scope of a retired source or of one with isScopeStale.
+func (s *SearchedSource) addHistory(history sourceHistory, isScopeStale bool) {
 	s.ScopesBeforeRestart = history.ScopesBeforeRestart
-	if s.Type == "" && len(history.Scopes) > 0 {
+	if (s.Type == "" || isScopeStale) && len(history.Scopes) > 0 {
 		s.Scope = history.Scopes[len(history.Scopes)-1]
 	}
 	for _, scope := range history.Scopes {

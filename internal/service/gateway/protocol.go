@@ -49,6 +49,8 @@ type request struct {
 	MaxFileMemoryBytes int `json:"max_file_memory_bytes"`
 	MaxFileBytes       int `json:"max_file_bytes"`
 	MaxTextBytes       int `json:"max_text_bytes"`
+	// NeedsCurrentScope asks /describe for the scope that a gateway behind this one states, instead of that of its entry.
+	NeedsCurrentScope bool `json:"current_scope"`
 	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
 	Range json.RawMessage `json:"range"`
 	// MarkerIDs asks for the true id and key in each marker of a stream that has keys.

@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"context"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strconv"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
@@ -82,4 +85,68 @@ func TestIMAPScopeInTheWordsOfAnEarlierReleaseIsNoFault(t *testing.T) {
 		require.Len(t, findings, 1)
 		assert.Equal(t, isFault, findings[0].IsFault, scope)
 	}
+}
+
+func TestGatewayAsksTheGatewayBehindItForItsScope(t *testing.T) {
+	entry := "name: files\ntype: s3\nurl: " + s3mock.Start(t).URL + "\nprefix: "
+	earlier, current := startGateway(t, "", entry+"alpha/"), startGateway(t, "", entry+"beta/")
+	inner := httptest.NewServer(current)
+	defer inner.Close()
+	outer := startGateway(t, "", strings.Replace(earlier.entry, earlier.url, inner.URL, 1))
+	node := newEngine(t, outer.entry)
+	assert.Contains(t, exportSources(t, node, api.SearchRequest{Query: "*"})[0].Scope, "beta/")
+	diagnoser, _ := source.As[source.Diagnoser](openConnector(t, outer.entry))
+	assert.Empty(t, diagnoser.Diagnose(t.Context(), nil), "the entry is the one that the outer gateway prints")
+
+	inner.Close()
+	info := node.FetchSources(t.Context(), engine.Caller{}).Sources[0]
+	assert.Contains(t, info.Scope, "beta/")
+	assert.True(t, info.IsScopeStale)
+}
+
+func exportSources(t *testing.T, node *engine.Engine, request api.SearchRequest) (exported []api.ExportedSource) {
+	t.Helper()
+	require.NoError(t, node.Export(t.Context(), engine.Caller{}, &request, func(page *engine.Page) error {
+		exported = page.ExportedSources
+		return nil
+	}))
+	return exported
+}
+
+// startSplitGateway returns the URL of a server that passes /describe to describer, and each other request to searcher.
+func startSplitGateway(t *testing.T, describer, searcher http.Handler) string {
+	routes := http.NewServeMux()
+	routes.Handle("/files/describe", describer)
+	routes.Handle("/", searcher)
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestExportMarksTheScopeOfAnEntryAsStaleUnlessItReadTheSource(t *testing.T) {
+	bucket := s3mock.Start(t)
+	bucket.Put("alpha/1.txt", []byte("invoice"))
+	remote := startGateway(t, "", "name: files\ntype: s3\nprefix: alpha/\nurl: "+bucket.URL)
+	long := serveLocalSource(t, newSimulator(t, federation.Settings{"row_count": 100}), "")
+	node := newEngine(t, strings.Replace(remote.entry, remote.url, startSplitGateway(t, http.NotFoundHandler(), remote), 1), long)
+	assert.True(t, node.FetchSources(t.Context(), engine.Caller{}).Sources[0].IsScopeStale)
+	assert.False(t, exportSources(t, node, api.SearchRequest{Query: "*"})[0].IsScopeStale)
+
+	reader := newWalk(node, "*", api.OrderInterleave, 10)
+	reader.readRows(t, 20)
+	exported := exportSources(t, node, reader.request)
+	assert.Contains(t, exported[0].Scope, "alpha/")
+	assert.True(t, exported[0].IsScopeStale)
+	assert.False(t, exported[1].IsScopeStale)
+}
+
+func TestExportStatesAScopeThatAGatewayHadOnlyBetweenTwoPolls(t *testing.T) {
+	knownbug.Run(t, "the scope that was searched", func(t *testing.T) {
+		bucket := s3mock.Start(t)
+		bucket.Put("alpha/1.txt", []byte("invoice"))
+		entry := "name: files\ntype: s3\nurl: " + bucket.URL + "\nprefix: "
+		usual, transient := startGateway(t, "", entry+"alpha/"), startGateway(t, "", entry+"beta/")
+		node := newEngine(t, strings.Replace(usual.entry, usual.url, startSplitGateway(t, usual, transient), 1))
+		assert.Contains(t, exportSources(t, node, api.SearchRequest{Query: "*"})[0].Scope, "beta/", "the scope that was searched")
+	})
 }

@@ -85,3 +85,12 @@ func TestWalkEndsUnderConstantArrivalsAndDeletions(t *testing.T) {
 		})
 	}
 }
+
+func TestMistypedExcludedFolderIsRefused(t *testing.T) {
+	knownbug.Run(t, `the folder Private was searched`, func(t *testing.T) {
+		f := fixture{testserver.StartDovecot(t).MailServer}
+		f.CreateMailbox(t, "Private", generateMessages("private", 1))
+		rows, _, _ := conformance.FetchRows(t.Context(), openConnector(t, f.FormatEntry("*")+"exclude_folders: [Privat]"), source.PageRequest{})
+		assert.Empty(t, rows, "the folder Private was searched")
+	})
+}

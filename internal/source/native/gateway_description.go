@@ -142,7 +142,7 @@ func (c *gatewayConnector) FetchScope(ctx context.Context) (scope string, isCurr
 		return "", false
 	}
 	var reply GatewayDescribeReply
-	if encoded, err := c.fetchDescription(ctx); err == nil && json.Unmarshal(encoded, &reply) == nil && reply.Upstream.Protocol > 0 {
+	if encoded, err := c.fetchDescription(ctx, `{"current_scope":true}`); err == nil && json.Unmarshal(encoded, &reply) == nil && reply.Upstream.Protocol > 0 {
 		c.fetchedScope.Store(&reply.Upstream.Scope)
 		return reply.Upstream.Scope, true
 	}
@@ -155,7 +155,7 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 		return []source.Finding{{Message: "the entry has no key `upstream`, so searches of this source have no previous page or start time, " +
 			"and manifests do not state its scope; upgrade the gateway, and " + reprintAdvice}}
 	}
-	current, err := c.fetchDescription(ctx)
+	current, err := c.fetchDescription(ctx, "{}")
 	if errors.Is(err, errUnknownEndpoint) {
 		return []source.Finding{{IsFault: true, Message: "the gateway is older than its entry; upgrade it"}}
 	}
@@ -197,8 +197,8 @@ var mailboxListHashPattern = regexp.MustCompile(` \(list [0-9a-f]{8}\)`)
 
 func sortWords(text string) []string { return slices.Sorted(strings.FieldsSeq(text)) }
 
-func (c *gatewayConnector) fetchDescription(ctx context.Context) ([]byte, error) {
-	response, err := c.postToEndpoint(ctx, "describe", identityHeader, []byte("{}"))
+func (c *gatewayConnector) fetchDescription(ctx context.Context, requestBody string) ([]byte, error) {
+	response, err := c.postToEndpoint(ctx, "describe", identityHeader, []byte(requestBody))
 	if err != nil {
 		return nil, err
 	}

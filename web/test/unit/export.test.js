@@ -83,3 +83,32 @@ test("an export is incomplete if a scope changed and changed back within its str
   assert.equal(job.result?.manifest.complete, false);
   assert.deepEqual(job.result?.manifest.sources_searched[0]?.earlier_scopes, ["the folder INBOX"]);
 });
+
+for (const isFinalScopeStale of [false, true]) {
+  test(`the stale scope of an unreachable gateway is no change (stale at the end: ${isFinalScopeStale})`, async () => {
+    const stale = { scope: "outdated", scope_stale: true };
+    const final = isFinalScopeStale ? stale : { scope: FINAL_SCOPE };
+    const sources = [{ source: "mail", searched: true, status: "exhausted", type: "gateway", ...final }];
+    const lines = [
+      { page_token: "t", scopes: { mail: FINAL_SCOPE } },
+      { end: true, summary: { sources } },
+    ];
+    /** @type {any} */
+    const client = {
+      fetchSources: async () => [{ name: "mail", ...stale }],
+      fetchSession: async () => ({}),
+      fetchExplanation: async () => ({ sources }),
+      streamLines: async (/** @type {any[]} */ ...parameters) => {
+        for (const line of lines) parameters.at(-1)(JSON.stringify(line));
+      },
+    };
+    const job = new ExportJob(
+      { request: { query: "*" }, format: "jsonl", sources: [], operator: { server: "" } },
+      client,
+      () => {},
+    );
+    await job.start();
+    assert.equal(job.result?.manifest.complete, true);
+    assert.equal(job.result?.manifest.sources_searched[0]?.scope, FINAL_SCOPE);
+  });
+}

@@ -164,8 +164,8 @@ export class ExportJob {
         ...(this.#scopesBeforeRestart.get(name) ?? []),
         ...(this.#streamedScopes.get(name) ?? []),
       ]);
-      if (initial.scope) scopes.add(initial.scope);
-      scopes.delete(present.scope ?? "");
+      if (initial.scope && !initial.scope_stale) scopes.add(initial.scope);
+      if (!present.scope_stale) scopes.delete(present.scope ?? "");
       if (scopes.size > 0) this.#scopesBeforeRestart.set(name, [...scopes].sort());
       this.#streamedScopes.delete(name);
       return present;

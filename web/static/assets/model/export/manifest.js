@@ -27,7 +27,7 @@ const SCOPE_ADDRESS_PATTERN = / on [^ ;]+(?:;|$|, without the rows )| the bucket
  * @param {string | undefined} finalScope
  */
 function listEarlierScopes({ initialSources, streamedScopes }, sourceName, finalScope) {
-  const scope = initialSources.find(({ name }) => name === sourceName)?.scope;
+  const scope = initialSources.find(({ name, scope_stale }) => name === sourceName && !scope_stale)?.scope;
   const scopes = new Set([scope ?? "", ...(streamedScopes.get(sourceName) ?? [])]);
   const earlierScopes = [...scopes].filter((earlier) => earlier && earlier !== finalScope);
   return finalScope && earlierScopes.length > 0 ? earlierScopes : undefined;
@@ -72,6 +72,10 @@ function describeSources(record) {
     isRetiredLabel(name) || (settings.request.sources?.includes(name) ?? true);
   const searched = described
     .filter((explanation) => explanation.searched)
+    .map((entry) => {
+      const lastScope = [...(record.streamedScopes.get(entry.source) ?? [])].at(-1);
+      return entry.scope_stale && lastScope ? { ...entry, scope: lastScope } : entry;
+    })
     .map(({ source, type, scope, has_content, pushed_filter, engine_filter }) => ({
       source,
       type,

@@ -23,3 +23,5 @@ It must have both (`TestResultCapOfOneReplyIsRefusedInTheOrderSource`).
   alike. `TestHiddenResultCapOfAnUnsortableSourceLosesNoRow` is expected to fail. The same holds for an API that answers wrong credentials with its public rows, unless the entry has
   `request.credentials_check` (`TestRevokedTokenWithoutACredentialsCheckLosesNoRow`).
 - A second pass stops after 10,000 rows, since it runs inside the last request of a walk. It misses a greater cap, and one beyond a rate limit.
+- A request without credentials cannot expose wrong ones either. An API whose rows are all public, with a valid token, and one that also has private rows, with a
+  revoked token, answer alike with that token, with another and with none.

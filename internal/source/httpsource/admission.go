@@ -78,11 +78,26 @@ func (b admittedBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
+type requestTimeoutKey struct{}
+
+// WithRequestTimeout returns a context whose requests Send ends timeout after their admission, if timeout is positive.
+func WithRequestTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, requestTimeoutKey{}, timeout)
+}
+
 // Send sends request within the source's limits. The caller closes the body of the response.
 func (a *Admission) Send(client *http.Client, request *http.Request) (*http.Response, error) {
 	release, err := a.acquire(request.Context())
 	if err != nil {
 		return nil, err
+	}
+	if timeout, _ := request.Context().Value(requestTimeoutKey{}).(time.Duration); timeout > 0 {
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
+		releaseSlot := release
+		request, release = request.WithContext(ctx), func() {
+			cancel()
+			releaseSlot()
+		}
 	}
 	sendTime := time.Now()
 	response, err := client.Do(request)

@@ -31,14 +31,16 @@ func (c *connector) checkCursorEnd(ctx context.Context, request source.PageReque
 	// In the order source, the oldest or the newest row signals the end of the list only after the first reply.
 	isSourceStart := request.Order == source.OrderSource && sentText == ""
 	switch {
-	case !c.mayHideResultCap(), read.isLast && !request.Cursor.Valid && len(read.items) < minResultCap, !read.isLast && isSourceStart:
+	case !c.mayHideResultCap(), read.isLast && !request.Cursor.Valid && !c.mayBeResultCap(int64(len(read.items))), !read.isLast && isSourceStart:
 		return nil
 	case !read.isLast:
 		c.endChecks.addRows(hashListCursor(request, read.next), c.listIDs(read)...)
 		c.endChecks.addLink(hashListCursor(request, read.next), sentText)
 		return nil
 	}
-	return c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.probeCursorEnd(ctx, request, sentText, read, isSourceStart) })
+	return c.runOptionalCheck(ctx, request, request.Cursor.Valid || len(read.items) >= minResultCap, func(ctx context.Context) error {
+		return c.probeCursorEnd(ctx, request, sentText, read, isSourceStart)
+	})
 }
 
 // probeCursorEnd sends the requests of checkCursorEnd.
@@ -121,7 +123,7 @@ func (c *connector) checkLastRowIsListed(ctx context.Context, request source.Pag
 	if rowCount < 0 && err == nil {
 		c.endChecks.addOutcome(request, outcomeNoResultCap, id)
 	}
-	if rowCount < minResultCap {
+	if !c.mayBeResultCap(int64(rowCount)) {
 		return ignoreRejection(err)
 	}
 	if isConfirmed, err := c.isAmongLastRows(ctx, request, id); !isConfirmed {

@@ -14,8 +14,19 @@ import (
 
 // This file holds the requests that test whether a list has ended where a reply says so.
 
-// minResultCap is the least number of rows after which the end of a list is tested for a hidden result cap.
+// minResultCap is the least number of rows after which the end of every list is tested for a hidden result cap.
 const minResultCap = 100
+
+// minSmallResultCap is the least result cap that is noticed, and smallResultCapStep divides the usual caps below minResultCap.
+const minSmallResultCap, smallResultCapStep = 10, 5
+
+// mayBeResultCap reports whether the end of a list of rowCount rows is tested. Most searches end within one reply, and a test would
+// double their requests, so such a list must have the length of a usual cap.
+func (c *connector) mayBeResultCap(rowCount int64) bool {
+	isCapUnknown := c.Preset == "" && c.Response.MaxResults == 0 && !c.isLookup
+	return rowCount >= minResultCap ||
+		isCapUnknown && rowCount >= minSmallResultCap && (rowCount >= int64(c.maxPageSize) || rowCount%smallResultCapStep == 0)
+}
 
 // maxUntimedReplyCount bounds the replies that findRowBeyond searches for a row with a time.
 const maxUntimedReplyCount = 16
@@ -74,12 +85,7 @@ func ignoreRejection(err error) error {
 // checkHiddenCap fails if the opposite of the time order of request starts with a row that follows those of pages, with which
 // the list has ended. It reads pages again, because that row may have been inserted since.
 func (c *connector) checkHiddenCap(ctx context.Context, request source.PageRequest, pages []*page) error {
-	items := pages[len(pages)-1].items
-	var lastTime time.Time
-	hasTime := false
-	for index := len(items) - 1; index >= 0 && !hasTime; index-- {
-		lastTime, hasTime = c.readTime(items[index])
-	}
+	lastTime, hasTime := c.readLastTime(pages[len(pages)-1])
 	if !hasTime {
 		return nil
 	}
@@ -98,6 +104,14 @@ func (c *connector) checkHiddenCap(ctx context.Context, request source.PageReque
 	return failure
 }
 
+// readLastTime returns the time of the last row of read that has one.
+func (c *connector) readLastTime(read *page) (lastTime time.Time, hasTime bool) {
+	for index := len(read.items) - 1; index >= 0 && !hasTime; index-- {
+		lastTime, hasTime = c.readTime(read.items[index])
+	}
+	return lastTime, hasTime
+}
+
 // newReversedCall returns the call for the first limit rows in the opposite of the time order of request.
 func (c *connector) newReversedCall(request source.PageRequest, limit int) call {
 	reversed := source.PageRequest{Filter: request.Filter, Order: source.OrderNewest, Limit: limit, Memory: request.Memory}
@@ -109,14 +123,20 @@ func (c *connector) newReversedCall(request source.PageRequest, limit int) call 
 
 // findRowBeyond returns the id of the last row with a time in the order of request if that follows instant, and otherwise "".
 func (c *connector) findRowBeyond(ctx context.Context, request source.PageRequest, instant time.Time) (string, error) {
-	window := c.newTimeWindow(request.Order)
+	id, lastTime, err := c.findLastTimedRow(ctx, request)
+	if c.newTimeWindow(request.Order).compareTimes(lastTime, instant) <= 0 {
+		return "", err
+	}
+	return id, err
+}
+
+// findLastTimedRow returns the id and the time of the last row with a time in the order of request. The id is "" if it finds none.
+func (c *connector) findLastTimedRow(ctx context.Context, request source.PageRequest) (string, time.Time, error) {
 	read, err := c.readPage(ctx, c.newReversedCall(request, 1))
 	for replyCount := 1; err == nil; replyCount++ {
 		for _, item := range read.items {
-			if lastTime, hasTime := c.readTime(item); hasTime && window.compareTimes(lastTime, instant) > 0 {
-				return c.readID(item), nil
-			} else if hasTime {
-				return "", nil
+			if lastTime, hasTime := c.readTime(item); hasTime {
+				return c.readID(item), lastTime, nil
 			}
 		}
 		if read.isLast || len(read.items) == 0 || replyCount == maxUntimedReplyCount {
@@ -131,7 +151,7 @@ func (c *connector) findRowBeyond(ctx context.Context, request source.PageReques
 		}
 		read, err = c.readPage(ctx, sent)
 	}
-	return "", err
+	return "", time.Time{}, err
 }
 
 // hasSameRows reports whether the request of each of pages still gives its rows, in any order, and its end.
@@ -148,18 +168,21 @@ func (c *connector) hasSameRows(ctx context.Context, pages []*page) (bool, error
 
 // checkLastPage applies checkHiddenCap to last, which ends a list that is read by offsets or page numbers.
 func (c *connector) checkLastPage(ctx context.Context, request source.PageRequest, last *page) error {
-	if last.endOffset < minResultCap || request.Order == source.OrderSource && !c.mayHideResultCap() {
+	isShort := last.endOffset < minResultCap
+	isOptional := isShort || request.Order == source.OrderSource
+	if !c.mayBeResultCap(last.endOffset) || isOptional && !c.mayHideResultCap() {
 		return nil
 	}
-	if request.Order == source.OrderSource {
-		return c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.probeLastPage(ctx, request, last) })
+	if isOptional {
+		return c.runOptionalCheck(ctx, request, !isShort, func(ctx context.Context) error { return c.probeLastPage(ctx, request, last) })
 	}
 	return c.probeLastPage(ctx, request, last)
 }
 
 // probeLastPage sends the requests of checkLastPage.
 func (c *connector) probeLastPage(ctx context.Context, request source.PageRequest, last *page) error {
-	if request.Order == source.OrderSource { // A cap ends each order at the same offset.
+	isSourceOrder, isShort := request.Order == source.OrderSource, last.endOffset < minResultCap
+	if isSourceOrder { // A cap ends each order at the same offset.
 		request.Order = source.OrderOldest
 		sent := c.newCall(request)
 		sent.offset, sent.limit = last.sent.offset, last.sent.limit
@@ -182,16 +205,28 @@ func (c *connector) probeLastPage(ctx context.Context, request source.PageReques
 		}
 		pages = append(pages, previous)
 	}
-	if !c.mayHideResultCap() || last.endOffset > maxSecondPassRowCount {
+	if !c.mayHideResultCap() {
 		return c.checkHiddenCap(ctx, request, pages)
 	}
-	id, err := c.findLastRow(ctx, request)
+	id, rowTime, err := c.findLastTimedRow(ctx, request)
 	if id == "" || slices.Contains(c.listIDs(pages[len(pages)-1]), id) {
 		return ignoreRejection(err)
 	}
-	if err := c.checkHiddenCap(ctx, request, pages); err != nil {
-		return err
+	if lastTime, hasTime := c.readLastTime(pages[len(pages)-1]); hasTime && c.newTimeWindow(request.Order).compareTimes(rowTime, lastTime) > 0 {
+		if isSourceOrder { // The API may ignore the order, as when it ranks the matches of a text. Both orders then start with id.
+			request.Limit = c.maxPageSize
+			if first, err := c.readPage(ctx, c.newCall(request)); err != nil || slices.Contains(c.listIDs(first), id) {
+				return ignoreRejection(err)
+			}
+		}
+		if err := c.checkHiddenCap(ctx, request, pages); err != nil {
+			return err
+		}
+	}
+	// With keyset cursors, last.endOffset counts from a time, so a short list can be the end of a long one.
+	if last.endOffset > maxSecondPassRowCount || isShort && c.capabilities.CursorType == source.CursorKeyset {
+		return nil
 	}
 	// No time shows a cap inside the last run of ties.
-	return c.checkLastRowIsListed(ctx, request, id)
+	return c.runOptionalCheck(ctx, request, !isShort, func(ctx context.Context) error { return c.checkLastRowIsListed(ctx, request, id) })
 }

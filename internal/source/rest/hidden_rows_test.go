@@ -13,8 +13,16 @@ import (
 )
 
 func TestHiddenResultCapBelowAHundredRowsIsRefused(t *testing.T) {
+	for _, resultCap := range []int{10, 37, 50, 99} {
+		opened := growingAPI{resultCap: resultCap, requestsPerArrival: math.MaxInt}.openConnector(t)
+		_, err := walkRows(t, opened, source.PageRequest{Order: source.OrderOldest})
+		require.ErrorContains(t, err, "result cap", resultCap)
+	}
+}
+
+func TestUnusualResultCapWithinOneReplyIsRefused(t *testing.T) {
 	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) {
-		opened := growingAPI{resultCap: 50, requestsPerArrival: math.MaxInt}.openConnector(t)
+		opened := growingAPI{resultCap: 7, requestsPerArrival: math.MaxInt}.openConnector(t)
 		_, err := walkRows(t, opened, source.PageRequest{Order: source.OrderOldest})
 		require.ErrorContains(t, err, "result cap")
 	})

@@ -76,8 +76,28 @@ func (c *connector) readByKey(ctx context.Context, request source.PageRequest) (
 			return nil, err
 		}
 		read.isLast = err != nil || len(following.items) == 0 // Some APIs refuse a request beyond the end.
+	} else if read.isLast && c.mayBeResultCap(int64(len(entries))) {
+		err := c.runOptionalCheck(ctx, request, false, func(ctx context.Context) error {
+			hasMore, err := c.hasRowAfterKey(ctx, sent, key)
+			read.isLast = !hasMore
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	return newKeysetBatch(entries, read.isLast, request.Limit), nil
+}
+
+// hasRowAfterKey reports whether the list of sent has a row whose key follows key.
+func (c *connector) hasRowAfterKey(ctx context.Context, sent call, key string) (bool, error) {
+	c.bindKey(sent.values, key)
+	following, err := c.readPage(ctx, sent)
+	if err != nil || len(following.items) == 0 {
+		return false, ignoreRejection(err)
+	}
+	_, keyErr := c.readKey(following.items[0], key) // Beyond the end, some APIs repeat a page.
+	return keyErr == nil, nil
 }
 
 // bindKey adds {key} and {next_key} to values, and reports whether a request can express key.

@@ -7,25 +7,29 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/httpsource"
 )
 
-// probeTimeoutKey is the context key of the time.Duration that bounds each request of runOptionalCheck.
-type probeTimeoutKey struct{}
+// slowCheckFactor times the timeout of the source is the duration from which a cancelled check counts as too slow for a page.
+const slowCheckFactor = 10
 
-// runOptionalCheck calls check, which tests the end of the list of request with requests that the walk does not need. If the API keeps
-// failing those, the list ends and is reported as unverified. A first failure that a prompt retry may overcome is returned.
-func (c *connector) runOptionalCheck(ctx context.Context, request source.PageRequest, check func(context.Context) error) error {
+// runOptionalCheck calls check, which tests the list of request with requests that the walk does not need. If the API keeps failing those,
+// the list is reported as unverified. If requestsRetry is true, a first failure that a prompt retry may overcome is returned.
+func (c *connector) runOptionalCheck(ctx context.Context, request source.PageRequest, requestsRetry bool, check func(context.Context) error) error {
 	if !c.endChecks.hasOutcome(request, outcomeProbesUnavailable, "") {
-		if c.environment.Timeout > 0 { // A probe must end before the scheduler cancels the whole reply.
-			ctx = context.WithValue(ctx, probeTimeoutKey{}, c.environment.Timeout*2/3)
+		startTime, timeout := time.Now(), c.environment.Timeout
+		// A probe must end before the scheduler cancels the whole reply.
+		err := check(httpsource.WithRequestTimeout(ctx, timeout*2/3))
+		if err != nil && ctx.Err() != nil && timeout > 0 && time.Since(startTime) >= slowCheckFactor*timeout {
+			c.endChecks.addOutcome(request, outcomeProbesUnavailable, "") // A retry would restart the check, and be cancelled again.
 		}
-		err := check(ctx)
 		failure, isFailure := errors.AsType[*source.Error](err)
 		if !isFailure || !isUnavailable(failure) || ctx.Err() != nil {
 			return err
 		}
-		isRetryPrompt := failure.Code != api.SourceTimeout && failure.RetryAfter <= c.environment.Timeout/2
-		if isRetryPrompt && !c.endChecks.hasOutcome(request, outcomeProbeFailed, "") {
+		isRetryPrompt := (failure.IsRetryable() || failure.IsInternalError) && !failure.IsAuthenticationFailure &&
+			failure.Code != api.SourceTimeout && failure.RetryAfter <= timeout/2
+		if requestsRetry && isRetryPrompt && !c.endChecks.hasOutcome(request, outcomeProbeFailed, "") {
 			c.endChecks.addOutcome(request, outcomeProbeFailed, "")
 			return err
 		}
@@ -35,20 +39,13 @@ func (c *connector) runOptionalCheck(ctx context.Context, request source.PageReq
 	return nil
 }
 
+// isUnavailable reports whether failure is that of a probe, and not the finding of a check.
 func isUnavailable(failure *source.Error) bool {
-	return failure.Code == api.SourceRateLimited || failure.Code == api.SourceTimeout || failure.Code == api.SourceUnreachable || failure.IsInternalError
+	return failure.Code != api.SourceInvalidResponse || failure.IsInternalError || failure.IsAuthenticationFailure
 }
 
 func reportUnverified(request source.PageRequest) {
 	if request.IsUnverified != nil {
 		*request.IsUnverified = true
 	}
-}
-
-// withProbeTimeout returns the context for one request of ctx.
-func withProbeTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if timeout, isProbe := ctx.Value(probeTimeoutKey{}).(time.Duration); isProbe {
-		return context.WithTimeout(ctx, timeout)
-	}
-	return ctx, func() {}
 }

@@ -29,8 +29,6 @@ type page struct {
 
 // readPage sends a call and decides whether its reply ends the stream.
 func (c *connector) readPage(ctx context.Context, sent call) (*page, error) {
-	ctx, cancel := withProbeTimeout(ctx)
-	defer cancel()
 	read := &page{sent: sent}
 	received, err := c.sendCall(ctx, &read.sent)
 	if err != nil {

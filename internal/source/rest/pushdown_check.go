@@ -40,7 +40,11 @@ func (c *connector) needsPushdownCheck(request source.PageRequest) bool {
 
 // readCheckedBatch is readBatch, but fails if the list of request lacks a result of sampleMatches.
 func (c *connector) readCheckedBatch(ctx context.Context, request source.PageRequest) (*batch, error) {
-	if !c.needsPushdownCheck(request) || c.endChecks.hasOutcome(request, outcomeSampleExceedsQuota, "") || c.endChecks.hasOutcome(request, outcomeValidPushdown, "") {
+	if !c.needsPushdownCheck(request) || c.endChecks.hasOutcome(request, outcomeValidPushdown, "") {
+		return c.readBatch(ctx, request)
+	}
+	if c.endChecks.hasOutcome(request, outcomeSampleExceedsQuota, "") {
+		reportUnverified(request)
 		return c.readBatch(ctx, request)
 	}
 	missingIDs := c.sampleMatches(ctx, request)
@@ -58,7 +62,7 @@ func (c *connector) readCheckedBatch(ctx context.Context, request source.PageReq
 	if len(missingIDs) == 0 {
 		return first, nil
 	}
-	err = c.runOptionalCheck(ctx, request, func(ctx context.Context) error { return c.checkMatchesAreListed(ctx, request, missingIDs) })
+	err = c.runOptionalCheck(ctx, request, true, func(ctx context.Context) error { return c.checkMatchesAreListed(ctx, request, missingIDs) })
 	if err == nil && !c.endChecks.hasOutcome(request, outcomeProbesUnavailable, "") {
 		c.endChecks.addOutcome(request, outcomeValidPushdown, "")
 	}
@@ -79,8 +83,10 @@ func (c *connector) checkMatchesAreListed(ctx context.Context, request source.Pa
 		if rowCount, err := c.countRowsWithout(ctx, request, maxReplyCount, missingIDs...); rowCount < 0 {
 			return ignoreRejection(err)
 		}
-		// After a failure, the rows that were not seen count as changed.
-		changedIDs, _ := c.listMissingIDs(ctx, c.newSampleCall(request), func(read *page) []string { return c.listMatchIDs(request, read) }, missingIDs...)
+		changedIDs, err := c.listMissingIDs(ctx, c.newSampleCall(request), func(read *page) []string { return c.listMatchIDs(request, read) }, missingIDs...)
+		if err != nil {
+			return ignoreRejection(err)
+		}
 		confirmedCount++
 		if len(changedIDs) > 0 {
 			missingIDs, confirmedCount = removeIDs(missingIDs, changedIDs), 0
@@ -97,27 +103,21 @@ func (c *connector) newSampleCall(request source.PageRequest) call {
 	return sent
 }
 
-// withSampleTimeout ends a sample before the timeout of the source does, since an API may be slow without a filter.
-func (c *connector) withSampleTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if c.environment.Timeout <= 0 {
-		return context.WithCancel(ctx)
-	}
-	return context.WithTimeout(ctx, c.environment.Timeout/3)
-}
-
 // sampleMatches returns the matches in the reply to newSampleCall. A failure gives no ids, since an API may require the filter.
 func (c *connector) sampleMatches(ctx context.Context, request source.PageRequest) []string {
 	unfiltered := source.PageRequest{Order: request.Order}
 	if c.endChecks.hasOutcome(unfiltered, outcomeSampleTimeout, "") {
 		return nil
 	}
-	sampleContext, cancel := c.withSampleTimeout(ctx)
-	defer cancel()
-	sample, err := c.readPage(sampleContext, c.newSampleCall(request))
+	// An API may be slow without a filter, so the sample ends before the timeout of the source does.
+	sample, err := c.readPage(httpsource.WithRequestTimeout(ctx, c.environment.Timeout/3), c.newSampleCall(request))
+	if httpsource.HasCode(err, api.SourceTimeout) && ctx.Err() == nil {
+		c.endChecks.addOutcome(unfiltered, outcomeSampleTimeout, "")
+	}
+	if httpsource.HasCode(err, api.SourceRateLimited) {
+		reportUnverified(request)
+	}
 	if err != nil {
-		if sampleContext.Err() != nil && ctx.Err() == nil {
-			c.endChecks.addOutcome(unfiltered, outcomeSampleTimeout, "")
-		}
 		return nil
 	}
 	return c.listMatchIDs(request, sample)

@@ -201,6 +201,31 @@ func checkInsertionsAmongRepeatedRows(t *testing.T, sources []*testSource) []api
 	return rows
 }
 
+// The anchor and its successor are deleted, so only the history shows the consumed rows after the insertion.
+func TestInsertionBeforeADeletedAnchorAndSuccessorLeavesNoRepeatUnmarked(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", checkInsertionBeforeDeletedRows)
+}
+
+func checkInsertionBeforeDeletedRows(t *testing.T) {
+	const consumedCount, insertionIndex = 100, 61
+	sources := newDeepOrderlessSource(300)
+	changed := sources[0]
+	changed.hidesOffsets, changed.scramblesIDs = false, false
+	for index := range changed.rows {
+		changed.rows[index].key *= 10
+	}
+	node := newTestEngine(t, sources)
+	bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
+	changed.update(func() {
+		inserted := make([]testRow, 150)
+		for index := range inserted {
+			inserted[index].key = changed.rows[insertionIndex-1].key + 1 + index
+		}
+		changed.rows = slices.Insert(slices.Delete(changed.rows, consumedCount-1, consumedCount+1), insertionIndex, inserted...)
+	})
+	requireEachRowOnce(t, names[consumedCount+1:], requireRows(t, node, bookmark), names[:consumedCount]...)
+}
+
 func TestBrieflyPartialSourceKeepsItsPosition(t *testing.T) {
 	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
 		for _, visibleCount := range []int{0, 2} {

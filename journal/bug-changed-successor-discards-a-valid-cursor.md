@@ -11,3 +11,4 @@
   Returning to the stored cursor would take a second cursor in the token, which was not tried. If fewer than 12 consumed rows remain and a new one
   precedes them, the replay marks all rows, as it does with offsets.
 - **Test:** `TestCursorThatLeadsToTheAnchorSurvivesAChangedSuccessor`. `TestDeletedSuccessorAfterManyArrivalsKeepsThePosition` is expected to fail.
+  So is `TestMovedSuccessorBesideADeletionMarksFewRows`: a successor that moves to the head beside a deletion marks all remaining rows.

@@ -38,3 +38,22 @@ The same method, against 311a144.
 `live` exited with 1 in the third run of 42b6b68, for [one refused page](bug-expiry-during-tail-probe.md). An earlier series is left out of the table,
 because its cores waited up to 239 s a run for their host. In it, `live` had one unrecorded violation on each commit with seed 901, and the p99 of its
 `newest` was 19 to 20 s against 8 to 9 s. Between dfc307c and 7a40d9f, the median requests and CPU time of these workloads differed by at most 6%.
+
+## 2509c6d
+
+The same method, against 311a144. Every run exited with 0. The cores waited 49 s in all for their host with 311a144, and 140 s with 2509c6d, most of
+it in the second pair.
+
+| Workload | p99 of 311a144, ms | p99 of 2509c6d, ms | Median requests a page | Median CPU a page, ms |
+| --- | --- | --- | --- | --- |
+| `pushed` | 304; 305; 304 | 304; 330; 307 | 5.0 to 5.0 | 1.8 to 2.2 |
+| `fixed-pages` | 304; 305; 304 | 304; 309; 305 | 5.0 to 5.0 | 3.9 to 4.5 |
+| `first-page` | 348; 320; 318 | 331; 327; 321 | 59.9 to 60.0 | 16.6 to 18.9 |
+| `newest` | 308; 310; 307 | 310; 327; 312 | 42.9 to 43.0 | 12.3 to 14.7 |
+| `scan-1000` | 336; 328; 327 | 325; 384; 330 | 37.7 to 37.7 | 61.2 to 62.2 |
+| `bookmarks`, the interleave | 309; 308; 309 | 309; 310; 311 | 33.9 to 33.8 | 10.0 to 11.3 |
+| `uneven`, the interleave | 566; 761; 349 | 543; 1,029; 349 | 13.7 to 14.4 | 5.4 to 5.7 |
+| `uneven`, `oldest` | 948; 1,202; 317 | 1,321; 1,224; 322 | | |
+| `live`, `newest` | 8,122; 8,527; 8,413 | 9,954; 15,900; 14,690 | 11.5 to 11.4 | 3.9 to 4.2 |
+
+`live` left 811, 797 and 807 requests unserved with 311a144, and 753, 660 and 640 with 2509c6d. Of those, 15, 14 and 14 against 48, 14 and 31 were exports.

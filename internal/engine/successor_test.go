@@ -314,3 +314,21 @@ func TestInsertionsBeforeADeletedAnchorLeaveNoRepeatUnmarked(t *testing.T) {
 	})
 	requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
 }
+
+func TestMovedSuccessorBesideADeletionMarksFewRows(t *testing.T) {
+	const consumedCount = 200
+	sources := newDeepOrderlessSource(300)
+	changed := sources[0]
+	changed.hidesOffsets = false
+	for index := range changed.rows {
+		changed.rows[index].key += 100_000
+	}
+	node := newTestEngine(t, sources)
+	page := requirePage(t, node, bookmarkAfter(t, node, consumedCount-api.DefaultPageSize))
+	changed.update(func() {
+		rows := changed.rows
+		changed.rows = slices.Concat([]testRow{{key: 1, id: rows[consumedCount].key}}, rows[:consumedCount-2], rows[consumedCount-1:consumedCount], rows[consumedCount+1:])
+	})
+	rows := requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	knownbug.Run(t, "the last row has may_repeat", func(t *testing.T) { require.False(t, rows[len(rows)-1].MayRepeat, "the last row has may_repeat") })
+}

@@ -12,8 +12,11 @@ const maxDepth = 4
 
 var escapesPattern = regexp.MustCompile(`(%[[:xdigit:]]{2})+`)
 
+// nestedWordsPattern matches the text from the first to the last word that has a nested escape.
+var nestedWordsPattern = regexp.MustCompile(`(?s)\S*%25(?:.*%25)?\S*`)
+
 // Decode replaces each run of escapes in text with the result of convert for its bytes. If the result has escapes again,
-// the fully decoded form of each URL with such escapes follows it on a further line.
+// the fully decoded form of the URLs with such escapes follows it on a further line.
 func Decode(text string, convert func([]byte) string) string {
 	decodeOnce := func(text string) string {
 		if strings.IndexByte(text, '%') < 0 {
@@ -28,13 +31,7 @@ func Decode(text string, convert func([]byte) string) string {
 	if strings.IndexByte(outer, '%') < 0 || !escapesPattern.MatchString(outer) {
 		return outer
 	}
-	var nestedWords strings.Builder
-	for word := range strings.FieldsSeq(text) {
-		if strings.Contains(word, "%25") {
-			nestedWords.WriteString("\n" + word)
-		}
-	}
-	inner := nestedWords.String()
+	inner := "\n" + nestedWordsPattern.FindString(text)
 	for range maxDepth {
 		inner = decodeOnce(inner)
 	}

@@ -11,8 +11,8 @@ var (
 	// escapePattern matches the backslash escape of a code, a character reference of HTML and the start of a terminal's control sequence.
 	escapePattern      = regexp.MustCompile(`\\(?:u[[:xdigit:]]{4}|U000|x[[:xdigit:]]{2}|3[0-7]{2}\\2)|&#?\w+;|\x1b\[`)
 	spaceEscapePattern = regexp.MustCompile(`\\[nrt]`)
-	// accountPattern matches a Windows account such as CORP\tom. It excludes \n, which also follows words such as ERROR.
-	accountPattern = regexp.MustCompile(`(?:^|[\s(])[A-Z][A-Z\d_-]+\\[rt][\w.-]+(?:[\s,;)]|$)`)
+	// accountPattern matches a Windows account such as CORP\rsmith. It excludes \n and \t, which also follow words such as ERROR.
+	accountPattern = regexp.MustCompile(`\b[A-Z][A-Z\d_-]+\\r[a-z]`)
 )
 
 // hasEscape reports whether line has an escape, as the alerts of programs do.

@@ -128,6 +128,7 @@ func readAttribute(element atom.Atom, key, value []byte, convertInner func(strin
 	default:
 		return ""
 	}
+	target := strings.ReplaceAll(strings.TrimSpace(string(value)), " ", "%20")
 	// A mail filter that rewrites links percent-encodes the original target.
-	return percent.Decode(strings.TrimSpace(string(value)), func(content []byte) string { return strings.ToValidUTF8(string(content), "\ufffd") })
+	return percent.Decode(target, func(content []byte) string { return strings.ToValidUTF8(string(content), "\ufffd") })
 }

@@ -64,13 +64,15 @@ func listMixedReadings(text string) string {
 
 // writeCombinations writes a line for each way to separate some, but not all, of fragments.
 func writeCombinations(readings *strings.Builder, fragments []string) {
-	const spaces = " \t" + sourceLineEnd
+	isWordBoundary := func(character rune) bool {
+		return strings.ContainsRune(" \t"+sourceLineEnd, character) || fold.IsUnspaced(character)
+	}
 	for separatorBits := 1; separatorBits < 1<<len(fragments)/2-1; separatorBits++ {
 		for index, fragment := range fragments {
 			if excessBytes := len(fragment) - mixedContextBytes; excessBytes > 0 && index == 0 {
-				fragment = fragment[excessBytes+strings.IndexAny(fragment[excessBytes:]+" ", spaces):]
+				fragment = fragment[excessBytes+strings.IndexFunc(fragment[excessBytes:]+" ", isWordBoundary):]
 			} else if excessBytes > 0 {
-				fragment = fragment[:strings.LastIndexAny(fragment[:mixedContextBytes], spaces)+1]
+				fragment = fragment[:max(strings.LastIndexFunc(fragment[:mixedContextBytes], isWordBoundary), 0)]
 			}
 			readings.WriteString(fragment)
 			if separatorBits>>index&1 != 0 {

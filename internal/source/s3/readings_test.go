@@ -17,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // extractionSample is a file and a query that matches it. The query implies "NOT unsearchable:true" unless it names unsearchable_parts.
@@ -304,6 +305,10 @@ func TestFurtherReadingsHideNoMatch(t *testing.T) {
 		{"escape_beside_path.eml", []byte("Subject: fee\n\n" + `C:\temp` + "\n" + `C:\\temp\nkickback`), "kickback"},
 		{"json_with_colon.eml", []byte("Subject: fee\n\n" + `{"note":"plan A:\nkickback"}`), "kickback"},
 		{"wrapped_reference.eml", []byte("Subject: fee\n\npaid in\nZ&#252;rich\ntoday"), `"in Zürich today"`},
+		{"accent_before_colon.eml", []byte("Subject: fee\n\n" + `Descripción:\nsoborno`), "soborno"},
+		{"tab_after_capitals.eml", []byte("Subject: fee\n\n" + `ERROR\tkickback found`), "kickback"},
+		{"link_with_spaces.html", []byte(`<a href="Bank Z%25C3%25BCrich fee.pdf">x</a>`), `"bank Zürich fee"`},
+		{"name_in_long_chinese.html", fmt.Appendf(nil, "<style>p {}</style>%s<span>A</span><span>cme</span><span>Holdings</span>%[1]s", strings.Repeat("付款", 10)), "acme"},
 		{"form_boxes.pdf", filesample.BuildPDF(labeledLetters), "net"},
 		{"spans_in_chinese.html", []byte("<style>p {}</style>付<span>款</span>wi<span>re</span>fee<span>回</span>扣"), `"wire fee" 付款 回扣`},
 		{"korean_footnote.html", []byte("<p>계약<sup>1</sup>을"), "계약을"},
@@ -324,6 +329,8 @@ func TestFurtherReadingsLoseNoRowUnderNot(t *testing.T) {
 		{"share.eml", []byte("Subject: fee\n\n" + `see \\files\training`), "raining"},
 		{"drive.eml", []byte("Subject: fee\n\n" + `see s:\shared files\trust` + "\nAT&amp;T"), "rust"},
 		{"account.eml", []byte("Subject: fee\n\n" + `ask CORP\rsmith.`), "smith"},
+		{"quoted_accounts.eml", []byte("Subject: fee\n\n" + `ask 'CORP\rsmith' CORP\rlee CORP\rsmith`), "smith"},
+		{"distant_urls.txt", []byte("a%2520wire other words transfer%2520b"), `"wire transfer"`},
 		{"generator.eml", []byte("Subject: fee\nContent-Type: text/html\n\n<meta name=Generator content=Microsoft><p>AT&amp;amp;T"), "Microsoft"},
 		{"directories.txt", []byte("D:\\data\\\nD:\\mail\\\nshare\\Tax\\\nshare\\Fee\\\n"), "(datad OR taxshare)"},
 		{"narrow_letter_cells.pdf", filesample.BuildPDF("BT /F 10 Tf 10 700 Td (May) Tj ET BT 50 700 Td (Bern) Tj ET " + labeledLetters), "net"},
@@ -333,6 +340,20 @@ func TestFurtherReadingsLoseNoRowUnderNot(t *testing.T) {
 		t.Run(sample.key, func(t *testing.T) {
 			connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
 			conformance.CheckWalks(t, connector, api.SearchRequest{Query: "NOT unsearchable:true NOT " + sample.query}, []string{sample.key})
+		})
+	}
+}
+
+func TestEscapesInAMailLoseNoRowUnderNot(t *testing.T) {
+	for _, sample := range []extractionSample{
+		{"distant_lines.eml", []byte("Subject: fee\n\nAT&amp;T\nthe wire\none\ntwo\nthree\ntransfer of staff\nR&amp;D"), `"wire transfer"`},
+		{"account.eml", []byte("Subject: fee\n\n" + `ask CORP\tsmith`), "smith"},
+	} {
+		t.Run(sample.key, func(t *testing.T) {
+			knownbug.Run(t, "elements differ", func(t *testing.T) {
+				connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+				conformance.CheckWalks(t, connector, api.SearchRequest{Query: "NOT " + sample.query}, []string{sample.key})
+			})
 		})
 	}
 }

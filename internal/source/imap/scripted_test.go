@@ -56,8 +56,12 @@ func (s scriptedServer) startListening(t *testing.T, folderName, keys string) st
 func (s scriptedServer) serveConnection(connection net.Conn) {
 	defer connection.Close()
 	fmt.Fprint(connection, "* OK [CAPABILITY IMAP4rev1] ready\r\n")
-	for lines := bufio.NewScanner(connection); lines.Scan(); {
-		tag, command, _ := strings.Cut(lines.Text(), " ")
+	for lines := bufio.NewReader(connection); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return
+		}
+		tag, command, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), " ")
 		words, code := strings.Fields(command), ""
 		status := ""
 		if s.getStatus != nil {
@@ -204,4 +208,17 @@ func TestErrorOfMemoryAccountIsReturned(t *testing.T) {
 	errFull := errors.New("full")
 	_, _, err := conformance.FetchRows(t.Context(), scriptedServer{uids: []uint32{5}}.openConnector(t), source.PageRequest{Memory: refusingAccount{errFull}})
 	assert.Same(t, errFull, err)
+}
+
+// A cancelled request can close its connection within a command.
+func TestScriptedServerIgnoresAnIncompleteCommand(t *testing.T) {
+	client, server := net.Pipe()
+	go func() {
+		defer client.Close()
+		_, _ = bufio.NewReader(client).ReadString('\n')
+		fmt.Fprint(client, "f1")
+	}()
+	commandCount := 0
+	scriptedServer{getStatus: func(string) string { commandCount++; return "" }}.serveConnection(server)
+	require.Zero(t, commandCount)
 }

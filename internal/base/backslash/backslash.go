@@ -78,7 +78,7 @@ func parseOctalSequence(text string) (character rune, length int) {
 }
 
 // windowsPathPattern matches a single backslash after a drive, after the server of a UNC path, or before a capitalized word.
-var windowsPathPattern = regexp.MustCompile(`(?:(?:^|[^\p{Latin}\pM\w])[A-Za-z]:|(?:^|[\s"'(<\[/])\\\\[\w.-]+)\\[^\\\s"']|[^\\]\\[A-Z][a-z]`)
+var windowsPathPattern = regexp.MustCompile(`(?:(?:^|[^\p{Latin}\x{300}-\x{36f}\w])[A-Za-z]:|(?:^|[\s"'(<\[/])\\\\[\w.-]+)\\[^\\\s"']|[^\\]\\[A-Z][a-z]`)
 
 // HasWindowsPath reports whether line is not JSON and has a path whose backslashes are not doubled, so that they are no escapes.
 func HasWindowsPath(line string) bool {

@@ -12,13 +12,14 @@ var (
 	escapePattern      = regexp.MustCompile(`\\(?:u[[:xdigit:]]{4}|U000|x[[:xdigit:]]{2}|3[0-7]{2}\\2)|&#?\w+;|\x1b\[`)
 	spaceEscapePattern = regexp.MustCompile(`\\[nrt]`)
 	// accountPattern matches a Windows account such as CORP\rsmith. It excludes \n and \t, which also follow words such as ERROR.
-	accountPattern = regexp.MustCompile(`\b[A-Z][A-Z\d_-]+\\r[a-z]`)
+	accountPattern = regexp.MustCompile(`\b[A-Z][A-Z\d_-]+\\r\w`)
 )
 
 // hasEscape reports whether line has an escape, as the alerts of programs do.
 func hasEscape(line string) bool {
 	return strings.ContainsAny(line, "\\&\x1b") && (escapePattern.MatchString(line) ||
-		spaceEscapePattern.MatchString(line) && !backslash.HasWindowsPath(line) && spaceEscapePattern.MatchString(accountPattern.ReplaceAllString(line, " ")))
+		spaceEscapePattern.MatchString(line) && !backslash.HasWindowsPath(line) &&
+			(strings.Contains(line, `":`) || spaceEscapePattern.MatchString(accountPattern.ReplaceAllString(line, " "))))
 }
 
 // selectEscapedLines returns the lines of text that have an escape, and their neighbors, into which a phrase may continue.

@@ -309,6 +309,7 @@ func TestFurtherReadingsHideNoMatch(t *testing.T) {
 		{"tab_after_capitals.eml", []byte("Subject: fee\n\n" + `ERROR\tkickback found`), "kickback"},
 		{"link_with_spaces.html", []byte(`<a href="Bank Z%25C3%25BCrich fee.pdf">x</a>`), `"bank Zürich fee"`},
 		{"name_in_long_chinese.html", fmt.Appendf(nil, "<style>p {}</style>%s<span>A</span><span>cme</span><span>Holdings</span>%[1]s", strings.Repeat("付款", 10)), "acme"},
+		{"return_in_json.eml", []byte("Subject: fee\n\n" + `{"note":"URGENT\rkickback paid"}`), "kickback"},
 		{"form_boxes.pdf", filesample.BuildPDF(labeledLetters), "net"},
 		{"spans_in_chinese.html", []byte("<style>p {}</style>付<span>款</span>wi<span>re</span>fee<span>回</span>扣"), `"wire fee" 付款 回扣`},
 		{"korean_footnote.html", []byte("<p>계약<sup>1</sup>을"), "계약을"},
@@ -331,6 +332,8 @@ func TestFurtherReadingsLoseNoRowUnderNot(t *testing.T) {
 		{"account.eml", []byte("Subject: fee\n\n" + `ask CORP\rsmith.`), "smith"},
 		{"quoted_accounts.eml", []byte("Subject: fee\n\n" + `ask 'CORP\rsmith' CORP\rlee CORP\rsmith`), "smith"},
 		{"distant_urls.txt", []byte("a%2520wire other words transfer%2520b"), `"wire transfer"`},
+		{"numbered_account.eml", []byte("Subject: fee\n\n" + `ask CORP\r123456 or CORP\rSmith`), "(123456 OR smith)"},
+		{"mark_before_drive.eml", []byte("Subject: fee\n\n\u26a0\ufe0f" + `c:\temp\trust`), "rust"},
 		{"generator.eml", []byte("Subject: fee\nContent-Type: text/html\n\n<meta name=Generator content=Microsoft><p>AT&amp;amp;T"), "Microsoft"},
 		{"directories.txt", []byte("D:\\data\\\nD:\\mail\\\nshare\\Tax\\\nshare\\Fee\\\n"), "(datad OR taxshare)"},
 		{"narrow_letter_cells.pdf", filesample.BuildPDF("BT /F 10 Tf 10 700 Td (May) Tj ET BT 50 700 Td (Bern) Tj ET " + labeledLetters), "net"},
@@ -356,4 +359,13 @@ func TestEscapesInAMailLoseNoRowUnderNot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPhraseInMixedSpansIsFoundAfterManyOthers(t *testing.T) {
+	knownbug.Run(t, "elements differ", func(t *testing.T) {
+		paragraph := fmt.Sprintf("<p>%s<span>a</span><span>b</span><span>c</span><span>d</span><span>e</span>%[1]s", strings.Repeat("付款", 10))
+		content := "<style>p {}</style>" + strings.Repeat(paragraph, 40) + "<p><span>G</span><span>lobex</span><span>Holdings</span>"
+		connector := newSubject(t, startBucket(t, map[string][]byte{"a.html": []byte(content)}), "").OpenConnector(t)
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: `"globex holdings" OR unsearchable:true`}, []string{"a.html"})
+	})
 }

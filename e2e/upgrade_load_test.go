@@ -123,7 +123,8 @@ func TestEarlierReleaseAsksForAnotherNodeOnANewToken(t *testing.T) {
 	upgraded := startServer(t, binaryPath, "serve", "--config", c.ConfigPath)
 	page := postJSON(t, upgraded+"/v1/search", api.SearchRequest{Query: "*"}).decodePage(t)
 	request := api.SearchRequest{PageToken: page.NextPageToken}
-	if strings.Contains(os.Getenv(releasedBinaryVariable), "dfc307c") { // It reads token format 4, which this query keeps.
+	path := os.Getenv(releasedBinaryVariable)
+	if strings.Contains(path, "dfc307c") || strings.Contains(path, "7bad3e9") { // They read token format 4, which this query keeps.
 		require.Equal(t, postJSON(t, upgraded+"/v1/search", request).decodePage(t).Rows, c.search(t, 0, request).decodePage(t).Rows)
 		return
 	}

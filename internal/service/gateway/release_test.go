@@ -39,6 +39,7 @@ type release struct {
 	isFirst bool
 	// hasCurrentFormat is true if the release writes token format 4, as this build does without a lenient filter at a source.
 	hasCurrentFormat bool
+	readsFormat5     bool
 }
 
 func getRelease(t *testing.T) release {
@@ -46,7 +47,8 @@ func getRelease(t *testing.T) release {
 	if path == "" {
 		t.Skip("FEDSEARCH_RELEASED_BINARY is not set")
 	}
-	return release{path: path, isFirst: strings.Contains(path, "474762e"), hasCurrentFormat: strings.Contains(path, "dfc307c")}
+	readsFormat5 := strings.Contains(path, "7bad3e9")
+	return release{path: path, isFirst: strings.Contains(path, "474762e"), hasCurrentFormat: strings.Contains(path, "dfc307c") || readsFormat5, readsFormat5: readsFormat5}
 }
 
 // adaptEntry returns entry without the settings that r lacks.
@@ -241,6 +243,10 @@ func TestNewTokenIsTooNewForAnEarlierRelease(t *testing.T) {
 			bucket.Put("c.txt", []byte("invoice"))
 			w = newWalk(newEngine(t, remote.entry), "invoice", api.OrderInterleave, 1)
 			w.readRows(t, 1)
+			if r.readsFormat5 {
+				r.checkTokensInBothDirections(t, w.node, remote.entry, w.request)
+				return
+			}
 		}
 		response, err := apiclient.PostJSON(t.Context(), http.DefaultClient, r.startNode(t, []string{entry})+"/v1/search", w.request)
 		require.NoError(t, err)
@@ -253,5 +259,19 @@ func TestNewTokenIsTooNewForAnEarlierRelease(t *testing.T) {
 		knownbug.Run(t, `actual +: "invalid_token"`, checkCode)
 	} else {
 		checkCode(t)
+	}
+}
+
+// checkTokensInBothDirections requires that r continues request to its end with the rows of node, and that node continues the tokens of r.
+func (r release) checkTokensInBothDirections(t *testing.T, node *engine.Engine, entry string, request api.SearchRequest) {
+	for _, current := range []api.SearchRequest{request, {Query: "invoice", PageSize: new(1)}} {
+		pages := r.readPages(t, []string{entry}, current)
+		require.NotEmpty(t, pages)
+		require.NotEmpty(t, pages[0].Rows)
+		require.Empty(t, pages[len(pages)-1].NextPageToken)
+		require.Equal(t, formatRows(fetchPage(t, node, current).Rows), formatRows(pages[0].Rows))
+		for index := range pages {
+			requireRowsOfPages(t, node, pages[index:], 2)
+		}
 	}
 }

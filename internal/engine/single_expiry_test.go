@@ -132,3 +132,35 @@ func TestReplaysBeyondTheScanLimitRunConcurrently(t *testing.T) {
 		time.Sleep(testTimeout)
 	})
 }
+
+// Retention deletes the anchor and all unread rows, and arrivals make one reply of the replay lead back.
+func TestOneExpiryAfterAnArrivalDuringAReplayFailsNoPage(t *testing.T) {
+	const rowCount, consumedCount, arrivalCount = 400, 200, 20
+	for arrivalIndex := range 6 {
+		for expiryIndex := range 16 {
+			changing := newTestSource("a", rowCount+arrivalCount, matchAll)
+			changing.hidesOffsets, changing.capabilities.MaxPageSize = true, 50
+			changing.rows = changing.rows[:rowCount]
+			node := newTestEngine(t, []*testSource{changing})
+			first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(consumedCount)})
+			requestIndex := 0
+			changing.update(func() {
+				changing.rows = changing.rows[rowCount-consumedCount+3:]
+				changing.beforeRequest = func() {
+					if requestIndex == arrivalIndex {
+						changing.rows = changing.rows[:len(changing.rows)+arrivalCount]
+					}
+					if requestIndex == expiryIndex {
+						changing.generation++
+					}
+					requestIndex++
+				}
+			})
+			last, err := node.Search(t.Context(), Caller{}, &api.SearchRequest{PageToken: first.NextPageToken})
+			if assert.NoError(t, err, "arrival at request %d, expiry at request %d", arrivalIndex, expiryIndex) {
+				assert.Empty(t, last.Rows)
+				assert.Empty(t, last.NextPageToken)
+			}
+		}
+	}
+}

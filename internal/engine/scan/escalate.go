@@ -222,6 +222,8 @@ func (r *reader) replaceExpiredCursor(ctx context.Context, failure *source.Error
 		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
 	}
 	r.expiryCount++
+	// confirmLoop cannot repeat the requests of expired cursors. A loop recurs in the replay.
+	r.recorded, r.hasLedBack, r.leadBackCount = nil, false, 0
 	if candidate := &r.position.Detectors.Candidate; candidate.Result == position.CheckRepeat { // That replay may have run past the position.
 		candidate.Result = position.CheckNew
 	}

@@ -3,7 +3,9 @@ package engine
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/suggest"
@@ -105,9 +107,25 @@ func (l *recordLookup) fetchRow(ctx context.Context) (*api.Row, error) {
 	})
 }
 
+// formatIDQuery returns a query that the row with id matches. A query cannot hold a control character, so such an id becomes a
+// pattern of its ASCII words, which normalization leaves unchanged.
+func formatIDQuery(id string) string {
+	if !strings.ContainsFunc(id, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) }) {
+		return "id:" + query.QuoteValue(id)
+	}
+	pattern := []byte("*")
+	for word := range strings.FieldsFuncSeq(id, func(character rune) bool { return character <= unicode.MaxASCII && !query.IsWordCharacter(character) }) {
+		isASCII := !strings.ContainsFunc(word, func(character rune) bool { return character > unicode.MaxASCII })
+		if isASCII && len(pattern)+len(word) < query.MaxPatternBytes {
+			pattern = append(pattern, word+"*"...)
+		}
+	}
+	return "id:" + string(pattern)
+}
+
 // searchRecord walks the query id:VALUE. It compares the ids itself, because a keyword matches in any letter case.
 func (e *Engine) searchRecord(ctx context.Context, caller Caller, reference api.RecordReference, emit func(*api.Row) error) error {
-	request := &api.SearchRequest{Query: "id:" + query.QuoteValue(reference.ID), Sources: []string{reference.Source}, PageSize: new(1)}
+	request := &api.SearchRequest{Query: formatIDQuery(reference.ID), Sources: []string{reference.Source}, PageSize: new(1)}
 	for deadline := time.Now().Add(maxLookupDuration); time.Now().Before(deadline); {
 		page, err := e.Search(ctx, caller, request)
 		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeInvalidQuery {

@@ -2,14 +2,18 @@ package engine
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -61,4 +65,29 @@ func TestSlowDownloadsLeaveMemoryForSearches(t *testing.T) {
 		assert.Greater(t, downloadCount.Load(), int64(40))
 		assert.Len(t, requirePage(t, node, api.SearchRequest{Query: "*"}).Rows, api.DefaultPageSize)
 	})
+}
+
+func TestEveryIDOfASearchOpensItsRecord(t *testing.T) {
+	ids := []string{
+		"a\x01b", "a\x02b", "A\x01B", "a b", "\x00", "\x1b", "\x7f17", "\u009b東京", "e\u0301\x01e\u0301", "OR\x01AND", "5\x013", "a\x01*?\\\"",
+		strings.Repeat("ab\x1f", 300), strings.Repeat("a", 600) + "\x01", "a\u200b\u00adb\x01ß", "a\tb", "a\r\nb", "\n", " ", " a ", "\u0085", "\u200b", "\ufeffa",
+		"a@x.example\nb@x.example", "Dana <a@x.example>; b@x.example", "e\u0301", "\u00e9", "“a”", "a*", "\ufffd",
+	}
+	listed := newListSource(query.Field{Name: "text", Type: query.Text})
+	for _, id := range ids {
+		row, err := json.Marshal(map[string]string{"id": id})
+		require.NoError(t, err)
+		listed.rows = append(listed.rows, string(row))
+	}
+	node := newEngineOf(t, []*Source{newEngineSource("a", listed, false)}, 512<<20)
+	require.Len(t, requirePage(t, node, api.SearchRequest{Query: "*"}).Rows, len(ids))
+	for _, id := range ids {
+		var foundID string
+		require.NoError(t, node.FetchRecord(t.Context(), Caller{}, api.RecordReference{Source: "a", ID: id}, func(row *api.Row) error {
+			foundID = strings.Clone(row.ID)
+			return nil
+		}))
+		assert.Equal(t, id, foundID)
+	}
+	assert.ErrorContains(t, node.FetchRecord(t.Context(), Caller{}, api.RecordReference{Source: "a", ID: "a\x03b"}, nil), "no row with this id")
 }

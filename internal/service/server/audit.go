@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -11,6 +12,8 @@ import (
 
 // maxAuditedQueryLength bounds, in characters, what a refused request can add to the audit log.
 const maxAuditedQueryLength = 16 << 10
+
+var auditedActions = []string{"search", "export", "count", "explain", "record", "content"}
 
 func (x *exchange) auditPage(page *engine.Page) error {
 	if x.backend.AuditLog == nil {
@@ -74,7 +77,7 @@ func (x *exchange) decodeForAudit() {
 	}
 }
 
-// auditRefusal records x.problem if an authenticated caller sent a well-formed request.
+// auditRefusal records x.problem unless the request was malformed. That of an anonymous caller is not decoded.
 func (x *exchange) auditRefusal() {
 	event := &audit.Event{Outcome: string(x.problem.Code), Sources: listSourceNames(x.problem.Sources)}
 	switch {
@@ -85,6 +88,7 @@ func (x *exchange) auditRefusal() {
 	case x.recordRequest != nil:
 		event.Sources = []string{x.recordRequest.Source}
 		event.RecordIDDigest = audit.HashRecordID(x.recordRequest.ID)
+	case x.isAnonymous && slices.Contains(auditedActions, x.route.name) && x.server.anonymousAudit.Allow():
 	default:
 		return
 	}

@@ -38,6 +38,8 @@ type exchange struct {
 	startTime time.Time
 
 	identity auth.Identity
+	// isAnonymous is true if the request was refused for its origin or its credentials.
+	isAnonymous bool
 	// searchRequest and recordRequest are nil until a request of their kind is decoded.
 	searchRequest *api.SearchRequest
 	recordRequest *api.RecordReference
@@ -77,6 +79,7 @@ func selectRequestID(request *http.Request) string {
 func (x *exchange) authenticate() error {
 	identity, problem := x.backend.Authenticator.Authenticate(x.request)
 	if problem != nil {
+		x.isAnonymous = true
 		return problem
 	}
 	x.identity = identity

@@ -66,6 +66,7 @@ func (r *route) serve(x *exchange) error {
 	}
 	if r.access >= accessPublic {
 		if problem := x.backend.Authenticator.CheckOrigin(x.request); problem != nil {
+			x.isAnonymous = true
 			return problem
 		}
 	}

@@ -64,6 +64,11 @@ func resolveFederation(t *testing.T, specText string) *federation.Federation {
 
 func startClusterWithEngine(t *testing.T, specText, enginePath string) *testCluster {
 	t.Helper()
+	return startClusterWithOptions(t, specText, enginePath, false)
+}
+
+func startClusterWithOptions(t *testing.T, specText, enginePath string, hasPeers bool) *testCluster {
+	t.Helper()
 	sources := resolveFederation(t, specText)
 	expected, err := oracle.New(sources.Sources)
 	require.NoError(t, err)
@@ -72,7 +77,7 @@ func startClusterWithEngine(t *testing.T, specText, enginePath string) *testClus
 	directory := t.TempDir()
 	c.Cluster, err = cluster.Start(t.Context(), cluster.Options{
 		Federation: sources, Binary: binaryPath, EngineBinary: enginePath, EngineCount: 2, EngineMaxProcs: 2, Directory: directory,
-		EngineEnvironment: []string{"HOME=" + directory, "TMPDIR=" + directory},
+		EngineEnvironment: []string{"HOME=" + directory, "TMPDIR=" + directory}, HasPeers: hasPeers,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,8 +17,33 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 )
 
-// The tests of the engine count the round trips of the same cases, in virtual time.
+// Each of overlapDelays holds a request at the source until those that were sent with it have arrived. One that is too short for the
+// machine can only raise the count, so the same token is then sent again with the next. All are below source_timeout.
+var overlapDelays = []time.Duration{250 * time.Millisecond, time.Second, 4 * time.Second, 16 * time.Second}
+
+// countRoundTrips returns the sequential requests that source serves until the walk has its next rows.
+func (w *walker) countRoundTrips(source *admin.Client, overlapDelay time.Duration) int64 {
+	w.t.Helper()
+	require.NoError(w.t, source.SetFaults(w.t.Context(), admin.Fault{Kind: admin.FaultSlow, Delay: overlapDelay}))
+	before, err := source.GetCounters(w.t.Context())
+	require.NoError(w.t, err)
+	after := before
+	for rowOffset := w.state.RowOffset; w.state.RowOffset == rowOffset; {
+		require.Less(w.t, after.RoundTrips-before.RoundTrips, int64(40), "no row after that many round trips")
+		require.Nil(w.t, w.fetchPage().Problem)
+		after, err = source.GetCounters(w.t.Context())
+		require.NoError(w.t, err)
+	}
+	return after.RoundTrips - before.RoundTrips
+}
+
 func TestDeepResumeAfterAChangeGivesTheNextRows(t *testing.T) {
+	for _, hasPeers := range []bool{false, true} {
+		t.Run(fmt.Sprint("peers ", hasPeers), func(t *testing.T) { checkDeepResumes(t, hasPeers) })
+	}
+}
+
+func checkDeepResumes(t *testing.T, hasPeers bool) {
 	const page2000 = 1999 * api.DefaultPageSize
 	expiry, retention := live.Change{Kind: live.Expiry}, live.Change{Kind: live.Retention, Count: 20_000}
 	cases := []struct {
@@ -25,26 +51,37 @@ func TestDeepResumeAfterAChangeGivesTheNextRows(t *testing.T) {
 		order                 api.Order
 		bookmarkOffset        int
 		change                live.Change
+		maxRoundTrips         int64
 	}{
-		{"expiry", "cursor_bytes: 150", "heron", api.OrderInterleave, page2000, expiry},
-		{"expiry-newest", "cursor_bytes: 150", "heron", api.OrderNewest, page2000, expiry},
-		{"hidden-shift", hiddenOffsets, "heron", api.OrderInterleave, page2000, retention},
-		{"shift", offsets, "heron", api.OrderOldest, page2000, retention},
-		{"expiry-scan", "field_pushdown: {text: none}", "zebra", api.OrderInterleave, 500, expiry},
-		{"ordered-shift", offsets + ", " + sourceClasses["ordered-by-id"], "heron", api.OrderInterleave, page2000, retention},
-		{"ordered-fixed-pages-shift", offsets + ", fixed_page_size: true, " + sourceClasses["ordered-by-time"], "heron", api.OrderInterleave, page2000, retention},
+		{"expiry", "cursor_bytes: 150", "heron", api.OrderInterleave, page2000, expiry, 1},
+		{"expiry-newest", "cursor_bytes: 150", "heron", api.OrderNewest, page2000, expiry, 1},
+		{"hidden-shift", hiddenOffsets, "heron", api.OrderInterleave, page2000, retention, 1},
+		{"shift", offsets, "heron", api.OrderOldest, page2000, retention, 1},
+		// A page of this scan fills 25 replies, and the ranges of one round trip hold them only on average.
+		{"expiry-scan", "field_pushdown: {text: none}", "zebra", api.OrderInterleave, 500, expiry, 2},
+		// An exponential and a binary search over a shift of 10,000 matches take at most 14 steps each.
+		{"ordered-shift", offsets + ", " + sourceClasses["ordered-by-id"], "heron", api.OrderInterleave, page2000, retention, 30},
+		{"ordered-fixed-pages-shift", offsets + ", fixed_page_size: true, " + sourceClasses["ordered-by-time"], "heron", api.OrderInterleave, page2000, retention, 30},
 	}
-	spec := "defaults: {row_count: 1000000, mean_row_bytes: 250}\nsources:\n"
+	spec := "engine: {source_timeout: 1m}\ndefaults: {row_count: 1000000, mean_row_bytes: 250}\nsources:\n"
 	for _, testCase := range cases {
 		spec += fmt.Sprintf("  - {name: %s, %s}\n", testCase.name, testCase.settings)
 	}
-	c := startCluster(t, spec)
+	c := startClusterWithOptions(t, spec, binaryPath, hasPeers)
 	for index, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
 			walk := c.startWalk(t, oracle.Definition{Query: testCase.query, Sources: []string{testCase.name}, Order: testCase.order}, api.DefaultPageSize)
 			walk.fetchRows(testCase.bookmarkOffset)
 			c.applyChanges(t, index, testCase.change)
-			walk.fetchRows(testCase.bookmarkOffset + api.DefaultPageSize)
+			for _, overlapDelay := range overlapDelays {
+				resumed := *walk
+				roundTripCount := resumed.countRoundTrips(c.Sources[index].Admin, overlapDelay)
+				t.Logf("%d round trips with a delay of %v", roundTripCount, overlapDelay)
+				if roundTripCount <= testCase.maxRoundTrips {
+					return
+				}
+			}
+			t.Errorf("expected at most %d round trips", testCase.maxRoundTrips)
 		})
 	}
 }

@@ -115,3 +115,45 @@ func TestQuotaHoldsWhileTheOwnerIsPaused(t *testing.T) {
 	})
 	assert.LessOrEqual(t, rate, 1.1*quotaRequestsPerSecond)
 }
+
+// The quota is so low that a request needs almost no CPU, and one interval at the full rate suffices, so a slow machine passes.
+func TestFleetOfProcessesReachesItsQuotaUnderEachOwner(t *testing.T) {
+	t.Parallel()
+	const quota, intervalRequestCount, userCount = 4, 12, 16
+	mock := startMockSource(t, 1_000_000)
+	entry := strings.Replace(mock.formatEntry("a"), "type: native", fmt.Sprintf("type: native, limits: {requests_per_second: %d}", quota), 1)
+	nodes := startPeers(t, 4, authNone+"source_timeout: 10s\nsources:\n"+entry)
+	ownerIndex := findOwner(t, nodes)
+	owner := nodes[ownerIndex]
+	nodes = slices.Delete(nodes, ownerIndex, ownerIndex+1)
+	var users sync.WaitGroup
+	t.Cleanup(users.Wait)
+	for index := range userCount {
+		users.Go(func() {
+			for t.Context().Err() == nil {
+				_, _ = nodes[index%len(nodes)].fetchPage(api.SearchRequest{Query: "*"}) // measureRequestRate checks the refusals.
+				time.Sleep(pollInterval)
+			}
+		})
+	}
+	waitForFullRate := func(phase string) {
+		var arrivalTimes []time.Time
+		firstCount := mock.requestCount.Load() + quota // These may be a burst.
+		waitUntil(t, "the source receives 90% of its quota "+phase, func() bool {
+			for firstCount+int64(len(arrivalTimes)) < mock.requestCount.Load() {
+				arrivalTimes = append(arrivalTimes, time.Now())
+			}
+			startIndex := len(arrivalTimes) - 1 - intervalRequestCount
+			return startIndex >= 0 && intervalRequestCount/time.Since(arrivalTimes[startIndex]).Seconds() >= 0.9*quota
+		})
+	}
+	waitForFullRate("from the first owner")
+	owner.stop(syscall.SIGKILL)
+	waitForFullRate("from the successor")
+	owner.restart()
+	waitForFullRate("after the restart of the owner")
+	owner.reloadAfter(func() {
+		owner.writeFile("fedsearch.yaml", strings.Replace(owner.readFile("fedsearch.yaml"), "type: native", "type: native, max_page_size: 99", 1))
+	})
+	waitForFullRate("after the reload of the owner")
+}

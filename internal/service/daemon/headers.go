@@ -5,12 +5,16 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 const (
@@ -63,8 +67,8 @@ func (l headerBudgetListener) Accept() (net.Conn, error) {
 // meteredConnection charges what it reads between two requests to budget, until the second one has ended.
 type meteredConnection struct {
 	net.Conn
-	budget    *headerBudget
-	isServing atomic.Bool
+	budget                       *headerBudget
+	isServing, isDeadlineRenewed atomic.Bool
 
 	mutex                     sync.Mutex
 	headerBytes, chargedBytes int64
@@ -74,11 +78,23 @@ type meteredConnection struct {
 // that of a peek, and would go on without the bytes that were read.
 func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
+	if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) && !c.isServing.Load() {
+		if c.renewHeaderDeadline() {
+			return c.Read(buffer)
+		}
+		_ = c.Close() // net/http would parse the incomplete line and send 400, which no client retries.
+	}
 	if c.isServing.Load() || c.chargeHeaderBytes(int64(byteCount)) {
 		return byteCount, err
 	}
 	_ = c.Close() // It fails only if the connection is closed already.
 	return 0, errHeaderBudget
+}
+
+// renewHeaderDeadline renews the deadline once for each request, if unread input shows that this process was late, as after a pause.
+func (c *meteredConnection) renewHeaderDeadline() (isRenewed bool) {
+	hasInput, _ := rawconn.PeekInput(c.Conn)
+	return hasInput && !c.isDeadlineRenewed.Swap(true) && c.SetReadDeadline(time.Now().Add(ReadHeaderTimeout)) == nil
 }
 
 func (c *meteredConnection) chargeHeaderBytes(byteCount int64) (isAccepted bool) {
@@ -126,6 +142,7 @@ func updateHeaderBudget(connection net.Conn, state http.ConnState) {
 	metered.mutex.Lock()
 	defer metered.mutex.Unlock()
 	metered.isServing.Store(state != http.StateNew && state != http.StateIdle)
+	metered.isDeadlineRenewed.Store(false)
 	if state != http.StateActive {
 		if metered.chargedBytes > 0 {
 			metered.budget.Release(metered.chargedBytes)

@@ -91,7 +91,8 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 		}
 		g.metrics.requests.WithLabelValues(name, code).Inc()
 		g.metrics.durations.WithLabelValues(name).Observe(time.Since(start).Seconds())
-		if errors.Is(err, errBodyCut) {
+		// net/http also cancels a request whose body has timed out, and its client is still waiting.
+		if errors.Is(err, errBodyCut) || err != nil && code == "canceled" {
 			panic(http.ErrAbortHandler) // A return would end the body as if it were whole.
 		}
 	})

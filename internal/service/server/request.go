@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"time"
@@ -74,8 +75,11 @@ func (x *exchange) readRequest(members []member) (*api.ExplainRequest, error) {
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, newTooLargeProblem()
 	}
+	if errors.Is(err, os.ErrDeadlineExceeded) { // This process may have been paused.
+		return nil, newRetryableProblem("the request body was not read within its timeout")
+	}
 	if err != nil {
-		return nil, api.NewProblem(api.CodeInvalidRequest, "the request body was cut short or arrived too slowly")
+		return nil, api.NewProblem(api.CodeInvalidRequest, "the request body was cut short")
 	}
 	request, err := decodeRequest(body.Bytes(), members)
 	if err == nil {

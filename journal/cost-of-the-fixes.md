@@ -57,3 +57,22 @@ it in the second pair.
 | `live`, `newest` | 8,122; 8,527; 8,413 | 9,954; 15,900; 14,690 | 11.5 to 11.4 | 3.9 to 4.2 |
 
 `live` left 811, 797 and 807 requests unserved with 311a144, and 753, 660 and 640 with 2509c6d. Of those, 15, 14 and 14 against 48, 14 and 31 were exports.
+
+## Real servers
+
+`scripts/benchmark-servers` ran alternately on 311a144 and on 211bfa4, whose program is that of 7bad3e9, three times each, on an idle machine with 32 AMD
+EPYC cores. Six processes ran its groups side by side. Every bookmark gave its page again. A cell has the median of each run, in ms.
+
+| Source | Next page, pushed: 311a144 | 211bfa4 | Next page, rare word: 311a144 | 211bfa4 |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | 129; 126; 125 | 129; 129; 129 | 349; 368; 361 | 407; 419; 380 |
+| OpenSearch | 181; 184; 180 | 182; 186; 183 | 184; 186; 192 | 200; 206; 211 |
+| Dovecot, one folder | 427; 436; 428 | 649; 658; 652 | | |
+| Dovecot, 5 mailboxes | 617; 620; 617 | 929; 929; 926 | 3,072; 3,077; 3,069 | 3,103; 3,147; 3,112 |
+| MinIO | 549; 556; 541 | 549; 549; 550 | 2,082; 2,138; 2,149 | 2,139; 2,138; 2,112 |
+| Gitea | 542; 571; 568 | 542; 570; 563 | 1,987; 2,464; 2,348 | 2,243; 2,338; 2,290 |
+| All | 610; 614; 611 | 919; 920; 916 | 675; 765; 803 | 770; 745; 740 |
+| All, `newest` | 661; 681; 679 | 1,020; 1,033; 1,015 | 1,350; 1,375; 1,395 | 1,446; 1,442; 1,431 |
+
+The median bookmark of all sources together took 304 to 307 ms on both commits. The slowest bookmark of the rare word on OpenSearch rose from 182 to
+187 ms to 364 to 366 ms. The third round trip on Dovecot downloads the address fields, which its own search can miss.

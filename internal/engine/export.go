@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
@@ -59,6 +60,7 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 		return err
 	}
 	for {
+		current.scopeLogs = make([]source.ScopeLog, len(current.sources))
 		run, err := current.start(ctx, merge.Options{AllowIncomplete: request.AllowIncomplete, ReadAhead: exportReadAhead, IsCheckpointDue: job.isCheckpointDue})
 		if err != nil {
 			return err
@@ -81,7 +83,8 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 // emitPages emits the pages of run, and releases its memory. After errExportSpace, run.pageToken resumes the export.
 func (j *exportJob) emitPages(ctx context.Context, run *walkRun) error {
 	defer run.prefetcher.Close()
-	var scopes scopeTracker
+	scopes := scopeTracker{isStated: map[sourceScope]bool{}}
+	emit := func(page *Page) error { return scopes.emitAfterReplyScopes(run, page, j.emit) }
 	for {
 		page, err := j.waitForPage(run.pageToken, func() (*Page, error) { return readExportPage(run) })
 		if err != nil {
@@ -91,9 +94,9 @@ func (j *exportJob) emitPages(ctx context.Context, run *walkRun) error {
 			scopes.addScopes(ctx, run, page)
 		}
 		if page.StopReason == api.StopEnd || page.StopReason == api.StopUnavailable {
-			return j.emitLastPage(ctx, run, page)
+			return j.emitLastPage(ctx, run, page, emit)
 		}
-		if err := j.emit(page); err != nil {
+		if err := emit(page); err != nil {
 			return err
 		}
 		j.spaceDeadline = time.Time{}
@@ -142,12 +145,14 @@ func (j *exportJob) openWalk(engine *Engine, caller Caller) (*openedWalk, error)
 	return current, nil
 }
 
+func newHeartbeatPage(pageToken string) *Page {
+	return &Page{IsHeartbeat: true, Page: api.Page{PageInfo: api.PageInfo{PageToken: pageToken, NextPageToken: pageToken}}}
+}
+
 // waitForPage returns the result of read. Meanwhile its heartbeats repeat pageToken, at which that page starts.
 func (j *exportJob) waitForPage(pageToken string, read func() (*Page, error)) (page *Page, err error) {
 	j.pageStartTime = time.Now()
-	sendHeartbeat := func() error {
-		return j.emit(&Page{IsHeartbeat: true, Page: api.Page{PageInfo: api.PageInfo{PageToken: pageToken, NextPageToken: pageToken}}})
-	}
+	sendHeartbeat := func() error { return j.emit(newHeartbeatPage(pageToken)) }
 	err = heartbeat.Run(sendHeartbeat, j.cancel, func() (err error) {
 		page, err = read()
 		return err
@@ -173,10 +178,10 @@ func (j *exportJob) emitPreviousPage(ctx context.Context, current *openedWalk) (
 
 // emitLastPage fails after the page if the walk lacks a source that the caller did not drop, since a stream has no other
 // way to say so. The page then has a checkpoint, without which a client would discard its rows.
-func (j *exportJob) emitLastPage(ctx context.Context, run *walkRun, page *Page) (err error) {
+func (j *exportJob) emitLastPage(ctx context.Context, run *walkRun, page *Page, emit func(*Page) error) (err error) {
 	if !slices.ContainsFunc(page.UnavailableSources, j.isUnrequestedOmission) {
 		page.ExportedSources = run.describeExportedSources(ctx)
-		return j.emit(page)
+		return emit(page)
 	}
 	if page.NextPageToken == "" {
 		page.NextPageToken, err = run.seal(run.state)
@@ -184,7 +189,7 @@ func (j *exportJob) emitLastPage(ctx context.Context, run *walkRun, page *Page) 
 			return err
 		}
 	}
-	if err := j.emit(page); err != nil {
+	if err := emit(page); err != nil {
 		return err
 	}
 	return newSourceProblem(page.UnavailableSources)
@@ -217,6 +222,10 @@ func (r *walkRun) describeExportedSources(ctx context.Context) []api.ExportedSou
 		// This run could read the source, so an earlier checkpoint is no better evidence of its scope.
 		if bound != nil && r.token.State.Sources[index].HasRemainingRows() {
 			delete(isStale, bound.Name)
+		}
+		replyScopes := r.scopeLogs[index].ListScopes()
+		if scope := scopeByName[r.sourceNames[index]]; scope != nil && len(replyScopes) > 0 && !slices.Contains(replyScopes, *scope) {
+			*scope = replyScopes[len(replyScopes)-1]
 		}
 	}
 	for index := range described {

@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // openedWalk is a request that has been reduced to a token, which the caller may use.
@@ -33,6 +34,8 @@ type openedWalk struct {
 	sourceNames []string
 	// formatPins is parallel to them too.
 	formatPins []plan.FormatPin
+	// scopeLogs is parallel to them in an export, and nil otherwise.
+	scopeLogs []source.ScopeLog
 }
 
 // openWalk validates request and authorizes caller. A page is always computed from a token that was opened, also a

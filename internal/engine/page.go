@@ -24,7 +24,8 @@ type Page struct {
 	SourceRequestCount int
 	// RowListResult is empty in an export.
 	RowListResult RowListResult
-	// IsHeartbeat marks a page of an export that only repeats the last checkpoint. It holds nothing but its tokens.
+	// IsHeartbeat marks a page of an export that only repeats the last checkpoint. It holds its tokens, and may
+	// hold ScopeBySource with SourceNames.
 	IsHeartbeat bool
 	// ScopeBySource is that of api.ExportLine.
 	ScopeBySource map[string]string

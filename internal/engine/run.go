@@ -114,6 +114,9 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	if definition.Capabilities.ReportsStreamFormat {
 		definition.Connector = w.token.Plan.PinStreamFormat(index, definition.Connector, &state.Position, &w.formatPins[index])
 	}
+	if w.scopeLogs != nil {
+		definition.Connector = w.scopeLogs[index].WrapConnector(definition.Connector)
+	}
 	definition.IsReopened = w.isReopened
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
 	definition.IsBackward, definition.HasStartTime = w.token.State.IsBackward, w.token.State.HasStartTime()

@@ -42,6 +42,34 @@ type scopeTracker struct {
 	fetchTime   time.Time
 	state       *merge.State
 	scopeByName map[string]string
+	isStated    map[sourceScope]bool
+}
+
+type sourceScope struct{ sourceName, scope string }
+
+// emitAfterReplyScopes emits page. Heartbeats precede it with each scope of a gateway's reply that the run would not state otherwise:
+// a checkpoint holds one scope for each source, and the last page has no checkpoint.
+func (s *scopeTracker) emitAfterReplyScopes(run *walkRun, page *Page, emit func(*Page) error) error {
+	for name, scope := range page.ScopeBySource {
+		s.isStated[sourceScope{name, scope}] = true
+	}
+	for _, exported := range page.ExportedSources {
+		s.isStated[sourceScope{exported.Source, exported.Scope}] = true
+	}
+	for index, name := range run.sourceNames {
+		for _, scope := range run.scopeLogs[index].ListScopes() {
+			if s.isStated[sourceScope{name, scope}] {
+				continue
+			}
+			s.isStated[sourceScope{name, scope}] = true
+			heartbeat := newHeartbeatPage(page.PageToken)
+			heartbeat.SourceNames, heartbeat.ScopeBySource = []string{name}, map[string]string{name: scope}
+			if err := emit(heartbeat); err != nil {
+				return err
+			}
+		}
+	}
+	return emit(page)
 }
 
 // addScopes sets page.ScopeBySource if a fetch is due and finds a scope that the last one did not.

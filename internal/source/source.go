@@ -108,6 +108,8 @@ type PageRequest struct {
 	MethodRule   MethodRule
 	// ReplyStreamFormat, if set, receives the format of the reply.
 	ReplyStreamFormat *StreamFormat
+	// ReplyScopes, if set, receives the scopes in which a gateway read the reply.
+	ReplyScopes *[]string
 	// MaxFileMemoryBytes, unless it is zero, replaces Environment.MaxFileMemoryBytes, as FileMemory describes.
 	MaxFileMemoryBytes int
 	// MaxFileBytes and MaxTextBytes make a gateway refuse the request if the FileLimit of its source is lower.

@@ -77,6 +77,9 @@ func formatRow(index int) string {
 
 func (c *fakeConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	c.requestCount.Add(1)
+	if request.ReplyScopes != nil {
+		*request.ReplyScopes = []string{"every row"}
+	}
 	if err := request.ReportStreamFormat(fakeStreamFormat); err != nil {
 		return source.Cursor{}, err
 	}

@@ -98,6 +98,7 @@ type result struct {
 	IsRecovering bool
 	IsUnverified bool
 	StreamFormat source.StreamFormat
+	Scopes       []string
 	Hits         api.HitCount
 	Health       api.SourceHealth
 	Profile      profile.Totals

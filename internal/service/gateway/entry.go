@@ -129,3 +129,12 @@ func describeSource(ctx context.Context, x *exchange) (func(http.ResponseWriter)
 	}
 	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(reply) }, nil
 }
+
+// listReplyScopes returns the scopes in which x has read its source. It is empty if a gateway behind this one states none.
+func (x *exchange) listReplyScopes() []string {
+	_, isRemote := source.As[source.ScopeFetcher](x.upstream.connector)
+	if describer, canDescribe := source.As[source.ScopeDescriber](x.upstream.connector); canDescribe && !isRemote {
+		return []string{describer.DescribeScope()}
+	}
+	return x.scopeLog.ListScopes()
+}

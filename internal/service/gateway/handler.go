@@ -163,6 +163,9 @@ func (g *Gateway) search(ctx context.Context, x *exchange) (func(http.ResponseWr
 	if err != nil {
 		return nil, err
 	}
+	if x.request.NeedsCurrentScope {
+		result.scopes = x.listReplyScopes()
+	}
 	g.metrics.recordReply(x.upstream.name, result)
 	return func(writer http.ResponseWriter) error { return result.write(writer, x.request) }, nil
 }

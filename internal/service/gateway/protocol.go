@@ -50,6 +50,7 @@ type request struct {
 	MaxFileBytes       int `json:"max_file_bytes"`
 	MaxTextBytes       int `json:"max_text_bytes"`
 	// NeedsCurrentScope asks /describe for the scope that a gateway behind this one states, instead of that of its entry.
+	// It asks /search for the scopes in which the reply was read.
 	NeedsCurrentScope bool `json:"current_scope"`
 	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
 	Range json.RawMessage `json:"range"`
@@ -123,6 +124,7 @@ type reply struct {
 	// isUnverified is true if a batch had position.Batch.IsUnverified.
 	isUnverified bool
 	streamFormat source.StreamFormat
+	scopes       []string
 	// scannedRowCount and matchCount count what was read from the source, which may extend beyond rows.
 	scannedRowCount, matchCount int64
 }
@@ -173,6 +175,10 @@ func (r *reply) write(output io.Writer, asked *request) error {
 	}
 	if asked.StreamFormat != nil {
 		_, _ = writer.WriteString(`"stream_format":` + strconv.Itoa(int(r.streamFormat)) + ",")
+	}
+	if len(r.scopes) > 0 {
+		encoded, _ := json.Marshal(r.scopes) // Strings cannot fail.
+		_, _ = writer.WriteString(`"scopes":` + string(encoded) + ",")
 	}
 	nextCursor := "null"
 	if r.nextCursor != "" {

@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,7 +20,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/internal/source/native"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
@@ -141,12 +143,50 @@ func TestExportMarksTheScopeOfAnEntryAsStaleUnlessItReadTheSource(t *testing.T) 
 }
 
 func TestExportStatesAScopeThatAGatewayHadOnlyBetweenTwoPolls(t *testing.T) {
-	knownbug.Run(t, "the scope that was searched", func(t *testing.T) {
-		bucket := s3mock.Start(t)
-		bucket.Put("alpha/1.txt", []byte("invoice"))
-		entry := "name: files\ntype: s3\nurl: " + bucket.URL + "\nprefix: "
-		usual, transient := startGateway(t, "", entry+"alpha/"), startGateway(t, "", entry+"beta/")
-		node := newEngine(t, strings.Replace(usual.entry, usual.url, startSplitGateway(t, usual, transient), 1))
-		assert.Contains(t, exportSources(t, node, api.SearchRequest{Query: "*"})[0].Scope, "beta/", "the scope that was searched")
-	})
+	bucket := s3mock.Start(t)
+	bucket.Put("alpha/1.txt", []byte("invoice"))
+	entry := "name: files\ntype: s3\nurl: " + bucket.URL + "\nprefix: "
+	usual, transient := startGateway(t, "", entry+"alpha/"), startGateway(t, "", entry+"beta/")
+	node := newEngine(t, strings.Replace(usual.entry, usual.url, startSplitGateway(t, usual, transient), 1))
+	assert.Contains(t, exportSources(t, node, api.SearchRequest{Query: "*"})[0].Scope, "beta/", "the scope that was searched")
+}
+
+func TestExportStatesTheScopeOfEachReply(t *testing.T) {
+	bucket := s3mock.Start(t)
+	for index := range native.GatewayPageSize + 1 {
+		bucket.Put("alpha/1/"+strconv.Itoa(index)+".txt", []byte("invoice"))
+	}
+	entry := "name: files\ntype: s3\nurl: " + bucket.URL + "\nprefix: "
+	usual := startGateway(t, "", entry+"alpha/")
+	for _, isChained := range []bool{false, true} {
+		var requestCount atomic.Int64
+		balancer := startSplitGateway(t, usual, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			request.Header.Del("Accept-Encoding")
+			reply := httptest.NewRecorder()
+			usual.ServeHTTP(reply, request)
+			body := reply.Body.String()
+			if requestCount.Add(1) == 1 {
+				body = strings.Replace(body, `"scopes":["`, `"scopes":["a part of `, 1)
+			}
+			writer.Header().Set("Content-Type", "application/json")
+			_, _ = writer.Write([]byte(body))
+		}))
+		nodeEntry := strings.Replace(usual.entry, usual.url, balancer, 1)
+		if isChained {
+			nodeEntry = startGateway(t, "", nodeEntry).entry
+		}
+		var scopes []string
+		require.NoError(t, newEngine(t, nodeEntry).Export(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "*"}, func(page *engine.Page) error {
+			for _, scope := range page.ScopeBySource {
+				assert.Contains(t, string(page.AppendExportLines(nil)), `"scopes":`)
+				scopes = append(scopes, scope)
+			}
+			for _, exported := range page.ExportedSources {
+				scopes = append(scopes, exported.Scope)
+			}
+			return nil
+		}))
+		slices.Sort(scopes)
+		assert.Len(t, slices.Compact(scopes), 2, "isChained: %t", isChained)
+	}
 }

@@ -48,6 +48,9 @@ func (x *exchange) defineStream() error {
 	}
 	x.applyRange(bounds)
 	x.definition.Connector = pinned.PinRequestSettings(x.definition.Connector)
+	if asked.NeedsCurrentScope {
+		x.definition.Connector = x.scopeLog.WrapConnector(x.definition.Connector)
+	}
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,
 		getMatcher: x.definition.GetMatcher, positionFields: x.definition.Ordering.ListPositionFields(), ordering: x.definition.Ordering, keyType: query.Time,

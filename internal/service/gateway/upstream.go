@@ -49,6 +49,8 @@ type exchange struct {
 	// firstKey, unless it is position.FirstKey, starts a range that the source does not apply.
 	firstKey position.Key
 	markers  markerSelector
+	// scopeLog holds the scopes that a gateway behind this one has stated.
+	scopeLog source.ScopeLog
 }
 
 // admit plans the request and leases its memory, which the caller releases once the reply is written.

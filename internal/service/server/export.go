@@ -35,10 +35,10 @@ func handleExport(x *exchange) error {
 }
 
 func (s *exportStream) writePage(page *engine.Page) error {
+	if err := s.checkGrants(page.SourceNames); err != nil {
+		return err
+	}
 	if !page.IsHeartbeat {
-		if err := s.checkGrants(page.SourceNames); err != nil {
-			return err
-		}
 		if err := s.recordPage(page); err != nil {
 			return err
 		}

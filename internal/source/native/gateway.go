@@ -102,6 +102,9 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.StreamFormat == 0 {
 		members = fmt.Appendf(members, `,"method_rule":%q`, cmp.Or(request.MethodRule, source.MethodRuleBest))
 	}
+	if request.ReplyScopes != nil && c.capabilities.AppliesWholeFilter {
+		members = append(members, `,"current_scope":true`...)
+	}
 	if request.MarkerPageSize > 0 {
 		members = fmt.Appendf(members, `,"marker_page_size":%d`, request.MarkerPageSize)
 	}

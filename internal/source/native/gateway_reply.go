@@ -24,6 +24,7 @@ const (
 	maxProblemBytes    = 4 << 10
 	markersDetail      = `a gateway's reply must have one array "markers" of row indexes, between "cursors" and "rows"`
 	streamFormatDetail = `the "stream_format" of a gateway's reply must be an integer of 20 bits`
+	scopesDetail       = `the "scopes" of a gateway's reply must be an array of strings`
 	locatorsDetail     = `the "locators" of a gateway's reply must be an array with one base64url string for each row`
 )
 
@@ -116,6 +117,14 @@ func (p *replyParser) parseStreamFormat() error {
 	}
 	p.streamFormat = source.StreamFormat(format)
 	return nil
+}
+
+func (p *replyParser) parseScopes() error {
+	literal, err := p.stream.readOverhead()
+	if err == nil && json.Unmarshal(literal, &p.scopes) != nil {
+		return newInvalidError(scopesDetail)
+	}
+	return err
 }
 
 func (p *replyParser) parseLocator() error {

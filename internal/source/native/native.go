@@ -198,6 +198,9 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 	if c.capabilities.ReportsStreamFormat && request.ReplyStreamFormat != nil {
 		*request.ReplyStreamFormat = reply.streamFormat
 	}
+	if request.ReplyScopes != nil {
+		*request.ReplyScopes = reply.scopes
+	}
 	if reply.isUnverified && request.IsUnverified != nil {
 		*request.IsUnverified = true
 	}

@@ -52,6 +52,7 @@ type searchReply struct {
 	isRecovering       bool
 	isUnverified       bool
 	streamFormat       source.StreamFormat
+	scopes             []string
 }
 
 // replyParser parses the reply of POST /search while it streams.
@@ -169,6 +170,8 @@ func (p *replyParser) parseMember() error {
 		return p.parseArray(new(bool), locatorsDetail, p.parseLocator)
 	case string(name) == "stream_format" && p.isFromGateway:
 		return p.parseStreamFormat()
+	case string(name) == "scopes" && p.isFromGateway:
+		return p.parseScopes()
 	case string(name) == "problem" && p.isFromGateway:
 		return p.parseLateProblem()
 	case string(name) == "next_cursor":

@@ -11,5 +11,7 @@ drop.
 
 Tests: `TestExportEndsOnceAnUnsortableSourceIsDropped`, `TestSourceThatWasReadToItsEndIsNotDropped`.
 
-Open: an exhausted source whose grant is revoked must be dropped, and a token does not keep that it had ended. The manifest then calls
-it partly exported. A flag in the token was not tried. Test: `TestExportKeepsASourceThatEndedBeforeItsGrantWasRevoked`.
+An exhausted source whose grant was revoked had to be dropped, and a token does not keep that a dropped source had ended. The manifest
+called it partly exported. An export now leaves such a source in the token and treats it as retired, so it is neither read nor described.
+Cost: a program must repeat `drop_sources` with the later checkpoints, as both clients do, or it gets `forbidden` again.
+Tests: `TestExportKeepsASourceThatEndedBeforeItsGrantWasRevoked`, `TestExportNeverReadsASourceWhoseGrantWasRevoked`.

@@ -36,6 +36,8 @@ type Caller struct {
 	ID string
 	// CanRead is nil for a caller that may read every source.
 	CanRead func(sourceName string) bool
+	// endedSources names the sources that an export had read to their end before the caller lost their grants. They count as retired.
+	endedSources []string
 }
 
 func (c Caller) canRead(sourceName string) bool { return c.CanRead == nil || c.CanRead(sourceName) }

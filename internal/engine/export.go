@@ -51,6 +51,7 @@ func (j *exportJob) isCheckpointDue() bool {
 func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchRequest, emit func(*Page) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	caller, request = e.keepEndedSources(caller, *request)
 	job := &exportJob{request: request, emit: emit, cancel: cancel}
 	current, err := job.openWalk(e, caller)
 	for err == nil && current.token.State.IsBackward {
@@ -78,6 +79,24 @@ func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchR
 			return err
 		}
 	}
+}
+
+// keepEndedSources moves each source without a grant and without remaining rows from request.DropSources to caller.endedSources.
+// A token does not keep that a dropped source had ended.
+func (e *Engine) keepEndedSources(caller Caller, request api.SearchRequest) (Caller, *api.SearchRequest) {
+	stored := &openedWalk{engine: e, text: removeWhitespace(request.PageToken)}
+	if len(request.DropSources) == 0 || stored.open() != nil || stored.token.IsCheckpoint() || stored.token.State.IsBackward {
+		return caller, &request // openWalk reports an invalid token.
+	}
+	for index, name := range stored.sourceNames {
+		state := &stored.token.State.Sources[index]
+		hasEnded := state.Status != merge.Dropped && !state.HasRemainingRows() && !slices.Contains(request.RestartSources, name)
+		if hasEnded && slices.Contains(request.DropSources, name) && !caller.canRead(name) {
+			caller.endedSources = append(caller.endedSources, name)
+			request.DropSources = slices.DeleteFunc(slices.Clone(request.DropSources), func(dropped string) bool { return dropped == name })
+		}
+	}
+	return caller, &request
 }
 
 // emitPages emits the pages of run, and releases its memory. After errExportSpace, run.pageToken resumes the export.

@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestSlowExportSavesItsPositionAsTimePasses(t *testing.T) {
@@ -114,5 +113,38 @@ func TestExportKeepsASourceThatEndedBeforeItsGrantWasRevoked(t *testing.T) {
 		described = page.ExportedSources
 		return nil
 	}))
-	knownbug.Run(t, `actual +: "dropped"`, func(t *testing.T) { assert.Equal(t, api.StatusExhausted, described[0].Status) })
+	assert.Equal(t, api.StatusExhausted, described[0].Status)
+}
+
+func TestExportNeverReadsASourceWhoseGrantWasRevoked(t *testing.T) {
+	caller := Caller{CanRead: func(name string) bool { return name == "mail" }}
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest} {
+		node := newTestEngine(t, []*testSource{newTestSource("chat", 3, matchAll), newTestSource("mail", exportPageSize+20, matchAll)})
+		request, chatRowCount := api.SearchRequest{Query: "*", Order: order, PageSize: new(1)}, 0
+		var described api.ExportedSource
+		for range 10 {
+			page := requirePage(t, node, request)
+			request = api.SearchRequest{PageToken: page.NextPageToken}
+			if page.Rows[0].Source == "chat" {
+				chatRowCount++
+			}
+			require.ErrorContains(t, node.Export(t.Context(), caller, &request, nil), "forbidden")
+			// The second stream resumes from a checkpoint of the first.
+			resumed := api.SearchRequest{PageToken: request.PageToken, DropSources: []string{"chat"}}
+			for range 2 {
+				require.NoError(t, node.Export(t.Context(), caller, new(resumed), func(page *Page) error {
+					assert.False(t, slices.ContainsFunc(page.Rows, func(row api.Row) bool { return row.Source == "chat" }))
+					if page.NextPageToken == "" {
+						described = page.ExportedSources[0]
+					} else {
+						resumed.PageToken = page.NextPageToken
+					}
+					return nil
+				}))
+				assert.True(t, chatRowCount == 3 || described.Status == api.StatusDropped)
+				assert.Empty(t, described.Type+described.Scope+described.PushedFilter)
+			}
+		}
+		assert.Equal(t, api.StatusExhausted, described.Status)
+	}
 }

@@ -314,7 +314,8 @@ func (w *openedWalk) authorize() error {
 	for index := range planned {
 		name := planned[index].Name
 		w.sources[index] = w.engine.sourcesByName[name]
-		if w.sources[index] == nil {
+		if w.sources[index] == nil || slices.Contains(w.caller.endedSources, name) {
+			w.sources[index] = nil
 			continue
 		}
 		limits := w.sources[index].Policy.GetDeclaredLimits()

@@ -6,4 +6,6 @@
 - **Cause:** A file counts as an original only with a receipt or an equal download, and earlier releases wrote no receipts.
 - **Fix:** None is possible for the list: a directory in which a user saved a file under that name is identical. The file is kept, the export
   is marked incomplete, and the error says that the file may be the only copy.
+- **Attempt:** Listing the only file that has the row's number and the export's file mode passed the test. It also certified a file that a user had
+  edited, and was undone. `TestEditedOriginalWithoutReceiptIsNotListedAfterItsRecordIsDeleted` differs only in bytes of which nothing has a record.
 - **Test:** `TestOriginalWithoutReceiptIsListedIfItEqualsItsDownload`; `TestOriginalWithoutReceiptIsListedAfterItsRecordIsDeleted`, expected to fail.

@@ -6,3 +6,5 @@
 - **Fix:** The command fails if the output has an item list that its manifest does not name.
 - **Cost:** None.
 - **Test:** `TestCopyUnderAnotherNameDoesNotPassByTheFirstExportsFiles`.
+- **Same cause:** An output that was renamed with only its manifest passed, although the manifest named a file that did not exist. The name of the output is
+  checked too, so a renamed export of `474762e` or of the web page needs its name back. Test: `TestOutputThatWasRenamedWithOnlyItsManifestIsRefused`.

@@ -315,3 +315,16 @@ func TestExhaustedSourceIsNotDroppedBesideARevokedOne(t *testing.T) {
 	requests := f.handler.ListRequests()
 	assert.Equal(t, []string{"chat"}, requests[len(requests)-1].DropSources)
 }
+
+func TestScopeThatChangesBackAfterARestartMakesTheExportIncomplete(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.interruptExport()
+	f.Request.RestartSources = []string{"mail"}
+	f.overridePath("/v1/export", apitest.Reply(
+		api.ExportLine{PageToken: "1", ScopeBySource: map[string]string{"mail": "one folder"}},
+		api.ExportLine{End: true, Summary: &api.ExportSummary{Sources: []api.ExportedSource{
+			{SourceExplanation: api.SourceExplanation{Source: "mail", Searched: true}, Type: "imap", Scope: "every folder"},
+		}}},
+	))
+	assert.Equal(t, []string{"the scope of source mail changed during the export"}, f.runExport().IncompleteReasons)
+}

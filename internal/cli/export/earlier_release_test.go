@@ -41,3 +41,10 @@ func TestOriginalWithoutReceiptIsListedAfterItsRecordIsDeleted(t *testing.T) {
 		assert.Empty(t, f.runExport().IncompleteReasons)
 	})
 }
+
+func TestEditedOriginalWithoutReceiptIsNotListedAfterItsRecordIsDeleted(t *testing.T) {
+	f := newExportWithoutReceipts(t, apitest.FormatOriginal("0")+"a line that a user added")
+	f.handler.Intercept(nil, apitest.Reply(api.NewProblem(api.CodeNotFound, "the record was deleted")))
+	assert.False(t, f.runExport().Complete)
+	assert.Nil(t, f.readItems()[0].Original)
+}

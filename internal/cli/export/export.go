@@ -229,6 +229,8 @@ func (e *exporter) copyRows(ctx context.Context) error {
 		}
 		e.state.RestartedSources = uniteNames(e.state.RestartedSources, request.RestartSources)
 		e.state.LostSources = slices.DeleteFunc(e.state.LostSources, func(name string) bool { return slices.Contains(request.RestartSources, name) })
+		request.RestartSources = nil // The scopes of all batches follow the restart.
+		e.recordScopes(batch.ScopeBySource)
 		if time.Since(e.lastSaveTime) >= checkpointInterval {
 			if err := e.saveCheckpoint(); err != nil {
 				return err
@@ -264,7 +266,6 @@ func (e *exporter) writeBatch(batch *client.Batch) (err error) {
 	e.state.UnverifiedSources = append(e.state.UnverifiedSources, batch.UnverifiedSources...)
 	slices.Sort(e.state.UnverifiedSources)
 	e.state.UnverifiedSources = slices.Compact(e.state.UnverifiedSources)
-	e.recordScopes(batch.ScopeBySource)
 	e.state.Summary = batch.Summary
 	return nil
 }

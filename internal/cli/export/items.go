@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -42,8 +43,9 @@ type Item struct {
 	// OriginalError says why the original was not saved.
 	OriginalError string `json:"original_error,omitempty"`
 
-	// identity, version and hashByField are set only while originals are saved.
+	// identity, body, version and hashByField are set only while originals are saved.
 	identity    messageIdentity
+	body        messageBody
 	version     *objectVersion
 	hashByField map[string]uint64
 }
@@ -87,11 +89,18 @@ func (e *exporter) canAddOriginals(ctx context.Context, manifest *Manifest) bool
 	if manifest.Originals.MissingCount > 0 || manifest.Originals.RowOnlyCount == 0 {
 		return manifest.Originals.MissingCount > 0
 	}
-	infoByName, _ := e.fetchSourceInfo(ctx) // A finished export can be verified without a server.
+	// A finished export can be verified without a server, so only the refusal of a running node is retried.
+	list, err := e.server.WithRetryFilter(func(err error) bool {
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		return isProblem && problem.Code != client.CodeHTTPError
+	}).ListSources(ctx)
+	if err != nil {
+		return false
+	}
 	var expectedFileCount int64
-	for name, info := range infoByName {
+	for _, info := range list.Sources {
 		if info.HasContent {
-			expectedFileCount += manifest.RowCounts[name]
+			expectedFileCount += manifest.RowCounts[info.Name]
 		}
 	}
 	return expectedFileCount > manifest.Originals.FileCount
@@ -228,6 +237,9 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 	}
 	if l.downloader != nil {
 		item.identity = readMessageIdentity(row.getField)
+		if l.downloader.isFormat1Walk {
+			item.body = readMessageBody(row.getField)
+		}
 		item.version = readObjectVersion(row.ID, row.getField)
 		item.hashByField = l.downloader.hashDeclaredFields(row)
 	}

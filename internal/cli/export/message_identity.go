@@ -2,11 +2,9 @@ package export
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
-	"net/mail"
 	"slices"
 	"strings"
 
@@ -34,21 +32,22 @@ func readMessageIdentity(getField func(name string) []byte) messageIdentity {
 	if messageID := trimMessageID(record.FormatValue(getField(client.MessageIDField))); messageID != "" {
 		return messageIdentity{messageID: messageID}
 	}
-	// Releases differ in how they unfold a subject, and in whether they decode a truncated encoded word.
-	subject := strings.Join(strings.Fields(email.DecodeWords(record.FormatValue(getField("subject")))), "")
-	return messageIdentity{time: record.FormatValue(getField("time")), subject: subject}
+	return messageIdentity{time: record.FormatValue(getField("time")), subject: normalizeSubject(record.FormatValue(getField("subject")))}
+}
+
+// normalizeSubject hides that releases differ in how they unfold a subject, and in whether they decode a truncated encoded word.
+func normalizeSubject(subject string) string {
+	return strings.Join(strings.Fields(email.DecodeWords(subject)), "")
 }
 
 // peekHeader returns the header of the message in body, which is empty if it is malformed. It consumes nothing.
-func peekHeader(body *bufio.Reader) (mail.Header, error) {
+func peekHeader(body *bufio.Reader) (email.Header, error) {
 	start, err := body.Peek(body.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if message, err := mail.ReadMessage(bytes.NewReader(start)); err == nil {
-		return message.Header, nil
-	}
-	return mail.Header{}, nil
+	header, _ := email.ParseHeader(start)
+	return header, nil
 }
 
 func (d *downloader) fetchFields(ctx context.Context, item *Item) (*record.Record, error) {
@@ -62,7 +61,7 @@ func (d *downloader) fetchFields(ctx context.Context, item *Item) (*record.Recor
 }
 
 // verifyMessageIdentity returns not_found if the id of item belongs to another message by now. header is that of the download.
-func (d *downloader) verifyMessageIdentity(ctx context.Context, item *Item, header mail.Header) error {
+func (d *downloader) verifyMessageIdentity(ctx context.Context, item *Item, header email.Header) error {
 	if item.identity.messageID != "" && trimMessageID(header.Get("Message-ID")) == item.identity.messageID {
 		return nil
 	}
@@ -76,6 +75,12 @@ func (d *downloader) verifyMessageIdentity(ctx context.Context, item *Item, head
 	present := readMessageIdentity(fields.GetValue)
 	if isTimeOfEarlierRules(item.identity.time, header.Get("Date")) {
 		present.time = item.identity.time
+	}
+	if d.isFormat1Walk && isDateUnreadableInFormat1(header) && item.body.matchesRecord(fields.GetValue) {
+		present.time = item.identity.time
+	}
+	if d.isFormat1Walk && isFormat1Subject(item.identity.subject, header) {
+		present.subject = item.identity.subject
 	}
 	if present != item.identity {
 		return api.NewProblem(api.CodeNotFound, "the id belongs to another message than the exported row; its folder may have been restored")

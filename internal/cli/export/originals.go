@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/mail"
 	"os"
 	"path"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 const (
@@ -52,6 +52,8 @@ type downloader struct {
 	// searchedSources says which sources had originals when their rows were exported.
 	searchedSources []SearchedSource
 	rowCount        int64
+	// isFormat1Walk is true if the first release, which recorded no operator, began the export.
+	isFormat1Walk bool
 	// listedItems reads the verified item list of a finished export with originals. It is nil otherwise.
 	listedItems *json.Decoder
 	// downloadLock is held exclusively by a download that must run alone, and shared by the others.
@@ -87,8 +89,9 @@ func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*down
 	}
 	return &downloader{
 		exporter: e, infoByName: infoByName, searchedSources: manifest.SourcesSearched, rowCount: manifest.RowCount,
-		outages:   outageTracker{failureCountBySource: map[string]int{}},
-		originals: &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
+		isFormat1Walk: len(manifest.Operators) > 0 && manifest.Operators[0].AfterRow > 0,
+		outages:       outageTracker{failureCountBySource: map[string]int{}},
+		originals:     &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
 	}, os.MkdirAll(e.OutputPath+originalsSuffix, directoryMode)
 }
 
@@ -141,7 +144,7 @@ func (d *downloader) listSavedOriginals(directory string) (map[int64]*File, erro
 // writeOriginal writes the receipt before the file appears, so that no original is without one.
 func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *File, download *client.Content) (err error) {
 	body, isMessage := bufio.NewReaderSize(download.Body, maxComparedHeaderBytes), download.MediaType == "message/rfc822"
-	var header mail.Header
+	var header email.Header
 	if isMessage {
 		header, err = peekHeader(body)
 		if err != nil {

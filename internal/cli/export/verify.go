@@ -9,11 +9,11 @@ import (
 
 // verifyDerivedFiles compares the item list, the list of copies and every original with its hash.
 func (e *exporter) verifyDerivedFiles(manifest *Manifest) error {
-	if manifest.Items == nil {
-		return nil
+	if err := e.verifyFileName(manifest.File, e.OutputPath); err != nil || manifest.Items == nil {
+		return err
 	}
-	if ownPath := e.OutputPath + itemsSuffix; fileExists(ownPath) && !isSameFile(ownPath, e.resolvePath(manifest.Items.Name)) {
-		return fmt.Errorf("the manifest describes %q and not %q; give the files of the export their original names", manifest.Items.Name, ownPath)
+	if err := e.verifyFileName(manifest.Items.Name, e.OutputPath+itemsSuffix); err != nil {
+		return err
 	}
 	if err := e.verifyFile(manifest.Items); err != nil {
 		return err
@@ -39,6 +39,14 @@ func (e *exporter) verifyDerivedFiles(manifest *Manifest) error {
 		}
 	}
 	return err
+}
+
+// verifyFileName fails if a file exists at ownPath and is not the one that the manifest calls expectedName.
+func (e *exporter) verifyFileName(expectedName, ownPath string) error {
+	if fileExists(ownPath) && !isSameFile(ownPath, e.resolvePath(expectedName)) {
+		return fmt.Errorf("the manifest describes %q and not %q; give the files of the export their original names", expectedName, ownPath)
+	}
+	return nil
 }
 
 func (e *exporter) resolvePath(name string) string {

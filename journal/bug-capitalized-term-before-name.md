@@ -8,5 +8,7 @@
 - **Test:** `TestCapitalizedTermBeforeAFullNameIsRefused`
 - **Same cause:** With an address such as `legal@x.example`, only the meaning of the word tells `Kickback Dana Weiss` from `Kiran Dana Weiss`. That form is refused too,
   so such a name needs quotes or a field. Tests: `TestCapitalizedTermBeforeANameIsKept`, `TestCapitalizedWordThatTheAddressDoesNotExplainIsRefused`.
-- **Open:** `Kickback Dana <dana@x.example>` has the form of `Weiss Dana <dana@x.example>`, so the term is dropped. No fix was tried.
-  `TestCapitalizedTermBeforeANameOfOneWordIsKeptOrRefused` is expected to fail.
+- **Same cause:** `Kickback Dana <dana@x.example>` is refused too, since the address starts with the second word and has no sign of the first. So
+  `Dana Weiss <weiss@x.example>` needs quotes or a field. Tests: `TestCapitalizedTermBeforeANameOfOneWordIsKeptOrRefused`, `TestNameOfTwoWordsThatItsAddressExplainsIsAccepted`.
+- **Open:** `Kickback Dana <legal@x.example>` has the form of `Dana Weiss <legal@x.example>`, which `TestCapitalizedWordThatTheAddressDoesNotExplainIsRefused` requires to
+  be accepted. `TestCapitalizedTermBeforeANameThatItsAddressLacksIsKeptOrRefused` is expected to fail.

@@ -12,6 +12,7 @@ import (
 const (
 	reasonEncrypted      = "encrypted"
 	reasonTooLarge       = "too large"
+	reasonTooManyParts   = "too many parts"
 	reasonUnknownCharset = "unknown charset"
 )
 
@@ -69,7 +70,10 @@ func (p *Part) Render() (text string, links, reasons []string) {
 }
 
 func (p *Part) renderContent(content []byte) (text string, links, reasons []string) {
-	text, links, isCharsetKnown := p.renderText(content)
+	text, links, isCharsetKnown, isCut := p.renderText(content)
+	if isCut {
+		reasons = append(reasons, reasonTooManyParts)
+	}
 	if !isCharsetKnown {
 		reasons = append(reasons, reasonUnknownCharset)
 	}
@@ -125,7 +129,7 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	name := collector.path + cmp.Or(fileName, part.MediaType)
 	e.partCount++
 	if e.partCount == maxPartCount+1 {
-		e.addUnsearchable(name, "too many parts")
+		e.addUnsearchable(name, reasonTooManyParts)
 	}
 	if e.partCount > maxPartCount || e.err != nil {
 		return

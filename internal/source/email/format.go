@@ -24,8 +24,8 @@ func isCalendarOrContact(mediaType string) bool {
 	return strings.HasSuffix(mediaType, "calendar") || strings.HasSuffix(mediaType, "vcard") || mediaType == "application/ics"
 }
 
-// renderText returns the text of a part as a mail client displays it.
-func (p *Part) renderText(content []byte) (text string, links []string, isCharsetKnown bool) {
+// renderText returns the text of a part as a mail client displays it. isCut is that of htmltext.ConvertWithReadings.
+func (p *Part) renderText(content []byte) (text string, links []string, isCharsetKnown, isCut bool) {
 	label := decodeParameter(p.Parameters, "charset")
 	if p.MediaType == "text/html" && (label == "" || strings.EqualFold(label, "us-ascii")) && !utf8.Valid(content) {
 		if found := metaCharsetPattern.FindSubmatch(content); found != nil {
@@ -38,9 +38,9 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 	}
 	text, isCharsetKnown = DecodeCharset(label, content)
 	undeclared, isPlausible := decodeUndeclared(label, content, text)
-	text, links = p.renderDecodedText(text)
+	text, links, isCut = p.renderDecodedText(text)
 	if undeclared != "" {
-		otherText, otherLinks := p.renderDecodedText(undeclared)
+		otherText, otherLinks, _ := p.renderDecodedText(undeclared)
 		if !hasSameWords(otherText, text) {
 			text += "\n\n" + otherText
 		}
@@ -51,7 +51,7 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 	if isCharsetKnown && isDefaultLabel(label) && !utf8.Valid(content) {
 		links = slices.Concat(links, listOtherReadings(text), listDOSReadings(content))
 	}
-	return text, links, isCharsetKnown && isPlausible
+	return text, links, isCharsetKnown && isPlausible, isCut
 }
 
 // hasSameWords reports whether two readings differ at most in currency signs, as ISO-8859-15 and Windows-1252 often do.
@@ -66,11 +66,11 @@ func hasSameWords(first, second string) bool {
 }
 
 // renderDecodedText is the part of renderText that follows the conversion to UTF-8.
-func (p *Part) renderDecodedText(decoded string) (text string, links []string) {
+func (p *Part) renderDecodedText(decoded string) (text string, links []string, isCut bool) {
 	text = strings.ReplaceAll(decoded, "\r\n", "\n")
 	switch {
 	case p.MediaType == "text/html":
-		text, links = htmltext.ConvertWithLinks(text)
+		text, links, isCut = htmltext.ConvertWithLinks(text)
 	case p.MediaType == "text/enriched":
 		text = enrichedCommandPattern.ReplaceAllString(text, "")
 	case isCalendarOrContact(p.MediaType):
@@ -79,7 +79,7 @@ func (p *Part) renderDecodedText(decoded string) (text string, links []string) {
 		// Without delsp a line ends between words, so joining the lines would change no match.
 		text = joinFlowedLines(text)
 	}
-	return text, links
+	return text, links, isCut
 }
 
 // joinFlowedLines joins each line that ends in a space to the next, without that space (RFC 3676).

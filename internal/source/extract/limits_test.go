@@ -160,3 +160,9 @@ func BenchmarkReadFile(b *testing.B) {
 		}
 	}
 }
+
+func TestEscapedPassagesDoNotCountAsFiles(t *testing.T) {
+	message := "From dana@north.example Fri Mar  1 08:00:00 2024\nSubject: fee\n\n" + strings.Repeat("R&amp;D\na\nb\nc\n", 100) + "\n"
+	result := readContent(t, "a.mbox", []byte(strings.Repeat(message, maxFileCount/100+1)))
+	assert.Empty(t, result.UnsearchableParts)
+}

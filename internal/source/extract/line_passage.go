@@ -22,6 +22,9 @@ type linePassage struct {
 
 // addLine takes the reading of every line of a text, in order.
 func (p *linePassage) addLine(reading lineReading) error {
+	if reading.isCut {
+		p.x.addReason(ReasonTooManyParts)
+	}
 	previousLine, line := p.previousLine, strings.TrimSpace(reading.text)
 	p.previousLine = cmp.Or(line, previousLine)
 	switch {

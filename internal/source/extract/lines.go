@@ -35,6 +35,8 @@ type lineReading struct {
 	// notes holds the links and the further readings, which would interrupt a phrase that continues on the next line.
 	notes  []string
 	isHTML bool
+	// isCut is that of htmltext.ConvertWithReadings.
+	isCut bool
 }
 
 // decodeEscapes undoes backslash escapes, as in a log, a database dump or YAML, and then those of decodeLetters.
@@ -86,8 +88,8 @@ func joinLineReadings(original, line string) lineReading {
 	if !hasInlineMarkup(line) {
 		return lineReading{text: plain, isHTML: hasReference && plain != original}
 	}
-	text, links := htmltext.ConvertWithLinks(line)
-	reading := lineReading{text: decodeCharacters(text), notes: []string{decodeCharacters(strings.Join(links, "\n"))}, isHTML: true}
+	text, links, isCut := htmltext.ConvertWithLinks(line)
+	reading := lineReading{text: decodeCharacters(text), notes: []string{decodeCharacters(strings.Join(links, "\n"))}, isHTML: true, isCut: isCut}
 	if plain != original {
 		reading.notes = append(reading.notes, plain)
 	}

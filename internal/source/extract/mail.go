@@ -148,6 +148,9 @@ func (x *extraction) readMessage(raw []byte) error {
 	prefix := x.part.name + "/"
 	message := email.Parse(raw)
 	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
+		if mediaType == email.PassageMediaType {
+			x.fileCount--
+		}
 		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
 	})
 	if err := x.recordFailure(err); err != nil {

@@ -32,7 +32,7 @@ type converter struct {
 	hasLayoutRules bool
 }
 
-func convertDocument(document string, convertInner func(string) string) (text, mixedReadings string, links []string) {
+func convertDocument(document string, convertInner func(string) string) (text, mixedReadings string, links []string, isCut bool) {
 	c := converter{
 		tokenizer: html.NewTokenizer(strings.NewReader(document)), convertInner: convertInner,
 		isListed: map[string]bool{"": true}, styledDepths: map[atom.Atom]int{},
@@ -58,10 +58,10 @@ func convertDocument(document string, convertInner func(string) string) (text, m
 	c.revisions.endLine()
 	text, splitLines := resolveMarkers(c.blocks.String())
 	if splitLines != "" || strings.Contains(c.blocks.String(), wordbreak.Marker) {
-		mixedReadings = listMixedReadings(c.blocks.String())
+		mixedReadings, isCut = listMixedReadings(c.blocks.String())
 	}
 	revisedLines, splitRevisedLines := resolveMarkers(c.revisions.lines.String())
-	return collapseSpaces(text, splitLines, revisedLines, splitRevisedLines), mixedReadings, c.links
+	return collapseSpaces(text, splitLines, revisedLines, splitRevisedLines), mixedReadings, c.links, isCut
 }
 
 func (c *converter) addLink(link string) {

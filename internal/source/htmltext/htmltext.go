@@ -46,24 +46,25 @@ var textReplacer = strings.NewReplacer("\n", sourceLineEnd, "\u00ad", "", "\u200
 
 // Convert returns the text of a document or fragment, with one line for each block.
 func Convert(document string) string {
-	text, _ := ConvertWithLinks(document)
+	text, _, _ := ConvertWithLinks(document)
 	return text
 }
 
 // ConvertWithLinks is Convert that also returns the distinct link targets, percent-decoded, and the texts in
-// attributes and comments. They are separate from text, where they would interrupt a phrase.
-func ConvertWithLinks(document string) (text string, links []string) {
-	text, mixedReadings, links := convertDocument(document, convertNested)
+// attributes and comments. They are separate from text, where they would interrupt a phrase. isCut is that of ConvertWithReadings.
+func ConvertWithLinks(document string) (text string, links []string, isCut bool) {
+	text, mixedReadings, links, isCut := convertDocument(document, convertNested)
 	if mixedReadings != "" {
 		links = append(links, mixedReadings)
 	}
-	return text, links
+	return text, links, isCut
 }
 
 // ConvertWithReadings is Convert that also returns the passages in which only some adjacent elements separate words.
-func ConvertWithReadings(document string) (text, mixedReadings string) {
-	text, mixedReadings, _ = convertDocument(document, convertNested)
-	return text, mixedReadings
+// isCut is true if document has too many such elements to read them all.
+func ConvertWithReadings(document string) (text, mixedReadings string, isCut bool) {
+	text, mixedReadings, _, isCut = convertDocument(document, convertNested)
+	return text, mixedReadings, isCut
 }
 
 // collapseSpaces joins the lines of texts that have a word, with one space between words. It keeps a sourceLineEnd between two
@@ -112,7 +113,7 @@ func convertNested(document string) string {
 	if !strings.ContainsAny(document, "<&") {
 		return strings.TrimSpace(document)
 	}
-	text, _, links := convertDocument(document, strings.TrimSpace)
+	text, _, links, _ := convertDocument(document, strings.TrimSpace)
 	return strings.TrimSpace(text + "\n" + strings.Join(links, "\n"))
 }
 

@@ -23,7 +23,7 @@ func TestConvert(t *testing.T) {
 
 func TestLinksAreSeparateFromText(t *testing.T) {
 	const link = `<a class=x HREF="https://filter.example/?url=https%3A%2F%2Fbank.example&amp;n=1">`
-	text, links := ConvertWithLinks(link + "wire</a> " + link + `transfer</a><img src=a.png alt="Logo"><input value=fee><a name=top><a href="100%">`)
+	text, links, _ := ConvertWithLinks(link + "wire</a> " + link + `transfer</a><img src=a.png alt="Logo"><input value=fee><a name=top><a href="100%">`)
 	assert.Equal(t, "wire transfer", text)
 	assert.Equal(t, []string{"https://filter.example/?url=https://bank.example&n=1", "Logo", "fee", "100%"}, links)
 }
@@ -50,18 +50,18 @@ func TestKeepsALineEndOnlyInsideUnspacedText(t *testing.T) {
 }
 
 func TestDecodesALinkWithAStrayPercentSign(t *testing.T) {
-	_, links := ConvertWithLinks(`<a href="?u=https%3A%2F%2Fpanama.example&w=100%">`)
+	_, links, _ := ConvertWithLinks(`<a href="?u=https%3A%2F%2Fpanama.example&w=100%">`)
 	assert.Equal(t, []string{"?u=https://panama.example&w=100%"}, links)
 }
 
 func TestReadsTheTextAfterAnUnclosedStyleSheet(t *testing.T) {
 	for _, document := range []string{"<style><p>kick<b>back</b>", "<script><p>kickback", "<style><p>kickback<style></style>"} {
-		_, links := ConvertWithLinks(document)
+		_, links, _ := ConvertWithLinks(document)
 		assert.Equal(t, []string{"kickback"}, links, document)
 	}
 }
 
 func TestElementsInUnspacedTextHaveNoMixedReadings(t *testing.T) {
-	_, mixedReadings := ConvertWithReadings("<style>p {}</style>请在<span>2024</span>年<span>3</span>月付款")
+	_, mixedReadings, _ := ConvertWithReadings("<style>p {}</style>请在<span>2024</span>年<span>3</span>月付款")
 	assert.Empty(t, mixedReadings)
 }

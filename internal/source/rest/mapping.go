@@ -210,16 +210,19 @@ func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string
 	case found.IsObject() && !isEmptyContainer(found), member.fieldType == query.Number && found.Type != gjson.Number:
 		d.noteUnsearchable(member.name)
 	case member.isHTML && found.Type == gjson.String:
-		return formatString(d.convertHTML(found.Str))
+		return formatString(d.convertHTML(member.name, found.Str))
 	case member.fieldType == query.Text && hasMarkup(found.Str):
-		d.appendAddedText(renderedTextField, d.convertHTML(found.Str))
+		d.appendAddedText(renderedTextField, d.convertHTML(member.name, found.Str))
 	}
 	return found.Raw
 }
 
 // convertHTML returns the text of document, and adds its mixed readings to renderedTextField.
-func (d *rowDraft) convertHTML(document string) string {
-	text, mixedReadings := htmltext.ConvertWithReadings(document)
+func (d *rowDraft) convertHTML(fieldName, document string) string {
+	text, mixedReadings, isCut := htmltext.ConvertWithReadings(document)
+	if isCut {
+		d.noteUnsearchable(fieldName)
+	}
 	if mixedReadings != "" {
 		d.appendAddedText(renderedTextField, mixedReadings)
 	}

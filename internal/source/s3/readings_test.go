@@ -310,6 +310,9 @@ func TestFurtherReadingsHideNoMatch(t *testing.T) {
 		{"link_with_spaces.html", []byte(`<a href="Bank Z%25C3%25BCrich fee.pdf">x</a>`), `"bank Zürich fee"`},
 		{"name_in_long_chinese.html", fmt.Appendf(nil, "<style>p {}</style>%s<span>A</span><span>cme</span><span>Holdings</span>%[1]s", strings.Repeat("付款", 10)), "acme"},
 		{"return_in_json.eml", []byte("Subject: fee\n\n" + `{"note":"URGENT\rkickback paid"}`), "kickback"},
+		{"return_in_spaced_json.eml", []byte("Subject: fee\n\n" + `{"note" : "URGENT\rkickback paid"}`), "kickback"},
+		{"return_in_dictionary.eml", []byte("Subject: fee\n\n" + `{'note': 'URGENT\rKickback paid'}`), "kickback"},
+		{"decomposed_accent_before_colon.eml", []byte("Subject: fee\n\nDescripcio\u0301" + `n:\nsoborno`), "soborno"},
 		{"form_boxes.pdf", filesample.BuildPDF(labeledLetters), "net"},
 		{"spans_in_chinese.html", []byte("<style>p {}</style>付<span>款</span>wi<span>re</span>fee<span>回</span>扣"), `"wire fee" 付款 回扣`},
 		{"korean_footnote.html", []byte("<p>계약<sup>1</sup>을"), "계약을"},
@@ -332,6 +335,10 @@ func TestFurtherReadingsLoseNoRowUnderNot(t *testing.T) {
 		{"account.eml", []byte("Subject: fee\n\n" + `ask CORP\rsmith.`), "smith"},
 		{"quoted_accounts.eml", []byte("Subject: fee\n\n" + `ask 'CORP\rsmith' CORP\rlee CORP\rsmith`), "smith"},
 		{"distant_urls.txt", []byte("a%2520wire other words transfer%2520b"), `"wire transfer"`},
+		{"distant_lines.eml", []byte("Subject: fee\n\nAT&amp;T\nthe wire\none\ntwo\nthree\ntransfer of staff\nR&amp;D"), `"wire transfer"`},
+		{"lines_around_path.eml", []byte("Subject: fee\n\nAT&amp;T wire\n" + `C:\temp` + "\ntransfer R&amp;D"), `"wire transfer"`},
+		{"distant_escapes.eml", []byte("Subject: fee\n\n" + `Z\u00fcrich wire` + "\none\ntwo\nthree\n" + `transfer K\u00f6ln`), `"wire transfer"`},
+		{"account_in_dictionary.eml", []byte("Subject: fee\n\n" + `{'user': 'CORP\\rsmith'} {"user":"CORP\\rsmith"}`), "smith"},
 		{"numbered_account.eml", []byte("Subject: fee\n\n" + `ask CORP\r123456 or CORP\rSmith`), "(123456 OR smith)"},
 		{"mark_before_drive.eml", []byte("Subject: fee\n\n\u26a0\ufe0f" + `c:\temp\trust`), "rust"},
 		{"generator.eml", []byte("Subject: fee\nContent-Type: text/html\n\n<meta name=Generator content=Microsoft><p>AT&amp;amp;T"), "Microsoft"},
@@ -349,7 +356,6 @@ func TestFurtherReadingsLoseNoRowUnderNot(t *testing.T) {
 
 func TestEscapesInAMailLoseNoRowUnderNot(t *testing.T) {
 	for _, sample := range []extractionSample{
-		{"distant_lines.eml", []byte("Subject: fee\n\nAT&amp;T\nthe wire\none\ntwo\nthree\ntransfer of staff\nR&amp;D"), `"wire transfer"`},
 		{"account.eml", []byte("Subject: fee\n\n" + `ask CORP\tsmith`), "smith"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {
@@ -362,10 +368,27 @@ func TestEscapesInAMailLoseNoRowUnderNot(t *testing.T) {
 }
 
 func TestPhraseInMixedSpansIsFoundAfterManyOthers(t *testing.T) {
+	paragraph := fmt.Sprintf("<p>%s<span>a</span><span>b</span><span>c</span><span>d</span><span>e</span>%[1]s", strings.Repeat("付款", 10))
+	content := "<style>p {}</style>" + strings.Repeat(paragraph, 40) + "<p><span>G</span><span>lobex</span><span>Holdings</span>"
+	connector := newSubject(t, startBucket(t, map[string][]byte{"a.html": []byte(content)}), "").OpenConnector(t)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: `"globex holdings"`}, []string{"a.html"})
+}
+
+func TestHTMLWithTooManyMixedSpansIsListed(t *testing.T) {
+	paragraph := "<p>the <span>a</span><span>b</span><span>c</span><span>d</span><span>e</span> fee"
+	content := "<style>p {}</style>" + strings.Repeat(paragraph, 400)
+	connector := newSubject(t, startBucket(t, map[string][]byte{
+		"a.html":     []byte(content),
+		"b.eml":      []byte("Subject: fee\nContent-Type: text/html\n\n" + content),
+		"c.csv":      []byte("1," + content),
+		"short.html": []byte("<style>p {}</style>" + paragraph + "<p>paid"),
+	}), "").OpenConnector(t)
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "unsearchable:true"}, []string{"a.html", "b.eml", "c.csv"})
+}
+
+func TestReturnAfterCapitalsHidesNoMatch(t *testing.T) {
 	knownbug.Run(t, "elements differ", func(t *testing.T) {
-		paragraph := fmt.Sprintf("<p>%s<span>a</span><span>b</span><span>c</span><span>d</span><span>e</span>%[1]s", strings.Repeat("付款", 10))
-		content := "<style>p {}</style>" + strings.Repeat(paragraph, 40) + "<p><span>G</span><span>lobex</span><span>Holdings</span>"
-		connector := newSubject(t, startBucket(t, map[string][]byte{"a.html": []byte(content)}), "").OpenConnector(t)
-		conformance.CheckWalks(t, connector, api.SearchRequest{Query: `"globex holdings" OR unsearchable:true`}, []string{"a.html"})
+		bucket := startBucket(t, map[string][]byte{"a.eml": []byte("Subject: fee\n\n" + `TOTAL\r4711`)})
+		conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), api.SearchRequest{Query: "4711 OR unsearchable:true"}, []string{"a.eml"})
 	})
 }

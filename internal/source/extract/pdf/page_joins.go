@@ -22,7 +22,7 @@ func (l *layout) writePageJoins(columns [][]textLine) {
 	joinLines := func(ends, starts []textLine) {
 		for _, end := range ends {
 			for _, start := range starts {
-				if pair := [2]string{end.text, start.text}; hasSameSize(end.last, start.first) && !strings.HasSuffix(end.text, ".") && !isJoined[pair] {
+				if pair := [2]string{end.text, start.text}; end.hasSizeOf(&start) && !strings.HasSuffix(end.text, ".") && !isJoined[pair] {
 					isJoined[pair] = true
 					l.writePageJoin(end.text, start.text)
 				}
@@ -30,6 +30,9 @@ func (l *layout) writePageJoins(columns [][]textLine) {
 		}
 	}
 	joinLines(l.previousEnds, starts)
+	for _, pair := range listColumnBreaks(l.pageLines) {
+		joinLines(pair[:1], pair[1:])
+	}
 	l.previousEnds = appendNewLines(ends[max(0, len(ends)-maxJoinedParagraphCount):], blockEnds)
 
 	// Each cell of a table's row continues at its own position.
@@ -49,15 +52,62 @@ func (l *layout) writePageJoins(columns [][]textLine) {
 	l.previousColumnEnds = columnEnds
 }
 
+// listColumnBreaks returns the end of each column that is followed by footnotes, and the start of the next column.
+func listColumnBreaks(lines []textLine) (pairs [][2]textLine) {
+	for index := 2; index < len(lines); index++ {
+		start, endIndex := &lines[index], index-1
+		for endIndex >= 0 && lines[endIndex].last.size < start.first.size && !lines[endIndex].hasSizeOf(start) {
+			endIndex--
+		}
+		if endIndex < 0 || endIndex == index-1 {
+			continue
+		}
+		end := &lines[endIndex]
+		_, startHeight := end.first.measureOffset(start.first)
+		_, footnoteHeight := end.first.measureOffset(lines[endIndex+1].first)
+		if startHeight > start.first.size && footnoteHeight < 0 {
+			pairs = append(pairs, [2]textLine{extendLine(lines, endIndex, -1), extendLine(lines, index, 1)})
+		}
+	}
+	return pairs
+}
+
+// hasSizeOf reports whether t ends in the font size with which next starts, apart from a footnote mark.
+func (t *textLine) hasSizeOf(next *textLine) bool {
+	return hasSameSize(t.last, next.first) || t.last.size < t.first.size && hasSameSize(t.first, next.first)
+}
+
+// extendLine returns lines[index] with the text of the previous lines if step is -1, or of the next ones if step is 1, until it has
+// contextWordCount words.
+func extendLine(lines []textLine, index, step int) textLine {
+	const maxBytes = 12 * contextWordCount // This bounds text without spaces.
+	line := lines[index]
+	for ; hasEvenLeading(lines, max(index, index+step)) && len(line.text) < maxBytes && len(strings.Fields(line.text)) < contextWordCount; index += step {
+		if step > 0 {
+			line.text = joinLineTexts(line.text, lines[index+1].text)
+		} else {
+			line.text = joinLineTexts(lines[index-1].text, line.text)
+		}
+	}
+	return line
+}
+
+func joinLineTexts(upper, lower string) string {
+	if stem, hasHyphen := cutFinalHyphen(upper); hasHyphen {
+		return stem + markerOptionalHyphen + lower
+	}
+	return upper + "\n" + lower
+}
+
 func isAligned(left, right glyph) bool {
 	return math.Abs(left.x-right.x) < left.size/2 && hasSameSize(left, right)
 }
 
 // listOuterBlockBounds returns the first maxCount starts and the last maxCount ends of listBlockBounds for each font size.
-// It omits those that are too far inside the page to be next to a header or a footer.
+// It adds those of listShortLineBounds, and omits those that are too far inside the page to be next to a header or a footer.
 func (l *layout) listOuterBlockBounds(lines []textLine, maxCount int) (starts, ends []textLine) {
 	const maxSizeCount = 4
-	selectFirst := func(candidates []textLine, direction float64) (selected []textLine) {
+	selectFirst := func(candidates []textLine, direction float64, maxCount int) (selected []textLine) {
 		countBySize := map[float64]int{}
 		for _, line := range candidates {
 			if !l.isNearPageEdge(line.first, direction) {
@@ -73,7 +123,30 @@ func (l *layout) listOuterBlockBounds(lines []textLine, maxCount int) (starts, e
 	}
 	starts, ends = listBlockBounds(lines)
 	slices.Reverse(ends)
-	return selectFirst(starts, 1), selectFirst(ends, -1)
+	innerStarts, innerEnds := listShortLineBounds(lines)
+	slices.Reverse(innerEnds)
+	return append(selectFirst(starts, 1, maxCount), selectFirst(innerStarts, 1, 2)...),
+		append(selectFirst(ends, -1, maxCount), selectFirst(innerEnds, -1, 1)...)
+}
+
+// listShortLineBounds returns the lines inside blocks that follow a short line, and the full ones that precede one. The short line
+// may be a header or a footer that has the spacing of the text, as is usual beside double-spaced text.
+func listShortLineBounds(lines []textLine) (starts, ends []textLine) {
+	const maxWidthRatio, neighborCount = 0.75, 3
+	isShort := func(index int) bool {
+		return slices.ContainsFunc(lines[max(0, index-neighborCount):min(len(lines), index+1+neighborCount)], func(other textLine) bool {
+			return lines[index].cellStart.measureWidth(lines[index].last) < maxWidthRatio*other.cellStart.measureWidth(other.last)
+		})
+	}
+	for index := range lines {
+		if continuesBlock(lines, index) && isShort(index-1) {
+			starts = append(starts, extendLine(lines, index, 1))
+		}
+		if continuesBlock(lines, index+1) && isShort(index+1) && !isShort(index) {
+			ends = append(ends, extendLine(lines, index, -1))
+		}
+	}
+	return starts, ends
 }
 
 // isNearPageEdge reports whether few baselines in the font size of start lie above it if direction is 1, or below it if direction is -1.
@@ -98,9 +171,15 @@ func (l *layout) writePageJoin(end, start string) {
 	if fold.IsUnspaced(getLastRune(end)) && fold.IsUnspaced(getFirstRune(start)) {
 		separator = "\n"
 	}
-	l.writeMarkedNote(end + separator + start)
+	texts := []string{end + separator + start}
 	if stem, hasHyphen := cutFinalHyphen(end); hasHyphen || mayBeSplitKoreanWord(end, start) {
-		l.writeMarkedNote(stem + start)
+		texts = append(texts, stem+start)
+	}
+	for _, text := range texts {
+		l.writeMarkedNote(text)
+		if strings.Contains(text, markerOptionalHyphen) {
+			l.writeMarkedNote(strings.ReplaceAll(text, markerOptionalHyphen, "-"))
+		}
 	}
 }
 
@@ -120,11 +199,11 @@ func listParagraphBounds(lines []textLine) (starts, ends []textLine) {
 		return index > 0 && index < len(lines) && lines[index].isContinuation && hasSameSize(lines[index-1].last, lines[index].first) &&
 			strings.ContainsFunc(lines[index].text, unicode.IsLetter)
 	}
-	for index, line := range lines {
+	for index := range lines {
 		if isContinued := continuesParagraph(index + 1); isContinued && !continuesParagraph(index) {
-			starts = append(starts, line)
+			starts = append(starts, extendLine(lines, index, 1))
 		} else if !isContinued && continuesParagraph(index) {
-			ends = append(ends, line)
+			ends = append(ends, extendLine(lines, index, -1))
 		}
 	}
 	return starts, ends
@@ -133,30 +212,38 @@ func listParagraphBounds(lines []textLine) (starts, ends []textLine) {
 // listBlockBounds returns the first and the last lines of the blocks. A block has one or more lines of one font size, evenly
 // spaced and at most maxLeading apart.
 func listBlockBounds(lines []textLine) (starts, ends []textLine) {
-	// maxLeadingRatio separates a header or a footer that is close to the text.
-	const maxLeadingRatio = 1.25
-	measureLeading := func(index int) float64 {
-		if index <= 0 || index >= len(lines) || !hasSameSize(lines[index-1].last, lines[index].first) {
-			return math.Inf(1)
+	for index := range lines {
+		if !continuesBlock(lines, index) {
+			starts = append(starts, extendLine(lines, index, 1))
 		}
-		_, above := lines[index-1].last.measureOffset(lines[index].first)
-		return math.Abs(above) / lines[index].first.size
-	}
-	continuesBlock := func(index int) bool {
-		before, leading, after := measureLeading(index-1), measureLeading(index), measureLeading(index+1)
-		// Beside widely spaced text, a header can be closer than the next line.
-		isCloseEdge := max(before, after) > 2*maxLeading && min(before, after) < 2*maxLeading && leading > 1 && leading < 0.95*min(before, after)
-		return !isCloseEdge && leading < min(maxLeading, maxLeadingRatio*max(1, min(before, after)))
-	}
-	for index, line := range lines {
-		if !continuesBlock(index) {
-			starts = append(starts, line)
-		}
-		if !continuesBlock(index + 1) {
-			ends = append(ends, line)
+		if !continuesBlock(lines, index+1) {
+			ends = append(ends, extendLine(lines, index, -1))
 		}
 	}
 	return starts, ends
+}
+
+func continuesBlock(lines []textLine, index int) bool {
+	before, leading, after := measureLeading(lines, index-1), measureLeading(lines, index), measureLeading(lines, index+1)
+	// Beside widely spaced text, a header can be closer than the next line.
+	isCloseEdge := max(before, after) > 2*maxLeading && min(before, after) < 2*maxLeading && leading > 1 && leading < 0.95*min(before, after)
+	return !isCloseEdge && hasEvenLeading(lines, index)
+}
+
+// hasEvenLeading reports whether lines[index] exists, and is about as close to the previous line as their neighbors are to them.
+func hasEvenLeading(lines []textLine, index int) bool {
+	// maxLeadingRatio separates a header or a footer that is close to the text.
+	const maxLeadingRatio = 1.25
+	return measureLeading(lines, index) < min(maxLeading, maxLeadingRatio*max(1, min(measureLeading(lines, index-1), measureLeading(lines, index+1))))
+}
+
+// measureLeading returns the distance of lines[index] from the previous line, as a multiple of their common font size, or +Inf.
+func measureLeading(lines []textLine, index int) float64 {
+	if index <= 0 || index >= len(lines) || !hasSameSize(lines[index-1].last, lines[index].first) {
+		return math.Inf(1)
+	}
+	_, above := lines[index-1].last.measureOffset(lines[index].first)
+	return math.Abs(above) / lines[index].first.size
 }
 
 // mergeLeftwardRuns joins the runs of a right-to-left line, each of which placeGlyph takes for a line.

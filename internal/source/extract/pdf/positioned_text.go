@@ -161,9 +161,9 @@ func (p *pageWords) listColumns(lines []visualLine) (columns [][]textLine) {
 	const maxLineCount = 96
 	for _, line := range lines {
 		word := &p.words[line.firstIndex]
-		start := glyph{x: word.left, y: word.baseline, size: word.size, directionX: 1}
+		start := glyph{x: word.left, y: word.baseline, width: p.words[line.lastIndex].right - word.left, size: word.size, directionX: 1}
 		index := slices.IndexFunc(columns, func(column []textLine) bool { return isAligned(column[0].first, start) })
-		added := textLine{text: p.formatLine(line), first: start, last: start}
+		added := textLine{text: p.formatLine(line), first: start, cellStart: start, last: start}
 		switch {
 		case len(added.text) > maxPageLineBytes:
 		case index >= 0 && len(columns[index]) == maxLineCount:

@@ -8,6 +8,10 @@ type SettingHashes struct {
 	Common, TimeOrders uint64
 	// ValueByField covers where a field's value comes from, and PushdownByField how a predicate on it is sent to the source.
 	ValueByField, PushdownByField map[string]uint64
+	// Scope covers the parts of an address, and the parameters named like credentials, that select the rows of every stream. No sum
+	// includes it, because tokens of earlier releases lack it. CanHaveScope is true for every source of a type with such settings.
+	Scope        uint64
+	CanHaveScope bool
 }
 
 // HashStream returns the hash of the settings of a stream in order and ordering, without a filter. h may be nil.

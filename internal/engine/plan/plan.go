@@ -55,6 +55,8 @@ type Source struct {
 	FormatHash                 uint32
 	// PinsSettings is true if FormatHash covers source.Capabilities.SettingHashes, as it does from token format 4 on.
 	PinsSettings bool
+	// ScopeHash covers source.SettingHashes.Scope. It is zero if the source can have none, or the walk began with a release that lacks it.
+	ScopeHash int
 	// PushesWholeFilter is source.Capabilities.AppliesWholeFilter as it was on the first page.
 	PushesWholeFilter bool
 	// MaxFileMemoryBytes is source.Capabilities.MaxFileMemoryBytes as it was on the first page. It is zero if no file can decide a
@@ -107,6 +109,7 @@ func (p *Plan) buildSource(input Input) Source {
 	if !p.IsFormat1 {
 		common.Schema.EnableLenientFilters()
 		common.HasPreciseTimes = supportsPreciseTimes(&capabilities)
+		common.ScopeHash = hashScope(&capabilities)
 	}
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
@@ -289,6 +292,8 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 	case p.hashFormat(planned, capabilities) != planned.FormatHash &&
 		p.hashFormat(planned, new(p.selectConnector(index, connector).Capabilities())) != planned.FormatHash:
 		return source.Errorf(api.SourceReconfigured, "its type, the settings that define its cursors, or those of a field that the search reads changed")
+	case planned.ScopeHash != 0 && planned.ScopeHash != hashScope(capabilities):
+		return source.Errorf(api.SourceReconfigured, "the project or other scope in its url or in a parameter of its request changed")
 	case capabilities.CursorType != method.CursorType && method.CursorType != source.CursorOpaque:
 		return source.Errorf(api.SourceReconfigured, "its cursor_type changed")
 	case method.CursorType == source.CursorPageNumber && planned.FixedPageSize && capabilities.MaxPageSize != planned.Window:

@@ -62,6 +62,7 @@ var trailingColumns = []sourceColumn{
 		func(s *plan.Source, value int) { s.HasTail, s.HasPreciseTimes = value&1 != 0, value&2 != 0 },
 	},
 	{func(s *plan.Source) int { return s.MaxTextBytes }, func(s *plan.Source, value int) { s.MaxTextBytes = value }},
+	{func(s *plan.Source) int { return s.ScopeHash }, func(s *plan.Source, value int) { s.ScopeHash = value }},
 }
 
 func selectColumns(walkPlan *plan.Plan) []sourceColumn {

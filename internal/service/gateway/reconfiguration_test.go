@@ -139,6 +139,28 @@ func TestReconfiguredSourceKeepsItsRowsOrIsRefused(t *testing.T) {
 	}
 }
 
+func TestChangeOfTheProjectInAURLIsRefused(t *testing.T) {
+	entry := strings.Replace(serveCases(t), "\nmax_page_size", "/projects/alpha\nmax_page_size", 1)
+	for _, hasGateway := range []bool{false, true} {
+		w := newWalk(newRoutedEngine(t, entry, hasGateway), "*", api.OrderInterleave, 30)
+		expected := newWalk(w.node, "*", api.OrderInterleave, 30).readRows(t, caseCount)
+		w.readRows(t, 30)
+		w.node = newRoutedEngine(t, strings.Replace(entry, "alpha", "beta", 1), hasGateway)
+		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
+		w.node = newRoutedEngine(t, strings.Replace(entry, "/projects", "/proxy/projects", 1), hasGateway)
+		assert.Equal(t, expected, w.readRows(t, 2*caseCount))
+	}
+}
+
+func TestGatewayStreamWithoutAScopeHashContinues(t *testing.T) {
+	entry := serveCases(t) // An earlier release gives this entry and the one with a project the same format.
+	w := newWalk(newRoutedEngine(t, entry, true), "*", api.OrderInterleave, 30)
+	expected := newWalk(w.node, "*", api.OrderInterleave, 30).readRows(t, caseCount)
+	w.readRows(t, 30)
+	w.node = newRoutedEngine(t, strings.Replace(entry, "\nmax_page_size", "/projects/alpha\nmax_page_size", 1), true)
+	assert.Equal(t, expected, w.readRows(t, 2*caseCount))
+}
+
 func TestWalkContinuesAfterTheLoopGuardIsTurnedOff(t *testing.T) {
 	entry := serveCases(t)
 	w := newWalk(newRoutedEngine(t, strings.Replace(entry, "default", "run_ahead", 1), true), "*", api.OrderInterleave, 30)

@@ -101,8 +101,17 @@ func (x *exchange) computeStreamFormat() source.StreamFormat {
 		format |= innerFormatFlag
 		description = fmt.Appendf(description, " %d", inner)
 	}
+	// A stream that began with a release without SettingHashes.Scope keeps its format.
+	if hashes := definition.Capabilities.SettingHashes; hashes != nil && hashes.Scope != 0 && pinned != format|hashDescription(description) {
+		description = fmt.Appendf(description, " scope %d", hashes.Scope)
+	}
+	return format | hashDescription(description)
+}
+
+// hashDescription returns the bits of a source.StreamFormat from streamHashShift on.
+func hashDescription(description []byte) source.StreamFormat {
 	hash := source.StreamFormat(xxh3.Hash(description) >> (64 - source.StreamFormatWidth + streamHashShift))
-	return format | max(hash, 1)<<streamHashShift
+	return max(hash, 1) << streamHashShift
 }
 
 // checkStreamFormat returns the format of the reply, or an error. readErr is the result of the scan, which a changed format explains.

@@ -9,6 +9,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 )
 
+const scopeNouns = `tenant|org|organi[sz]ation|company|account|workspace|project|space|site|database|mailbox`
+
 // The patterns classify a constant parameter of a REST request by the result of normalizeName. A name that can also select rows,
 // such as user, ticket or project_key, must not count as harmless.
 var (
@@ -22,7 +24,7 @@ var (
 	filterNamePattern     = regexp.MustCompile(`search|query|match|filter|where`)
 	conditionPathPattern  = regexp.MustCompile(`(^|_)(filters?|where|match|terms?)_`)
 	clientSecretPattern   = regexp.MustCompile(`client_?secret`)
-	scopeHeaderPattern    = regexp.MustCompile(`(^|_)(tenant|org|organi[sz]ation|company|account|workspace|project|space|site|database|mailbox)(id|_|$)`)
+	scopeHeaderPattern    = regexp.MustCompile(`(^|_)(` + scopeNouns + `)(id|_|$)`)
 
 	wordBoundaryPattern = regexp.MustCompile(`([a-z])([A-Z])|[^A-Za-z]+`)
 )

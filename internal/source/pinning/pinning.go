@@ -43,7 +43,7 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 	if strings.HasPrefix(h.capabilities.CursorFormat, "rest time ") { // Such a source serves its own order as "oldest".
 		h.Common += h.TimeOrders + h.ValueByField[source.TimeField]
 	}
-	if cmp.Or(h.Common, h.TimeOrders) == 0 && len(h.ValueByField)+len(h.PushdownByField) == 0 {
+	if !h.CanHaveScope && cmp.Or(h.Common, h.TimeOrders) == 0 && len(h.ValueByField)+len(h.PushdownByField) == 0 {
 		return inner
 	}
 	h.capabilities.SettingHashes = new(h.SettingHashes)

@@ -183,9 +183,45 @@ func TestParameterIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
 func TestProjectInAnAddressOrUnderTheNameOfACredentialIsPinned(t *testing.T) {
 	for name, change := range map[string][2]string{"path": {":1", ":1/projects/beta"}, "parameter": {"apiKey: first", "folder_token: beta"}} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, "Expected value not to be nil", func(t *testing.T) {
-				assert.NotNil(t, checkChange(t, "rest", strings.Replace(entryByType["rest"], change[0], change[1], 1), "*", api.OrderInterleave))
-			})
+			assert.NotNil(t, checkChange(t, "rest", strings.Replace(entryByType["rest"], change[0], change[1], 1), "*", api.OrderInterleave))
 		})
 	}
+}
+
+// isURLChangeRefused reports whether a search of entry is refused once the end of its url has changed from before to after.
+func isURLChangeRefused(t *testing.T, entry, before, after string) bool {
+	t.Helper()
+	built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: openEntry(t, "rest", strings.Replace(entry, ":1", ":1"+before, 1))}})
+	require.NoError(t, err)
+	changed := openEntry(t, "rest", strings.Replace(entry, "127.0.0.1:1", "localhost:2"+after, 1))
+	failure := built.CheckSource(0, changed, new(changed.Capabilities()))
+	built.Sources[0].ScopeHash = 0
+	require.Nil(t, built.CheckSource(0, changed, new(changed.Capabilities())), "the plan of an earlier release")
+	return failure != nil
+}
+
+func TestOnlyTheScopeInAURLIsPinned(t *testing.T) {
+	for change, expected := range map[[2]string]bool{
+		{"/projects/alpha", "/projects/beta"}:                     true,
+		{"/projects/alpha", ""}:                                   true,
+		{"/api/v4/groups/7/", "/api/v4/projects/7/"}:              true,
+		{"/repos/north/alpha", "/repos/north/beta"}:               true,
+		{"/Tenant/1/spaces/a", "/Tenant/2/spaces/a"}:              true,
+		{"/?spreadsheetToken=a", "/?spreadsheetToken=b"}:          true,
+		{"/projects/alpha", "/proxy/projects/alpha/"}:             false,
+		{"/hook/first/projects/a", "/hook/second/projects/a"}:     false,
+		{"/projects/api/v2", "/api/v3"}:                           false,
+		{"/?project_token=first", "/?project_token=second"}:       false,
+		{"/?folder_token=a&token=1", "/x?folder_token=a&token=2"}: false,
+	} {
+		assert.Equal(t, expected, isURLChangeRefused(t, entryByType["rest"], change[0], change[1]), change)
+	}
+	assert.False(t, isURLChangeRefused(t, "preset: redmine\nurl: http://127.0.0.1:1", "/sites/tracker", ""))
+}
+
+func TestProjectInAnUnlabelledSegmentOrAKeyIsPinned(t *testing.T) {
+	knownbug.Run(t, "Should be true", func(t *testing.T) {
+		assert.True(t, isURLChangeRefused(t, entryByType["rest"], "/alpha", "/beta"))
+		assert.True(t, isURLChangeRefused(t, entryByType["rest"], "/?key=alpha", "/?key=beta"))
+	})
 }

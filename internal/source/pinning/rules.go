@@ -24,11 +24,14 @@ func pinForAllStreams(h *hasher, s setting) { h.Common += s.computeHash() }
 
 func pinForTimeOrders(h *hasher, s setting) { h.TimeOrders += s.computeHash() }
 
+func (h *hasher) hasPreset() bool {
+	return slices.ContainsFunc(h.values, func(value config.Value) bool { return value.Keys[0] == "preset" })
+}
+
 // pinUnlessDefault returns pinForAllStreams for a setting that has defaultText unless a preset gives it another.
 func pinUnlessDefault(defaultText string) rule {
 	return func(h *hasher, s setting) {
-		hasPreset := slices.ContainsFunc(h.values, func(value config.Value) bool { return value.Keys[0] == "preset" })
-		if hasPreset || s.Text != defaultText {
+		if h.hasPreset() || s.Text != defaultText {
 			pinForAllStreams(h, s)
 		}
 	}
@@ -124,16 +127,24 @@ func pinParameter(h *hasher, s setting) {
 	if !sortNamePattern.MatchString(normalizeName(s.subkeys...)) { // The order of any other list has no effect.
 		s.Index = 0
 	}
-	if !pinPredicates(h, s) && !isHarmlessParameter(s, h.values) && !solePlaceholderPattern.MatchString(s.Text) {
+	switch {
+	case pinPredicates(h, s), solePlaceholderPattern.MatchString(s.Text):
+	case !isHarmlessParameter(s, h.values):
 		pinForAllStreams(h, s)
+	case resourceTokenPattern.MatchString(normalizeName(s.subkeys...)):
+		h.Scope += s.computeHash()
 	}
 }
 
-// pinURLParameters pins the query of a REST source's url, which every request has, as if request.query held it.
+// pinURLParameters pins the query of a REST source's url, which every request has, as if request.query held it, and the scope in its path.
 func pinURLParameters(h *hasher, s setting) {
 	address, err := url.Parse(s.Text)
 	if err != nil { // The connector has refused such a url.
 		return
+	}
+	h.CanHaveScope = true
+	if !h.hasPreset() { // The url of a preset is the root of its server.
+		pinScopeSegments(h, address.EscapedPath())
 	}
 	for name, values := range address.Query() {
 		for index, text := range values {

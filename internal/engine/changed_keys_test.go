@@ -116,7 +116,5 @@ func checkSwapInADeepRun(t *testing.T, precedingCount int) {
 
 func TestSwapInADeepRunOfUnorderedTiesLosesNoRow(t *testing.T) {
 	checkSwapInADeepRun(t, 10_000)
-	t.Run("over 100,000 rows deep", func(t *testing.T) {
-		knownbug.Run(t, "lost rows", func(t *testing.T) { checkSwapInADeepRun(t, 101_000) })
-	})
+	t.Run("over 100,000 rows deep", func(t *testing.T) { checkSwapInADeepRun(t, 101_000) })
 }

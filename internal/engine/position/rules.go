@@ -14,8 +14,6 @@ const (
 	maxRereadUnorderedTies = 1000
 	// maxRereadReplies bounds the replies of that read.
 	maxRereadReplies = 10
-	// maxCheckedRows bounds the rows that the check of a longer run passes to reach it, and the ties that failed checks repeat.
-	maxCheckedRows = 100_000
 )
 
 // Rules holds what moving a position depends on besides the rows.
@@ -70,6 +68,5 @@ func (r *Rules) CanReopen(position *Position) bool {
 // NeedsRunCheck reports whether position must not leave its run of ties, which have no order, before a replay has compared them
 // with their digest.
 func (r *Rules) NeedsRunCheck(position *Position) bool {
-	canReachRun := r.Class == Seekable || r.IsAddressable() || position.RowCount-position.TieCount <= max(maxCheckedRows, position.TieCount)
-	return canReachRun && !position.IsRunChecked && position.TieDigest != UnknownDigest && position.TieCount*position.Repeats.RestartCount <= maxCheckedRows
+	return !position.IsRunChecked && position.TieDigest != UnknownDigest
 }

@@ -76,6 +76,8 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 		return r.retry()
 	case r.hasStoredReplay && (!replay.IsActive || r.hasLedBack && r.isDeep()): // The next tokens could go round without an end.
 		return nil, cmp.Or(r.checkNoCycle(ctx, reply, maxCycleReplies), r.newMovingRowsError())
+	case r.replayFromRunStart():
+		return r.newEmptyBatch(), nil
 	case verify.CanVerify(&r.stream.rules, &current.Proof), replay.IsActive && !replay.IsWhole, replay.HasPassedSuccessor && replay.MovedAnchorShift > 0:
 		return r.startReplay(ctx)
 	case !replay.IsActive:

@@ -34,6 +34,7 @@ type reader struct {
 	recent []uint64
 	// maxNewRows, if positive, bounds the rows of a request, because a reply was too large.
 	maxNewRows int64
+	runStart   runStart
 
 	// firstNewHash, if not zero, belongs to the row after the position, which a reply has held before its expected index.
 	firstNewHash uint64
@@ -344,6 +345,7 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 	batch.BreaksTieOrder = result.BreaksTieOrder ||
 		slices.ContainsFunc(batch.Matches, func(match position.Match) bool { return batch.HasInferredKey(match.Index, match.Index+1) })
 	r.position = batch.ConsumeRows(r.position, batch.CountRows())
+	r.recordRunStart(end)
 	batch.Start.Hint.Stall = position.Stall{}
 	r.lastInferredKey = position.FirstKey
 	if batch.CountRows() > 0 {

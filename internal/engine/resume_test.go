@@ -9,7 +9,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // bookmarkAfter returns the request for the page that follows the first rowCount rows of the query "*".
@@ -137,23 +136,44 @@ func TestSourceThatIsDown(t *testing.T) {
 }
 
 func TestRecoveringPageDoesNotDependOnAFailedSource(t *testing.T) {
-	knownbug.Run(t, "the reopened page differs", func(t *testing.T) {
-		runOnFakeClock(t, "expired cursors", func(t *testing.T) {
+	runOnFakeClock(t, "expired cursors", func(t *testing.T) {
+		sources := newTestSources(2, 3500, func(int, *testSource) {})
+		node, failing := newTestEngine(t, sources), sources[0]
+		bookmark := bookmarkAfter(t, node, 6000)
+		expireCursors(sources)
+		failing.update(func() {
+			failing.intercept = func(*testReply) error { return source.Errorf(api.SourceInvalidResponse, "injected fault") }
+		})
+		page, err := search(t, node, bookmark)
+		if err != nil {
+			requireSourceFailure(t, err, failing.name, api.SourceInvalidResponse)
+			return
+		}
+		require.Equal(t, api.StopRecovering, page.StopReason)
+		failing.update(func() { failing.intercept = nil })
+		require.Equal(t, page.NextPageToken, requirePage(t, newTestEngine(t, sources), bookmark).NextPageToken, "the reopened page differs")
+	})
+}
+
+func TestIncompleteRecoveringPageNamesItsFailedSource(t *testing.T) {
+	runOnFakeClock(t, "expired cursors", func(t *testing.T) {
+		for failingIndex := range 2 {
 			sources := newTestSources(2, 3500, func(int, *testSource) {})
-			node, failing := newTestEngine(t, sources), sources[0]
+			node, failing := newTestEngine(t, sources), sources[failingIndex]
 			bookmark := bookmarkAfter(t, node, 6000)
+			expected := requireWalk(t, node, bookmark)
 			expireCursors(sources)
 			failing.update(func() {
 				failing.intercept = func(*testReply) error { return source.Errorf(api.SourceInvalidResponse, "injected fault") }
 			})
-			page, err := search(t, node, bookmark)
-			if err != nil {
-				requireSourceFailure(t, err, failing.name, api.SourceInvalidResponse)
-				return
-			}
+			bookmark.AllowIncomplete = true
+			page := requirePage(t, node, bookmark)
 			require.Equal(t, api.StopRecovering, page.StopReason)
+			require.False(t, page.Complete)
+			require.Len(t, page.UnavailableSources, 1)
+			require.Equal(t, failing.name, page.UnavailableSources[0].Source)
 			failing.update(func() { failing.intercept = nil })
-			require.Equal(t, page.NextPageToken, requirePage(t, newTestEngine(t, sources), bookmark).NextPageToken, "the reopened page differs")
-		})
+			require.Equal(t, expected, requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken}))
+		}
 	})
 }

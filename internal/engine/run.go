@@ -173,7 +173,8 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 	}
 	r.formats.storeFormats(merged.Next)
 	if r.turn != nil {
-		merged.Next.IsIncomplete = merged.Next.IsIncomplete || len(merged.Failures) > 0
+		// A recovering page delivers no row, so a failure leaves the order of the walk intact.
+		merged.Next.IsIncomplete = merged.Next.IsIncomplete || len(merged.Failures) > 0 && merged.StopReason != api.StopRecovering
 		merged.Next.HasUnorderedTies = merged.Next.HasUnorderedTies || r.turn.hasUnorderedTies
 	}
 	page := r.buildPage(&merged, r.pageToken, r.rowOffset)

@@ -81,10 +81,18 @@ func (w *Walk) requestSearches() (indexes []int) {
 }
 
 // interruptPage advances all searches, and ends the page as recovering if a token can hold their progress. The rows merged
-// so far are then discarded, so that a later page has the original rows.
+// so far are then discarded, so that a later page has the original rows. That token depends on every search, so a failed one
+// refuses the page or makes it incomplete.
 func (w *Walk) interruptPage() error {
+	var failures []SourceError
 	for _, index := range w.requestSearches() {
-		if err := w.continueSearch(index); err != nil {
+		err := w.continueSearch(index)
+		switch sourceError, isSourceError := errors.AsType[*source.Error](err); {
+		case isSourceError && w.options.AllowIncomplete:
+			failures = append(failures, SourceError{SourceIndex: index, Err: sourceError})
+		case isSourceError:
+			return &SourceError{SourceIndex: index, Err: sourceError}
+		case err != nil:
 			return err
 		}
 	}
@@ -100,18 +108,15 @@ func (w *Walk) interruptPage() error {
 	if w.canStore(next, indexes...) {
 		w.page.StopReason = api.StopRecovering
 		w.page.Next = next
+		w.page.Failures = append(w.page.Failures, failures...)
 	}
 	return nil
 }
 
-// continueSearch loads batches of the source at index until its search ends or has used its replies. The failure
-// of the source is left to the page that needs its rows.
+// continueSearch loads batches of the source at index until its search ends or has used its replies.
 func (w *Walk) continueSearch(index int) error {
 	for w.inputs[index].countSearchReplies() < MaxSearchReplies {
 		batch, err := w.reader.Next(index)
-		if _, isSourceError := errors.AsType[*source.Error](err); isSourceError {
-			return nil
-		}
 		if batch == nil {
 			return err
 		}

@@ -122,7 +122,7 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 		return Page{}, err
 	}
 	if w.page.StopReason == api.StopRecovering {
-		return Page{StopReason: api.StopRecovering, UnverifiedIndexes: w.page.UnverifiedIndexes, Next: w.page.Next}, nil
+		return Page{StopReason: api.StopRecovering, Failures: w.page.Failures, UnverifiedIndexes: w.page.UnverifiedIndexes, Next: w.page.Next}, nil
 	}
 	w.storePositions()
 	w.state.LimitedScanRows = 0

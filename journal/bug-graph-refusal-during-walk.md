@@ -33,3 +33,7 @@ and the notice of each search says so.
 
 A refusal that ends before the walk does could be found by asking again at the end. A time order does that with the digest in its cursor. In the order `source`, the cursor
 has no unused bits, and released nodes read all of its partition hash. That was not tried.
+
+## Attempt
+With `served_if: [mail]`, every refused user with an address has a row, and the bug's test passes. It was discarded: guests and mailboxes on-premises then add a row to every
+search, stored tokens gain those rows, and a new guest refuses each open walk by ranges (`TestCustodianSelectsMailboxes`, `TestMailboxThatIsRefusedDuringOneRangeLosesNoMessage`).

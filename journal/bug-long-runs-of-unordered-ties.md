@@ -10,3 +10,5 @@
   If the source next serves the same order in both cases, x gets the same treatment: it is lost for B, repeats unmarked for A, or is marked in both. To mark it only after a change, a page must notice
   a swap of x with any of the k consumed rows, which only a read of that row's index shows. So the choice is between a quadratic walk, marks on every row of an unchanged run, and this bug.
   For runs between 1,000 and 24,000 ties the same argument holds with the 400 bits that each of 60 sources has.
+- **Attempt:** Without the bound of `CanRereadTies`, the open test passes. A walk of 5,000 unchanged ties, with offsets, replies of 100 and pages of 50, then takes 6,616 requests
+  instead of 510, and each page holds the hashes of all consumed ties. It was discarded, because a page then has no bound on its requests or its memory.

@@ -24,4 +24,12 @@
 4. A REST source takes only a conjunction, so that prefix is its best filter, and nearly every text passes it. A native source also takes an OR, but needs
    alternatives for each way to split the start of each word, in every search.
 
-The first is `pushdown: none`, and the rows of both are those of `~`. The second would multiply the size and the cost of every filter of every native source, and was not tried.
+The first is `pushdown: none`, and the rows of both are those of `~`.
+
+## Attempt
+The second was built for words of Latin letters: it pushed the OR of the word's prefixes, each as a whole word, and matched leniently in the engine. That finds
+`kickback` with a soft hyphen. It was discarded after a walk over 10,000 rows of an unordered source, of which 100 have `invoice` and the others `in`:
+
+- The walk took 223 requests instead of 4, because `in` is one of those prefixes.
+- A stored token got `source_changed`, since its cursor belongs to the narrow filter. A trait in new tokens would avoid that.
+- The unchanged code gave 75 rows with `may_repeat` for a new token that had 50 left. Released nodes ignore an unknown trait, so only a new token format prevents this.

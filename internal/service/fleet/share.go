@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -38,10 +39,15 @@ type limitShare struct {
 	hasJoined bool
 	// shortageStartTime is since when the votes have been too few for one request, or zero.
 	shortageStartTime time.Time
+	// holdEndTimeByAddress has the nodes that ask for this one's vote as voters. While lists of peers differ, voteByPeer can lack them.
+	holdEndTimeByAddress map[string]time.Time
 }
 
 func newLimitShare(s *Source) *limitShare {
-	return &limitShare{id: rand.Uint64(), creationTime: time.Now(), permits: s.policy.NewPermitQueue(limiter.ErrOverloaded), source: s}
+	return &limitShare{
+		id: rand.Uint64(), creationTime: time.Now(), permits: s.policy.NewPermitQueue(limiter.ErrOverloaded), source: s,
+		holdEndTimeByAddress: map[string]time.Time{},
+	}
 }
 
 func (l *limitShare) setSource(s *Source) {
@@ -103,6 +109,9 @@ func (l *limitShare) serveVote(asked voteRequest, linkClosure <-chan struct{}) v
 	if asked.HoldDuration > 0 && l.activeCount > 0 {
 		l.source.policy.SuspendDownload(true)
 	}
+	if asked.Address != "" && asked.HoldDuration > 0 {
+		l.holdEndTimeByAddress[asked.Address] = time.Now().Add(asked.HoldDuration)
+	}
 	defer l.updateShare()
 	reply := voteReply{IsGranted: l.ownVote.apply(asked, linkClosure, l.needsOwnVote, time.Now()), UsedSlotCount: l.activeCount}
 	if l.waitingCount > 0 || l.permits.IsRateSpent() {
@@ -118,7 +127,7 @@ func (l *limitShare) countNeededVotes(voterCount int) int {
 		return voterCount
 	}
 	if slotCount := l.source.policy.GetDeclaredLimits().MaxConcurrency; slotCount > 0 {
-		return (l.activeCount*voterCount + slotCount - 1) / slotCount
+		return (l.activeCount*(voterCount+l.countUnlistedVoters(time.Now())) + slotCount - 1) / slotCount
 	}
 	return 0
 }
@@ -287,6 +296,18 @@ func (l *limitShare) countVotes(now time.Time) (voteCount, voterCount int, endTi
 	return voteCount, voterCount, endTime
 }
 
+// countUnlistedVoters returns the number of nodes that use their own vote and are not in voteByPeer. The mutex is held.
+func (l *limitShare) countUnlistedVoters(now time.Time) int {
+	maps.DeleteFunc(l.holdEndTimeByAddress, func(_ string, endTime time.Time) bool { return !now.Before(endTime) })
+	unlistedCount := len(l.holdEndTimeByAddress)
+	for voter := range l.voteByPeer {
+		if _, isAsking := l.holdEndTimeByAddress[voter.GetAddress()]; isAsking {
+			unlistedCount--
+		}
+	}
+	return unlistedCount
+}
+
 // updateShare applies the votes to the permits. The mutex is held.
 func (l *limitShare) updateShare() {
 	now := time.Now()
@@ -307,6 +328,9 @@ func (l *limitShare) updateShare() {
 	if !isSufficient && !isShortageLasting {
 		endTime = time.Time{}
 	}
+	// Unlisted voters only reduce the share. They cause no shortage, since this node cannot ask for their votes.
+	voterCount += l.countUnlistedVoters(now)
+	slotCount = declared.MaxConcurrency * voteCount / voterCount
 	if !l.hasJoined {
 		slotCount = min(slotCount, declared.MaxConcurrency-l.countUsedSlots())
 	}

@@ -50,6 +50,22 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 	return &connector{Connector: inner, capabilities: h.capabilities}
 }
 
+// HashPartitionDiscovery hashes the settings by which a REST entry selects the partitions that it discovers. It is 0 without any.
+func HashPartitionDiscovery(settings *config.Source) (hash uint64) {
+	values := settings.ListValues()
+	for _, value := range values {
+		switch strings.Join(value.Keys[:min(3, len(value.Keys))], ".") {
+		case "partitions.list.path", "partitions.list.rows":
+			hash += setting{Value: value}.computeHash()
+		case "partitions.list.query":
+			if parameter := (setting{Value: value, subkeys: value.Keys[3:]}); !isHarmlessParameter(parameter, values) {
+				hash += parameter.computeHash()
+			}
+		}
+	}
+	return hash
+}
+
 // IsClassified reports whether the setting at the path keys, in an entry of sourceType, is listed as pinned or as harmless.
 func IsClassified(sourceType string, keys []string) bool {
 	apply, _ := findRule(sourceType, keys)

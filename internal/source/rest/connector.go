@@ -17,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/email"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+	"github.com/fedsearch/fedsearch/internal/source/pinning"
 )
 
 // detailRowCost ends a page after about 1,200 rows that may each need a request (journal/rest-details.md).
@@ -39,6 +40,8 @@ type connector struct {
 	addedFields []string
 	admission   *httpsource.Admission
 	endChecks   *endCheckCache
+	// discoveryHash is the result of pinning.HashPartitionDiscovery.
+	discoveryHash uint64
 	// partition is set in the copy of the connector that reads one partition.
 	partition *partition
 	// selectedIDs and prefetched are set in the copies that serve locators. Each of selectedIDs matches plainPattern.
@@ -83,6 +86,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	c.capabilities.HasContent = c.Content != nil || c.Record != nil || c.usesPlaceholder(placeholderIDEqual)
 	switch {
 	case c.isPartitioned():
+		c.discoveryHash = pinning.HashPartitionDiscovery(settings)
 		return newPartitionedConnector(c), nil
 	case c.capabilities.HasContent:
 		return recordConnector{c}, nil

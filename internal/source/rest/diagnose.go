@@ -23,8 +23,9 @@ type checkOptions struct {
 	IsFault bool           `yaml:"is_fault"`
 }
 
-func (c *connector) DescribeScope() string {
-	values := c.bindVariables()
+func (c *connector) DescribeScope() string { return c.formatScope(c.describeRows(c.bindVariables())) }
+
+func (c *connector) describeRows(values bindings) string {
 	description, isBound := c.Description.expandFirst(values)
 	if !isBound {
 		path, _ := c.Request.Path.expandEscaped(values)
@@ -33,6 +34,10 @@ func (c *connector) DescribeScope() string {
 			description = "the rows of " + path
 		}
 	}
+	return description
+}
+
+func (c *connector) formatScope(description string) string {
 	return strings.TrimSuffix(description+" on "+c.baseURL.Host+"; "+c.describeUnservedPartitions(), "; ")
 }
 

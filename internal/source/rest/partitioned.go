@@ -56,7 +56,26 @@ func (p *partitionedConnector) KeepWarm(ctx context.Context) { p.base.KeepWarm(c
 
 func (p *partitionedConnector) Close() error { return p.base.Close() }
 
-func (p *partitionedConnector) DescribeScope() string { return p.base.DescribeScope() }
+// DescribeScope adds a hash of the selection of partitions, unless the description states it. Another selection keeps every position,
+// so only the scope shows an export that it has changed.
+func (p *partitionedConnector) DescribeScope() string {
+	values, hash := p.base.bindVariables(), p.base.discoveryHash
+	description := p.base.describeRows(values)
+	if !p.base.isDiscovered() {
+		values[p.base.Partitions.Variable] = newTrustedValue("*")
+		if p.base.describeRows(values) != description {
+			return p.base.formatScope(description)
+		}
+		hash = 0
+		for _, listed := range p.base.listConfiguredPartitions() {
+			hash += listed.hash
+		}
+	}
+	if hash != 0 {
+		description += fmt.Sprintf(" (list %08x)", uint32(hash))
+	}
+	return p.base.formatScope(description)
+}
 
 // ClassifyPredicate never promises an exact result, because only the top-level operands of a filter are applied.
 func (p *partitionedConnector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {

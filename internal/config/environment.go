@@ -33,6 +33,11 @@ func markReferences(text []byte) []byte {
 	return referencePattern.ReplaceAll(text, []byte("$$"+referenceStart+"${1}"+referenceEnd))
 }
 
+// EscapeReferences returns the value that a configuration file must hold to be read as text.
+func EscapeReferences(text string) string {
+	return shellExpansionPattern.ReplaceAllString(referencePattern.ReplaceAllString(text, "$$$0"), "$$$0")
+}
+
 func hasReference(text string) bool { return strings.Contains(text, referenceStart) }
 
 // expandScalar returns the value of e with each ${NAME} replaced by the environment variable, and each $${NAME}

@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -59,6 +60,7 @@ func (g *Gateway) buildEngineEntry(target *upstream, address *url.URL) engineEnt
 		MaxCursorBytes: computeMaxCursorBytes(target.connector), MaxRowBytes: target.capabilities.MaxRowBytes,
 		Sortable: target.capabilities.Sortable, Keyed: isKeyed(target.connector), Upstream: described.Upstream,
 	}
+	entry.Upstream.Scope = config.EscapeReferences(entry.Upstream.Scope)
 	if len(g.access.tokenDigests) > 0 {
 		entry.Credentials = map[string]map[string]string{"bearer": {"token_file": "gateway.token"}}
 	}

@@ -237,3 +237,31 @@ func TestCountStartsAgainAfterItsTimeFieldChanges(t *testing.T) {
 		time.Sleep(testTimeout)
 	})
 }
+
+// A lap has 260 or 120 replies. Rows of the longer one are counted again before the cycle shows.
+func TestCountOfALongCycleReportsTheLoopAndKeepsNoRepeat(t *testing.T) {
+	for _, cycleStart := range []int{100, 1500} {
+		for _, lastMatchIndex := range []int{cycleStart, 2999} {
+			runOnFakeClock(t, fmt.Sprintf("cycle from %d, matches up to %d", cycleStart, lastMatchIndex), func(t *testing.T) {
+				sources := newLongCycleSources()
+				faulty := sources[0]
+				faulty.intercept = goBackAt(cycleStart, 2700)
+				for index := range faulty.rows {
+					faulty.rows[index].isMatch = index <= lastMatchIndex
+				}
+				node, request := newTestEngine(t, sources), api.SearchRequest{Query: "text:zebra"}
+				for range 2 {
+					lines, err := runCount(t, node, request, 0)
+					requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+					last := lines[len(lines)-1]
+					require.LessOrEqual(t, last.Count, int64(lastMatchIndex+1))
+					request = api.SearchRequest{PageToken: last.PageToken}
+				}
+				faulty.update(func() { faulty.intercept = nil })
+				lines, err := runCount(t, node, request, 0)
+				require.NoError(t, err)
+				requireCounts(t, sources, lines)
+			})
+		}
+	}
+}

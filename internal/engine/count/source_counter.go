@@ -1,8 +1,10 @@
 package count
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -18,6 +20,9 @@ import (
 const (
 	// maxPasses bounds how often a source is counted from its start because it changed under the count.
 	maxPasses = 3
+	// cycleRowFactor times the rows before the first marked one are read to tell a cycle from a change. A stream refuses a cycle
+	// within the next two epochs of position.Detectors.Extreme.
+	cycleRowFactor = 4
 	// A source waits about memoryBackoff for memory, up to maxMemoryWaits times in a row.
 	memoryBackoff  = 200 * time.Millisecond
 	maxMemoryWaits = 150
@@ -34,32 +39,67 @@ type sourceCounter struct {
 	ownsTally bool
 	// hasAskedTotal is true once the source's own count was tried.
 	hasAskedTotal bool
+	// marksAllRows is true if the last batch has marked all remaining rows of an unordered stream.
+	marksAllRows bool
 }
 
 // run counts the source to its end.
 func (c *sourceCounter) run(ctx context.Context) (err error) {
 	defer scan.RecoverPanic(&err)
 	for passCount := 1; ; passCount++ {
-		err = c.readStream(ctx)
-		if failure, isFailure := errors.AsType[*source.Error](err); !isFailure || failure.Code != api.SourceChanged || passCount == maxPasses {
+		err = c.readStream(ctx, math.MaxInt64, c.addBatch)
+		if hasSourceCode(err, api.SourceChanged) && passCount == maxPasses {
+			err = cmp.Or(c.checkNoCycle(ctx), err)
+		}
+		if hasSourceCode(err, api.SourceCursorLoop) && c.Definition.Class == position.Unordered && !c.position.HasIDTrend() {
+			return cmp.Or(c.resetTally(), err) // The tally may hold several laps of the cycle.
+		}
+		if !hasSourceCode(err, api.SourceChanged) || passCount == maxPasses {
 			return err
 		}
-		if !c.ownsTally {
-			return ErrCheckpointVoid
+		if err := c.resetTally(); err != nil {
+			return err
 		}
-		c.replaceTally(Histogram{}, position.Position{})
 	}
 }
 
-// readStream counts from the position to the end. The first reply ends most sources, so it is requested alone.
-func (c *sourceCounter) readStream(ctx context.Context) error {
+// resetTally returns the source to its start, or returns ErrCheckpointVoid if a checkpoint holds a part of its count.
+func (c *sourceCounter) resetTally() error {
+	if !c.ownsTally {
+		return ErrCheckpointVoid
+	}
+	c.replaceTally(Histogram{}, position.Position{})
+	return nil
+}
+
+func hasSourceCode(err error, code api.SourceCode) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && failure.Code == code
+}
+
+// checkNoCycle reads on without counting, and returns the cursor_loop error if a cycle has caused the marks of the last batch. A
+// stream marks the rows of a long cycle before it refuses them.
+func (c *sourceCounter) checkNoCycle(ctx context.Context) error {
+	if !c.marksAllRows {
+		return nil
+	}
+	err := c.readStream(ctx, cycleRowFactor*c.position.RowCount, func(*position.Batch) error { return nil })
+	if !hasSourceCode(err, api.SourceCursorLoop) {
+		return nil
+	}
+	return err
+}
+
+// readStream passes the batches after the position to useBatch, up to the end or to maxRows rows. The first reply ends most sources,
+// so it is requested alone.
+func (c *sourceCounter) readStream(ctx context.Context, maxRows int64, useBatch func(*position.Batch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	memory := &transport{counter: c}
 	defer memory.close()
 	stream, replyRows := scan.NewStream(c.Definition, memory, c.position, position.FirstKey), c.getReplyRowCount()
 	var rowCount int64
-	for depth, waitCount := 1, 0; !c.position.AtEnd; {
+	for depth, waitCount := 1, 0; !c.position.AtEnd && rowCount < maxRows; {
 		depth = min(depth, c.job.getPipelineDepth(replyRows, int(c.Definition.EstimateFilterBytes())))
 		demand := position.Demand{MinRows: rowCount + int64(depth*replyRows)}
 		demand.ConsumedRows = demand.MinRows
@@ -73,16 +113,16 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 			depth *= 2
 			waitCount = 0
 			rowCount += int64(batch.CountRows())
-			err = c.addBatch(batch)
+			err = useBatch(batch)
 			memory.Release(batch.ByteCount)
 		}
 		if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !errors.As(err, new(requestError)) {
 			c.Policy.RecordFailure(failure.Code)
 		}
-		if err != nil {
+		if err != nil || batch != nil && batch.End.AtEnd {
 			return err
 		}
-		if batch != nil && !c.position.AtEnd && !c.hasAskedTotal {
+		if batch != nil && !c.hasAskedTotal {
 			c.hasAskedTotal = true
 			c.useOwnCount(ctx)
 		}
@@ -91,6 +131,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 }
 
 func (c *sourceCounter) addBatch(batch *position.Batch) error {
+	c.marksAllRows = c.Definition.Class == position.Unordered && batch.Start.Repeats.MarksAllRows()
 	added := Histogram{}
 	row := record.Record{Members: []record.Member{{Name: []byte(source.TimeField)}}}
 	for index := range batch.Matches {

@@ -8,6 +8,8 @@
 - **Cost:** at such a position, an insertion of several rows within that history repeats the rows after it, marked.
 - **Reading the successor:** a block that passes one row, or into which a hidden offset leads, answers as an insertion does. If a page is expected to end with a reply, and neither ids nor times keep an order, the stream reads the next row. It discards that row if a shift or a loop may have put a consumed one there.
 - **Cost of that read:** one request and one round trip for such a page. If that request fails, so does the page, one reply earlier than its rows require.
-- **Open:** the successor stays unknown while the ids or times keep an order, where the read would double the round trips of filtered pages in plain use. So it does in a full token, and if a page ends with an earlier reply than was forecast.
+- **Ids or times with an order:** a stream that the engine does not filter reads the successor too. With 60 unordered sources and fixed pages of 25, that takes 13.1 requests a page instead of 11.0, and 58% of the pages take over one round trip instead of 37%; p99 stays 4. No other case of `TestPageCost` takes more round trips.
+- **Tried for filtered streams:** a scan for 1 row in 500 took 2 round trips at p99 instead of 1, and `TestSequentialScanCost` measured 4.9 against its bound of 4. That was undone.
+- **Open:** the successor of a filtered stream stays unknown while the ids or times keep an order. So it does in a full token, and if a page ends with an earlier reply than was forecast.
 - **Why no later read helps:** one history is `A B U`, and then `A U B`. The other is `A B V`, and then `A U B`, where `U` was inserted and `V` deleted; any later rows are the same. Without the successor, both give the same token and answer every later request alike. `U` must come in the first, and is behind the position in the second. Delivering it in both repeats the source from every insertion on.
-- **Test:** `TestRowsThatMoveFromTheEndOfAFullReplyHideNone`, `TestRowsThatMoveInSeveralBlocksHideNone`, `TestRowsThatMoveAcrossAHiddenOffsetHideNone`, `TestRowsThatMovePastOneUnknownRowHideNone`. Expected to fail: `TestRowsOfASourceWithRisingIDsThatMoveAcrossAHiddenOffsetHideNone`.
+- **Test:** `TestRowsThatMoveFromTheEndOfAFullReplyHideNone`, `TestRowsThatMoveInSeveralBlocksHideNone`, `TestRowsThatMoveAcrossAHiddenOffsetHideNone`, `TestRowsThatMovePastOneUnknownRowHideNone`, `TestRowsOfASourceWithRisingIDsThatMoveAcrossAHiddenOffsetHideNone`. Expected to fail: `TestRowsOfAFilteredStreamWithRisingIDsThatMoveHideNone`.

@@ -7,8 +7,8 @@
   took the anchor's new index for a move, if the successor came earlier or the anchor had other content.
 - **Fix:** Before that replay, the position stores the anchor's content, and counts a successor that the reply lacks as deleted. The rows before the anchor decide.
 - **Cost:** None measured: 4,000 seeds of shuffles that leave the anchor at its index gave the same number of failures with and without the fix.
-- **Open:** The replay ends 10,000 rows after the anchor's expected index, or as many as were consumed, so more arrivals than that give `source_changed`.
-  Returning to the stored cursor would take a second cursor in the token, which was not tried. If fewer than 12 consumed rows remain and a new one
+- **Many arrivals:** see bug-replay-ends-before-a-reachable-anchor.md.
+- **Open:** If fewer than 12 consumed rows remain and a new one
   precedes them, the replay marks all rows, as it does with offsets.
-- **Test:** `TestCursorThatLeadsToTheAnchorSurvivesAChangedSuccessor`. `TestDeletedSuccessorAfterManyArrivalsKeepsThePosition` is expected to fail.
-  So is `TestMovedSuccessorBesideADeletionMarksFewRows`: a successor that moves to the head beside a deletion marks all remaining rows.
+- **Test:** `TestCursorThatLeadsToTheAnchorSurvivesAChangedSuccessor`.
+  `TestMovedSuccessorBesideADeletionMarksFewRows` is expected to fail (bug-one-change-marks-all-remaining-rows.md): a successor that moves to the head beside a deletion marks all remaining rows.

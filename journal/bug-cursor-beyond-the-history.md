@@ -19,5 +19,8 @@
   bit for each consumed page, and it has 400 bits for each of 60 sources. `loop_guard: run_ahead` reads ahead, with a second cursor that 60 sources
   have no space for. The same count applies to a source that ends all replies at some row, or has a cursor for each row: no reply spans the jump, so a
   bounded token must read the consumed rows again at each such end. That is quadratic in a healthy source, and is done only within 256 replies.
+- **Tried:** A replay at any depth passed the deep case of the long jump. A healthy source of 100,000 rows, with replies of 50 that end at every 2,777th row, then took
+  58,406 requests instead of 6,504. Reading 16 replies ahead passed the cycle of 10 fixed pages, and took 339 requests instead of 164 for a healthy source
+  among 60. A cycle of 23 pages repeated 610 rows with and without it. Both were undone.
 - **Test:** `TestCycleOfAnOrderlessSourceAmongSixtyRepeatsNoRow`, `TestRandomCycleBeyondTheHistoryRepeatsNoRow`, `TestShortCycleOfFixedOrShortRepliesAmongSixtyRepeatsNoRow`.
   `TestCycleOfFixedPagesAmongSixtyRepeatsNoRow` and `TestLongJumpOfAnOrderlessSourceRepeatsNoRow` are expected to fail.

@@ -15,8 +15,6 @@
 - **Needless marks:** see bug-one-change-marks-all-remaining-rows.md.
 - **Ordered ids:** Such insertions keep that order, and used up the count. The marks end at a row instead, whose digest replaces that of the lost anchor.
   The token stores this as a count that earlier releases read as all remaining rows. If that row is deleted before it comes, all remaining rows are marked.
-- **Open:** If only the times rise, the one digest is needed for the anchor, which an edit moves to the end without breaking that order.
-  The count also stays if the rows that were read reach neither the last marked row nor the successor.
-  That case of `TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked` is expected to fail.
+- **Rising times:** see bug-insertions-exhaust-the-marks.md.
 - **Test:** `TestEditAroundADeletedAnchorRepeatsNoRowUnmarked`, `TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked`,
   `TestRepeatsAfterMoreThanAThousandArrivalsAreMarked`. The random search is `TestRandomChangesOfADescendingSource`.

@@ -12,5 +12,8 @@
   moves them beyond every row that the page reads. Both give the same next token, and in the second those k rows need the mark wherever they come.
   To mark at most a share e of the other rows, the token needs k log2(1/e) bits, which no token has for every k. The layout holds one digest,
   so from k = 2 on, fewer marks mean repeats without one; more digests would move that limit. The same holds once an order breaks after a lost anchor, since any number of consumed rows can follow the break.
+- **Tried:** Bounded marks unless the position has shifted, and none after an order breaks unless marks are pending. The two tests below passed, but four cases of
+  `TestRowsThatMoveFromTheEndOfAFullReplyHideNone` repeated a row without the mark. Bounded marks where the stored cursor has led to the anchor made
+  `TestMovedSuccessorBesideADeletionMarksFewRows` pass, and left a repeat unmarked in its other history, `TestPredecessorThatMovesToTheEndBesideAMovedSuccessorIsMarked`. Both were undone.
 - **Test:** `TestChangeThatRepeatsNoPredecessorMarksFewRows`, `TestMarksAfterAMovedSuccessorEndAtTheAnchor`. Expected to fail: the deletion in
   `TestChangeThatRepeatsPredecessorsMarksFewRows`, and `TestOrderThatBreaksAfterADeletedAnchorMarksFewRows`.

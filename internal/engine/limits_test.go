@@ -88,17 +88,33 @@ func TestLostPositionOfAnUnorderedSourceIsRestarted(t *testing.T) {
 	}
 }
 
-// The successor is not read while the ids rise.
+// residualQuery matches every row of newTestSources, and no source applies it.
+const residualQuery = "text:zebra"
+
+// skipFirstPage returns the request after a first page of rowCount rows of queryText.
+func skipFirstPage(t *testing.T, node *Engine, queryText string, rowCount int) api.SearchRequest {
+	t.Helper()
+	page := requirePage(t, node, api.SearchRequest{Query: queryText, PageSize: &rowCount})
+	require.Len(t, page.Rows, rowCount)
+	return api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(api.DefaultPageSize)}
+}
+
+// A filtered stream does not read the successor while the ids rise.
 func TestInsertionBeforeThePositionOfAnUnorderedSourceRepeatsMarkedRows(t *testing.T) {
-	checkInsertionBeforePosition(t, false)
+	checkInsertionBeforePosition(t, false, residualQuery)
+}
+
+func TestInsertionBeforeThePositionOfAnUnfilteredStreamMarksNoRow(t *testing.T) {
+	checkInsertionBeforePosition(t, false, "*")
 }
 
 func TestInsertionBeforeThePositionOfAnOrderlessSourceMarksNoRow(t *testing.T) {
-	checkInsertionBeforePosition(t, true)
+	checkInsertionBeforePosition(t, true, "*")
 }
 
 // checkInsertionBeforePosition gives the position each index of a reply. Rows repeat only if the successor is unknown.
-func checkInsertionBeforePosition(t *testing.T, scramblesIDs bool) {
+func checkInsertionBeforePosition(t *testing.T, scramblesIDs bool, queryText string) {
+	readsSuccessor := scramblesIDs || queryText != residualQuery
 	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
 		runOnFakeClock(t, fmt.Sprintf("cursor type %d", cursorType), func(t *testing.T) {
 			hasMarkedRepeats := false
@@ -106,7 +122,7 @@ func checkInsertionBeforePosition(t *testing.T, scramblesIDs bool) {
 				sources := newOrderlessSources(1, 200, cursorType)
 				node, changed := newTestEngine(t, sources), sources[0]
 				changed.hidesOffsets, changed.scramblesIDs = true, scramblesIDs
-				bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
+				bookmark, names := skipFirstPage(t, node, queryText, consumedCount), changed.listRowNames()
 				changed.update(func() {
 					changed.rows = slices.Insert(changed.rows, consumedCount-2, testRow{key: changed.rows[consumedCount-3].key + 2})
 				})
@@ -114,10 +130,10 @@ func checkInsertionBeforePosition(t *testing.T, scramblesIDs bool) {
 				require.NoError(t, err)
 				requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
 				marked := selectRows(rows, isMarked)
-				require.False(t, scramblesIDs && len(marked) > 0, "%d marked rows after %d consumed ones", len(marked), consumedCount)
+				require.False(t, readsSuccessor && len(marked) > 0, "%d marked rows after %d consumed ones", len(marked), consumedCount)
 				hasMarkedRepeats = hasMarkedRepeats || slices.Contains(marked, names[consumedCount-2]) && slices.Contains(marked, names[consumedCount-1])
 			}
-			require.Equal(t, !scramblesIDs, hasMarkedRepeats)
+			require.Equal(t, !readsSuccessor, hasMarkedRepeats)
 		})
 	}
 }
@@ -176,13 +192,30 @@ func TestRowsThatMoveAcrossAHiddenOffsetHideNone(t *testing.T) {
 	requireNoRowIsPassed(t, sources, 301, 90, 20)
 }
 
-// The ids have risen so far, so the row after the last reply was not read.
 func TestRowsOfASourceWithRisingIDsThatMoveAcrossAHiddenOffsetHideNone(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) {
-		sources := newOrderlessSources(2, 400, source.CursorOpaque)
-		sources[0].hidesOffsets, sources[0].scramblesIDs = true, false
-		requireNoRowIsPassed(t, sources, 301, 90, 20)
-	})
+	sources := newOrderlessSources(2, 400, source.CursorOpaque)
+	sources[0].hidesOffsets, sources[0].scramblesIDs = true, false
+	requireNoRowIsPassed(t, sources, 301, 90, 20)
+	checkMoveAmongRisingIDs(t, "*")
+}
+
+// The ids have risen so far, so the row after the last reply was not read.
+func TestRowsOfAFilteredStreamWithRisingIDsThatMoveHideNone(t *testing.T) {
+	knownbug.Run(t, "expected: 1", func(t *testing.T) { checkMoveAmongRisingIDs(t, residualQuery) })
+}
+
+// checkMoveAmongRisingIDs moves the last 90 consumed rows past 20 unread ones, with the position at each index of a reply.
+func checkMoveAmongRisingIDs(t *testing.T, queryText string) {
+	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
+		for consumedCount := 291; consumedCount < 313; consumedCount++ {
+			sources := newOrderlessSources(1, 400, cursorType)
+			node, changed := newTestEngine(t, sources), sources[0]
+			changed.hidesOffsets, changed.scramblesIDs = true, false
+			request, names := skipFirstPage(t, node, queryText, consumedCount), changed.listRowNames()
+			changed.moveRows(consumedCount-90, consumedCount, consumedCount+19)
+			requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, request), names[:consumedCount]...)
+		}
+	}
 }
 
 // Rows 160 to 189 move past the unread ones. The deletion of 150 other consumed rows leaves them at a smaller index.
@@ -417,7 +450,14 @@ func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
 }
 
 // The replies equal those after a move of all consumed rows past the successor, which must then come.
-func TestEditedSuccessorFarBeforeThePositionIsDelivered(t *testing.T) {
+func TestEditedSuccessorFarBeforeThePositionIsDelivered(t *testing.T) { checkEditedSuccessor(t) }
+
+func TestEditedSuccessorFarBeforeThePositionRepeatsNoRow(t *testing.T) {
+	knownbug.Run(t, "repeated rows", func(t *testing.T) { require.Zero(t, checkEditedSuccessor(t), "repeated rows") })
+}
+
+// checkEditedSuccessor moves the first unread row to the head, and returns the number of consumed rows that come again.
+func checkEditedSuccessor(t *testing.T) (repeatCount int) {
 	const consumedCount = 1501
 	sources := newOrderlessSources(2, 1600, source.CursorOpaque)
 	changed := sources[0]
@@ -428,8 +468,10 @@ func TestEditedSuccessorFarBeforeThePositionIsDelivered(t *testing.T) {
 		changed.rows = slices.Concat(changed.rows[consumedCount:][:1], changed.rows[:consumedCount], changed.rows[consumedCount+1:])
 	})
 	rows := requireRows(t, node, bookmark)
-	require.Equal(t, changed.listRowNames(), selectRows(rows, func(row api.Row) bool { return row.Source == changed.name }))
 	requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
+	delivered := selectRows(rows, func(row api.Row) bool { return row.Source == changed.name })
+	require.Equal(t, slices.DeleteFunc(changed.listRowNames(), func(name string) bool { return !slices.Contains(delivered, name) }), delivered)
+	return len(delivered) - len(names[consumedCount:])
 }
 
 // No reply spans the jump, so only a second cursor or a replay for each page could show it.

@@ -154,13 +154,8 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 
 // allowUnorderedFaults excuses what TestShuffleThatKeepsTheSuccessorHidesNoRow shows, unless isStrict.
 func (s *modelSource) allowUnorderedFaults(delivered *deliveries, isStrict bool) {
-	if isStrict {
-		return
-	}
-	if s.isShuffled || s.capabilities.Sortable && len(delivered.markedIDs) > 0 { // TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked shows the second case.
+	if s.isShuffled && !isStrict {
 		delivered.unmarkedRepeats = nil
-	}
-	if s.isShuffled {
 		clear(s.isUnchanged)
 	}
 }

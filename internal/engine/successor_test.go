@@ -152,46 +152,156 @@ func TestCursorThatLeadsToTheAnchorSurvivesAChangedSuccessor(t *testing.T) {
 	})
 }
 
-// The deletion starts a replay, which ends 10,000 rows after the expected index of the anchor.
+func newArrivals(rowCount int) []testRow {
+	arrivals := make([]testRow, rowCount)
+	for index := range arrivals {
+		arrivals[index].key = index + 1
+	}
+	return arrivals
+}
+
+// The deletion starts a replay, which meets the anchor 12,000 rows after its expected index.
 func TestDeletedSuccessorAfterManyArrivalsKeepsThePosition(t *testing.T) {
-	knownbug.Run(t, "source_changed", func(t *testing.T) {
-		checkSuccessorChange(t, func(rows []testRow, anchorIndex int) []testRow {
-			arrivals := make([]testRow, 12_000)
-			for index := range arrivals {
-				arrivals[index].key = index + 1
-			}
-			return slices.Concat(arrivals, rows[:anchorIndex+1], rows[anchorIndex+2:])
-		})
+	checkSuccessorChange(t, func(rows []testRow, anchorIndex int) []testRow {
+		return slices.Concat(newArrivals(12_000), rows[:anchorIndex+1], rows[anchorIndex+2:])
 	})
+}
+
+// Each change starts a replay, although the stored cursor still leads to the anchor.
+func TestChangeBesideTheAnchorAfterArrivalsKeepsThePosition(t *testing.T) {
+	const consumedCount = 200
+	for name, change := range map[string]anchorChange{
+		"displaced successor": func(rows []testRow, anchorIndex int) []testRow {
+			return slices.Insert(rows, anchorIndex+1, testRow{key: rows[anchorIndex].key + 1})
+		},
+		"deleted successor and predecessor": func(rows []testRow, anchorIndex int) []testRow {
+			return slices.Concat(rows[:anchorIndex-1], rows[anchorIndex:anchorIndex+1], rows[anchorIndex+2:])
+		},
+		"successor before the predecessors": func(rows []testRow, anchorIndex int) []testRow {
+			moved := testRow{key: rows[anchorIndex-5].key - 1, id: rows[anchorIndex+1].key}
+			return slices.Insert(slices.Delete(rows, anchorIndex+1, anchorIndex+2), anchorIndex-5, moved)
+		},
+		"insertions on both sides": func(rows []testRow, anchorIndex int) []testRow {
+			return insertBeforeAnchor(insertBeforeAnchor(rows, anchorIndex+1), anchorIndex-5)
+		},
+	} {
+		for _, arrivalCount := range []int{0, 50, 830, 3000, 20_000} {
+			runOnFakeClock(t, fmt.Sprintf("%s, %d arrivals", name, arrivalCount), func(t *testing.T) {
+				node, changed, request := newWalkWithKeyCursors(t, 300, consumedCount)
+				consumed := changed.listRowNames()[:consumedCount]
+				changed.update(func() { changed.rows = change(changed.rows, consumedCount-1) })
+				unread := slices.DeleteFunc(changed.listRowNames(), func(name string) bool { return slices.Contains(consumed, name) })
+				changed.update(func() { changed.rows = slices.Concat(newArrivals(arrivalCount), changed.rows) })
+				requireEachRowOnce(t, unread, requireRows(t, node, request), consumed...)
+			})
+		}
+	}
+}
+
+// The row that breaks the order of the ids is a duplicate candidate, which starts a replay.
+func TestDuplicateCandidateAfterManyArrivalsKeepsThePosition(t *testing.T) {
+	const consumedCount = 200
+	sources := newDeepOrderlessSource(300)
+	changed := sources[0]
+	changed.hidesOffsets, changed.scramblesIDs, changed.rows[250].id = false, false, 50_000
+	for index := range changed.rows {
+		changed.rows[index].key += 100_000
+	}
+	node := newTestEngine(t, sources)
+	page, names := requirePage(t, node, bookmarkAfter(t, node, consumedCount-api.DefaultPageSize)), changed.listRowNames()
+	changed.update(func() { changed.rows = slices.Concat(newArrivals(12_000), changed.rows) })
+	require.Equal(t, names[consumedCount:], requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken}))
+}
+
+// No cursor leads to the anchor, so the replay takes the consumed rows for a block that has passed unread ones.
+func TestLostAnchorOrCursorAfterArrivalsKeepsThePosition(t *testing.T) {
+	const consumedCount = 200
+	for name, change := range map[string]func(changed *testSource){
+		"deleted anchor": func(changed *testSource) {
+			changed.rows = slices.Concat(newArrivals(50), deleteConsumedRows(1)(changed.rows, consumedCount-1))
+		},
+		"expired cursor": func(changed *testSource) {
+			changed.rows, changed.generation = slices.Concat(newArrivals(12_000), changed.rows), 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "source_changed", func(t *testing.T) {
+				node, changed, request := newWalkWithKeyCursors(t, 300, consumedCount)
+				names := changed.listRowNames()
+				changed.update(func() { change(changed) })
+				requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, request), names[:consumedCount]...)
+			})
+		})
+	}
+}
+
+// newWalkWithKeyCursors returns the request after consumedCount rows of an orderless source whose cursors hold a key.
+func newWalkWithKeyCursors(t *testing.T, rowCount, consumedCount int) (*Engine, *testSource, api.SearchRequest) {
+	t.Helper()
+	sources := newDeepOrderlessSource(rowCount)
+	sources[0].hidesOffsets = false
+	for index := range sources[0].rows {
+		sources[0].rows[index].key += 100_000
+	}
+	node := newTestEngine(t, sources)
+	page := requirePage(t, node, bookmarkAfter(t, node, consumedCount-api.DefaultPageSize))
+	return node, sources[0], api.SearchRequest{PageToken: page.NextPageToken}
 }
 
 // The deletion moves the position back, and the insertions then use up the marks of the rows that come again.
 func TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
-	checkInsertionsAmongRepeatedRows(t, newDeepOrderlessSource(200))
+	checkInsertionsAmongRepeatedRows(t, newDeepOrderlessSource(200), 50)
 	t.Run("rising ids", func(t *testing.T) {
 		sources := newDeepOrderlessSource(200)
 		sources[0].scramblesIDs = false
-		rows := checkInsertionsAmongRepeatedRows(t, sources)
+		rows := checkInsertionsAmongRepeatedRows(t, sources, 50)
 		require.Empty(t, selectRows(rows[len(rows)-90:], isMarked))
 	})
 	t.Run("rising times", func(t *testing.T) {
-		knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-			sources := newDeepOrderlessSource(200)
-			for index := range sources[0].rows {
-				sources[0].rows[index].time = baseTime.Add(time.Duration(index) * time.Second)
-			}
-			checkInsertionsAmongRepeatedRows(t, sources)
-		})
+		rows := checkInsertionsAmongRepeatedRows(t, newSourceWithRisingTimes(200), 50)
+		require.Empty(t, selectRows(rows[len(rows)-90:], isMarked))
 	})
 }
 
-func checkInsertionsAmongRepeatedRows(t *testing.T, sources []*testSource) []api.Row {
+// Until the last marked row comes, the replies equal those after its deletion, which must not mark all remaining rows.
+func TestOverAThousandInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
+		sources := newSourceWithRisingTimes(200)
+		for index := range sources[0].rows {
+			sources[0].rows[index].key *= 20
+		}
+		checkInsertionsAmongRepeatedRows(t, sources, 1100)
+	})
+}
+
+func TestMarksEndAfterTheLastMarkedRowIsDeleted(t *testing.T) {
+	sources := newSourceWithRisingTimes(1300)
 	node, changed := newTestEngine(t, sources), sources[0]
 	bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
 	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
 	bookmark.PageSize = new(1)
 	bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
-	for offset := range 50 {
+	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 120) })
+	rows := requireRows(t, node, bookmark)
+	requireEachRowOnce(t, names[122:], rows, names[:100]...)
+	require.Empty(t, selectRows(rows[1020:], isMarked))
+}
+
+func newSourceWithRisingTimes(rowCount int) []*testSource {
+	sources := newDeepOrderlessSource(rowCount)
+	for index := range sources[0].rows {
+		sources[0].rows[index].time = baseTime.Add(time.Duration(index) * time.Second)
+	}
+	return sources
+}
+
+func checkInsertionsAmongRepeatedRows(t *testing.T, sources []*testSource, insertedCount int) []api.Row {
+	node, changed := newTestEngine(t, sources), sources[0]
+	bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
+	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
+	bookmark.PageSize = new(1)
+	bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
+	for offset := range insertedCount {
 		changed.update(func() {
 			changed.rows = slices.Insert(changed.rows, 97+offset, testRow{key: changed.rows[96].key + 1 + offset, time: changed.rows[96].time})
 		})
@@ -203,11 +313,23 @@ func checkInsertionsAmongRepeatedRows(t *testing.T, sources []*testSource) []api
 
 // The anchor and its successor are deleted, so only the history shows the consumed rows after the insertion.
 func TestInsertionBeforeADeletedAnchorAndSuccessorLeavesNoRepeatUnmarked(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", checkInsertionBeforeDeletedRows)
+	for deletedCount, lastIndex := range map[int]int{1: 98, 10: 84} {
+		for insertionIndex := 45; insertionIndex <= lastIndex; insertionIndex++ {
+			t.Run(fmt.Sprintf("%d deleted, insertion at %d", deletedCount, insertionIndex), func(t *testing.T) {
+				checkInsertionBeforeDeletedRows(t, insertionIndex, deletedCount)
+			})
+		}
+	}
 }
 
-func checkInsertionBeforeDeletedRows(t *testing.T) {
-	const consumedCount, insertionIndex = 100, 61
+// Two fingerprints do not tell the two consumed rows after the insertion from unread ones.
+func TestFewConsumedRowsBetweenAnInsertionAndADeletionAreMarked(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", func(t *testing.T) { checkInsertionBeforeDeletedRows(t, 88, 10) })
+}
+
+// checkInsertionBeforeDeletedRows deletes the last deletedCount of 100 consumed rows and the successor, and inserts 150 rows at insertionIndex.
+func checkInsertionBeforeDeletedRows(t *testing.T, insertionIndex, deletedCount int) {
+	const consumedCount = 100
 	sources := newDeepOrderlessSource(300)
 	changed := sources[0]
 	changed.hidesOffsets, changed.scramblesIDs = false, false
@@ -221,7 +343,7 @@ func checkInsertionBeforeDeletedRows(t *testing.T) {
 		for index := range inserted {
 			inserted[index].key = changed.rows[insertionIndex-1].key + 1 + index
 		}
-		changed.rows = slices.Insert(slices.Delete(changed.rows, consumedCount-1, consumedCount+1), insertionIndex, inserted...)
+		changed.rows = slices.Insert(slices.Delete(changed.rows, consumedCount-deletedCount, consumedCount+1), insertionIndex, inserted...)
 	})
 	requireEachRowOnce(t, names[consumedCount+1:], requireRows(t, node, bookmark), names[:consumedCount]...)
 }
@@ -315,20 +437,27 @@ func TestInsertionsBeforeADeletedAnchorLeaveNoRepeatUnmarked(t *testing.T) {
 	requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
 }
 
+// moveSuccessorAndDeletePredecessor moves the row after the anchor to the head, and deletes the row before the anchor.
+func moveSuccessorAndDeletePredecessor(rows []testRow, anchorIndex int) []testRow {
+	return slices.Concat([]testRow{{key: 1, id: rows[anchorIndex+1].key}}, rows[:anchorIndex-1], rows[anchorIndex:anchorIndex+1], rows[anchorIndex+2:])
+}
+
 func TestMovedSuccessorBesideADeletionMarksFewRows(t *testing.T) {
 	const consumedCount = 200
-	sources := newDeepOrderlessSource(300)
-	changed := sources[0]
-	changed.hidesOffsets = false
-	for index := range changed.rows {
-		changed.rows[index].key += 100_000
-	}
-	node := newTestEngine(t, sources)
-	page := requirePage(t, node, bookmarkAfter(t, node, consumedCount-api.DefaultPageSize))
-	changed.update(func() {
-		rows := changed.rows
-		changed.rows = slices.Concat([]testRow{{key: 1, id: rows[consumedCount].key}}, rows[:consumedCount-2], rows[consumedCount-1:consumedCount], rows[consumedCount+1:])
-	})
-	rows := requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	node, changed, request := newWalkWithKeyCursors(t, 300, consumedCount)
+	changed.update(func() { changed.rows = moveSuccessorAndDeletePredecessor(changed.rows, consumedCount-1) })
+	rows := requireRows(t, node, request)
 	knownbug.Run(t, "the last row has may_repeat", func(t *testing.T) { require.False(t, rows[len(rows)-1].MayRepeat, "the last row has may_repeat") })
+}
+
+// Up to the last row, the replies equal those after a deletion of the predecessor.
+func TestPredecessorThatMovesToTheEndBesideAMovedSuccessorIsMarked(t *testing.T) {
+	const consumedCount = 200
+	node, changed, request := newWalkWithKeyCursors(t, 4000, consumedCount)
+	names := changed.listRowNames()
+	changed.update(func() {
+		moved := testRow{key: changed.rows[len(changed.rows)-1].key + 1, id: changed.rows[consumedCount-2].key}
+		changed.rows = append(moveSuccessorAndDeletePredecessor(changed.rows, consumedCount-1), moved)
+	})
+	requireEachRowOnce(t, names[consumedCount+1:], requireRows(t, node, request), names[:consumedCount]...)
 }

@@ -159,7 +159,7 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 	}
 	position.TieCount += int64(len(ties))
 	position.IsRunChecked = false
-	position.Repeats.RowCount = max(position.Repeats.CountMarkedRows(ties)-int64(len(ties)), 0)
+	position.Repeats.consumeRows(ties)
 	b.SetAnchor(&position.Proof, last)
 	position.Replay = Replay{}
 	position.Hint = b.getHint(&position.Proof, rowCount)

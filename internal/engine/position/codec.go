@@ -191,8 +191,24 @@ func (c *Codec) codeKeylessCounts(position *Position) {
 		position.TieCount = position.RowCount
 		return
 	}
-	c.CodeCount(&position.Repeats.RowCount, MaxCount)
+	c.codeMarkCount(&position.Repeats)
 	c.CodeCount(&position.TieCount, MaxCount)
+}
+
+// codeMarkCount writes or reads RowCount and EndDigest of repeats as one count. A release without EndDigest takes a count that
+// holds one for all remaining rows.
+func (c *Codec) codeMarkCount(repeats *Repeats) {
+	const countWidth = 12
+	const digestFlag = 1 << (countWidth + digestWidth)
+	count := repeats.RowCount
+	if repeats.EndDigest != 0 && count < 1<<countWidth {
+		count |= digestFlag | int64(repeats.EndDigest)<<countWidth
+	}
+	c.CodeCount(&count, MaxCount)
+	repeats.RowCount, repeats.EndDigest = count, 0
+	if count/digestFlag == 1 {
+		repeats.RowCount, repeats.EndDigest = count%(1<<countWidth), uint32(count>>countWidth)&digestMask
+	}
 }
 
 // codeLastID writes the anchor's id if it has at most maxLength bytes, or reads it, and reports whether there is one. It derives

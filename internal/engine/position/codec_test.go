@@ -148,3 +148,18 @@ func TestCodecRejectsTruncatedInput(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkCountKeepsItsEndDigest(t *testing.T) {
+	for stored, expected := range map[Repeats]Repeats{
+		{RowCount: 1, EndDigest: 1}:             {RowCount: 1, EndDigest: 1},
+		{RowCount: 4095, EndDigest: digestMask}: {RowCount: 4095, EndDigest: digestMask},
+		{RowCount: 4096, EndDigest: 7}:          {RowCount: 4096},
+		{RowCount: MaxCount, EndDigest: 7}:      {RowCount: MaxCount},
+		{RowCount: MarksUntilAnchor}:            {RowCount: MarksUntilAnchor},
+	} {
+		originals := []storedPosition{{Position: Position{Proof: Proof{Repeats: stored}}}}
+		decoded, reader := decodePositions(encodePositions(originals), originals)
+		require.NoError(t, reader.Err())
+		require.Equal(t, expected, decoded[0].Repeats)
+	}
+}

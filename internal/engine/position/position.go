@@ -105,7 +105,7 @@ type Replay struct {
 	TieCount  int64
 	TieDigest uint32
 	// MustMeetAnchor is true if a cursor that followed the anchor has given a row that seems to precede it. That is so only if
-	// the anchor comes again.
+	// the anchor comes again. In an unordered stream, it is true if the cursor that the replay replaces has led to the anchor.
 	MustMeetAnchor bool
 
 	// IsHintAtStart is true if the cursor that the replay of an unordered stream replaces led to the first row.

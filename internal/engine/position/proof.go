@@ -102,6 +102,9 @@ type Repeats struct {
 	AnchorDigest uint32
 	// EndsAtAnchor is true if no tie after that anchor is marked.
 	EndsAtAnchor bool
+	// EndDigest, if not zero, is the digest of the row at which the marks of an unordered stream should end. Until that row comes,
+	// RowCount includes InsertionMargin.
+	EndDigest uint32
 	// RestartCount counts the times that the proof was moved back among these ties.
 	RestartCount int64
 }
@@ -113,6 +116,10 @@ const MarksUntilAnchor = MaxCount / 2
 // MinUnboundedMarks is the least Repeats.RowCount of an unordered stream that stands for all remaining rows. It exceeds the rows of any reply.
 const MinUnboundedMarks = 1 << 14
 
+// InsertionMargin is the number of rows that can be inserted before the row of Repeats.EndDigest without exhausting the marks. As many
+// further rows are marked if that row is deleted.
+const InsertionMargin = 1000
+
 // MarksAllRows reports whether all remaining rows of an unordered stream are marked.
 func (r *Repeats) MarksAllRows() bool {
 	return r.RowCount >= MinUnboundedMarks && r.RowCount != MarksUntilAnchor
@@ -120,6 +127,9 @@ func (r *Repeats) MarksAllRows() bool {
 
 // CountMarkedRows returns how many of the ties with hashes, which follow the position, are marked without a gap.
 func (r *Repeats) CountMarkedRows(hashes []uint64) int64 {
+	if index := r.findEndRow(hashes); index >= 0 {
+		return max(r.RowCount-InsertionMargin, int64(index+1))
+	}
 	if !r.EndsAtAnchor && r.RowCount != MarksUntilAnchor {
 		return r.RowCount
 	}
@@ -130,6 +140,22 @@ func (r *Repeats) CountMarkedRows(hashes []uint64) int64 {
 		return r.RowCount + int64(len(hashes))
 	}
 	return r.RowCount
+}
+
+// consumeRows removes the marks of the ties with hashes, which follow the position.
+func (r *Repeats) consumeRows(hashes []uint64) {
+	r.RowCount = max(r.CountMarkedRows(hashes)-int64(len(hashes)), 0)
+	if r.RowCount == 0 || r.findEndRow(hashes) >= 0 {
+		r.EndDigest = 0
+	}
+}
+
+// findEndRow returns the index in hashes of the row that EndDigest names, or -1.
+func (r *Repeats) findEndRow(hashes []uint64) int {
+	if r.EndDigest == 0 {
+		return -1
+	}
+	return slices.IndexFunc(hashes, func(hash uint64) bool { return AddToDigest(0, hash) == r.EndDigest })
 }
 
 // IsEarlierAnchor reports whether the row with hash is the one that AnchorDigest names.

@@ -122,6 +122,7 @@ func (r *reader) startReplay(ctx context.Context) (*position.Batch, error) {
 	}
 	r.resolveRange()
 	r.position.Replay = position.Replay{IsActive: true, IsWhole: true, MovedAnchorShift: failed.Replay.MovedAnchorShift}
+	r.position.Replay.MustMeetAnchor = failed.Replay.MustMeetAnchor && r.stream.Class == position.Unordered
 	guess := r.position.Hint.Skip
 	if r.position.Hint.Origin == failed.Hint.Origin {
 		guess = failed.Hint.Index + failed.Hint.Skip

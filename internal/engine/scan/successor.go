@@ -17,7 +17,7 @@ func (r *keyRange) learnSuccessor(ctx context.Context, batch *position.Batch, ne
 		return nil
 	}
 	s, end := r.stream, &batch.End
-	needsRead := s.Class == position.Unordered && !s.HasStableCursors() && !s.Capabilities.ProgressMarkers && unordered.NeedsSuccessor(batch)
+	needsRead := s.Class == position.Unordered && !s.HasStableCursors() && !s.Capabilities.ProgressMarkers && unordered.NeedsSuccessor(batch, s.IsFiltered())
 	if rowCount := int64(batch.CountRows()); !needsRead || r.isFinished || needed.consumedRows != rowCount && needed.missingRows != rowCount {
 		return nil
 	}
@@ -27,7 +27,7 @@ func (r *keyRange) learnSuccessor(ctx context.Context, batch *position.Batch, ne
 	} else if s.IsAddressable() {
 		s.moveHintTo(&hint, hint.Index+hint.Skip-1)
 	}
-	reply, err := s.fetchKeys(ctx, r.newKeysRequest(hint.Cursor, int(hint.Skip+unordered.GetMinNewRows(end))))
+	reply, err := s.fetchKeys(ctx, r.newKeysRequest(hint.Cursor, int(hint.Skip+unordered.SuccessorReadRows)))
 	failure, isFailure := errors.AsType[*source.Error](err)
 	switch {
 	case isFailure && (failure.Code == api.SourceCursorExpired || failure.Code == api.SourceCursorLoop): // The next batch replaces that cursor.

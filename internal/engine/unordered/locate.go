@@ -51,6 +51,9 @@ type locator struct {
 // Locate finds current in segment. It may move current back.
 func Locate(rules *position.Rules, current *position.Position, segment *verify.Segment) verify.Result {
 	l := locator{Segment: segment, rules: rules, current: current}
+	if !current.Replay.IsWhole { // Only the last reply to the stored cursor counts.
+		current.Replay.MustMeetAnchor = false
+	}
 	result := l.locate()
 	if result.Outcome == verify.Found {
 		Pass(current, segment.Hashes[:result.Cut])
@@ -111,17 +114,26 @@ func (l *locator) locate() verify.Result {
 	if anchorIndex >= 0 && int64(anchorIndex+1) >= l.ExpectedCut {
 		return l.locateBeforeMovedAnchor(anchorIndex)
 	}
-	maxExcess := GetNearbyRows(l.rules)
-	if current.Replay.IsWhole {
-		maxExcess = max(current.TieCount, minReplayExcess)
-	}
-	if l.IsLast || !current.Replay.IsActive || rowCount-l.ExpectedCut > maxExcess {
+	if l.IsLast || !current.Replay.IsActive || rowCount-l.ExpectedCut > l.getMaxExcess() {
 		return verify.Result{Outcome: verify.Missed}
 	}
 	if l.getHistoryLimit() > position.TrendHistoryLength && rowCount > l.ExpectedCut {
 		return l.newNeedsRows(int(rowCount))
 	}
 	return verify.NewAhead(l.Segment)
+}
+
+// getMaxExcess returns the number of rows that a replay reads beyond the expected index of the anchor. Any number of rows can
+// arrive before a cursor that holds a key, so there is no bound if the stored cursor has just led to the anchor.
+func (l *locator) getMaxExcess() int64 {
+	current := l.current
+	switch {
+	case !current.Replay.IsWhole:
+		return GetNearbyRows(l.rules)
+	case current.Replay.MustMeetAnchor, current.Detectors.Candidate.Result == position.CheckNew && !l.rules.IsAddressable():
+		return position.MaxCount
+	}
+	return max(current.TieCount, minReplayExcess)
 }
 
 // getHistoryLimit returns the number of fingerprints that are compared. Without a successor, only the rows before a block of consumed
@@ -283,6 +295,7 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 func (l *locator) locateByEarlierAnchor(index, attachedCount int) verify.Result {
 	cut := index + 1
 	if l.needsEarlierRows(cut) {
+		l.recordReachableAnchor()
 		return verify.Result{Outcome: verify.Missed}
 	}
 	hasKnownRun, hasOnlyDeletions := l.compareRowsBefore(index)
@@ -308,14 +321,20 @@ func (l *locator) locateBeforeMovedAnchor(index int) verify.Result {
 		}
 		cut = 1
 	}
+	lostCount := l.ExpectedCut - cut
+	if cut <= 0 && l.current.Replay.MustMeetAnchor { // The stored cursor has moved with the anchor, so arrivals explain its index.
+		cut = int64(l.findKnownRunEnd(index-l.countAttachedRows(index)) - DoubtfulRows)
+		lostCount = int64(index+1) - cut
+	}
 	if cut <= 0 || !l.current.Replay.IsActive {
 		return verify.Result{Outcome: verify.Missed}
 	}
-	lostCount, isLastRepeatRead := l.ExpectedCut-cut, !hasCountedMarks(l.current)
+	isLastRepeatRead := !hasCountedMarks(l.current)
 	result := l.moveBack(int(cut), int(lostCount), lostCount-1)
 	if isLastRepeatRead {
 		l.endMarksAtRow(int(cut))
 	}
+	l.addInsertionMargin(int(cut))
 	return result
 }
 
@@ -326,7 +345,7 @@ func (l *locator) markSwappedRows(cut int, shift int64, attachedCount int) {
 	}
 	l.current.Detectors.Extreme = 0                        // Such a row is no cycle.
 	if index := l.findPassedPredecessor(cut); index >= 0 { // Other consumed rows may have moved with it.
-		l.current.Repeats.RowCount = max(l.current.Repeats.RowCount, int64(index+1)+min(-shift-1, 1)*maxShuffledRows)
+		markNextRows(l.current, int64(index+1)+min(-shift-1, 1)*maxShuffledRows)
 	}
 	count := neighborCount
 	if !l.hasOtherSuccessor(cut) {
@@ -335,7 +354,7 @@ func (l *locator) markSwappedRows(cut int, shift int64, attachedCount int) {
 	lastPredecessors := string(position.History(l.predecessors).Truncate(count))
 	for offset, fingerprint := range []byte(l.read[cut:min(cut+count, len(l.read))]) {
 		if strings.IndexByte(lastPredecessors, fingerprint) >= 0 {
-			l.current.Repeats.RowCount = max(l.current.Repeats.RowCount, int64(offset+1))
+			markNextRows(l.current, int64(offset+1))
 		}
 	}
 }

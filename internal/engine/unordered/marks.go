@@ -26,7 +26,16 @@ func markUnlessOrdered(current *position.Position) {
 func renewUnboundedMarks(current *position.Position) {
 	if current.Repeats.MarksAllRows() {
 		current.Repeats.RowCount = min(2*position.MinUnboundedMarks+current.RowCount, position.MaxCount)
+		current.Repeats.EndDigest = 0
 	}
+}
+
+// markNextRows marks at least rowCount rows after current.
+func markNextRows(current *position.Position, rowCount int64) {
+	if current.Repeats.EndDigest != 0 {
+		rowCount += position.InsertionMargin
+	}
+	current.Repeats.RowCount = max(current.Repeats.RowCount, rowCount)
 }
 
 // hasCountedMarks reports whether current has marks that end at no known row.
@@ -43,6 +52,19 @@ func (l *locator) endMarksAtRow(cut int) {
 	}
 	if end := min(cut+int(repeats.RowCount), l.CountRows()); end > cut {
 		*repeats = position.Repeats{RowCount: position.MarksUntilAnchor, AnchorDigest: position.AddToDigest(0, l.Hashes[end-1])}
+	}
+}
+
+// addInsertionMargin extends a short count of marks after cut up to the last marked row of the segment. It serves where
+// endMarksAtRow does not apply, since it keeps the count and the earlier anchor.
+func (l *locator) addInsertionMargin(cut int) {
+	repeats := &l.current.Repeats
+	if l.rules.Class != position.Unordered || repeats.RowCount >= maxShift {
+		return
+	}
+	if end := min(cut+int(repeats.RowCount), l.CountRows()); end > cut {
+		repeats.RowCount += position.InsertionMargin
+		repeats.EndDigest = position.AddToDigest(0, l.Hashes[end-1])
 	}
 }
 

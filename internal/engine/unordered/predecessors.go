@@ -43,14 +43,13 @@ func (l *locator) locateByPredecessors() (_ verify.Result, isDecided bool) {
 	case cut < rowCount:
 		markedRows = maxShift - shift
 	}
-	markedRows = max(markedRows, l.countInsertedRows(cut, lostCount))
 	if lostCount > 1 || uint16(l.Hashes[cut-1]) != current.Detectors.Predecessor {
 		cut -= DoubtfulRows
 		lostCount += DoubtfulRows
-		markedRows += int64(lostCount)
-	}
-	if cut <= 0 {
-		return verify.Result{}, false
+		if cut <= 0 {
+			return verify.Result{}, false
+		}
+		markedRows = max(markedRows, l.countInsertedRows(cut, lostCount)) + int64(lostCount)
 	}
 	return l.moveBackToRun(cut, lostCount, markedRows), true
 }
@@ -62,15 +61,30 @@ func (l *locator) moveBackToRun(cut, lostCount int, markedRows int64) verify.Res
 	if isLastRepeatRead || l.current.Repeats.RowCount <= int64(l.CountRows()-cut) {
 		l.endMarksAtRow(cut)
 	}
+	if lostCount > 1 {
+		l.addInsertionMargin(cut)
+	}
 	return result
 }
 
-// countInsertedRows returns how many more than lostCount rows lie between cut and the successor, or 0 if only the anchor is lost.
+// countInsertedRows returns the greatest distance by which the successor, or one of the last lostCount consumed rows, lies beyond
+// its expected index after cut.
 func (l *locator) countInsertedRows(cut, lostCount int) int64 {
-	if lostCount <= 1 {
-		return 0
+	insertedCount := max(findSuccessor(l.current, l.Hashes[cut:], 0)-lostCount, 0)
+	lost, predecessor := string(position.History(l.predecessors).Truncate(lostCount-1)), l.current.Detectors.Predecessor
+	expectedAnchorIndex := cut + lostCount - 1
+	for index := cut; index < l.CountRows(); index++ {
+		if predecessor != 0 && uint16(l.Hashes[index]) == predecessor && l.read[index] == lost[len(lost)-1] {
+			insertedCount = max(insertedCount, index+1-expectedAnchorIndex)
+		}
+		if index+neighborCount > l.CountRows() {
+			continue
+		}
+		if offset := strings.Index(lost, l.read[index:index+neighborCount]); offset >= 0 {
+			insertedCount = max(insertedCount, index+len(lost)-offset-expectedAnchorIndex)
+		}
 	}
-	return int64(max(findSuccessor(l.current, l.Hashes[cut:], 0)-lostCount, 0))
+	return int64(insertedCount)
 }
 
 // leadsBackAt reports whether the rows from cut on were consumed before the last lostCount ones.
@@ -146,7 +160,7 @@ func (l *locator) findLastRun() (cut, lostCount int, isFound bool) {
 // moveBack makes the row before cut the anchor of the position, which gives up its last lostCount rows and marks markedRows more.
 func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
 	current := l.current
-	if current.HasIDTrend() { // The segment may hold the row at which earlier marks end.
+	if current.HasIDTrend() || current.Repeats.EndDigest != 0 { // The segment may hold the row at which earlier marks end.
 		current.Repeats.RowCount = current.Repeats.CountMarkedRows(l.Hashes[cut:])
 	}
 	markedRows += current.Repeats.RowCount + current.Replay.MovedAnchorShift

@@ -129,9 +129,7 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 		}
 		current.BrokenTrends = position.AllTrends &^ kept
 		repeatsRank := !current.HasIDTrend() && current.Detectors.AddRank(current.TieCount, hash)
-		// Marks that never end cannot stand in for this guard.
-		isMarked := int64(index) < current.Repeats.RowCount && current.Repeats.RowCount < position.MinUnboundedMarks
-		if repeatsRank && !isProven && !isMarked {
+		if repeatsRank && !isProven && !c.hasBoundedMark(index) { // Marks that never end cannot stand in for this guard.
 			if err := c.addRecurringRow(hash); err != nil {
 				return false, err
 			}
@@ -143,6 +141,11 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 	current.TieCount++
 	c.Rows.SetAnchor(&current.Proof, index)
 	return false, nil
+}
+
+func (c *RepeatCheck) hasBoundedMark(index int) bool {
+	repeats := &c.current.Repeats
+	return repeats.RowCount < position.MinUnboundedMarks && int64(index) < repeats.CountMarkedRows(c.Rows.Hashes)
 }
 
 // addRecurringRow records that the consumed row with hash has moved, or returns a cursor_loop error. A cycle that is too long to be read

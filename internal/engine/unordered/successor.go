@@ -10,12 +10,16 @@ import (
 // Consumed rows that move forward together look like rows after an insertion. But they leave behind the successor, the first
 // unread row.
 
-// NeedsSuccessor reports whether the row after batch is unknown, and no order of the ids or times makes a move of its rows unlikely.
-func NeedsSuccessor(batch *position.Batch) bool {
+// SuccessorReadRows is the number of rows after the position that LearnSuccessor needs to tell them from consumed ones.
+const SuccessorReadRows = minComparedRows
+
+// NeedsSuccessor reports whether the row after batch is unknown and is to be read. A filtered stream ends most reads with a reply, so it
+// omits that read while an order of the ids or times makes a move of its rows unlikely.
+func NeedsSuccessor(batch *position.Batch, isFiltered bool) bool {
 	last := batch.CountRows() - 1
 	hasTimeTrend := batch.End.BrokenTrends&position.TimeTrends != position.TimeTrends
 	hasTimeOrder := hasTimeTrend && last > 0 && batch.Keys != nil && batch.Keys[last] != batch.Keys[last-1]
-	return last >= 0 && batch.End.Detectors.Successor == 0 && !batch.End.HasIDTrend() && !hasTimeOrder
+	return last >= 0 && batch.End.Detectors.Successor == 0 && (!isFiltered || !batch.End.HasIDTrend() && !hasTimeOrder)
 }
 
 // LearnSuccessor records the row at cut of one reply as the successor of current, unless a shift or a loop may have put a consumed row there.
@@ -95,9 +99,13 @@ func (l *locator) needsEarlierRows(cut int) bool {
 	return !hasEarlierRows && l.hasOtherSuccessor(cut)
 }
 
+// recordReachableAnchor records for the next replay that the stored cursor leads to the anchor, if that cursor can hold a key.
+func (l *locator) recordReachableAnchor() { l.current.Replay.MustMeetAnchor = !l.rules.IsAddressable() }
+
 // recordUnmovedAnchor prepares a replay for the anchor before cut, to which the stored cursor still leads. If that cursor holds a key, the
 // replay can find the anchor at another index, and must not infer a move from its edited content or from a distant successor.
 func (l *locator) recordUnmovedAnchor(cut int) {
+	l.recordReachableAnchor()
 	current := l.current
 	if current.Replay.IsActive {
 		return
@@ -115,15 +123,23 @@ func (l *locator) findConsumedEnd(index int) int {
 	if index == 0 || l.countAttachedRows(index) >= runLength {
 		return index
 	}
-	for end := index; end >= runLength && end > index-maxShift; end-- {
-		if strings.Contains(l.predecessors, l.read[end-runLength:end]) {
-			return end - DoubtfulRows
-		}
+	if end := l.findKnownRunEnd(index); end > 0 {
+		return end - DoubtfulRows
 	}
 	if l.current.Replay.IsWhole && l.Start != verify.StartOfRange { // No replay starts earlier.
 		return max(index-maxShuffledRows, 1)
 	}
 	return max(index-maxShuffledRows, 0)
+}
+
+// findKnownRunEnd returns the end of the last run of consumed rows within maxShift rows before index, or 0.
+func (l *locator) findKnownRunEnd(index int) int {
+	for end := index; end >= runLength && end > index-maxShift; end-- {
+		if strings.Contains(l.predecessors, l.read[end-runLength:end]) {
+			return end
+		}
+	}
+	return 0
 }
 
 // repeatFromSuccessor is moveBackToSuccessor in a segment that holds the anchor too. If its predecessors are attached, the marks end there.

@@ -14,8 +14,8 @@
   Assuming 28 MiB for the binary as well lowered no peak, and served a third of the pages.
 - **What admission cannot do:** `fedsearch --version` alone peaks at 33,412 KiB (`/usr/bin/time -f %M`), before any file is read.
   An idle node has 33 MiB resident, of which 24 MiB are pages of the binary, so no bound on clients can keep the minimum
-  `memory_limit` of 32 MiB. One more run at 128 MiB peaked at 138 MiB, with 25 MiB of such pages. A lower bound on connections would turn
-  `overloaded` into closed connections, and was not tried.
+  `memory_limit` of 32 MiB. One more run at 128 MiB peaked at 138 MiB, with 25 MiB of such pages. A sixteenth of the bound on connections
+  lowered the test's peak from 46 or 47 MiB to 37 MiB in three runs each. That is still above its 32 MiB and turns `overloaded` into closed connections, so it was undone.
 - **Cost:** Beyond about 8,400 busy connections at 512 MiB, a new connection is closed. A burst gets `overloaded` sooner.
 - **Test:** `TestBusyConnectionsAreBoundedByMemory`, `TestBurstOfGoroutinesLowersTheCapacityBeforeTheNextCollection`,
   `TestCriticalLiveMemoryLowersTheCapacityInOneSample`, `TestNewConnectionsWaitForTheCollectorAboveTheMemoryLimit`.

@@ -21,6 +21,17 @@ detector, at the lowest priority on a busy machine. That gave about 500,000 runs
 
 Running each test in its own network namespace and reading `AttemptFails` in `/proc/net/snmp` listed the tests that dial a closed port.
 
+## On starved cores
+
+These runs were of 7bad3e9 and shortly after, on a machine with a load of 35 to 155 on 32 cores.
+
+| test | passed | failed |
+| --- | --- | --- |
+| The promise check | 100 of 100 consecutive runs, half of them on 2 cores | |
+| `TestFreshNodeStaysWithinMemoryLimit` | 10 runs, down to one core beside three busy loops | 3 runs, on one core beside eight busy loops, or three at nice 12. The pages did not finish within its 120 s. Memory stayed below 486 MiB. One run also showed [a bug](bug-paused-node-rejects-valid-requests.md). |
+| `TestEngineAndGatewayWorkWithThoseOfAnEarlierRelease` | 50 runs on one or two shared cores | 1 of 2 runs on one core at nice 10 beside three busy loops. A reply exceeded the gateway's `source_timeout` of 4 s, and the page was refused by name. |
+| The other tests of a node's processes | 4 runs on 2 cores beside four busy loops | |
+
 ## Not explained
 
 - The promise check saw 5 or 6 requests in flight for a limit of 4 in 6 of 98 runs on starved cores, and in 1 of 65 on 2 cores of their own.

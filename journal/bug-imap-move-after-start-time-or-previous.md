@@ -25,4 +25,6 @@ requests at least 16 messages from it. A deletion among the ties at a change of 
 ended inside the run after fewer than 16 ties, the token is at its least detail, or over 1,000 ties were consumed. A digest of the whole run would make each page
 download the rest of that run. A reversible cursor among copies needs a bit for its direction, which the cursor and a gateway's entry have no space for.
 
+The marked repeat is open too (`TestMessageMovedAtATurnIsNotRepeated`). The position has only hashes of ids, to which a moved message and a new one of that second look the same.
+
 **Tests.** `TestRandomMovesDuringNavigation`, `TestCopyMovedAcrossATurnIsDelivered`.

@@ -66,26 +66,6 @@ func TestDeliveredMessageThatMovesAheadIsMarked(t *testing.T) {
 	})
 }
 
-func TestWalkEndsUnderConstantArrivalsAndDeletions(t *testing.T) {
-	for name, order := range map[string]source.Order{"interleave": source.OrderSource, "newest": source.OrderNewest} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, `a message was deleted or moved during the request`, func(t *testing.T) {
-				connector := fixture{testserver.StartDovecot(t).MailServer}.openBusyMailbox(t, order == source.OrderNewest)
-				request := conformance.NewRequest(t, connector, "subject:old0 OR subject:old1")
-				request.Order = order
-				var subjects []string
-				for replyCount := 0; replyCount == 0 || request.Cursor.Valid; replyCount++ {
-					require.Less(t, replyCount, 20, "the walk does not end")
-					rows, next, err := conformance.FetchRows(t.Context(), connector, request)
-					require.NoError(t, err)
-					subjects, request.Cursor = append(subjects, listMember(t, rows, "subject")...), next
-				}
-				assert.ElementsMatch(t, []string{"old0", "old1"}, subjects)
-			})
-		})
-	}
-}
-
 func TestMistypedExcludedFolderIsRefused(t *testing.T) {
 	knownbug.Run(t, `the folder Private was searched`, func(t *testing.T) {
 		f := fixture{testserver.StartDovecot(t).MailServer}

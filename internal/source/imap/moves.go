@@ -19,20 +19,80 @@ func (s *session) recordRemovals(known, current *folder) {
 	}
 }
 
-// listGrownFolders takes a round trip, and returns the folders that have received a message since listed.
-func (o *operation) listGrownFolders(listed []folder) ([]folder, error) {
-	folders, err := o.listFolders()
-	return slices.DeleteFunc(folders, func(current folder) bool {
+// selectGrownFolders returns those of folders that have received a message since listed.
+func selectGrownFolders(folders, listed []folder) []folder {
+	return slices.DeleteFunc(slices.Clone(folders), func(current folder) bool {
 		earlier := findFolder(listed, current.key)
 		if earlier == nil {
 			return current.messageCount == 0
 		}
 		return current.lastUID == earlier.lastUID && current.messageCount <= earlier.messageCount
-	}), err
+	})
 }
 
-// checkMoves must follow the searches of plan. If they may have missed a message, it returns errMessageMoved, or in a repeated attempt
-// leaves that message to the second pass of progress. It takes a round trip only if a folder of plan has lost a message.
+// listOriginKeys returns the folders that a message has left during this attempt. The key 0 stands for an unknown folder.
+func (s *session) listOriginKeys() []uint32 {
+	if len(s.removalKeys) == 0 || s.hasExpunges && !s.isDovecot && !s.usesObjectIDs() {
+		return []uint32{0}
+	}
+	return s.removalKeys
+}
+
+// followMoves must follow the searches of listed. It calls searchArrivals with the current folders and their new UIDs, until those
+// include every message that the searches have missed: no arrival has left a folder into which another folder can have moved it.
+func (o *operation) followMoves(listed []folder, searchArrivals func(folders []folder, uidsByKey map[uint32]wire.Range) error) error {
+	const maxRoundCount = 3
+	var originKeys []uint32
+	for round := range maxRoundCount {
+		folders, err := o.listFolders()
+		if err != nil {
+			return err
+		}
+		if round == 0 {
+			originKeys = o.listOriginKeys()
+		}
+		grown := selectGrownFolders(folders, listed)
+		// Other servers than Dovecot may answer STATUS of the open folder with its state at EXAMINE.
+		if o.hasArrivals && (round == 0 && len(grown) == 0 || !o.isDovecot && o.selected.key != 0 && findFolder(grown, o.selected.key) == nil) {
+			return errMessageMoved
+		}
+		uidsByKey, uidsByFolder := map[uint32]wire.Range{}, map[*folder][]uint32{}
+		for _, target := range grown {
+			uids := wire.Range{First: 1, Last: target.lastUID}
+			if earlier := findFolder(listed, target.key); earlier != nil {
+				uids.First += earlier.lastUID
+			}
+			if uids.Last < uids.First || uids.Last-uids.First > maxSurplusKeyCount {
+				return errMessageMoved
+			}
+			uidsByKey[target.key] = uids
+			for offset := range uids.Last - uids.First + 1 {
+				uidsByFolder[&target] = append(uidsByFolder[&target], uids.First+offset)
+			}
+		}
+		if err := searchArrivals(folders, uidsByKey); err != nil {
+			return err
+		}
+		existing, err := o.findExistingUIDs(uidsByFolder)
+		var lossKeys []uint32
+		mayHaveMovedAgain := false
+		for target, uids := range uidsByFolder {
+			if len(existing[target]) < len(uids) {
+				lossKeys = append(lossKeys, target.key)
+				mayHaveMovedAgain = mayHaveMovedAgain || slices.ContainsFunc(originKeys, func(key uint32) bool { return key != target.key })
+			}
+		}
+		if err != nil || !mayHaveMovedAgain {
+			return err
+		}
+		listed, originKeys = folders, lossKeys
+	}
+	return errMessageMoved
+}
+
+// checkMoves must follow the searches of plan. If they may have missed a message, it returns errMessageMoved. A repeated attempt
+// leaves that message to the second pass of progress, or extends plan if that pass ends with it. It takes a round trip only if a folder of plan
+// has lost a message.
 func (w *folderWalk) checkMoves(plan *searchPlan, listed []folder) error {
 	hasRemovals := w.hasExpunges || slices.ContainsFunc(w.removalKeys, func(key uint32) bool {
 		return slices.Contains(plan.unreadKeys, key) || findFolder(listed, key) == nil
@@ -40,8 +100,8 @@ func (w *folderWalk) checkMoves(plan *searchPlan, listed []folder) error {
 	if !w.layout.hasFolders || !plan.leavesFolder || !hasRemovals {
 		return nil
 	}
-	grown, err := w.listGrownFolders(listed)
-	switch {
+	folders, err := w.listFolders()
+	switch grown := selectGrownFolders(folders, listed); {
 	case err != nil:
 		return err
 	case !w.hasArrivals && !slices.ContainsFunc(grown, func(current folder) bool { return current.messageCount > 0 }):
@@ -49,15 +109,34 @@ func (w *folderWalk) checkMoves(plan *searchPlan, listed []folder) error {
 	case len(grown) == 1 && !slices.ContainsFunc(w.removalKeys, func(key uint32) bool { return findFolder(listed, key) == nil }) &&
 		slices.Equal(plan.unreadKeys, []uint32{grown[0].key}):
 		return nil // The target of a move differs from its origin.
-	case !w.isRepeated || w.after.progress.isCatchingUp || len(plan.segments) == 0:
+	case !w.isRepeated || len(plan.segments) == 0 && !plan.isAtEnd:
 		return errMessageMoved
 	}
 	for index := range plan.starts {
 		plan.starts[index].progress.addRemoval()
 	}
 	plan.end.progress.addRemoval()
+	if plan.isAtEnd && (w.after.progress.isCatchingUp || len(plan.segments) == 0) {
+		return w.followMoves(listed, func(folders []folder, _ map[uint32]wire.Range) error { return w.extendPlan(plan, folders) })
+	}
 	plan.isAtEnd = false
 	return nil
+}
+
+// extendPlan searches what a request from the end of plan would, and appends that to plan.
+func (w *folderWalk) extendPlan(plan *searchPlan, folders []folder) error {
+	following := *w
+	following.after = plan.end
+	extension := following.planSearch(folders)
+	if extension.err != nil {
+		return errMessageMoved
+	}
+	plan.segments, plan.starts = append(plan.segments, extension.segments...), append(plan.starts, extension.starts...)
+	plan.end, plan.isAtEnd = extension.end, extension.isAtEnd
+	if err := w.runSteps(w.listSearchSteps(extension.segments)...); err != nil {
+		return err
+	}
+	return w.refineSegments(extension.segments)
 }
 
 // appendMovedKeys appends to keys, which the searches of listed up to horizon have found, those of the messages that have arrived since. It
@@ -67,48 +146,49 @@ func (k *keySearch) appendMovedKeys(keys []timeKey, listed []folder, horizon int
 	if !o.layout.hasFolders || len(o.removalKeys) == 0 && !o.hasExpunges {
 		return keys, nil
 	}
-	grown, err := o.listGrownFolders(listed)
-	if err != nil {
-		return nil, err
-	}
-	// Other servers than Dovecot may answer STATUS of the open folder with its state at EXAMINE.
-	if o.hasArrivals && (len(grown) == 0 || !o.isDovecot && o.selected.key != 0 && findFolder(grown, o.selected.key) == nil) {
-		return nil, errMessageMoved
-	}
-	segments, uidsByFolder := k.listSegments(grown, horizon, false), map[*folder][]uint32{}
-	for _, current := range segments {
-		uids := wire.Range{First: 1, Last: current.folder.lastUID}
-		if earlier := findFolder(listed, current.folder.key); earlier != nil {
-			uids.First += earlier.lastUID
+	err := o.followMoves(listed, func(folders []folder, uidsByKey map[uint32]wire.Range) error {
+		var segments []*segment
+		for _, current := range k.listSegments(folders, horizon, false) {
+			if uids, hasGrown := uidsByKey[current.folder.key]; hasGrown {
+				current.uids = wire.Set{uids}
+				segments = append(segments, current)
+			}
 		}
-		if uids.Last < uids.First || uids.Last-uids.First > maxSurplusKeyCount {
-			return nil, errMessageMoved
+		if err := o.runSteps(k.listPeriodSteps(segments)...); err != nil {
+			return err
 		}
-		current.uids = wire.Set{uids}
-		for offset := range uids.Last - uids.First + 1 {
-			uidsByFolder[current.folder] = append(uidsByFolder[current.folder], uids.First+offset)
+		if err := o.refineSegments(segments); err != nil {
+			return err
 		}
+		arrivals, err := k.fetchKeys(segments)
+		if err == nil {
+			keys, err = k.removeOriginKeys(keys, arrivals, folders)
+		}
+		keys = append(keys, arrivals...)
+		return err
+	})
+	return keys, err
+}
+
+// removeOriginKeys removes those of keys whose message is now one of arrivals. The two keys of one message would count as copies.
+func (k *keySearch) removeOriginKeys(keys, arrivals []timeKey, folders []folder) ([]timeKey, error) {
+	hasArrival := func(key timeKey) bool {
+		return slices.ContainsFunc(arrivals, func(arrival timeKey) bool {
+			return key.unixTime == arrival.unixTime && key.identity == arrival.identity
+		})
 	}
-	if err := o.runSteps(k.listPeriodSteps(segments)...); err != nil {
-		return nil, err
+	if k.undatedDigest != 0 && slices.ContainsFunc(keys, hasArrival) {
+		return nil, errMessageMoved // undatedDigest may include both keys.
 	}
-	if err := o.refineSegments(segments); err != nil {
-		return nil, err
-	}
-	arrivals, err := k.fetchKeys(segments)
-	if err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(arrivals, func(arrival timeKey) bool {
-		return slices.ContainsFunc(keys, func(key timeKey) bool { return key.unixTime == arrival.unixTime && key.identity == arrival.identity })
-	}) {
-		return nil, errMessageMoved // The two keys of one message would count as copies.
-	}
-	existing, err := o.findExistingUIDs(uidsByFolder)
-	for target, uids := range uidsByFolder {
-		if err == nil && len(existing[target]) < len(uids) {
-			return nil, errMessageMoved // A message may have been moved a second time.
+	folders = slices.Clone(folders) // findExistingUIDs updates their states.
+	uidsByFolder := map[*folder][]uint32{}
+	for _, key := range keys {
+		if origin := findFolder(folders, key.folderKey); origin != nil && hasArrival(key) {
+			uidsByFolder[origin] = append(uidsByFolder[origin], key.uid)
 		}
 	}
-	return append(keys, arrivals...), err
+	existing, err := k.operation.findExistingUIDs(uidsByFolder)
+	return slices.DeleteFunc(keys, func(key timeKey) bool {
+		return hasArrival(key) && !slices.Contains(existing[findFolder(folders, key.folderKey)], key.uid)
+	}), err
 }

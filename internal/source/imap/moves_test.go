@@ -5,8 +5,10 @@ package imap
 import (
 	"bufio"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -19,7 +21,10 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
+
+var moveSeedCount = flag.Uint64("move-seeds", 16, "the number of seeds of RepeatedMovesDuringARequest")
 
 // startCommandProxy returns the address of a proxy that forwards one command at a time, and calls beforeCommand before each.
 func startCommandProxy(t *testing.T, serverAddress string, beforeCommand func()) string {
@@ -170,5 +175,72 @@ func (f fixture) testUnrelatedChangesDuringARequest(t *testing.T) {
 		require.NoError(t, err, "order %v", order)
 		assert.Len(t, rows, 2)
 		assert.True(t, next.Valid)
+	}
+}
+
+func TestWalkEndsUnderConstantArrivalsAndDeletions(t *testing.T) {
+	for name, order := range map[string]source.Order{"interleave": source.OrderSource, "newest": source.OrderNewest} {
+		t.Run(name, func(t *testing.T) {
+			connector := fixture{testserver.StartDovecot(t).MailServer}.openBusyMailbox(t, order == source.OrderNewest)
+			request := conformance.NewRequest(t, connector, "subject:old0 OR subject:old1")
+			request.Order = order
+			var subjects []string
+			for replyCount := 0; replyCount == 0 || request.Cursor.Valid; replyCount++ {
+				require.Less(t, replyCount, 20, "the walk does not end")
+				rows, next, err := conformance.FetchRows(t.Context(), connector, request)
+				require.NoError(t, err)
+				subjects, request.Cursor = append(subjects, listMember(t, rows, "subject")...), next
+			}
+			assert.ElementsMatch(t, []string{"old0", "old1"}, subjects)
+		})
+	}
+}
+
+// testRepeatedMovesDuringARequest moves one message between 3 folders before random commands.
+func (f fixture) testRepeatedMovesDuringARequest(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	for _, name := range names {
+		f.CreateMailbox(t, name, generateMessages(name, 1))
+	}
+	client := f.Connect(t)
+	var change atomic.Pointer[func()]
+	var mutex sync.Mutex
+	address := startCommandProxy(t, f.Address(), func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if apply := change.Load(); apply != nil {
+			(*apply)()
+		}
+	})
+	connector := openConnector(t, strings.Replace(f.FormatEntry("*"), f.Address(), address, 1)+"sortable: true")
+	folderIndex := 0
+	for seed := range *moveSeedCount {
+		random := rand.New(rand.NewPCG(seed, 3))
+		moveCount, commandsPerMove := 2+random.IntN(20), 2+random.IntN(12)
+		change.Store(new(func() {
+			if moveCount == 0 || random.IntN(commandsPerMove) > 0 {
+				return
+			}
+			selected, err := client.Select(names[folderIndex], nil).Wait()
+			moveCount, folderIndex = moveCount-1, (folderIndex+1+random.IntN(2))%len(names)
+			if assert.NoError(t, err) {
+				_, err = client.Move(imap.SeqSetNum(selected.NumMessages), names[folderIndex]).Wait()
+				assert.NoError(t, errors.Join(err, client.Unselect().Wait()))
+			}
+		}))
+		request := source.PageRequest{Order: []source.Order{source.OrderSource, source.OrderNewest}[seed%2]}
+		var subjects []string
+		for isFinished := false; !isFinished; {
+			rows, next, err := conformance.FetchRows(t.Context(), connector, request)
+			if err != nil {
+				require.ErrorContains(t, err, "deleted or moved")
+				continue
+			}
+			subjects, request.Cursor, isFinished = append(subjects, listMember(t, rows, "subject")...), next, !next.Valid
+		}
+		mutex.Lock()
+		change.Store(nil)
+		mutex.Unlock()
+		assert.Subset(t, subjects, []string{"a0", "b0", "c0"}, "seed %d", seed)
 	}
 }

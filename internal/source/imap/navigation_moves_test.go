@@ -199,3 +199,18 @@ func TestCopyMovedAcrossATurnAndSixteenCopiesIsDelivered(t *testing.T) {
 		checkCopyMovedAcrossATurn(t, fixture{testserver.StartDovecot(t).MailServer}, 17, false)
 	})
 }
+
+func TestMessageMovedAtATurnIsNotRepeated(t *testing.T) {
+	knownbug.Run(t, `the moved message is repeated`, func(t *testing.T) {
+		messages := []storedMessage{{folder: "c", messageID: 1}, {folder: "c", messageID: 2}, {folder: "c", messageID: 3}}
+		f := newNavigationFixture(t, fixture{testserver.StartDovecot(t).MailServer}, messages, false, false)
+		first := f.readPage(t, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)})
+		last := f.readPage(t, first.buildRequest(false))
+		first = f.readPage(t, last.buildRequest(true))
+		f.moveMessage(t, first.subjects[1], "a")
+		page := f.readPage(t, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(100)})
+		require.NotContains(t, page.unmarkedSubjects, first.subjects[1])
+		require.Subset(t, page.subjects, last.subjects)
+		require.Equal(t, last.subjects, page.subjects, "the moved message is repeated")
+	})
+}

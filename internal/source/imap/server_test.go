@@ -43,6 +43,7 @@ var commonTests = map[string]func(fixture, *testing.T){
 	"IrregularHeaders": fixture.testIrregularHeaders, "DistantYears": fixture.testDistantYears, "CreatedFolders": fixture.testCreatedFolders,
 	"MovedTies": fixture.testMovedTies, "MoveDuringARequest": fixture.testMoveDuringARequest,
 	"UnrelatedChangesDuringARequest": fixture.testUnrelatedChangesDuringARequest,
+	"RepeatedMovesDuringARequest":    fixture.testRepeatedMovesDuringARequest,
 }
 
 func TestDovecot(t *testing.T) {

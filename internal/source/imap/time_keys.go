@@ -297,7 +297,7 @@ func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 				keys = append(keys, timeKey{unixTime: k.clampTime(0), location: target})
 				k.undatedDigest += xxh3.Hash(k.layout.encodeLocation(target))
 			case k.layout.hasFolders:
-				return nil, errMessageMoved
+				k.operation.removalKeys = append(k.operation.removalKeys, current.folder.key) // appendMovedKeys finds it if it was moved.
 			}
 		}
 	}

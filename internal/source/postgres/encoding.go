@@ -11,7 +11,7 @@ import (
 // character in its encoding. Statements therefore mask both, and rowReader unmasks them.
 
 // undefinedBytesByEncoding holds, as the content of a bracket expression, the codes that an encoding cannot convert. It lacks
-// the four-byte codes of EUC_TW, which exceed the greatest character of an expression.
+// the four-byte codes of EUC_TW, which exceed the greatest character of an expression. See maskFourByteCodes.
 var undefinedBytesByEncoding = map[string]string{
 	"EUC_JP": `\xa2af-\xa2b9\xa2c2-\xa2c9\xa2d1-\xa2db\xa2eb-\xa2f1\xa2fa-\xa2fd\xa3a1-\xa3af\xa3ba-\xa3c0\xa3db-\xa3e0\xa3fb-\xa3fe` +
 		`\xa4f4-\xa4fe\xa5f7-\xa5fe\xa6b9-\xa6c0\xa6d9-\xa6fe\xa7c2-\xa7d0\xa7f2-\xa7fe\xa8c1-\xacfe\xadbf\xadd7-\xadde\xadfd-\xaffe` +
@@ -49,7 +49,19 @@ func (l locale) maskUndefinedBytes(value string) string {
 	if !hasUndefinedBytes {
 		return value
 	}
+	if l.serverEncoding == "EUC_TW" {
+		value = maskFourByteCodes(value)
+	}
 	return fmt.Sprintf(`regexp_replace((%s)::text COLLATE "C", $re$[%s]$re$, chr(%d), 'g')`, value, undefinedBytes, substituteByte)
+}
+
+// maskFourByteCodes masks the codes of EUC_TW after the last one of plane 2, and replaces those of plane 1 with their two-byte forms.
+func maskFourByteCodes(value string) string {
+	return fmt.Sprintf(`CASE WHEN position(decode('8e', 'hex') IN convert_to((%[1]s)::text, 'EUC_TW')) = 0 THEN (%[1]s)::text COLLATE "C"
+ELSE (SELECT convert_from(string_agg(CASE WHEN length(code) < 4 THEN code WHEN code > decode('8ea2f2c4', 'hex') THEN decode('%[2]x', 'hex')
+    WHEN code < decode('8ea2', 'hex') THEN substr(code, 3) ELSE code END, '' ORDER BY code_index), 'EUC_TW')
+  FROM unnest(string_to_array((%[1]s)::text COLLATE "C", NULL)) WITH ORDINALITY AS codes(code_text, code_index),
+    convert_to(code_text, 'EUC_TW') AS code) END`, value, substituteByte)
 }
 
 // masksEscapes is true if the values of the field hold U+0001 and four hexadecimal digits for each escape outside ASCII, and for U+0001 itself.

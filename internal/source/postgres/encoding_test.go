@@ -12,7 +12,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -66,14 +65,15 @@ func TestUndefinedByteBlocksNoRow(t *testing.T) {
 
 func TestUndefinedMultibyteCharacterBlocksNoRow(t *testing.T) {
 	f := fixture{testserver.StartPostgres(t)}
-	f.Execute(t, `CREATE FUNCTION convert_code(code int, encoding text) RETURNS text LANGUAGE plpgsql AS $$
+	f.Execute(t, `CREATE FUNCTION convert_code(code int8, encoding text) RETURNS text LANGUAGE plpgsql AS $$
 		BEGIN RETURN convert_from(decode(to_hex(code), 'hex'), encoding);
 		EXCEPTION WHEN untranslatable_character THEN RETURN U&'\fffd'; WHEN character_not_in_repertoire THEN RETURN NULL; END $$`)
 	for _, encoding := range []string{"EUC_JP", "EUC_JIS_2004", "EUC_CN", "EUC_KR", "EUC_TW"} {
 		t.Run(encoding, func(t *testing.T) {
 			var allCodes, expected string
 			require.NoError(t, f.Connect(t, "postgres").QueryRow(t.Context(), `SELECT string_agg(to_hex(code), ''), string_agg(converted, '')
-				FROM unnest(ARRAY[0, 143]) AS a, generate_series(128, 255) AS b, generate_series(161, 254) AS c,
+				FROM unnest(ARRAY[0, 143]::int8[] || CASE WHEN $1 = 'EUC_TW' THEN ARRAY[x'8ea1', x'8ea2', x'8ea3', x'8ea7']::int8[] END) AS a,
+				generate_series(128, 255) AS b, generate_series(161, 254) AS c,
 				LATERAL (SELECT a * 65536 + b * 256 + c) AS t(code), convert_code(code, $1) AS converted WHERE converted IS NOT NULL`, encoding).Scan(&allCodes, &expected))
 			connector := f.openEncodedTable(t, encoding, fmt.Sprintf(`VALUES (1, convert_from('\x%s', '%s') || ' zebra')`, allCodes, encoding))
 			conformance.CheckSearches(t, connector, map[string]string{"zebra": "1", "-tag:café": "1", "unsearchable_parts:body*": "1"})
@@ -85,10 +85,34 @@ func TestUndefinedMultibyteCharacterBlocksNoRow(t *testing.T) {
 func TestUndefinedCharacterInAnIDOrOfFourBytesBlocksNoRow(t *testing.T) {
 	for encoding, row := range map[string]string{"WIN1252": `E'a\x81', 'zebra'`, "EUC_TW": `1, E'\x8e\xa2\xfe\xfe zebra'`} {
 		t.Run(encoding, func(t *testing.T) {
-			knownbug.Run(t, "SQLSTATE 22P05", func(t *testing.T) {
-				connector := fixture{testserver.StartPostgres(t)}.openEncodedTable(t, encoding, "VALUES ("+row+")")
-				assert.Len(t, conformance.SearchIDs(t, connector, "zebra"), 1)
-			})
+			connector := fixture{testserver.StartPostgres(t)}.openEncodedTable(t, encoding, "VALUES ("+row+")")
+			assert.Len(t, conformance.SearchIDs(t, connector, "zebra"), 1)
 		})
+	}
+}
+
+func TestIDsWithUndefinedCharactersKeepTheOrderOfTheirColumn(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE DATABASE legacy ENCODING 'WIN1252' LOCALE 'C' LOCALE_PROVIDER icu ICU_LOCALE 'en' TEMPLATE template0`)
+	connection := f.Connect(t, "legacy")
+	for index, columnType := range []string{"text", `varchar(9) COLLATE "C"`, "char(7)", `text COLLATE "sv-x-icu"`} {
+		name := fmt.Sprint("notes", index)
+		_, err := connection.Exec(t.Context(), fmt.Sprintf(`CREATE TABLE %[1]s (id %[2]s PRIMARY KEY, n serial, time date DEFAULT '2024-03-01');
+			INSERT INTO %[1]s VALUES ('a'), (E'a\x81x'), (E'a\x8dy'), ('B'), (E'B\x81x'), ('c'), ('ä'), (E'ä\x90z'), ('618178'), ('Z')`, name, columnType))
+		require.NoError(t, err)
+		var expected []string
+		require.NoError(t, connection.QueryRow(t.Context(), "SELECT array_agg(n::text ORDER BY id) FROM "+name).Scan(&expected))
+		connector := f.newSubjectAs(t, "postgres", "legacy", "table: "+name+"\nfields: {n: {type: number}, time: {type: time}}").OpenConnector(t)
+		for _, order := range []source.Order{source.OrderSource, source.OrderOldest} {
+			var actual []string
+			for _, row := range conformance.ReadRows(t, connector, source.PageRequest{Order: order, Limit: 1}) {
+				require.NoError(t, connector.(source.RecordReader).FetchRecord(t.Context(), string(row.ID), func(found *source.Row) error {
+					actual = append(actual, string(found.GetValue("n")))
+					return nil
+				}))
+			}
+			assert.Equal(t, expected, actual, columnType)
+		}
+		conformance.CheckSearches(t, connector, map[string]string{"n:2": "\ufffd618178", "n:7": "ä"})
 	}
 }

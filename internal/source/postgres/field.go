@@ -82,6 +82,9 @@ func (f field) formatOutput(value string) string {
 	if f.fieldType != query.Time {
 		return value
 	}
+	if f.column.hasType("date") { // A date can exceed the range of a timestamp.
+		value = fmt.Sprintf("CASE WHEN %[1]s > '9999-12-31' THEN 'infinity' ELSE %[1]s::date END", value)
+	}
 	// RFC 3339 has no infinity, and no year before 1 or after 9999. greatest and least ignore a null.
 	return fmt.Sprintf(`CASE WHEN %[1]s IS NOT NULL THEN (to_json(least(greatest(%[1]s::timestamp, '0001-01-01'), `+
 		`'9999-12-31 23:59:59.999999')) #>> '{}') || 'Z' END`, value)

@@ -254,7 +254,7 @@ func (f *filterFormatter) formatIDs(ids []string) string {
 	}
 	ids = slices.DeleteFunc(ids, func(text string) bool { return !isValid(text) })
 	if !f.table.locale.isUTF8() && !isASCII(strings.Join(ids, "")) {
-		return f.formatEncodedEquality(f.table.locale.formatUTF8Hex("t."+id.quoteName()+"::text"), ids)
+		return f.formatEncodedEquality(f.table.formatIDHex(), ids)
 	}
 	return fmt.Sprintf("%s = ANY (%s::%s[])", value, f.statement.bindArray(ids), arrayType)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -165,7 +164,23 @@ func TestAmbiguousAmountIsAPossibleMatch(t *testing.T) {
 }
 
 func TestDateBeyondTheTimestampRangeBlocksNoRow(t *testing.T) {
-	knownbug.Run(t, "22008", func(t *testing.T) { checkValueMatches(t, "'300000-01-01'::date", "time", "*") })
+	checkValueMatches(t, "'300000-01-01'::date", "time", "*")
+}
+
+func TestDatesBeyondTheTimestampRangeKeepTheirOrder(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE tasks AS SELECT 20 - n AS id, day, ARRAY[day] AS days FROM unnest('{NULL, -infinity, 4713-01-01 BC, 1999-12-31, 9999-12-31,
+		294276-12-31, 294277-01-01, 294277-01-02, 300000-02-29, 300000-02-29, 5874897-12-31, infinity}'::date[]) WITH ORDINALITY AS t(day, n)`)
+	for _, name := range []string{"day", "days"} {
+		connector := f.newSubject(t, "table: tasks\nid_column: id\nfields: {time: {type: time}}\ncolumns: {time: "+name+"}").OpenConnector(t)
+		expected := strings.Fields("19 18 17 16 15 14 13 12 10 11 9 8")
+		for _, order := range []source.Order{source.OrderOldest, source.OrderNewest} {
+			assert.Equal(t, expected, conformance.ListIDs(conformance.ReadRows(t, connector, source.PageRequest{Order: order, Limit: 1})))
+			slices.Reverse(expected)
+		}
+		conformance.CheckSearches(t, connector, map[string]string{"time>2024-01-01": "8 9 10 11 12 13 14 15", "time<2024-01-01": "16 17 18"})
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "*", Order: api.OrderNewest}, expected)
+	}
 }
 
 // checkValueMatches checks that queryText matches a row whose field "value" has fieldType and holds the SQL expression.

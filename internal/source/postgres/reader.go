@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -34,10 +33,7 @@ func (r *rowReader) readRow(values [][]byte) error {
 	if id == nil {
 		return source.Errorf(api.SourceInvalidResponse, "id_column is null in a row")
 	}
-	key := keyset.Key{ID: string(id), Time: nullTimeKey}
-	if len(timeKey) == 8 {
-		key.Time = encodeTimeKey(int64(binary.BigEndian.Uint64(timeKey)))
-	}
+	key := keyset.Key{ID: string(id), Time: parseTimeKey(timeKey)}
 	cursor, err := r.page.Advance(key)
 	if isLast {
 		r.page.EndReply()

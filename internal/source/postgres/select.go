@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -20,9 +21,40 @@ const (
 	negativeInfinityTimeKey = math.MinInt64 + 1
 	positiveInfinityTimeKey = math.MaxInt64
 	epochUnixSeconds        = 946_684_800
+	// timestampEndDay is the first day after the range of a timestamp. From it on, each date adds 1 to timestampEndKey.
+	timestampEndDay    = 106_751_983
+	microsecondsPerDay = 86_400_000_000
+	timestampEndKey    = timestampEndDay * microsecondsPerDay
 )
 
-func encodeTimeKey(microseconds int64) int64 { return max(microseconds, negativeInfinityTimeKey) }
+// parseTimeKey reads a timestamp or a date in binary format, or null.
+func parseTimeKey(value []byte) int64 {
+	if len(value) == 8 {
+		return max(int64(binary.BigEndian.Uint64(value)), negativeInfinityTimeKey)
+	}
+	if len(value) != 4 {
+		return nullTimeKey
+	}
+	switch day := int64(int32(binary.BigEndian.Uint32(value))); {
+	case day == math.MinInt32:
+		return negativeInfinityTimeKey
+	case day == math.MaxInt32:
+		return positiveInfinityTimeKey
+	case day >= timestampEndDay:
+		return timestampEndKey + day - timestampEndDay
+	default:
+		return day * microsecondsPerDay
+	}
+}
+
+// bindTimeKey returns an expression of type timestamptz, or date beyond the range of that type.
+func (s *statement) bindTimeKey(key int64) string {
+	if key >= timestampEndKey && key != positiveInfinityTimeKey {
+		day := int(key - timestampEndKey + timestampEndDay)
+		return s.bind(time.Unix(epochUnixSeconds, 0).UTC().AddDate(0, 0, day).Format(time.DateOnly)) + "::date"
+	}
+	return s.bind(formatTimeKey(key)) + "::timestamptz"
+}
 
 // formatTimeKey returns a literal of type timestamptz.
 func formatTimeKey(key int64) string {
@@ -79,9 +111,9 @@ func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest
 	s, id := &q.statement, "t."+t.id.quoteName()
 	switch {
 	case request.Order != source.OrderSource:
-		q.ranges = s.listTimeRanges(q.timeValue, id, request.Order, after)
+		q.ranges = t.listTimeRanges(s, q.timeValue, id, request.Order, after)
 	case after != nil:
-		q.ranges = []string{id + " > " + s.bind(after.ID)}
+		q.ranges = []string{id + " > " + t.bindID(s, after.ID)}
 	default:
 		q.ranges = []string{id + " IS NOT NULL"}
 	}
@@ -99,7 +131,11 @@ func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest
 
 // buildStatement selects the first rows of the subquery rows in order, in the columns that rowReader reads.
 func (q *pageQuery) buildStatement(request source.PageRequest, rows, order string) statement {
-	outputs := []string{"t." + q.id.quoteName() + "::text", q.timeValue + "::timestamptz", isMatchColumn, isLastColumn}
+	timeType := "timestamptz"
+	if request.Order != source.OrderSource && q.findField(keyset.TimeField).column.hasType("date") {
+		timeType = "date"
+	}
+	outputs := []string{q.formatIDOutput(), q.timeValue + "::" + timeType, isMatchColumn, isLastColumn}
 	for _, field := range q.selectFields(request) {
 		outputs = append(outputs, "CASE WHEN "+isMatchColumn+" THEN "+q.locale.maskUndefinedBytes(field.formatJSON())+" END",
 			q.locale.maskUndefinedBytes(field.formatUnreadableValue()))
@@ -124,7 +160,7 @@ func (f field) formatSortValue() string {
 }
 
 // listTimeRanges returns conditions for what remains of the rows without a time and of those with one.
-func (s *statement) listTimeRanges(timeValue, id string, order source.Order, after *keyset.Key) []string {
+func (t *table) listTimeRanges(s *statement, timeValue, id string, order source.Order, after *keyset.Key) []string {
 	withoutTime, withTime := timeValue+" IS NULL", timeValue+" IS NOT NULL"
 	isOldest, operator := order == source.OrderOldest, "<"
 	if isOldest {
@@ -134,13 +170,12 @@ func (s *statement) listTimeRanges(timeValue, id string, order source.Order, aft
 	case after == nil:
 		return []string{withoutTime, withTime}
 	case after.Time == nullTimeKey:
-		withoutTime += fmt.Sprintf(" AND %s %s %s", id, operator, s.bind(after.ID))
+		withoutTime += fmt.Sprintf(" AND %s %s %s", id, operator, t.bindID(s, after.ID))
 		if !isOldest {
 			return []string{withoutTime}
 		}
 	default:
-		withTime = fmt.Sprintf("(%s, %s) %s (%s::timestamptz, %s)",
-			timeValue, id, operator, s.bind(formatTimeKey(after.Time)), s.bind(after.ID))
+		withTime = fmt.Sprintf("(%s, %s) %s (%s, %s)", timeValue, id, operator, s.bindTimeKey(after.Time), t.bindID(s, after.ID))
 		if isOldest {
 			return []string{withTime}
 		}

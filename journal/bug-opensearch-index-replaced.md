@@ -1,8 +1,8 @@
-# A replaced OpenSearch index was searched with its old mapping (in part)
+# A replaced OpenSearch index was searched with its old mapping
 
 - **Found by:** an independent test of fixes to connectors.
 - **How it showed:** After an index was created again with another analyzer or type, a search ended with 0 of 5 rows.
 - **Cause:** A new index was recognized only by its name, until the next reload of the mappings.
-- **Fix:** A request beside each search with a condition compares the UUIDs, and the search is retried if one differs. A replacement between the two requests goes unnoticed. A search reply has no UUID, and a check after it would add a round trip to every page.
-- **Cost:** One more request for each such search, in the same round trip. It halves the searches that `requests_per_second` allows, and takes its own round trip if `max_concurrency` has no free slot.
-- **Test:** `TestIndexReplacedUnderItsNameLosesNoRow`; `TestIndexReplacedBetweenItsCheckAndItsSearchLosesNoRow` is expected to fail.
+- **Fix:** A request after each search with a condition compares the UUIDs, and the search is retried if one differs. At first both were sent at once, which missed a replacement between them. A search reply has no UUID, so only a later request proves what it has read.
+- **Cost:** One more request and round trip for each such search. It halves the searches that `requests_per_second` allows. A bookmark that is fetched by its ids needs neither.
+- **Test:** `TestIndexReplacedUnderItsNameLosesNoRow`, `TestIndexReplacedBetweenItsCheckAndItsSearchLosesNoRow`.

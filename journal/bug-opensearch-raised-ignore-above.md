@@ -7,3 +7,7 @@
   so only reading every document would find it. `_update_by_query` indexes them.
 - **Cost:** A search on a sparse keyword reads most of the index, unless the cluster's state shows that no mapping has changed. `fedsearch check` says so.
 - **Test:** `TestKeywordIndexedUnderALowerIgnoreAboveMatches`; `TestArrayElementIndexedUnderALowerIgnoreAboveMatches` is expected to fail
+
+## A failed attempt: search `_source`
+A `script` query cannot read `_source`, and fails with `script_exception`. A derived field in the request can. On 300,000 documents and an overloaded machine, a search of one took
+12 to 13 s, where the indexed keyword took 15 to 17 ms. Any index whose mapping has ever changed would need it, so healthy sources would exceed `source_timeout`.

@@ -1,4 +1,4 @@
-// Package opensearch reads OpenSearch and Elasticsearch with search_after, in one round trip a page.
+// Package opensearch reads OpenSearch and Elasticsearch with search_after, in one search a page.
 //
 // It opens no scroll and no point in time: their ids do not fit in a token, and they hold state on the server.
 package opensearch

@@ -16,21 +16,16 @@ import (
 // indexCheckParameters has local, so that the request needs no cluster manager.
 const indexCheckParameters = "expand_wildcards=all&local=true&filter_path=*.settings.index.uuid,*.aliases,*.data_stream"
 
-// runWithIndexCheck calls search, which translates filter for m, and verifyIndexes at the same time if the source's limits allow.
+// runWithIndexCheck calls search, which translates filter for m, and then verifyIndexes. A search reply has no UUID, so only a later
+// request proves which indexes it has read.
 func (c *connector) runWithIndexCheck(ctx context.Context, m *mapping, filter query.Filter, search func() error) error {
 	if _, terms := filter.SplitRangeBounds(); terms.Kind == query.KindTrue {
 		return search()
 	}
-	checkContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	checkErr := make(chan error, 1)
-	if err := runWithinLimits(ctx, func() error {
-		go func() { checkErr <- c.verifyIndexes(checkContext, m) }()
-		return search()
-	}); err != nil {
+	if err := runWithinLimits(ctx, search); err != nil {
 		return err
 	}
-	return <-checkErr
+	return c.verifyIndexes(ctx, m)
 }
 
 func runWithinLimits(ctx context.Context, sendRequest func() error) error {

@@ -20,12 +20,13 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
-// checkReplacedIndex searches a keyword that the new index does not index. With followsCheck, the index is replaced between verifyIndexes and the search.
+// checkReplacedIndex searches a keyword that the new index does not index. With followsCheck, the index is replaced when the search arrives,
+// which first waits for a simultaneous verifyIndexes.
 func checkReplacedIndex(t *testing.T, followsCheck, refusesSettings bool) {
 	var metadataRequestCount atomic.Int64
+	var hasSearched atomic.Bool
 	checked := make(chan struct{})
 	opened := openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
 		if refusesSettings && strings.Contains(request.URL.Path, "/_settings") {
@@ -35,7 +36,11 @@ func checkReplacedIndex(t *testing.T, followsCheck, refusesSettings bool) {
 		reply := "{}"
 		if request.Method == http.MethodPost {
 			if followsCheck {
-				<-checked
+				select {
+				case <-checked:
+				case <-time.After(200 * time.Millisecond):
+				}
+				hasSearched.Store(true)
 			}
 			reply = "{" + completeShards + "," + oneHit + "}"
 			if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), "regexp") {
@@ -46,7 +51,7 @@ func checkReplacedIndex(t *testing.T, followsCheck, refusesSettings bool) {
 			if requestCount == 2 {
 				close(checked)
 			}
-			if requestCount == 1 || requestCount == 2 && followsCheck {
+			if requestCount == 1 || followsCheck && !hasSearched.Load() {
 				uuid, isIndexed = "old", "true"
 			}
 			reply = `{"cases": {"settings": {"index": {"uuid": "` + uuid + `"}}, "mappings": {"properties": {"key": {"type": "long"},
@@ -69,7 +74,7 @@ func TestIndexReplacedUnderItsNameLosesNoRow(t *testing.T) {
 }
 
 func TestIndexReplacedBetweenItsCheckAndItsSearchLosesNoRow(t *testing.T) {
-	knownbug.Run(t, "should have 1 item", func(t *testing.T) { checkReplacedIndex(t, true, false) })
+	checkReplacedIndex(t, true, false)
 }
 
 func TestDeletedIndexFailsASearchOnlyIfANewIndexHasItsName(t *testing.T) {

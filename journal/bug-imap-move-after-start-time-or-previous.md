@@ -25,6 +25,9 @@ requests at least 16 messages from it. A deletion among the ties at a change of 
 ended inside the run after fewer than 16 ties, the token is at its least detail, or over 1,000 ties were consumed. A digest of the whole run would make each page
 download the rest of that run. A reversible cursor among copies needs a bit for its direction, which the cursor and a gateway's entry have no space for.
 
+An attempt made the verifier distrust every digest that covers only a part of the run. The copy then came, but 4 of 48 seeds of `TestRandomMovesDuringNavigation` failed:
+pages of an unchanged mailbox had no unmarked rows. It was dropped, since long runs of ties are far more common than 17 copies.
+
 The marked repeat is open too (`TestMessageMovedAtATurnIsNotRepeated`). The position has only hashes of ids, to which a moved message and a new one of that second look the same.
 
 **Tests.** `TestRandomMovesDuringNavigation`, `TestCopyMovedAcrossATurnIsDelivered`.

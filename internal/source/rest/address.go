@@ -31,6 +31,9 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 	if httpsource.HasCode(err, api.SourceInvalidResponse) && c.isBeyondTotal(ctx, sent) {
 		return &batch{}, nil
 	}
+	if err == nil {
+		err = c.checkGiteaUnits(ctx, request.Memory, read.items)
+	}
 	if err == nil && read.isLast {
 		if isRepeated, err := c.isRepeatedPage(ctx, read); isRepeated || err != nil {
 			return &batch{}, err

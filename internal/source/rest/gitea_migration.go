@@ -4,7 +4,8 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -15,13 +16,11 @@ func (c *connector) noteMigratedAuthors(ctx context.Context, memory source.Memor
 	if c.Preset != "gitea" || len(drafts) == 0 {
 		return nil
 	}
-	var repositoryTime time.Time // It stays zero if the token can read only issues.
-	received, err := c.fetchResource(ctx, resource{Path: "/api/v1/repos/{owner}/{repository}"}, c.bindVariables(), memory)
-	if err == nil {
-		repositoryTime = received.body.Get("created_at").Time()
-	} else if received == nil || !slices.Contains([]int{http.StatusForbidden, http.StatusNotFound}, received.status) {
+	repository, err := c.fetchGiteaRepository(ctx, memory)
+	if err != nil {
 		return err
 	}
+	repositoryTime := repository.Get("created_at").Time()
 	for _, draft := range drafts {
 		issueTime := draft.item.Get("created_at").Time()
 		if issueTime.Before(repositoryTime) || issueTime.Before(draft.item.Get("user.created").Time()) {
@@ -29,4 +28,17 @@ func (c *connector) noteMigratedAuthors(ctx context.Context, memory source.Memor
 		}
 	}
 	return nil
+}
+
+// fetchGiteaRepository returns the description of the repository, which is empty if the token can read only issues.
+func (c *connector) fetchGiteaRepository(ctx context.Context, memory source.MemoryAccount) (gjson.Result, error) {
+	received, err := c.fetchResource(ctx, resource{Path: giteaRepositoryPath}, c.bindVariables(), memory)
+	switch {
+	case err == nil:
+		return received.body, nil
+	case received != nil && slices.Contains([]int{http.StatusForbidden, http.StatusNotFound}, received.status):
+		return gjson.Result{}, nil
+	default:
+		return gjson.Result{}, err
+	}
 }

@@ -7,4 +7,4 @@
   A cursor must hold an id exactly, so such an id is U+FFFD and its bytes in hexadecimal. That is limited to `text`, `varchar` and `char`, whose order is tested.
   A regular expression cannot name the four-byte codes of `EUC_TW`, so a value that has one is masked character by character.
 - **Cost:** One regular expression for each value and id in these databases.
-- **Test:** `TestUndefinedByteBlocksNoRow`, `TestJSONEscapesAreReadInEveryEncoding`, `TestUndefinedMultibyteCharacterBlocksNoRow`, `TestUndefinedCharacterInAnIDOrOfFourBytesBlocksNoRow`, `TestIDsWithUndefinedCharactersKeepTheOrderOfTheirColumn`
+- **Test:** `TestUndefinedByteBlocksNoRow`, `TestJSONEscapesAreReadInEveryEncoding`, `TestUndefinedMultibyteCharacterBlocksNoRow`, `TestUndefinedCharacterInAnIDOrOfFourBytesBlocksNoRow`, `TestIDsWithUndefinedCharactersKeepTheOrderOfTheirColumn`; `TestUndefinedCharacterInAnIDOfAnotherTypeBlocksNoRow` is expected to fail

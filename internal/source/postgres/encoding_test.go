@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -115,4 +116,11 @@ func TestIDsWithUndefinedCharactersKeepTheOrderOfTheirColumn(t *testing.T) {
 		}
 		conformance.CheckSearches(t, connector, map[string]string{"n:2": "\ufffd618178", "n:7": "ä"})
 	}
+}
+
+func TestUndefinedCharacterInAnIDOfAnotherTypeBlocksNoRow(t *testing.T) {
+	knownbug.Run(t, "SQLSTATE 22P05", func(t *testing.T) {
+		connector := fixture{testserver.StartPostgres(t)}.openEncodedTable(t, "WIN1252", `VALUES (ARRAY[E'a\x81'], 'zebra')`)
+		assert.Len(t, conformance.SearchIDs(t, connector, "zebra"), 1)
+	})
 }

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const maxSecondPassRowCount, maxSecondPassReplyCount = 10_000, 1100
 // maxShiftedReplyCount bounds the replies in which a row of the first reply is sought again, after others may have arrived before it.
 const maxShiftedReplyCount = 8
 
+// verifiedKeyPrefix precedes, in endCheckCache, the id of a last row that a probe has found in its list.
+const verifiedKeyPrefix = "\x00verified "
+
 // mayHideResultCap reports whether the API may have an unknown cap that a second order can show.
 func (c *connector) mayHideResultCap() bool {
 	return c.isSortable() && c.Preset == "" && c.Response.MaxResults == 0 && !c.isLookup
@@ -35,6 +39,11 @@ func (c *connector) checkCursorEnd(ctx context.Context, request source.PageReque
 		return nil
 	case !read.isLast:
 		c.endChecks.addRows(hashListCursor(request, read.next), c.listIDs(read)...)
+		for _, order := range []source.Order{source.OrderNewest, source.OrderOldest} {
+			if request.Order == source.OrderSource && c.contradictsOrder(read, order) {
+				c.endChecks.addRows(hashListCursor(request, read.next), formatContradictionKey(order))
+			}
+		}
 		c.endChecks.addLink(hashListCursor(request, read.next), sentText)
 		return nil
 	}
@@ -46,8 +55,12 @@ func (c *connector) checkCursorEnd(ctx context.Context, request source.PageReque
 // probeCursorEnd sends the requests of checkCursorEnd.
 func (c *connector) probeCursorEnd(ctx context.Context, request source.PageRequest, sentText string, read *page, isSourceStart bool) error {
 	cursorHash := hashListCursor(request, sentText)
+	isSourceEnd := request.Order == source.OrderSource && !isSourceStart
 	needsPass := func(id string) bool {
-		return id != "" && !slices.Contains(c.listIDs(read), id) && !c.endChecks.hasRow(cursorHash, id)
+		// The last row of an order can be anywhere in a list that does not follow that order.
+		isUnsorted := isSourceEnd && (c.contradictsOrder(read, request.Order) || c.endChecks.hasRow(cursorHash, formatContradictionKey(request.Order)))
+		return id != "" && !c.endChecks.hasRow(cursorHash, verifiedKeyPrefix+id) &&
+			(isUnsorted || !slices.Contains(c.listIDs(read), id) && !c.endChecks.hasRow(cursorHash, id))
 	}
 	orders := []source.Order{request.Order}
 	if request.Order == source.OrderSource {
@@ -77,9 +90,27 @@ func (c *connector) probeCursorEnd(ctx context.Context, request source.PageReque
 			return err
 		}
 	}
-	c.endChecks.addRows(cursorHash, id)
+	c.endChecks.addRows(cursorHash, verifiedKeyPrefix+id)
 	return nil
 }
+
+// contradictsOrder reports whether over a quarter of the adjacent times in read violate order.
+func (c *connector) contradictsOrder(read *page, order source.Order) bool {
+	window, violationCount := c.newTimeWindow(order), 0
+	var times []time.Time
+	for _, item := range read.items {
+		if instant, hasTime := c.readTime(item); hasTime {
+			if len(times) > 0 && window.compareTimes(instant, times[len(times)-1]) < 0 {
+				violationCount++
+			}
+			times = append(times, instant)
+		}
+	}
+	return violationCount > 0 && 4*violationCount >= len(times)
+}
+
+// formatContradictionKey returns the entry that endCheckCache holds beside the ids of a reply that contradicts order.
+func formatContradictionKey(order source.Order) string { return fmt.Sprintf("\x00not %s", order) }
 
 // isListedAtCursor reports whether the list of request has id at cursorText, the last cursor of another order. Where cursors hold offsets,
 // that replaces a second pass. Any other API rejects or ignores the changed order.

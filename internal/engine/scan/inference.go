@@ -7,6 +7,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A row without a readable value takes the key of the row before it, which is only a lower bound of the value that the source sorts
@@ -44,7 +45,21 @@ func (r *reader) classifyFirstRows(ctx context.Context, reply *Reply) error {
 		return r.inferFirstKeys(ctx, reply, rowCount)
 	case !reply.IsKeyInferred[0] && r.isAtRangeStart() && reply.request.origin == position.FirstKey && r.position.Tail != position.TailPresent:
 		r.position.Tail = position.TailAbsent
+		return r.checkOppositeLead(ctx, reply.Hashes[:rowCount])
 	}
+	return err
+}
+
+// checkOppositeLead stops the use of ranges if the stream starts with the rows of leadHashes, which have no time, and the opposite order
+// starts with another such row. That row may end this stream, and no range would return it.
+func (r *reader) checkOppositeLead(ctx context.Context, leadHashes []uint64) error {
+	s, current := r.stream, &r.position
+	usesRanges := s.Class == position.Seekable && s.HasKey && !current.Estimates.IsRangeLoose
+	if !usesRanges || s.Order == source.OrderSource || s.IsBackward || s.Capabilities.MaySortNullsLast || current.Key != position.FirstKey || current.TieCount > 0 {
+		return nil
+	}
+	first, err := s.readFirstRow(ctx, request{isReversed: true})
+	current.Estimates.IsRangeLoose = first.isFound && !hasAnyValue(first.key) && !slices.Contains(leadHashes, first.hash)
 	return err
 }
 

@@ -244,7 +244,7 @@ func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (
 	}
 	known := r.window.Hashes[max(int64(cut)-r.position.TieCount, 0):cut]
 	if len(r.recent) > len(known) {
-		known = r.recent
+		known = r.excludeMovedRows(ctx, reply, r.window.Hashes[cut:end])
 	}
 	lookaheadRows := r.countLookaheadRows()
 	check := unordered.RepeatCheck{
@@ -265,6 +265,10 @@ func (r *reader) countNewRows(ctx context.Context, reply *Reply, cut, end int) (
 	if reply.next.Valid && end-cut > lookaheadRows {
 		newCount = min(newCount, check.Rows.CountRows()-lookaheadRows)
 	}
+	if err == nil && slices.ContainsFunc(check.Rows.Hashes[newCount:], check.IsMovedRow) { // A later batch would lack its mark.
+		return 0, newLeadBackError()
+	}
+	r.recordRecentReply(reply, newCount)
 	r.recent = slices.Concat(known, check.Rows.Hashes[:newCount])
 	r.recent = r.recent[max(len(r.recent)-unordered.MaxKnownRows, 0):]
 	return newCount, err

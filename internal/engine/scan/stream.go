@@ -30,6 +30,8 @@ type Stream struct {
 	hasSharedLead atomic.Bool
 	// leadDelimiter caches the probe of isLeadConsumed until a reader opens another window.
 	leadDelimiter atomic.Pointer[probeResult]
+	// recentReplies lists the replies that held reader.recent. An unordered stream has one range.
+	recentReplies atomic.Pointer[[]recentReply]
 
 	// Readers run concurrently, and use none of the fields below.
 

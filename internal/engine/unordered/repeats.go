@@ -112,6 +112,14 @@ func (c *RepeatCheck) CountNewRows(start *position.Position, rowCount int) (newC
 	return newCount, err
 }
 
+// GetPlaceholder returns the entry of RepeatCheck.Known for the row with hash, which is known to have moved ahead. No row has that hash.
+func GetPlaceholder(hash uint64) uint64 { return ^hash }
+
+// IsMovedRow reports whether Known has a placeholder for the row with hash.
+func (c *RepeatCheck) IsMovedRow(hash uint64) bool {
+	return slices.Contains(c.Known, GetPlaceholder(hash))
+}
+
 // addRow checks the row at index. It changes nothing if that row is a duplicate candidate.
 func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err error) {
 	current, hash := &c.current, c.Rows.Hashes[index]
@@ -122,7 +130,7 @@ func (c *RepeatCheck) addRow(index int, isCleared bool) (isCandidate bool, err e
 			return false, c.newCycleError()
 		}
 		if !isProven && int64(len(c.Known)+index) < current.TieCount {
-			if tested != kept && !isCleared {
+			if tested != kept && !isCleared && !c.IsMovedRow(hash) {
 				return true, nil
 			}
 			c.unprovenCount = index + 1

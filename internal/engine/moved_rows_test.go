@@ -1,0 +1,47 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+func TestEditThatMovesRecentRowsAheadFailsNoExport(t *testing.T) {
+	for _, rowCount := range []int{300, 3000} {
+		for _, editCount := range []int{1, 3} {
+			for _, scramblesIDs := range []bool{false, true} {
+				runOnFakeClock(t, fmt.Sprint(rowCount, editCount, scramblesIDs), func(t *testing.T) {
+					sources := newOrderlessSources(1, rowCount, source.CursorOpaque)
+					edited, editIndex := sources[0], rowCount-280
+					edited.capabilities.MaxPageSize, edited.scramblesIDs = 100, scramblesIDs
+					names, isEdited := edited.listRowNames(), false
+					edited.intercept = func(reply *testReply) error {
+						if !isEdited && reply.start >= rowCount-150 {
+							isEdited = true
+							edited.beforeRequest = func() {
+								for range editCount {
+									moved := testRow{key: edited.rows[rowCount-1].key + 1, id: edited.rows[editIndex].key, editCount: 1}
+									edited.rows = slices.Concat(edited.rows[:editIndex], edited.rows[editIndex+1:], []testRow{moved})
+								}
+								edited.beforeRequest = nil
+							}
+						}
+						return nil
+					}
+					var unmarkedNames []string
+					require.NoError(t, newTestEngine(t, sources).Export(t.Context(), Caller{}, &api.SearchRequest{Query: "*"}, func(page *Page) error {
+						unmarkedNames = append(unmarkedNames, listRowNames(slices.DeleteFunc(slices.Clone(page.Rows), isMarked))...)
+						return nil
+					}))
+					require.NotEqual(t, names, edited.listRowNames(), "no row was edited")
+					require.Equal(t, names, unmarkedNames)
+				})
+			}
+		}
+	}
+}

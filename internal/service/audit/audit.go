@@ -41,6 +41,8 @@ type Event struct {
 	CountsBySource map[string]int64 `json:"counts_by_source,omitempty"`
 	// RecordIDDigest is HashRecordID of the id that a request for one record named.
 	RecordIDDigest string `json:"record_id_sha256,omitempty"`
+	// RefusalCount is the number of anonymous requests that the line records. RequestID and ClientAddress are those of the first.
+	RefusalCount int `json:"refusal_count,omitempty"`
 }
 
 // HashRecordID returns the SHA-256 of id in hexadecimal. An id can be a file's path or a person's address.

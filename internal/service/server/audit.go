@@ -88,10 +88,19 @@ func (x *exchange) auditRefusal() {
 	case x.recordRequest != nil:
 		event.Sources = []string{x.recordRequest.Source}
 		event.RecordIDDigest = audit.HashRecordID(x.recordRequest.ID)
-	case x.isAnonymous && slices.Contains(auditedActions, x.route.name) && x.server.anonymousAudit.Allow():
+	case x.isAnonymous && slices.Contains(auditedActions, x.route.name):
+		x.server.anonymousAudit.recordRefusal(refusalKey{x.route.name, event.Outcome}, func(refusalCount int) {
+			event.RefusalCount = refusalCount
+			x.writeRefusal(event)
+		})
+		return
 	default:
 		return
 	}
+	x.writeRefusal(event)
+}
+
+func (x *exchange) writeRefusal(event *audit.Event) {
 	if err := x.writeAuditEvent(event); err != nil {
 		x.server.logger.Error("a refusal was not audited", "request_id", x.requestID, "error", err)
 	}

@@ -26,10 +26,6 @@ const failureLogRate = 50
 // slowPageLogRate does the same for profiles, which take about 200 bytes for each source.
 const slowPageLogRate = 10
 
-// The bounds on the audit lines of callers that are not authenticated, per second and at once. Without them anyone could fill the
-// disk of the audit log, after which every search is refused.
-const anonymousAuditRate, anonymousAuditBurst = 10, 1000
-
 // Engine is the part of *engine.Engine that the handlers call.
 type Engine interface {
 	Search(ctx context.Context, caller engine.Caller, request *api.SearchRequest) (*engine.Page, error)
@@ -82,7 +78,7 @@ const (
 type Server struct {
 	logger         *slog.Logger
 	failureLog     *rate.Limiter
-	anonymousAudit *rate.Limiter
+	anonymousAudit *refusalBatcher
 	slowPageLog    *rate.Limiter
 	metrics        *metrics
 	routes         map[string]*route
@@ -98,7 +94,7 @@ func New(backend *Backend, logger *slog.Logger, registry *prometheus.Registry) *
 	s := &Server{
 		logger:         logger,
 		failureLog:     rate.NewLimiter(failureLogRate, failureLogRate),
-		anonymousAudit: rate.NewLimiter(anonymousAuditRate, anonymousAuditBurst),
+		anonymousAudit: newRefusalBatcher(),
 		slowPageLog:    rate.NewLimiter(slowPageLogRate, slowPageLogRate),
 		metrics:        newMetrics(registry),
 		largeBodySlots: bodySlots{countByCaller: map[string]int{}},

@@ -52,6 +52,8 @@ type checkpoint struct {
 	// RestartedSources were read again from their start. LostSources lost their position in the last run.
 	RestartedSources []string `json:"restarted_sources,omitempty"`
 	LostSources      []string `json:"lost_sources,omitempty"`
+	// InitialRestartSources is RestartSources of the run that started the export, which had no position to discard.
+	InitialRestartSources []string `json:"initial_restart_sources,omitempty"`
 	// UnverifiedSources collects those of every batch, since Summary covers only the last stream.
 	UnverifiedSources []string `json:"unverified_sources,omitempty"`
 	// Summary is set at the end.

@@ -124,6 +124,9 @@ func (e *exporter) runToEnd(ctx context.Context) (_ *Manifest, err error) {
 		if err := e.recordSources(ctx); err != nil {
 			return nil, err
 		}
+		if e.state.PageToken == "" {
+			e.state.InitialRestartSources = e.Request.RestartSources
+		}
 		e.keepExhaustedSources(ctx)
 		err = e.copyRemainingRows(ctx)
 	}
@@ -202,9 +205,16 @@ func (e *exporter) buildRequest() api.SearchRequest {
 	}
 	// A rerun of the same command line must not restart a source again, unless its position was lost again.
 	restartSources := slices.DeleteFunc(slices.Clone(e.Request.RestartSources), func(name string) bool {
-		return slices.Contains(e.state.RestartedSources, name) && !slices.Contains(e.state.LostSources, name)
+		return (slices.Contains(e.state.RestartedSources, name) || e.isInitialRestartValid(name)) && !slices.Contains(e.state.LostSources, name)
 	})
 	return api.SearchRequest{PageToken: e.state.PageToken, AllowIncomplete: request.AllowIncomplete, DropSources: request.DropSources, RestartSources: restartSources}
+}
+
+// isInitialRestartValid reports whether sourceName is in InitialRestartSources, is not dropped, and has had only its current scope.
+func (e *exporter) isInitialRestartValid(sourceName string) bool {
+	isOtherScope := func(scope string) bool { return scope != e.sourceInfoByName[sourceName].Scope }
+	return slices.Contains(e.state.InitialRestartSources, sourceName) && !e.state.IsDropped[sourceName] &&
+		!slices.ContainsFunc(e.state.HistoryBySource[sourceName].Scopes, isOtherScope)
 }
 
 func (e *exporter) copyRows(ctx context.Context) error {

@@ -187,6 +187,28 @@ func TestRerunRestartsASourceWhosePositionWasLostBetweenRuns(t *testing.T) {
 	assert.Equal(t, [][]string{nil, {"mail"}}, [][]string{requests[2].RestartSources, requests[3].RestartSources})
 }
 
+func TestRestartSourcesOfTheFirstRunAppliesOnlyAfterAChange(t *testing.T) {
+	for _, change := range []string{"none", "position", "scope", "drop"} {
+		f := newFixture(t, "rows.jsonl", 20)
+		f.setSourceState("initial", api.StatusActive)
+		f.Request.RestartSources = []string{"mail"}
+		f.interruptExport()
+		switch change {
+		case "position":
+			f.handler.Intercept(apitest.Reply(newSourceProblem(api.SourceCursorExpired)))
+		case "scope":
+			f.setSourceState("changed", api.StatusActive)
+		case "drop":
+			f.Request.DropSources, f.Request.RestartSources = []string{"mail"}, nil
+			f.interruptExport()
+			f.Request.DropSources, f.Request.RestartSources = nil, []string{"mail"}
+		}
+		assert.True(t, f.runExport().Complete, change)
+		requests := f.handler.ListRequests()
+		assert.Equal(t, change != "none", len(requests[len(requests)-1].RestartSources) > 0, change)
+	}
+}
+
 func TestAnotherMessageUnderTheIDOfARowIsNotItsOriginal(t *testing.T) {
 	for _, scenario := range []struct {
 		exportedFields, presentFields, header string

@@ -34,6 +34,12 @@ func normalizeName(keys ...string) string {
 	return strings.ToLower(strings.Trim(wordBoundaryPattern.ReplaceAllString(strings.Join(keys, "_"), "${1}_$2"), "_"))
 }
 
+// IsCredentialName reports whether name is that of a credential, and not the id of a resource such as folder_token.
+func IsCredentialName(name string) bool {
+	name = normalizeName(name)
+	return credentialNamePattern.MatchString(name) && !resourceTokenPattern.MatchString(name)
+}
+
 // isHarmlessParameter reports whether s is a credential, a numeric limit, or a list of the members that a reply has.
 func isHarmlessParameter(s setting, entryValues []config.Value) bool {
 	name, path := normalizeName(s.Keys[len(s.Keys)-1]), normalizeName(s.subkeys...)

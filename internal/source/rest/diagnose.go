@@ -3,6 +3,7 @@ package rest
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/pinning"
 )
 
 // sampleRowCount is the number of rows that Diagnose reads with their details.
@@ -28,13 +30,25 @@ func (c *connector) DescribeScope() string { return c.formatScope(c.describeRows
 func (c *connector) describeRows(values bindings) string {
 	description, isBound := c.Description.expandFirst(values)
 	if !isBound {
-		path, _ := c.Request.Path.expandEscaped(values)
+		path, _ := c.Request.Path.expandEscaped(redactCredentials(values))
 		description = "the rows of the API"
 		if path != "" {
 			description = "the rows of " + path
 		}
 	}
 	return description
+}
+
+// redactCredentials replaces each credential in values by its name and 16 bits of a hash. Another credential may select other rows,
+// so the scope must change with it.
+func redactCredentials(values bindings) bindings {
+	redacted := maps.Clone(values)
+	for name, bound := range values {
+		if pinning.IsCredentialName(name) {
+			redacted[name] = newTrustedValue(fmt.Sprintf("{%s:%.2x}", name, sha256.Sum256([]byte(bound.text))))
+		}
+	}
+	return redacted
 }
 
 func (c *connector) formatScope(description string) string {

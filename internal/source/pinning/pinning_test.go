@@ -219,6 +219,36 @@ func TestOnlyTheScopeInAURLIsPinned(t *testing.T) {
 	assert.False(t, isURLChangeRefused(t, "preset: redmine\nurl: http://127.0.0.1:1", "/sites/tracker", ""))
 }
 
+func TestScopeInAURLIgnoresSpellingAndAPIVersion(t *testing.T) {
+	for change, expected := range map[[2]string]bool{
+		{"/drive/v2beta", "/drive/v3"}:              false,
+		{"/accounts/v1p1beta1", "/accounts/v1"}:     false,
+		{"/repos/alpha/v1", "/repos/alpha/v2"}:      false,
+		{"/v1/project/alpha", "/v2/Projects/alpha"}: false,
+		{"/projects/a%2fb", "/projects/a%2Fb"}:      false,
+		{"/users/a@b", "/users/a%40b"}:              false,
+		{"/projects/a%2Fb", "/projects/a%2Fc"}:      true,
+		{"/folders/aB", "/folders/Ab"}:              true,
+		{"/projects/v2x", "/projects/v2g"}:          true,
+		{"/repos/north/api", "/repos/north/rest"}:   true,
+		{"/repository/alpha", "/repository/beta"}:   true,
+		{"/repositories/a/b", "/repositories/a/c"}:  true,
+		{"/companies/alpha", "/companies/beta"}:     true,
+	} {
+		assert.Equal(t, expected, isURLChangeRefused(t, entryByType["rest"], change[0], change[1]), change)
+	}
+}
+
+func TestAddressOrCredentialInTheFormOfAScopeIsNotPinned(t *testing.T) {
+	for name, change := range map[string][2]string{
+		"proxy prefix": {"", "/teams/legal"}, "version": {"/account/2.0", "/account/2.1"}, "credential": {"/?wiki_token=first", "/?wiki_token=second"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "Should be false", func(t *testing.T) { assert.False(t, isURLChangeRefused(t, entryByType["rest"], change[0], change[1])) })
+		})
+	}
+}
+
 func TestProjectInAnUnlabelledSegmentOrAKeyIsPinned(t *testing.T) {
 	knownbug.Run(t, "Should be true", func(t *testing.T) {
 		assert.True(t, isURLChangeRefused(t, entryByType["rest"], "/alpha", "/beta"))

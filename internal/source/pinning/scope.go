@@ -1,6 +1,7 @@
 package pinning
 
 import (
+	"net/url"
 	"regexp"
 	"strings"
 
@@ -9,8 +10,9 @@ import (
 
 var (
 	// scopeSegmentPattern matches a segment of a path that the name of a project, a tenant or the like follows.
-	scopeSegmentPattern = regexp.MustCompile(`(?i)^(` + scopeNouns + `|repo|repositori|team|group|user|folder|drive|board|collection|table)(e?s)?$`)
-	apiRootPattern      = regexp.MustCompile(`(?i)^(api|rest|v\d[\d.]*)$`)
+	scopeSegmentPattern = regexp.MustCompile(`^(` + scopeNouns + `|repo|repository|team|group|user|folder|drive|board|collection|table)(e?s)?$`)
+	apiRootPattern      = regexp.MustCompile(`(?i)^(api|rest)$`)
+	apiVersionPattern   = regexp.MustCompile(`(?i)^v\d[\d.]*((p\d+)?-?(alpha|beta|preview)\d*)?$`)
 	// resourceTokenPattern matches the normalized name of a parameter in which "token" means the id of a resource. It omits names such
 	// as project_token, which are often credentials.
 	resourceTokenPattern = regexp.MustCompile(`(^|_)(folder|parent|file|doc|document|(spread)?sheet|table|board|wiki)_?token$`)
@@ -20,14 +22,18 @@ var (
 // prefix of a reverse proxy.
 func pinScopeSegments(h *hasher, path string) {
 	segments := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
+	for index, segment := range segments {
+		segments[index], _ = url.PathUnescape(segment) // path is the result of url.URL.EscapedPath, so its escapes are valid.
+	}
 	for index := 0; index+1 < len(segments); index++ {
-		if !scopeSegmentPattern.MatchString(segments[index]) || apiRootPattern.MatchString(segments[index+1]) {
+		match, name := scopeSegmentPattern.FindStringSubmatch(strings.Replace(strings.ToLower(segments[index]), "ies", "y", 1)), segments[index+1]
+		if match == nil || apiRootPattern.MatchString(name) || apiVersionPattern.MatchString(name) {
 			continue
 		}
-		end := index + 2
-		if strings.HasPrefix(strings.ToLower(segments[index]), "repo") { // An owner and a name follow.
-			end = min(end+1, len(segments))
+		singularNoun := match[1]
+		if strings.HasPrefix(singularNoun, "repo") && index+2 < len(segments) && !apiVersionPattern.MatchString(segments[index+2]) {
+			name += "/" + segments[index+2] // An owner and a name follow.
 		}
-		h.Scope += xxh3.HashString(strings.Join(segments[index:end], "/"))
+		h.Scope += xxh3.HashString(singularNoun + "/" + name)
 	}
 }

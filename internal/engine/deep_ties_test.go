@@ -8,6 +8,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // newSourceOfLongRuns returns a source with opaque cursors and no ranges, whose ties have no order.
@@ -73,4 +74,28 @@ func TestSecondSwapInARunOfOverAHundredThousandTiesLosesNoRow(t *testing.T) {
 	}
 	delivered.readPages(t, node, request, maxTestPages)
 	require.Zero(t, tieCount-len(delivered.counts), "lost rows")
+}
+
+// checkWalkAcrossReplacedTies replaces a consumed tie of a long run during each of its first changedPassCount passes.
+func checkWalkAcrossReplacedTies(t *testing.T, changedPassCount int) {
+	t.Helper()
+	const tieCount, pageSize = 1200, 100
+	listed := newSourceOfLongRuns(tieCount+1, tieCount)
+	node := newListEngine(t, listed)
+	var delivered deliveries
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(pageSize)}
+	const pagesPerPass = tieCount / pageSize
+	request = delivered.readPages(t, node, request, pagesPerPass-1)
+	for pass := range changedPassCount {
+		listed.update(func() { listed.rows[3] = formatTimedRow(2*tieCount+pass, 0) })
+		request = delivered.readPages(t, node, request, pagesPerPass)
+	}
+	require.Empty(t, delivered.readPages(t, node, request, 2*pagesPerPass).PageToken)
+}
+
+func TestWalkPassesALongRunThatChangesDuringEveryPass(t *testing.T) {
+	t.Run("3 passes", func(t *testing.T) { checkWalkAcrossReplacedTies(t, 3) })
+	t.Run("256 passes", func(t *testing.T) {
+		knownbug.Run(t, "change their order between requests", func(t *testing.T) { checkWalkAcrossReplacedTies(t, 256) })
+	})
 }

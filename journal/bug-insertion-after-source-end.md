@@ -7,5 +7,6 @@
 - **Attempt:** In `oldest`, a finished source kept its position, and was asked again at the end of the walk. That passed this test and the others of `internal/engine` with `-seeds 20`. It was discarded, because the source then counts as unfinished: its outage blocks the last page, and its retirement refuses every bookmark, although all its earlier rows were delivered. The new rows also come `late`.
 - **Proof:** Let a source end, and be unreachable from then on. In one history it gains a row ahead of the reader, and in the other none. Both answer every request alike. A walk
   that ends in the second loses the row in the first, and one that is refused in the first is refused in the second, although it has every row.
+  This proves only that a fix costs availability: the row of a source that stays reachable can be found, as the attempt shows.
 - **Cost:** None.
 - **Test:** `TestRowInsertedAheadInAFinishedSourceAppears`, expected to fail

@@ -8,7 +8,7 @@
 - **Test:** `TestCapitalizedTermBeforeAFullNameIsRefused`
 - **Same cause:** With an address such as `legal@x.example`, only the meaning of the word tells `Kickback Dana Weiss` from `Kiran Dana Weiss`. That form is refused too,
   so such a name needs quotes or a field. Tests: `TestCapitalizedTermBeforeANameIsKept`, `TestCapitalizedWordThatTheAddressDoesNotExplainIsRefused`.
-- **Same cause:** `Kickback Dana <dana@x.example>` is refused too, since the address starts with the second word and has no sign of the first. So
-  `Dana Weiss <weiss@x.example>` needs quotes or a field. Tests: `TestCapitalizedTermBeforeANameOfOneWordIsKeptOrRefused`, `TestNameOfTwoWordsThatItsAddressExplainsIsAccepted`.
-- **Open:** `Kickback Dana <legal@x.example>` has the form of `Dana Weiss <legal@x.example>`, which `TestCapitalizedWordThatTheAddressDoesNotExplainIsRefused` requires to
-  be accepted. `TestCapitalizedTermBeforeANameThatItsAddressLacksIsKeptOrRefused` is expected to fail.
+- **Open:** `Kickback Dana <dana@x.example>` has the form of `Dana Weiss <weiss@x.example>`, so the term is dropped.
+  `TestCapitalizedTermBeforeANameOfOneWordIsKeptOrRefused` is expected to fail.
+- **Attempt:** Two words were refused if the address started with the second and had no sign of the first. That also refused every mailbox whose
+  address is a surname, and was undone. Test: `TestPastedMailboxWithANameOfTwoWordsIsAccepted`.

@@ -140,7 +140,7 @@ func isNameAmbiguous(before, entry []listToken) bool {
 		if slices.Contains(splitWords(localPart), nameWords[0]) {
 			return false
 		}
-		if !isAnyClass(previous.class, "FO") && (precedesFullName(entry) || precedesSingleName(entry)) {
+		if !isAnyClass(previous.class, "FO") && precedesFullName(entry) {
 			return true
 		}
 	}

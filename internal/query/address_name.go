@@ -25,8 +25,9 @@ func precedesFullName(entry []listToken) bool {
 		return false
 	}
 	word, givenName := fold.RemoveAccents(splitWords(entry[0].value)[0]), fold.RemoveAccents(strings.ToLower(entry[1].value))
-	localPart, _, _ := strings.Cut(fold.RemoveAccents(strings.ToLower(entry[len(entry)-1].value)), "@")
-	if isNamePrefix(entry) {
+	localPart, domain, _ := strings.Cut(fold.RemoveAccents(strings.ToLower(entry[len(entry)-1].value)), "@")
+	if strings.HasSuffix(entry[0].value, ".") || word == getInitial(word) || slices.Contains(namePrefixes, word) ||
+		slices.Contains(splitWords(domain), word) || strings.HasPrefix(localPart, word) {
 		return false
 	}
 	localWords, surname := splitWords(localPart), fold.RemoveAccents(strings.Join(splitWords(entry[2].value), ""))
@@ -38,25 +39,6 @@ func precedesFullName(entry []listToken) bool {
 	}
 	return !hasMiddleInitial && !strings.HasPrefix(letters, getInitial(word)) && !strings.HasSuffix(letters, word) &&
 		!strings.HasSuffix(letters, surname+getInitial(word))
-}
-
-// precedesSingleName reports whether entry has two words, and its address starts with the second and has no sign of the first.
-func precedesSingleName(entry []listToken) bool {
-	if len(entry) != 3 || entry[0].class != classCapitalized || entry[1].class != classCapitalized || isNamePrefix(entry) {
-		return false
-	}
-	localPart, _, _ := strings.Cut(fold.RemoveAccents(entry[2].value), "@")
-	localWords, initial := splitWords(localPart), getInitial(fold.RemoveAccents(splitWords(entry[0].value)[0]))
-	return slices.Index(localWords, fold.RemoveAccents(strings.ToLower(entry[1].value))) == 0 &&
-		!slices.ContainsFunc(localWords[1:], func(word string) bool { return strings.HasPrefix(word, initial) })
-}
-
-// isNamePrefix reports whether the first word of entry is an initial, in namePrefixes, in the domain or the start of the address.
-func isNamePrefix(entry []listToken) bool {
-	word := fold.RemoveAccents(splitWords(entry[0].value)[0])
-	localPart, domain, _ := strings.Cut(fold.RemoveAccents(strings.ToLower(entry[len(entry)-1].value)), "@")
-	return strings.HasSuffix(entry[0].value, ".") || word == getInitial(word) || slices.Contains(namePrefixes, word) ||
-		slices.Contains(splitWords(domain), word) || strings.HasPrefix(localPart, word)
 }
 
 func getInitial(word string) string {

@@ -143,7 +143,7 @@ func (w *openedWalk) explainOtherSources() []api.SourceExplanation {
 	for _, bound := range w.engine.sources {
 		entry := api.SourceExplanation{Source: bound.Name, Status: api.StatusNotSelected}
 		switch {
-		case slices.Contains(w.sources, bound):
+		case slices.Contains(w.sourceNames, bound.Name):
 			continue
 		case !w.caller.canRead(bound.Name):
 			entry.Status, entry.Detail = api.StatusNoAccess, newForbiddenFailure(bound.Name).Detail

@@ -114,6 +114,7 @@ func TestExportKeepsASourceThatEndedBeforeItsGrantWasRevoked(t *testing.T) {
 		return nil
 	}))
 	assert.Equal(t, api.StatusExhausted, described[0].Status)
+	assert.Len(t, described, 2, "the summary must have one entry for each source")
 }
 
 func TestExportNeverReadsASourceWhoseGrantWasRevoked(t *testing.T) {

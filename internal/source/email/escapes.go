@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/base/backslash"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
 var (
@@ -52,7 +53,7 @@ func listEscapedPassages(text string) (passages [][]byte) {
 			selectLines(line)
 			followsEscape = false
 		default:
-			previousLine, hasGap = line, hasGap || previousLine != ""
+			previousLine, hasGap = line, hasGap || len(match.SplitWords(previousLine)) > 0
 		}
 	}
 	return passages

@@ -17,9 +17,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 )
 
-// Each of overlapDelays holds a request at the source until those that were sent with it have arrived. One that is too short for the
-// machine can only raise the count, so the same token is then sent again with the next. All are below source_timeout.
-var overlapDelays = []time.Duration{250 * time.Millisecond, time.Second, 4 * time.Second, 16 * time.Second}
+// totalOverlapDelay is divided among the round trips that a case allows. The source holds each request for that part, so that the
+// requests that were sent with it arrive first. It is below source_timeout.
+const totalOverlapDelay = 20 * time.Second
 
 // countRoundTrips returns the sequential requests that source serves until the walk has its next rows.
 func (w *walker) countRoundTrips(source *admin.Client, overlapDelay time.Duration) int64 {
@@ -73,17 +73,16 @@ func checkDeepResumes(t *testing.T, hasPeers bool) {
 			walk := c.startWalk(t, oracle.Definition{Query: testCase.query, Sources: []string{testCase.name}, Order: testCase.order}, api.DefaultPageSize)
 			walk.fetchRows(testCase.bookmarkOffset)
 			c.applyChanges(t, index, testCase.change)
-			for _, overlapDelay := range overlapDelays {
-				resumed := *walk
-				roundTripCount := resumed.countRoundTrips(c.Sources[index].Admin, overlapDelay)
-				t.Logf("%d round trips with a delay of %v", roundTripCount, overlapDelay)
-				if roundTripCount <= testCase.maxRoundTrips {
-					return
-				}
-			}
-			t.Errorf("expected at most %d round trips", testCase.maxRoundTrips)
+			t.Parallel() // All walks have reached their bookmarks before any count starts.
+			roundTripCount := walk.countRoundTrips(c.Sources[index].Admin, totalOverlapDelay/time.Duration(testCase.maxRoundTrips))
+			t.Logf("%d round trips", roundTripCount)
+			assert.LessOrEqual(t, roundTripCount, testCase.maxRoundTrips)
+			require.NoError(t, c.Sources[index].Admin.SetFaults(t.Context()))
+			walk.fetchRows(testCase.bookmarkOffset + api.DefaultPageSize)
 		})
 	}
+	// The parallel subtests continue after this. A node adapts its window to the latencies of the walks, which depend on the machine's load.
+	c.restartEngines(t)
 }
 
 // buildAddressQuery returns 100 addresses of about 28 characters, and one to which the generated mail is sent.

@@ -21,7 +21,8 @@ import (
 )
 
 func TestIrregularDocuments(t *testing.T) {
-	f := fixture{testserver.StartOpenSearch(t)}
+	// The cluster holds several copies of the 34 MiB document of SourceFiltering, each in contiguous heap regions.
+	f := fixture{testserver.StartSizedOpenSearch(t, "-Xms2g -Xmx2g -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1")}
 	t.Run("MalformedTimes", f.testMalformedTimes)
 	t.Run("EpochAmongMissingNanos", f.testEpochAmongMissingNanos)
 	t.Run("FieldMappedAfterIndexing", f.testFieldMappedAfterIndexing)

@@ -43,6 +43,7 @@ func StartSizedOpenSearch(t testing.TB, javaOptions string) *OpenSearch {
 		// The packaged options write the JVM's logs into the installation.
 		server.WriteFile(name, strings.ReplaceAll(string(content), "logs/", server.MakeDirectory("logs")+"/"))
 	}
+	// With use_real_memory, the parent circuit breaker counts uncollected garbage, so status 429 depends on the timing of the collector.
 	server.WriteFile("config/opensearch.yml", fmt.Sprintf(`
 discovery.type: single-node
 network.host: 127.0.0.1
@@ -51,6 +52,7 @@ transport.port: %d
 path.data: %s
 path.logs: %s
 cluster.routing.allocation.disk.threshold_enabled: false
+indices.breaker.total.use_real_memory: false
 thread_pool.search.queue_size: 50000
 `, server.Port, transportPort, server.MakeDirectory("data"), server.MakeDirectory("logs")))
 	server.Environment = []string{

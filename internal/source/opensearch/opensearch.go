@@ -262,6 +262,10 @@ func (c *connector) send(ctx context.Context, endpoint, parameters string, body 
 	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
 		defer response.Body.Close()
 		failure.Detail += describeErrorType(response)
+		// A shard that closes between the query and the fetch phase gives status 404. A retry has a new search context.
+		if response.StatusCode == http.StatusNotFound && strings.Contains(failure.Detail, "search_context_missing_exception") {
+			failure.Code = api.SourceUnreachable
+		}
 		// The mapping may have changed.
 		c.mapping.Store(nil)
 		return nil, failure

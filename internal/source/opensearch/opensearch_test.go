@@ -81,6 +81,16 @@ func TestErrorReplyIsNotQuoted(t *testing.T) {
 	require.EqualError(t, err, "rate_limited: HTTP status 429 (rejected_execution_exception)")
 }
 
+func TestMissingSearchContextIsUnreachable(t *testing.T) {
+	for errorType, expected := range map[string]api.SourceCode{
+		"search_context_missing_exception": api.SourceUnreachable,
+		"index_not_found_exception":        api.SourceInvalidResponse,
+	} {
+		connector := openWithReply(t, http.StatusNotFound, `{"error":{"root_cause":[{"type":"`+errorType+`"}],"type":"search_phase_execution_exception"}}`)
+		conformance.RequireFailure(t, connector, source.PageRequest{}, expected, errorType)
+	}
+}
+
 func FuzzReply(f *testing.F) {
 	f.Add("{" + completeShards + "," + oneHit + "}")
 	c := openWithReply(f, http.StatusOK, "").(*connector)

@@ -20,6 +20,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/conformance"
 	"github.com/fedsearch/fedsearch/internal/source/httpsource"
+	"github.com/fedsearch/fedsearch/internal/source/profile"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // checkReplacedIndex searches a keyword that the new index does not index. With followsCheck, the index is replaced when the search arrives,
@@ -48,11 +50,12 @@ func checkReplacedIndex(t *testing.T, followsCheck, refusesSettings bool) {
 			}
 		} else if request.Method == http.MethodGet && !strings.HasPrefix(request.URL.Path, "/_cluster/") {
 			uuid, isIndexed, requestCount := "new", "false", metadataRequestCount.Add(1)
-			if requestCount == 2 {
-				close(checked)
-			}
 			if requestCount == 1 || followsCheck && !hasSearched.Load() {
 				uuid, isIndexed = "old", "true"
+			}
+			// This follows the read of hasSearched, which the released search sets.
+			if requestCount == 2 {
+				close(checked)
 			}
 			reply = `{"cases": {"settings": {"index": {"uuid": "` + uuid + `"}}, "mappings": {"properties": {"key": {"type": "long"},
 				"owner": {"properties": {"name": {"type": "keyword", "index": ` + isIndexed + `}}}}}}}`
@@ -75,6 +78,32 @@ func TestIndexReplacedUnderItsNameLosesNoRow(t *testing.T) {
 
 func TestIndexReplacedBetweenItsCheckAndItsSearchLosesNoRow(t *testing.T) {
 	checkReplacedIndex(t, true, false)
+}
+
+func TestOpenSearchPageWithAConditionTakesOneRoundTrip(t *testing.T) {
+	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) { assert.LessOrEqual(t, countRoundTrips(t, "owner:ann", false), 1) })
+}
+
+func TestIndexCheckAddsARoundTripOnlyToASearchWithACondition(t *testing.T) {
+	assert.Equal(t, 1, countRoundTrips(t, "*", false))
+	assert.Equal(t, 1, countRoundTrips(t, "owner:ann", true))
+	assert.LessOrEqual(t, countRoundTrips(t, "owner:ann", false), 2)
+}
+
+// countRoundTrips profiles one page of queryText after the mapping is loaded. With usesLocators, the page is fetched by its ids.
+func countRoundTrips(t *testing.T, queryText string, usesLocators bool) int {
+	opened := openWithReply(t, http.StatusOK, "{"+completeShards+","+oneHit+"}")
+	request := conformance.NewRequest(t, opened, queryText)
+	rows := conformance.ReadRows(t, opened, request)
+	require.Len(t, rows, 1)
+	if usesLocators {
+		request.Locators = append(request.Locators, rows[0].Locator)
+	}
+	var recorder profile.Source
+	rows, _, err := conformance.FetchRows(profile.NewContext(t.Context(), &recorder), opened, request)
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+	return int(recorder.GetTotals().RoundTripCount)
 }
 
 func TestDeletedIndexFailsASearchOnlyIfANewIndexHasItsName(t *testing.T) {

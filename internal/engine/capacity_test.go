@@ -18,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/source/registry"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 var allOrders = []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest}
@@ -200,4 +201,38 @@ func TestMaxSourceCounts(t *testing.T) {
 			assert.Equal(t, current.timeOrder, measureMaxSourceCounts(t, api.OrderNewest, current.configure))
 		})
 	}
+}
+
+// addScope extends configure so that each source has another scope.
+func addScope(configure func(*testSource)) func(*testSource) {
+	random := newRandom(1)
+	return func(created *testSource) {
+		configure(created)
+		created.capabilities.SettingHashes = &source.SettingHashes{Scope: random.Uint64(), CanHaveScope: true}
+	}
+}
+
+func TestFullTokenKeepsItsScopeHashes(t *testing.T) {
+	opened := requireOpened(t, newTestEngine(t, newNamedSources(122, 0, addScope(makeSeekable(24)))), api.SearchRequest{Query: "*"})
+	knownbug.Run(t, "ScopeHash of source 0", func(t *testing.T) {
+		require.NotZero(t, opened.token.Plan.Sources[0].ScopeHash, "ScopeHash of source 0")
+	})
+}
+
+func TestScopeHashesLowerNoSourceCount(t *testing.T) {
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest} {
+		for _, configure := range []func(*testSource){makeSeekable(24), makeSeekable(1000), func(*testSource) {}} {
+			expected, actual := measureMaxSourceCounts(t, order, configure), measureMaxSourceCounts(t, order, addScope(configure))
+			assert.Equal(t, expected.unreduced, actual.unreduced, "unreduced sources in %s", order)
+			assert.Equal(t, expected.accepted, actual.accepted, "accepted sources in %s", order)
+		}
+		node := newTestEngine(t, newNamedSources(60, 0, addScope(makeSeekable(24))))
+		for _, planned := range requireOpened(t, node, api.SearchRequest{Query: buildAddressQuery(), Order: order}).token.Plan.Sources {
+			require.Equal(t, position.Seekable, planned.Method.Class)
+		}
+	}
+	node := newTestEngine(t, newNamedSources(100, 0, addScope(func(*testSource) {})))
+	deferring := requireOpened(t, node, api.SearchRequest{Query: "*"}).token.Plan
+	require.Positive(t, deferring.SlotBudget)
+	require.NotZero(t, deferring.Sources[0].ScopeHash, "ScopeHash in a walk that defers sources in any case")
 }

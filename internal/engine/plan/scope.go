@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/fedsearch/fedsearch/internal/source"
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
 
 // maxScopeHash keeps Source.ScopeHash within two bytes of an encoded plan.
 const maxScopeHash = 1<<14 - 1
@@ -12,4 +16,13 @@ func hashScope(capabilities *source.Capabilities) int {
 		return 0
 	}
 	return int(hashes.Scope%maxScopeHash) + 1
+}
+
+// CloneWithoutScopes returns a copy of sources in which neither they nor their fallbacks have a ScopeHash.
+func CloneWithoutScopes(sources []Source) []Source {
+	cloned := slices.Clone(sources)
+	for index := range cloned {
+		cloned[index].ScopeHash, cloned[index].Fallbacks = 0, CloneWithoutScopes(cloned[index].Fallbacks)
+	}
+	return cloned
 }

@@ -133,12 +133,22 @@ func (t *Token) measureExcess() (tightExcess, worstExcess int) {
 }
 
 // reserveRoom establishes the size bound. Each source keeps the best method that lets all fit. Failing that, sources share slots.
+// The scope hashes are left out if they alone would weaken a class, defer a source or refuse the walk.
 func (t *Token) reserveRoom() error {
 	walkPlan, original := t.Plan, slices.Clone(t.Plan.Sources)
-	if t.fallBackUntilFit(true, func(candidate *plan.Source) bool { return candidate.Method.Class == position.Seekable }) {
+	isSeekable := func(candidate *plan.Source) bool { return candidate.Method.Class == position.Seekable }
+	if t.fallBackUntilFit(true, isSeekable) {
 		return nil
 	}
 	preferred := slices.Clone(walkPlan.Sources)
+	hasScopes := slices.ContainsFunc(original, func(planned plan.Source) bool { return planned.ScopeHash != 0 })
+	if hasScopes {
+		walkPlan.Sources = plan.CloneWithoutScopes(original)
+		if t.fallBackUntilFit(true, isSeekable) {
+			return nil
+		}
+		walkPlan.Sources = slices.Clone(preferred)
+	}
 	acceptAny := func(*plan.Source) bool { return true }
 	if t.fallBackUntilFit(true, acceptAny) {
 		return nil
@@ -156,6 +166,10 @@ func (t *Token) reserveRoom() error {
 			assignSlotWidths(walkPlan)
 			return nil
 		}
+	}
+	if hasScopes {
+		walkPlan.Sources = plan.CloneWithoutScopes(original)
+		return t.reserveRoom()
 	}
 	if walkPlan.Order == api.OrderInterleave || usage.FixedBytes+usage.PositionBytes <= usage.CapacityBytes {
 		minimalWidth, _, maxSlotWidth := worstSizing.measure(walkPlan)

@@ -1,6 +1,10 @@
 package engine
 
 import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,7 +48,85 @@ func TestLeadingRowIsMarkedAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
 	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	listed.update(func() { listed.rows = listed.rows[:1] })
 	rows := requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) {
-		require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat")
-	})
+	require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat")
+}
+
+func TestNativeSourceWithNullsLastInBothOrdersLosesNoRow(t *testing.T) {
+	listed := newOmittingSource(query.PushdownInexact, 58, 59)
+	fixed := fixedNullsSource{listSource: listed, newest: newListSource(listed.capabilities.Schema[0])}
+	fixed.newest.rows = slices.Concat(listed.rows[58:], listed.rows[:58])
+	node := newEngineOf(t, []*Source{newEngineSource("a", fixed, false)}, 512<<20)
+	var delivered deliveries
+	delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(5)}, maxTestPages)
+	knownbug.Run(t, "lost rows", func(t *testing.T) { delivered.requireAll(t, newRandom(0).Perm(60)) })
+}
+
+// prefixedCursorSource starts each of its cursors with prefix.
+type prefixedCursorSource struct {
+	*listSource
+	prefix string
+}
+
+func (s prefixedCursorSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	request.Cursor.Value = strings.TrimPrefix(request.Cursor.Value, s.prefix)
+	next, err := s.listSource.FetchPage(ctx, request, yield)
+	if next.Valid {
+		next.Value = s.prefix + next.Value
+	}
+	return next, err
+}
+
+func TestRowsWithoutATimeAtBothEndsAreDeliveredWithoutStoredCursors(t *testing.T) {
+	random, prefix := newRandom(3), make([]byte, 900)
+	for index := range prefix {
+		prefix[index] = byte('!' + random.IntN(90))
+	}
+	for _, order := range allOrders {
+		for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownInexact} {
+			var sources []*Source
+			for index := range 8 {
+				listed := newOmittingSource(pushdown, 0, 1, 2, 58, 59)
+				listed.capabilities.MaxPageSize, listed.capabilities.MaxCursorBytes, listed.capabilities.MaxTimeCursorBytes = 7, 1000, 1000
+				sources = append(sources, newEngineSource(fmt.Sprint("s", index), prefixedCursorSource{listed, string(prefix)}, false))
+			}
+			names := requireWalk(t, newEngineOf(t, sources, 512<<20), api.SearchRequest{Query: "*", Order: order, PageSize: new(20)})
+			require.Len(t, names, 8*60, "rows in %s", order)
+			slices.Sort(names)
+			require.Len(t, slices.Compact(names), 8*60, "distinct rows in %s", order)
+		}
+	}
+}
+
+func TestRowsWithoutATimeAtBothEndsAreDeliveredOnceAfterATurn(t *testing.T) {
+	for order, message := range map[api.Order]string{api.OrderOldest: "lost rows", api.OrderNewest: "repeats without a mark"} {
+		t.Run(string(order), func(t *testing.T) {
+			listed := newOmittingSource(query.PushdownExact, 0, 1, 2, 58, 59)
+			listed.capabilities.MaxPageSize, listed.capabilities.OrdersTiesByID = 7, true
+			node := newListEngine(t, listed)
+			var delivered deliveries
+			page := requirePage(t, node, delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)}, 4))
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+			delivered.readPages(t, node, api.SearchRequest{PageToken: page.NextPageToken}, maxTestPages)
+			knownbug.Run(t, message, func(t *testing.T) { delivered.requireAll(t, newRandom(0).Perm(60)) })
+		})
+	}
+}
+
+func TestRowsThatExactRangesOmitKeepTheirOrderAtEveryPageSize(t *testing.T) {
+	node := newListEngine(t, newOmittingSource(query.PushdownExact, 2, 40, 59))
+	var walks [][]string
+	for _, pageSize := range []int{1, 100} {
+		request := api.SearchRequest{Query: "*", PageSize: &pageSize}
+		var delivered deliveries
+		delivered.readPages(t, node, request, maxTestPages)
+		delivered.requireAll(t, newRandom(0).Perm(60))
+		walks = append(walks, listRowNames(requireRows(t, node, request)))
+	}
+	knownbug.Run(t, "rows at page sizes 1 and 100", func(t *testing.T) { require.Equal(t, walks[0], walks[1], "rows at page sizes 1 and 100") })
+}
+
+func TestRowsWithoutATimeAtBothEndsFollowAStartTimeWithInexactRanges(t *testing.T) {
+	node := newListEngine(t, newOmittingSource(query.PushdownInexact, 0, 1, 2, 58, 59))
+	names := listRowNames(requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(56), PageSize: new(1)}))
+	require.Equal(t, []string{"a/56", "a/57", "a/58", "a/59"}, names)
 }

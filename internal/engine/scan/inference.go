@@ -58,9 +58,30 @@ func (r *reader) checkOppositeLead(ctx context.Context, leadHashes []uint64) err
 	if !usesRanges || s.Order == source.OrderSource || s.IsBackward || s.Capabilities.MaySortNullsLast || current.Key != position.FirstKey || current.TieCount > 0 {
 		return nil
 	}
-	first, err := s.readFirstRow(ctx, request{isReversed: true})
+	first, err := s.readOppositeFirstRow(ctx)
 	current.Estimates.IsRangeLoose = first.isFound && !hasAnyValue(first.key) && !slices.Contains(leadHashes, first.hash)
 	return err
+}
+
+// probeOppositeLead repeats checkOppositeLead if batch endsStream within a range, which a token without space for the cursor has opened.
+// It reports whether the end of the stream must be read without a range.
+func (s *Stream) probeOppositeLead(ctx context.Context, batch *position.Batch, endsStream bool) (bool, error) {
+	end := &batch.End
+	hasLead := end.Tail == position.TailAbsent && end.LeadEnd != 0
+	if !endsStream || !hasLead || !end.Estimates.IsRangeLoose || !batch.Checkpoints.Origin.HasValue() ||
+		s.Order == source.OrderSource || s.IsBackward || s.Capabilities.MaySortNullsLast {
+		return false, nil
+	}
+	first, err := s.readOppositeFirstRow(ctx)
+	return first.isFound && !hasAnyValue(first.key), err
+}
+
+func (s *Stream) readOppositeFirstRow(ctx context.Context) (first probeResult, err error) {
+	err = retryAfterExpiry(func() (err error) {
+		first, err = s.readFirstRow(ctx, request{isReversed: true})
+		return err
+	})
+	return first, err
 }
 
 // inferFirstKeys gives an inferred key to the first rowCount rows of reply. If a range holds only rows without a value, it ends

@@ -202,5 +202,8 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 	if s.Order == source.OrderOldest && current.Tail == position.TailUnknown {
 		current.Tail = position.TailAmbiguous
 	}
+	if err == nil && s.Capabilities.MaySortNullsLast && !s.StartsAtFirstRow && current.Key.HasValue() { // They may have led the deleted rows.
+		current.Inference.HasConsumedRows, current.Inference.MarksRows = true, true
+	}
 	return position.LastKey, err
 }

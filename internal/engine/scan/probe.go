@@ -162,7 +162,8 @@ func (s *Stream) probeOppositeOrder(ctx context.Context) (position.Tail, error) 
 	if hasTime, _, err := s.readTimes(ctx, request{}, maxProbeRows); !hasTime {
 		return position.TailAmbiguous, err
 	}
-	if s.Capabilities.MaySortNullsLast { // Blank values may lead this order, and null values end it.
+	// Blank values may lead this order, and null values end it. The filter of the tail would select both.
+	if s.Capabilities.MaySortNullsLast || !s.IsBackward && !s.rules.CanSeekTail {
 		if hasSharedLead, err := s.probeSharedLead(ctx); !hasSharedLead {
 			return position.TailPresent, err
 		}

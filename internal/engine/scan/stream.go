@@ -211,6 +211,10 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	if err := s.learnSharedLead(ctx, endsRange && head.bound == position.FirstKey); err != nil {
 		return nil, err
 	}
+	hasOppositeLead, err := s.probeOppositeLead(ctx, batch, endsRange && head.bound == position.FirstKey)
+	if err != nil {
+		return nil, err
+	}
 	if err := s.markIrreversibleTail(ctx, batch); err != nil {
 		return nil, err
 	}
@@ -221,7 +225,7 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	s.joinBatch(head, batch, endsRange)
 	s.splitter.addBatch(s, batch, endsRange, s.CountMissingRows(demand))
 	if endsRange {
-		s.passRangeEnd(batch)
+		s.passRangeEnd(batch, hasOppositeLead)
 	} else if head.isIdle() {
 		head.position = batch.End
 	}
@@ -312,8 +316,8 @@ func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange
 	return nil
 }
 
-// passRangeEnd goes on after batch, which ends the first range.
-func (s *Stream) passRangeEnd(batch *position.Batch) {
+// passRangeEnd goes on after batch, which ends the first range. hasOppositeLead is the result of probeOppositeLead.
+func (s *Stream) passRangeEnd(batch *position.Batch, hasOppositeLead bool) {
 	isBounded, stall := s.ranges[0].bound != position.FirstKey, batch.End.Hint.Stall
 	if isBounded && stall.Length < maxEmptyRepliesInWindow {
 		s.ranges = s.ranges[1:]
@@ -326,7 +330,7 @@ func (s *Stream) passRangeEnd(batch *position.Batch) {
 		batch.End.Hint.Stall = stall
 	case s.hasSharedLead.Load() && batch.End.Key != position.LastKey:
 		batch.End = batch.End.SkipTo(position.LastKey)
-	case s.Capabilities.MaySortNullsLast && batch.End.Tail == position.TailAbsent && batch.Checkpoints.Origin.HasValue() && batch.End.RowCount > 0:
+	case hasOppositeLead, s.Capabilities.MaySortNullsLast && batch.End.Tail == position.TailAbsent && batch.Checkpoints.Origin.HasValue() && batch.End.RowCount > 0:
 		abandonRanges(&batch.End) // Rows without a time lead the stream, as blank values do, and null values may still end it.
 	case verify.IsStreamEnd(&batch.End.Proof, batch.Checkpoints.Origin):
 		batch.End = position.Position{RowCount: batch.End.RowCount, AtEnd: true}

@@ -56,9 +56,11 @@ func (c *connector) checkCursorEnd(ctx context.Context, request source.PageReque
 func (c *connector) probeCursorEnd(ctx context.Context, request source.PageRequest, sentText string, read *page, isSourceStart bool) error {
 	cursorHash := hashListCursor(request, sentText)
 	isSourceEnd := request.Order == source.OrderSource && !isSourceStart
+	hasNoTimeOrder := isSourceStart && c.contradictsOrder(read, source.OrderNewest) && c.contradictsOrder(read, source.OrderOldest)
 	needsPass := func(id string) bool {
 		// The last row of an order can be anywhere in a list that does not follow that order.
-		isUnsorted := isSourceEnd && (c.contradictsOrder(read, request.Order) || c.endChecks.hasRow(cursorHash, formatContradictionKey(request.Order)))
+		isUnsorted := hasNoTimeOrder ||
+			isSourceEnd && (c.contradictsOrder(read, request.Order) || c.endChecks.hasRow(cursorHash, formatContradictionKey(request.Order)))
 		return id != "" && !c.endChecks.hasRow(cursorHash, verifiedKeyPrefix+id) &&
 			(isUnsorted || !slices.Contains(c.listIDs(read), id) && !c.endChecks.hasRow(cursorHash, id))
 	}

@@ -52,3 +52,12 @@ func TestExtremeTimeJustBeforeAResultCapDoesNotHideIt(t *testing.T) {
 		})
 	}
 }
+
+func TestBothExtremeTimesInAnOnlyReplyDoNotHideAResultCap(t *testing.T) {
+	times := []int{5, 1, 9, 0, 7, 20, 3, 8, 2, 6, 4, 10}
+	rows, err := walkRows(t, openAPIWithTimes(t, times[:10], 10), source.PageRequest{})
+	require.NoError(t, err)
+	require.Len(t, rows, 10)
+	_, err = walkRows(t, openAPIWithTimes(t, times, 10), source.PageRequest{})
+	require.ErrorContains(t, err, "result cap")
+}

@@ -76,3 +76,22 @@ EPYC cores. Six processes ran its groups side by side. Every bookmark gave its p
 
 The median bookmark of all sources together took 304 to 307 ms on both commits. The slowest bookmark of the rare word on OpenSearch rose from 182 to
 187 ms to 364 to 366 ms. The third round trip on Dovecot downloads the address fields, which its own search can miss.
+
+## b767123
+
+The first method, against 311a144, on all workloads of the table in docs/performance.md, which has the results of b767123. Every run exited with 0.
+`scan-100-opaque` and `scan-newest` ran 4 walks for 8 s, `scan-100-unordered` 8 for 6 s, and `clustered` 12. `pushed-peak` ran alone on 32 cores for 8 s,
+after 5 s of warm-up. `slow-link-readers` and `latency-step` ran for 30 s on 4 cores. The third run of 311a144 waited 218 s for its host.
+
+| Workload | Median requests a page | Median CPU a page, ms |
+| --- | --- | --- |
+| `pushed` | 5.0 to 5.0 | 1.94 to 2.3 |
+| `pushed-peak` | 5.0 to 5.0 | 1.41 to 1.85 |
+| `first-page` | 59.9 to 59.9 | 16.2 to 18.7 |
+| `newest` | 43.0 to 42.9 | 11.6 to 12.6 |
+| `scan-1000` | 37.8 to 37.6 | 62.3 to 63.9 |
+| `bookmarks` | 33.9 to 33.9 | 9.8 to 11.3 |
+| `uneven` | 13.8 to 14.3 | 5.41 to 5.9 |
+| `live` | 11.5 to 11.6 | 4.34 to 4.71 |
+
+`pushed-peak` served 10,432, 10,684 and 6,459 pages/s with 311a144, and 8,486, 8,664 and 7,981 with b767123.

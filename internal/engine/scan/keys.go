@@ -202,8 +202,13 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 	if s.Order == source.OrderOldest && current.Tail == position.TailUnknown {
 		current.Tail = position.TailAmbiguous
 	}
-	if err == nil && s.Capabilities.MaySortNullsLast && !s.StartsAtFirstRow && current.Key.HasValue() { // They may have led the deleted rows.
+	if err == nil && s.mayHaveUnseenLead(current.Key) { // They may have led the deleted rows.
 		current.Inference.HasConsumedRows, current.Inference.MarksRows = true, true
 	}
 	return position.LastKey, err
+}
+
+// mayHaveUnseenLead reports whether rows without a time can precede key without the stream having read them.
+func (s *Stream) mayHaveUnseenLead(key position.Key) bool {
+	return s.Capabilities.MaySortNullsLast && !s.StartsAtFirstRow && key.HasValue()
 }

@@ -208,10 +208,7 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	if err := s.learnTail(ctx, batch, endsRange); err != nil {
 		return nil, err
 	}
-	if err := s.learnSharedLead(ctx, endsRange && head.bound == position.FirstKey); err != nil {
-		return nil, err
-	}
-	hasOppositeLead, err := s.probeOppositeLead(ctx, batch, endsRange && head.bound == position.FirstKey)
+	hasOppositeLead, err := s.probeLeads(ctx, batch, endsRange && head.bound == position.FirstKey)
 	if err != nil {
 		return nil, err
 	}
@@ -314,6 +311,14 @@ func (s *Stream) learnTail(ctx context.Context, batch *position.Batch, endsRange
 		batch.IsUnverified = true
 	}
 	return nil
+}
+
+// probeLeads runs learnSharedLead, and then returns the result of probeOppositeLead.
+func (s *Stream) probeLeads(ctx context.Context, batch *position.Batch, endsStream bool) (hasOppositeLead bool, err error) {
+	if err := s.learnSharedLead(ctx, endsStream); err != nil {
+		return false, err
+	}
+	return s.probeOppositeLead(ctx, batch, endsStream)
 }
 
 // passRangeEnd goes on after batch, which ends the first range. hasOppositeLead is the result of probeOppositeLead.

@@ -7,5 +7,5 @@
 - **Cost:** The scope of such a source changes, so an export that runs across the upgrade is incomplete. One change of the value in 65,536 keeps the
   scope, although it still voids an open position.
 - **Test:** `TestScopeOmitsACredentialInThePath`.
-- **Open:** `TestScopeOmitsASecretWithoutTheNameOfACredential`. An entry with a secret in a literal segment or under another name can equal one with
+- **Open:** [the export across the upgrade](bug-upgrade-redacts-a-scope-during-an-export.md), and `TestScopeOmitsASecretWithoutTheNameOfACredential`. An entry with a secret in a literal segment or under another name can equal one with
   a project's name there, which the manifest must state. No rule on the entry separates them.

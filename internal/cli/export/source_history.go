@@ -3,14 +3,10 @@ package export
 import (
 	"context"
 	"maps"
-	"regexp"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 )
-
-// scopeAddressPattern matches the server's address in a scope. A bucket without a path is named by its host, which is not matched.
-var scopeAddressPattern = regexp.MustCompile(` on [^ ;]+(?:;|$|, without the rows )| the bucket [^ /;]+/`)
 
 // sourceHistory holds what the runs of an export have seen of one source. The summary has only the configuration of the last batch.
 type sourceHistory struct {
@@ -97,9 +93,6 @@ func (s *SearchedSource) addHistory(history sourceHistory, isScopeStale bool) {
 	}
 }
 
-// hasChangedScope ignores a change of the address, which keeps every position.
 func (s *SearchedSource) hasChangedScope() bool {
-	return slices.ContainsFunc(s.EarlierScopes, func(earlier string) bool {
-		return scopeAddressPattern.ReplaceAllString(earlier, "") != scopeAddressPattern.ReplaceAllString(s.Scope, "")
-	})
+	return hasDifferentScopes(append([]string{s.Scope}, s.EarlierScopes...))
 }

@@ -1,15 +1,22 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { ExportJob } from "../../static/assets/model/export/job.js";
 
 const FINAL_SCOPE = "all folders of the account dana on a.example";
 
-for (const [earlierScope, isComplete] of /** @type {const} */ ([
-  ["all folders, except Trash, of the account dana on a.example", false],
-  ["all folders of the account dana on b.example", true],
-])) {
-  test(`an export that began with the scope "${earlierScope}" has complete: ${isComplete}`, async () => {
-    const sources = [{ source: "mail", searched: true, status: "exhausted", type: "imap", scope: FINAL_SCOPE }];
+/** @type {{earlier: string, later: string, is_complete: boolean}[]} The command's tests read the same file. */
+const SCOPE_CHANGES = JSON.parse(
+  readFileSync(new URL("../../../internal/cli/export/testdata/scope_changes.json", import.meta.url), "utf8"),
+);
+
+for (const { earlier: earlierScope, later, is_complete: isComplete } of [
+  { earlier: "all folders, except Trash, of the account dana on a.example", later: FINAL_SCOPE, is_complete: false },
+  { earlier: "all folders of the account dana on b.example", later: FINAL_SCOPE, is_complete: true },
+  ...SCOPE_CHANGES,
+]) {
+  test(`an export whose scope changes from "${earlierScope}" to "${later}" has complete: ${isComplete}`, async () => {
+    const sources = [{ source: "mail", searched: true, status: "exhausted", type: "imap", scope: later }];
     /** @type {any} */
     const client = {
       fetchSources: async () => [{ name: "mail", scope: earlierScope }],

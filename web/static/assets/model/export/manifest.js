@@ -18,8 +18,15 @@ import { OutputFile } from "./output-file.js";
  * @property {Set<string>} unverifiedNames
  */
 
-/** Matches the server's address in a scope. A bucket without a path is named by its host, which is not matched. */
-const SCOPE_ADDRESS_PATTERN = / on [^ ;]+(?:;|$|, without the rows )| the bucket [^ /;]+\//g;
+/**
+ * Matches a scope up to the server's address, which is the last text of that form. A bucket without a path is named by
+ * its host, which is not matched.
+ */
+const SCOPE_ADDRESS_PATTERN = /^(.*)(?: on [^ ;]+(?:;|$|, without the rows )| the bucket [^ /;]+\/)/s;
+/** Matches exclude_folders of an IMAP source, which dfc307c and earlier releases did not sort. */
+const EXCLUDED_FOLDERS_PATTERN = /(, except )(.+?)(?=, of )/;
+/** Matches variables.mailbox in the description of the preset graph_mail. */
+const GRAPH_MAILBOXES_PATTERN = /^(the messages of the mailboxes )(.+)(?=, without archive mailboxes )/s;
 
 /**
  * @param {ExportRecord} record
@@ -33,9 +40,31 @@ function listEarlierScopes({ initialSources, streamedScopes }, sourceName, final
   return finalScope && earlierScopes.length > 0 ? earlierScopes : undefined;
 }
 
-/** @param {string} [scope] */
-function removeAddress(scope) {
-  return scope?.replace(SCOPE_ADDRESS_PATTERN, "");
+/** @param {string[]} names */
+function formatSortedNames(names) {
+  return [...new Set(names)].sort().join(", ");
+}
+
+/**
+ * Returns the names of the partitions that list selects.
+ * @param {string} list
+ */
+function splitMailboxes(list) {
+  return list
+    .split(",")
+    .map((name) => name.trim().toLowerCase())
+    .filter(Boolean);
+}
+
+/**
+ * Removes the address, whose change keeps every position, and sorts the lists whose order has no effect.
+ * @param {string} [scope]
+ */
+function normalizeScope(scope) {
+  return scope
+    ?.replace(SCOPE_ADDRESS_PATTERN, "$1")
+    .replace(EXCLUDED_FOLDERS_PATTERN, (_, prefix, list) => prefix + formatSortedNames(list.split(", ")))
+    .replace(GRAPH_MAILBOXES_PATTERN, (_, prefix, list) => prefix + formatSortedNames(splitMailboxes(list)));
 }
 
 /** @param {Date} time */
@@ -111,7 +140,7 @@ function describeSources(record) {
     if (row_count) incompleteReasons.push(`source ${source} is only partly exported: row count ${row_count}`);
   }
   for (const { source, scope, earlier_scopes } of searched) {
-    if (earlier_scopes?.some((earlier) => removeAddress(earlier) !== removeAddress(scope)))
+    if (earlier_scopes?.some((earlier) => normalizeScope(earlier) !== normalizeScope(scope)))
       incompleteReasons.push(`the scope of source ${source} changed during the export`);
   }
   const { unsearched_row_count } = statistics.counts;

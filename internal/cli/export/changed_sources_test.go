@@ -56,10 +56,16 @@ func TestScopeThatChangesDuringAnExportMakesItIncomplete(t *testing.T) {
 
 // setSourceState sets the scope and the status that later runs get for the source "mail".
 func (f *fixture) setSourceState(scope string, status api.SourceStatus) {
+	f.setSourceInfo(api.SourceInfo{Scope: scope}, status)
+}
+
+// setSourceInfo is setSourceState for any info, whose name and type it sets.
+func (f *fixture) setSourceInfo(info api.SourceInfo, status api.SourceStatus) {
+	info.Name, info.Type = "mail", "imap"
 	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
 		case "/v1/sources":
-			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Type: "imap", Scope: scope}}})(writer, request)
+			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{info}})(writer, request)
 		case "/v1/explain":
 			apitest.Reply(api.Explanation{Sources: []api.SourceExplanation{{Source: "mail", Searched: true, Status: status}}})(writer, request)
 		default:

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,8 +152,9 @@ func uniteNames(left, right []string) []string {
 }
 
 // keepExhaustedSources does not drop a source whose rows are all in the output, since the manifest would call it partly exported.
+// IsDropped can name such a source, if an earlier run lacked its grant.
 func (e *exporter) keepExhaustedSources(ctx context.Context) {
-	if e.state.PageToken == "" || !slices.ContainsFunc(e.Request.DropSources, func(name string) bool { return !e.state.IsDropped[name] }) {
+	if e.state.PageToken == "" || len(e.Request.DropSources)+len(e.state.IsDropped) == 0 {
 		return
 	}
 	request := api.ExplainRequest{SearchRequest: api.SearchRequest{PageToken: e.state.PageToken}}
@@ -166,11 +168,13 @@ func (e *exporter) keepExhaustedSources(ctx context.Context) {
 	if err != nil { // The stream reports the failure.
 		return
 	}
-	e.Request.DropSources = slices.DeleteFunc(slices.Clone(e.Request.DropSources), func(name string) bool {
+	isExhausted := func(name string) bool {
 		return slices.ContainsFunc(explanation.Sources, func(source api.SourceExplanation) bool {
 			return source.Status == api.StatusExhausted && token.IsSameSource(source.Source, name)
 		})
-	})
+	}
+	e.Request.DropSources = slices.DeleteFunc(slices.Clone(e.Request.DropSources), isExhausted)
+	maps.DeleteFunc(e.state.IsDropped, func(name string, _ bool) bool { return isExhausted(name) })
 }
 
 // copyRemainingRows also restarts a source in RestartSources whose position was lost again between two runs.
@@ -203,18 +207,24 @@ func (e *exporter) buildRequest() api.SearchRequest {
 	if e.state.PageToken == "" {
 		return request
 	}
-	// A rerun of the same command line must not restart a source again, unless its position was lost again.
-	restartSources := slices.DeleteFunc(slices.Clone(e.Request.RestartSources), func(name string) bool {
-		return (slices.Contains(e.state.RestartedSources, name) || e.isInitialRestartValid(name)) && !slices.Contains(e.state.LostSources, name)
-	})
+	restartSources := slices.DeleteFunc(slices.Clone(e.Request.RestartSources), e.isRestartRedundant)
 	return api.SearchRequest{PageToken: e.state.PageToken, AllowIncomplete: request.AllowIncomplete, DropSources: request.DropSources, RestartSources: restartSources}
 }
 
-// isInitialRestartValid reports whether sourceName is in InitialRestartSources, is not dropped, and has had only its current scope.
-func (e *exporter) isInitialRestartValid(sourceName string) bool {
-	isOtherScope := func(scope string) bool { return scope != e.sourceInfoByName[sourceName].Scope }
-	return slices.Contains(e.state.InitialRestartSources, sourceName) && !e.state.IsDropped[sourceName] &&
-		!slices.ContainsFunc(e.state.HistoryBySource[sourceName].Scopes, isOtherScope)
+// isRestartRedundant reports whether an earlier run has restarted sourceName, and a rerun of its command line must not do so again.
+// That needs a lost position, a drop or another scope since then.
+func (e *exporter) isRestartRedundant(sourceName string) bool {
+	if !slices.Contains(e.state.RestartedSources, sourceName) && !slices.Contains(e.state.InitialRestartSources, sourceName) {
+		return false
+	}
+	if slices.Contains(e.Request.DropSources, sourceName) { // The server refuses a request that both drops and restarts a source.
+		return true
+	}
+	scopes := slices.Clone(e.state.HistoryBySource[sourceName].Scopes)
+	if info := e.sourceInfoByName[sourceName]; info.Scope != "" && !info.IsScopeStale {
+		scopes = append(scopes, info.Scope)
+	}
+	return !slices.Contains(e.state.LostSources, sourceName) && !e.state.IsDropped[sourceName] && !hasDifferentScopes(scopes)
 }
 
 func (e *exporter) copyRows(ctx context.Context) error {

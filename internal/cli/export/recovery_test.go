@@ -238,3 +238,63 @@ func TestAnotherMessageUnderTheIDOfARowIsNotItsOriginal(t *testing.T) {
 		}
 	}
 }
+
+// getLastRequest returns the last request for an export stream.
+func (f *fixture) getLastRequest() api.SearchRequest {
+	requests := f.handler.ListRequests()
+	return requests[len(requests)-1]
+}
+
+func TestRepeatedRestartSourcesAppliesOnlyIfRowsWouldBeMissing(t *testing.T) {
+	const initialScope = "team a on a.example"
+	mail := []string{"mail"}
+	for _, isInFirstRun := range []bool{true, false} {
+		for name, scenario := range map[string]struct {
+			info                             api.SourceInfo
+			wasDropped, isDropped, isRestart bool
+		}{
+			"no change":       {info: api.SourceInfo{Scope: initialScope}},
+			"another address": {info: api.SourceInfo{Scope: "team a on b.example"}},
+			"stale scope":     {info: api.SourceInfo{Scope: "team b on a.example", IsScopeStale: true}},
+			"another scope":   {info: api.SourceInfo{Scope: "team b on a.example"}, isRestart: true},
+			"earlier drop":    {info: api.SourceInfo{Scope: initialScope}, wasDropped: true, isRestart: true},
+			"repeated drop":   {info: api.SourceInfo{Scope: initialScope}, wasDropped: true, isDropped: true},
+		} {
+			f := newFixture(t, "rows.jsonl", 20)
+			f.setSourceState(initialScope, api.StatusActive)
+			if !isInFirstRun {
+				f.interruptExport()
+			}
+			f.Request.RestartSources = mail
+			f.interruptExport()
+			if scenario.wasDropped {
+				f.Request.DropSources = mail
+				f.interruptExport()
+			}
+			if !scenario.isDropped {
+				f.Request.DropSources = nil
+			}
+			f.setSourceInfo(scenario.info, api.StatusActive)
+			f.interruptExport()
+			assert.Equal(t, scenario.isRestart, len(f.getLastRequest().RestartSources) > 0, "%s, isInFirstRun: %t", name, isInFirstRun)
+			f.interruptExport()
+			assert.Empty(t, f.getLastRequest().RestartSources, "%s, isInFirstRun: %t", name, isInFirstRun)
+		}
+	}
+}
+
+func TestEndedSourceIsNotDroppedAfterItsGrantReturns(t *testing.T) {
+	for _, dropSources := range [][]string{nil, {"mail"}} {
+		for status, expected := range map[api.SourceStatus][]string{api.StatusExhausted: nil, api.StatusDropped: {"mail"}} {
+			f := newFixture(t, "rows.jsonl", 7)
+			f.interruptExport()
+			f.setSourceState("every folder", api.StatusDropped) // An explanation says so of a revoked source in drop_sources.
+			f.Request.DropSources = []string{"mail"}
+			f.interruptExport()
+			f.setSourceState("every folder", status)
+			f.Request.DropSources = dropSources
+			f.interruptExport()
+			assert.ElementsMatch(t, expected, f.getLastRequest().DropSources, "status: %s, drop_sources: %q", status, dropSources)
+		}
+	}
+}

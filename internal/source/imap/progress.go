@@ -38,7 +38,7 @@ const (
 // UIDs, which gives the folders that have grown and by how much, if there are at most maxGrownCount. The walk then reads
 // those again from there. If there are more, removals says whether any message can have been lost.
 type progress struct {
-	// sums[k] is the sum of lastReadUID * point^k over the finished folders, where point follows from the folder's key.
+	// sums[k] is the sum of lastReadUID * point^k over the finished folders, where point follows from the folder's key. sums[0] may also hold scrambledOffset.
 	sums powerSums
 	// removals starts as the sum of getRemovalHash over all folders, and loses each folder's when that is finished. So it
 	// ends as 0 if no message left a folder before the walk had read it, and no folder was created.
@@ -73,8 +73,6 @@ func readProgress(reader *bytes.Buffer) (p progress) {
 	return p
 }
 
-func (f *folder) getPoint() uint64 { return uint64(f.key)%(modulus-1) + 1 }
-
 func (f *folder) getRemovalHash() uint32 {
 	return uint32(xxh3.HashSeed(appendLittleEndian(nil, uint64(f.countRemovals()), 4), uint64(f.key)))
 }
@@ -102,6 +100,10 @@ var errMessagesMoved = source.Errorf(api.SourceChanged,
 // finished is the folder of position, read to its end, or nil if it does not exist. The next folder is nil at the end of the mailbox.
 func findNextFolder(position uidPosition, finished *folder, folders []folder) (uidPosition, *folder, error) {
 	p := position.progress
+	if position.folderKey == 0 && sumLastUIDs(folders) < scrambledOffset/2 {
+		p.sums[0] = scrambledOffset
+	}
+	points := p.sums.detectPointMapping(folders)
 	if finished == nil && hasChangedKey(folders, position.folderKey) && !p.suspendCopies(position.location, folders) {
 		return position, nil, errFolderCopied
 	}
@@ -112,7 +114,7 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 		}
 	}
 	if finished != nil {
-		p.sums = p.sums.addTerm(finished.getPoint(), uint64(finished.lastUID))
+		p.sums = p.sums.addTerm(points.computePoint(finished.key), uint64(finished.lastUID))
 		if !p.isCatchingUp {
 			p.removals -= finished.getRemovalHash()
 		}
@@ -122,17 +124,17 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 	if index := p.findUnreadIndex(position.folderKey, folders); index >= 0 {
 		next.folderKey = folders[index].key
 		next.progress = p
-		if p.sums.hasFolderKey(folders[index].alternateKey, folders[:index]) || p.mayHaveReadFolder(folders, index) {
+		if p.sums.hasFolderKey(folders[index].alternateKey, folders[:index], points) || p.mayHaveReadFolder(folders, index) {
 			return position, nil, errFolderCopied
 		}
 		return next, &folders[index], nil
 	}
-	grown, lastReadUID, isSolved := p.sums.findGrownFolder(folders)
+	grown, lastReadUID, isSolved := p.sums.findGrownFolder(folders, points)
 	if !isSolved && p.hasRemovals(folders) {
 		return next, nil, errMessagesMoved
 	}
 	if grown != nil {
-		p.sums = p.sums.addTerm(grown.getPoint(), modulus-uint64(lastReadUID)%modulus)
+		p.sums = p.sums.addTerm(points.computePoint(grown.key), modulus-uint64(lastReadUID)%modulus)
 		p.isCatchingUp = true
 		next.folderKey = grown.key
 		next.uid = lastReadUID
@@ -152,7 +154,7 @@ func (p progress) findUnreadIndex(folderKey uint32, folders []folder) int {
 	if !p.hasUniqueStart || !folders[index].sharesUIDValidity() {
 		return index
 	}
-	if _, _, isSolved := p.sums.findGrownFolder(folders[:index]); isSolved {
+	if _, _, isSolved := p.sums.findGrownFolder(folders[:index], p.sums.detectPointMapping(folders)); isSolved {
 		return index
 	}
 	return slices.IndexFunc(folders, func(f folder) bool { return f.key > folderKey && !f.sharesUIDValidity() })
@@ -171,7 +173,7 @@ func (p progress) mayHaveReadFolder(folders []folder, index int) bool {
 	if !p.hasRemovals(slices.Concat(folders[:index], folders[index+1:])) {
 		return false
 	}
-	_, _, isSolved := p.sums.findGrownFolder(folders[:index])
+	_, _, isSolved := p.sums.findGrownFolder(folders[:index], p.sums.detectPointMapping(folders))
 	return !isSolved
 }
 
@@ -182,7 +184,7 @@ func (p *progress) suspendCopies(current location, folders []folder) bool {
 	if !p.hasUniqueStart || p.isCatchingUp {
 		return false
 	}
-	originalHash := p.removals
+	originalHash, points := p.removals, p.sums.detectPointMapping(folders)
 	for _, unread := range folders {
 		if unread.key > current.folderKey && !unread.sharesUIDValidity() {
 			originalHash -= unread.getRemovalHash()
@@ -196,7 +198,7 @@ func (p *progress) suspendCopies(current location, folders []folder) bool {
 		if (originalHash-original.getRemovalHash())&p.getRemovalMask() != 0 {
 			return false
 		}
-		p.sums = p.sums.addTerm(copied.getPoint(), uint64(min(current.uid, copied.lastUID)))
+		p.sums = p.sums.addTerm(points.computePoint(copied.key), uint64(min(current.uid, copied.lastUID)))
 	}
 	return true
 }
@@ -234,28 +236,32 @@ func (p progress) hasRemovals(folders []folder) bool {
 }
 
 // hasFolderKey reports whether s has a term for a folder with key besides those of finished. It can tell if at most one of those has grown.
-func (s powerSums) hasFolderKey(key uint32, finished []folder) bool {
+func (s powerSums) hasFolderKey(key uint32, finished []folder, points pointMapping) bool {
 	if key == 0 {
 		return false
 	}
+	s = points.removeOffset(s)
 	for index := range finished {
-		s = s.addTerm(finished[index].getPoint(), modulus-uint64(finished[index].lastUID)%modulus)
+		s = s.addTerm(points.computePoint(finished[index].key), modulus-uint64(finished[index].lastUID)%modulus)
 	}
-	point := (&folder{key: key}).getPoint()
+	point := points.computePoint(key)
 	isOnlyTerm := func(sums powerSums) bool {
 		remainder := sums.eliminatePoint(point)
 		return sums[0] != 0 && remainder[0] == 0 && remainder[1] == 0
 	}
-	return isOnlyTerm(s) || slices.ContainsFunc(finished, func(grown folder) bool { return isOnlyTerm(s.eliminatePoint(grown.getPoint())) })
+	return isOnlyTerm(s) || slices.ContainsFunc(finished, func(grown folder) bool {
+		return isOnlyTerm(s.eliminatePoint(points.computePoint(grown.key)))
+	})
 }
 
 // findGrownFolder returns the first of folders that has UIDs beyond those in s, or nil if none has or if isSolved is false.
-func (s powerSums) findGrownFolder(folders []folder) (grown *folder, lastReadUID uint32, isSolved bool) {
+func (s powerSums) findGrownFolder(folders []folder, points pointMapping) (grown *folder, lastReadUID uint32, isSolved bool) {
 	search := growthSearch{folders: folders}
 	for index := range folders {
-		search.growth = search.growth.addTerm(folders[index].getPoint(), uint64(folders[index].lastUID))
+		search.points = append(search.points, points.computePoint(folders[index].key))
+		search.growth = search.growth.addTerm(search.points[index], uint64(folders[index].lastUID))
 	}
-	for index, sum := range s {
+	for index, sum := range points.removeOffset(s) {
 		search.growth[index] = (search.growth[index] + modulus - sum) % modulus
 	}
 	if search.growth == (powerSums{}) {
@@ -263,7 +269,8 @@ func (s powerSums) findGrownFolder(folders []folder) (grown *folder, lastReadUID
 	}
 	for grownCount := 1; grownCount <= maxGrownCount; grownCount++ {
 		if search.extendSet(search.growth, 0, grownCount) {
-			return search.chosen[0], search.chosen[0].lastUID - uint32(search.computeGrowth(search.chosen[0])), true
+			grown = &folders[search.chosen[0]]
+			return grown, grown.lastUID - uint32(search.computeGrowth(search.chosen[0])), true
 		}
 	}
 	return nil, 0, false
@@ -271,9 +278,11 @@ func (s powerSums) findGrownFolder(folders []folder) (grown *folder, lastReadUID
 
 // growthSearch tries sets of folders until one explains growth.
 type growthSearch struct {
-	folders    []folder
+	folders []folder
+	// points has the point of each of folders, and chosen holds indexes of both.
+	points     []uint64
 	growth     powerSums
-	chosen     []*folder
+	chosen     []int
 	trialCount int
 }
 
@@ -281,12 +290,12 @@ type growthSearch struct {
 func (g *growthSearch) extendSet(remainder powerSums, firstIndex, grownCount int) bool {
 	if len(g.chosen) == grownCount {
 		return !slices.ContainsFunc(remainder[:sumCount-grownCount], func(sum uint64) bool { return sum != 0 }) &&
-			!slices.ContainsFunc(g.chosen, func(f *folder) bool { return g.computeGrowth(f)-1 >= uint64(f.lastUID) })
+			!slices.ContainsFunc(g.chosen, func(index int) bool { return g.computeGrowth(index)-1 >= uint64(g.folders[index].lastUID) })
 	}
 	for index := firstIndex; index < len(g.folders) && g.trialCount < maxTrialCount; index++ {
-		g.chosen = append(g.chosen, &g.folders[index])
+		g.chosen = append(g.chosen, index)
 		g.trialCount++
-		if g.extendSet(remainder.eliminatePoint(g.folders[index].getPoint()), index+1, grownCount) {
+		if g.extendSet(remainder.eliminatePoint(g.points[index]), index+1, grownCount) {
 			return true
 		}
 		g.chosen = g.chosen[:len(g.chosen)-1]
@@ -294,12 +303,12 @@ func (g *growthSearch) extendSet(remainder powerSums, firstIndex, grownCount int
 	return false
 }
 
-// computeGrowth returns the number of new UIDs in target if only the chosen folders have grown, or 0 if two share a point.
-func (g *growthSearch) computeGrowth(target *folder) uint64 {
+// computeGrowth returns the number of new UIDs in the folder at the index target if only the chosen folders have grown, or 0 if two share a point.
+func (g *growthSearch) computeGrowth(target int) uint64 {
 	sums, factor := g.growth, uint64(1)
 	for _, other := range g.chosen {
 		if other != target {
-			sums, factor = sums.eliminatePoint(other.getPoint()), factor*(target.getPoint()+modulus-other.getPoint())%modulus
+			sums, factor = sums.eliminatePoint(g.points[other]), factor*(g.points[target]+modulus-g.points[other])%modulus
 		}
 	}
 	if factor == 0 {

@@ -72,6 +72,10 @@ func (w *folderWalk) listMessages() (page, error) {
 	}
 	w.needsArrivals = guess.leavesFolder || plan.leavesFolder
 	if plan.err != nil && len(plan.segments) == 0 {
+		if !w.isRepeated {
+			// STATUS that was pipelined behind NOOP can give a state of the open folder that is older than the cursor.
+			return page{}, staleError{plan.err}
+		}
 		return page{}, plan.err
 	}
 	if err := w.runSteps(w.listSearchSteps(reuseGuesses(plan.segments, guess.segments))...); err != nil {

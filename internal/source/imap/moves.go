@@ -101,10 +101,14 @@ func (w *folderWalk) checkMoves(plan *searchPlan, listed []folder) error {
 		return nil
 	}
 	folders, err := w.listFolders()
+	// A message can leave a folder again between the STATUS of its next folder and that of this one.
+	mayHaveReceivedMove := func(current folder) bool {
+		return current.messageCount > 0 || slices.ContainsFunc(w.listOriginKeys(), func(key uint32) bool { return key != current.key })
+	}
 	switch grown := selectGrownFolders(folders, listed); {
 	case err != nil:
 		return err
-	case !w.hasArrivals && !slices.ContainsFunc(grown, func(current folder) bool { return current.messageCount > 0 }):
+	case !w.hasArrivals && !slices.ContainsFunc(grown, mayHaveReceivedMove):
 		return nil
 	case len(grown) == 1 && !slices.ContainsFunc(w.removalKeys, func(key uint32) bool { return findFolder(listed, key) == nil }) &&
 		slices.Equal(plan.unreadKeys, []uint32{grown[0].key}):

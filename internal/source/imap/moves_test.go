@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -242,5 +243,61 @@ func (f fixture) testRepeatedMovesDuringARequest(t *testing.T) {
 		change.Store(nil)
 		mutex.Unlock()
 		assert.Subset(t, subjects, []string{"a0", "b0", "c0"}, "seed %d", seed)
+	}
+}
+
+func TestMessageThatMovesThroughAnEmptyFolderIsDelivered(t *testing.T) {
+	t.Parallel()
+	runTests(t, testserver.StartDovecot(t).MailServer, map[string]func(fixture, *testing.T){
+		"Interleave": func(f fixture, t *testing.T) { f.testMoveThroughAnEmptyFolder(t, source.OrderSource) },
+		"Oldest":     func(f fixture, t *testing.T) { f.testMoveThroughAnEmptyFolder(t, source.OrderOldest) },
+	})
+}
+
+// testMoveThroughAnEmptyFolder moves a message into an empty folder and out of it, before pairs of commands of a walk.
+func (f fixture) testMoveThroughAnEmptyFolder(t *testing.T, order source.Order) {
+	f.CreateMailbox(t, "origin", generateMessages("origin", 2))
+	f.CreateMailbox(t, "target", generateMessages("target", 1))
+	f.CreateMailbox(t, "transit", nil)
+	f.CreateMailbox(t, "unchanged", generateMessages("unchanged", 1)) // The server reports an arrival in the folder that was opened last.
+	client := f.Connect(t)
+	route := []string{"origin", "transit", "target", "origin"}
+	var (
+		mutex                   sync.Mutex
+		moveCount, commandCount int
+		commandNumbers          []int
+	)
+	moveMessage := func() {
+		selected, err := client.Select(route[moveCount], nil).Wait()
+		moveCount++
+		if assert.NoError(t, err) {
+			_, err = client.Move(imap.SeqSetNum(selected.NumMessages), route[moveCount]).Wait()
+			assert.NoError(t, errors.Join(err, client.Unselect().Wait()))
+		}
+	}
+	address := startCommandProxy(t, f.Address(), func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if commandCount++; slices.Contains(commandNumbers, commandCount) {
+			moveMessage()
+		}
+	})
+	connector := openConnector(t, strings.Replace(f.FormatEntry("*"), f.Address(), address, 1)+"sortable: true")
+	// The first listing has 7 commands. These ranges cover the searches that follow it, and the second listing.
+	for first := 6; first <= 10; first++ {
+		for second := first + 1; second <= 26; second++ {
+			request := source.PageRequest{Order: order}
+			conformance.ReadRows(t, connector, request) // The connection then knows of all earlier changes.
+			mutex.Lock()
+			moveCount, commandCount, commandNumbers = 0, 0, []int{first, second}
+			mutex.Unlock()
+			subjects := listMember(t, conformance.ReadRows(t, connector, request), "subject")
+			assert.Subset(t, subjects, []string{"origin0", "origin1", "target0"}, "commands %d and %d", first, second)
+			mutex.Lock()
+			for commandNumbers = nil; moveCount < len(route)-1; {
+				moveMessage()
+			}
+			mutex.Unlock()
+		}
 	}
 }

@@ -13,8 +13,9 @@ import (
 
 const (
 	// indexParameters includes the hidden and frozen indexes under a pattern, and makes a closed one a failure. By default
-	// the documents of all three are left out.
-	indexParameters = "allow_no_indices=false&expand_wildcards=all&ignore_throttled=false"
+	// the documents of all three are left out. preference selects the same copy of a shard for every request, since each copy
+	// refreshes at its own time.
+	indexParameters = "allow_no_indices=false&expand_wildcards=all&ignore_throttled=false&preference=fedsearch"
 	// searchParameters has no filter_path, which rewrites the numbers of _source as source filtering does.
 	searchParameters = indexParameters + "&allow_partial_search_results=false"
 )

@@ -1,0 +1,11 @@
+# OpenSearch walks omitted documents that an earlier walk had returned
+
+- **Found by:** an independent test of clients and connectors, on a cluster of OpenSearch 3.5 with three nodes.
+- **How it showed:** With one replica and `refresh_interval: 30s`, successive complete walks returned 120, 100, 181, 150 and 100 rows after the last write.
+- **Cause:** Each copy of a shard refreshes at its own time, and the cluster chose a copy for each request.
+- **Fix:** Searches and counts send a constant `preference`. The same walks then returned 100 rows, and from the refresh on 200.
+- **Cost:** One copy of each shard serves all of fedsearch's searches, so replicas add no throughput. If its node hangs, pages time out until the cluster removes it.
+- **Still open:** The choice changes when a copy is added or lost. And a paused node that the cluster had removed answered from its old copy when it resumed: one walk had 121 of 200
+  refreshed documents. That node does not yet know that it was removed, and a reply without hits does not name the nodes that were searched. So neither a
+  preference for the primary nor a request to the cluster manager proves a reply current.
+- **Test:** `TestAllRequestsReadTheSameCopyOfAShard`, and the expected failure `TestNodeThatLeftItsClusterOmitsNoDocument`.

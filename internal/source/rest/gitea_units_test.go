@@ -39,3 +39,20 @@ func TestOpenIssuesOfADisabledGiteaTrackerAreNotOmitted(t *testing.T) {
 func TestClosedIssuesOfADisabledGiteaTrackerAreNotOmitted(t *testing.T) {
 	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) { requireDisabledTrackerRefusal(t, 0) })
 }
+
+func TestGiteaAccountForIssuesReadsARepositoryWithoutPullRequests(t *testing.T) {
+	knownbug.Run(t, "hides the pull requests", func(t *testing.T) {
+		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			if strings.HasSuffix(request.URL.Path, "/records") {
+				return object{"has_issues": true, "has_pull_requests": true, "open_pr_counter": 0}
+			}
+			writer.Header().Set("X-Total-Count", "0")
+			if request.URL.Query().Get("type") == "pulls" {
+				writer.WriteHeader(http.StatusNotFound)
+			}
+			return []object{}
+		})
+		_, err := walkRows(t, openConnector(t, server.url, presetEntries["gitea"]), source.PageRequest{})
+		require.NoError(t, err)
+	})
+}

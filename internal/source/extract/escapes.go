@@ -35,10 +35,12 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) lineR
 		segment := rest[:extendPastOpenTags(rest, extendPastContinuations(rest, findSegmentEnd(rest)))]
 		rest = rest[len(segment):]
 		reading := decodeLine(segment)
+		reading.needsContext = reading.isHTML ||
+			len(text) <= maxEscapeContextTextBytes && reading.text != segment && strings.ContainsAny(segment, "\\\x1b")
 		err := passage.addLine(reading)
 		if err == nil && reading.text != segment {
 			err = x.spend(decodedLineBytes)
-			if !reading.isHTML {
+			if !reading.needsContext {
 				err = cmp.Or(err, x.writeNote(reading.text))
 			}
 		}
@@ -54,6 +56,10 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) lineR
 	}
 	return x.readBase64Runs(text)
 }
+
+// maxEscapeContextTextBytes is the largest text whose lines with backslash escapes or colors get context. In a large log the context
+// would use up maxTextBytes, and so displace the decoded words of later lines.
+const maxEscapeContextTextBytes = 1 << 20
 
 // maxSegmentBytes bounds the part of a line that is decoded at once.
 const maxSegmentBytes = 64 << 10

@@ -159,6 +159,7 @@ func (x *extraction) readTypedText(source *email.Part) error {
 		if !strings.Contains(text, `\":`) && !strings.Contains(text, `\\u0`) {
 			decodeLine = decodeLetters
 		}
+		links = append(links, listLiteralLines(text)...)
 		text = backslash.Unescape(text)
 	}
 	if source.MediaType == typeXML {
@@ -175,6 +176,19 @@ func (x *extraction) readTypedText(source *email.Part) error {
 		}
 	}
 	return x.readEncodedLines(text, decodeLine)
+}
+
+// listLiteralLines returns the lines of text whose backslashes are in no JSON string, as in a log that only starts with JSON.
+func listLiteralLines(text string) (lines []string) {
+	for line := range strings.Lines(text) {
+		if !strings.Contains(line, `\`) || strings.HasPrefix(strings.TrimLeft(line, " \t[,"), `"`) {
+			continue
+		}
+		if !strings.Contains(line, `"`) || backslash.HasWindowsPath(line) {
+			lines = append(lines, line)
+		}
+	}
+	return lines
 }
 
 // fitText cuts the body of source to what the limits allow, and returns the memory that rendering it takes.

@@ -1,6 +1,10 @@
 package extract
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
 
 func TestJoinsSeveralShortLinesAcrossAPageBreak(t *testing.T) {
 	result := readTwoPages(t, `(He made) ' (a third-) ' (party wire) ' 0 -500 Td (Page 1 of 2) '`,
@@ -29,4 +33,20 @@ func TestJoinsColumnsAcrossFootnotes(t *testing.T) {
 	result := readPage(t, `(In March the agent) ' (wrote to the board) ' (and asked for a wire) ' /F 8 Tf 0 -10 Td (1 See the annex) ' (of the report.) ' `+
 		`/F 10 Tf 200 70 Td (transfer that was) ' (made on Friday.) '`)
 	assertPhrases(t, result, "the board and asked for a wire transfer that was made")
+}
+
+// Chromium puts a soft hyphen that it does not show into an ActualText.
+func TestJoinsACompoundAfterASoftHyphenAtAPageBreak(t *testing.T) {
+	result := readTwoPages(t, `(The agent asked) ' (for a wire) ' 0 -500 Td (Page 1 of 2) '`,
+		`(Annual report) ' 0 -40 Td (trans) ' /Span << /ActualText <FEFF00AD0066> >> BDC (f) Tj EMC (er to a third-) Tj (party in Bern) '`)
+	assertPhrases(t, result, "wire transfer to a third-party in Bern", "wire transfer to a thirdparty")
+}
+
+func TestJoinsACellBelowARepeatedHeaderRow(t *testing.T) {
+	knownbug.Run(t, `does not contain " wire transfer "`, func(t *testing.T) {
+		result := readTwoPages(t, `(The agent asked) ' (for a wire) ' 200 24 Td (It was paid) ' (in Bern) '`,
+			`(Annual report) ' 0 -30 Td (Purpose of) ' (the payment) ' 200 24 Td (Status of) ' (the payment) ' `+
+				`-200 -10 Td (transfer to) ' (Grand Cayman) ' 200 24 Td (on the next) ' (Friday) '`)
+		assertPhrases(t, result, "wire transfer")
+	})
 }

@@ -184,3 +184,11 @@ func TestDoesNotJoinTheMiddleOfAPageWithTheNext(t *testing.T) {
 	assertPhrases(t, result, "transfer was made")
 	assert.NotContains(t, fmt.Sprint(result.Texts), "wire transfer")
 }
+
+func TestSeparatesACompoundAtALineEndBesideOtherReadings(t *testing.T) {
+	const mark = ` /F 6 Tf 4 Ts (7) Tj /F 10 Tf 0 Ts `
+	assertPhrases(t, readPage(t, `(It was paid to a third-) ' (party) '`+mark+`( in Bern) Tj`), "a third-party in Bern")
+	assertPhrases(t, readPage(t, `(It was a kickback) '`+mark+`( third-) Tj (party audits had missed) '`), "kickback third-party audits")
+	assertPhrases(t, readPage(t, `(Undisclosed) ' (third-) ' (party) ' (commissions) '`), "undisclosed third-party commissions")
+	assertPhrases(t, readPage(t, `(Paid) ' (intercompany-) ' (reimbursement) ' (quarterly) '`), "paid intercompany-reimbursement quarterly")
+}

@@ -392,3 +392,22 @@ func TestReturnAfterCapitalsHidesNoMatch(t *testing.T) {
 		conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), api.SearchRequest{Query: "4711 OR unsearchable:true"}, []string{"a.eml"})
 	})
 }
+
+func TestMatchesBeyondTheContextOfAFurtherReading(t *testing.T) {
+	const escapedLines = "a wire to\n" + `Z\u00fcrich` + "\n"
+	for _, sample := range []extractionSample{
+		{"break.html", []byte("<p>a wire<br>transfer<sup>1</sup> to"), `"wire transfer"`},
+		{"hyphens.pdf", filesample.BuildPDF(`BT /F 10 Tf 12 TL 100 700 Td (It was an un-) ' (booked kick-) ' (back to a third-) ' (party bank) ' ET`),
+			`"unbooked kickback to a third-party"`},
+		{"large.log", []byte(strings.Repeat("a fee was paid\n", 80_000) + escapedLines), `"to Zürich"`},
+		{"proximity.eml", []byte("Subject: fee\n\n" + escapedLines + "one\ntwo\nthree\n" + `K\u00f6ln`), "Zürich NEAR/5 Köln"},
+		{"quotation.eml", []byte("Subject: fee\n\n> a wire to\n>\n> " + `Z\u00fcrich`), `"to Zürich"`},
+	} {
+		t.Run(sample.key, func(t *testing.T) {
+			knownbug.Run(t, "elements differ", func(t *testing.T) {
+				connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+				conformance.CheckWalks(t, connector, api.SearchRequest{Query: sample.query + " OR unsearchable:true"}, []string{sample.key})
+			})
+		})
+	}
+}

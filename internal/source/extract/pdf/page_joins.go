@@ -94,7 +94,7 @@ func extendLine(lines []textLine, index, step int) textLine {
 
 func joinLineTexts(upper, lower string) string {
 	if stem, hasHyphen := cutFinalHyphen(upper); hasHyphen {
-		return stem + markerOptionalHyphen + lower
+		return stem + markerFinalHyphen + lower
 	}
 	return upper + "\n" + lower
 }
@@ -176,9 +176,9 @@ func (l *layout) writePageJoin(end, start string) {
 		texts = append(texts, stem+start)
 	}
 	for _, text := range texts {
-		l.writeMarkedNote(text)
-		if strings.Contains(text, markerOptionalHyphen) {
-			l.writeMarkedNote(strings.ReplaceAll(text, markerOptionalHyphen, "-"))
+		l.writeMarkedNote(strings.ReplaceAll(text, markerFinalHyphen, ""))
+		if strings.Contains(text, markerFinalHyphen) {
+			l.writeMarkedNote(strings.ReplaceAll(text, markerFinalHyphen, "-"))
 		}
 	}
 }

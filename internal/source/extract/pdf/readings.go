@@ -145,6 +145,12 @@ func (l *layout) writePassage(words []string, indexes []int) {
 		l.reader.writeNote(secondReading.Replace(strings.ReplaceAll(text, markerWrap, " ")))
 	}
 	l.writeWithoutFootnoteMarks(text)
+	if strings.Contains(text, markerOptionalHyphen) && strings.ContainsAny(text, markerScript+markerWrap) {
+		// The hyphen may belong to a compound, while the other markers separate words.
+		hyphenated := strings.ReplaceAll(text, markerOptionalHyphen, "-")
+		l.reader.writeNote(firstReading.Replace(hyphenated))
+		l.writeWithoutFootnoteMarks(hyphenated)
+	}
 	if len(indexes) == 1 {
 		return
 	}

@@ -15,8 +15,13 @@ import (
 // Fixed pages and short replies share no row. If rows are deleted between two such requests, an offset skips as many, and an
 // opaque cursor may hide an offset. Only the earlier reply shows that, when it is read again after the later one.
 
-// maxRereadReplies bounds the requests of one second read.
-const maxRereadReplies = 1024
+const (
+	// maxRereadReplies bounds the requests of one second read.
+	maxRereadReplies = 1024
+	// cutRereadCount is the number of further reads of two replies that meet at the position, if no reply holds the rows of both.
+	// Each takes two more opposite shifts to hide a row.
+	cutRereadCount = 3
+)
 
 // readRows returns at least rowCount rows after start, without matches, or as many as the source has. It keeps to the limit of
 // the first read, on which the length of a short reply can depend.
@@ -126,15 +131,41 @@ func (r *reader) confirmJoin(ctx context.Context, read *pendingRead, reply *Repl
 	return r.isReplyCurrent(ctx, read, reply)
 }
 
+// confirmCut is confirmJoin for result. Shifts that undo each other pass its second reads, so if reply starts at the position, it also
+// asks for the rows on both sides in one reply.
+func (r *reader) confirmCut(ctx context.Context, read *pendingRead, reply *Reply, result verify.Result) (bool, error) {
+	s, cut := r.stream, result.Cut
+	isJoined, err := r.confirmJoin(ctx, read, reply, result.FirstEvidence)
+	startsAtCut := cut > result.FirstEvidence && cut == r.window.CountRows()-reply.CountRows()
+	// The order of other ties can depend on the limit.
+	if !isJoined || !startsAtCut || !s.canOverlapReplies() || s.Capabilities.ProgressMarkers || !s.rules.OrdersTies(&r.position.Proof) {
+		return isJoined, err
+	}
+	if !r.isShortenedBySource(cut) {
+		if outcome, err := r.readSpanningReply(ctx, cut, reply.getFirstHash()); outcome != checkUndecided || err != nil {
+			return outcome == checkPassed, err
+		}
+	} else if !s.IsAddressable() { // Such replies are ordinary, and the cursor need not hide an offset.
+		return true, nil
+	}
+	for round := 0; round < cutRereadCount && isJoined; round++ {
+		isJoined, err = r.confirmJoin(ctx, &pendingRead{}, reply, cut-1)
+	}
+	return isJoined, err
+}
+
+// isShortenedBySource reports whether the row before cut in the window is the only one of a reply to the greatest limit.
+func (r *reader) isShortenedBySource(cut int) bool {
+	return slices.ContainsFunc(r.window.checkpoints.List, func(checkpoint position.Checkpoint) bool {
+		return checkpoint.Offset == int64(cut-1) && checkpoint.Limit == r.stream.Capabilities.MaxPageSize
+	})
+}
+
 // isReplyCurrent reports whether reply starts with the same row after the second read of the page before it. Its first read may
 // have met a shift that was undone since.
 func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *Reply) (bool, error) {
-	expected := reply.Hashes
-	if len(expected) == 0 {
-		expected = reply.truncatedHashes
-	}
 	hashes, err := r.readAgain(ctx, read.getSamePage, position.Checkpoint{Cursor: reply.request.cursor}, 1)
-	return err == nil && slices.Equal(hashes, expected[:min(len(expected), 1)]), err
+	return err == nil && slices.Equal(hashes, reply.getFirstHash()), err
 }
 
 // isDirectCursorShifted reports whether a cursor of token format 1, which has returned reply, hides an offset that no longer follows

@@ -124,11 +124,16 @@ const (
 	checkFailed
 )
 
-// readAcrossJoin asks for the rows of the window on both sides of cut in one reply.
+// readAcrossJoin is readSpanningReply for a stream that canReadAcrossJoins.
 func (r *reader) readAcrossJoin(ctx context.Context, cut int) (checkResult, error) {
 	if !r.stream.canReadAcrossJoins() {
 		return checkUndecided, nil
 	}
+	return r.readSpanningReply(ctx, cut, r.window.Hashes[cut:cut+1])
+}
+
+// readSpanningReply asks for the rows on both sides of cut in the window in one reply. nextHash is empty if no row should follow.
+func (r *reader) readSpanningReply(ctx context.Context, cut int, nextHash []uint64) (checkResult, error) {
 	start := r.window.checkpoints.GetHint(int64(cut-1), 0)
 	rowCount := int(start.Skip)
 	if 2*rowCount >= r.stream.Capabilities.MaxPageSize {
@@ -146,7 +151,7 @@ func (r *reader) readAcrossJoin(ctx context.Context, cut int) (checkResult, erro
 	switch {
 	case index+1 == spanning.CountRows(), index < 0 && spanning.CountRows() <= rowCount:
 		return checkUndecided, nil
-	case index >= 0 && spanning.Hashes[index+1] == r.window.Hashes[cut]:
+	case index >= 0 && slices.Contains(nextHash, spanning.Hashes[index+1]):
 		return checkPassed, nil
 	}
 	return checkFailed, nil

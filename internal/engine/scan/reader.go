@@ -290,7 +290,7 @@ func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, re
 	if result.Cut < replyStart+reply.firstRetained { // The matches after the position were not kept.
 		return r.retry()
 	}
-	isJoined, err := r.confirmJoin(ctx, read, reply, result.FirstEvidence)
+	isJoined, err := r.confirmCut(ctx, read, reply, result)
 	if err != nil {
 		return nil, err
 	}

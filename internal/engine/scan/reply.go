@@ -54,6 +54,15 @@ func (r *Reply) mayMatch(index int) bool {
 	return !isRetained || slices.ContainsFunc(r.matches, func(match position.Match) bool { return match.Index == index })
 }
 
+// getFirstHash returns the hash of the first row that the source has sent, also beyond the end of the range, or no hash.
+func (r *Reply) getFirstHash() []uint64 {
+	hashes := r.Hashes
+	if len(hashes) == 0 {
+		hashes = r.truncatedHashes
+	}
+	return hashes[:min(len(hashes), 1)]
+}
+
 // truncateRows makes r end its range after rowCount rows.
 func (r *Reply) truncateRows(rowCount int) {
 	r.truncatedHashes = r.Hashes[rowCount:]

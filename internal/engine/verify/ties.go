@@ -300,10 +300,8 @@ func addRepeats(current *position.Position, added position.Repeats) error {
 	if earlier.RestartCount == position.MaxRestartCount {
 		return NewUnstableTiesError(current)
 	}
-	switch {
-	case earlier.EndsAtAnchor && earlier.RowCount > 0: // That anchor is still ahead.
-		added = earlier
-	case !earlier.EndsAtAnchor && earlier.RestartCount+earlier.RowCount > 0:
+	// An earlier anchor that has not come again may have been absent, so the ties after it may be consumed too.
+	if earlier.RowCount > 0 || !earlier.EndsAtAnchor && earlier.RestartCount > 0 {
 		added = position.Repeats{RowCount: position.MaxCount}
 	}
 	added.RestartCount = earlier.RestartCount + 1

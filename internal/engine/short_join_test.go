@@ -1,0 +1,107 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+const shortJoinRowCount = 12
+
+func newShortReplySource(cursorType source.CursorType, shorten func(start, limit int) int) *listSource {
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+	listed.capabilities.CursorType, listed.capabilities.OrdersTiesByID, listed.shorten = cursorType, true, shorten
+	for id := range shortJoinRowCount {
+		listed.rows = append(listed.rows, formatTimedRow(id, id))
+	}
+	return listed
+}
+
+func shortenToOneRow(_, _ int) int { return 1 }
+
+// requireRowsAcrossShifts deletes and restores the first row in turn, before the requests with requestNumbers. It requires all
+// other rows.
+func requireRowsAcrossShifts(t *testing.T, listed *listSource, pageSize int, requestNumbers []int) {
+	t.Helper()
+	allRows, requestCount := listed.rows, 0
+	listed.beforeRequest = func() {
+		requestCount++
+		if index := slices.Index(requestNumbers, requestCount); index >= 0 {
+			listed.rows = allRows[1-index%2:]
+		}
+	}
+	var names []string
+	node := newSequentialEngine(t, listed)
+	for request := (api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize}); request.Query+request.PageToken != ""; {
+		page := requirePage(t, node, request)
+		names = append(names, listRowNames(page.Rows)...)
+		request = api.SearchRequest{PageToken: page.NextPageToken}
+	}
+	for id := 1; id < shortJoinRowCount; id++ {
+		require.True(t, slices.Contains(names, fmt.Sprint("a/", id)), "row %d is lost: page size %d, shifts before the requests %v", id, pageSize, requestNumbers)
+	}
+}
+
+func TestOppositeShiftsBetweenShortRepliesHideNoRow(t *testing.T) {
+	for name, current := range map[string]struct {
+		cursorType source.CursorType
+		shorten    func(start, limit int) int
+	}{
+		"offsets with one row":                {source.CursorOffset, shortenToOneRow},
+		"offsets with up to three rows":       {source.CursorOffset, func(start, limit int) int { return min(limit, 1+start%3) }},
+		"opaque cursors with half the limit":  {source.CursorOpaque, func(_, limit int) int { return (limit + 1) / 2 }},
+		"opaque cursors with up to four rows": {source.CursorOpaque, func(_, limit int) int { return min((limit+1)/2, 4) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(300) {
+				random := newRandom(seed)
+				requestNumbers := []int{1 + random.IntN(30)}
+				for index := range 2 + random.IntN(6) {
+					requestNumbers = append(requestNumbers, requestNumbers[index]+pick(random, 1, 1, 1, 2))
+				}
+				requireRowsAcrossShifts(t, newShortReplySource(current.cursorType, current.shorten), pick(random, 1, 2, 5), requestNumbers)
+			}
+		})
+	}
+}
+
+func TestShiftThatRecursForEachReadOfOneRowHidesNoRow(t *testing.T) {
+	knownbug.Run(t, "is lost", func(t *testing.T) {
+		for firstRequest := 1; firstRequest <= 20; firstRequest++ {
+			var requestNumbers []int
+			for index := range 9 {
+				requestNumbers = append(requestNumbers, firstRequest+index)
+			}
+			requireRowsAcrossShifts(t, newShortReplySource(source.CursorOffset, shortenToOneRow), 50, requestNumbers)
+		}
+	})
+}
+
+// An insertion marks the ties up to the anchor 30. That is absent while 40 and 50 come, and its return makes all ties come again.
+func TestTiesAfterARestoredAnchorKeepTheirMarks(t *testing.T) {
+	tied, delivered := newListSource(pushedTimeField), deliveries{}
+	tied.capabilities.OrdersTiesByID = true
+	node, request := newListEngine(t, tied), api.SearchRequest{Query: "*"}
+	for _, step := range []struct {
+		ids      []int
+		pageSize int
+	}{
+		{[]int{10, 20, 30, 40, 50, 60}, 3},
+		{[]int{5, 10, 20, 30, 40, 50, 60}, 1},
+		{[]int{5, 10, 20, 40, 50, 60}, 4},
+		{[]int{5, 10, 20, 30, 40, 50, 60}, 50},
+	} {
+		tied.setTies(step.ids)
+		request.PageSize = &step.pageSize
+		request = delivered.readPages(t, node, request, 1)
+	}
+	delivered.requireAll(t, []int{10, 20, 40, 50, 60})
+}

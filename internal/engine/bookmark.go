@@ -146,14 +146,20 @@ func (w *openedWalk) reopenBookmark(ctx context.Context, allowsIncomplete bool) 
 	if err != nil {
 		return nil, err
 	}
-	if merged.hasFailedSource || errors.Is(listError, bookmark.ErrMismatch) || list.HasRows(merged.mergedRows) {
+	if merged.hasFailedSource || errors.Is(listError, bookmark.ErrMismatch) || merged.PageToken == w.token.Bookmark.Text {
 		return merged, nil
 	}
-	// The merge shows insertions that the list does not, so a failure that has ended must not decide between the two.
-	listed, listError = w.readListedPage(ctx, list, allowsIncomplete)
+	return w.retryRowList(ctx, list, merged, allowsIncomplete)
+}
+
+// retryRowList returns the page of list, or else merged. A merge shows insertions that the list does not, and its tokens reflect
+// changes beyond the page, so a failure that has ended must not decide between the two.
+func (w *openedWalk) retryRowList(ctx context.Context, list *bookmark.List, merged *Page, allowsIncomplete bool) (*Page, error) {
+	listed, listError := w.readListedPage(ctx, list, allowsIncomplete)
 	failure := bookmark.GetTransientFailure(listError)
 	isOverloaded := errors.Is(listError, limiter.ErrOverloaded)
-	if listError != nil && failure == nil && !isOverloaded && ctx.Err() == nil {
+	isPermanent := failure == nil && !isOverloaded && ctx.Err() == nil
+	if listError != nil && (isPermanent || list.HasRows(merged.mergedRows)) {
 		return merged, nil
 	}
 	merged.Release()

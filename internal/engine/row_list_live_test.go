@@ -216,6 +216,30 @@ func TestPassingFailureDoesNotChangeTheRowsOfABookmark(t *testing.T) {
 	require.True(t, failing.hasFailed.Load())
 }
 
+func TestTransientFailureDoesNotChangeTheTokensOfABookmark(t *testing.T) {
+	served := newTestSource("a", 100, matchAll)
+	served.setTimePushdown(query.PushdownExact)
+	served.capabilities.CursorType = source.CursorKeyset
+	listed := locatorSource{served}
+	searchThrough := func(connector source.Connector, request api.SearchRequest) *Page {
+		return requirePage(t, newEngineOf(t, []*Source{newEngineSource(served.name, connector, false)}, 512<<20), request)
+	}
+	page := searchThrough(listed, api.SearchRequest{Query: "*", Order: api.OrderOldest})
+	request := api.SearchRequest{PageToken: page.PageToken}
+	// The deletion leaves the rows of the page, and changes the bound that a merge stores in next_page_token.
+	served.update(func() { served.rows = slices.Delete(served.rows, len(page.Rows), 90) })
+	requireSameReply(t, page, searchThrough(listed, request))
+
+	failing := &onceFailingConnector{Connector: listed}
+	requireSameReply(t, page, searchThrough(failing, request))
+	require.True(t, failing.hasFailed.Load())
+
+	// A row list that always fails must not refuse a page whose rows the merge has found.
+	merged := searchThrough(locatorFailingConnector{listed, source.Errorf(api.SourceTimeout, "injected")}, request)
+	require.Equal(t, page.Rows, merged.Rows)
+	require.NotEqual(t, page.NextPageToken, merged.NextPageToken)
+}
+
 type onceFailingConnector struct {
 	source.Connector
 	hasFailed atomic.Bool

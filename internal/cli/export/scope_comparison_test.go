@@ -43,8 +43,41 @@ func TestExportAcrossReorderedPartitionsOfAnyDescriptionIsComplete(t *testing.T)
 }
 
 func TestExportAcrossTheUpgradeThatRedactsACredentialIsComplete(t *testing.T) {
-	knownbug.Run(t, "the scope of source mail changed", func(t *testing.T) {
-		manifest := exportAcrossScopeChange(t, "the rows of /s3cr3tVALUE/cases on api.example", "the rows of /{api_token:a807}/cases on api.example")
-		assert.Empty(t, manifest.IncompleteReasons)
+	manifest := exportAcrossScopeChange(t, "the rows of /s3cr3tVALUE/cases on api.example", "the rows of /{api_token:a807}/cases on api.example")
+	assert.Empty(t, manifest.IncompleteReasons)
+}
+
+func TestManifestRedactsThePresentCredentialInEarlierScopes(t *testing.T) {
+	content, err := os.ReadFile("testdata/scope_redactions.json") // The web page's tests read it too.
+	require.NoError(t, err)
+	var changes []struct {
+		Earlier    string `json:"earlier"`
+		Later      string `json:"later"`
+		Redacted   string `json:"redacted"`
+		IsComplete bool   `json:"is_complete"`
+	}
+	require.NoError(t, json.Unmarshal(content, &changes))
+	for _, change := range changes {
+		manifest := exportAcrossScopeChange(t, change.Earlier, change.Later)
+		assert.Equal(t, change.IsComplete, manifest.Complete, change)
+		var expected []string
+		if change.Redacted != change.Later {
+			expected = []string{change.Redacted}
+		}
+		assert.Equal(t, expected, manifest.SourcesSearched[0].EarlierScopes, change)
+
+		f := newFixture(t, "rows.jsonl", 7)
+		f.setSourceState(change.Earlier, api.StatusActive)
+		f.interruptExport()
+		f.setSourceState(change.Later, api.StatusActive)
+		f.Request.RestartSources = []string{"mail"}
+		assert.Equal(t, []string{change.Redacted}, f.runExport().SourcesSearched[0].ScopesBeforeRestart, change)
+	}
+}
+
+func TestManifestOmitsACredentialThatWasReplacedAtTheUpgrade(t *testing.T) {
+	knownbug.Run(t, `should not contain "zebra"`, func(t *testing.T) {
+		manifest := exportAcrossScopeChange(t, "the rows of /zebra/cases on api.example", "the rows of /{api_token:a807}/cases on api.example")
+		assert.NotContains(t, manifest.SourcesSearched[0].EarlierScopes[0], "zebra")
 	})
 }

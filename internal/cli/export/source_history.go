@@ -82,12 +82,14 @@ func (e *exporter) recordRestart(sourceName string) {
 
 // addHistory sets EarlierScopes, ScopesBeforeRestart, and the Scope of a retired source or of one with isScopeStale.
 func (s *SearchedSource) addHistory(history sourceHistory, isScopeStale bool) {
-	s.ScopesBeforeRestart = history.ScopesBeforeRestart
 	if (s.Type == "" || isScopeStale) && len(history.Scopes) > 0 {
 		s.Scope = history.Scopes[len(history.Scopes)-1]
 	}
+	for _, scope := range history.ScopesBeforeRestart {
+		s.ScopesBeforeRestart = uniteNames(s.ScopesBeforeRestart, []string{redactScope(scope, s.Scope)})
+	}
 	for _, scope := range history.Scopes {
-		if s.Scope != "" && scope != s.Scope {
+		if scope = redactScope(scope, s.Scope); s.Scope != "" && scope != s.Scope && !slices.Contains(s.EarlierScopes, scope) {
 			s.EarlierScopes = append(s.EarlierScopes, scope)
 		}
 	}

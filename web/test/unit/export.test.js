@@ -36,6 +36,43 @@ for (const { earlier: earlierScope, later, is_complete: isComplete } of [
   });
 }
 
+/** @type {{earlier: string, later: string, redacted: string, is_complete: boolean}[]} The command's tests read the same file. */
+const SCOPE_REDACTIONS = JSON.parse(
+  readFileSync(new URL("../../../internal/cli/export/testdata/scope_redactions.json", import.meta.url), "utf8"),
+);
+
+for (const { earlier, later, redacted, is_complete: isComplete } of SCOPE_REDACTIONS) {
+  test(`a manifest with the scope "${later}" states "${earlier}" as "${redacted}"`, async () => {
+    for (const isRestarted of [false, true]) {
+      const sources = [{ source: "mail", searched: true, status: "exhausted", type: "rest", scope: later }];
+      let scope = earlier;
+      /** @type {object[]} */
+      let lines = [{ page_token: "a", scopes: { mail: earlier } }, { error: { code: "source_failed", detail: "" } }];
+      /** @type {any} */
+      const client = {
+        fetchSources: async () => [{ name: "mail", scope }],
+        fetchSession: async () => ({}),
+        fetchExplanation: async () => ({ sources }),
+        streamLines: async (/** @type {any[]} */ ...parameters) => {
+          for (const line of lines) parameters.at(-1)(JSON.stringify(line));
+        },
+      };
+      const job = new ExportJob(
+        { request: { query: "*" }, format: "jsonl", sources: [], operator: { server: "" } },
+        client,
+        () => {},
+      );
+      await job.start();
+      [scope, lines] = [later, [{ end: true, summary: { sources } }]];
+      await job.resume({ restart_sources: isRestarted ? ["mail"] : [] });
+      assert.equal(job.result?.manifest.complete, isComplete || isRestarted);
+      const searched = job.result?.manifest.sources_searched[0];
+      assert.deepEqual(searched?.earlier_scopes, isRestarted || redacted === later ? undefined : [redacted]);
+      assert.deepEqual(searched?.scopes_before_restart, isRestarted ? [redacted] : undefined);
+    }
+  });
+}
+
 for (const hasCheckpoint of [true, false]) {
   test(`an export that reads a changed scope from its start is complete, with hasCheckpoint: ${hasCheckpoint}`, async () => {
     const sources = [{ source: "mail", searched: true, status: "exhausted", type: "imap", scope: FINAL_SCOPE }];

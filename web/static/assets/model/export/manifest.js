@@ -1,5 +1,6 @@
 // Builds the same manifest as the Go package internal/cli/export. A browser test compares the two.
 
+import { Sha256 } from "../sha256.js";
 import { OutputFile } from "./output-file.js";
 
 /**
@@ -27,6 +28,56 @@ const SCOPE_ADDRESS_PATTERN = /^(.*)(?: on [^ ;]+(?:;|$|, without the rows )| th
 const EXCLUDED_FOLDERS_PATTERN = /(, except )(.+?)(?=, of )/;
 /** Matches variables.mailbox in the description of the preset graph_mail. */
 const GRAPH_MAILBOXES_PATTERN = /^(the messages of the mailboxes )(.+)(?=, without archive mailboxes )/s;
+/** Matches a credential as a REST scope states it, its hash, and the next character. */
+const CREDENTIAL_PLACEHOLDER_PATTERN = /(\{[\w.-]+:([0-9a-f]{4})\})(.)/gu;
+
+/**
+ * Replaces each credential in earlierScope by the placeholder of finalScope that has its offset and its hash. The
+ * scopes of 7bad3e9 and earlier releases hold credentials.
+ * @param {string} earlierScope
+ * @param {string} [finalScope]
+ */
+function redactScope(earlierScope, finalScope = "") {
+  for (const match of finalScope.matchAll(CREDENTIAL_PLACEHOLDER_PATTERN)) {
+    const [, placeholder, hash, delimiter] = match;
+    const prefix = finalScope.slice(0, match.index);
+    const remainder = earlierScope.slice(prefix.length);
+    if (!earlierScope.startsWith(prefix) || remainder.startsWith("{")) continue;
+    // A credential can contain delimiter.
+    for (let length = 1; length < remainder.length; length++) {
+      if (!remainder.startsWith(delimiter, length)) continue;
+      if (
+        new Sha256()
+          .update(new TextEncoder().encode(remainder.slice(0, length)))
+          .finish()
+          .startsWith(hash)
+      ) {
+        earlierScope = prefix + placeholder + remainder.slice(length);
+        break;
+      }
+    }
+  }
+  return earlierScope;
+}
+
+/**
+ * Returns the distinct results of redactScope.
+ * @param {string[]} scopes
+ * @param {string | undefined} finalScope
+ */
+function redactScopes(scopes, finalScope) {
+  return [...new Set(scopes.map((scope) => redactScope(scope, finalScope)))];
+}
+
+/**
+ * @param {ExportRecord} record
+ * @param {string} sourceName
+ * @param {string | undefined} finalScope
+ */
+function listScopesBeforeRestart({ scopesBeforeRestart }, sourceName, finalScope) {
+  const scopes = scopesBeforeRestart.get(sourceName);
+  return scopes && redactScopes(scopes, finalScope).sort();
+}
 
 /**
  * @param {ExportRecord} record
@@ -35,8 +86,8 @@ const GRAPH_MAILBOXES_PATTERN = /^(the messages of the mailboxes )(.+)(?=, witho
  */
 function listEarlierScopes({ initialSources, streamedScopes }, sourceName, finalScope) {
   const scope = initialSources.find(({ name, scope_stale }) => name === sourceName && !scope_stale)?.scope;
-  const scopes = new Set([scope ?? "", ...(streamedScopes.get(sourceName) ?? [])]);
-  const earlierScopes = [...scopes].filter((earlier) => earlier && earlier !== finalScope);
+  const scopes = redactScopes([scope ?? "", ...(streamedScopes.get(sourceName) ?? [])], finalScope);
+  const earlierScopes = scopes.filter((earlier) => earlier && earlier !== finalScope);
   return finalScope && earlierScopes.length > 0 ? earlierScopes : undefined;
 }
 
@@ -110,7 +161,7 @@ function describeSources(record) {
       type,
       scope,
       earlier_scopes: listEarlierScopes(record, source, scope),
-      scopes_before_restart: record.scopesBeforeRestart.get(source),
+      scopes_before_restart: listScopesBeforeRestart(record, source, scope),
       has_content,
       rows_only: (Boolean(type) && !has_content) || undefined,
       row_count: statistics.rowCounts.get(source) ?? 0,

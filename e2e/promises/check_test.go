@@ -209,23 +209,27 @@ func (c *checker) hasCause(e *exchange, failure api.SourceFailure) bool {
 	case failure.Code == api.SourceCursorExpired: // The cursors of the replays have expired too.
 		return countTicks(named.expiryTicks, e.firstTick, e.lastTick) > 1
 	case failure.Code == api.SourceTimeout && e.request.AllowIncomplete: // After a timeout, such a page waits only briefly.
-		return slices.ContainsFunc(e.listPrecedingFailures(), func(earlier api.SourceFailure) bool {
-			return earlier.Source == failure.Source && earlier.Code == failure.Code
-		})
+		return e.followsTimeout(failure)
 	}
 	return failure.Code == api.SourceRateLimited && named.limits != (limits{}) && e.end.Sub(e.start) >= sourceTimeout
 }
 
-// listPrecedingFailures returns the failures of the page before e, which a bookmark's token holds too, and those of the
-// earlier requests for the page of e.
-func (e *exchange) listPrecedingFailures() (failures []api.SourceFailure) {
+// followsTimeout reports whether an earlier timeout of its source explains failure. A token records a timeout until a page consumes
+// a reply of that source, so a short timeout may also follow complete pages without its rows. A bookmark holds the start of its page.
+func (e *exchange) followsTimeout(failure api.SourceFailure) bool {
+	isSameFailure := func(earlier api.SourceFailure) bool {
+		return earlier.Source == failure.Source && earlier.Code == failure.Code
+	}
+	isRowOfSource := func(delivered deliveredRow) bool { return delivered.source.name == failure.Source }
 	for ; e.origin != nil; e = e.origin {
-		failures = append(failures, e.origin.listFailures()...)
-		if e.move != moveBookmark {
+		if slices.ContainsFunc(e.origin.listFailures(), isSameFailure) {
+			return true
+		}
+		if e.move != moveBookmark && (!isShortTimeout(failure.Detail) || slices.ContainsFunc(e.origin.rows, isRowOfSource)) {
 			break
 		}
 	}
-	return failures
+	return false
 }
 
 // checkCount requires every row that existed throughout the count, and allows those that existed for a part of it.

@@ -171,6 +171,20 @@ func TestCheckerDetectsEachCorruptionOfAHistory(t *testing.T) {
 	}
 }
 
+func TestEarlierTimeoutExplainsAShortTimeoutUntilItsSourceDeliversARow(t *testing.T) {
+	h := buildSampleHistory()
+	short := api.SourceFailure{Source: "s00", Code: api.SourceTimeout, Detail: "the source was silent for 104ms"}
+	full := api.SourceFailure{Source: "s00", Code: api.SourceTimeout, Detail: "the source was silent for " + sourceTimeout.String()}
+	h.first.info.UnavailableSources = []api.SourceFailure{full}
+	assert.True(t, h.bookmark.followsTimeout(short), "on the next page")
+	assert.False(t, h.last.followsTimeout(short), "after a page with rows of the source")
+	h.second.rows, h.bookmark.rows = nil, nil
+	assert.True(t, h.last.followsTimeout(short), "after a page without rows of the source")
+	assert.False(t, h.last.followsTimeout(full), "a full timeout after a complete page")
+	h.first.info.UnavailableSources = nil
+	assert.False(t, h.last.followsTimeout(short), "without an earlier timeout")
+}
+
 func TestCheckerDetectsExceededLimits(t *testing.T) {
 	const latency = 80 * time.Millisecond
 	// Either limit allows one request every 20 ms.

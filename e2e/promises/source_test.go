@@ -116,10 +116,16 @@ func (s *source) hasOutage(period interval, code api.SourceCode) bool {
 func (s *source) hasHungRequest(period interval, detail string) bool {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	if silence, err := time.ParseDuration(detail[strings.LastIndex(detail, " ")+1:]); err != nil || silence < sourceTimeout {
+	if isShortTimeout(detail) {
 		period.start = period.start.Add(-period.end.Sub(period.start))
 	}
 	return slices.ContainsFunc(s.hungRequests, period.overlaps)
+}
+
+// isShortTimeout reports whether detail names no silence of a whole sourceTimeout.
+func isShortTimeout(detail string) bool {
+	silence, err := time.ParseDuration(detail[strings.LastIndex(detail, " ")+1:])
+	return err != nil || silence < sourceTimeout
 }
 
 func TestEndedHangExplainsOnlyAShortTimeout(t *testing.T) {

@@ -206,7 +206,8 @@ func (w *openedWalk) showsTail(state *merge.State, index int) bool {
 	}
 	current := &state.Sources[index].Position
 	hasTime := current.Key.HasValue() && (!state.IsRepositioned || current.RowCount > 0) || state.Sources[index].HasTimedHead()
-	return current.Tail == position.TailPresent || current.Tail == position.TailUnknown && hasTime
+	isAmbiguousTail := current.Tail == position.TailAmbiguous && state.Sources[index].Bound == position.LastKey
+	return current.Tail == position.TailPresent || isAmbiguousTail || current.Tail == position.TailUnknown && hasTime
 }
 
 // readBackwardPage returns the page that ends where the run starts, in the user's order.

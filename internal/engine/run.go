@@ -120,6 +120,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	definition.IsReopened = w.isReopened
 	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
 	definition.IsBackward, definition.HasStartTime = w.token.State.IsBackward, w.token.State.HasStartTime()
+	definition.StartKey = w.token.State.StartKey
 	definition.CanTurn = w.token.Plan.Order != api.OrderInterleave && !w.token.State.HasUnorderedTies && !w.token.State.IsIncomplete
 	if w.token.State.IsRepositioned && !definition.IsBackward && state.Position.RowCount == 0 && state.HasTimedHead() {
 		definition.HasTail, definition.MaxHeadKey = true, state.GetMaxHeadKey()

@@ -75,6 +75,8 @@ type Definition struct {
 	StartsAtFirstRow bool
 	// CanTurn is true if the walk offers previous pages, IsBackward if it reads one, and HasStartTime if it has started at a time.
 	CanTurn, IsBackward, HasStartTime bool
+	// StartKey is the key of the start time in the user's order, if HasStartTime.
+	StartKey position.Key
 	// MayStartInsideRun is true if the page may start between two ties of this stream.
 	MayStartInsideRun bool
 	// HasTail is true if rows without a time may end the order "oldest", also once no row has a time.

@@ -202,13 +202,16 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 	if s.Order == source.OrderOldest && current.Tail == position.TailUnknown {
 		current.Tail = position.TailAmbiguous
 	}
-	if err == nil && s.mayHaveUnseenLead(current.Key) { // They may have led the deleted rows.
+	if err == nil && s.mayHaveUnseenLead(current) { // They may have led the deleted rows.
 		current.Inference.HasConsumedRows, current.Inference.MarksRows = true, true
 	}
 	return position.LastKey, err
 }
 
-// mayHaveUnseenLead reports whether rows without a time can precede key without the stream having read them.
-func (s *Stream) mayHaveUnseenLead(key position.Key) bool {
-	return s.Capabilities.MaySortNullsLast && !s.StartsAtFirstRow && key.HasValue()
+// mayHaveUnseenLead reports whether rows without a time can precede current without the stream having read them. That does not count
+// at the start time of a walk that has seen no time of the source, where an unchanged source without times stands too.
+func (s *Stream) mayHaveUnseenLead(current *position.Position) bool {
+	isAtStartTime := s.HasStartTime && current.Key == position.StartAt(s.StartKey, s.Ordering.IsDescending).Key
+	hasSeenTime := s.Order != source.OrderNewest || s.HasTail || current.RowCount > 0 || current.TieCount > 0
+	return s.Capabilities.MaySortNullsLast && !s.StartsAtFirstRow && current.Key.HasValue() && (hasSeenTime || !isAtStartTime)
 }

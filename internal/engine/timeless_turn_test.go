@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+const timelessRow = `{"id":"99"}`
+
+// newRESTLikeSource returns a source with rows and the capabilities of a REST entry without a preset.
+func newRESTLikeSource(rows ...string) *listSource {
+	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
+	listed.capabilities.MaySortNullsLast, listed.capabilities.OrdersTiesByID, listed.capabilities.ConjunctionsOnly = true, true, true
+	listed.capabilities.CursorType, listed.rows = source.CursorOffset, rows
+	return listed
+}
+
+// newEngineBesideTimedRows returns a node with first as the source "a", and a source "b" with rows at the seconds 2, 4, 6 and 8.
+func newEngineBesideTimedRows(t *testing.T, first *listSource) *Engine {
+	t.Helper()
+	return newListEngine(t, first, newRESTLikeSource(formatTimedRow(2, 2), formatTimedRow(4, 4), formatTimedRow(6, 6), formatTimedRow(8, 8)))
+}
+
+func TestUnchangedSourceWithoutTimesIsUnmarkedAfterAStartTime(t *testing.T) {
+	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
+	for _, pageSize := range []int{1, 2, 50} {
+		rows := requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, StartTime: formatSecond(5), PageSize: &pageSize})
+		require.Equal(t, []string{"b/4", "b/2", "a/99"}, listRowNames(rows))
+		require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat at page size %d", pageSize)
+	}
+}
+
+func TestUnchangedSourceWithoutTimesIsUnmarkedAfterATurn(t *testing.T) {
+	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)})
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+	rows := requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99"}, listRowNames(rows))
+	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat") })
+}
+
+// turnAndDeleteAllTimes reads previousCount previous pages of "newest" from startSecond, of which the last holds a leading row without
+// a time. It then deletes the other row of that source, and returns the rows of it that follow.
+func turnAndDeleteAllTimes(t *testing.T, startSecond, previousCount int) []api.Row {
+	t.Helper()
+	listed := newRESTLikeSource(formatTimedRow(1, 1), timelessRow)
+	node := newEngineBesideTimedRows(t, listed)
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, StartTime: formatSecond(startSecond), PageSize: new(1)})
+	for range previousCount {
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+	}
+	require.Equal(t, []string{"a/99"}, listRowNames(page.Rows))
+	listed.update(func() { listed.rows = listed.rows[1:] })
+	return slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.Source != "a" })
+}
+
+func TestLeadingRowOfNewestIsMarkedAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
+	rows := turnAndDeleteAllTimes(t, 7, 2)
+	require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat")
+}
+
+func TestLeadingRowIsMarkedAfterATurnAtTheStartTime(t *testing.T) {
+	rows := turnAndDeleteAllTimes(t, 9, 1)
+	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
+}
+
+func TestTurnKeepsTheTailOfASourceThatHasLostAllTimes(t *testing.T) {
+	for _, isREST := range []bool{true, false} {
+		listed := newRESTLikeSource(formatTimedRow(3, 3), formatTimedRow(7, 7), timelessRow)
+		listed.capabilities.MaySortNullsLast, listed.capabilities.ConjunctionsOnly = isREST, isREST
+		node := newEngineBesideTimedRows(t, listed)
+		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
+		listed.update(func() { listed.rows = listed.rows[2:] })
+		for range 2 {
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		}
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+		require.Equal(t, []string{"b/6", "b/8", "a/99"}, requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken}), "isREST=%v", isREST)
+	}
+}

@@ -262,7 +262,7 @@ func TestLiveTies(t *testing.T) {
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}
-	for _, seed := range []uint64{42002634, 42003503, 45002338, 70011398, 74001023} { // Ties pass each other between two replies, or span them.
+	for _, seed := range []uint64{21002961, 42002634, 42003503, 45002338, 70011398, 74001023} { // Ties pass each other between two replies, or span them.
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkLiveTies(t, seed) })
 	}
 }

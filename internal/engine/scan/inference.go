@@ -176,7 +176,8 @@ func (r *reader) isLeadConsumed(ctx context.Context, reply *Reply, rowCount int)
 		end = &found
 		s.leadDelimiter.Store(end)
 	}
-	if end.isEnded || end.key.Compare(current.Key) > 0 {
+	hasLostLeadEnd := current.LeadEnd != 0 && end.key == current.Key // These ties may be gone before a restart marks the rows.
+	if end.isEnded || end.key.Compare(current.Key) > 0 || hasLostLeadEnd {
 		current.Inference.HasConsumedRows, current.Inference.MarksRows = true, true
 	}
 	return !end.isEnded && (end.key.Compare(current.Key) < 0 || r.delimitsLeadByAnchor() && end.key == current.Key), nil

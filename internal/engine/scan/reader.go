@@ -284,6 +284,9 @@ func (r *reader) listAcceptedRepeats(reply *Reply) []uint64 {
 func (r *reader) arrive(ctx context.Context, read *pendingRead, reply *Reply, result verify.Result) (*position.Batch, error) {
 	current, replyStart := &r.position, r.window.CountRows()-reply.CountRows()
 	stall := current.Hint.Stall
+	if isPartial := current.Replay.IsActive && !current.Replay.IsWhole; isPartial && result.IsUnverified && r.stream.HasKey && !r.hasLedBack {
+		r.hasStoredReplay = false // It has not compared the ties, so their end may take a whole replay.
+	}
 	current.Replay = position.Replay{}
 	current.Hint = r.window.checkpoints.GetHint(int64(result.Cut), r.stream.rules.CountOverlapRows(&current.Proof))
 	current.Hint.Stall = stall

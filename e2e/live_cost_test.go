@@ -73,6 +73,8 @@ func checkDeepResumes(t *testing.T, hasPeers bool) {
 			walk := c.startWalk(t, oracle.Definition{Query: testCase.query, Sources: []string{testCase.name}, Order: testCase.order}, api.DefaultPageSize)
 			walk.fetchRows(testCase.bookmarkOffset)
 			c.applyChanges(t, index, testCase.change)
+			warmWalk := *walk // It resumes on the nodes that served the walk, before their restart.
+			warmWalk.fetchRows(testCase.bookmarkOffset + api.DefaultPageSize)
 			t.Parallel() // All walks have reached their bookmarks before any count starts.
 			roundTripCount := walk.countRoundTrips(c.Sources[index].Admin, totalOverlapDelay/time.Duration(testCase.maxRoundTrips))
 			t.Logf("%d round trips", roundTripCount)

@@ -2,7 +2,7 @@
 //
 // Beside the main cursor, an ahead cursor reads the same stream. Whenever the main cursor passes a reply of k rows,
 // the ahead cursor passes at least 2k. In a stream without a cycle the ahead cursor is never behind, so a row that
-// both read has no greater index in the ahead cursor's rows than in the main reply, whatever was inserted or deleted.
+// both read has no greater index in the ahead cursor's rows than in the main reply, unless the source changed between the reads.
 // A greater index means that the ahead cursor has gone round a cycle and overtaken the main one. Its lead grows by
 // at least one row for each row of the main cursor, so that happens within the main cursor's first pass of the cycle.
 package runahead
@@ -19,6 +19,13 @@ import (
 // maxAheadReplies bounds the sequential requests of one FetchPage, so that a long run of empty replies cannot
 // exhaust the timeout.
 const maxAheadReplies = 6
+
+// maxPairAttempts is the number of reads of one cursor pair that must all show a cycle. An insertion between the two cursors' requests
+// looks like one, but only once.
+const maxPairAttempts = 3
+
+// errOvertaken means that hasOvertaken was true for one read of a cursor pair.
+var errOvertaken = errors.New("the ahead cursor has overtaken the main cursor")
 
 type connector struct {
 	source.Connector
@@ -79,7 +86,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if pair.isAheadDone || c.isOff {
 		pair, err = c.advanceMain(ctx, request, yield)
 	} else {
-		pair, err = c.advancePair(ctx, request, pair, yield)
+		pair, err = c.advancePairWithRetries(ctx, request, pair, yield)
 	}
 	if err != nil || pair == (cursorPair{}) {
 		return source.Cursor{}, err
@@ -95,6 +102,18 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 func (c *connector) advanceMain(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (cursorPair, error) {
 	next, err := c.Connector.FetchPage(ctx, request, yield)
 	return cursorPair{main: next, isAheadDone: next.Valid}, err
+}
+
+// advancePairWithRetries repeats advancePair after errOvertaken, which precedes any call of yield.
+func (c *connector) advancePairWithRetries(
+	ctx context.Context, request source.PageRequest, pair cursorPair, yield func(*source.Row) error,
+) (cursorPair, error) {
+	for range maxPairAttempts {
+		if next, err := c.advancePair(ctx, request, pair, yield); !errors.Is(err, errOvertaken) {
+			return next, err
+		}
+	}
+	return cursorPair{}, source.Errorf(api.SourceCursorLoop, "the run-ahead cursor found a cycle; no row has repeated")
 }
 
 // advancePair reads at both cursors in parallel, and yields the main reply once the ahead cursor has cleared it.
@@ -130,7 +149,7 @@ func (c *connector) advancePair(
 		return cursorPair{}, err
 	}
 	if hasOvertaken(ahead.hashes, reply.hashes, pair.aheadRowCount) {
-		return cursorPair{}, source.Errorf(api.SourceCursorLoop, "the run-ahead cursor found a cycle; no row has repeated")
+		return cursorPair{}, errOvertaken
 	}
 	pair.ahead, pair.isAheadDone = ahead.request.Cursor, !ahead.request.Cursor.Valid
 	if !isFarEnough {

@@ -494,7 +494,7 @@ func leaveTail(current *position.Position, nextKey position.Key) {
 	}
 	current.Key, current.UnreadKey = nextKey, position.FirstKey
 	current.Inference.HasConsumedRows, current.Inference.HasLeadingTies = true, true
-	if current.Replay.IsActive {
+	if current.Replay.IsActive || current.TieCount == current.RowCount { // If no value precedes the ties, every range may omit them.
 		abandonRanges(current)
 	}
 }

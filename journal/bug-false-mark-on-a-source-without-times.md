@@ -10,6 +10,6 @@
 - **Tests:** `TestUnchangedSourceWithoutTimesIsUnmarkedAfterAStartTime`, `TestLeadingRowOfNewestIsMarkedAfterATurnAndTheDeletionOfAllTimes`.
 
 ## Still open
-The false mark remains after a turn elsewhere. Requiring a seen time there too was tried on an enumeration of short walks. It removed 21 more false marks,
-but left about 300 more walks with an unmarked repeat, since a turn discards what the walk has seen of a source.
-`TestUnchangedSourceWithoutTimesIsUnmarkedAfterATurn` is expected to fail.
+The false mark remains after a turn whose token does not [record the source](bug-first-time-hides-rows-after-a-turn.md) as one without times. Requiring a seen
+time after every turn was tried on an enumeration of short walks. It left about 300 more of them with an unmarked repeat, since a turn discards what the
+walk has seen of a source. `TestUnchangedSourceWithoutTimesIsUnmarkedAfterAStartTimeAndATurn` is expected to fail.

@@ -181,7 +181,8 @@ func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
 	}
 	var indexes []int
 	for index := range w.token.Plan.Sources {
-		if !w.token.Plan.Sources[index].HasTail && (w.showsTail(w.token.State, index) || w.showsTail(end, index)) {
+		mayHaveNewTail := w.token.Plan.Order == api.OrderOldest && !w.token.Plan.Sources[index].HasTail
+		if w.hasNoTime(index) || mayHaveNewTail && (w.showsTail(w.token.State, index) || w.showsTail(end, index)) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -196,7 +197,25 @@ func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
 }
 
 func (w *openedWalk) canRecordTails(page *Page) bool {
-	return page.PreviousPageToken != "" && !w.token.State.IsBackward && w.token.Plan.Order == api.OrderOldest
+	if page.PreviousPageToken == "" || w.token.State.IsBackward {
+		return false
+	}
+	for index := range w.sources {
+		if w.hasNoTime(index) {
+			return true
+		}
+	}
+	return w.token.Plan.Order == api.OrderOldest
+}
+
+// hasNoTime reports whether the token shows plan.Source.HadNoTime for the source at index.
+func (w *openedWalk) hasNoTime(index int) bool {
+	state, current := &w.token.State.Sources[index], &w.token.State.Sources[index].Position
+	if w.token.Plan.Order != api.OrderNewest || w.token.State.IsRepositioned || state.Bound != position.LastKey || !state.HasRemainingRows() {
+		return false
+	}
+	hasOnlyTail := current.RowCount == 0 || current.Key == position.LastKey && current.TieCount == current.RowCount
+	return hasOnlyTail && w.sources[index] != nil && w.sources[index].capabilities.MaySortNullsLast && w.token.Plan.Sources[index].Method.HasKey
 }
 
 // showsTail reports whether state has plan.Source.HasTail for the source at index. Leading rows would have set position.TailAbsent.

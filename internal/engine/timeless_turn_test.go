@@ -37,14 +37,61 @@ func TestUnchangedSourceWithoutTimesIsUnmarkedAfterAStartTime(t *testing.T) {
 	}
 }
 
-func TestUnchangedSourceWithoutTimesIsUnmarkedAfterATurn(t *testing.T) {
-	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
-	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)})
+// turnAtSecondPage reads two pages of one row in "newest" from startTime, and the previous page. It returns the request that follows.
+func turnAtSecondPage(t *testing.T, node *Engine, startTime string) api.SearchRequest {
+	t.Helper()
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, StartTime: startTime, PageSize: new(1)})
 	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-	rows := requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	return api.SearchRequest{PageToken: page.NextPageToken}
+}
+
+func TestUnchangedSourceWithoutTimesIsUnmarkedAfterATurn(t *testing.T) {
+	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
+	rows := requireRows(t, node, turnAtSecondPage(t, node, ""))
+	require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99"}, listRowNames(rows))
+	require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat")
+}
+
+func TestUnchangedSourceWithoutTimesIsUnmarkedAfterAStartTimeAndATurn(t *testing.T) {
+	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
+	rows := requireRows(t, node, turnAtSecondPage(t, node, formatSecond(9)))
 	require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99"}, listRowNames(rows))
 	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat") })
+}
+
+// walkAfterFirstTime turns in a source of three rows without a time, gives it a row that they precede in "newest", and walks on.
+func walkAfterFirstTime(t *testing.T, cursorType source.CursorType, startTime string) []string {
+	t.Helper()
+	listed := newRESTLikeSource(`{"id":"97"}`, `{"id":"98"}`, timelessRow)
+	listed.capabilities.CursorType, listed.capabilities.MaxPageSize = cursorType, 2
+	node := newEngineBesideTimedRows(t, listed)
+	request := turnAtSecondPage(t, node, startTime)
+	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(1, 9)) })
+	return requireWalk(t, node, request)
+}
+
+func TestTurnKeepsTheRowsOfASourceThatGainsItsFirstTime(t *testing.T) {
+	for _, cursorType := range []source.CursorType{source.CursorOffset, source.CursorOpaque} {
+		require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99", "a/98", "a/97"}, walkAfterFirstTime(t, cursorType, ""))
+	}
+}
+
+func TestStartTimeKeepsTheRowsOfASourceThatGainsItsFirstTime(t *testing.T) {
+	names := walkAfterFirstTime(t, source.CursorOffset, formatSecond(9))
+	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/99", "delivered rows") })
+}
+
+func TestRowWithoutATimeIsMarkedAfterATurnAndTheFirstTimeOfItsSource(t *testing.T) {
+	listed := newRESTLikeSource(timelessRow)
+	node := newEngineBesideTimedRows(t, listed)
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
+	require.Equal(t, []string{"a/99", "b/2", "b/4"}, listRowNames(page.Rows))
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(1, 9)) })
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+	rows := slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.ID != "99" })
+	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
 }
 
 // turnAndDeleteAllTimes reads previousCount previous pages of "newest" from startSecond, of which the last holds a leading row without
@@ -85,4 +132,18 @@ func TestTurnKeepsTheTailOfASourceThatHasLostAllTimes(t *testing.T) {
 		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
 		require.Equal(t, []string{"b/6", "b/8", "a/99"}, requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken}), "isREST=%v", isREST)
 	}
+}
+
+func TestTurnAmongLateRowsWithoutATimeKeepsTheOthers(t *testing.T) {
+	listed := newRESTLikeSource(`{"id":"97"}`, `{"id":"98"}`, timelessRow)
+	node := newEngineBesideTimedRows(t, listed)
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)})
+	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(1, 9)) })
+	for range 5 {
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	}
+	require.Equal(t, []string{"a/98"}, listRowNames(page.Rows))
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+	names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/97", "delivered rows") })
 }

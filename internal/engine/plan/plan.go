@@ -67,6 +67,8 @@ type Source struct {
 	ContentLimits
 	// HasTail is true if the walk knew, before it turned around, that rows without a time may end the order "oldest".
 	HasTail bool
+	// HadNoTime is true if all rows lacked a time, and so ended the order "newest", before the walk turned around.
+	HadNoTime bool
 	// HasPreciseTimes selects source.KeyRulesTruncatedTime. It requires token format 5.
 	HasPreciseTimes bool
 	// MaxConcurrency is set by SetLimits.
@@ -205,7 +207,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
 	definition.Connector = planned.PinRequestSettings(definition.Connector)
-	definition.HasTail = planned.HasTail
+	definition.HasTail, definition.HadNoTime = planned.HasTail, planned.HadNoTime
 	definition.Pushed = filters.pushed
 	definition.Residual = filters.residual
 	definition.GetMatcher = filters.getMatcher

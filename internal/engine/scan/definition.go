@@ -81,6 +81,8 @@ type Definition struct {
 	MayStartInsideRun bool
 	// HasTail is true if rows without a time may end the order "oldest", also once no row has a time.
 	HasTail bool
+	// HadNoTime is true if all rows lacked a time, and so ended the order "newest", before the walk turned around.
+	HadNoTime bool
 	// MaxHeadKey, if it has a value, bounds the key of the first row of a stream that was seen, but has no consumed row.
 	MaxHeadKey position.Key
 	// IsReopened is true if the stream is read for the row list of a bookmark, whose page has already checked the ranges.

@@ -213,5 +213,5 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 func (s *Stream) mayHaveUnseenLead(current *position.Position) bool {
 	isAtStartTime := s.HasStartTime && current.Key == position.StartAt(s.StartKey, s.Ordering.IsDescending).Key
 	hasSeenTime := s.Order != source.OrderNewest || s.HasTail || current.RowCount > 0 || current.TieCount > 0
-	return s.Capabilities.MaySortNullsLast && !s.StartsAtFirstRow && current.Key.HasValue() && (hasSeenTime || !isAtStartTime)
+	return s.Capabilities.MaySortNullsLast && !s.HadNoTime && !s.StartsAtFirstRow && current.Key.HasValue() && (hasSeenTime || !isAtStartTime)
 }

@@ -48,6 +48,9 @@ func (s *Stream) learnSharedLead(ctx context.Context, isAtEitherEnd bool) error 
 	if !s.needsLeadProbe || !isAtEitherEnd {
 		return nil
 	}
+	if !s.IsBackward {
+		return s.learnMovedTail(ctx)
+	}
 	if err := s.enterSharedTail(ctx); err != nil || s.readsSharedTail {
 		return err
 	}

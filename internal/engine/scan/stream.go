@@ -27,6 +27,7 @@ type Stream struct {
 	// isBackwardWithFixedNulls is true if the walk runs backward, and the rows without a time may keep their end in both orders.
 	isBackwardWithFixedNulls bool
 	// hasSharedLead is true if the walk runs backward, and the rows without a time that precede its first page lead this order too.
+	// In a forward walk it is the result of probeMovedTail.
 	hasSharedLead atomic.Bool
 	// leadDelimiter caches the probe of isLeadConsumed until a reader opens another window.
 	leadDelimiter atomic.Pointer[probeResult]
@@ -94,7 +95,7 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	mayHaveFixedNulls := s.Capabilities.MaySortNullsLast && s.Class == position.Seekable && !hasConjunct(s.Pushed, s.isKeyPredicate)
 	s.Capabilities.MaySortNullsLast = mayHaveFixedNulls && !s.IsBackward // Rows that end both orders do not precede the first page.
 	s.isBackwardWithFixedNulls = mayHaveFixedNulls && s.IsBackward
-	s.needsLeadProbe = s.isBackwardWithFixedNulls
+	s.needsLeadProbe = s.isBackwardWithFixedNulls || s.HadNoTime && s.Capabilities.MaySortNullsLast && !s.OmitsContent // A count starts at the first row.
 	if !s.isRangeOf(&s.position) {
 		s.position = s.position.Rewind(s.Layout)
 	}

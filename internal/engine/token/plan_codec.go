@@ -58,8 +58,10 @@ var trailingColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.MarkerPageSize }, func(s *plan.Source, value int) { s.MarkerPageSize = value }},
 	{func(s *plan.Source) int { return s.MaxFileBytes }, func(s *plan.Source, value int) { s.MaxFileBytes = value }},
 	{
-		func(s *plan.Source) int { return packFlags(s.HasTail, s.HasPreciseTimes) },
-		func(s *plan.Source, value int) { s.HasTail, s.HasPreciseTimes = value&1 != 0, value&2 != 0 },
+		func(s *plan.Source) int { return packFlags(s.HasTail, s.HasPreciseTimes, s.HadNoTime) },
+		func(s *plan.Source, value int) {
+			s.HasTail, s.HasPreciseTimes, s.HadNoTime = value&1 != 0, value&2 != 0, value&4 != 0
+		},
 	},
 	{func(s *plan.Source) int { return s.MaxTextBytes }, func(s *plan.Source, value int) { s.MaxTextBytes = value }},
 	{func(s *plan.Source) int { return s.ScopeHash }, func(s *plan.Source, value int) { s.ScopeHash = value }},

@@ -1,9 +1,13 @@
 package token
 
-import "slices"
+import (
+	"slices"
 
-// RecordTails returns text, a token of the walk of t, with plan.Source.HasTail set for the sources at indexes. It returns text itself if
-// that has an earlier format, and ErrTooLarge if some later token might not fit.
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// RecordTails returns text, a token of the walk of t, with plan.Source.HasTail set for the sources at indexes, or HadNoTime in the order
+// "newest". It returns text itself if that has an earlier format, and ErrTooLarge if some later token might not fit.
 func (r *KeyRing) RecordTails(t *Token, text string, indexes []int) (string, error) {
 	payload := r.OpenPayload(t, text)
 	if payload == nil {
@@ -15,7 +19,11 @@ func (r *KeyRing) RecordTails(t *Token, text string, indexes []int) (string, err
 		return "", err
 	}
 	for _, index := range indexes {
-		recorded.Plan.Sources[index].HasTail = true
+		if planned := &recorded.Plan.Sources[index]; recorded.Plan.Order == api.OrderNewest {
+			planned.HadNoTime = true
+		} else {
+			planned.HasTail = true
+		}
 	}
 	recorded.EncodePlan()
 	recorded.Plan = t.Plan.Reposition(t.Plan.Order)

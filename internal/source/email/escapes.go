@@ -29,6 +29,13 @@ func hasEscape(line string) bool {
 // PassageMediaType marks a further passage of a part that a FileReader has received, which does not count as another file.
 const PassageMediaType = "text/plain; charset=utf-8; passage=further"
 
+// DecodedCopyMediaType marks a whole body, of which a FileReader returns only the decoded form, or nothing at its limits.
+// No header can declare it, because of its zero byte.
+const DecodedCopyMediaType = "\x00decoded-copy"
+
+// maxCopiedBodyBytes is the largest body that is passed with DecodedCopyMediaType.
+const maxCopiedBodyBytes = 1 << 20
+
 // maxPassageCount bounds the calls of the FileReader for one part. The last passage holds all later ones.
 const maxPassageCount = 100
 
@@ -60,10 +67,12 @@ func listEscapedPassages(text string) (passages [][]byte) {
 }
 
 // addEscapedLines passes each result of listEscapedPassages to the FileReader separately, so that no phrase spans the lines between them.
+// If they are several, it also passes the whole text, in which a proximity can span those lines.
 func (e *extractor) addEscapedLines(name, text string) {
 	// plainTextPrefix has no word, and prevents the detection of a format from the first selected line.
 	const plainTextPrefix = "...\n"
-	for index, passage := range listEscapedPassages(text) {
+	passages := listEscapedPassages(text)
+	for index, passage := range passages {
 		lines := plainTextPrefix + strings.TrimSpace(string(passage))
 		if index == 0 {
 			e.addFile(name, "text/plain; charset=utf-8", []byte(lines), lines)
@@ -71,4 +80,20 @@ func (e *extractor) addEscapedLines(name, text string) {
 			e.addFile(name+"/passage-"+strconv.Itoa(index+1), PassageMediaType, []byte(lines), lines)
 		}
 	}
+	if len(passages) > 1 && len(text) <= maxCopiedBodyBytes && e.err == nil {
+		lines := replaceLiteralBackslashes(text)
+		e.addFile(name+"/decoded", DecodedCopyMediaType, []byte(lines), lines)
+	}
+}
+
+// replaceLiteralBackslashes replaces the backslashes of the lines without an escape by spaces, so that no path or account is decoded.
+func replaceLiteralBackslashes(text string) string {
+	var replaced strings.Builder
+	for line := range strings.Lines(text) {
+		if !hasEscape(line) {
+			line = strings.ReplaceAll(line, `\`, " ")
+		}
+		replaced.WriteString(line)
+	}
+	return replaced.String()
 }

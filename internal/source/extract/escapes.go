@@ -3,7 +3,9 @@ package extract
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"strings"
+	"unicode"
 
 	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/source/email"
@@ -31,16 +33,18 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) lineR
 		}
 	}
 	passage := linePassage{x: x}
-	for rest := text; rest != ""; {
-		segment := rest[:extendPastOpenTags(rest, extendPastContinuations(rest, findSegmentEnd(rest)))]
-		rest = rest[len(segment):]
+	hasEscapedLine, hasOtherLine := false, false
+	for segment := range splitSegments(text) {
 		reading := decodeLine(segment)
-		reading.needsContext = reading.isHTML ||
-			len(text) <= maxEscapeContextTextBytes && reading.text != segment && strings.ContainsAny(segment, "\\\x1b")
+		if !reading.isHTML && reading.text != segment && strings.ContainsAny(segment, "\\\x1b") {
+			hasEscapedLine = true
+		} else {
+			hasOtherLine = hasOtherLine || strings.ContainsFunc(segment, isLetterOrDigit)
+		}
 		err := passage.addLine(reading)
 		if err == nil && reading.text != segment {
 			err = x.spend(decodedLineBytes)
-			if !reading.needsContext {
+			if !reading.isHTML {
 				err = cmp.Or(err, x.writeNote(reading.text))
 			}
 		}
@@ -54,12 +58,28 @@ func (x *extraction) readEncodedLines(text string, decodeLine func(string) lineR
 	if err := x.readNarrowBase64(text); err != nil {
 		return err
 	}
-	return x.readBase64Runs(text)
+	if err := x.readBase64Runs(text); err != nil || !hasEscapedLine || !hasOtherLine {
+		return err
+	}
+	return x.writeDecodedCopy(text, decodeLine)
 }
 
-// maxEscapeContextTextBytes is the largest text whose lines with backslash escapes or colors get context. In a large log the context
-// would use up maxTextBytes, and so displace the decoded words of later lines.
-const maxEscapeContextTextBytes = 1 << 20
+func isLetterOrDigit(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsDigit(character)
+}
+
+// splitSegments yields the parts of text that are decoded at once, which are mostly lines.
+func splitSegments(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for rest := text; rest != ""; {
+			end := extendPastOpenTags(rest, extendPastContinuations(rest, findSegmentEnd(rest)))
+			if !yield(rest[:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
 
 // maxSegmentBytes bounds the part of a line that is decoded at once.
 const maxSegmentBytes = 64 << 10

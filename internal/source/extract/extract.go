@@ -143,6 +143,7 @@ func (e *Extractor) readWithLock(ctx context.Context, file File, unitCount int64
 	memoryBytes := max(0, cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)-len(file.Content))
 	x := extraction{
 		ctx: ctx, extractor: e, remainingMemoryBytes: memoryBytes, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes,
+		remainingCopyBytes: maxCopyBytes,
 	}
 	err := x.addPart(file.Name, func() error { return x.readFile(file) })
 	x.refund(memoryBytes - x.remainingMemoryBytes)

@@ -15,6 +15,9 @@ type fileReader func(x *extraction, file File) error
 
 // readFile fills the open part by the format that the content shows.
 func (x *extraction) readFile(file File) error {
+	if file.MediaType == email.DecodedCopyMediaType {
+		return x.writeDecodedCopy(string(file.Content), decodeEscapes)
+	}
 	if len(file.Content) > MaxFileBytes {
 		return partError{ReasonTooLarge}
 	}

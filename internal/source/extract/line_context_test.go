@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
 )
 
 func TestJoinsAnEscapedLineWithItsNeighbors(t *testing.T) {
@@ -24,4 +26,30 @@ Signed in as CORP\tsmith
 `))
 	assertPhrases(t, result, "first second", "temp reports bribes.xlsx", "funds netting.csv", "CORP tsmith")
 	assert.NotRegexp(t, "nsecond|nthird", fmt.Sprint(result.Texts))
+}
+
+func TestDecodedCopiesDoNotCountAgainstTheTextLimit(t *testing.T) {
+	const logCount, logBytes = 16, 1_000_000
+	lines := strings.Repeat(strings.Repeat("transfer ", 60)+"\n", 2) + "\x1b[31mslow\x1b[0m\n"
+	var entries []string
+	for index := range logCount {
+		entries = append(entries, fmt.Sprint(index, ".log"), strings.Repeat(lines, logBytes/len(lines)))
+	}
+	result := readContent(t, "a.zip", filesample.BuildZIP(entries...))
+	assert.Empty(t, result.UnsearchableParts)
+	assert.Equal(t, maxCopyBytes/logBytes, countTextsWith(result, "slow\ntransfer"))
+}
+
+func countTextsWith(result Result, substring string) (textCount int) {
+	for _, text := range result.Texts {
+		if strings.Contains(text.Text, substring) {
+			textCount++
+		}
+	}
+	return textCount
+}
+
+func TestDoesNotRepeatAPathWithoutAnEscapeAfterJSON(t *testing.T) {
+	result := readContent(t, "a.log", []byte(`{"event": "start"}`+"\n"+`Copied C:\Users\Dana\Offer.xlsx`))
+	assert.Equal(t, 1, strings.Count(fmt.Sprint(result.Texts), "Offer"))
 }

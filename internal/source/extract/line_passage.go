@@ -10,7 +10,7 @@ import (
 // lineContextBytes is the text that a linePassage takes from the adjacent lines on each side, about 10 words.
 const lineContextBytes = 64
 
-// linePassage joins the readings of consecutive decoded lines, and the words around them, so that a phrase matches across a line end.
+// linePassage joins the readings of consecutive lines of HTML, and the words around them, so that a phrase matches across a line end.
 type linePassage struct {
 	x           *extraction
 	text, notes strings.Builder
@@ -28,7 +28,7 @@ func (p *linePassage) addLine(reading lineReading) error {
 	previousLine, line := p.previousLine, strings.TrimSpace(reading.text)
 	p.previousLine = cmp.Or(line, previousLine)
 	switch {
-	case reading.needsContext:
+	case reading.isHTML:
 		if p.remainingContextBytes == 0 {
 			appendLine(&p.text, getLastWords(previousLine, lineContextBytes))
 		}

@@ -35,8 +35,6 @@ type lineReading struct {
 	// notes holds the links and the further readings, which would interrupt a phrase that continues on the next line.
 	notes  []string
 	isHTML bool
-	// needsContext is true if a linePassage writes text, with the words of the adjacent lines.
-	needsContext bool
 	// isCut is that of htmltext.ConvertWithReadings.
 	isCut bool
 }

@@ -29,6 +29,8 @@ func TestFileIsReadWholeOrListedAtAnyMemoryLimit(t *testing.T) {
 	files := []File{
 		{Name: "a.json", Content: []byte(`{"a":"` + strings.ReplaceAll(text, "\n", `\n`) + `"}`)},
 		{Name: "a.xml", Content: []byte("<a>" + encodeBase64([]byte(text), "\n") + "</a>")},
+		{Name: "a.log", Content: []byte(text + `Z\u00fcrich`)},
+		{Name: "passages.eml", Content: []byte("Subject: fee\n\nR&amp;D\n" + text + `Z\u00fcrich`)},
 		{Name: "a.gz", Content: compressGzip([]byte(text))},
 	}
 	for _, extension := range filesample.Extensions {

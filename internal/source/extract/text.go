@@ -178,13 +178,13 @@ func (x *extraction) readTypedText(source *email.Part) error {
 	return x.readEncodedLines(text, decodeLine)
 }
 
-// listLiteralLines returns the lines of text whose backslashes are in no JSON string, as in a log that only starts with JSON.
+// listLiteralLines returns the lines of text that seem to have an escape outside any JSON string, as in a log that only starts with JSON.
 func listLiteralLines(text string) (lines []string) {
 	for line := range strings.Lines(text) {
 		if !strings.Contains(line, `\`) || strings.HasPrefix(strings.TrimLeft(line, " \t[,"), `"`) {
 			continue
 		}
-		if !strings.Contains(line, `"`) || backslash.HasWindowsPath(line) {
+		if (!strings.Contains(line, `"`) || backslash.HasWindowsPath(line)) && backslash.Unescape(line) != line {
 			lines = append(lines, line)
 		}
 	}

@@ -393,6 +393,25 @@ func TestReturnAfterCapitalsHidesNoMatch(t *testing.T) {
 	})
 }
 
+func TestMatchesAcrossDecodedLinesAtTheirDistance(t *testing.T) {
+	const header, zurich, cologne = "Subject: fee\n\n", `Z\u00fcrich` + "\n", `K\u00f6ln` + "\n"
+	const fifteenWords = "the money was sent on the next day through an agent of the bank in\n"
+	for _, sample := range []extractionSample{
+		{"proximity.eml", []byte(header + "a wire to\n" + zurich + "one\ntwo\nthree\n" + cologne), "Zürich NEAR/3 Köln NOT (Zürich NEAR/2 Köln)"},
+		{"references.eml", []byte(header + "Z&uuml;rich\none\ntwo\nthree\nK&ouml;ln"), "Zürich NEAR/3 Köln NOT (Zürich NEAR/2 Köln)"},
+		{"distant.eml", []byte(header + zurich + strings.Repeat(fifteenWords, 20) + cologne), "Zürich NEAR/300 Köln NOT (Zürich NEAR/299 Köln)"},
+		{"path.eml", []byte(header + zurich + `c:\temp\trust` + "\n" + cologne), "Zürich NEAR/3 Köln NOT rust"},
+		{"account.eml", []byte(header + zurich + "one\n" + `CORP\rsmith` + "\ntwo\n" + cologne), "Zürich NEAR/4 Köln NOT smith"},
+		{"long_line.txt", []byte(zurich + fifteenWords + cologne), "Zürich NEAR/15 Köln"},
+		{"percent.txt", []byte(zurich + strings.TrimSpace(fifteenWords) + " K%C3%B6ln"), `"Zürich ` + strings.TrimSpace(fifteenWords) + ` Köln"`},
+	} {
+		t.Run(sample.key, func(t *testing.T) {
+			connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: "NOT unsearchable:true " + sample.query}, []string{sample.key})
+		})
+	}
+}
+
 func TestMatchesBeyondTheContextOfAFurtherReading(t *testing.T) {
 	const escapedLines = "a wire to\n" + `Z\u00fcrich` + "\n"
 	for _, sample := range []extractionSample{
@@ -400,7 +419,8 @@ func TestMatchesBeyondTheContextOfAFurtherReading(t *testing.T) {
 		{"hyphens.pdf", filesample.BuildPDF(`BT /F 10 Tf 12 TL 100 700 Td (It was an un-) ' (booked kick-) ' (back to a third-) ' (party bank) ' ET`),
 			`"unbooked kickback to a third-party"`},
 		{"large.log", []byte(strings.Repeat("a fee was paid\n", 80_000) + escapedLines), `"to Zürich"`},
-		{"proximity.eml", []byte("Subject: fee\n\n" + escapedLines + "one\ntwo\nthree\n" + `K\u00f6ln`), "Zürich NEAR/5 Köln"},
+		{"large.eml", []byte("Subject: fee\n\n" + escapedLines + "one\ntwo\nthree\n" + `K\u00f6ln` + strings.Repeat("\na fee was paid", 80_000)),
+			"Zürich NEAR/5 Köln"},
 		{"quotation.eml", []byte("Subject: fee\n\n> a wire to\n>\n> " + `Z\u00fcrich`), `"to Zürich"`},
 	} {
 		t.Run(sample.key, func(t *testing.T) {

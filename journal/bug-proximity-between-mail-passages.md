@@ -1,0 +1,9 @@
+# A proximity did not match between two escaped passages of a mail
+
+- **Found by:** an independent test of text extraction.
+- **How it showed:** `Zürich NEAR/5 Köln` missed a mail with both words escaped, and three lines or one Windows path between them. 7bad3e9 found it.
+- **Cause:** Each passage had become [a text of its own](bug-distant-escaped-lines.md), and a proximity lies in one text.
+- **Fix:** A body with several passages also gets a decoded copy, which has the words between them, so distances are exact. Backslashes in lines
+  without an escape become spaces there, so no further path or account is decoded.
+- **Cost:** The body appears once more in the row's text. [Beyond the limits of copies](bug-context-of-further-readings.md) the match is still missed.
+- **Test:** The mails in `TestMatchesAcrossDecodedLinesAtTheirDistance`.

@@ -10,6 +10,11 @@
 - **Cost:** If the anchor is deleted during such a replay, the source is read to its end before `source_changed`.
 - **Open:** No cursor shows an anchor that was deleted, and an expired cursor shows none. For the first, let `A B` be the consumed rows. Both `A B U T` with `B` moved past `U`,
   and `A B T` with `U` inserted, give `A U B T`, and `U` must come only in the first. Without a key, the one safe way on is to read the source again, which `restart_sources` does.
-  After an expiry, the bound keeps a deleted anchor from costing a read of the whole source; lifting it was not tried.
+- **Failed attempts:**
+  - No bound for a replay by opaque cursors. The case of the expired cursor passed. But a bulk edit that moves the consumed rows and the successor past 12,000 unread ones gives
+    the same replies, and the walk then lost all 12,000 where it had been refused. `TestDistantMoveOfAllConsumedRowsAfterAnExpiryIsRefused` keeps that refusal.
+  - In addition, accepting a run of predecessors at any distance. The case of the deleted anchor passed. It is the ambiguity above, and `TestConsumedRowsThatMoveBeforeManyOthersAreNoLoop` failed.
+  - Restarting the source with marks in place of the refusal. No row is lost, but the position is: every consumed row comes again without the user's consent, and an export's
+    manifest names no restart. `TestLostPositionOfAnUnorderedSourceIsRestarted` failed.
 - **Test:** `TestDeletedSuccessorAfterManyArrivalsKeepsThePosition`, `TestChangeBesideTheAnchorAfterArrivalsKeepsThePosition`,
   `TestDuplicateCandidateAfterManyArrivalsKeepsThePosition`. Expected to fail: `TestLostAnchorOrCursorAfterArrivalsKeepsThePosition`.

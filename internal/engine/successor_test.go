@@ -461,3 +461,13 @@ func TestPredecessorThatMovesToTheEndBesideAMovedSuccessorIsMarked(t *testing.T)
 	})
 	requireEachRowOnce(t, names[consumedCount+1:], requireRows(t, node, request), names[:consumedCount]...)
 }
+
+// The replies equal those after 12,000 arrivals and an expiry. A replay without a bound would accept the anchor, and lose the rows before it.
+func TestDistantMoveOfAllConsumedRowsAfterAnExpiryIsRefused(t *testing.T) {
+	const rowCount = 12_300
+	node, changed, request := newWalkWithKeyCursors(t, rowCount, 200)
+	changed.moveRows(0, 300, rowCount-1)
+	changed.update(func() { changed.generation++ })
+	_, _, err := readUntilError(t, node, request, changed.name)
+	requireSourceFailure(t, err, changed.name, api.SourceChanged)
+}

@@ -51,16 +51,6 @@ func TestLeadingRowIsMarkedAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
 	require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat")
 }
 
-func TestNativeSourceWithNullsLastInBothOrdersLosesNoRow(t *testing.T) {
-	listed := newOmittingSource(query.PushdownInexact, 58, 59)
-	fixed := fixedNullsSource{listSource: listed, newest: newListSource(listed.capabilities.Schema[0])}
-	fixed.newest.rows = slices.Concat(listed.rows[58:], listed.rows[:58])
-	node := newEngineOf(t, []*Source{newEngineSource("a", fixed, false)}, 512<<20)
-	var delivered deliveries
-	delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(5)}, maxTestPages)
-	knownbug.Run(t, "lost rows", func(t *testing.T) { delivered.requireAll(t, newRandom(0).Perm(60)) })
-}
-
 // prefixedCursorSource starts each of its cursors with prefix.
 type prefixedCursorSource struct {
 	*listSource
@@ -122,7 +112,7 @@ func TestRowsThatExactRangesOmitKeepTheirOrderAtEveryPageSize(t *testing.T) {
 		delivered.requireAll(t, newRandom(0).Perm(60))
 		walks = append(walks, listRowNames(requireRows(t, node, request)))
 	}
-	knownbug.Run(t, "rows at page sizes 1 and 100", func(t *testing.T) { require.Equal(t, walks[0], walks[1], "rows at page sizes 1 and 100") })
+	require.Equal(t, walks[0], walks[1], "rows at page sizes 1 and 100")
 }
 
 func TestRowsWithoutATimeAtBothEndsFollowAStartTimeWithInexactRanges(t *testing.T) {

@@ -67,6 +67,8 @@ type Capabilities struct {
 	ReversesTies bool
 	// MaySortNullsLast is true if the rows without a time may end both time orders.
 	MaySortNullsLast bool
+	// HasTimeInEveryRow is true if the connector knows that no row lacks a time.
+	HasTimeInEveryRow bool
 	// ReversesCursors is true if a row's cursor in one time order gives, in the other and with any filter, the rows before it.
 	ReversesCursors bool
 

@@ -20,7 +20,10 @@ const maxComparedReplies = 10
 // if a range has already passed over that row.
 func (r *reader) checkOmittedRows(ctx context.Context, reply *Reply) error {
 	s, current := r.stream, &r.position
-	if s.Class != position.Seekable || s.rules.CanSeekTail || reply.request.origin != position.FirstKey || current.Inference.HasConsumedRows ||
+	if s.rules.CanSeekTail {
+		return r.deferOmittedRows(ctx, reply)
+	}
+	if s.Class != position.Seekable || reply.request.origin != position.FirstKey || current.Inference.HasConsumedRows ||
 		current.Key == position.LastKey {
 		return nil
 	}
@@ -49,6 +52,30 @@ func (r *reader) checkOmittedRows(ctx context.Context, reply *Reply) error {
 		return s.newOmittedRowsError()
 	}
 	return nil
+}
+
+// deferOmittedRows makes the reader open a range in place of reply, which has none, if reply may hold a row that the filter of the tail
+// selects. That row then comes once and at the end, whichever replies have a range. The result is errReplyMoved in that case.
+func (r *reader) deferOmittedRows(ctx context.Context, reply *Reply) error {
+	s, current := r.stream, &r.position
+	isOrdinaryRead := s.Class == position.Seekable && s.Order != source.OrderSource && s.PushesRangeEnd && s.tracksInferredRows() &&
+		!current.Estimates.IsRangeLoose && !current.Inference.HasConsumedRows && current.Tail != position.TailAbsent
+	if !isOrdinaryRead || reply.request.origin != position.FirstKey || !slices.Contains(reply.IsKeyInferred, true) {
+		return nil
+	}
+	start := current.Rewind(s.Layout)
+	if current.RowCount == 0 && current.Key == position.FirstKey && reply.Keys[0].HasValue() { // A row may yet arrive before the first one.
+		start = current.SkipTo(position.StartAfter(position.FirstKey, s.Ordering.IsDescending).Key)
+	}
+	if !start.Key.HasValue() || !s.canSeek(start.Key) {
+		return nil
+	}
+	if hasOmittedRows, err := s.probeOmittedRows(ctx); !hasOmittedRows {
+		return err
+	}
+	start.Tail = position.TailPresent
+	r.position, r.hasStoredReplay = start, false
+	return errReplyMoved
 }
 
 func (s *Stream) newOmittedRowsError() error {

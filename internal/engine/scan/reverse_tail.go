@@ -18,7 +18,8 @@ import (
 func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch) error {
 	isFiltered := batch.Checkpoints.Origin == position.LastKey
 	mayRepeat := isFiltered && s.position.Inference.HasConsumedRows
-	if canTurn := s.CanTurn && (s.Capabilities.MaySortNullsLast || isFiltered && !s.IsBackward); !canTurn && !mayRepeat && !s.isBackwardWithFixedNulls {
+	mayBeIrreversible := s.Capabilities.MaySortNullsLast || s.mayHaveUndeclaredTail() || isFiltered && !s.IsBackward
+	if canTurn := s.CanTurn && mayBeIrreversible; !canTurn && !mayRepeat && !s.isBackwardWithFixedNulls {
 		return nil
 	}
 	start := slices.IndexFunc(batch.Matches, func(match position.Match) bool { return batch.Keys[match.Index] == position.LastKey })

@@ -191,20 +191,11 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 		return s.Next(ctx, demand)
 	}
 	batch := head.batches[0]
-	// The reader of head may be in use while a batch is due.
-	needsComparison := head.isAtLastBatch() && s.needsRangeComparison(batch, head.bound)
-	if head.isAtLastBatch() && batch.CountRows() > 0 && batch.Checkpoints.Origin.HasValue() && (s.needsTailProbe() || needsComparison) {
-		end := head.newEmptyBatch() // Only the end waits for the probe, not the rows before it.
-		end.Checkpoints.Origin = batch.Checkpoints.Origin
-		head.batches = append(head.batches, end)
-	}
+	s.detachRangeEnd(head, batch)
 	endsRange := head.isAtLastBatch()
-	if endsRange && needsComparison {
-		s.probeTailAhead(ctx)
-		rowCount := int64(min(maxProbeRows, maxComparedReplies*s.Capabilities.MaxPageSize))
-		if err := retryAfterExpiry(func() error { return s.compareRanges(ctx, rowCount, false) }); err != nil {
-			return nil, err
-		}
+	hasUndeclaredTail, err := s.checkRangeEnd(ctx, head, batch)
+	if err != nil {
+		return nil, err
 	}
 	if err := s.learnTail(ctx, batch, endsRange); err != nil {
 		return nil, err
@@ -223,7 +214,7 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 	s.joinBatch(head, batch, endsRange)
 	s.splitter.addBatch(s, batch, endsRange, s.CountMissingRows(demand))
 	if endsRange {
-		s.passRangeEnd(batch, hasOppositeLead)
+		s.passRangeEnd(batch, hasOppositeLead || hasUndeclaredTail)
 	} else if head.isIdle() {
 		head.position = batch.End
 	}
@@ -234,6 +225,38 @@ func (s *Stream) Next(ctx context.Context, demand position.Demand) (*position.Ba
 		s.moveSharedTailToStart(batch)
 	}
 	return batch, nil
+}
+
+// detachRangeEnd moves the end of head from batch to an empty batch if it needs a probe, so that the rows of batch do not wait for that.
+func (s *Stream) detachRangeEnd(head *keyRange, batch *position.Batch) {
+	// The reader of head may be in use while a batch is due.
+	if !head.isAtLastBatch() || batch.CountRows() == 0 || !batch.Checkpoints.Origin.HasValue() {
+		return
+	}
+	if s.needsTailProbe() || s.needsRangeComparison(batch, head.bound) || s.needsEndProbe(batch, head.bound) {
+		end := head.newEmptyBatch()
+		end.Checkpoints.Origin = batch.Checkpoints.Origin
+		head.batches = append(head.batches, end)
+	}
+}
+
+// checkRangeEnd runs compareRanges and probeUndeclaredTail side by side, if batch ends head and needs them.
+func (s *Stream) checkRangeEnd(ctx context.Context, head *keyRange, batch *position.Batch) (hasUndeclaredTail bool, err error) {
+	if !head.isAtLastBatch() {
+		return false, nil
+	}
+	getUndeclaredTail := func() (bool, error) { return false, nil }
+	if consumedCount := s.position.RowCount; s.needsEndProbe(batch, head.bound) {
+		s.probeTailAhead(ctx)
+		getUndeclaredTail = startFuture(func() (bool, error) { return s.probeUndeclaredTail(ctx, consumedCount) })
+	}
+	if s.needsRangeComparison(batch, head.bound) {
+		s.probeTailAhead(ctx)
+		rowCount := int64(min(maxProbeRows, maxComparedReplies*s.Capabilities.MaxPageSize))
+		err = retryAfterExpiry(func() error { return s.compareRanges(ctx, rowCount, false) })
+	}
+	hasUndeclaredTail, probeErr := getUndeclaredTail()
+	return hasUndeclaredTail, cmp.Or(err, probeErr)
 }
 
 // joinBatch makes the positions of batch, which the reader of head has read on its own, continue that of the stream.
@@ -322,8 +345,8 @@ func (s *Stream) probeLeads(ctx context.Context, batch *position.Batch, endsStre
 	return s.probeOppositeLead(ctx, batch, endsStream)
 }
 
-// passRangeEnd goes on after batch, which ends the first range. hasOppositeLead is the result of probeOppositeLead.
-func (s *Stream) passRangeEnd(batch *position.Batch, hasOppositeLead bool) {
+// passRangeEnd goes on after batch, which ends the first range. mayOmitTail is true if a probe has found a row that no range may return.
+func (s *Stream) passRangeEnd(batch *position.Batch, mayOmitTail bool) {
 	isBounded, stall := s.ranges[0].bound != position.FirstKey, batch.End.Hint.Stall
 	if isBounded && stall.Length < maxEmptyRepliesInWindow {
 		s.ranges = s.ranges[1:]
@@ -336,7 +359,7 @@ func (s *Stream) passRangeEnd(batch *position.Batch, hasOppositeLead bool) {
 		batch.End.Hint.Stall = stall
 	case s.hasSharedLead.Load() && batch.End.Key != position.LastKey:
 		batch.End = batch.End.SkipTo(position.LastKey)
-	case hasOppositeLead, s.Capabilities.MaySortNullsLast && batch.End.Tail == position.TailAbsent && batch.Checkpoints.Origin.HasValue() && batch.End.RowCount > 0:
+	case mayOmitTail, s.Capabilities.MaySortNullsLast && batch.End.Tail == position.TailAbsent && batch.Checkpoints.Origin.HasValue() && batch.End.RowCount > 0:
 		abandonRanges(&batch.End) // Rows without a time lead the stream, as blank values do, and null values may still end it.
 	case verify.IsStreamEnd(&batch.End.Proof, batch.Checkpoints.Origin):
 		batch.End = position.Position{RowCount: batch.End.RowCount, AtEnd: true}

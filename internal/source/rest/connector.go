@@ -147,7 +147,7 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 		ConjunctionsOnly: true, HasLocators: true, Sortable: c.isSortable(), OrdersTiesByID: c.OrdersTiesByID, MaxIDBytes: c.MaxIDBytes,
 		MaxPageSize: c.maxPageSize, MaxRowBytes: settings.MaxRowBytes, FixedPageSize: !c.Paging.VariableLimit,
 		MaxCursorBytes: c.maxCursorBytes, MaxTimeCursorBytes: c.maxCursorBytes,
-		MaySortNullsLast: c.Preset == "", // The presets sort by a time that every record has.
+		MaySortNullsLast: c.Preset == "", HasTimeInEveryRow: c.Preset != "", // The presets sort by a time that every record has.
 	}
 	if len(c.details) > 0 || c.hasAttachments() {
 		capabilities.RowCost = detailRowCost

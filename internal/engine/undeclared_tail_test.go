@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+var undeclaredTailCursorTypes = []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber}
+
+// newUndeclaredTailSource returns a source of 60 rows with inexact ranges. The last tailCount have no time, and end both orders.
+func newUndeclaredTailSource(cursorType source.CursorType, maxPageSize, tailCount int) fixedNullsSource {
+	listed := newOmittingSource(query.PushdownInexact, []int{59, 58, 57, 56, 55, 54, 53, 52, 51}[:tailCount]...)
+	capabilities := &listed.capabilities
+	capabilities.CursorType, capabilities.FixedPageSize, capabilities.MaxPageSize = cursorType, cursorType == source.CursorPageNumber, maxPageSize
+	newest := &listSource{capabilities: *capabilities, rows: slices.Concat(listed.rows[60-tailCount:], listed.rows[:60-tailCount])}
+	return fixedNullsSource{listSource: listed, newest: newest}
+}
+
+func newUndeclaredTailEngine(t *testing.T, fixed fixedNullsSource) *Engine {
+	t.Helper()
+	return newEngineOf(t, []*Source{newEngineSource("a", fixed, false)}, 512<<20)
+}
+
+func TestNativeSourceWithNullsLastInBothOrdersLosesNoRow(t *testing.T) {
+	for _, cursorType := range undeclaredTailCursorTypes {
+		for _, maxPageSize := range []int{7, 100} {
+			node := newUndeclaredTailEngine(t, newUndeclaredTailSource(cursorType, maxPageSize, 2))
+			for _, order := range allOrders {
+				var walks [][]string
+				for _, pageSize := range []int{1, 5, 100} {
+					walks = append(walks, requireWalk(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: &pageSize}))
+					require.Equal(t, walks[0], walks[len(walks)-1], "rows in %s at page size %d", order, pageSize)
+				}
+				require.ElementsMatch(t, []string{"a/58", "a/59"}, walks[0][58:], "last rows in %s", order)
+				require.Len(t, slices.Compact(slices.Sorted(slices.Values(walks[0]))), 60, "distinct rows in %s", order)
+			}
+		}
+	}
+}
+
+func TestUndeclaredTailFollowsAStartTime(t *testing.T) {
+	for _, cursorType := range undeclaredTailCursorTypes {
+		node := newUndeclaredTailEngine(t, newUndeclaredTailSource(cursorType, 7, 2))
+		for second, expected := range map[int][]string{56: {"a/56", "a/57", "a/58", "a/59"}, 70: {"a/58", "a/59"}} {
+			request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(second), PageSize: new(1)}
+			require.Equal(t, expected, requireWalk(t, node, request), "rows from second %d", second)
+		}
+	}
+}
+
+func TestUndeclaredTailAfterTenRepliesIsDelivered(t *testing.T) {
+	checkTail := func(t *testing.T, cursorType source.CursorType) {
+		for _, order := range allOrders {
+			var delivered deliveries
+			node := newUndeclaredTailEngine(t, newUndeclaredTailSource(cursorType, 3, 2))
+			delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)}, maxTestPages)
+			delivered.requireAll(t, newRandom(0).Perm(60))
+		}
+	}
+	checkTail(t, source.CursorOffset)
+	checkTail(t, source.CursorPageNumber)
+	knownbug.Run(t, "lost rows", func(t *testing.T) { checkTail(t, source.CursorOpaque) })
+}
+
+// Every page that is reached by Previous, Next or its bookmark must hold the rows of a forward walk at its offset.
+func TestRandomTurnsKeepAnUndeclaredTail(t *testing.T) {
+	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) {
+		var sources []*Source
+		for index := range 1 + random.IntN(2) {
+			cursorType := pick(random, undeclaredTailCursorTypes...)
+			fixed := newUndeclaredTailSource(cursorType, pick(random, 6, 7, 100), pick(random, 0, 1, 2, 9))
+			sources = append(sources, newEngineSource(fmt.Sprint("s", index), fixed, false))
+		}
+		node := newEngineOf(t, sources, 512<<20)
+		request := api.SearchRequest{Query: "*", Order: pick(random, api.OrderOldest, api.OrderNewest), PageSize: new(pick(random, 2, 7, 25))}
+		expected := requireWalk(t, node, request)
+		require.Len(t, expected, 60*len(sources))
+		page := requirePage(t, node, request)
+		for pageCount := 0; page.NextPageToken != ""; pageCount++ {
+			require.Less(t, pageCount, maxTestPages, "walk did not end")
+			if request = (api.SearchRequest{PageToken: page.NextPageToken}); page.PreviousPageToken != "" && random.IntN(4) == 0 {
+				request.PageToken = page.PreviousPageToken
+			}
+			if page = requirePage(t, node, request); random.IntN(2) == 0 {
+				page = requirePage(t, node, api.SearchRequest{PageToken: page.PageToken})
+			}
+			if len(page.Rows) > 0 {
+				require.Equal(t, expected[page.RowOffset:][:len(page.Rows)], listRowNames(page.Rows), "rows at offset %d", page.RowOffset)
+			}
+		}
+		require.Len(t, expected, int(page.RowOffset)+len(page.Rows), "rows up to the last page")
+	})
+}

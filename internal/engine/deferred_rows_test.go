@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -27,9 +29,34 @@ func newRandomOmittingSource(random *rand.Rand) *listSource {
 	return listed
 }
 
+// unreadableTimeSource sends the time "n/a" in place of each null.
+type unreadableTimeSource struct{ *listSource }
+
+func (s unreadableTimeSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	return s.listSource.FetchPage(ctx, request, func(row *source.Row) error {
+		var replaced source.Row
+		if _, err := replaced.Parse(bytes.Replace(row.JSON, []byte("null"), []byte(`"n/a"`), 1)); err != nil {
+			return err
+		}
+		return yield(&replaced)
+	})
+}
+
+func newOmittingEngine(t *testing.T, sendsUnreadableTimes bool, sources ...*listSource) *Engine {
+	t.Helper()
+	if !sendsUnreadableTimes {
+		return newListEngine(t, sources...)
+	}
+	var bound []*Source
+	for index, each := range sources {
+		bound = append(bound, newEngineSource(fmt.Sprint("s", index), unreadableTimeSource{each}, false))
+	}
+	return newEngineOf(t, bound, 512<<20)
+}
+
 func TestRandomRowsThatExactRangesOmitComeOnceInOneOrder(t *testing.T) {
 	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) {
-		node := newListEngine(t, newRandomOmittingSource(random), newRandomOmittingSource(random))
+		node := newOmittingEngine(t, random.IntN(2) == 0, newRandomOmittingSource(random), newRandomOmittingSource(random))
 		request := api.SearchRequest{Query: pick(random, "*", "tag:odd"), Order: pick(random, allOrders...), PageSize: new(1)}
 		expected := requireWalk(t, node, request)
 		require.Len(t, expected, map[string]int{"*": 120, "tag:odd": 60}[request.Query])
@@ -65,7 +92,7 @@ func TestRandomDeletionsLoseNoRowThatExactRangesOmit(t *testing.T) {
 		}
 		var delivered deliveries
 		request := api.SearchRequest{Query: "*", Order: pick(random, allOrders...), PageSize: new(pick(random, 2, 7, 200))}
-		delivered.readPages(t, newListEngine(t, listed), request, maxTestPages)
+		delivered.readPages(t, newOmittingEngine(t, random.IntN(2) == 0, listed), request, maxTestPages)
 		listed.update(func() { delivered.requireAll(t, ids) })
 	})
 }

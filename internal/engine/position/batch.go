@@ -129,7 +129,8 @@ func (b *Batch) ConsumeRows(position Position, rowCount int) Position {
 		return position
 	}
 	position.RowCount += int64(rowCount - start)
-	if !position.Inference.HasConsumedRows && b.Rules.HasKey && b.HasInferredKey(start, rowCount) {
+	isFilteredTail := b.Checkpoints.Origin == LastKey // The source has selected these rows as having no value, whatever they show.
+	if !position.Inference.HasConsumedRows && b.Rules.HasKey && !isFilteredTail && b.HasInferredKey(start, rowCount) {
 		position.Inference.HasConsumedRows = true
 		b.recordRunPredecessor(&position.Proof, b.Hashes[start]) // No such row precedes the ties, so any of them can stand in.
 	}

@@ -33,6 +33,10 @@ const PassageMediaType = "text/plain; charset=utf-8; passage=further"
 // No header can declare it, because of its zero byte.
 const DecodedCopyMediaType = "\x00decoded-copy"
 
+// CopiedPassageMediaType marks a passage of a body that is also passed with DecodedCopyMediaType. It needs no copy of its own,
+// and does not count as another file.
+const CopiedPassageMediaType = "text/plain; charset=utf-8; passage=copied"
+
 // maxCopiedBodyBytes is the largest body that is passed with DecodedCopyMediaType.
 const maxCopiedBodyBytes = 1 << 20
 
@@ -72,15 +76,21 @@ func (e *extractor) addEscapedLines(name, text string) {
 	// plainTextPrefix has no word, and prevents the detection of a format from the first selected line.
 	const plainTextPrefix = "...\n"
 	passages := listEscapedPassages(text)
+	isCopied := len(passages) > 1 && len(text) <= maxCopiedBodyBytes
 	for index, passage := range passages {
 		lines := plainTextPrefix + strings.TrimSpace(string(passage))
-		if index == 0 {
-			e.addFile(name, "text/plain; charset=utf-8", []byte(lines), lines)
-		} else if e.err == nil {
-			e.addFile(name+"/passage-"+strconv.Itoa(index+1), PassageMediaType, []byte(lines), lines)
+		passageName, mediaType := name, "text/plain; charset=utf-8"
+		if index > 0 {
+			passageName, mediaType = name+"/passage-"+strconv.Itoa(index+1), PassageMediaType
+		}
+		if isCopied {
+			mediaType = CopiedPassageMediaType
+		}
+		if e.err == nil {
+			e.addFile(passageName, mediaType, []byte(lines), lines)
 		}
 	}
-	if len(passages) > 1 && len(text) <= maxCopiedBodyBytes && e.err == nil {
+	if isCopied && e.err == nil {
 		lines := replaceLiteralBackslashes(text)
 		e.addFile(name+"/decoded", DecodedCopyMediaType, []byte(lines), lines)
 	}

@@ -69,6 +69,8 @@ type part struct {
 	// textMemoryBytes is what is charged for the buffers.
 	textMemoryBytes  int
 	encodedFileCount int
+	// isCopied is true if another part holds the decoded copy.
+	isCopied bool
 }
 
 func (p *part) countTextBytes() int { return p.body.byteCount + p.notes.byteCount + p.values.byteCount }

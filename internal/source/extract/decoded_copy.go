@@ -15,7 +15,7 @@ const (
 
 // writeDecodedCopy adds the decoded copy of text, unless that exceeds maxCopiedTextBytes or maxCopyBytes. It omits the notes of the lines.
 func (x *extraction) writeDecodedCopy(text string, decodeLine func(string) lineReading) error {
-	if len(text) > min(maxCopiedTextBytes, x.remainingCopyBytes) {
+	if x.part.isCopied || len(text) > min(maxCopiedTextBytes, x.remainingCopyBytes) {
 		return nil
 	}
 	x.remainingCopyBytes -= len(text)

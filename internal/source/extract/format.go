@@ -18,6 +18,7 @@ func (x *extraction) readFile(file File) error {
 	if file.MediaType == email.DecodedCopyMediaType {
 		return x.writeDecodedCopy(string(file.Content), decodeEscapes)
 	}
+	x.part.isCopied = file.MediaType == email.CopiedPassageMediaType
 	if len(file.Content) > MaxFileBytes {
 		return partError{ReasonTooLarge}
 	}

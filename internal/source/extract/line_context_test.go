@@ -53,3 +53,9 @@ func TestDoesNotRepeatAPathWithoutAnEscapeAfterJSON(t *testing.T) {
 	result := readContent(t, "a.log", []byte(`{"event": "start"}`+"\n"+`Copied C:\Users\Dana\Offer.xlsx`))
 	assert.Equal(t, 1, strings.Count(fmt.Sprint(result.Texts), "Offer"))
 }
+
+func TestCopiesTheBodyOfAMailInsteadOfItsPassages(t *testing.T) {
+	result := readContent(t, "a.eml", []byte("Subject: fee\n\nto\nZ\\u00fcrich\none\ntwo\nthree\nK\\u00f6ln"))
+	assert.Equal(t, 1, countTextsWith(result, "to\nZürich"))
+	assert.Equal(t, 1, countTextsWith(result, "three\nKöln"))
+}

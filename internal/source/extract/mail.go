@@ -148,7 +148,7 @@ func (x *extraction) readMessage(raw []byte) error {
 	prefix := x.part.name + "/"
 	message := email.Parse(raw)
 	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
-		if mediaType == email.PassageMediaType || mediaType == email.DecodedCopyMediaType {
+		if mediaType == email.PassageMediaType || mediaType == email.CopiedPassageMediaType {
 			x.fileCount--
 		}
 		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })

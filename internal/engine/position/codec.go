@@ -152,6 +152,9 @@ func (c *Codec) codeInference(inference *Inference) {
 }
 
 func (c *Codec) codeKeylessProof(layout Layout, position *Position, detail Detail) {
+	if detail == DetailMinimal { // RowCount includes InsertionMargin, so it alone marks at least the same rows.
+		position.Repeats.EndDigest = 0
+	}
 	c.codeKeylessCounts(position)
 	if position.TieCount > 0 {
 		c.codeKeylessAnchor(layout, &position.Proof, detail)

@@ -157,7 +157,7 @@ func TestMarkCountKeepsItsEndDigest(t *testing.T) {
 		{RowCount: MaxCount, EndDigest: 7}:      {RowCount: MaxCount},
 		{RowCount: MarksUntilAnchor}:            {RowCount: MarksUntilAnchor},
 	} {
-		originals := []storedPosition{{Position: Position{Proof: Proof{Repeats: stored}}}}
+		originals := []storedPosition{{detail: DetailGuarded, Position: Position{Proof: Proof{Repeats: stored}}}}
 		decoded, reader := decodePositions(encodePositions(originals), originals)
 		require.NoError(t, reader.Err())
 		require.Equal(t, expected, decoded[0].Repeats)

@@ -15,7 +15,8 @@ type Sizing struct {
 	CountWidth, KeyWidth, SkipWidth int
 }
 
-// GetMinimalWidth returns the bits that Codec.Code takes with DetailMinimal, unless rows are marked or were restarted.
+// GetMinimalWidth returns the bits that Codec.Code takes with DetailMinimal, unless rows are marked or were restarted, or a
+// position without a key has a TieCount other than its RowCount.
 func (s Sizing) GetMinimalWidth(layout Layout) int {
 	const flagWidth = 2
 	if !layout.HasKey {

@@ -59,13 +59,13 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 	return pageToken + checkpointSeparator + encoding.EncodeToString(ciphertext), nil
 }
 
-// reserveTally returns t with space for a tally of byteCount bytes, or t itself if a source would lose its cursor or guards for that.
+// reserveTally returns t with space for a tally of byteCount bytes, or t itself if a source would lose its cursor, guards or counts for that.
 func (t *Token) reserveTally(state *merge.State, byteCount int) *Token {
 	reserved := *t
 	reserved.reservedWidth = 8 * (byteCount + sivSize + len(checkpointSeparator) + 1) // Each part is rounded up to whole characters.
 	full, fullErr := t.fit(nil, state, formatVersion)
 	reduced, err := reserved.fit(nil, state, formatVersion)
-	if fullErr != nil || err != nil || reduced.hasStreamFormats != full.hasStreamFormats {
+	if fullErr != nil || err != nil || reduced.state != state || reduced.hasStreamFormats != full.hasStreamFormats {
 		return t
 	}
 	for index, detail := range reduced.details {

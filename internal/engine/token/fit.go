@@ -54,7 +54,8 @@ type fitting struct {
 }
 
 // fit writes to buffer the payload of state with as much detail as there is space for. It gives up, in this order: what only
-// saves requests, bits of the hashes and the source names, cursors, and guards. That costs later pages time, but no row.
+// saves requests, bits of the hashes and the source names, cursors, guards, and the counts of changed sources. That costs later pages
+// time or marks, but no row.
 func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, error) {
 	f := &fitting{token: t, state: state, details: make([]position.Detail, len(state.Sources)), payload: buffer, version: version}
 	for index := range state.Sources {
@@ -77,14 +78,17 @@ func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, 
 			return f, nil
 		}
 	}
+	if f.writeFloorLevel() {
+		return f, nil
+	}
 	for index := range f.details {
 		f.details[index] = position.DetailMinimal
 	}
-	if f.write(floorLevel, nil) {
+	if f.writeFloorLevel() {
 		return f, nil
 	}
 	f.hasStreamFormats = false
-	if !f.write(floorLevel, nil) {
+	if !f.writeFloorLevel() {
 		return nil, ErrTooLarge
 	}
 	return f, nil

@@ -44,7 +44,7 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 	// These sources lead back from just before the position, or send too few repeated rows for the history.
-	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101} {
+	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 2202777, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101} {
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 }
@@ -99,7 +99,7 @@ func TestRandomCycleBeyondTheHistoryRepeatsNoRow(t *testing.T) {
 		}
 		names := selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name })
 		require.True(t, slices.Equal(faulty.listRowNames(), names), "%d rows, %d of them marked", len(names), len(selectRows(rows, isMarked)))
-	}, 605, 641, 714, 310008207)
+	}, 605, 641, 714, 2200171, 2200177, 310008207)
 }
 
 func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }

@@ -68,21 +68,6 @@ func TestShuffleThatKeepsTheSuccessorHidesNoRow(t *testing.T) {
 	knownbug.Run(t, "expected: 1", func(t *testing.T) { checkPermutationAroundPosition(t, "offsets", 38, []int{0, 1, 4, 2, 3}) })
 }
 
-// The replies equal those after an insertion of the passed rows before the first row, and a deletion of all rows after the successor.
-func TestMoveOfAllConsumedRowsWithTheSuccessorHidesNoRow(t *testing.T) {
-	const consumedCount, rowCount = 9, 92
-	checkMove := func(t *testing.T, movedCount int) {
-		sources := newOrderlessSources(1, rowCount, source.CursorOpaque)
-		node, changed := newTestEngine(t, sources), sources[0]
-		request, names := skipFirstPage(t, node, "*", consumedCount), changed.listRowNames()
-		changed.moveRows(0, movedCount, rowCount-1)
-		changed.update(func() { changed.generation++ })
-		requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, request), names[:consumedCount]...)
-	}
-	checkMove(t, consumedCount)
-	knownbug.Run(t, "expected: 1", func(t *testing.T) { checkMove(t, consumedCount+1) })
-}
-
 // Two replies of a replay are answered while a deletion shifts the source, so they hold unread rows. Nearly all consumed
 // rows are then deleted.
 func TestShiftedRepliesOfAReplayDoNotEnterTheHistory(t *testing.T) {

@@ -110,6 +110,8 @@ type Replay struct {
 
 	// IsHintAtStart is true if the cursor that the replay of an unordered stream replaces led to the first row.
 	IsHintAtStart bool
+	// MustRestart is true if that replay has ended, and unread rows may precede all consumed ones. No token stores it.
+	MustRestart bool
 	// HasPassedSuccessor is true if that replay has passed a row that may be the one that followed the anchor.
 	HasPassedSuccessor bool
 	// MovedAnchorShift is the distance beyond its expected index at which that replay has seen and rejected the anchor.

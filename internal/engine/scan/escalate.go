@@ -82,7 +82,7 @@ func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Repl
 		return r.startReplay(ctx)
 	case !replay.IsActive:
 		return r.startNearbyReplay(ctx)
-	case replay.IsHintAtStart:
+	case replay.IsHintAtStart, replay.MustRestart:
 		r.position = unordered.Restart(current)
 		return r.retry()
 	case current.Detectors.Candidate.Result != position.CheckNone:

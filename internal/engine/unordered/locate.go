@@ -285,7 +285,7 @@ func (l *locator) locateByAnchor(index int) (_ verify.Result, isDecided bool) {
 			return verify.Result{Outcome: verify.Missed}, true
 		}
 	case isAttached && (current.Replay.IsActive || !l.rules.IsAddressable()): // An addressable source can show more predecessors.
-		return l.accept(cut), true
+		return l.locateShiftedAnchor(cut, shift), true
 	}
 	current.Replay.MovedAnchorShift = max(current.Replay.MovedAnchorShift, shift+1)
 	return verify.Result{}, false

@@ -2,6 +2,7 @@ package unordered
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
@@ -50,9 +51,15 @@ func (l *locator) endMarksAtRow(cut int) {
 	if !l.current.HasIDTrend() || repeats.RowCount == 0 || repeats.RowCount >= maxShift {
 		return
 	}
-	if end := min(cut+int(repeats.RowCount), l.CountRows()); end > cut {
+	if end := min(cut+int(repeats.RowCount), l.CountRows()); end > cut && !hasDuplicates(l.Hashes[cut:]) {
 		*repeats = position.Repeats{RowCount: position.MarksUntilAnchor, AnchorDigest: position.AddToDigest(0, l.Hashes[end-1])}
 	}
+}
+
+// hasDuplicates reports whether hashes holds a row twice. The source has then shifted between two replies, so a later row of hashes may
+// precede the consumed ones.
+func hasDuplicates(hashes []uint64) bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(hashes)))) < len(hashes)
 }
 
 // addInsertionMargin extends a short count of marks after cut up to the last marked row of the segment. It serves where

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // liveSource is a source that changes during a walk. Its keys leave room for rows at either end and between any two.
@@ -129,7 +131,16 @@ func TestLiveSources(t *testing.T) {
 	runOnFakeClock(t, "a deletion during a replay masks a move of consumed rows", func(t *testing.T) { checkLiveWalk(t, 82009088) })
 }
 
-func checkLiveWalk(t *testing.T, seed uint64) {
+// Two replays alternate: one checks a duplicate candidate and rejects the anchor, and the next accepts it and raises that candidate.
+func TestWalkEndsAfterEditedRowsFollowAnEarlierAnchor(t *testing.T) {
+	knownbug.Run(t, "walk did not end", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { checkLiveWalkWithin(t, 2100169, 500) })
+	})
+}
+
+func checkLiveWalk(t *testing.T, seed uint64) { checkLiveWalkWithin(t, seed, maxTestPages/10) }
+
+func checkLiveWalkWithin(t *testing.T, seed uint64, maxPageCount int) {
 	random := newRandom(seed)
 	sourceCount := pick(random, 1, 1, 2, 3, 5, 5, 12, 40+random.IntN(21))
 	liveSources, sources := map[string]*liveSource{}, make([]*testSource, sourceCount)
@@ -146,7 +157,7 @@ func checkLiveWalk(t *testing.T, seed uint64) {
 	}
 	unmarkedCounts, counts := map[string]int{}, map[string]int{}
 	for pageCount, changeCount := 0, 0; request.Query != "" || request.PageToken != ""; pageCount++ {
-		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
+		require.Less(t, pageCount, maxPageCount, "walk did not end")
 		if live := liveSources[pick(random, sources...).name]; changeCount < 12*sourceCount && random.IntN(2) == 0 {
 			changeCount++
 			requestsLeft := pick(random, 0, 0, 1, 2, 3)

@@ -117,7 +117,19 @@ func (s *session) listFolders(steps ...step) ([]folder, error) {
 		err := s.runSteps(append(steps, step{folder: s.owner.newOnlyFolder()})...)
 		return slices.Clone(s.knownFolders), err
 	}
+	return s.runListing(s.newListing(), steps)
+}
+
+// closeAndListFolders is listFolders after UNSELECT. Dovecot answers a pipelined STATUS of the open folder with its state at the
+// previous request, and reports no change if a message has arrived and left again since.
+func (s *session) closeAndListFolders(steps ...step) ([]folder, error) {
+	s.selected = folder{}
 	l := s.newListing()
+	l.commands = slices.Insert(l.commands, 0, &wire.Command{Text: "UNSELECT", IsBarrier: true})
+	return s.runListing(l, steps)
+}
+
+func (s *session) runListing(l listing, steps []step) ([]folder, error) {
 	s.isSynchronized = true
 	err := s.runPipeline(l.commands, steps)
 	if err == nil {

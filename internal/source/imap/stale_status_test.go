@@ -3,6 +3,8 @@
 package imap
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -33,4 +35,33 @@ func TestConnectionWithAStaleOpenFolderKeepsThePosition(t *testing.T) {
 	rows, err = readRemainder(t, idle, newResumeRequest(source.OrderSource, rows))
 	require.NoError(t, err)
 	assert.Empty(t, rows)
+}
+
+// A connection is told nothing of a message that arrives in its open folder and leaves it again between two requests.
+func TestMoveOutOfAStaleOpenFolderIsDetected(t *testing.T) {
+	const folderCount, messagesPerFolder = maxGrownCount + 3, 3
+	server := testserver.StartDovecot(t).MailServer
+	for _, finishedCount := range []int{folderCount - 2, folderCount - 1} {
+		f := fixture{server.SelectUser(fmt.Sprint("finished", finishedCount))}
+		for index := range folderCount {
+			name := fmt.Sprint("F", index)
+			f.CreateMailbox(t, name, generateMessages(name, messagesPerFolder))
+		}
+		entry := f.FormatEntry("*") + "limits: {max_concurrency: 1}"
+		idle, active := openConnector(t, entry), openConnector(t, entry)
+		rows := conformance.ReadRows(t, idle, source.PageRequest{})
+		folders := slices.Compact(listMember(t, rows, fieldFolder))
+		// This request leaves the last folder open.
+		_, _, err := conformance.FetchRows(t.Context(), idle, source.PageRequest{Locators: []string{rows[len(rows)-1].Locator}})
+		require.NoError(t, err)
+		f.moveMessages(t, folders[0], folders[folderCount-1], 1)
+		rows = conformance.ReadRows(t, active, source.PageRequest{})[:finishedCount*messagesPerFolder]
+
+		f.moveMessages(t, folders[folderCount-1], folders[0], messagesPerFolder+1)
+		for index := range maxGrownCount {
+			f.moveMessages(t, folders[index], folders[index+1], 2)
+		}
+		_, err = readRemainder(t, idle, newResumeRequest(source.OrderSource, rows))
+		assert.ErrorIs(t, err, errMessagesMoved, "after %d folders", finishedCount)
+	}
 }

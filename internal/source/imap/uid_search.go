@@ -106,11 +106,23 @@ func (w *folderWalk) runGuess(guess searchPlan, prefetched []*message, isListed 
 		// The messages are parsed while the server searches.
 		steps = slices.Insert(steps, 0, download.newStartStep(guess.segments[0].folder, group, false))
 	}
+	if isListed && w.mayMissRemoval() {
+		return w.closeAndListFolders(steps...)
+	}
 	if isListed {
 		return w.listFolders(steps...)
 	}
 	err = w.runSteps(steps...)
 	return slices.Clone(w.knownFolders), err
+}
+
+// mayMissRemoval reports whether the first pass may finish the open folder with a state that is older than the start of the walk.
+func (w *folderWalk) mayMissRemoval() bool {
+	isInFirstPass := w.layout.hasFolders && w.after.folderKey != 0 && !w.after.progress.isCatchingUp
+	hasUnreadOpenFolder := w.hasOpenedFolder && (w.selected.key == 0 || w.selected.key >= w.after.folderKey)
+	staysInOpenFolder := w.selected.key == w.after.folderKey && w.Filter.Kind == query.KindTrue &&
+		int64(w.selected.messageCount)-int64(w.after.uid) > int64(w.Limit)
+	return w.isDovecot && !w.isRepeated && isInFirstPass && hasUnreadOpenFolder && !staysInOpenFolder
 }
 
 // planSearch returns the ranges after the cursor that are expected to hold twice the requested messages.

@@ -105,3 +105,24 @@ func TestTiesAfterARestoredAnchorKeepTheirMarks(t *testing.T) {
 	}
 	delivered.requireAll(t, []int{10, 20, 40, 50, 60})
 }
+
+// During one request, a deletion moves the tie 8 to the end of the earlier page, and its tie 7 starts the later page all the same.
+func TestTieThatCrossesAJoinAndReturnsIsDelivered(t *testing.T) {
+	for changedRequest := 1; changedRequest <= 8; changedRequest++ {
+		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+		listed.capabilities.CursorType, listed.capabilities.FixedPageSize, listed.capabilities.MaxPageSize = source.CursorPageNumber, true, 3
+		requestCount := 0
+		listed.beforeRequest = func() {
+			ids := []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
+			if requestCount++; requestCount == changedRequest {
+				ids = []int{2, 3, 4, 5, 6, 8, 7, 9}
+			}
+			listed.rows = nil
+			for _, id := range ids {
+				listed.rows = append(listed.rows, formatTimedRow(id, id-id/8))
+			}
+		}
+		rows := requireRows(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest})
+		require.Subset(t, listRowNames(rows), []string{"a/2", "a/3", "a/4", "a/5", "a/6", "a/7", "a/8", "a/9"}, "request %d", changedRequest)
+	}
+}

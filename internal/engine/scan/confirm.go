@@ -161,11 +161,18 @@ func (r *reader) isShortenedBySource(cut int) bool {
 	})
 }
 
-// isReplyCurrent reports whether reply starts with the same row after the second read of the page before it. Its first read may
+// isReplyCurrent reports whether reply starts with the same rows after the second read of the page before it. Its first read may
 // have met a shift that was undone since.
 func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *Reply) (bool, error) {
-	hashes, err := r.readAgain(ctx, read.getSamePage, position.Checkpoint{Cursor: reply.request.cursor}, 1)
-	return err == nil && slices.Equal(hashes, reply.getFirstHash()), err
+	expected, start, rowCount := reply.getFirstHash(), position.Checkpoint{Cursor: reply.request.cursor}, 1
+	if reply.CountRows() > 0 && r.stream.HasKey && !r.stream.rules.OrdersTies(&r.position.Proof) { // Any of the first ties may have crossed the join.
+		for rowCount < reply.CountRows() && reply.Keys[rowCount-1] == reply.Keys[0] {
+			rowCount++
+		}
+		expected, start.Limit = reply.Hashes[:rowCount], reply.request.limit
+	}
+	hashes, err := r.readAgain(ctx, read.getSamePage, start, rowCount)
+	return err == nil && len(hashes) == len(expected) && position.AddToDigest(0, hashes...) == position.AddToDigest(0, expected...), err
 }
 
 // isDirectCursorShifted reports whether a cursor of token format 1, which has returned reply, hides an offset that no longer follows

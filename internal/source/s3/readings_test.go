@@ -412,6 +412,20 @@ func TestMatchesAcrossDecodedLinesAtTheirDistance(t *testing.T) {
 	}
 }
 
+func TestAttachmentTextOmitsTheBodyOfAMail(t *testing.T) {
+	for key, body := range map[string]string{
+		"adjacent.eml": "R&amp;D\nthe invoice",
+		"copied.eml":   "R&amp;D\none\nthe invoice\nthree\nQ&amp;A",
+	} {
+		t.Run(key, func(t *testing.T) {
+			knownbug.Run(t, "elements differ", func(t *testing.T) {
+				connector := newSubject(t, startBucket(t, map[string][]byte{key: []byte("Subject: fee\n\n" + body)}), "").OpenConnector(t)
+				conformance.CheckWalks(t, connector, api.SearchRequest{Query: "invoice NOT attachment_text:invoice"}, []string{key})
+			})
+		})
+	}
+}
+
 func TestMatchesBeyondTheContextOfAFurtherReading(t *testing.T) {
 	const escapedLines = "a wire to\n" + `Z\u00fcrich` + "\n"
 	for _, sample := range []extractionSample{
@@ -422,6 +436,8 @@ func TestMatchesBeyondTheContextOfAFurtherReading(t *testing.T) {
 		{"large.eml", []byte("Subject: fee\n\n" + escapedLines + "one\ntwo\nthree\n" + `K\u00f6ln` + strings.Repeat("\na fee was paid", 80_000)),
 			"Zürich NEAR/5 Köln"},
 		{"quotation.eml", []byte("Subject: fee\n\n> a wire to\n>\n> " + `Z\u00fcrich`), `"to Zürich"`},
+		{"values.xml", []byte(`<?xml version="1.0"?><r><a>Z\u00fcrich</a><a>via` + "\n" + `M\u00fcnchen</a><a>K\u00f6ln</a></r>`), "Zürich NEAR/2 Köln"},
+		{"continuation.eml", []byte("Subject: fee\n\n" + escapedLines + `M\u00fcnchen and\` + "\nthen\none\ntwo\nthree\n" + `K\u00f6ln`), "Zürich NEAR/6 Köln"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {
 			knownbug.Run(t, "elements differ", func(t *testing.T) {

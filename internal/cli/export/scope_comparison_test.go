@@ -81,3 +81,10 @@ func TestManifestOmitsACredentialThatWasReplacedAtTheUpgrade(t *testing.T) {
 		assert.NotContains(t, manifest.SourcesSearched[0].EarlierScopes[0], "zebra")
 	})
 }
+
+func TestExportThatEndsOnANodeThatShowsACredentialIsComplete(t *testing.T) {
+	knownbug.Run(t, "the scope of source mail changed", func(t *testing.T) {
+		manifest := exportAcrossScopeChange(t, "the rows of /{api_token:a807}/cases on api.example", "the rows of /s3cr3tVALUE/cases on api.example")
+		assert.Empty(t, manifest.IncompleteReasons)
+	})
+}

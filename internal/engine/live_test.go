@@ -123,6 +123,7 @@ func TestLiveSources(t *testing.T) {
 	for seed := *firstSeed; seed < endSeed; seed++ {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkLiveWalk(t, seed) })
 	}
+	runOnFakeClock(t, "a first time while the first row is probed", func(t *testing.T) { checkLiveWalk(t, 32000706) })
 	runOnFakeClock(t, "a deleted tie among many", func(t *testing.T) { checkLiveWalk(t, 900031) })
 	runOnFakeClock(t, "a deleted tie in a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 42005861) })
 	runOnFakeClock(t, "arrivals while the rows without a time begin", func(t *testing.T) { checkLiveWalk(t, 41006972) })

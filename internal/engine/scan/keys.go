@@ -194,7 +194,7 @@ func (r *reader) findKeyOfFirstRows(ctx context.Context, reply *Reply) (position
 		isLeading, err = r.isValueAhead(ctx, reply, position.FirstKey)
 	}
 	if !isLeading && err == nil && startsWalk && s.rules.CanSeekTail {
-		isLeading, err = s.probeHiddenTimes(ctx, reply.Hashes)
+		isLeading, err = s.confirmHiddenTimes(ctx, reply.Hashes)
 	}
 	if isLeading {
 		return position.FirstKey, err

@@ -184,6 +184,19 @@ func (s *Stream) probeOmittedRows(ctx context.Context) (bool, error) {
 	return ranged.hash != selected.hash, err
 }
 
+// confirmHiddenTimes is probeHiddenTimes, but returns errReplyMoved if the stream now starts with a time. A first time that has
+// arrived since firstHashes were read passes that probe too.
+func (s *Stream) confirmHiddenTimes(ctx context.Context, firstHashes []uint64) (bool, error) {
+	if hasHiddenTimes, err := s.probeHiddenTimes(ctx, firstHashes); !hasHiddenTimes || err != nil {
+		return false, err
+	}
+	first, err := s.readFirstRow(ctx, request{})
+	if err == nil && verify.IsReadableValue(first.key) {
+		return false, errReplyMoved
+	}
+	return true, err
+}
+
 // probeHiddenTimes reports whether the filter of the tail omits some rows of a stream that sends no time and starts with firstHashes.
 func (s *Stream) probeHiddenTimes(ctx context.Context, firstHashes []uint64) (bool, error) {
 	if tailStart, err := s.findTailRow(ctx, firstHashes); tailStart > 0 || err != nil {

@@ -169,6 +169,9 @@ func (l *locator) moveBack(cut, lostCount int, markedRows int64) verify.Result {
 	if markedRows > 0 || forgetsAnchor {
 		markedRows += int64(max(minNeighborCount, lostCount/2)) // New rows may lie among those that come again, now or later.
 	}
+	if forgetsAnchor && hasCountedMarks(current) && !current.HasIDTrend() { // That anchor may still be ahead, after any rows that were inserted.
+		markedRows = max(markedRows, position.InsertionMargin)
+	}
 	current.Repeats = position.Repeats{RowCount: min(markedRows, position.MaxCount), AnchorDigest: position.AddToDigest(0, current.Anchor.Bits)}
 	// Later insertions among repeated predecessors would use up a count. If only the anchor can repeat, AnchorDigest marks it.
 	if isShifted := int64(cut+lostCount) != l.ExpectedCut; isShifted || lostCount > 1 || markedRows >= maxShift {

@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,5 +127,42 @@ func TestTieThatCrossesAJoinAndReturnsIsDelivered(t *testing.T) {
 		}
 		rows := requireRows(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest})
 		require.Subset(t, listRowNames(rows), []string{"a/2", "a/3", "a/4", "a/5", "a/6", "a/7", "a/8", "a/9"}, "request %d", changedRequest)
+	}
+}
+
+// refusingConnector fails requests with a cursor after the second read of a later reply, which is the first with the limit 1. It
+// serves the concurrent request for the cursor at the end of the page, whose limit is below the page size.
+type refusingConnector struct {
+	source.Connector
+	code                   api.SourceCode
+	isRefusing, hasRefused atomic.Bool
+}
+
+func (c *refusingConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if request.Cursor.Valid && request.Limit > api.DefaultPageSize && c.isRefusing.Load() {
+		c.hasRefused.Store(true)
+		failure := source.Errorf(c.code, "injected")
+		failure.RetryAfter = time.Hour
+		return source.Cursor{}, failure
+	}
+	if request.Cursor.Valid && request.Limit == 1 {
+		c.isRefusing.Store(true)
+	}
+	return c.Connector.FetchPage(ctx, request, yield)
+}
+
+func TestRefusalOfTheFurtherReadsOfAJoinFailsNoPage(t *testing.T) {
+	const blockRowCount = shortJoinRowCount - 1
+	for code, cursorType := range map[api.SourceCode]source.CursorType{api.SourceRateLimited: source.CursorOffset, api.SourceCursorExpired: source.CursorOpaque} {
+		runOnFakeClock(t, string(code), func(t *testing.T) {
+			listed := newShortReplySource(cursorType, func(start, limit int) int { return min(limit, blockRowCount-start%blockRowCount) })
+			listed.capabilities.MaxPageSize = 1000
+			refusing := &refusingConnector{Connector: listed, code: code}
+			node := newEngineOf(t, []*Source{newEngineSource("a", refusing, false)}, 512<<20)
+			page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest})
+			require.Len(t, page.Rows, shortJoinRowCount)
+			require.Equal(t, []string{"a"}, page.UnverifiedSources)
+			require.True(t, refusing.hasRefused.Load())
+		})
 	}
 }

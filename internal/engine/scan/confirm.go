@@ -2,8 +2,10 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/unordered"
 	"github.com/fedsearch/fedsearch/internal/engine/verify"
@@ -141,17 +143,29 @@ func (r *reader) confirmCut(ctx context.Context, read *pendingRead, reply *Reply
 	if !isJoined || !startsAtCut || !s.canOverlapReplies() || s.Capabilities.ProgressMarkers || !s.rules.OrdersTies(&r.position.Proof) {
 		return isJoined, err
 	}
+	isJoined, err = r.recheckCut(ctx, reply, cut)
+	// Each attempt would fail here if these reads exceed a quota or the lifetime of a cursor, so the result of confirmJoin stands.
+	if failure, isFailure := errors.AsType[*source.Error](err); isFailure && (failure.Code == api.SourceRateLimited || failure.Code == api.SourceCursorExpired) {
+		return true, nil
+	}
+	return isJoined, err
+}
+
+// recheckCut reports whether reply, which starts at cut in the window, follows the row before cut in one reply, or else in further reads.
+func (r *reader) recheckCut(ctx context.Context, reply *Reply, cut int) (bool, error) {
 	if !r.isShortenedBySource(cut) {
 		if outcome, err := r.readSpanningReply(ctx, cut, reply.getFirstHash()); outcome != checkUndecided || err != nil {
 			return outcome == checkPassed, err
 		}
-	} else if !s.IsAddressable() { // Such replies are ordinary, and the cursor need not hide an offset.
+	} else if !r.stream.IsAddressable() { // Such replies are ordinary, and the cursor need not hide an offset.
 		return true, nil
 	}
-	for round := 0; round < cutRereadCount && isJoined; round++ {
-		isJoined, err = r.confirmJoin(ctx, &pendingRead{}, reply, cut-1)
+	for range cutRereadCount {
+		if isJoined, err := r.confirmJoin(ctx, &pendingRead{}, reply, cut-1); !isJoined {
+			return false, err
+		}
 	}
-	return isJoined, err
+	return true, nil
 }
 
 // isShortenedBySource reports whether the row before cut in the window is the only one of a reply to the greatest limit.

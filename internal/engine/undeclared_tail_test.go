@@ -1,9 +1,14 @@
 package engine
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/source/network"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
@@ -99,4 +105,68 @@ func TestRandomTurnsKeepAnUndeclaredTail(t *testing.T) {
 		}
 		require.Len(t, expected, int(page.RowOffset)+len(page.Rows), "rows up to the last page")
 	})
+}
+
+// offsetLimitedSource answers with failure if the cursor holds an offset above maxOffset, as long as remainingFailureCount is positive.
+type offsetLimitedSource struct {
+	source.Connector
+	maxOffset             int
+	failure               *source.Error
+	remainingFailureCount atomic.Int64
+}
+
+func (s *offsetLimitedSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if offset, err := strconv.Atoi(request.Cursor.Value); err == nil && offset > s.maxOffset && s.remainingFailureCount.Add(-1) >= 0 {
+		return source.Cursor{}, s.failure
+	}
+	return s.Connector.FetchPage(ctx, request, yield)
+}
+
+// newOffsetLimitedEngine returns a node with a newUndeclaredTailSource that fails the first failureCount requests beyond offset 30.
+func newOffsetLimitedEngine(t *testing.T, tailCount int, failure *source.Error, failureCount int64) *Engine {
+	t.Helper()
+	limited := &offsetLimitedSource{Connector: newUndeclaredTailSource(source.CursorOffset, 3, tailCount), maxOffset: 30, failure: failure}
+	limited.remainingFailureCount.Store(failureCount)
+	return newEngineOf(t, []*Source{newEngineSource("a", limited, false)}, 512<<20)
+}
+
+func TestSourceThatRejectsHighOffsetsIsReadToItsEnd(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusGone, http.StatusInternalServerError} {
+		runOnFakeClock(t, fmt.Sprint("status ", status), func(t *testing.T) {
+			node := newOffsetLimitedEngine(t, 0, network.ClassifyStatus(status, nil), math.MaxInt64)
+			for _, order := range allOrders {
+				page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)})
+				rows := slices.Clone(page.Rows)
+				for page.NextPageToken != "" {
+					page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+					rows = append(rows, page.Rows...)
+				}
+				require.Len(t, rows, 60, "rows in %s", order)
+				require.Len(t, slices.Compact(slices.Sorted(slices.Values(listRowNames(rows)))), 60, "distinct rows in %s", order)
+				require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat in %s", order)
+				require.Equal(t, []string{"a"}, page.UnverifiedSources, "unverified sources of the last page in %s", order)
+			}
+			request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(58)}
+			require.Equal(t, []string{"a/58", "a/59"}, requireWalk(t, node, request))
+		})
+	}
+}
+
+func TestUndeclaredTailBeyondAnOffsetLimitIsReported(t *testing.T) {
+	node := newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), math.MaxInt64)
+	for _, pageSize := range []int{1, 2, 5, 29} { // The 58 rows with a time end with a page, or inside one.
+		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
+		for page.NextPageToken != "" {
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		}
+		require.Equal(t, []string{"a"}, page.UnverifiedSources, "unverified sources of the last page of size %d", pageSize)
+		reopened := requirePage(t, node, api.SearchRequest{PageToken: page.PageToken})
+		require.Equal(t, page.UnverifiedSources, reopened.UnverifiedSources, "unverified sources of the bookmark of size %d", pageSize)
+	}
+}
+
+func TestSingleFailureOfAHighOffsetHidesNoUndeclaredTail(t *testing.T) {
+	node := newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), 1)
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(57)}
+	require.Equal(t, []string{"a/57", "a/58", "a/59"}, requireWalk(t, node, request))
 }

@@ -245,18 +245,21 @@ func (s *Stream) checkRangeEnd(ctx context.Context, head *keyRange, batch *posit
 	if !head.isAtLastBatch() {
 		return false, nil
 	}
-	getUndeclaredTail := func() (bool, error) { return false, nil }
+	getEndCheck := func() (checkResult, error) { return checkPassed, nil }
 	if consumedCount := s.position.RowCount; s.needsEndProbe(batch, head.bound) {
 		s.probeTailAhead(ctx)
-		getUndeclaredTail = startFuture(func() (bool, error) { return s.probeUndeclaredTail(ctx, consumedCount) })
+		getEndCheck = startFuture(func() (checkResult, error) { return s.probeUndeclaredTail(ctx, consumedCount) })
 	}
 	if s.needsRangeComparison(batch, head.bound) {
 		s.probeTailAhead(ctx)
 		rowCount := int64(min(maxProbeRows, maxComparedReplies*s.Capabilities.MaxPageSize))
 		err = retryAfterExpiry(func() error { return s.compareRanges(ctx, rowCount, false) })
 	}
-	hasUndeclaredTail, probeErr := getUndeclaredTail()
-	return hasUndeclaredTail, cmp.Or(err, probeErr)
+	endCheck, probeErr := getEndCheck()
+	if err = cmp.Or(err, probeErr); err == nil && endCheck == checkUndecided {
+		batch.IsUnverified = true
+	}
+	return endCheck == checkFailed, err
 }
 
 // joinBatch makes the positions of batch, which the reader of head has read on its own, continue that of the stream.

@@ -2,7 +2,9 @@ package scan
 
 import (
 	"context"
+	"errors"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -32,16 +34,39 @@ func (s *Stream) getMaxEndProbeRows() int64 {
 	return int64(maxComparedReplies * s.clampLimit(maxProbeRows))
 }
 
-// probeUndeclaredTail reports whether the stream starts with a time and ends without one. It has about rowCount rows.
-func (s *Stream) probeUndeclaredTail(ctx context.Context, rowCount int64) (hasTail bool, err error) {
-	err = retryAfterExpiry(func() error {
-		lastKey, err := s.findLastKey(ctx, rowCount)
-		if err == nil && !hasAnyValue(lastKey) {
-			hasTail, _, err = s.readTimes(ctx, request{}, 1)
+// probeUndeclaredTail returns checkFailed if the stream, of about rowCount rows, starts with a time and ends without one. A source may
+// limit the depth of a read, which its ranges never reach. The result is checkUndecided if it serves its first row between two rejections.
+func (s *Stream) probeUndeclaredTail(ctx context.Context, rowCount int64) (checkResult, error) {
+	lastKey, err := s.findLastKey(ctx, rowCount)
+	if isRejection(err) {
+		if _, err = s.readFirstRow(ctx, request{}); err != nil {
+			return checkUndecided, err
 		}
+		if lastKey, err = s.findLastKey(ctx, rowCount); isRejection(err) {
+			return checkUndecided, nil
+		}
+	}
+	if err != nil || hasAnyValue(lastKey) {
+		return checkPassed, err
+	}
+	var hasTime bool
+	err = retryAfterExpiry(func() (err error) {
+		hasTime, _, err = s.readTimes(ctx, request{}, 1)
 		return err
 	})
-	return hasTail, err
+	if hasTime {
+		return checkFailed, err
+	}
+	return checkPassed, err
+}
+
+// isRejection reports whether err is an answer of the source that may be specific to the request, unlike an outage or a quota.
+func isRejection(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	if !isFailure || failure.IsAuthenticationFailure || failure.Transient {
+		return false
+	}
+	return failure.Code == api.SourceInvalidResponse || failure.Code == api.SourceCursorExpired || failure.IsInternalError
 }
 
 // findLastKey returns the key of the last row that a read without a range reaches, or position.LastKey if there is none.

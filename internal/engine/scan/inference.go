@@ -401,7 +401,7 @@ func (r *reader) checkTailPosition(ctx context.Context, reply *Reply) error {
 	if !r.stream.HasKey || current.Key != position.LastKey {
 		return nil
 	}
-	lacksValue := windowCount > 0 && (r.window.Keys[windowCount-1] == position.LastKey || r.window.HasInferredKey(windowCount-1, windowCount))
+	lacksValue := windowCount > 0 && (!r.window.Keys[windowCount-1].HasValue() || r.window.HasInferredKey(windowCount-1, windowCount))
 	hasAnchor := lacksValue && current.TieCount > 0 && r.window.endsWith(current.Anchor)
 	for index, key := range reply.Keys {
 		if !verify.IsReadableValue(key) {

@@ -147,3 +147,47 @@ func TestTurnAmongLateRowsWithoutATimeKeepsTheOthers(t *testing.T) {
 	names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/97", "delivered rows") })
 }
+
+// checkMarkAfterTwoChanges reads two pages of order, replaces the rows of listed by interimRows, and goes back to its row without a
+// time. It then restores the rows, and requires the mark on that row if it comes again.
+func checkMarkAfterTwoChanges(t *testing.T, order api.Order, listed *listSource, interimRows ...string) {
+	t.Helper()
+	node, originalRows := newEngineBesideTimedRows(t, listed), listed.rows
+	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(1)})
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	listed.update(func() { listed.rows = interimRows })
+	for range 2 {
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+	}
+	require.Equal(t, []string{"a/99"}, listRowNames(page.Rows))
+	listed.update(func() { listed.rows = originalRows })
+	rows := slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.ID != "99" })
+	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
+}
+
+func TestRowWithoutATimeIsMarkedAfterItsSourceLosesAndRegainsItsTimes(t *testing.T) {
+	checkMarkAfterTwoChanges(t, api.OrderOldest, newRESTLikeSource(formatTimedRow(7, 7), timelessRow), timelessRow)
+}
+
+func TestRowWithoutATimeIsMarkedAfterItsSourceGainsAndLosesATime(t *testing.T) {
+	checkMarkAfterTwoChanges(t, api.OrderNewest, newRESTLikeSource(timelessRow), formatTimedRow(1, 3), timelessRow)
+}
+
+func TestTurnKeepsTheRowsOfASourceThatGainsAndLosesATime(t *testing.T) {
+	nullsFirst := fixedNullsSource{listSource: newRESTLikeSource(timelessRow), newest: newRESTLikeSource(timelessRow)}
+	timed := newRESTLikeSource(formatTimedRow(2, 2), formatTimedRow(4, 4), formatTimedRow(6, 6), formatTimedRow(8, 8))
+	node := newEngineOf(t, []*Source{newEngineSource("a", nullsFirst, false), newEngineSource("b", timed, false)}, 512<<20)
+	setRows := func(rows ...string) {
+		reversed := slices.Clone(rows)
+		slices.Reverse(reversed)
+		nullsFirst.update(func() { nullsFirst.rows = rows })
+		nullsFirst.newest.update(func() { nullsFirst.newest.rows = reversed })
+	}
+	request := turnAtSecondPage(t, node, "")
+	setRows(timelessRow, formatTimedRow(1, 3))
+	page := requirePage(t, node, request)
+	require.Equal(t, []string{"b/6"}, listRowNames(page.Rows))
+	setRows(timelessRow)
+	names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/99", "delivered rows") })
+}

@@ -6,7 +6,8 @@
 - **Cause:** A turn puts every source at the watermark. The rows now lead their source, which is before that position.
 - **Fix:** A `previous_page_token` records such a source in a further bit of an optional column, which earlier releases ignore. At its end the stream
   checks whether the rows have come to lead it, and then delivers them with `may_repeat`. If they have not, the record spares them a false mark.
-- **Cost:** Three more small requests for each page at the end of such a source after a turn.
+- **Cost:** Three more small requests for each page at the end of such a source after a turn. The record takes space in the token: with 60 sources, 20 of them
+  without times, the longest query with a previous page fell from 2,212 to 2,188 random characters.
 - **Tests:** `TestTurnKeepsTheRowsOfASourceThatGainsItsFirstTime`, `TestUnchangedSourceWithoutTimesIsUnmarkedAfterATurn`.
 
 ## Still open

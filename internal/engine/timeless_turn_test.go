@@ -148,9 +148,9 @@ func TestTurnAmongLateRowsWithoutATimeKeepsTheOthers(t *testing.T) {
 	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/97", "delivered rows") })
 }
 
-// checkMarkAfterTwoChanges reads two pages of order, replaces the rows of listed by interimRows, and goes back to its row without a
-// time. It then restores the rows, and requires the mark on that row if it comes again.
-func checkMarkAfterTwoChanges(t *testing.T, order api.Order, listed *listSource, interimRows ...string) {
+// turnBetweenTwoChanges reads two pages of order, replaces the rows of listed by interimRows, and goes back to its row without a
+// time. It then restores the rows, and returns each later delivery of that row.
+func turnBetweenTwoChanges(t *testing.T, order api.Order, listed *listSource, interimRows ...string) []api.Row {
 	t.Helper()
 	node, originalRows := newEngineBesideTimedRows(t, listed), listed.rows
 	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(1)})
@@ -161,16 +161,17 @@ func checkMarkAfterTwoChanges(t *testing.T, order api.Order, listed *listSource,
 	}
 	require.Equal(t, []string{"a/99"}, listRowNames(page.Rows))
 	listed.update(func() { listed.rows = originalRows })
-	rows := slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.ID != "99" })
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
+	return slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.ID != "99" })
 }
 
 func TestRowWithoutATimeIsMarkedAfterItsSourceLosesAndRegainsItsTimes(t *testing.T) {
-	checkMarkAfterTwoChanges(t, api.OrderOldest, newRESTLikeSource(formatTimedRow(7, 7), timelessRow), timelessRow)
+	rows := turnBetweenTwoChanges(t, api.OrderOldest, newRESTLikeSource(formatTimedRow(7, 7), timelessRow), timelessRow)
+	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
 }
 
 func TestRowWithoutATimeIsMarkedAfterItsSourceGainsAndLosesATime(t *testing.T) {
-	checkMarkAfterTwoChanges(t, api.OrderNewest, newRESTLikeSource(timelessRow), formatTimedRow(1, 3), timelessRow)
+	rows := turnBetweenTwoChanges(t, api.OrderNewest, newRESTLikeSource(timelessRow), formatTimedRow(1, 3), timelessRow)
+	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
 }
 
 func TestTurnKeepsTheRowsOfASourceThatGainsAndLosesATime(t *testing.T) {

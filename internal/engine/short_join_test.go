@@ -166,3 +166,24 @@ func TestRefusalOfTheFurtherReadsOfAJoinFailsNoPage(t *testing.T) {
 		})
 	}
 }
+
+// During one request, a deletion moves row 8 to the earlier page, and an edit moves row 7 after it, where it starts the later page all the same.
+func TestRowThatAnEditedRowPassesAtAJoinIsDelivered(t *testing.T) {
+	for changedRequest := 1; changedRequest <= 8; changedRequest++ {
+		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
+		listed.capabilities.CursorType, listed.capabilities.FixedPageSize, listed.capabilities.MaxPageSize = source.CursorPageNumber, true, 3
+		listed.capabilities.OrdersTiesByID = true
+		requestCount := 0
+		listed.beforeRequest = func() {
+			listed.rows = nil
+			for id := 1; id <= 9; id++ {
+				listed.rows = append(listed.rows, formatTimedRow(id, 2*id))
+			}
+			if requestCount++; requestCount == changedRequest {
+				listed.rows = slices.Concat(listed.rows[1:6], []string{listed.rows[7], formatTimedRow(7, 17), listed.rows[8]})
+			}
+		}
+		rows := requireRows(t, newSequentialEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest})
+		require.Subset(t, listRowNames(rows), []string{"a/2", "a/3", "a/4", "a/5", "a/6", "a/8", "a/9"}, "request %d", changedRequest)
+	}
+}

@@ -185,8 +185,15 @@ func (r *reader) isReplyCurrent(ctx context.Context, read *pendingRead, reply *R
 		}
 		expected, start.Limit = reply.Hashes[:rowCount], reply.request.limit
 	}
-	hashes, err := r.readAgain(ctx, read.getSamePage, start, rowCount)
-	return err == nil && len(hashes) == len(expected) && position.AddToDigest(0, hashes...) == position.AddToDigest(0, expected...), err
+	again, err := r.readReplyAgain(ctx, read.getSamePage, start, rowCount)
+	if err != nil {
+		return false, err
+	}
+	hashes := again.Hashes[:min(again.CountRows(), rowCount)]
+	if r.stream.HasKey && len(hashes) > 0 && reply.CountRows() > 0 && verify.IsReadableValue(again.Keys[0]) && again.Keys[0] != reply.Keys[0] {
+		return false, nil // The row was edited, and may have passed others.
+	}
+	return len(hashes) == len(expected) && position.AddToDigest(0, hashes...) == position.AddToDigest(0, expected...), nil
 }
 
 // isDirectCursorShifted reports whether a cursor of token format 1, which has returned reply, hides an offset that no longer follows
@@ -258,17 +265,21 @@ func (r *reader) isWindowEndUnmoved(ctx context.Context) (bool, error) {
 
 // readAgain returns the hashes of up to rowCount rows after start. getPlanned, if set, may have read them already.
 func (r *reader) readAgain(ctx context.Context, getPlanned func() (*Reply, error), start position.Checkpoint, rowCount int) ([]uint64, error) {
-	if getPlanned != nil {
-		planned, err := getPlanned()
-		if err == nil && planned.request.cursor == start.Cursor {
-			return planned.Hashes[:min(planned.CountRows(), rowCount)], nil
-		}
-	}
-	reply, err := r.readRows(ctx, start, rowCount)
+	reply, err := r.readReplyAgain(ctx, getPlanned, start, rowCount)
 	if err != nil {
 		return nil, err
 	}
 	return reply.Hashes[:min(reply.CountRows(), rowCount)], nil
+}
+
+// readReplyAgain returns the reply of getPlanned if that starts at start, and otherwise that of readRows.
+func (r *reader) readReplyAgain(ctx context.Context, getPlanned func() (*Reply, error), start position.Checkpoint, rowCount int) (*Reply, error) {
+	if getPlanned != nil {
+		if planned, err := getPlanned(); err == nil && planned.request.cursor == start.Cursor {
+			return planned, nil
+		}
+	}
+	return r.readRows(ctx, start, rowCount)
 }
 
 // checkTiesAreStable refuses to deliver the ties of the position yet again if a second read of reply has them in another order.

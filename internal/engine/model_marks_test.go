@@ -17,3 +17,9 @@ func TestOnlyChangedTiesOfASourceWithPagesOfOneRowAreMarked(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatsOfAChangingSourceAmongDeferredOnesAreMarked(t *testing.T) {
+	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(33000164)) })
+	})
+}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -54,6 +55,31 @@ func TestRestartedOwnerDoesNotJoinByAnsweringAVoteRequest(t *testing.T) {
 	waitUntil(t, isVoteLent)
 	load.startReads(owner, 1)
 	waitUntil(t, func() bool { return !isVoteLent() })
+	load.finishReads()
+}
+
+// The last request stands for one that had passed the owner just before its start.
+func TestSuccessorLeavesTheLastSlotToAnOwnerThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	connectNodes(t, nodes)
+	owner, successor := nodes[0], nodes[1]
+	owner.settings.Sources = nil
+	owner.Configure(owner.settings)
+	load := newBlockingLoad(t, nodes, 4)
+	load.startReads(successor, 3)
+	waitUntil(t, func() bool { return load.activeCount.Load() == 3 })
+
+	owner.sourceTimeout = time.Hour
+	owner.setSource(fourSlots)
+	load.startReads(owner, 1)
+	waitUntil(t, func() bool { return load.activeCount.Load() == 4 })
+	ctx, cancel := context.WithTimeout(t.Context(), renewalInterval)
+	defer cancel()
+	release, err := successor.source.share.acquire(ctx, policy.Call{})
+	if !assert.Error(t, err, "a fifth request was admitted") {
+		release()
+	}
 	load.finishReads()
 }
 

@@ -100,6 +100,9 @@ func (l *limitShare) resetEndedShortage() {
 func (l *limitShare) serveVote(asked voteRequest, linkClosure <-chan struct{}) voteReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if asked.HoldDuration > 0 {
+		l.discardAbsence(asked.Address)
+	}
 	if l.needsAllVotes && l.waitingCount == 0 && asked.HoldDuration > 0 {
 		l.hasNewRequest = false
 		if voterCount := len(l.voteByPeer); l.countNeededVotes(voterCount) < voterCount {
@@ -118,6 +121,16 @@ func (l *limitShare) serveVote(asked voteRequest, linkClosure <-chan struct{}) v
 		reply.UsedSlotCount = l.source.policy.GetDeclaredLimits().MaxConcurrency
 	}
 	return reply
+}
+
+// discardAbsence counts the voter at address again, since it runs and may use the slots that this node reports as free. The mutex is held.
+func (l *limitShare) discardAbsence(address string) {
+	for voter, vote := range l.voteByPeer {
+		if voter.GetAddress() == address && vote.status == voteAbsent {
+			*vote = remoteVote{isRequested: true}
+			l.requestVote(voter, vote)
+		}
+	}
 }
 
 // countNeededVotes returns voterCount while requests are coming or their rate is not yet repaid, and otherwise the votes that

@@ -9,3 +9,5 @@
 - **Cost:** Such a source is unverified on its last page and in exports and counts, which it was not in `7bad3e9`. A source whose deep offsets exceed
   `source_timeout` still fails there, until that is raised.
 - **Tests:** `TestSourceThatRejectsHighOffsetsIsReadToItsEnd`, `TestUndeclaredTailBeyondAnOffsetLimitIsReported`, `TestSingleFailureOfAHighOffsetHidesNoUndeclaredTail`.
+- **Later:** A second independent test found that 403 and a clamped offset still failed. Both now count as rejections. 501 and 503 cannot be told from an
+  outage, and stay open: `TestSourceThatIsUnavailableForHighOffsetsIsReadToItsEnd` is expected to fail. `7bad3e9` read such a source.

@@ -35,7 +35,9 @@ These runs were of 7bad3e9 and shortly after, on a machine with a load of 35 to 
 ## Not explained
 
 - The promise check saw 5 or 6 requests in flight for a limit of 4 in 6 of 98 runs on starved cores, and in 1 of 65 on 2 cores of their own.
-  In the runs that logged their faults, that was 0.55 to 1.2 s after one had ended.
+  In the runs that logged their faults, that was 0.55 to 1.2 s after one had ended. [One cause](bug-limit-exceeded-after-all-nodes-restart.md) was found later.
+- In 1 of 154 loaded runs of the promise check whose only fault was 18 restarts of all nodes, an unordered source behind a gateway failed with
+  `source_changed`, although the record had no deletion since the walk began. It may be `TestLostAnchorOrCursorAfterArrivalsKeepsThePosition`.
 - Once, one bookmark gave different rows twice in one state of sources that had changed since its page was merged. An untested guess is that
   a failure to fetch the row list led to a merge, which shows inserted rows.
 - Once, a healthy `run_ahead` source failed with `invalid_response` under the race detector: a copy of a row that had been parsed

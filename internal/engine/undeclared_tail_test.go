@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -131,9 +132,13 @@ func newOffsetLimitedEngine(t *testing.T, tailCount int, failure *source.Error, 
 }
 
 func TestSourceThatRejectsHighOffsetsIsReadToItsEnd(t *testing.T) {
-	for _, status := range []int{http.StatusBadRequest, http.StatusGone, http.StatusInternalServerError} {
-		runOnFakeClock(t, fmt.Sprint("status ", status), func(t *testing.T) {
-			node := newOffsetLimitedEngine(t, 0, network.ClassifyStatus(status, nil), math.MaxInt64)
+	failures := map[string]*source.Error{"clamped offset": source.Errorf(api.SourceCursorLoop, "next_cursor did not advance")}
+	for _, status := range []int{http.StatusBadRequest, http.StatusForbidden, http.StatusGone, http.StatusInternalServerError} {
+		failures[fmt.Sprint("status ", status)] = network.ClassifyStatus(status, nil)
+	}
+	for name, failure := range failures {
+		runOnFakeClock(t, name, func(t *testing.T) {
+			node := newOffsetLimitedEngine(t, 0, failure, math.MaxInt64)
 			for _, order := range allOrders {
 				page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)})
 				rows := slices.Clone(page.Rows)
@@ -169,4 +174,13 @@ func TestSingleFailureOfAHighOffsetHidesNoUndeclaredTail(t *testing.T) {
 	node := newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), 1)
 	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(57)}
 	require.Equal(t, []string{"a/57", "a/58", "a/59"}, requireWalk(t, node, request))
+}
+
+func TestSourceThatIsUnavailableForHighOffsetsIsReadToItsEnd(t *testing.T) {
+	knownbug.Run(t, "source_failed", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			node := newOffsetLimitedEngine(t, 0, network.ClassifyStatus(http.StatusServiceUnavailable, nil), math.MaxInt64)
+			require.Len(t, requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)}), 60)
+		})
+	})
 }

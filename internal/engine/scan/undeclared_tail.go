@@ -63,10 +63,11 @@ func (s *Stream) probeUndeclaredTail(ctx context.Context, rowCount int64) (check
 // isRejection reports whether err is an answer of the source that may be specific to the request, unlike an outage or a quota.
 func isRejection(err error) bool {
 	failure, isFailure := errors.AsType[*source.Error](err)
-	if !isFailure || failure.IsAuthenticationFailure || failure.Transient {
+	if !isFailure || failure.Transient {
 		return false
 	}
-	return failure.Code == api.SourceInvalidResponse || failure.Code == api.SourceCursorExpired || failure.IsInternalError
+	isBadReply := failure.Code == api.SourceInvalidResponse || failure.Code == api.SourceCursorLoop // A source may clamp the offset.
+	return isBadReply || failure.Code == api.SourceCursorExpired || failure.IsInternalError || failure.IsAuthenticationFailure
 }
 
 // findLastKey returns the key of the last row that a read without a range reaches, or position.LastKey if there is none.

@@ -76,8 +76,8 @@ func TestSuccessorLeavesTheLastSlotToAnOwnerThatHasJustStarted(t *testing.T) {
 	waitUntil(t, func() bool { return load.activeCount.Load() == 4 })
 	ctx, cancel := context.WithTimeout(t.Context(), renewalInterval)
 	defer cancel()
-	release, err := successor.source.share.acquire(ctx, policy.Call{})
-	if !assert.Error(t, err, "a fifth request was admitted") {
+	if release, err := successor.source.share.acquire(ctx, policy.Call{}); err == nil {
+		assert.Fail(t, "a fifth request was admitted")
 		release()
 	}
 	load.finishReads()

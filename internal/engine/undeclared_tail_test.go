@@ -184,3 +184,34 @@ func TestSourceThatIsUnavailableForHighOffsetsIsReadToItsEnd(t *testing.T) {
 		})
 	})
 }
+
+// offsetTruncatedSource answers each request beyond offset 30 with an empty last reply.
+type offsetTruncatedSource struct{ source.Connector }
+
+func (s offsetTruncatedSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if offset, err := strconv.Atoi(request.Cursor.Value); err == nil && offset > 30 {
+		return source.Cursor{}, nil
+	}
+	return s.Connector.FetchPage(ctx, request, yield)
+}
+
+func TestUndeclaredTailBeyondALimitOnOffsetsIsDelivered(t *testing.T) {
+	for name, createEngine := range map[string]func(*testing.T) *Engine{
+		"rejection": func(t *testing.T) *Engine {
+			return newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), math.MaxInt64)
+		},
+		"empty_reply": func(t *testing.T) *Engine {
+			truncated := offsetTruncatedSource{newUndeclaredTailSource(source.CursorOffset, 3, 2)}
+			return newEngineOf(t, []*Source{newEngineSource("a", truncated, false)}, 512<<20)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Run(t, "delivered 58 rows", func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					rows := requireRows(t, createEngine(t), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)})
+					require.Len(t, listRowNames(rows), 60, "delivered %d rows", len(rows))
+				})
+			})
+		})
+	}
+}

@@ -94,22 +94,35 @@ linters:
           files: ["**/internal/engine/{merge,verify,unordered}/**", "!$test"]
           deny:
             - pkg: time
-        # Connectors know nothing of their callers. The conformance suite is test support, and runs the engine.
+        # Connectors and the layers that they use know nothing of their callers.
         source:
           list-mode: lax
-          files: ["**/internal/source/**", "!**/internal/source/conformance/**", "!$test"]
+          files: ["**/internal/{source,connector,content,scheduler,transport}/**", "!$test"]
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal/engine
             - pkg: github.com/fedsearch/fedsearch/internal/service
             - pkg: github.com/fedsearch/fedsearch/internal/cli
             - pkg: github.com/fedsearch/fedsearch/internal/sim
+        # The layers below the connectors import no connector.
+        below-connectors:
+          list-mode: lax
+          files: ["**/internal/{source,content,scheduler,transport}/**", "!$test"]
+          deny:
+            - pkg: github.com/fedsearch/fedsearch/internal/connector
+        # Text extraction performs no network I/O.
+        content:
+          list-mode: lax
+          files: ["**/internal/content/**", "!$test"]
+          deny:
+            - pkg: github.com/fedsearch/fedsearch/internal/scheduler
+            - pkg: github.com/fedsearch/fedsearch/internal/transport
         # Connectors with a protocol of their own take their settings from package network.
         non-http-source:
           list-mode: lax
-          files: ["**/internal/source/postgres/**", "**/internal/source/imap/**", "!$test"]
+          files: ["**/internal/connector/postgres/**", "**/internal/connector/imap/**", "!$test"]
           deny:
-            - pkg: github.com/fedsearch/fedsearch/internal/source/httpsource
-            - pkg: github.com/fedsearch/fedsearch/internal/source/httppool
+            - pkg: github.com/fedsearch/fedsearch/internal/transport/httpsource
+            - pkg: github.com/fedsearch/fedsearch/internal/transport/httppool
         # The engine imports no connector, and receives its settings as options.
         engine:
           list-mode: lax
@@ -120,10 +133,10 @@ linters:
             - github.com/fedsearch/fedsearch/internal/query
             - github.com/fedsearch/fedsearch/internal/record
             - github.com/fedsearch/fedsearch/internal/source$
-            - github.com/fedsearch/fedsearch/internal/source/policy$
-            - github.com/fedsearch/fedsearch/internal/source/profile$
-            - github.com/fedsearch/fedsearch/internal/source/runahead$
-            - github.com/fedsearch/fedsearch/internal/source/store$
+            - github.com/fedsearch/fedsearch/internal/scheduler$
+            - github.com/fedsearch/fedsearch/internal/scheduler/profile$
+            - github.com/fedsearch/fedsearch/internal/connector/common/runahead$
+            - github.com/fedsearch/fedsearch/internal/connector/common/store$
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal
         # A node runs without the command line and the simulator.
@@ -139,7 +152,6 @@ linters:
           files: ["$all", "!**/internal/testutil/**", "!$test"]
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal/testutil
-            - pkg: github.com/fedsearch/fedsearch/internal/source/conformance
             - pkg: github.com/fedsearch/fedsearch/internal/service/auth/authtest
     gocyclo:
       min-complexity: 25

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
-	"github.com/fedsearch/fedsearch/internal/source/registry"
 )
 
 func newGatewayCommand() *cobra.Command {

@@ -40,11 +40,11 @@ type Config struct {
 	AuditLog string `yaml:"audit_log"`
 	LogLevel string `yaml:"log_level"`
 	// DebugListen serves CPU profiles on a loopback address. It is off by default because it opens a port without
-	// authentication; set it while investigating CPU use. See journal/request-path.md.
+	// authentication; set it while investigating CPU use. See journal/decisions/request-path.md.
 	DebugListen string `yaml:"debug_listen"`
 	// CompressResponses sends pages and exports with gzip to clients that accept it. It is off by default because
 	// it costs more CPU than the rest of the handler; set it where the links to the clients are slow. See
-	// journal/request-path.md.
+	// journal/decisions/request-path.md.
 	CompressResponses bool `yaml:"compress_responses"`
 	// DrainDelay is how long a node keeps accepting requests after SIGTERM while /readyz fails.
 	DrainDelay time.Duration `yaml:"drain_delay"`

@@ -11,7 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 )
 
 // RowListResult says what became of the row list of a page.
@@ -256,7 +256,7 @@ func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, p
 	fetcher := bookmark.Fetcher{
 		SourceNames: page.SourceNames,
 		OpenSource: func(index int) bookmark.Source {
-			call := policy.Call{Caller: w.caller.ID, AllowIncomplete: allowsIncomplete}
+			call := scheduler.Call{Caller: w.caller.ID, AllowIncomplete: allowsIncomplete}
 			return bookmark.Source{Definition: w.defineSource(index), Policy: w.sources[index].Policy, Call: call}
 		},
 		OpenStreams: func(ctx context.Context) bookmark.Streams {

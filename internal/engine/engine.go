@@ -13,15 +13,15 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // Source is a configured source.
 type Source struct {
 	Name, Type string
 	Connector  source.Connector
-	Policy     *policy.Policy
+	Policy     *scheduler.Policy
 }
 
 // Options holds the parts of an Engine.

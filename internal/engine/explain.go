@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
 const (
@@ -187,7 +187,7 @@ func (w *openedWalk) countHits(ctx context.Context, index int, definition *scan.
 	if !canCount || hasResidual && (definition.CursorType != source.CursorKeyset || definition.Capabilities.OpaqueRowCursors) {
 		return
 	}
-	hits, err := policy.Execute(ctx, w.sources[index].Policy, policy.Call{Caller: w.caller.ID, Class: policy.ClassBackground}, func(ctx context.Context) (api.HitCount, error) {
+	hits, err := scheduler.Execute(ctx, w.sources[index].Policy, scheduler.Call{Caller: w.caller.ID, Class: scheduler.ClassBackground}, func(ctx context.Context) (api.HitCount, error) {
 		if hasResidual {
 			return store.CountMatches(ctx, definition.Connector, definition.Pushed, definition.Residual)
 		}

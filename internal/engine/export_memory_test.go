@@ -12,8 +12,8 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const exportRoundTrip = 100 * time.Millisecond
@@ -58,7 +58,7 @@ func (c completingConnector) FetchPage(ctx context.Context, request source.PageR
 func TestExportReleasesTheRepliesOfLosingHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowCount = 30_000
-		hedged := policy.New(&config.Source{Name: "a", Hedging: config.HedgingLate}, source.Environment{Timeout: testTimeout}, testMetrics)
+		hedged := scheduler.New(&config.Source{Name: "a", Hedging: config.HedgingLate}, source.Environment{Timeout: testTimeout}, testMetrics)
 		served := newExportedSource("a", rowCount, 50)
 		// Every tenth request is so late that its hedge wins.
 		var mutex sync.Mutex

@@ -14,8 +14,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 func TestSlowExportSavesItsPositionAsTimePasses(t *testing.T) {
@@ -56,7 +56,7 @@ func TestExportAndCountSendHeartbeatsWhileTheyWaitForAQuota(t *testing.T) {
 		mail := newTestSource("mail", 550, matchAll)
 		settings := &config.Source{Name: mail.name, Hedging: config.HedgingOff}
 		settings.Limits.RequestsPerSecond = 0.005
-		limited := &Source{Name: mail.name, Connector: mail, Policy: policy.New(settings, source.Environment{FleetSize: 1, Timeout: time.Hour}, testMetrics)}
+		limited := &Source{Name: mail.name, Connector: mail, Policy: scheduler.New(settings, source.Environment{FleetSize: 1, Timeout: time.Hour}, testMetrics)}
 		node, request := newEngineOf(t, []*Source{limited}, 512<<20), &api.SearchRequest{Query: "*"}
 		lastLineTime := time.Now()
 		checkSilence := func() {

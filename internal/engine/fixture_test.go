@@ -13,8 +13,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -41,7 +41,7 @@ func newLimitedEngine(t testing.TB, sources []*testSource, memoryLimit int64) *E
 	return newEngineOf(t, bound, memoryLimit)
 }
 
-var testMetrics = policy.NewMetrics(prometheus.NewRegistry())
+var testMetrics = scheduler.NewMetrics(prometheus.NewRegistry())
 
 func newEngineSource(name string, connector source.Connector, isHedged bool) *Source {
 	settings := &config.Source{Name: name, Hedging: config.HedgingOff}
@@ -50,7 +50,7 @@ func newEngineSource(name string, connector source.Connector, isHedged bool) *So
 	}
 	return &Source{
 		Name: name, Type: "test", Connector: connector,
-		Policy: policy.New(settings, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics),
+		Policy: scheduler.New(settings, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics),
 	}
 }
 

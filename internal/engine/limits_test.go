@@ -13,8 +13,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/count"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
@@ -369,7 +369,7 @@ func walkAcrossCancellingShifts(t *testing.T, index int, requestNumbers ...int) 
 func newSequentialEngine(t *testing.T, listed *listSource) *Engine {
 	t.Helper()
 	settings := &config.Source{Name: "a", Hedging: config.HedgingOff, Limits: config.Limits{MaxConcurrency: 1}}
-	bound := &Source{Name: "a", Connector: listed, Policy: policy.New(settings, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)}
+	bound := &Source{Name: "a", Connector: listed, Policy: scheduler.New(settings, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)}
 	return newEngineOf(t, []*Source{bound}, 512<<20)
 }
 

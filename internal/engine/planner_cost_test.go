@@ -66,7 +66,7 @@ func TestRequestBound(t *testing.T) {
 	assert.LessOrEqual(t, float64(exceedingCount.Load()), maxExceedingShare*float64(measuredCount.Load()))
 }
 
-// These federations fail TestRequestBound. journal/range-planner.md says why.
+// These federations fail TestRequestBound. journal/decisions/range-planner.md says why.
 func TestKnownMissesOfTheRequestBoundDoNotGrow(t *testing.T) {
 	if testing.Short() {
 		t.Skip("reads millions of rows; scripts/test runs it without the race detector")

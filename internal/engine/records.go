@@ -11,8 +11,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/suggest"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -50,7 +50,7 @@ type recordLookup struct {
 	api.RecordReference
 	bound  *boundSource
 	reader source.RecordReader
-	call   policy.Call
+	call   scheduler.Call
 	lease  *limiter.Lease
 }
 
@@ -71,7 +71,7 @@ func (e *Engine) useRecordReader(ctx context.Context, caller Caller, reference a
 	lease, err := e.limiter.Admit(ctx, caller.ID, leaseClass, recordLeaseBytes)
 	if err == nil {
 		defer lease.Release()
-		err = use(&recordLookup{RecordReference: reference, bound: bound, reader: reader, call: policy.Call{Caller: caller.ID}, lease: lease})
+		err = use(&recordLookup{RecordReference: reference, bound: bound, reader: reader, call: scheduler.Call{Caller: caller.ID}, lease: lease})
 	}
 	switch failure, isFailure := errors.AsType[*source.Error](err); {
 	case isFailure:
@@ -89,7 +89,7 @@ func newRecordNotFoundProblem(reference api.RecordReference) *api.Problem {
 }
 
 func (l *recordLookup) fetchRow(ctx context.Context) (*api.Row, error) {
-	return policy.Execute(ctx, l.bound.Policy, l.call, func(ctx context.Context) (found *api.Row, err error) {
+	return scheduler.Execute(ctx, l.bound.Policy, l.call, func(ctx context.Context) (found *api.Row, err error) {
 		err = l.reader.FetchRecord(ctx, l.ID, func(row *source.Row) error {
 			if maxRowBytes := l.bound.capabilities.MaxRowBytes; len(row.JSON) > maxRowBytes {
 				return source.Errorf(api.SourceOverlongPage, "a row of %d bytes exceeds max_row_bytes %d", len(row.JSON), maxRowBytes)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -36,7 +36,7 @@ func (e *Engine) StreamContent(ctx context.Context, caller Caller, reference api
 func (l *recordLookup) streamContent(parent context.Context, emit func(*source.Content) error) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	content, err := policy.OpenContent(ctx, l.bound.Policy, l.call, l.reader, l.ID)
+	content, err := scheduler.OpenContent(ctx, l.bound.Policy, l.call, l.reader, l.ID)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/memsource"
 	simscenario "github.com/fedsearch/fedsearch/internal/sim/scenario"
@@ -23,7 +24,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/workload/oracle"
 	"github.com/fedsearch/fedsearch/internal/sim/workload/report"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 var unevenTrace = flag.String("uneven.trace", "", "log the requests of each late page whose order and cause contain this text")
@@ -201,7 +201,7 @@ func openSimulatedFederation(t *testing.T, sources *federation.Federation) *simu
 		}, false))
 		if quota := settings.GetQuota(); quota > 0 {
 			limited := &config.Source{Name: settings.Name, Hedging: config.HedgingOff, Limits: config.Limits{RequestsPerSecond: quota}}
-			bound[index].Policy = policy.New(limited, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)
+			bound[index].Policy = scheduler.New(limited, source.Environment{FleetSize: 1, Timeout: testTimeout}, testMetrics)
 		}
 	}
 	var err error

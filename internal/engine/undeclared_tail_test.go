@@ -17,8 +17,8 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/network"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 var undeclaredTailCursorTypes = []source.CursorType{source.CursorOpaque, source.CursorOffset, source.CursorPageNumber}

@@ -2,7 +2,7 @@
 //
 // The scheduler assumes that any system call may block: it wakes its monitor thread, which polls every 20 µs and
 // hands the caller's processor to another thread. A call on a non-blocking socket never blocks, and on a node that
-// is mostly waiting for replies those wake-ups take a tenth of the CPU time. journal/roofline.md has the measurements.
+// is mostly waiting for replies those wake-ups take a tenth of the CPU time. journal/decisions/roofline.md has the measurements.
 package rawconn
 
 import "net"

@@ -1,5 +1,5 @@
 // Package simd holds the two loops that read every byte of a scan. Each has a portable definition here and an
-// AVX2 implementation with the same results. journal/row-parsing.md has the gain of each.
+// AVX2 implementation with the same results. journal/decisions/row-parsing.md has the gain of each.
 package simd
 
 import (

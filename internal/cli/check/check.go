@@ -9,9 +9,9 @@ import (
 	"sync"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/registry"
 )
 
 // ProbeEngine checks the configuration file of an engine node, and the sources that it names.

@@ -8,8 +8,8 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // maxTailReplies bounds the replies that lead to the end of a stream.
@@ -32,7 +32,7 @@ func (c *rangeCheck) compareCounts(ctx context.Context) {
 	}
 	var counts []int64
 	for _, filter := range filters {
-		hits, err := policy.Execute(ctx, c.policy, policy.Call{}, func(ctx context.Context) (api.HitCount, error) { return counter.CountRows(ctx, filter) })
+		hits, err := scheduler.Execute(ctx, c.policy, scheduler.Call{}, func(ctx context.Context) (api.HitCount, error) { return counter.CountRows(ctx, filter) })
 		if err != nil || !hits.Exact && filter.Kind == query.KindTrue {
 			return
 		}

@@ -10,12 +10,12 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/registry"
 )
 
 const (
@@ -47,7 +47,7 @@ type prober struct {
 	// connector is nil if the settings are invalid.
 	connector    source.Connector
 	capabilities source.Capabilities
-	policy       *policy.Policy
+	policy       *scheduler.Policy
 
 	report   SourceReport
 	findings Findings
@@ -101,7 +101,7 @@ func (p *prober) open(environment source.Environment) {
 	p.connector, p.capabilities = connector, connector.Capabilities()
 	p.report.PositionClass = plan.ListMethods(connector, source.OrderSource)[0].Class.String()
 	p.settings.Hedging = config.HedgingOff
-	p.policy = policy.New(p.settings, environment, policy.NewMetrics(prometheus.NewRegistry()))
+	p.policy = scheduler.New(p.settings, environment, scheduler.NewMetrics(prometheus.NewRegistry()))
 }
 
 // probe first reads the replies as they are, to find the right settings. If the settings are right, it then reads as
@@ -137,7 +137,7 @@ func (p *prober) runDiagnosis(ctx context.Context, others []source.Connector) {
 	if !canDiagnose {
 		return
 	}
-	findings, err := policy.Execute(ctx, p.policy, policy.Call{}, func(ctx context.Context) ([]source.Finding, error) {
+	findings, err := scheduler.Execute(ctx, p.policy, scheduler.Call{}, func(ctx context.Context) ([]source.Finding, error) {
 		defer source.GetMonitor(ctx).SuspendTimeout()()
 		return diagnoser.Diagnose(ctx, others), nil
 	})
@@ -183,7 +183,7 @@ func (p *prober) getSmallestLimit() int {
 }
 
 func (p *prober) fetchPage(ctx context.Context, cursor source.Cursor, limit int) (*page, error) {
-	received, err := policy.Execute(ctx, p.policy, policy.Call{}, func(ctx context.Context) (_ *page, err error) {
+	received, err := scheduler.Execute(ctx, p.policy, scheduler.Call{}, func(ctx context.Context) (_ *page, err error) {
 		defer scan.RecoverPanic(&err)
 		received, start := &page{cursor: cursor, limit: limit}, time.Now()
 		received.next, err = p.connector.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Cursor: cursor, Limit: limit}, received.addRow)

@@ -11,8 +11,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // A search cannot see a row that the ranges of its source leave out. These checks compare ranges with the stream that has no
@@ -226,7 +226,7 @@ type keyReply struct {
 }
 
 func (c *rangeCheck) fetchKeys(ctx context.Context, request source.PageRequest) (keyReply, error) {
-	return policy.Execute(ctx, c.policy, policy.Call{}, func(ctx context.Context) (reply keyReply, err error) {
+	return scheduler.Execute(ctx, c.policy, scheduler.Call{}, func(ctx context.Context) (reply keyReply, err error) {
 		defer scan.RecoverPanic(&err)
 		reply.next, err = c.connector.FetchPage(ctx, request, func(row *source.Row) error {
 			if len(reply.rows) > maxReplyRows {

@@ -8,8 +8,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -19,10 +19,10 @@ const (
 )
 
 // transport sends a stream's requests through the source's policy. Its few small replies need no memory budget.
-type transport struct{ policy *policy.Policy }
+type transport struct{ policy *scheduler.Policy }
 
 func (t transport) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
-	return policy.Execute(ctx, t.policy, policy.Call{}, attempt)
+	return scheduler.Execute(ctx, t.policy, scheduler.Call{}, attempt)
 }
 
 func (transport) Reserve(int) error { return nil }

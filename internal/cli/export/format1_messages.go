@@ -7,10 +7,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/email"
 )
 
 // messageBody identifies a message whose row has its arrival as the time, which /v1/records does not state.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
-	"github.com/fedsearch/fedsearch/internal/source/email"
+	"github.com/fedsearch/fedsearch/internal/content/email"
 )
 
 const (

@@ -8,16 +8,16 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // Source is a source whose rows are selected by locators or keys.
 type Source struct {
 	Definition *scan.Definition
-	Policy     *policy.Policy
-	Call       policy.Call
+	Policy     *scheduler.Policy
+	Call       scheduler.Call
 }
 
 // sourceFetcher sends the requests of one Source. It is safe for concurrent use.
@@ -72,7 +72,7 @@ func (s *sourceFetcher) fetchReply(ctx context.Context, request source.PageReque
 	request.KeyRules = s.Definition.KeyRules
 	call := s.Call
 	call.ExpectedBytes = rowCount * s.meanRowBytes
-	return policy.Execute(ctx, s.Policy, call, func(ctx context.Context) (*reply, error) { return s.collectReply(ctx, request, selector) })
+	return scheduler.Execute(ctx, s.Policy, call, func(ctx context.Context) (*reply, error) { return s.collectReply(ctx, request, selector) })
 }
 
 // collectReply runs one attempt. It need not validate the rows, since the digest of the list covers them.

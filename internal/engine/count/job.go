@@ -11,8 +11,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -29,7 +29,7 @@ var ErrCheckpointVoid = errors.New("a source changed too much since the checkpoi
 // Source is one source of a count.
 type Source struct {
 	Definition scan.Definition
-	Policy     *policy.Policy
+	Policy     *scheduler.Policy
 	RowSize    *prefetch.RowSize
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 )
 
 const (
@@ -37,10 +37,10 @@ func execute[T any](ctx context.Context, counter *sourceCounter, read scan.Read,
 	j.mutex.Lock()
 	j.progress.RequestCount++
 	j.mutex.Unlock()
-	call := policy.Call{
-		Caller: j.CallerID, Class: policy.ClassBackground, Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(counter.RowSize.GetBytes()),
+	call := scheduler.Call{
+		Caller: j.CallerID, Class: scheduler.ClassBackground, Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(counter.RowSize.GetBytes()),
 	}
-	result, err := policy.Execute(ctx, counter.Policy, call, attempt)
+	result, err := scheduler.Execute(ctx, counter.Policy, call, attempt)
 	if err != nil {
 		err = requestError{err}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
 
-	"github.com/fedsearch/fedsearch/internal/source/profile"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 )
 
 // The shares of memory_limit, in percent. The rest is for the garbage collector, connections and the program.

@@ -8,7 +8,7 @@ import (
 
 // Forecasts reach the token through the limits of requests, so they must be equal on every architecture. They use
 // only the correctly rounded operations of IEEE 754, and every product that is added to something is converted
-// with float64, which forbids a fused multiply-add. journal/forecast.md has the gain of each rule.
+// with float64, which forbids a fused multiply-add. journal/decisions/forecast.md has the gain of each rule.
 const (
 	// matchMargin is the number of standard deviations by which the expected matches exceed the page. It leaves
 	// about 1 page in 300 short, which then takes a second round trip.
@@ -110,7 +110,7 @@ func (w *Walk) countReachableRows() int {
 }
 
 // replyBudget bounds the replies that one forecast asks of the filtered sources. With the cost of splitting in package scan, it
-// keeps a walk within twice the requests of a reader that knows which rows it needs. journal/range-planner.md has the measurements.
+// keeps a walk within twice the requests of a reader that knows which rows it needs. journal/decisions/range-planner.md has the measurements.
 type replyBudget struct {
 	// usualCount is what the walk's average implies for the missing rows, which the sources' own estimates far exceed between
 	// two clusters of matches. trustedCount grows with the matches that the estimates rest on.

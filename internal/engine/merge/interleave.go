@@ -4,7 +4,7 @@ import "github.com/fedsearch/fedsearch/api"
 
 // The turn rule. Every bound counts rows of one source's stream, so the order does not depend on the page size,
 // on timing, or on how a source splits its replies. Changing any of it requires a new token format version.
-// journal/turn-rule.md has the measurements behind the values.
+// journal/decisions/turn-rule.md has the measurements behind the values.
 const (
 	// turnMatches is the length of an unfiltered turn, and the number of matches that a filtered window aims at.
 	turnMatches = 10

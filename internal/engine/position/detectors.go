@@ -10,7 +10,7 @@ import (
 type Detectors struct {
 	// Extreme is the greatest rank of a tie in the current epoch, or zero. An epoch ends when the tie count reaches a
 	// power of two. A cycle repeats its greatest rank, so it is caught in the first epoch that holds it twice. See
-	// journal/loop-guards.md.
+	// journal/decisions/loop-guards.md.
 	Extreme uint32
 	History History
 	// Predecessor and Successor hold the low bits of the hashes of the rows before and after the anchor, or zero.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 )
 
 func TestClassFollowsTheWorkAndNotTheSizeOfRows(t *testing.T) {
@@ -14,14 +14,14 @@ func TestClassFollowsTheWorkAndNotTheSizeOfRows(t *testing.T) {
 		rowsPerMatch float64
 		finished     cost
 		isExport     bool
-		expected     policy.Class
+		expected     scheduler.Class
 	}{
-		"a page":                          {rowCount: 51, rowsPerMatch: 1, expected: policy.ClassPage},
-		"the largest page":                {rowCount: 1001, rowsPerMatch: 1, expected: policy.ClassPage},
-		"a filter that keeps half":        {rowCount: 1000, rowsPerMatch: 2, expected: policy.ClassPage},
-		"a filter that keeps 1 in 500":    {rowCount: 1000, rowsPerMatch: 500, expected: policy.ClassScan},
-		"a page that has found few rows":  {rowCount: 50, rowsPerMatch: 2, finished: cost{rowCount: 1000, matchCount: 2}, expected: policy.ClassScan},
-		"an export that reads a few rows": {rowCount: 10, rowsPerMatch: 1, isExport: true, expected: policy.ClassBackground},
+		"a page":                          {rowCount: 51, rowsPerMatch: 1, expected: scheduler.ClassPage},
+		"the largest page":                {rowCount: 1001, rowsPerMatch: 1, expected: scheduler.ClassPage},
+		"a filter that keeps half":        {rowCount: 1000, rowsPerMatch: 2, expected: scheduler.ClassPage},
+		"a filter that keeps 1 in 500":    {rowCount: 1000, rowsPerMatch: 500, expected: scheduler.ClassScan},
+		"a page that has found few rows":  {rowCount: 50, rowsPerMatch: 2, finished: cost{rowCount: 1000, matchCount: 2}, expected: scheduler.ClassScan},
+		"an export that reads a few rows": {rowCount: 10, rowsPerMatch: 1, isExport: true, expected: scheduler.ClassBackground},
 	} {
 		for _, rowBytes := range []int64{500, 8 << 10, 1 << 20} {
 			footprint := Footprint{RowSize: &RowSize{}, RowsPerMatch: test.rowsPerMatch}

@@ -13,8 +13,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // waitingSourceBytes is the memory of one source's plan, two states and demand in a page that is not admitted yet.
@@ -26,7 +26,7 @@ type Source struct {
 	Position   position.Position
 	// Earliest bounds the time of the first row, in a time order.
 	Earliest position.Key
-	Policy   *policy.Policy
+	Policy   *scheduler.Policy
 	Footprint
 	HasTimedOut bool
 }

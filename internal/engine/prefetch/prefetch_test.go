@@ -21,8 +21,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // All tests run on the fake clock of synctest, which also fails a test that leaves a goroutine blocked.
@@ -81,13 +81,13 @@ type fixture struct {
 }
 
 func newFixture(ctx context.Context, t *testing.T, memoryLimit int64, connectors ...*testConnector) fixture {
-	registry, metrics := prometheus.NewRegistry(), policy.NewMetrics(nil)
+	registry, metrics := prometheus.NewRegistry(), scheduler.NewMetrics(nil)
 	sources := make([]Source, len(connectors))
 	for index, connector := range connectors {
 		settings := &config.Source{Name: strconv.Itoa(index), Hedging: config.HedgingOff}
 		sources[index] = Source{
 			Definition: plan.DefineStream(connector, query.NewConstant(true), plan.ListMethods(connector, source.OrderSource)[0]),
-			Policy:     policy.New(settings, source.Environment{FleetSize: 1, Timeout: time.Minute}, metrics),
+			Policy:     scheduler.New(settings, source.Environment{FleetSize: 1, Timeout: time.Minute}, metrics),
 			Footprint:  Footprint{RowSize: &RowSize{}, RowsPerMatch: 1},
 		}
 		sources[index].Definition.SourceCount = len(connectors)

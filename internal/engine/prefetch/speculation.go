@@ -22,7 +22,7 @@ const (
 	// exportPageBytes is about what the rows between two checkpoints hold.
 	exportPageBytes = 2 << 20
 	// exportRepliesPerSource is what an export holds of each source: the next reply, and the undelivered part of the one that the merge is
-	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/export-memory.md).
+	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/decisions/export-memory.md).
 	exportRepliesPerSource = 1.75
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // maxQueuedBatches bounds how far a stream runs ahead of the merge, whatever memory there is.
@@ -25,7 +25,7 @@ var errShed = errors.New("speculation was shed")
 type worker struct {
 	prefetcher  *Prefetcher
 	index       int
-	policy      *policy.Policy
+	policy      *scheduler.Policy
 	footprint   Footprint
 	hasTimedOut bool
 	maxPageSize int
@@ -49,7 +49,7 @@ type worker struct {
 	// isInactive is true if the source had ended, or took no turns, at an export's last checkpoint.
 	isInactive bool
 	// class is that of the step in progress. finished counts the rows of the steps before it, and lastBatch those of the last one.
-	class               policy.Class
+	class               scheduler.Class
 	finished, lastBatch cost
 	// currentBytes is the memory of the batch that the merge is consuming, and currentMatches its matches that still hold their fields.
 	// undeliveredCount counts the matches that the merge has received and that no page has delivered.
@@ -132,14 +132,14 @@ func (w *worker) hasReachedScanLimit() bool {
 	return w.matchlessReplies >= merge.MaxMatchlessReplies && !w.prefetcher.options.IsExport && !w.prefetcher.isPastScanLimit
 }
 
-func (w *worker) selectClass(step cost) policy.Class {
+func (w *worker) selectClass(step cost) scheduler.Class {
 	switch {
 	case w.prefetcher.options.IsExport:
-		return policy.ClassBackground
+		return scheduler.ClassBackground
 	case w.finished.add(step).isScan():
-		return policy.ClassScan
+		return scheduler.ClassScan
 	}
-	return policy.ClassPage
+	return scheduler.ClassPage
 }
 
 func (w *worker) isNeeded() bool { return w.isWaitedFor && len(w.batches) == 0 }
@@ -291,7 +291,7 @@ func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(conte
 	class := w.class
 	isFollowUp := w.finished.rowCount > 0
 	prefetcher.mutex.Unlock()
-	reply, err := policy.Execute(ctx, w.policy, policy.Call{
+	reply, err := scheduler.Execute(ctx, w.policy, scheduler.Call{
 		Caller: prefetcher.options.CallerID, Class: class, IsFollowUp: isFollowUp, Needed: w.needed,
 		Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(w.footprint.RowSize.GetBytes()),
 		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.hasTimedOut,

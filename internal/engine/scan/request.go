@@ -12,7 +12,7 @@ const (
 	// Beyond maxWidenedRows, large rows would exceed what a reply may keep.
 	shortReplyFactor, maxWidenedRows = 8, 128
 	// maxLazySkip is the number of rows that an opaque cursor may lag behind its position before a second request moves it.
-	// journal/positions.md has the measurements.
+	// journal/decisions/positions.md has the measurements.
 	maxLazySkip = 4
 	// unorderedTieOverlap is the overlap that is planned for a reply before its ties, which have no order, are known.
 	unorderedTieOverlap = 6

@@ -15,7 +15,7 @@ import (
 // Splitting must earn its requests. A reply costs one request and earns requestsPerFullReply times the share of its limit that it
 // fills. What is not earned is a debt, which the token carries, and which makes further ranges fewer and wider until full replies
 // have repaid it. So the rows that a stream reads cost about requestsPerFullReply times the requests of a reader that follows the
-// cursors. Package merge bounds how far they exceed the rows needed. journal/range-planner.md has the measurements.
+// cursors. Package merge bounds how far they exceed the rows needed. journal/decisions/range-planner.md has the measurements.
 //
 // The estimates reach the token, so they use only the correctly rounded operations of IEEE 754, and every product that is
 // added to something is converted with float64, which forbids a fused multiply-add.

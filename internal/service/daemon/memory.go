@@ -13,7 +13,7 @@ const garbagePercent = 400
 
 // TuneGarbageCollector lets the collector use the memory below memoryLimit. The live heap of a server is small
 // and its allocation rate is high, so collecting at twice the live heap would run many times a second.
-// GOGC and GOMEMLIMIT take precedence. See journal/request-path.md.
+// GOGC and GOMEMLIMIT take precedence. See journal/decisions/request-path.md.
 func TuneGarbageCollector(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(computeRuntimeLimit(memoryLimit))

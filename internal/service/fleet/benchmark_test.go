@@ -10,8 +10,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // BenchmarkRequestCodec encodes and decodes the request for one range of a scan. A gob stream needs an encoder and a decoder for each
@@ -19,7 +19,7 @@ import (
 func BenchmarkRequestCodec(b *testing.B) {
 	filter := query.Filter{Kind: query.KindAnd, Children: []query.Filter{zebraFilter, zebraFilter}}
 	sent := &request{
-		Call:      policy.Call{Caller: "dana@example.com", Class: policy.ClassScan, ExpectedBytes: 500_000},
+		Call:      scheduler.Call{Caller: "dana@example.com", Class: scheduler.ClassScan, ExpectedBytes: 500_000},
 		Operation: operation{Page: source.PageRequest{Filter: filter, Residual: zebraFilter, Order: source.OrderOldest, Limit: 1000}},
 	}
 	var stream bytes.Buffer

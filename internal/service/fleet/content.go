@@ -9,9 +9,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // downloadSilenceTimeout frees the slot and the memory of a download whose node is paused or cut off.
@@ -94,11 +94,11 @@ func (b *contentBody) Close() error {
 	return nil
 }
 
-func (s *Source) serveContent(ctx context.Context, exchange *link.Exchange, call policy.Call, asked *operation, memory *memoryAccount) error {
+func (s *Source) serveContent(ctx context.Context, exchange *link.Exchange, call scheduler.Call, asked *operation, memory *memoryAccount) error {
 	if err := memory.Reserve(chunkBytes); err != nil {
 		return err
 	}
-	content, err := policy.OpenContent(ctx, s.policy, call, contentOpener{Source: s, isRelayed: asked.IsRelayed}, asked.RecordID)
+	content, err := scheduler.OpenContent(ctx, s.policy, call, contentOpener{Source: s, isRelayed: asked.IsRelayed}, asked.RecordID)
 	if err != nil {
 		return err
 	}

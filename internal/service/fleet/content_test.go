@@ -13,7 +13,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 )
 
 // openDownload returns the body of an original that nodes[1] reads through nodes[0].
@@ -21,7 +21,7 @@ func openDownload(t *testing.T, nodes []*testNode) io.Reader {
 	t.Helper()
 	waitUntilServedBy(nodes[1], nodes[0], nodes)
 	client := nodes[1].source
-	content, err := policy.OpenContent(t.Context(), client.policy, policy.Call{}, client, "7")
+	content, err := scheduler.OpenContent(t.Context(), client.policy, scheduler.Call{}, client, "7")
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, content.Body.Close()) })
 	return content.Body
@@ -66,7 +66,7 @@ func TestDownloadOnAFormerOwnerGivesTheOnlySlotToPages(t *testing.T) {
 		f := startVirtualFleet(t, 3, oneSlot, testTimeout)
 		f.killNode(0)
 		successor := f.nodes[1]
-		content, err := policy.OpenContent(t.Context(), successor.source.policy, policy.Call{}, successor.source, streamingID)
+		content, err := scheduler.OpenContent(t.Context(), successor.source.policy, scheduler.Call{}, successor.source, streamingID)
 		require.NoError(t, err)
 		defer content.Body.Close()
 		f.startNode(0)

@@ -25,9 +25,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/network"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 const (
@@ -252,7 +252,7 @@ func (n *testNode) setSource(extraKeys string) {
 	}
 	settings, err := config.ParseSource("{name: " + sourceName + ", type: fake, " + extraKeys + "}")
 	require.NoError(n.t, err)
-	sourcePolicy := policy.New(settings, source.Environment{Timeout: n.sourceTimeout}, policy.NewMetrics(nil))
+	sourcePolicy := scheduler.New(settings, source.Environment{Timeout: n.sourceTimeout}, scheduler.NewMetrics(nil))
 	if n.source != nil {
 		sourcePolicy.InheritQueue(n.source.policy)
 	}
@@ -279,22 +279,22 @@ func (n *testNode) setHook(hook func(ctx context.Context, index int) error) {
 
 // fetchRows returns the JSON of the rows of a scan.
 func (n *testNode) fetchRows(ctx context.Context, request source.PageRequest) ([]string, error) {
-	return readRows(ctx, n.source, policy.Call{Class: policy.ClassScan, ExpectedBytes: policy.LargeReplyBytes}, request)
+	return readRows(ctx, n.source, scheduler.Call{Class: scheduler.ClassScan, ExpectedBytes: scheduler.LargeReplyBytes}, request)
 }
 
 func (n *testNode) fetchSmallPage() error {
-	_, err := readRows(n.t.Context(), n.source, policy.Call{ExpectedBytes: network.InitialWindowBytes - 1}, source.PageRequest{Limit: 1})
+	_, err := readRows(n.t.Context(), n.source, scheduler.Call{ExpectedBytes: network.InitialWindowBytes - 1}, source.PageRequest{Limit: 1})
 	return err
 }
 
 // execute runs attempt under the policy of client, as the engine does.
 func execute(ctx context.Context, client *Source, attempt func(context.Context) error) error {
-	_, err := policy.Execute(ctx, client.policy, policy.Call{}, func(ctx context.Context) (struct{}, error) { return struct{}{}, attempt(ctx) })
+	_, err := scheduler.Execute(ctx, client.policy, scheduler.Call{}, func(ctx context.Context) (struct{}, error) { return struct{}{}, attempt(ctx) })
 	return err
 }
 
-func readRows(ctx context.Context, client *Source, call policy.Call, request source.PageRequest) ([]string, error) {
-	return policy.Execute(ctx, client.policy, call, func(ctx context.Context) (rows []string, err error) {
+func readRows(ctx context.Context, client *Source, call scheduler.Call, request source.PageRequest) ([]string, error) {
+	return scheduler.Execute(ctx, client.policy, call, func(ctx context.Context) (rows []string, err error) {
 		_, err = client.FetchPage(ctx, request, func(row *source.Row) error {
 			rows = append(rows, string(row.JSON))
 			return nil

@@ -8,10 +8,10 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 const typicalRequestBytes = 256
@@ -30,7 +30,7 @@ type hop struct {
 
 // openHop sends asked to each of peers in turn, until the reply of one has begun. It returns errNoPeer if all have failed or
 // declined. A reply that is only an error gives that error.
-func (s *Source) openHop(ctx context.Context, peers iter.Seq[*link.Peer], call *policy.Call, asked *operation) (*hop, error) {
+func (s *Source) openHop(ctx context.Context, peers iter.Seq[*link.Peer], call *scheduler.Call, asked *operation) (*hop, error) {
 	for peer := range peers {
 		opened := startHop(peer, s.digest, &request{Call: *call, Operation: *asked}, s.getSilenceTimeout())
 		opened.span = profile.FromContext(ctx).StartRequest()
@@ -86,9 +86,9 @@ func (h *hop) receiveRemainder(ctx context.Context) error {
 	err := h.receive(ctx)
 	switch {
 	case isHopFailure(err):
-		return &policy.RepeatError{Err: limiter.ErrOverloaded}
+		return &scheduler.RepeatError{Err: limiter.ErrOverloaded}
 	case h.result.Status == statusInterrupted:
-		return &policy.RepeatError{Err: err}
+		return &scheduler.RepeatError{Err: err}
 	}
 	return err
 }

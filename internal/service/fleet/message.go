@@ -11,10 +11,10 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // A request is a settingsDigest and a request. A reply is chunks of rows or of content. Its last chunk ends with a result,
@@ -23,7 +23,7 @@ import (
 const resultLengthBytes = 4
 
 type request struct {
-	Call policy.Call
+	Call scheduler.Call
 	// IsSpeculative is true until the client signals that the merge waits for the reply.
 	IsSpeculative bool
 	Operation     operation

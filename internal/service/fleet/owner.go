@@ -7,10 +7,10 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 // chunkBytes is the size from which the rows of a reply are sent before it has ended.
@@ -95,11 +95,11 @@ type attempt struct {
 	largestChunkBytes int
 }
 
-func (r *rowReply) serve(ctx context.Context, call policy.Call) error {
+func (r *rowReply) serve(ctx context.Context, call scheduler.Call) error {
 	s := r.source
 	r.encoder = rowEncoder{matcher: plan.CompileOnce(r.operation.Page.Residual)(), positionFields: s.positionFields}
 	r.footprint = &s.smallFootprint
-	if call.ExpectedBytes >= policy.LargeReplyBytes {
+	if call.ExpectedBytes >= scheduler.LargeReplyBytes {
 		r.footprint = &s.largeFootprint
 	}
 	// The limits of a source bound its replies in flight, and its queue must not hold memory that is not in use.
@@ -114,7 +114,7 @@ func (r *rowReply) serve(ctx context.Context, call policy.Call) error {
 	var recorder profile.Source
 	ctx, r.cancel = context.WithCancelCause(profile.NewContext(ctx, &recorder))
 	defer r.cancel(nil)
-	winner, err := policy.Execute(ctx, s.policy, call, r.runAttempt)
+	winner, err := scheduler.Execute(ctx, s.policy, call, r.runAttempt)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.hasEnded = true
@@ -130,7 +130,7 @@ func (r *rowReply) serve(ctx context.Context, call policy.Call) error {
 		}
 	case senderErr != nil:
 		outcome = newErrorResult(senderErr)
-		if policy.IsTransient(senderErr) && (call.IsLastAttempt || s.policy.WithdrawRetry()) {
+		if scheduler.IsTransient(senderErr) && (call.IsLastAttempt || s.policy.WithdrawRetry()) {
 			outcome.Status = statusInterrupted
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/network"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 const (
@@ -82,7 +82,7 @@ func isConnectionFailure(err error) bool {
 // sendToSource runs an attempt that this node's policy has admitted, like Source.runAttempt.
 func (s *Source) sendToSource(ctx context.Context, asked *operation, readHop func(*hop) error, callConnector func() error) error {
 	startTime := time.Now()
-	hedgesSilentPath := !s.hasScarceConnections && policy.IsHedge(ctx) && s.path.isSilentSince(startTime.Add(-s.policy.GetLatency()))
+	hedgesSilentPath := !s.hasScarceConnections && scheduler.IsHedge(ctx) && s.path.isSilentSince(startTime.Add(-s.policy.GetLatency()))
 	hasFailed, shouldProbe := s.path.checkFailure(startTime)
 	if shouldProbe {
 		go s.probePath()
@@ -110,7 +110,7 @@ func (s *Source) probePath() {
 	}
 	defer s.usage.RUnlock()
 	defer func() { _ = recover() }() // A reply that trips a parser fails only the probe.
-	call := policy.Call{Class: policy.ClassScan, ExpectedBytes: 1}
+	call := scheduler.Call{Class: scheduler.ClassScan, ExpectedBytes: 1}
 	release, err := s.policy.Acquire(context.Background(), call)
 	if err != nil {
 		return
@@ -134,7 +134,7 @@ func (s *Source) hasPathFailed(ctx context.Context, err error, startTime time.Ti
 	if ctx.Err() == nil {
 		return isConnectionFailure(err)
 	}
-	if policy.IsAbandoned(ctx) {
+	if scheduler.IsAbandoned(ctx) {
 		return false
 	}
 	minSilence := minPathSilence
@@ -149,9 +149,9 @@ func (s *Source) hasPathFailed(ctx context.Context, err error, startTime time.Ti
 func (s *Source) relay(ctx context.Context, asked *operation, readHop func(*hop) error) error {
 	relayed := *asked
 	relayed.IsRelayed = true
-	call := policy.Call{IsLastAttempt: true}
+	call := scheduler.Call{IsLastAttempt: true}
 	if network.IsBulk(ctx) {
-		call.ExpectedBytes = policy.LargeReplyBytes
+		call.ExpectedBytes = scheduler.LargeReplyBytes
 	}
 	startTime := time.Now()
 	relayIndex := int(s.path.relayIndex.Load())
@@ -167,7 +167,7 @@ func (s *Source) relay(ctx context.Context, asked *operation, readHop func(*hop)
 		s.path.relayIndex.Store(int64(relayIndex + 1))
 		s.path.setProbeTime(time.Time{})
 	}
-	if _, isRepeat := errors.AsType[*policy.RepeatError](err); isRepeat {
+	if _, isRepeat := errors.AsType[*scheduler.RepeatError](err); isRepeat {
 		return source.Errorf(api.SourceUnreachable, "this node has no connection to the source, and the reply through another node was cut")
 	}
 	return err

@@ -14,8 +14,8 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // maxAttemptCount is the first attempt of a read and its three retries.
@@ -145,14 +145,14 @@ func TestLastNodeNamesASourceThatIsDownWhileAnotherAnswers(t *testing.T) {
 	last := nodes[1]
 	settings, err := config.ParseSource("{name: tickets, type: fake}")
 	require.NoError(t, err)
-	healthy, err := last.NewSource(settings, "", new(fakeConnector), policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
+	healthy, err := last.NewSource(settings, "", new(fakeConnector), scheduler.New(settings, source.Environment{Timeout: testTimeout}, scheduler.NewMetrics(nil)))
 	require.NoError(t, err)
 	last.settings.Sources = append(last.settings.Sources, healthy)
 	last.Configure(last.settings)
 	last.setHook(refuseConnection)
 	require.ErrorIs(t, last.fetchSmallPage(), limiter.ErrOverloaded)
 
-	_, err = readRows(t.Context(), healthy, policy.Call{}, source.PageRequest{Limit: 1})
+	_, err = readRows(t.Context(), healthy, scheduler.Call{}, source.PageRequest{Limit: 1})
 	require.NoError(t, err)
 	assert.Equal(t, errRefused, last.fetchSmallPage())
 }
@@ -250,7 +250,7 @@ func TestAbandonedReadDoesNotMarkThePathAsFailed(t *testing.T) {
 	})
 	_, err := n.fetchRows(ctx, source.PageRequest{Limit: 1})
 	require.ErrorIs(t, err, context.Canceled)
-	release, err := n.source.policy.Acquire(t.Context(), policy.Call{}) // It waits for the end of the attempt.
+	release, err := n.source.policy.Acquire(t.Context(), scheduler.Call{}) // It waits for the end of the attempt.
 	require.NoError(t, err)
 	release()
 	hasFailed, _ := n.source.path.checkFailure(time.Now())

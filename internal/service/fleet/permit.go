@@ -7,15 +7,15 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // acquirePermit makes one queue hold the source's limits while several nodes send requests: that of the first candidate that
 // answers, whatever its settings for the source. A successor that still has reads queued when the first owner returns, and the
 // owners of the old and the new settings during a reload, thus share one quota. If no earlier candidate answers, the permit comes
 // from this node's own share.
-func (s *Source) acquirePermit(ctx context.Context, call policy.Call) (release func(), err error) {
+func (s *Source) acquirePermit(ctx context.Context, call scheduler.Call) (release func(), err error) {
 	if call.IsLastAttempt && !call.IsContinuation && !call.IsExtraSlot || !s.hasLimits {
 		return func() {}, nil // The node that asked for a relay holds the permit.
 	}
@@ -42,7 +42,7 @@ func (s *Source) acquirePermit(ctx context.Context, call policy.Call) (release f
 func (s *Source) getReserves() []*link.Peer { return s.fleet.view.Load().reservesByKey[s.placementKey] }
 
 // acquireReservePermit makes the first running node of all hold the limits while every candidate is down.
-func (s *Source) acquireReservePermit(ctx context.Context, call policy.Call) (release func(), err error) {
+func (s *Source) acquireReservePermit(ctx context.Context, call scheduler.Call) (release func(), err error) {
 	reserves := s.getReserves()
 	for _, reserve := range reserves {
 		reserve.Ping(exclusiveSilenceTimeout) // All silent nodes together cost one timeout.
@@ -63,7 +63,7 @@ func (s *Source) acquireReservePermit(ctx context.Context, call policy.Call) (re
 
 // requestPermit has a permit confirmed if it may be older than leaseDuration. Otherwise a node that was paused could use one
 // that the owner has revoked.
-func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, call policy.Call, rank int) (release func(), err error) {
+func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, call scheduler.Call, rank int) (release func(), err error) {
 	if s.policy.GetDeclaredLimits().MaxConcurrency > 0 && !call.IsContinuation {
 		defer s.share.permits.StartRemoteWait()()
 	}
@@ -75,7 +75,7 @@ func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, call polic
 			return nil, err
 		}
 		if time.Since(sendTime) < leaseDuration {
-			if call.Class == policy.ClassDownload && s.policy.GetDeclaredLimits().MaxConcurrency == 1 {
+			if call.Class == scheduler.ClassDownload && s.policy.GetDeclaredLimits().MaxConcurrency == 1 {
 				return s.watchSuspensionRequests(ctx, permit), nil
 			}
 			return permit.close, nil
@@ -107,7 +107,7 @@ func (s *Source) watchSuspensionRequests(ctx context.Context, permit *hop) (rele
 
 // servePermit holds a slot of the source's queue until the client closes its call or is silent. assumedRank is this node's index
 // among the client's candidates. While lists of peers differ, a greater index could make two nodes wait for each other.
-func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call policy.Call, assumedRank int) error {
+func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call scheduler.Call, assumedRank int) error {
 	// Only this node counts the permit against the limits, so Fleet.Close waits for its release.
 	s.fleet.exchangeCount.Add(1)
 	defer s.fleet.exchangeCount.Add(-1)
@@ -131,7 +131,7 @@ func (s *Source) servePermit(ctx context.Context, exchange *link.Exchange, call 
 	ctx, cancel := exchange.WatchClient(ctx, s.getHoldDuration())
 	defer cancel()
 	var suspensionRequests <-chan bool
-	if call.Class == policy.ClassDownload {
+	if call.Class == scheduler.ClassDownload {
 		suspensionRequests = s.policy.GetSuspensionRequests()
 	}
 	exchange.Send(nil, false)

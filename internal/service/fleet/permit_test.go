@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 func TestSeveralActingOwnersShareOneLimit(t *testing.T) {
@@ -49,7 +49,7 @@ func TestSeveralActingOwnersShareOneLimit(t *testing.T) {
 			for _, sender := range listSenders(nodes) {
 				for range 20 {
 					reads.Go(func() {
-						_, err := readRows(t.Context(), sender, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+						_, err := readRows(t.Context(), sender, scheduler.Call{IsLocal: true}, source.PageRequest{Limit: 1})
 						assert.NoError(t, err)
 					})
 				}
@@ -62,7 +62,7 @@ func TestSeveralActingOwnersShareOneLimit(t *testing.T) {
 func TestPermitThatWasQueuedBeforeAReloadWaitsForTheNewQueue(t *testing.T) {
 	nodes := startFleet(t, 2, oneSlot)
 	replaced := nodes[0].source
-	releaseOldSlot, err := replaced.policy.Acquire(t.Context(), policy.Call{})
+	releaseOldSlot, err := replaced.policy.Acquire(t.Context(), scheduler.Call{})
 	require.NoError(t, err)
 	var isNewSlotHeld atomic.Bool
 	nodes[1].setHook(func(context.Context, int) error {
@@ -71,7 +71,7 @@ func TestPermitThatWasQueuedBeforeAReloadWaitsForTheNewQueue(t *testing.T) {
 	})
 	var read sync.WaitGroup
 	read.Go(func() {
-		_, err := readRows(t.Context(), nodes[1].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+		_, err := readRows(t.Context(), nodes[1].source, scheduler.Call{IsLocal: true}, source.PageRequest{Limit: 1})
 		assert.NoError(t, err)
 	})
 	waitUntil(t, func() bool { // The owner holds this lock while it serves the request for a permit.
@@ -88,7 +88,7 @@ func TestPermitThatWasQueuedBeforeAReloadWaitsForTheNewQueue(t *testing.T) {
 		isOldSlotFree.Store(true)
 		releaseOldSlot()
 	})
-	releaseNewSlot, err := nodes[0].source.policy.Acquire(t.Context(), policy.Call{})
+	releaseNewSlot, err := nodes[0].source.policy.Acquire(t.Context(), scheduler.Call{})
 	require.NoError(t, err)
 	assert.True(t, isOldSlotFree.Load(), "the slot from before the reload is still held")
 	isNewSlotHeld.Store(true)
@@ -118,7 +118,7 @@ func TestQueueThatWaitsForAnotherNodesPermitNamesNoSource(t *testing.T) {
 		var reads sync.WaitGroup
 		for range 2 {
 			reads.Go(func() {
-				if _, err := readRows(t.Context(), f.nodes[1].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1}); err != nil {
+				if _, err := readRows(t.Context(), f.nodes[1].source, scheduler.Call{IsLocal: true}, source.PageRequest{Limit: 1}); err != nil {
 					assert.ErrorIs(t, err, limiter.ErrOverloaded)
 				}
 			})

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 )
 
 // requestVoteOf sends asked from n to the candidate at voterIndex.
@@ -76,7 +76,7 @@ func TestSuccessorLeavesTheLastSlotToAnOwnerThatHasJustStarted(t *testing.T) {
 	waitUntil(t, func() bool { return load.activeCount.Load() == 4 })
 	ctx, cancel := context.WithTimeout(t.Context(), renewalInterval)
 	defer cancel()
-	if release, err := successor.source.share.acquire(ctx, policy.Call{}); err == nil {
+	if release, err := successor.source.share.acquire(ctx, scheduler.Call{}); err == nil {
 		assert.Fail(t, "a fifth request was admitted")
 		release()
 	}
@@ -89,7 +89,7 @@ func TestCloseWaitsForGrantedPermitsAndDeclinesNewOnes(t *testing.T) {
 	connectNodes(t, nodes)
 	owner, successor := nodes[0], nodes[1].source
 	requestPermit := func() (release func(), err error) {
-		return successor.requestPermit(t.Context(), successor.getCandidates()[0], policy.Call{}, 0)
+		return successor.requestPermit(t.Context(), successor.getCandidates()[0], scheduler.Call{}, 0)
 	}
 	var releasePermit func()
 	waitUntil(t, func() bool {

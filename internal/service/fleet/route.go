@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
-	"github.com/fedsearch/fedsearch/internal/source/network"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 const (
@@ -25,10 +25,10 @@ const (
 	pageReportInterval = 500 * time.Millisecond
 )
 
-// ShouldForward implements policy.Router. This is the whole routing rule: a source with limits or scarce connections is read
+// ShouldForward implements scheduler.Router. This is the whole routing rule: a source with limits or scarce connections is read
 // through its owner. Of the other reads, those whose reply fits TCP's initial window go directly, and larger ones through
 // the owner, whose windows are open. So does a read that takes a request for each row, and so needs a whole pool.
-func (s *Source) ShouldForward(call policy.Call) bool {
+func (s *Source) ShouldForward(call scheduler.Call) bool {
 	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.InitialWindowBytes {
 		return false
 	}
@@ -38,7 +38,7 @@ func (s *Source) ShouldForward(call policy.Call) bool {
 
 // listActiveOwners returns the candidates at which call may start. Limits and bulk work need one queue, and so the first owner. No
 // queue holds back a page of a source without limits, so the standbys share those: all their rows cross the hop.
-func (s *Source) listActiveOwners(call policy.Call) []*link.Peer {
+func (s *Source) listActiveOwners(call scheduler.Call) []*link.Peer {
 	ownerCount := 1
 	if !s.isExclusive() && !call.IsBulk() {
 		ownerCount += standbyCount
@@ -50,14 +50,14 @@ func (s *Source) listActiveOwners(call policy.Call) []*link.Peer {
 // runAttempt runs one attempt of asked. It either passes another node's reply to readHop, which closes it, or calls
 // callConnector.
 func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(*hop) error, callConnector func() error) error {
-	call := policy.GetForwardedCall(ctx)
+	call := scheduler.GetForwardedCall(ctx)
 	if call == nil {
 		return s.sendToSource(ctx, asked, readHop, callConnector)
 	}
 	return s.sendToOwner(ctx, call, asked, readHop)
 }
 
-func (s *Source) sendToOwner(ctx context.Context, call *policy.Call, asked *operation, readHop func(*hop) error) error {
+func (s *Source) sendToOwner(ctx context.Context, call *scheduler.Call, asked *operation, readHop func(*hop) error) error {
 	// Few rows of a filtered read cross the hop, so it stays with the first owner, whose windows the scans keep open.
 	startIndex := 0
 	if asked.Page.Residual.Kind == query.KindTrue {
@@ -69,12 +69,12 @@ func (s *Source) sendToOwner(ctx context.Context, call *policy.Call, asked *oper
 	}
 	if errors.Is(err, errNoPeer) || errors.Is(err, errPeerOverloaded) && !s.isExclusive() {
 		s.hasServed.Store(true)
-		return policy.ErrNotForwarded
+		return scheduler.ErrNotForwarded
 	}
 	return err
 }
 
-// ReportPage implements policy.Router. The owner would otherwise not know of the pages that its exports and counts delay.
+// ReportPage implements scheduler.Router. The owner would otherwise not know of the pages that its exports and counts delay.
 func (s *Source) ReportPage(firstByteDelay time.Duration) {
 	now := time.Now()
 	if dueTime := s.nextReportTime.Load(); dueTime != nil && now.Before(*dueTime) {
@@ -91,7 +91,7 @@ func (s *Source) ReportPage(firstByteDelay time.Duration) {
 	}()
 }
 
-// FetchOwnerSilence implements policy.Router.
+// FetchOwnerSilence implements scheduler.Router.
 func (s *Source) FetchOwnerSilence(ctx context.Context, requestAge time.Duration) (silence time.Duration, isKnown bool) {
 	for owner := range s.iterateOwners(0) {
 		asked := startHop(owner, s.digest, &request{Operation: operation{Kind: operationMeasureSilence, RequestAge: requestAge}}, silenceTimeout)

@@ -14,9 +14,9 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 func TestSmallReplyGoesDirectlyUnlessTheSourceHasLimits(t *testing.T) {
@@ -34,9 +34,9 @@ func TestOwnerAndStandbysShareThePagesWithLargeOrCostlyRows(t *testing.T) {
 		nodes := startFleet(t, 5, "")
 		client := nodes[4].source
 		client.hasCostlyRows = hasCostlyRows
-		var call policy.Call
+		var call scheduler.Call
 		if !hasCostlyRows {
-			call.ExpectedBytes = policy.LargeReplyBytes
+			call.ExpectedBytes = scheduler.LargeReplyBytes
 		}
 		waitUntil(t, func() bool {
 			_, err := readRows(t.Context(), client, call, source.PageRequest{Limit: 1})
@@ -61,7 +61,7 @@ func TestPageOfAFailedStandbyGoesToANodeWithOpenWindows(t *testing.T) {
 func TestOwnerLearnsOfPagesThatOtherNodesRead(t *testing.T) {
 	nodes := startFleet(t, 2, "")
 	// An export starts with a window of one reply only if the source has readers.
-	export := policy.Call{Class: policy.ClassBackground, ExpectedBytes: policy.LargeReplyBytes}
+	export := scheduler.Call{Class: scheduler.ClassBackground, ExpectedBytes: scheduler.LargeReplyBytes}
 	owner := nodes[0].source
 	waitUntil(t, func() bool {
 		require.NoError(t, nodes[1].fetchSmallPage())
@@ -91,7 +91,7 @@ func TestFilteredPageStaysWithTheFirstOwner(t *testing.T) {
 	waitUntil(t, func() bool {
 		initialCount := nodes[0].connector.requestCount.Load()
 		for range readCount {
-			_, err := readRows(t.Context(), nodes[4].source, policy.Call{ExpectedBytes: policy.LargeReplyBytes}, source.PageRequest{Limit: 1, Residual: zebraFilter})
+			_, err := readRows(t.Context(), nodes[4].source, scheduler.Call{ExpectedBytes: scheduler.LargeReplyBytes}, source.PageRequest{Limit: 1, Residual: zebraFilter})
 			require.NoError(t, err)
 		}
 		return nodes[0].connector.requestCount.Load() == initialCount+readCount
@@ -153,10 +153,10 @@ func TestPanicInAConnectorFailsOnlyItsRequest(t *testing.T) {
 	client := nodes[1].source
 	nodes[0].setHook(func(context.Context, int) error { panic("parser fault") })
 	require.ErrorIs(t, nodes[1].fetchSmallPage(), errInternal)
-	_, err := policy.OpenContent(t.Context(), client.policy, policy.Call{}, client, panicOnOpenID)
+	_, err := scheduler.OpenContent(t.Context(), client.policy, scheduler.Call{}, client, panicOnOpenID)
 	require.ErrorIs(t, err, errInternal)
 
-	content, err := policy.OpenContent(t.Context(), client.policy, policy.Call{}, client, panicOnReadID)
+	content, err := scheduler.OpenContent(t.Context(), client.policy, scheduler.Call{}, client, panicOnReadID)
 	require.NoError(t, err)
 	defer content.Body.Close()
 	_, err = content.Body.Read(make([]byte, 1))
@@ -170,7 +170,7 @@ func TestDownloadsThatNobodyReadsLeaveTheOwnerMemoryForPages(t *testing.T) {
 	client := startFleet(t, 2, oneSlot)[1]
 	var err error
 	for err == nil {
-		_, err = policy.OpenContent(t.Context(), client.source.policy, policy.Call{}, client.source, "7")
+		_, err = scheduler.OpenContent(t.Context(), client.source.policy, scheduler.Call{}, client.source, "7")
 	}
 	require.ErrorIs(t, err, limiter.ErrOverloaded)
 	client.assertPage(streamedRowCount)
@@ -224,7 +224,7 @@ func TestNodeLearnsOfDeliveriesToTheOwner(t *testing.T) {
 		})
 		return nil
 	})
-	_, err := readRows(t.Context(), nodes[0].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+	_, err := readRows(t.Context(), nodes[0].source, scheduler.Call{IsLocal: true}, source.PageRequest{Limit: 1})
 	require.NoError(t, err)
 	assert.Equal(t, time.Hour, nodes[0].source.policy.MeasureSilence(time.Hour), "the reply to a later request excuses no silence")
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // limitShare keeps the nodes that each take themselves for the owner of a source within its limits together. It lasts across reloads.
@@ -23,7 +23,7 @@ import (
 type limitShare struct {
 	id           uint64
 	creationTime time.Time
-	permits      *policy.PermitQueue
+	permits      *scheduler.PermitQueue
 
 	mutex sync.Mutex
 	// source has the current settings.
@@ -57,7 +57,7 @@ func (l *limitShare) setSource(s *Source) {
 }
 
 // acquire waits until the share admits one request. The caller calls release once, when that request has ended.
-func (l *limitShare) acquire(ctx context.Context, call policy.Call) (release func(), err error) {
+func (l *limitShare) acquire(ctx context.Context, call scheduler.Call) (release func(), err error) {
 	l.mutex.Lock()
 	l.waitingCount++
 	l.hasNewRequest = true
@@ -351,7 +351,7 @@ func (l *limitShare) updateShare() {
 		MaxConcurrency:    min(max(slotCount, 1), declared.MaxConcurrency),
 		RequestsPerSecond: declared.RequestsPerSecond * (float64(max(voteCount, 1)) / float64(voterCount)),
 	}
-	share := policy.Share{
+	share := scheduler.Share{
 		Limits: limits, IsReduced: limits.MaxConcurrency < declared.MaxConcurrency,
 		UnclaimedSlotCount: declared.MaxConcurrency - l.countUsedSlots(), EndTime: endTime,
 	}

@@ -20,10 +20,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/httpsource"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 const fourSlots = "limits: {max_concurrency: 4}"
@@ -128,7 +128,7 @@ func TestAddedSourceDoesNotMoveTheOwnerOfASourceWithLimits(t *testing.T) {
 	for index := range 40 {
 		settings, err := config.ParseSource(fmt.Sprintf("{name: archive-%d, type: fake}", index))
 		require.NoError(t, err)
-		added, err := reloaded.NewSource(settings, "", new(fakeConnector), policy.New(settings, source.Environment{Timeout: testTimeout}, policy.NewMetrics(nil)))
+		added, err := reloaded.NewSource(settings, "", new(fakeConnector), scheduler.New(settings, source.Environment{Timeout: testTimeout}, scheduler.NewMetrics(nil)))
 		require.NoError(t, err)
 		reloaded.settings.Sources = []*Source{reloaded.source, added}
 		reloaded.Configure(reloaded.settings)
@@ -147,7 +147,7 @@ func TestRequestsThatWaitedForALostOwnerKeepTheRate(t *testing.T) {
 	var reads sync.WaitGroup
 	for range readCount {
 		reads.Go(func() {
-			_, err := readRows(t.Context(), nodes[1].source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+			_, err := readRows(t.Context(), nodes[1].source, scheduler.Call{IsLocal: true}, source.PageRequest{Limit: 1})
 			assert.NoError(t, err)
 		})
 	}
@@ -172,7 +172,7 @@ func TestFurtherRequestsOfReadsOnTwoNodesShareOneRate(t *testing.T) {
 			return source.GetMonitor(ctx).AdmitRequest(ctx)
 		})
 		reads.Go(func() {
-			_, err := readRows(t.Context(), n.source, policy.Call{IsLocal: true}, source.PageRequest{Limit: requestCount})
+			_, err := readRows(t.Context(), n.source, scheduler.Call{IsLocal: true}, source.PageRequest{Limit: requestCount})
 			assert.NoError(t, err)
 		})
 	}
@@ -187,7 +187,7 @@ func TestPermitOfASilentNodeIsRevokedBeforePagesTimeOut(t *testing.T) {
 	owner.sourceTimeout = 8 * time.Second
 	owner.setSource(oneSlot)
 	connectNodes(t, nodes)
-	release, err := nodes[1].source.acquirePermit(t.Context(), policy.Call{})
+	release, err := nodes[1].source.acquirePermit(t.Context(), scheduler.Call{})
 	require.NoError(t, err)
 	defer release()
 	owner.listener.gate.Lock()
@@ -241,7 +241,7 @@ func TestParallelRequestsOfReadsOnTwoNodesShareOneLimit(t *testing.T) {
 			return requests.Wait()
 		})
 		load.reads.Go(func() {
-			_, err := readRows(t.Context(), n.source, policy.Call{IsLocal: true}, source.PageRequest{Limit: 1})
+			_, err := readRows(t.Context(), n.source, scheduler.Call{IsLocal: true}, source.PageRequest{Limit: 1})
 			assert.NoError(t, err)
 		})
 	}
@@ -253,7 +253,7 @@ func TestParallelRequestsOfReadsOnTwoNodesShareOneLimit(t *testing.T) {
 func holdDownloadPermits(t *testing.T, n *testNode, downloadCount int) {
 	t.Helper()
 	for range downloadCount {
-		release, err := n.source.share.acquire(t.Context(), policy.Call{Class: policy.ClassDownload})
+		release, err := n.source.share.acquire(t.Context(), scheduler.Call{Class: scheduler.ClassDownload})
 		require.NoError(t, err)
 		t.Cleanup(release)
 	}
@@ -314,7 +314,7 @@ func TestPageBesideDownloadsWaitsForTheSlotCountsOfTheOtherNodes(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), voteRetryDelay)
 	defer cancel()
-	_, err := share.acquire(ctx, policy.Call{})
+	_, err := share.acquire(ctx, scheduler.Call{})
 	require.ErrorIs(t, err, context.DeadlineExceeded, "a fifth request was admitted")
 }
 
@@ -330,7 +330,7 @@ func TestRateThatASilentPeerReducesNamesNoSource(t *testing.T) {
 		n.listener.gate.Lock()
 		defer n.listener.gate.Unlock()
 	}
-	release, err := owner.source.share.acquire(t.Context(), policy.Call{})
+	release, err := owner.source.share.acquire(t.Context(), scheduler.Call{})
 	require.NoError(t, err)
 	release()
 	require.ErrorIs(t, owner.fetchSmallPage(), limiter.ErrOverloaded)

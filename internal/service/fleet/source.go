@@ -11,11 +11,11 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
-// Source is the connector of one source in a fleet, and the policy.Router of its policy. It also serves the requests of
+// Source is the connector of one source in a fleet, and the scheduler.Router of its policy. It also serves the requests of
 // other nodes for that source.
 type Source struct {
 	// ServeHealth answers FetchHealth on the source's owner. It is set before the Source is used.
@@ -30,7 +30,7 @@ type Source struct {
 	hasLimits, hasScarceConnections, hasCostlyRows bool
 
 	inner          source.Connector
-	policy         *policy.Policy
+	policy         *scheduler.Policy
 	share          *limitShare
 	positionFields []string
 	declines       declineTable
@@ -45,7 +45,7 @@ type Source struct {
 
 // NewSource wraps connector, and makes sourcePolicy route its reads. inputs identifies all that decides a reply besides settings;
 // a node serves only the reads of nodes with equal settings and inputs.
-func (f *Fleet) NewSource(settings *config.Source, inputs string, connector source.Connector, sourcePolicy *policy.Policy) (*Source, error) {
+func (f *Fleet) NewSource(settings *config.Source, inputs string, connector source.Connector, sourcePolicy *scheduler.Policy) (*Source, error) {
 	layout, err := describeMessages()
 	if err != nil {
 		return nil, err

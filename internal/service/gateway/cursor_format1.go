@@ -7,10 +7,10 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
+	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/runahead"
 )
 
 // Bookmarks of token format 1 hold cursors of this layout. They are only read, but for a connector's own keyset.

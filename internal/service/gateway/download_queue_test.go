@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
@@ -24,8 +24,8 @@ func TestDownloadMayWaitInTheGatewaysQueueForLongerThanSourceTimeout(t *testing.
 	require.NoError(t, err)
 	time.AfterFunc(sourceTimeout+time.Second, func() { _ = first.Body.Close() })
 
-	enginePolicy := policy.New(&config.Source{}, source.Environment{Timeout: sourceTimeout}, policy.NewMetrics(nil))
-	second, err := policy.OpenContent(t.Context(), enginePolicy, policy.Call{}, reader, "video.mp4")
+	enginePolicy := scheduler.New(&config.Source{}, source.Environment{Timeout: sourceTimeout}, scheduler.NewMetrics(nil))
+	second, err := scheduler.OpenContent(t.Context(), enginePolicy, scheduler.Call{}, reader, "video.mp4")
 	require.NoError(t, err)
 	assert.EqualValues(t, videoBytes, second.ByteCount)
 	require.NoError(t, second.Body.Close())

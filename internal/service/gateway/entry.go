@@ -12,12 +12,12 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/httpsource"
-	"github.com/fedsearch/fedsearch/internal/source/native"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 // engineEntry is an element of `sources` in the engine's configuration.

@@ -9,9 +9,9 @@ import (
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/native"
 )
 
 // statusBySourceCode lets a client that reads only the status act correctly. Every other code is a 502.

@@ -20,17 +20,17 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/sim/simsource"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/conformance"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/registry"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 )
 
 const mailFields = "fields: {custodian: {type: keyword}, text: {type: text}, time: {type: time}}\n"
@@ -148,12 +148,12 @@ func newEngine(t testing.TB, entries ...string) *engine.Engine {
 	keys, err := token.ParseKeyRing([]byte(tokenKey))
 	require.NoError(t, err)
 	metrics := prometheus.NewRegistry()
-	options, policyMetrics := engine.Options{Keys: keys, Limiter: limiter.New(512<<20, metrics)}, policy.NewMetrics(metrics)
+	options, policyMetrics := engine.Options{Keys: keys, Limiter: limiter.New(512<<20, metrics)}, scheduler.NewMetrics(metrics)
 	for index, entry := range entries {
 		subject := conformance.NewSubject(t, registry.Open, entry+"\nhedging: off")
 		options.Sources = append(options.Sources, &engine.Source{
 			Name: formatSourceName(index), Connector: subject.OpenConnector(t),
-			Policy: policy.New(subject.Settings, source.Environment{FleetSize: 1, Timeout: time.Minute}, policyMetrics),
+			Policy: scheduler.New(subject.Settings, source.Environment{FleetSize: 1, Timeout: time.Minute}, policyMetrics),
 		})
 	}
 	node, err := engine.New(options)

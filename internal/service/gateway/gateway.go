@@ -20,9 +20,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // Gateway is an http.Handler for the configured sources.
@@ -61,7 +61,7 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 		return nil, err
 	}
 	g.limiter, g.metrics, g.routes = limiter.New(int64(settings.MemoryLimit), g.registry), newMetrics(g.registry), g.buildRoutes()
-	environment, policyMetrics := source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout}, policy.NewMetrics(g.registry)
+	environment, policyMetrics := source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout}, scheduler.NewMetrics(g.registry)
 	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(int64(settings.MemoryLimit), false)
 	for index := range settings.Sources {
 		entry := &settings.Sources[index]
@@ -71,7 +71,7 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 			return nil, err
 		}
 		g.upstreamByName[entry.Name] = &upstream{
-			name: entry.Name, connector: connector, capabilities: connector.Capabilities(), policy: policy.New(entry, environment, policyMetrics),
+			name: entry.Name, connector: connector, capabilities: connector.Capabilities(), policy: scheduler.New(entry, environment, policyMetrics),
 		}
 	}
 	return g, nil

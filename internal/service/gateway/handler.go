@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/source/native"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
 )
 
 // writeTimeout bounds how long a client that does not read holds the memory of its reply.

@@ -14,7 +14,7 @@ import (
 
 const (
 	// markersPerSourcePage is the expected number of progress markers in max_page_size rows that do not match. A turn
-	// of the engine therefore scans a few source pages, whatever their size. See journal/gateway.md.
+	// of the engine therefore scans a few source pages, whatever their size. See journal/decisions/gateway.md.
 	markersPerSourcePage = 2
 	// minMarkerInterval keeps markers well below the rows that they stand for.
 	minMarkerInterval = 16

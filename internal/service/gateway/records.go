@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/native"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -56,7 +56,7 @@ func (x *exchange) fetchLocatedRows(ctx context.Context) (*reply, error) {
 	if x.isEmpty() {
 		return &reply{}, nil
 	}
-	return policy.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
+	return scheduler.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
 		defer scan.RecoverPanic(&err)
 		result := &reply{}
 		_, err = definition.Connector.FetchPage(ctx, request, func(row *source.Row) error {
@@ -79,7 +79,7 @@ func fetchRecord(ctx context.Context, x *exchange) (func(http.ResponseWriter) er
 		return nil, errors.ErrUnsupported
 	}
 	x.heartbeat.start(x.writer)
-	result, err := policy.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
+	result, err := scheduler.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
 		defer scan.RecoverPanic(&err)
 		result := &reply{}
 		err = reader.FetchRecord(x.heartbeat.monitorProgress(ctx), x.request.ID, func(row *source.Row) error { return x.addRow(result, row) })
@@ -125,8 +125,8 @@ func openContent(ctx context.Context, x *exchange) (func(http.ResponseWriter) er
 
 // openDelimitedContent reads an original of unknown length twice if only its length can show the node a cut.
 func (x *exchange) openDelimitedContent(ctx context.Context, reader source.RecordReader) (*source.Content, error) {
-	call := policy.Call{Caller: x.call.Caller, Class: policy.ClassScan}
-	content, err := policy.OpenContent(ctx, x.upstream.policy, call, reader, x.request.ID)
+	call := scheduler.Call{Caller: x.call.Caller, Class: scheduler.ClassScan}
+	content, err := scheduler.OpenContent(ctx, x.upstream.policy, call, reader, x.request.ID)
 	if err != nil || content.ByteCount >= 0 || !x.isHTTP10 {
 		return content, err
 	}
@@ -134,7 +134,7 @@ func (x *exchange) openDelimitedContent(ctx context.Context, reader source.Recor
 	if errors.Join(err, content.Body.Close()) != nil { // The text of a driver's error may quote the content.
 		return nil, source.Errorf(api.SourceInvalidResponse, "the transfer of the original was cut")
 	}
-	content, err = policy.OpenContent(ctx, x.upstream.policy, call, reader, x.request.ID)
+	content, err = scheduler.OpenContent(ctx, x.upstream.policy, call, reader, x.request.ID)
 	if err == nil {
 		content.ByteCount = byteCount
 	}

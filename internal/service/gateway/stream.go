@@ -7,14 +7,14 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/native"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/store"
 )
 
 // defineStream sets the stream that the request reads, and its start. The source gets the requests that an engine would send it.
@@ -157,7 +157,7 @@ func (x *exchange) countPushed(ctx context.Context) (*api.HitCount, error) {
 	if !canCount {
 		return nil, nil
 	}
-	count, err := policy.Execute(ctx, x.upstream.policy, policy.Call{Caller: x.call.Caller, Class: policy.ClassBackground},
+	count, err := scheduler.Execute(ctx, x.upstream.policy, scheduler.Call{Caller: x.call.Caller, Class: scheduler.ClassBackground},
 		func(ctx context.Context) (api.HitCount, error) {
 			return counter.CountRows(x.heartbeat.monitorProgress(ctx), x.definition.Pushed)
 		})

@@ -4,12 +4,12 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/native"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -24,7 +24,7 @@ type upstream struct {
 	name         string
 	connector    source.Connector
 	capabilities source.Capabilities
-	policy       *policy.Policy
+	policy       *scheduler.Policy
 }
 
 // exchange is one admitted request to an upstream. It is the scan.Transport of the request's stream.
@@ -37,7 +37,7 @@ type exchange struct {
 	// cancel ends the context of the request.
 	cancel    context.CancelFunc
 	heartbeat heartbeat
-	call      policy.Call
+	call      scheduler.Call
 	lease     *limiter.Lease
 	usage     *limiter.Usage
 
@@ -59,9 +59,9 @@ func (x *exchange) admit(ctx context.Context, memory *limiter.Limiter, callerID 
 	if err != nil {
 		return err
 	}
-	x.call = policy.Call{Caller: callerID}
+	x.call = scheduler.Call{Caller: callerID}
 	if x.definition.IsFiltered() || x.request.Limit >= native.GatewayPageSize {
-		x.call.Class = policy.ClassScan
+		x.call.Class = scheduler.ClassScan
 	}
 	class := limiter.Cheap
 	if x.call.IsBulk() {
@@ -80,7 +80,7 @@ func (x *exchange) Execute(ctx context.Context, read scan.Read, attempt func(con
 	call := x.call
 	call.Sequence = read.Sequence
 	call.ExpectedBytes = read.RowCount * expectedRowBytes
-	return policy.Execute(ctx, x.upstream.policy, call, attempt)
+	return scheduler.Execute(ctx, x.upstream.policy, call, attempt)
 }
 
 func (x *exchange) Reserve(byteCount int) error {

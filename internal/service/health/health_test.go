@@ -16,8 +16,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -69,7 +69,7 @@ func newTestWatcher(connector *fakeConnector, options Options) *Watcher {
 	options.Connector = connector
 	options.Logger = slog.New(slog.DiscardHandler)
 	settings := &config.Source{Name: "mail", Hedging: config.HedgingOff}
-	options.Policy = policy.New(settings, source.Environment{FleetSize: 1, Timeout: sourceTimeout}, policy.NewMetrics(nil))
+	options.Policy = scheduler.New(settings, source.Environment{FleetSize: 1, Timeout: sourceTimeout}, scheduler.NewMetrics(nil))
 	return NewWatcher(options)
 }
 

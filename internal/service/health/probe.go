@@ -6,20 +6,20 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // probeCall gives probes a turn of their own in the source's queue. As pages they would make every export yield.
-var probeCall = policy.Call{Caller: "health probe", Class: policy.ClassScan, ExpectedBytes: 1, IsLocal: true}
+var probeCall = scheduler.Call{Caller: "health probe", Class: scheduler.ClassScan, ExpectedBytes: 1, IsLocal: true}
 
 var errConnectorPanic = errors.New("the connector panicked during a probe")
 
 // sendProbe asks for the first row of the source, which needs the same connection, login and privileges as a search.
 // The latency of a success excludes the time in the source's queue.
-func sendProbe(ctx context.Context, connector source.Connector, sourcePolicy *policy.Policy) (time.Duration, error) {
+func sendProbe(ctx context.Context, connector source.Connector, sourcePolicy *scheduler.Policy) (time.Duration, error) {
 	startTime := time.Now()
-	latency, err := policy.Execute(ctx, sourcePolicy, probeCall, func(ctx context.Context) (time.Duration, error) {
+	latency, err := scheduler.Execute(ctx, sourcePolicy, probeCall, func(ctx context.Context) (time.Duration, error) {
 		attemptStartTime := time.Now()
 		err := fetchFirstRow(ctx, connector)
 		return time.Since(attemptStartTime), err
@@ -75,7 +75,7 @@ func (c *observedConnector) FetchPage(ctx context.Context, request source.PageRe
 	})
 	_, isSourceFailure := errors.AsType[*source.Error](err)
 	switch {
-	case policy.IsExpired(ctx) || ctx.Err() == nil && isSourceFailure:
+	case scheduler.IsExpired(ctx) || ctx.Err() == nil && isSourceFailure:
 		c.watcher.recordHint(api.HealthFailing)
 	case ctx.Err() != nil || err != nil:
 	case hasRows:

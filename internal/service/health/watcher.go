@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const (
@@ -33,7 +33,7 @@ type Options struct {
 	Name      string
 	Connector source.Connector
 	// Policy applies the source's limits and timeout to each probe, which is sent from this node.
-	Policy *policy.Policy
+	Policy *scheduler.Policy
 	// RequestsPerSecond is the declared quota of the whole fleet, or 0.
 	RequestsPerSecond float64
 	// WatcherCount is the number of nodes that watch the source independently: 1 with peers, and otherwise fleet_size.

@@ -18,11 +18,11 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/service/server"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 // Options holds the settings of a node that are not in the configuration file.
@@ -50,7 +50,7 @@ type node struct {
 
 	limiter       *limiter.Limiter
 	fleet         *fleet.Fleet
-	policyMetrics *policy.Metrics
+	policyMetrics *scheduler.Metrics
 	reloadStatus  prometheus.Gauge
 	keyInfo       *prometheus.GaugeVec
 	server        *server.Server
@@ -107,7 +107,7 @@ func (n *node) initialize(files fileSet) (err error) {
 	daemon.TuneGarbageCollector(n.initialConfig.MemoryLimit)
 	registry := n.buildRegistry()
 	n.limiter = limiter.New(n.initialConfig.MemoryLimit, registry)
-	n.policyMetrics = policy.NewMetrics(registry)
+	n.policyMetrics = scheduler.NewMetrics(registry)
 	n.fleet = fleet.New(fleet.Options{
 		MemoryLimit: n.initialConfig.MemoryLimit, Version: n.options.Version, Logger: n.logger, Registerer: registry,
 		LookUpHost: net.DefaultResolver.LookupHost,

@@ -8,12 +8,12 @@ import (
 	"maps"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
-	"github.com/fedsearch/fedsearch/internal/source/registry"
 )
 
 // openSource is a connector with its policy. Generations share it while its inputs are unchanged, which keeps
@@ -45,7 +45,7 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 	if err != nil {
 		return nil, err
 	}
-	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: policy.New(settings, environment, n.policyMetrics)}
+	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: scheduler.New(settings, environment, n.policyMetrics)}
 	if previous != nil {
 		opened.Policy.InheritQueue(previous.Policy)
 	}

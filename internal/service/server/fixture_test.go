@@ -18,9 +18,9 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
 )
 
 const (

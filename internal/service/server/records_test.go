@@ -25,9 +25,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/source/policy"
 )
 
 const contentPath = "/v1/records/content?source=files&id=a%2Fb"
@@ -89,7 +89,7 @@ func newRecordFixture(t *testing.T, buildContent func() *source.Content) *fixtur
 	connector := &fileConnector{buildContent: buildContent}
 	keys, err := token.ParseKeyRing([]byte(token.GenerateKey()))
 	require.NoError(t, err)
-	sourcePolicy := policy.New(&config.Source{Name: "files"}, source.Environment{FleetSize: 1, Timeout: time.Minute}, policy.NewMetrics(prometheus.NewRegistry()))
+	sourcePolicy := scheduler.New(&config.Source{Name: "files"}, source.Environment{FleetSize: 1, Timeout: time.Minute}, scheduler.NewMetrics(prometheus.NewRegistry()))
 	f := newFixture()
 	f.backend.Load().Engine, err = engine.New(engine.Options{
 		Keys: keys, Limiter: limiter.New(256<<20, nil), Sources: []*engine.Source{{Name: "files", Connector: connector, Policy: sourcePolicy}},

@@ -9,7 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
 	"github.com/fedsearch/fedsearch/internal/engine"
-	"github.com/fedsearch/fedsearch/internal/source/profile"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 )
 
 func handleSearch(x *exchange) error {

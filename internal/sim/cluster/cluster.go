@@ -33,7 +33,7 @@ type Options struct {
 	// HasPeers lists the engine nodes under peers, so that each source has owners among them.
 	HasPeers bool
 	// EngineMaxProcs and SourceMaxProcs set GOMAXPROCS. Zero means all cores for an engine, and an equal share of
-	// them for a source, because idle schedulers spin (journal/simulator.md).
+	// them for a source, because idle schedulers spin (journal/decisions/simulator.md).
 	EngineMaxProcs, SourceMaxProcs int
 	// EngineArguments follow the arguments of "serve", and EngineEnvironment holds further NAME=VALUE entries.
 	EngineArguments, EngineEnvironment []string

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedsearch/fedsearch/internal/source/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 )
 
 // RedmineAPIKey is the key of the account that can read the issues of StartRedmine.

@@ -17,7 +17,7 @@ import (
 
 // transport is an HTTP/1.1 client that does all its work on the caller's goroutine, and keeps every connection.
 // http.Transport runs two more goroutines for each connection; with 5,000 connections, scanning their stacks made
-// each garbage collection long enough to show in the p99. See journal/load-generator.md.
+// each garbage collection long enough to show in the p99. See journal/decisions/load-generator.md.
 type transport struct {
 	mutex      sync.Mutex
 	idleByHost map[string][]*connection

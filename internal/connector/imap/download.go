@@ -1,0 +1,252 @@
+package imap
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// smallMessageBytes bounds a section in the first round trip. The parts that a row needs beyond it cost a second one
+// for the request.
+const smallMessageBytes = 64 << 10
+
+// rowFieldNames lists the header fields that a row reads.
+var rowFieldNames = slices.Concat(identityFieldNames, email.InformationalFieldNames)
+
+// identityFieldNames lists the header fields whose hash orders ties without a Message-ID. Stored cursors depend on it.
+var identityFieldNames = slices.Concat(email.ForwardedFieldNames, email.RoutingFieldNames,
+	[]string{"Message-ID", "Content-Type", "Content-Transfer-Encoding", "Content-Disposition", email.JournalFieldName})
+
+// download turns messages of a batch into rows on one session. It parses each message while the next ones arrive.
+type download struct {
+	*operation
+	batch       *batch
+	folderByKey map[uint32]*folder
+	parsers     errgroup.Group
+}
+
+func (o *operation) newDownload(b *batch) *download { return &download{operation: o, batch: b} }
+
+func (d *download) assignFolders(messages []*message) (err error) {
+	d.folderByKey, err = d.resolveFolders(listFolderKeys(messages))
+	if err != nil {
+		return err
+	}
+	for _, current := range messages {
+		if d.isRepeated {
+			current.state = statePending // The earlier attempt may have read another folder.
+		}
+		if found := d.folderByKey[current.folderKey]; found != nil {
+			current.folderName = found.name
+		} else {
+			current.state = stateGone
+		}
+	}
+	return nil
+}
+
+func (d *download) listUnfinished(messages []*message) []*message {
+	return slices.DeleteFunc(slices.Clone(messages), func(current *message) bool { return current.isFinished() || !d.batch.contains(current) })
+}
+
+// messageGroup holds messages of one folder by their UIDs.
+type messageGroup map[uint32]*message
+
+func (g messageGroup) listUIDs() []uint32 { return slices.Sorted(maps.Keys(g)) }
+
+// groupByFolder returns those of messages that are in the batch and in one of states.
+func (d *download) groupByFolder(messages []*message, states ...messageState) map[*folder]messageGroup {
+	groups := map[*folder]messageGroup{}
+	for _, current := range messages {
+		if !slices.Contains(states, current.state) || !d.batch.contains(current) {
+			continue
+		}
+		target := d.folderByKey[current.folderKey]
+		if groups[target] == nil {
+			groups[target] = messageGroup{}
+		}
+		groups[target][current.uid] = current
+	}
+	return groups
+}
+
+// fetchOnce requests what each of messages lacks. isIsolated is that of listFetchCommands.
+func (d *download) fetchOnce(messages []*message, isIsolated bool) error {
+	var steps []step
+	for target, group := range d.groupByFolder(messages, statePending) {
+		steps = append(steps, d.newStartStep(target, group, isIsolated))
+	}
+	if err := d.waitForParsers(d.runSteps(steps...)); err != nil {
+		return err
+	}
+	if err := d.fetchSections(messages); err != nil {
+		return err
+	}
+	return d.fetchSections(slices.DeleteFunc(slices.Clone(messages), func(m *message) bool { return m.draft == nil || len(m.draft.fetched) == 0 }))
+}
+
+// fetchSections takes one round trip if any of messages is in stateNeedsSections.
+func (d *download) fetchSections(messages []*message) error {
+	var steps []step
+	for target, group := range d.groupByFolder(messages, stateNeedsSections) {
+		steps = append(steps, d.newSectionsStep(target, group))
+	}
+	return d.waitForParsers(d.runSteps(steps...))
+}
+
+// waitForParsers must follow a pipeline with steps of the download, whose result is pipelineErr.
+func (d *download) waitForParsers(pipelineErr error) error {
+	d.hasReadBodies = true
+	defer d.monitor.SuspendTimeout()()
+	return cmp.Or(pipelineErr, d.parsers.Wait())
+}
+
+// newStartStep returns the first FETCH of group.
+//
+// A search that reads the body fetches its start, and the whole header, which holds text if no empty line ends it.
+// Any other fetches only the first part, and so no attachment.
+// With SEARCHRES it adds the second part where that is an alternative, which would otherwise cost a round trip. The
+// server could also select by size, but Dovecot then rewrites the file list of a Maildir for every page.
+func (d *download) newStartStep(target *folder, group messageGroup, isIsolated bool) step {
+	body := section{name: firstPartSection, maxBytes: smallMessageBytes}
+	commonItems := "BODYSTRUCTURE " + d.formatFieldItems(rowFieldNames) + " "
+	if d.readsBody {
+		body.name = textSection
+		commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "
+	}
+	var (
+		uids            []uint32
+		locatedCommands []*wire.Command
+	)
+	for _, uid := range group.listUIDs() {
+		if names := group[uid].sectionNames; len(names) > 0 {
+			locatedCommands = append(locatedCommands, d.listFetchCommands([]uint32{uid}, commonItems+d.formatLocatedItems(body, names), true)...)
+		} else {
+			uids = append(uids, uid)
+		}
+	}
+	commands := d.listFetchCommands(uids, commonItems+formatSectionItems([]section{body}), isIsolated)
+	addsAlternatives := !d.readsBody && len(commands) == 1 && d.canSave()
+	if addsAlternatives {
+		commands = append(commands, wire.NewCommand("UID SEARCH RETURN (SAVE) UID "+wire.NewSet(uids).String()+` HEADER Content-Type "alternative"`),
+			newFetchCommand("$", formatSectionItem(secondPartSection, smallMessageBytes+1)))
+	}
+	isComplete := func(items *fetchedItems) bool {
+		needsAlternative := addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
+		return items.hasHeader() && items.structure.IsList && items.sections[body.name] != nil && !needsAlternative &&
+			(!d.readsBody || items.sections[rawHeaderSection] != nil)
+	}
+	consume := func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) }
+	return newFetchStep(target, append(commands, locatedCommands...), isComplete, consume)
+}
+
+// formatLocatedItems returns the items for body and for all that a row can need of the sections called names.
+func (d *download) formatLocatedItems(body section, names []string) string {
+	var sections []section
+	if !slices.Contains(names, body.name) {
+		sections = append(sections, body)
+	}
+	for _, name := range names {
+		sections = append(sections, section{name: name, maxBytes: d.getMaxTextBytes() + d.availableAttachmentBytes + smallMessageBytes})
+	}
+	return formatSectionItems(sections)
+}
+
+func hasAlternatives(structure wire.Value) bool {
+	return slices.ContainsFunc(structure.List, func(element wire.Value) bool { return strings.EqualFold(element.String(), "alternative") })
+}
+
+// newSectionsStep returns the second FETCH of group.
+func (d *download) newSectionsStep(target *folder, group messageGroup) step {
+	var commands []*wire.Command
+	for _, uid := range group.listUIDs() {
+		commands = append(commands, listSectionCommands(uid, group[uid].draft.missing)...)
+	}
+	isComplete := func(items *fetchedItems) bool {
+		return group[items.uid] != nil && items.hasSections(group[items.uid].draft.missing)
+	}
+	return newFetchStep(target, commands, isComplete, func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseSections) })
+}
+
+// startParser calls parse on another goroutine, unless requested is nil. While it waits for its turn, TCP holds back the server.
+func (d *download) startParser(requested *message, items *fetchedItems, parse func(*message, *fetchedItems) error) error {
+	if requested == nil || !d.batch.contains(requested) {
+		d.releaseItems(items)
+		return nil
+	}
+	weight := int64(min(max(items.reservedBytes, maxParsedBytes/runtime.GOMAXPROCS(0)), maxParsedBytes))
+	if err := source.AcquireLocally(d.ctx, d.batch.parsing, weight); err != nil {
+		return err
+	}
+	d.parsers.Go(func() (err error) {
+		defer d.batch.parsing.Release(weight)
+		defer d.releaseItems(items)
+		defer func() {
+			// The value may hold row content.
+			if recovered := recover(); recovered != nil {
+				err = fmt.Errorf("parsing a message panicked with a value of type %T", recovered)
+			}
+		}()
+		return parse(requested, items)
+	})
+	return nil
+}
+
+func (d *download) parseStart(fetched *message, items *fetchedItems) error {
+	parsed := d.parseDraft(items, fetched.folderName)
+	if parsed == nil {
+		return nil
+	}
+	if parsed.attachmentBytes > d.availableAttachmentBytes {
+		return d.fileMemory.NewShortageError()
+	}
+	isUnnamed := func(missing section) bool { return !slices.Contains(fetched.sectionNames, missing.name) }
+	if !slices.ContainsFunc(parsed.missing, isUnnamed) && items.hasSections(parsed.missing) {
+		items.fillParts(parsed.missing)
+		if !parsed.planPartHeaders() {
+			return d.finishMessage(fetched, parsed)
+		}
+	}
+	for name, content := range items.sections {
+		if len(content) <= smallMessageBytes || name == rawHeaderSection || len(parsed.fetched) > 0 {
+			parsed.reservedBytes += len(content)
+		}
+	}
+	fetched.draft = parsed
+	fetched.state = stateNeedsSections
+	return cmp.Or(d.memory.Reserve(parsed.reservedBytes), d.batch.recordResult(fetched, countBytes(parsed.listBodySections()), source.Row{}))
+}
+
+func (d *download) parseSections(fetched *message, items *fetchedItems) error {
+	if !items.hasSections(fetched.draft.missing) {
+		return nil
+	}
+	items.fillParts(fetched.draft.missing)
+	if fetched.draft.planPartHeaders() {
+		keptBytes := countBytes(fetched.draft.fetched)
+		fetched.draft.reservedBytes += keptBytes
+		return d.memory.Reserve(keptBytes)
+	}
+	return d.finishMessage(fetched, fetched.draft)
+}
+
+func (d *download) finishMessage(fetched *message, parsed *draft) error {
+	defer d.memory.Release(parsed.reservedBytes)
+	parsed.root.SetRawHeader(parsed.rawHeader)
+	row, err := d.buildRow(fetched, parsed)
+	if err != nil {
+		return err
+	}
+	fetched.draft = nil
+	fetched.state = stateBuilt
+	return d.batch.recordResult(fetched, countBytes(parsed.listBodySections()), row)
+}

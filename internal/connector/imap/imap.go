@@ -1,0 +1,216 @@
+// Package imap reads one folder, all folders of an account, or many accounts of an IMAP server, without changing them.
+//
+// A "folder" is what the protocol calls a mailbox. A "mailbox" is one person's account, with all its folders.
+package imap
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/connpool"
+)
+
+const (
+	defaultMaxPageSize = 100
+	// defaultMaxLimit is about 16 MB of typical mail, which takes a server or a link longer than a WAN round trip.
+	defaultMaxLimit = 4096
+	// defaultMaxCursorBytes leaves at least two bytes after the position, which hold its spacing.
+	defaultMaxCursorBytes = 24
+)
+
+// The sizes leave space in the 10 connections that Dovecot allows a user from one address.
+var (
+	folderPoolSize = connpool.Size{Max: 4, Warm: 2, AccountMax: 6}
+	// accountPoolSize and mailboxesPoolSize have a further warm connection for the largest folder.
+	accountPoolSize = connpool.Size{Max: 6, Warm: 3, AccountMax: 6}
+	// mailboxesPoolSize has a third of the 100 login processes that Dovecot allows by default.
+	mailboxesPoolSize = connpool.Size{Max: 4, Warm: 3, AccountMax: 32}
+)
+
+// The members of a row that say where its message is.
+const (
+	fieldCustodian = "custodian"
+	fieldFolder    = "folder"
+)
+
+type connector struct {
+	options      options
+	endpoint     endpoint
+	layout       cursorLayout
+	capabilities source.Capabilities
+	pools        *connpool.Group[*session]
+	// maxConnectionCount bounds the connections of all mailboxes together.
+	maxConnectionCount int
+	// scanSlotsByMailbox holds a *semaphore.Weighted of maxScanCount for each mailbox key.
+	scanSlotsByMailbox sync.Map
+	maxScanCount       int
+	// maxTimeOrderMailboxCount bounds the mailboxes of a request in a time order.
+	maxTimeOrderMailboxCount int
+	// getAccessToken is nil unless the source logs in with XOAUTH2.
+	getAccessToken accessTokenGetter
+	mailboxes      mailboxDirectory
+	environment    source.Environment
+}
+
+// Open returns the connector of a source of type imap.
+func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	spelling.BuildTables()
+	c := new(connector)
+	var err error
+	c.options, err = decodeOptions(settings)
+	if err != nil {
+		return nil, err
+	}
+	c.environment = environment
+	c.endpoint, err = c.options.parseEndpoint(settings)
+	if err != nil {
+		return nil, err
+	}
+	c.getAccessToken, err = c.options.buildAccessTokenGetter(settings)
+	if err != nil {
+		return nil, err
+	}
+	c.layout = cursorLayout{hasFolders: c.endpoint.includesSubfolders || c.options.hasMailboxes(), hasMailboxes: c.options.hasMailboxes()}
+	c.layout.maxBytes = cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes)
+	if c.layout.hasMailboxes {
+		c.layout.maxBytes = cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes+mailboxKeyBytes)
+	}
+	if minBytes := len(c.layout.encodeUIDCursor(uidPosition{})); c.layout.maxBytes < minBytes {
+		return nil, settings.Errorf("max_cursor_bytes", "expected at least %d", minBytes)
+	}
+	if len(c.options.ExcludeFolders) > 0 && !c.endpoint.includesSubfolders {
+		return nil, settings.Errorf("exclude_folders", "expected a url that ends in /*")
+	}
+	c.mailboxes.listed, err = buildMailboxes(c.options.Mailboxes)
+	if err != nil {
+		return nil, settings.Errorf("mailboxes", "%v", err)
+	}
+	c.capabilities = source.Capabilities{
+		Schema:             c.buildSchema(),
+		Sortable:           settings.Sortable,
+		MaxPageSize:        cmp.Or(settings.MaxPageSize, defaultMaxPageSize),
+		MaxLimit:           cmp.Or(settings.MaxPageSize, defaultMaxLimit),
+		HasLocators:        true,
+		HasContent:         true,
+		MaxRowBytes:        settings.MaxRowBytes,
+		MaxFileMemoryBytes: environment.MaxFileMemoryBytes,
+		CursorType:         source.CursorKeyset,
+		MaxCursorBytes:     c.layout.maxBytes,
+		MaxTimeCursorBytes: len(c.layout.encodeTimeCursor(timeKey{}, 0)),
+		CursorFormat:       fmt.Sprintf("imap %q %s", c.endpoint.folderName, c.options.TimeSource),
+		OrdersTiesByID:     !c.layout.hasFolders,
+		ReversesTies:       true, ReversesCursors: !c.layout.hasFolders,
+		FileLimit: &source.FileLimit{
+			SettingName: "max_attachment_bytes", MaxBytes: int(c.options.MaxAttachmentBytes),
+			FieldNames:     []string{email.FieldAttachmentText, query.UnsearchablePartsField},
+			MaxTextBytes:   computeMaxTextBytes(settings.MaxRowBytes),
+			TextFieldNames: []string{email.FieldText, email.FieldLinks, email.FieldAttachmentText, query.UnsearchablePartsField},
+		},
+	}
+	if c.layout.hasFolders {
+		c.capabilities.CursorFormat += fmt.Sprintf(" subfolders %t mailboxes %t", c.endpoint.includesSubfolders, c.layout.hasMailboxes)
+	}
+	return c, c.createPools(settings, environment)
+}
+
+func (c *connector) createPools(settings *config.Source, environment source.Environment) (err error) {
+	var size connpool.Size
+	accountKey := c.GetAccountKey()
+	switch {
+	case c.layout.hasMailboxes:
+		// limits.max_concurrency bounds the sum of this source, and a server counts each mailbox on its own.
+		size = mailboxesPoolSize
+		size.AccountMax = connpool.DivideSize(connpool.Size{Max: size.AccountMax}, settings, environment).Max
+		size.Max = min(size.Max, size.AccountMax)
+		size.Warm /= max(1, environment.FleetSize)
+		size.IsStandby = environment.HasPeers
+		accountKey += " " + settings.Name
+	case c.layout.hasFolders:
+		size = connpool.DivideSize(accountPoolSize, settings, environment)
+	default:
+		size = connpool.DivideSize(folderPoolSize, settings, environment)
+	}
+	size.AccountKey = accountKey
+	c.maxConnectionCount = max(size.Max, size.AccountMax)
+	c.maxScanCount = max(1, size.Max-1)
+	c.maxTimeOrderMailboxCount = c.maxConnectionCount * max(1, int(environment.Timeout/minLoginTime))
+	c.pools, err = connpool.NewGroup(size, c.openSession)
+	return err
+}
+
+func (c *connector) buildSchema() query.Schema {
+	var headerPushdown, textPushdown query.Pushdown
+	if c.options.ServerSearch != searchNone {
+		headerPushdown = query.PushdownInexact
+	}
+	if c.options.ServerSearch == searchText {
+		textPushdown = query.PushdownInexact
+	}
+	schema := query.Schema{
+		{Name: query.IDField, Type: query.Keyword, Pushdown: query.PushdownInexact, Traits: query.TraitRowID},
+		{Name: query.UnsearchablePartsField, Type: query.Keyword},
+		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown, Traits: query.TraitLenientFilter},
+		{Name: email.FieldMessageID, Type: query.Keyword, Pushdown: headerPushdown},
+		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitWordSearch},
+		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitLenientFilter},
+	}
+	for _, name := range []string{email.FieldAttachments, email.FieldAttachmentText, email.FieldLinks, email.FieldSubject, email.FieldText} {
+		schema = append(schema, query.Field{Name: name, Type: query.Text, Pushdown: textPushdown, Traits: query.TraitLenientFilter})
+	}
+	for _, field := range email.AddressFields {
+		schema = append(schema,
+			query.Field{Name: field.Member, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitWordSearch},
+			query.Field{Name: field.Member + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitLenientFilter})
+	}
+	if c.layout.hasFolders {
+		schema = append(schema, query.Field{Name: fieldFolder, Type: query.Keyword, Pushdown: query.PushdownExact})
+	}
+	if c.layout.hasMailboxes {
+		schema = append(schema, query.Field{Name: fieldCustodian, Type: query.Keyword, Pushdown: query.PushdownExact})
+	}
+	slices.SortFunc(schema, func(a, b query.Field) int { return strings.Compare(a.Name, b.Name) })
+	return schema
+}
+
+func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
+
+func (c *connector) GetAccountKey() string {
+	return "imap " + c.endpoint.address + " " + strings.ToLower(c.options.Username)
+}
+
+func (c *connector) KeepWarm(ctx context.Context) { c.pools.KeepWarm(ctx, c.listLogins) }
+
+func (c *connector) Close() error {
+	c.pools.Close()
+	return nil
+}
+
+func (c *connector) DescribeScope() string {
+	folders, owner := "the folder "+c.endpoint.folderName, "the account "+c.options.Username
+	switch {
+	case c.endpoint.folderName == "":
+		folders = "all folders"
+	case c.endpoint.includesSubfolders:
+		folders += " and its subfolders"
+	}
+	if len(c.options.ExcludeFolders) > 0 {
+		folders += ", except " + strings.Join(slices.Sorted(slices.Values(c.options.ExcludeFolders)), ", ") + ","
+	}
+	var owners []string
+	if len(c.mailboxes.listed) > 0 {
+		owners = append(owners, fmt.Sprintf("%d listed mailboxes (list %08x)", len(c.mailboxes.listed), hashMailboxes(c.mailboxes.listed)))
+	}
+	if c.options.MailboxesPrefix != "" {
+		owners = append(owners, "the mailboxes under "+c.options.MailboxesPrefix)
+	}
+	return fmt.Sprintf("%s of %s on %s", folders, cmp.Or(strings.Join(owners, " and "), owner), c.endpoint.host)
+}

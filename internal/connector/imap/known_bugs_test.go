@@ -1,0 +1,76 @@
+//go:build connectors
+
+package imap
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
+)
+
+func TestWalkSurvivesMovesIntoManyFolders(t *testing.T) {
+	knownbug.Run(t, `messages may have been moved into folders`, func(t *testing.T) {
+		f := fixture{testserver.StartDovecot(t).MailServer}
+		for name := range strings.FieldsSeq("A B C D E F") {
+			f.CreateMailbox(t, name, generateMessages(name, 5))
+		}
+		connector := openConnector(t, f.FormatEntry("*"))
+		rowsByOrder, folders := startWalks(t, connector, 22)
+		f.moveMessages(t, folders[5], folders[0], 1)
+		for _, name := range folders[1:4] {
+			f.CreateMailbox(t, name, generateMessages("new", 1))
+		}
+		remainder, err := readRemainder(t, connector, newResumeRequest(source.OrderSource, rowsByOrder[source.OrderSource]))
+		require.NoError(t, err)
+		assert.Contains(t, listMember(t, remainder, "subject"), folders[5]+"0")
+	})
+}
+
+func TestIDOfReplacedFolderOpensNoOtherMessage(t *testing.T) {
+	knownbug.Run(t, `An error is expected but got nil`, func(t *testing.T) {
+		server := testserver.StartDovecot(t)
+		entry := server.CreateMailbox(t, "A", generateMessages("old", 1))
+		rows := conformance.ReadRows(t, openConnector(t, entry), source.PageRequest{})
+		require.NoError(t, server.Connect(t).Rename("A", "Damaged", nil).Wait())
+		server.CreateMailbox(t, "A", generateMessages("new", 1))
+		_, err := openConnector(t, entry).(source.RecordReader).OpenContent(t.Context(), string(rows[0].ID))
+		assert.Error(t, err)
+	})
+}
+
+func TestDeliveredMessageThatMovesAheadIsMarked(t *testing.T) {
+	knownbug.Run(t, `repeats without may_repeat`, func(t *testing.T) {
+		f := fixture{testserver.StartDovecot(t).MailServer}
+		for _, name := range []string{"A", "B"} {
+			f.CreateMailbox(t, name, generateMessages(name, 3))
+		}
+		connector := openConnector(t, f.FormatEntry("*"))
+		rowsByOrder, folders := startWalks(t, connector, 2)
+		f.moveMessages(t, folders[0], folders[1], 1)
+		request := newResumeRequest(source.OrderSource, rowsByOrder[source.OrderSource])
+		for request.Limit = 10; request.Cursor.Valid; {
+			next, err := connector.FetchPage(t.Context(), request, func(row *source.Row) error {
+				assert.True(t, row.MayRepeat || string(row.GetValue("subject")) != `"`+folders[0]+`0"`, "row %s repeats without may_repeat", row.ID)
+				return nil
+			})
+			require.NoError(t, err)
+			request.Cursor = next
+		}
+	})
+}
+
+func TestMistypedExcludedFolderIsRefused(t *testing.T) {
+	knownbug.Run(t, `the folder Private was searched`, func(t *testing.T) {
+		f := fixture{testserver.StartDovecot(t).MailServer}
+		f.CreateMailbox(t, "Private", generateMessages("private", 1))
+		rows, _, _ := conformance.FetchRows(t.Context(), openConnector(t, f.FormatEntry("*")+"exclude_folders: [Privat]"), source.PageRequest{})
+		assert.Empty(t, rows, "the folder Private was searched")
+	})
+}

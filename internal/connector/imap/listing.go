@@ -1,0 +1,182 @@
+package imap
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// stateQuery asks for the states of folders, with one command for each.
+type stateQuery struct {
+	folders  []folder
+	commands []*wire.Command
+}
+
+func (s *session) newStateQuery(folders []folder) stateQuery {
+	states := stateQuery{folders: folders, commands: make([]*wire.Command, len(folders))}
+	for index := range folders {
+		if s.usesObjectIDs() {
+			states.commands[index] = newExamineCommand(&folders[index])
+			s.selected = folder{}
+		} else {
+			states.commands[index] = newStatusCommand(folders[index].encodedName)
+		}
+	}
+	return states
+}
+
+// parseStates returns the states by encoded name. It leaves out a folder that the server refused.
+func (q stateQuery) parseStates() map[string]folderState {
+	stateByName := map[string]folderState{}
+	for index, command := range q.commands {
+		if command.IsBarrier && checkStatus(command) == nil {
+			stateByName[q.folders[index].encodedName] = parseExamineResponses(command)
+		}
+		parseStatusResponses(command, stateByName)
+	}
+	return stateByName
+}
+
+// listing asks for the names of all folders, and for the states of those that the connection knows.
+type listing struct {
+	list     *wire.Command
+	states   stateQuery
+	commands []*wire.Command
+}
+
+func (s *session) newListing() listing {
+	l := listing{list: newListCommand("*"), states: s.newStateQuery(s.knownFolders)}
+	// Without NOOP, STATUS of the open folder omits the changes that the server has not reported yet.
+	l.commands = append([]*wire.Command{l.list, wire.NewCommand("NOOP")}, l.states.commands...)
+	return l
+}
+
+func listEntryFolders(entries []listEntry) []folder {
+	folders := make([]folder, len(entries))
+	for index, entry := range entries {
+		folders[index] = entry.folder
+	}
+	return folders
+}
+
+// finishListing sets knownFolders from the responses to l. It takes a round trip if the connection lacks a folder.
+func (s *session) finishListing(l listing) error {
+	if err := checkStatus(l.list); err != nil {
+		return err
+	}
+	entries := parseListResponses(l.list)
+	hash := hashFolderNames(entries)
+	if s.hasOpenedFolder && hash != s.folderNamesHash {
+		s.forgetFolders(errFolderReplaced)
+		return errFolderReplaced
+	}
+	s.folderNamesHash = hash
+	folders := listEntryFolders(slices.DeleteFunc(entries, func(entry listEntry) bool { return !s.owner.coversFolder(entry) }))
+	stateByName := l.states.parseStates()
+	unknown := s.newStateQuery(slices.DeleteFunc(slices.Clone(folders), func(listed folder) bool { return stateByName[listed.encodedName].uidValidity != 0 }))
+	if err := s.execute(unknown.commands...); err != nil {
+		return err
+	}
+	maps.Copy(stateByName, unknown.parseStates())
+	for index := range folders {
+		listed := &folders[index]
+		listed.folderState = stateByName[listed.encodedName]
+		switch {
+		case listed.uidValidity == 0:
+			// Dovecot repairs a damaged index for the next connection.
+			s.client = nil
+			return s.owner.newFolderRefusal(listed.name)
+		case listed.encodedName != s.selected.encodedName:
+		case listed.hasIdentity(s.selected.folderState):
+			s.selected.folderState = listed.folderState
+		default:
+			s.forgetFolders(errFolderReplaced)
+			return errFolderReplaced
+		}
+	}
+	if len(folders) == 0 && !s.owner.layout.hasMailboxes {
+		return source.Errorf(api.SourceUnreachable, "the account has no such folder; check the folder in url")
+	}
+	if err := assignFolderKeys(folders); err != nil {
+		return err
+	}
+	for _, known := range s.knownFolders {
+		s.recordRemovals(&known, findFolder(folders, known.key))
+	}
+	s.knownFolders = folders
+	return nil
+}
+
+// listFolders returns the current folders that the source covers, in the order of their keys. It takes one round trip,
+// which also runs steps, and a second one if the connection has not listed the same folders before.
+func (s *session) listFolders(steps ...step) ([]folder, error) {
+	if !s.owner.layout.hasFolders {
+		err := s.runSteps(append(steps, step{folder: s.owner.newOnlyFolder()})...)
+		return slices.Clone(s.knownFolders), err
+	}
+	return s.runListing(s.newListing(), steps)
+}
+
+// closeAndListFolders is listFolders after UNSELECT. Dovecot answers a pipelined STATUS of the open folder with its state at the
+// previous request, and reports no change if a message has arrived and left again since.
+func (s *session) closeAndListFolders(steps ...step) ([]folder, error) {
+	s.selected = folder{}
+	l := s.newListing()
+	l.commands = slices.Insert(l.commands, 0, &wire.Command{Text: "UNSELECT", IsBarrier: true})
+	return s.runListing(l, steps)
+}
+
+func (s *session) runListing(l listing, steps []step) ([]folder, error) {
+	s.isSynchronized = true
+	err := s.runPipeline(l.commands, steps)
+	if err == nil {
+		err = s.finishListing(l)
+	}
+	return slices.Clone(s.knownFolders), err
+}
+
+// getKnownFolders returns the folders as the connection last saw them. It lists them if it never has.
+func (s *session) getKnownFolders() ([]folder, error) {
+	if s.knownFolders == nil {
+		return s.listFolders()
+	}
+	return slices.Clone(s.knownFolders), nil
+}
+
+// resolveFolders returns the folder of each of keys that has one. In a source of one folder, the key 0 stands for that
+// folder. It takes no round trip if the connection knows all of them.
+func (o *operation) resolveFolders(keys []uint32) (map[uint32]*folder, error) {
+	resolveKey := func(folders []folder, key uint32) *folder {
+		if key == 0 && !o.owner.layout.hasFolders && len(folders) > 0 {
+			return &folders[0]
+		}
+		return findFolder(folders, key)
+	}
+	folders := slices.Clone(o.knownFolders)
+	if slices.ContainsFunc(keys, func(key uint32) bool { return resolveKey(folders, key) == nil }) {
+		var err error
+		folders, err = o.listFolders()
+		if err != nil {
+			return nil, err
+		}
+	}
+	folderByKey := map[uint32]*folder{}
+	for _, key := range keys {
+		folderByKey[key] = resolveKey(folders, key)
+		if o.readsRecord && folderByKey[key] == nil && hasChangedKey(folders, key) {
+			return nil, errFolderCopied
+		}
+	}
+	return folderByKey, nil
+}
+
+// checkUIDValidity fails if a cursor with folderKey belongs to an earlier folder of a source that has one.
+func (c *connector) checkUIDValidity(folders []folder, folderKey uint32) error {
+	if !c.layout.hasFolders && folderKey != 0 && folders[0].key != folderKey {
+		return source.Errorf(api.SourceChanged, "the UIDVALIDITY of the folder has changed")
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package imap
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/extract"
+	"github.com/fedsearch/fedsearch/internal/content/rowfit"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+type messageState uint8
+
+const (
+	statePending messageState = iota
+	// stateNeedsSections follows the first FETCH of a large message.
+	stateNeedsSections
+	stateBuilt
+	// stateGone is that of a message that its folder no longer has.
+	stateGone
+)
+
+// message is a message on its way to a row.
+type message struct {
+	location
+	owner mailbox
+	// cursor follows the message, and keyTime is the time that ranks it in a time order. A located message has neither.
+	cursor  []byte
+	keyTime time.Time
+	// locator is set for a located message, and sectionNames lists the sections that it names.
+	locator      string
+	sectionNames []string
+	// mayRepeat is true if the walk may have delivered the message before.
+	mayRepeat bool
+	// folderCopies, if set, is the result of findFolderCopies. The row names all of them, and has the id from before the copy.
+	folderCopies []folder
+
+	state      messageState
+	folderName string
+	// draft is set in stateNeedsSections.
+	draft *draft
+	// index, cost and row belong to the batch.
+	index, cost int
+	row         source.Row
+}
+
+func (m *message) isFinished() bool { return m.state == stateBuilt || m.state == stateGone }
+
+// describeFolder returns the folder key in the row's id, and the values of its field folder.
+func (m *message) describeFolder() (key uint32, names []string) {
+	if len(m.folderCopies) == 0 {
+		return m.folderKey, []string{m.folderName}
+	}
+	for _, copied := range m.folderCopies {
+		names = append(names, copied.name)
+	}
+	return m.folderCopies[0].alternateKey, names
+}
+
+func listFolderKeys(messages []*message) (keys []uint32) {
+	for _, current := range messages {
+		keys = append(keys, current.folderKey)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(keys)))
+}
+
+// draft is the content of a message that has no row yet.
+type draft struct {
+	root *email.Part
+	// rawHeader is nil unless the request reads the body.
+	rawHeader []byte
+	// usesStructure is true if root follows the server's BODYSTRUCTURE although the request depends on the body.
+	usesStructure bool
+	// defaultEncoded lists the parts of a multipart for which the server reports 7bit. fetched is missing before planPartHeaders.
+	defaultEncoded, fetched []section
+	// time is zero for a message that the server does not send.
+	time time.Time
+	// missing lists the sections that root lacks. attachmentBytes is the size of the attachments in them.
+	missing           []section
+	attachmentBytes   int
+	unsearchableParts []string
+	// unsearchedFields is set if the server has withheld the message or a section, and isPlaceholder if root is its notice of that.
+	unsearchedFields []string
+	isPlaceholder    bool
+	reservedBytes    int
+}
+
+func (r *request) getUnixTime(header email.Header, arrival time.Time) int64 {
+	if r.options.TimeSource == timeFromDate {
+		if date, ok := email.ParseDateWithRules(header, r.KeyRules); ok {
+			return date.Unix()
+		}
+	}
+	return max(0, arrival.Unix())
+}
+
+// parseDraft reads the first FETCH of a message. It returns nil if the server has left out what any row needs.
+func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
+	if !items.hasHeader() {
+		return nil
+	}
+	parsed := &draft{root: items.parseHeader(), rawHeader: items.sections[rawHeaderSection]}
+	header := parsed.root.Header
+	parsed.time = time.Unix(r.getUnixTime(header, items.arrival), 0)
+	if max(len(items.sections[headerSection]), len(parsed.rawHeader)) >= maxHeaderBytes {
+		parsed.unsearchableParts = append(parsed.unsearchableParts, "header: too large")
+	}
+	body := items.sections[textSection]
+	if body == nil && !items.structure.GetElement(0).IsList && !parsed.root.IsMessage() {
+		body = items.sections[firstPartSection]
+	}
+	if isPlaceholderHeader(header) || bytes.HasPrefix(body, []byte(placeholderText)) {
+		parsed.isPlaceholder = isMailFolder(folderName)
+		parsed.unsearchableParts = append(parsed.unsearchableParts, "message: replaced by the server")
+	}
+	if parsed.isPlaceholder {
+		parsed.unsearchedFields = r.listMessageFields()
+	}
+	if body != nil && len(body) <= smallMessageBytes {
+		parsed.root.Body = body
+		return parsed
+	}
+	if !items.structure.IsList {
+		return nil
+	}
+	if r.dependsOnBody(parsed.root, items) {
+		if whole, fits := planWholeBody(parsed.root, items.structure, r.getMaxTextBytes(), r.maxAttachmentBytes); fits {
+			parsed.missing = []section{whole}
+			textBytes, totalBytes := countLeafBytes(items.structure, 0)
+			parsed.attachmentBytes = totalBytes - textBytes
+			return parsed
+		}
+		parsed.usesStructure = true
+	}
+	planner := sectionPlanner{readsAttachments: r.readsAttachments, fetched: items.sections}
+	parsed.root = planner.buildMessage(items.structure, "", scope{})
+	setHeader(parsed.root, header)
+	parsed.defaultEncoded = planner.defaultEncoded
+	parsed.missing = planner.selectSections(r.getMaxTextBytes(), r.maxAttachmentBytes)
+	parsed.attachmentBytes = countAttachmentBytes(parsed.missing)
+	return parsed
+}
+
+// dependsOnBody reports whether the body of root can decide whether it passes the residual filter.
+func (r *request) dependsOnBody(root *email.Part, items *fetchedItems) bool {
+	return r.readsBody || (r.readsJournalReports && root.IsJournalReport()) ||
+		(r.residual != nil && email.NeedsBodyCharset(string(items.joinFields())))
+}
+
+// getMaxTextBytes bounds the text that is searched of one message, which may be far longer than its row.
+func (c *connector) getMaxTextBytes() int { return computeMaxTextBytes(c.capabilities.MaxRowBytes) }
+
+func computeMaxTextBytes(maxRowBytes int) int {
+	return min(max(16*maxRowBytes, 1<<20), wire.MaxLiteralBytes)
+}
+
+// buildRow returns the row of a message. One that fails the residual filter is reduced to its id and its time, so that a
+// request can scan thousands of them.
+func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err error) {
+	var readFile email.FileReader
+	if o.readsAttachments {
+		readFile = o.readFile
+	}
+	content, err := parsed.root.Extract(readFile)
+	if err != nil {
+		return row, err
+	}
+	content.UnsearchableParts = append(content.UnsearchableParts, parsed.unsearchableParts...)
+	isCut := slices.ContainsFunc(content.UnsearchableParts, func(part string) bool { return strings.HasSuffix(part, ": too large") })
+	if parsed.usesStructure && o.readsAttachments && !isCut {
+		content.UnsearchableParts = append(content.UnsearchableParts, "message: too large")
+	}
+	folderKey, folderNames := built.describeFolder()
+	document := rowfit.Document{ID: o.layout.formatID(built.owner, folderKey, built.uid), Time: parsed.time}
+	if !built.keyTime.IsZero() {
+		// The two differ only if the server has sent the message once and not the other time.
+		document.Time = built.keyTime
+	}
+	otherParties := parsed.root.ListOtherParties(content.Text)
+	document.Members = slices.Concat(parsed.root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties), content.ListMembers(o.Residual))
+	if o.layout.hasFolders {
+		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: folderNames, IsScalar: true},
+			built.owner.getCustodian())
+	}
+	document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: parsed.unsearchedFields})
+	if err := document.BuildRow(&row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
+		return row, err
+	}
+	if o.residual != nil && !o.residual.Match(&row.Record) {
+		if parsed.isPlaceholder {
+			// A term under NOT may have matched the notice, which says nothing about the message.
+			return o.buildRow(built, &draft{
+				root: email.NewPart(email.Header{}, nil), time: parsed.time, unsearchableParts: parsed.unsearchableParts, unsearchedFields: parsed.unsearchedFields,
+			})
+		}
+		row = source.Row{Excluded: true}
+		err := rowfit.Document{ID: document.ID, Time: document.Time}.Encode(&row.Record)
+		return row, err
+	}
+	switch {
+	case built.locator != "":
+		row.Locator = []byte(built.locator)
+	case document.Time.Equal(parsed.time):
+		row.Locator = o.layout.encodeLocator(built.location, parsed.listBodySections())
+	}
+	return row, nil
+}
+
+func (o *operation) readFile(name, mediaType string, content []byte) ([]email.Attachment, []string, error) {
+	result, err := o.extractor.ReadFile(o.ctx, extract.File{Name: name, MediaType: mediaType, Content: content})
+	texts := make([]email.Attachment, len(result.Texts))
+	for index, text := range result.Texts {
+		texts[index] = email.Attachment(text)
+	}
+	return texts, result.UnsearchableParts, err
+}

@@ -1,0 +1,305 @@
+package imap
+
+import (
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
+	"github.com/fedsearch/fedsearch/internal/content/email"
+)
+
+const (
+	// maxSurplusKeyCount is the number of keys that cost less to download than the round trip that avoids them.
+	maxSurplusKeyCount = 2000
+	// keyBytes is the memory of one key in a map.
+	keyBytes = 100
+)
+
+// keySearch finds the next keys in one mailbox: it searches a period, and fetches the date of each message in it.
+type keySearch struct {
+	*timeWalk
+	operation *operation
+	// keyByLocation holds the keys that have been fetched.
+	keyByLocation map[location]timeKey
+	// undatedDigest is that of keyRange.
+	undatedDigest uint64
+}
+
+// listKeys searches the period that the spacing of the cursor suggests if usesSpacing. Otherwise it searches the whole
+// remainder, and shortens that if it holds too many messages.
+func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
+	o.needsArrivals = true
+	k := &keySearch{timeWalk: w, operation: o, keyByLocation: w.keysByMailbox[o.mailbox]}
+	if o.isRepeated {
+		clear(k.keyByLocation) // The earlier attempt may have read another folder.
+	}
+	result := keyRange{horizon: w.end}
+	usesSpacing = usesSpacing && o.trustsDates()
+	if usesSpacing {
+		result.horizon = w.estimateHorizon()
+	}
+	folders, err := o.getKnownFolders()
+	if err != nil {
+		return result, err
+	}
+	guesses := k.listSegments(folders, result.horizon, usesSpacing)
+	extendGuesses(guesses)
+	folders, err = o.listFolders(k.listPeriodSteps(guesses)...)
+	if err != nil {
+		return result, err
+	}
+	// Otherwise hasSameUndatedDigest compares the UIDVALIDITY.
+	hasPlainUIDValidity := o.trustsDates() || w.spacing <= encodeUndatedDigest(0)
+	if err := o.checkUIDValidity(folders, w.after.folderKey); err != nil && hasPlainUIDValidity {
+		return result, err
+	}
+	if !w.layout.hasFolders {
+		result.uidValidity = folders[0].uidValidity
+	}
+	segments := k.listSegments(folders, result.horizon, usesSpacing)
+	if err := o.runSteps(k.listPeriodSteps(reuseGuesses(segments, guesses))...); err != nil {
+		return result, err
+	}
+	if !usesSpacing && o.trustsDates() {
+		segments, result.horizon, err = k.shortenPeriod(folders, segments)
+		if err != nil {
+			return result, err
+		}
+	}
+	if err := o.refineSegments(segments); err != nil {
+		return result, err
+	}
+	keys, err := k.fetchKeys(segments)
+	if err == nil {
+		keys, err = k.appendMovedKeys(keys, folders, result.horizon)
+	}
+	result.isExhaustive = !o.trustsDates()
+	result.undatedDigest = k.undatedDigest
+	result.keys = w.sortKeys(keys, result.horizon)
+	return result, err
+}
+
+// listSegments returns the searches for the messages from the start of the walk to horizon.
+// With isShort they also fetch the keys, if the server can do that in the same round trip.
+func (k *keySearch) listSegments(folders []folder, horizon int64, isShort bool) []*segment {
+	o := k.operation
+	dateKey := ""
+	if o.trustsDates() {
+		dateKey = o.newCriteriaBuilder(false).buildTimeKey(timeRange{min(k.start, horizon), max(k.start, horizon)})
+	}
+	segments := o.listWholeFolders(folders, k.untimedFilter)
+	for _, current := range segments {
+		current.dateKey = dateKey
+		current.isSaved = isShort && o.canSave()
+	}
+	return segments
+}
+
+func (k *keySearch) listPeriodSteps(segments []*segment) []step {
+	steps := k.operation.listSearchSteps(segments)
+	for _, current := range segments {
+		if current.isSaved {
+			// fetchKeys requests any key that this leaves out.
+			steps = append(steps, k.newKeyStep(current.folder, []*wire.Command{newFetchCommand("$", k.formatKeyItems())}, false))
+		}
+	}
+	return steps
+}
+
+// shortenPeriod returns the results of searching up to the result of chooseHorizon. remainder holds those up to the end.
+func (k *keySearch) shortenPeriod(folders []folder, remainder []*segment) (segments []*segment, horizon int64, err error) {
+	horizon, err = k.chooseHorizon(remainder)
+	if err != nil || horizon == k.end {
+		return remainder, horizon, err
+	}
+	segments = k.listSegments(folders, horizon, true)
+	err = k.operation.runSteps(k.listPeriodSteps(segments)...)
+	// A message that was moved since the listing lies beyond the UIDs that were searched.
+	if slices.ContainsFunc(segments, func(current *segment) bool { return current.folder.lastUID > current.uids[0].Last }) {
+		k.operation.hasArrivals = true
+	}
+	return segments, horizon, err
+}
+
+// chooseHorizon returns the end of the walk if segments hold few matches. Otherwise it takes a round trip for a sample
+// of their dates, and returns the time at which enough messages have passed.
+func (k *keySearch) chooseHorizon(segments []*segment) (int64, error) {
+	targetCount := k.Limit
+	if slices.ContainsFunc(segments, func(current *segment) bool { return current.needsHeaders }) {
+		windowCount := 1
+		if k.Cursor.Valid { // The matches are too sparse for the spacing of the cursor.
+			windowCount = maxWindowCount
+		}
+		targetCount = max(targetCount, windowCount*k.options.SearchWindow)
+	}
+	matchCount := countMatches(segments)
+	if matchCount <= 2*targetCount+maxSurplusKeyCount {
+		return k.end, nil
+	}
+	// This stride makes the sample about as large as the surplus that its resolution causes.
+	stride := int(math.Sqrt(float64(matchCount) / 2))
+	sample := make([]*segment, len(segments))
+	passedCount := 0
+	for index, current := range segments {
+		sample[index] = &segment{folder: current.folder}
+		for _, uid := range current.matches {
+			passedCount++
+			if passedCount%stride == 0 {
+				sample[index].matches = append(sample[index].matches, uid)
+			}
+		}
+	}
+	keys, err := k.fetchKeys(sample)
+	keys = k.sortKeys(keys, k.end)
+	if index := 2 + targetCount*5/4/stride; index < len(keys) {
+		return k.roundHorizon(keys[index].unixTime), err
+	}
+	return k.end, err
+}
+
+func (k *keySearch) formatKeyItems() string {
+	fieldNames := []string{"Date"}
+	if !k.operation.trustsDates() {
+		fieldNames = k.operation.addPlaceholderField(fieldNames...)
+	}
+	if k.layout.hasFolders {
+		fieldNames = append(fieldNames, "Message-ID")
+	}
+	return formatHeaderItems(fieldNames)
+}
+
+// clampTime returns the rank of a message whose Date header is withheld. That header may be in the range of the query, so the rank is.
+func (w *timeWalk) clampTime(unixTime int64) int64 {
+	return max(min(unixTime, w.queryTimes.latest), w.queryTimes.earliest)
+}
+
+// newKeyStep returns a step that adds to keyByLocation. With acceptsArrival a message needs no header for that.
+func (k *keySearch) newKeyStep(target *folder, commands []*wire.Command, acceptsArrival bool) step {
+	return newFetchStep(target, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
+		k.releaseItems(items)
+		if !items.hasHeader() && (!acceptsArrival || !items.hasArrival) {
+			return nil
+		}
+		header, _ := email.ParseHeader(items.sections[headerSection])
+		key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
+		if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header) && isMailFolder(target.name)) {
+			key.unixTime, key.isDateWithheld = k.clampTime(key.unixTime), true
+		}
+		if k.layout.hasFolders {
+			key.identity = uint32(xxh3.HashString(email.ParseMessageID(header)))
+		}
+		k.keyByLocation[key.location] = key
+		return k.memory.Reserve(keyBytes)
+	})
+}
+
+func (k *keySearch) getLocation(target *folder, uid uint32) location {
+	return location{k.operation.mailbox.key, target.key, uid}
+}
+
+// listMissingUIDs returns the matches of segments whose keys are unknown.
+func (k *keySearch) listMissingUIDs(segments []*segment) map[*folder][]uint32 {
+	uidsByFolder := map[*folder][]uint32{}
+	for _, current := range segments {
+		for _, uid := range current.matches {
+			if _, isKnown := k.keyByLocation[k.getLocation(current.folder, uid)]; !isKnown {
+				uidsByFolder[current.folder] = append(uidsByFolder[current.folder], uid)
+			}
+		}
+	}
+	return uidsByFolder
+}
+
+// requestKeys takes one round trip unless uidsByFolder is empty.
+func (k *keySearch) requestKeys(uidsByFolder map[*folder][]uint32) error {
+	var steps []step
+	for target, uids := range uidsByFolder {
+		steps = append(steps, k.newKeyStep(target, k.operation.listFetchCommands(uids, k.formatKeyItems(), false), false))
+	}
+	return k.operation.runSteps(steps...)
+}
+
+// retryKeys is requestKeys for messages that the server has left out. It may still send their arrival, which can rank a
+// message unless the server searches the periods by a header that only it has read.
+func (k *keySearch) retryKeys(uidsByFolder map[*folder][]uint32) error {
+	o := k.operation
+	acceptsArrival := k.options.TimeSource == timeFromArrival || !o.trustsDates()
+	var steps []step
+	for target, uids := range uidsByFolder {
+		if commands := append(o.listFetchCommands(uids, "INTERNALDATE", true), o.listFetchCommands(uids, k.formatKeyItems(), true)...); len(commands) > 0 {
+			steps = append(steps, k.newKeyStep(target, commands, acceptsArrival))
+		}
+	}
+	return o.runSteps(steps...)
+}
+
+// emptyIdentity is that of a message without a Message-ID, until fetchIdentities replaces it.
+var emptyIdentity = uint32(xxh3.HashString(""))
+
+// fetchIdentities gives the matches of segments that lack a Message-ID the hash of their header. It takes a round trip if there are any.
+func (k *keySearch) fetchIdentities(segments []*segment) error {
+	if !k.layout.hasFolders || !k.KeyRules.HasCurrentTieOrder() {
+		return nil
+	}
+	var steps []step
+	for _, current := range segments {
+		uids := slices.DeleteFunc(slices.Clone(current.matches), func(uid uint32) bool {
+			return k.keyByLocation[k.getLocation(current.folder, uid)].identity != emptyIdentity
+		})
+		if len(uids) == 0 {
+			continue
+		}
+		commands := k.operation.listFetchCommands(uids, formatHeaderItems(identityFieldNames), false)
+		steps = append(steps, newFetchStep(current.folder, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
+			defer k.releaseItems(items)
+			if key, isKnown := k.keyByLocation[k.getLocation(current.folder, items.uid)]; isKnown && items.hasHeader() {
+				key.identity = uint32(xxh3.Hash(items.sections[headerSection]))
+				k.keyByLocation[key.location] = key
+			}
+			return nil
+		}))
+	}
+	return k.operation.runSteps(steps...)
+}
+
+// fetchKeys returns the keys of the matches of segments. A message whose date the server does not send ranks as the oldest.
+func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
+	if err := k.requestKeys(k.listMissingUIDs(segments)); err != nil {
+		return nil, err
+	}
+	existing, err := k.operation.findExistingUIDs(k.listMissingUIDs(segments))
+	if err != nil {
+		return nil, err
+	}
+	if err := k.retryKeys(existing); err != nil {
+		return nil, err
+	}
+	if err := k.fetchIdentities(segments); err != nil {
+		return nil, err
+	}
+	for _, current := range segments {
+		for _, uid := range current.matches {
+			target := k.getLocation(current.folder, uid)
+			key, isKnown := k.keyByLocation[target]
+			_, isExisting := slices.BinarySearch(existing[current.folder], uid)
+			switch {
+			case isKnown:
+				keys = append(keys, key)
+				if key.isDateWithheld && k.KeyRules.HasCurrentTieOrder() {
+					k.undatedDigest += xxh3.Hash(appendLittleEndian(nil, uint64(key.unixTime), timeBytes))
+				}
+			case isExisting && k.operation.trustsDates():
+				// The search of the period around 1970 would not return it.
+				return nil, errDateRefused
+			case isExisting:
+				keys = append(keys, timeKey{unixTime: k.clampTime(0), location: target})
+				k.undatedDigest += xxh3.Hash(k.layout.encodeLocation(target))
+			case k.layout.hasFolders:
+				k.operation.removalKeys = append(k.operation.removalKeys, current.folder.key) // appendMovedKeys finds it if it was moved.
+			}
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,289 @@
+package imap
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+const (
+	// maxSegmentCount bounds the folders that one request opens in a mailbox.
+	maxSegmentCount = 32
+	// maxWindowCount bounds the search windows of a request in a mailbox. A search of headers takes Dovecot 3 µs for each
+	// message. firstWindowCount applies while the spacing of the matches is unknown.
+	maxWindowCount   = 16
+	firstWindowCount = 4
+	// maxUIDsPerPrefetch bounds the UIDs that are requested for each message that is needed, should they all exist.
+	maxUIDsPerPrefetch = 4
+)
+
+// folderWalk finds the next matches in one mailbox, by folder and UID.
+type folderWalk struct {
+	*operation
+	after uidPosition
+	// prefetchCount bounds the messages that are downloaded in the round trip of the search.
+	prefetchCount    int
+	startNextMailbox func()
+}
+
+// searchPlan lists the ranges of UIDs that a request searches.
+type searchPlan struct {
+	segments []*segment
+	// starts holds the position before each segment, and end the one after the last.
+	starts []uidPosition
+	end    uidPosition
+	// unreadKeys lists the folders up to end that had UIDs after the position, with or without a message.
+	unreadKeys []uint32
+	// leavesFolder is true if the plan goes beyond the folder of the cursor, and isAtEnd if beyond the last one.
+	leavesFolder, isAtEnd bool
+	// err says why the walk cannot go on from end.
+	err error
+}
+
+// listMessages takes one round trip, and a second one if the server cannot apply the filter.
+func (w *folderWalk) listMessages() (page, error) {
+	folders, err := w.getKnownFolders()
+	if err != nil {
+		return page{}, err
+	}
+	guess := w.planSearch(folders)
+	if guess.isAtEnd {
+		w.startNextMailbox()
+	}
+	prefetched := w.guessMessages(guess)
+	isListed := guess.leavesFolder || !w.layout.hasFolders
+	folders, err = w.runGuess(guess, prefetched, isListed)
+	if err != nil {
+		return page{}, err
+	}
+	plan := w.planSearch(folders)
+	if plan.leavesFolder && !isListed {
+		folders, err = w.listFolders()
+		if err != nil {
+			return page{}, err
+		}
+		plan = w.planSearch(folders)
+		guess.segments = nil // They were searched before this listing.
+	}
+	if err := w.checkUIDValidity(folders, w.after.folderKey); err != nil {
+		return page{}, err
+	}
+	w.needsArrivals = guess.leavesFolder || plan.leavesFolder
+	if plan.err != nil && len(plan.segments) == 0 {
+		if !w.isRepeated {
+			// STATUS that was pipelined behind NOOP can give a state of the open folder that is older than the cursor.
+			return page{}, staleError{plan.err}
+		}
+		return page{}, plan.err
+	}
+	if err := w.runSteps(w.listSearchSteps(reuseGuesses(plan.segments, guess.segments))...); err != nil {
+		return page{}, err
+	}
+	if err := w.refineSegments(plan.segments); err != nil {
+		return page{}, err
+	}
+	if err := w.skipUnusedUIDs(&plan); err != nil {
+		return page{}, err
+	}
+	err = w.checkMoves(&plan, folders)
+	return w.buildPage(plan, prefetched), err
+}
+
+// runGuess sends the searches of guess and the first FETCH of prefetched, and returns the current folders. Without isListed
+// only the folder of the cursor is current.
+func (w *folderWalk) runGuess(guess searchPlan, prefetched []*message, isListed bool) (folders []folder, err error) {
+	extendGuesses(guess.segments)
+	steps := w.listSearchSteps(guess.segments)
+	if len(prefetched) > 0 {
+		group := messageGroup{}
+		for _, current := range prefetched {
+			group[current.uid] = current
+		}
+		download := w.newDownload(w.newBatch(prefetched))
+		defer func() { err = download.waitForParsers(err) }()
+		// The messages are parsed while the server searches.
+		steps = slices.Insert(steps, 0, download.newStartStep(guess.segments[0].folder, group, false))
+	}
+	if isListed && w.mayMissRemoval() {
+		return w.closeAndListFolders(steps...)
+	}
+	if isListed {
+		return w.listFolders(steps...)
+	}
+	err = w.runSteps(steps...)
+	return slices.Clone(w.knownFolders), err
+}
+
+// mayMissRemoval reports whether the first pass may finish the open folder with a state that is older than the start of the walk.
+func (w *folderWalk) mayMissRemoval() bool {
+	isInFirstPass := w.layout.hasFolders && w.after.folderKey != 0 && !w.after.progress.isCatchingUp
+	hasUnreadOpenFolder := w.hasOpenedFolder && (w.selected.key == 0 || w.selected.key >= w.after.folderKey)
+	staysInOpenFolder := w.selected.key == w.after.folderKey && w.Filter.Kind == query.KindTrue &&
+		int64(w.selected.messageCount)-int64(w.after.uid) > int64(w.Limit)
+	return w.isDovecot && !w.isRepeated && isInFirstPass && hasUnreadOpenFolder && !staysInOpenFolder
+}
+
+// planSearch returns the ranges after the cursor that are expected to hold twice the requested messages.
+func (w *folderWalk) planSearch(folders []folder) searchPlan {
+	selector := newSelector(w.Filter, w.layout)
+	folders = slices.DeleteFunc(slices.Clone(folders), func(candidate folder) bool {
+		return selector.specializeFilter(w.mailbox, &candidate).Kind == query.KindFalse
+	})
+	plan := searchPlan{end: uidPosition{location: w.after.location, progress: w.after.progress}}
+	if !w.layout.hasFolders && plan.end.folderKey == 0 && len(folders) > 0 {
+		plan.end.folderKey = folders[0].key
+	}
+	if plan.end.folderKey == 0 {
+		plan.end.progress.hasTrailer = w.layout.fitsTrailer()
+	}
+	current := findFolder(folders, plan.end.folderKey)
+	uidBudget, messageBudget := w.computeBudgets()
+	for len(plan.segments) < maxSegmentCount {
+		if current != nil && plan.end.uid < current.lastUID {
+			plan.unreadKeys = append(plan.unreadKeys, current.key)
+		}
+		if current == nil || current.messageCount == 0 || plan.end.uid >= current.lastUID {
+			current = w.leaveFolder(&plan, current, folders)
+			if current == nil {
+				break
+			}
+			continue
+		}
+		if uidBudget == 0 || messageBudget == 0 {
+			break
+		}
+		uidCount := uint64(current.lastUID - plan.end.uid)
+		messageCount := min(uidCount, uint64(current.messageCount))
+		if messageCount > min(uidBudget, messageBudget, uint64(w.messageLimit)) {
+			uidCount = min(uidCount, uidBudget, messageBudget*current.getUIDsPerMessage(), maxWindowCount*uint64(w.messageLimit))
+		}
+		uids := wire.Range{First: plan.end.uid + 1, Last: addUIDs(plan.end.uid, uidCount)}
+		plan.segments = append(plan.segments, &segment{folder: new(*current), uids: wire.Set{uids}, filter: selector.specializeFilter(w.mailbox, current)})
+		plan.starts = append(plan.starts, plan.end)
+		plan.end.uid = uids.Last
+		if uids.Last < current.lastUID {
+			break
+		}
+		uidBudget -= min(uidBudget, messageCount)
+		messageBudget -= min(messageBudget, messageCount)
+	}
+	return plan
+}
+
+// computeBudgets returns the number of UIDs that the request should search, and the number of messages that it may.
+func (w *folderWalk) computeBudgets() (uidBudget, messageBudget uint64) {
+	// spareMatchCount makes a short reply to a small limit unlikely.
+	const spareMatchCount = 16
+	window := uint64(w.options.SearchWindow)
+	messageBudget = window
+	if !searchesBodies(w.Filter) {
+		messageBudget *= maxWindowCount
+	}
+	uidBudget = uint64(w.after.spacing.getDistance(2*w.Limit + spareMatchCount))
+	switch {
+	case w.after.spacing != 0:
+		return uidBudget, messageBudget
+	case w.Filter.Kind == query.KindTrue:
+		return max(uidBudget, window), messageBudget
+	default:
+		return max(uidBudget, firstWindowCount*window), messageBudget
+	}
+}
+
+// leaveFolder moves the end of plan from finished to the next folder, and returns that or nil.
+func (w *folderWalk) leaveFolder(plan *searchPlan, finished *folder, folders []folder) (following *folder) {
+	plan.leavesFolder = true
+	var next uidPosition
+	if w.layout.hasFolders {
+		next, following, plan.err = findNextFolder(plan.end, finished, folders)
+	}
+	if following != nil {
+		plan.end = next
+	}
+	plan.isAtEnd = following == nil && plan.err == nil
+	return following
+}
+
+// guessMessages returns the messages that the first segment of guess is likely to match: those that the cursor lists,
+// or without a filter the next UIDs.
+func (w *folderWalk) guessMessages(guess searchPlan) (messages []*message) {
+	if len(guess.segments) == 0 || w.wasRefused {
+		return nil
+	}
+	first := guess.segments[0]
+	var uids []uint32
+	if first.folder.key == w.after.folderKey {
+		uids = slices.Clone(w.after.upcoming[:min(len(w.after.upcoming), w.prefetchCount)])
+	}
+	if missingCount := w.prefetchCount - len(uids); first.filter.Kind == query.KindTrue {
+		uid := slices.Max(append([]uint32{guess.starts[0].uid}, uids...))
+		uidCount := min(w.after.spacing.getDistance(missingCount), maxUIDsPerPrefetch*int64(missingCount))
+		for lastUID := min(addUIDs(uid, uint64(uidCount)), first.uids[0].Last); uid < lastUID; uid++ {
+			uids = append(uids, uid+1)
+		}
+	}
+	for _, uid := range uids {
+		messages = append(messages, w.newMessage(first.folder, uid))
+	}
+	return messages
+}
+
+func (w *folderWalk) newMessage(target *folder, uid uint32) *message {
+	return &message{location: location{w.mailbox.key, target.key, uid}, owner: w.mailbox, folderName: target.name}
+}
+
+// skipUnusedUIDs moves to the next message of a folder that has lost most of its messages, so that a gap costs one request.
+func (w *folderWalk) skipUnusedUIDs(plan *searchPlan) error {
+	if len(plan.segments) == 0 || countMatches(plan.segments) > 0 || w.messageLimit < math.MaxUint32 {
+		return nil
+	}
+	last := plan.segments[len(plan.segments)-1]
+	current := last.folder
+	if current.key != plan.end.folderKey || plan.end.uid >= current.lastUID || current.getUIDsPerMessage() == 1 {
+		return nil
+	}
+	var later []uint32
+	remainder := wire.Range{First: plan.end.uid + 1, Last: current.lastUID}
+	w.needsArrivals = true
+	err := w.runSteps(w.newSearchStep(current, wire.Set{remainder}, "", &later))
+	plan.end.uid = remainder.Last
+	if len(later) > 0 {
+		plan.end.uid = later[0] - 1
+	}
+	return err
+}
+
+// buildPage returns the matches of plan, up to one more than the limit. It reuses those among prefetched.
+func (w *folderWalk) buildPage(plan searchPlan, prefetched []*message) (result page) {
+	prefetchedByLocation := map[location]*message{}
+	for _, current := range prefetched {
+		prefetchedByLocation[current.location] = current
+	}
+	var uidCount uint64
+	for _, searched := range plan.segments {
+		uidCount += searched.uids.CountUIDs()
+	}
+	plan.end.spacing = newSpacing(int64(uidCount), int64(countMatches(plan.segments)))
+	for segmentIndex, searched := range plan.segments {
+		position := plan.starts[segmentIndex]
+		position.spacing = plan.end.spacing
+		for index, uid := range searched.matches[:min(len(searched.matches), w.Limit+1-len(result.messages))] {
+			found := prefetchedByLocation[location{w.mailbox.key, searched.folder.key, uid}]
+			if found == nil {
+				found = w.newMessage(searched.folder, uid)
+			}
+			position.uid = uid
+			if position.spacing > 1 || searched.filter.Kind != query.KindTrue {
+				position.upcoming = searched.matches[index+1:]
+			}
+			found.cursor = w.layout.encodeUIDCursor(position)
+			result.messages = append(result.messages, found)
+		}
+	}
+	if !plan.isAtEnd {
+		result.next = w.layout.newUIDCursor(plan.end)
+	}
+	return result
+}

@@ -1,0 +1,159 @@
+package native
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
+)
+
+// The codes by which a gateway reports source.ErrRecordNotFound and errors.ErrUnsupported.
+const (
+	GatewayCodeRecordNotFound api.ErrorCode = "record_not_found"
+	GatewayCodeUnsupported    api.ErrorCode = "unsupported"
+)
+
+const (
+	maxProblemBytes    = 4 << 10
+	markersDetail      = `a gateway's reply must have one array "markers" of row indexes, between "cursors" and "rows"`
+	streamFormatDetail = `the "stream_format" of a gateway's reply must be an integer of 20 bits`
+	scopesDetail       = `the "scopes" of a gateway's reply must be an array of strings`
+	locatorsDetail     = `the "locators" of a gateway's reply must be an array with one base64url string for each row`
+)
+
+// errUnknownEndpoint is part of the failure of a request that the gateway's release does not know.
+var errUnknownEndpoint = errors.New("the gateway has no such endpoint")
+
+// GatewayHeartbeatHeader marks a request for a count that accepts a heartbeat and a late problem. An older gateway ignores it.
+const GatewayHeartbeatHeader = "Fedsearch-Heartbeat"
+
+// GatewayProblem is the body of a gateway's failure.
+type GatewayProblem struct { //nolint:errname // It extends api.Problem.
+	api.Problem
+	// IsAuthenticationFailure is true if the source rejected the gateway's credentials.
+	IsAuthenticationFailure bool `json:"authentication_failure,omitempty"`
+}
+
+// forwardedCodes lists the failures that a gateway reports on behalf of its source.
+var forwardedCodes = []api.SourceCode{
+	api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited, api.SourceOverlongPage, api.SourceCursorLoop,
+	api.SourceInvalidResponse, api.SourceCursorExpired, api.SourceChanged, api.SourceReconfigured,
+}
+
+// readGatewayFailure returns the error that a gateway's problem body stands for. The reply of a proxy in front of the gateway
+// has no such body, and keeps failure, the meaning of its status.
+func readGatewayFailure(response *http.Response, failure *source.Error) error {
+	body, err := httpsource.BufferBody(response, maxProblemBytes, nil)
+	problem := decodeGatewayProblem(body)
+	if reported := problem.getSourceError(); err == nil && reported != nil {
+		if forwarded, isFailure := errors.AsType[*source.Error](reported); isFailure {
+			forwarded.RetryAfter = failure.RetryAfter // An older gateway states it only in the header.
+		}
+		return reported
+	}
+	if problem.Code == api.CodeInvalidRequest || problem.Code == api.CodeRequestTooLarge {
+		failure.Detail += ": gateway: " + problem.Detail
+	}
+	if response.StatusCode == http.StatusNotFound {
+		failure.Detail += "; check url, and that the gateway is not older than its entry"
+		return errors.Join(failure, errUnknownEndpoint)
+	}
+	return failure
+}
+
+func decodeGatewayProblem(data []byte) *GatewayProblem {
+	problem := &GatewayProblem{}
+	_ = json.Unmarshal(data, problem) // Any other body reports nothing.
+	return problem
+}
+
+// getSourceError returns the error of the source that problem reports, or nil if it reports none.
+func (problem *GatewayProblem) getSourceError() error {
+	switch {
+	case len(problem.Sources) == 1 && slices.Contains(forwardedCodes, problem.Sources[0].Code):
+		return &source.Error{
+			Code: problem.Sources[0].Code, Detail: "gateway: " + problem.Sources[0].Detail,
+			RetryAfter: time.Duration(problem.RetryAfterSeconds) * time.Second, IsAuthenticationFailure: problem.IsAuthenticationFailure,
+		}
+	case problem.Code == GatewayCodeRecordNotFound:
+		return source.ErrRecordNotFound
+	case problem.Code == GatewayCodeUnsupported:
+		return errors.ErrUnsupported
+	}
+	return nil
+}
+
+// parseLateProblem returns the failure that a gateway met after it had sent the status of its reply.
+func (p *replyParser) parseLateProblem() error {
+	literal, err := p.stream.readOverhead()
+	if err != nil {
+		return err
+	}
+	return convertLateProblem(literal)
+}
+
+func convertLateProblem(literal []byte) error {
+	if reported := decodeGatewayProblem(literal).getSourceError(); reported != nil {
+		return reported
+	}
+	return newInvalidError("the gateway abandoned its reply")
+}
+
+func (p *replyParser) parseStreamFormat() error {
+	literal, err := p.stream.readOverhead()
+	if err != nil {
+		return err
+	}
+	format, err := strconv.ParseUint(string(literal), 10, source.StreamFormatWidth)
+	if err != nil {
+		return newInvalidError(streamFormatDetail)
+	}
+	p.streamFormat = source.StreamFormat(format)
+	return nil
+}
+
+func (p *replyParser) parseScopes() error {
+	literal, err := p.stream.readOverhead()
+	if err == nil && json.Unmarshal(literal, &p.scopes) != nil {
+		return newInvalidError(scopesDetail)
+	}
+	return err
+}
+
+func (p *replyParser) parseLocator() error {
+	literal, err := p.stream.readOverhead()
+	if err != nil {
+		return err
+	}
+	text, isString := appendStringValue(nil, literal)
+	locator, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	if !isString || err != nil || len(p.locators) == p.maxRowCount {
+		return newInvalidError(locatorsDetail)
+	}
+	p.locators = append(p.locators, locator)
+	return nil
+}
+
+// parseRowIndexes reads an array of row indexes into isListed, which gets an element for each row cursor.
+func (p *replyParser) parseRowIndexes(isListed *[]bool, isParsed *bool) error {
+	*isListed = append((*isListed)[:0], make([]bool, len(p.rowCursorEnds))...)
+	return p.parseArray(isParsed, markersDetail, func() error {
+		literal, err := p.stream.readOverhead()
+		if err != nil {
+			return err
+		}
+		index, err := strconv.Atoi(string(literal))
+		if err != nil || index < 0 || index >= len(*isListed) {
+			return newInvalidError(markersDetail)
+		}
+		(*isListed)[index] = true
+		return nil
+	})
+}

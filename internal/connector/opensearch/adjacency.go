@@ -1,0 +1,133 @@
+package opensearch
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+)
+
+// Common terms cover every letter of a word such as "Dana". The clauses of this file also require those terms at consecutive positions.
+
+const (
+	// maxAdjacencyLetters keeps the expression for the fragments of a word within maxRegexpLength.
+	maxAdjacencyLetters = 12
+	// minRarePrefixLength is the length from which few terms start with a given text.
+	minRarePrefixLength = 3
+)
+
+// splitEvidence lists conditions of which a text satisfies one if it has a word, however that is split, and no term that matches fragmentRegexps.joined.
+type splitEvidence struct {
+	// rareRegexp matches the word, and each fragment that is not a common term.
+	rareRegexp string
+	// phrases covers the splits into common terms.
+	phrases []string
+	// joinedRegexp matches a term that ends with the first fragment, after another word. It is empty if phrases covers those splits.
+	joinedRegexp string
+}
+
+// buildSplitEvidence returns nil unless word is short and ASCII. A first fragment within the first headCount segments may follow another
+// word in its term, and headRegexp matches those segments.
+func buildSplitEvidence(word spelling.Word, isPrefix bool, headCount int, headRegexp string) *splitEvidence {
+	text, headLength, variants := describePattern(word.Pattern, headCount)
+	if headCount == 0 || len(text) > maxAdjacencyLetters || utf8.RuneCountInString(text) != len(text) {
+		return nil
+	}
+	// No phrase has a spelling such as the ligature of "fi".
+	rareFragments := []string{"[" + text + "]*[" + variants + "].*"}
+	// commonSplits[end] lists the splits of text[:end] without a fragment of rareFragments.
+	commonSplits := make([][][]string, len(text)+1)
+	commonSplits[0] = [][]string{nil}
+	var rareSuffixes, commonSuffixes []string
+	for end := 1; end <= len(text); end++ {
+		for start := range end {
+			fragment, isLast := text[start:end], end == len(text)
+			isCommon := len(fragment) == 1 || end <= headLength || slices.Contains(commonTerms, fragment)
+			if isLast && isPrefix {
+				isCommon = len(fragment) < minRarePrefixLength
+			}
+			switch {
+			case isLast && (!isCommon || start == 0):
+				rareSuffixes = append(rareSuffixes, fragment)
+				continue
+			case !isCommon:
+				rareFragments = append(rareFragments, fragment)
+				continue
+			case isLast:
+				commonSuffixes = append(commonSuffixes, fragment)
+			}
+			for _, split := range commonSplits[start] {
+				commonSplits[end] = append(commonSplits[end], append(slices.Clip(split), fragment))
+			}
+		}
+	}
+	if isPrefix {
+		rareFragments = append(rareFragments, formatAlternation(rareSuffixes)+anyRegexp)
+	} else {
+		rareFragments = append(rareFragments, formatAlternation(rareSuffixes)+fragmentEndRegexp, formatAlternation(commonSuffixes)+separatorRegexp+anyRegexp)
+	}
+	evidence := &splitEvidence{rareRegexp: formatAlternation(rareFragments)}
+	for _, split := range commonSplits[len(text)] {
+		if isPrefix { // The term of the last fragment is unknown.
+			split = split[:len(split)-1]
+		}
+		switch {
+		case len(split[0]) > headLength:
+		case len(split) > 2:
+			split = split[1:]
+		default:
+			evidence.joinedRegexp = joinedStartRegexp + headRegexp
+		}
+		evidence.phrases = append(evidence.phrases, strings.Join(split, " "))
+	}
+	slices.Sort(evidence.phrases)
+	evidence.phrases = slices.Compact(evidence.phrases)
+	return evidence
+}
+
+// describePattern returns the plain spelling of pattern, the length of its first headCount segments, and the characters outside ASCII of its other spellings.
+func describePattern(pattern spelling.Pattern, headCount int) (text string, headLength int, variants string) {
+	variants = "ı"
+	for index, segment := range pattern {
+		text += strings.ToLower(slices.Min(segment))
+		if index < headCount {
+			headLength = len(text)
+		}
+		for _, character := range strings.Join(segment, "") {
+			if character >= utf8.RuneSelf && !strings.ContainsRune(variants, character) {
+				variants += string(character)
+			}
+		}
+	}
+	return text, headLength, variants
+}
+
+func formatAlternation(patterns []string) string { return "(" + strings.Join(patterns, "|") + ")" }
+
+// buildClauses returns the conditions of e on path, which must be indexed with positions.
+func (e *splitEvidence) buildClauses(path string) []object {
+	clauses := buildRegexpClauses(path, e.rareRegexp)
+	if e.joinedRegexp != "" {
+		clauses = append(clauses, buildRegexpClauses(path, e.joinedRegexp)...)
+	}
+	for _, phrase := range e.phrases {
+		clauses = append(clauses, object{"match_phrase": object{path: object{"query": phrase, "analyzer": "standard"}}})
+	}
+	return clauses
+}
+
+// listPathsWithoutPositions returns those of path and its multi-fields on which the cluster refuses a phrase.
+func (d indexDescription) listPathsWithoutPositions(path string) (paths []string) {
+	lacksPositions := func(p property) bool { return p.IndexOptions == "docs" || p.IndexOptions == "freqs" }
+	found, _ := d.findProperty(path)
+	if lacksPositions(found) {
+		paths = append(paths, path)
+	}
+	for name, multiField := range found.Fields {
+		if lacksPositions(multiField) {
+			paths = append(paths, path+"."+name)
+		}
+	}
+	return paths
+}

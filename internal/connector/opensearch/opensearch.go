@@ -1,0 +1,302 @@
+// Package opensearch reads OpenSearch and Elasticsearch with search_after, in one search a page.
+//
+// It opens no scroll and no point in time: their ids do not fit in a token, and they hold state on the server.
+package opensearch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
+)
+
+const (
+	// maxResultWindow is the default of index.max_result_window, which bounds the size of a search.
+	maxResultWindow = 10_000
+	// maxDocumentBytes bounds a reply that is not a page.
+	maxDocumentBytes = 64 << 20
+	// warmConnectionCount leaves a few pages a connection while the mapping is reloaded.
+	warmConnectionCount = 4
+)
+
+// object is a JSON object of a request.
+type object = map[string]any
+
+type options struct {
+	httpsource.Options `yaml:",inline"`
+	Store              store.Options `yaml:",inline"`
+
+	URL     string `yaml:"url"`
+	Index   string `yaml:"index"`
+	IDField string `yaml:"id_field"`
+	// Paths maps a member of a row to its path in a document. A member that is not a field is returned but not searched.
+	Paths map[string]string `yaml:"paths"`
+	// RegexpQueries must be false for a cluster that sets search.allow_expensive_queries to false.
+	RegexpQueries bool `yaml:"regexp_queries"`
+	// SourceFiltering has the cluster send only the members of a row, which saves bytes where documents hold much else. See filteringMode.
+	SourceFiltering bool `yaml:"source_filtering"`
+}
+
+// member is one member of a row, other than its id.
+type member struct {
+	name, path string
+	// fieldType is zero for a member that is not a field.
+	fieldType query.FieldType
+}
+
+type connector struct {
+	options      options
+	members      []member
+	capabilities source.Capabilities
+	environment  source.Environment
+	clusterURL   *url.URL
+	indexURL     *url.URL
+	client       *http.Client
+
+	mapping      atomic.Pointer[mapping]
+	mappingLoads singleflight.Group
+	// mappingWaiters has a *source.Monitor as the key for each call of reloadMapping.
+	mappingWaiters sync.Map
+	// verifiedMapping is the last result of loadVerifiedMapping.
+	verifiedMapping           atomic.Pointer[mapping]
+	isSettingsEndpointRefused atomic.Bool
+}
+
+// Open returns the connector of a source of type opensearch.
+func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	spelling.BuildTables()
+	c := &connector{options: options{RegexpQueries: true}, environment: environment}
+	if err := settings.DecodeOptions(&c.options); err != nil {
+		return nil, err
+	}
+	clusterURL, err := c.options.ParseURL(c.options.URL)
+	switch {
+	case err != nil:
+		return nil, settings.Errorf("url", "%v", err)
+	case strings.Trim(c.options.Index, ".") == "" || strings.ContainsAny(c.options.Index, `/\?#% `):
+		return nil, settings.Errorf("index", "expected the name of an index, alias or data stream, or a pattern")
+	case c.options.IDField == "":
+		return nil, settings.Errorf("id_field", "a value is required: a unique keyword or integer field, or _id")
+	case settings.MaxPageSize >= maxResultWindow:
+		return nil, settings.Errorf("max_page_size", "expected at most %d", maxResultWindow-1)
+	}
+	c.clusterURL, c.indexURL = clusterURL, clusterURL.JoinPath(c.options.Index)
+	c.members = c.listMembers(settings.Fields)
+	cursorFormat := fmt.Sprintf("opensearch %q %q %q", c.options.Index, c.options.IDField, c.findPath(keyset.TimeField))
+	// What the cluster can match depends on the mapping, which the planner does not know. Every clause is
+	// therefore a superset, down to match_all.
+	c.capabilities, err = c.options.Store.BuildCapabilities(settings, query.PushdownInexact, cursorFormat)
+	if err != nil {
+		return nil, err
+	}
+	c.capabilities.HasLocators = true
+	c.capabilities.ReportsStreamFormat = true
+	c.options.Pool.WarmCount = warmConnectionCount
+	c.client, err = c.options.BuildClient(settings, environment)
+	if err != nil {
+		return nil, settings.Errorf("", "%v", err)
+	}
+	return c, nil
+}
+
+func (c *connector) findPath(name string) string {
+	if name == "id" {
+		return c.options.IDField
+	}
+	return cmp.Or(c.options.Paths[name], name)
+}
+
+// listMembers returns the fields, then the other members of Paths.
+func (c *connector) listMembers(fields query.Schema) []member {
+	var members []member
+	for _, field := range fields {
+		members = append(members, member{name: field.Name, path: c.findPath(field.Name), fieldType: field.Type})
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.options.Paths)) {
+		if _, isField := fields.Find(name); !isField {
+			members = append(members, member{name: name, path: c.findPath(name)})
+		}
+	}
+	return members
+}
+
+func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
+
+func (c *connector) Close() error {
+	c.client.CloseIdleConnections()
+	return nil
+}
+
+func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if len(request.Locators) > 0 {
+		return source.Cursor{}, c.fetchLocatedRows(ctx, request, yield)
+	}
+	mapping, err := c.getMappingForRequest(ctx, request)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	if err := request.ReportStreamFormat(source.NewStreamFormat(mapping.getIDType())); err != nil {
+		return source.Cursor{}, cmp.Or(c.verifyIDType(ctx, mapping), err)
+	}
+	hasRows, next := false, source.Cursor{}
+	err = c.runWithIndexCheck(ctx, mapping, request.Filter, func() (err error) {
+		next, err = c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request), func(row *source.Row) error {
+			hasRows = true
+			return yield(row)
+		})
+		return err
+	})
+	// Only the sort values of a hit show the type by which the cluster has compared the cursor.
+	if errors.Is(err, errMalformedReply) || err == nil && !hasRows && request.Cursor.Valid {
+		err = cmp.Or(c.verifyIDType(ctx, mapping), err)
+	}
+	return next, err
+}
+
+// searchRows yields the documents that match clause, which stands for the filter of request.
+func (c *connector) searchRows(ctx context.Context, m *mapping, request source.PageRequest, clause object, yield func(*source.Row) error) (source.Cursor, error) {
+	after, err := keyset.DecodeCursor(request)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	request.Limit = min(request.Limit, max(m.maxResultWindow-1, 1))
+	reader := hitReader{
+		connector: c, members: c.selectMembers(request), mapping: m, order: request.Order, yield: yield, body: hitBody{memory: request.Memory},
+		page: keyset.NewPage(request, after, c.capabilities, m.compareIDs), residual: request.Residual, lastKey: after,
+	}
+	err = reader.readPage(ctx, request, clause)
+	if err == nil && reader.hasExtremeID {
+		err = c.requireIDs(ctx, m, clause)
+	}
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	return reader.page.GetNextCursor(), nil
+}
+
+// requireIDs fails if a document that matches clause has no id.
+func (c *connector) requireIDs(ctx context.Context, m *mapping, clause object) error {
+	count, err := c.countDocuments(ctx, object{"bool": object{"filter": clause, "must_not": object{"exists": object{"field": m.sortPath}}}})
+	if err == nil && count > 0 {
+		return errMissingID
+	}
+	return err
+}
+
+func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
+	return store.FetchRecord(ctx, c, id, yield)
+}
+
+// OpenContent is unsupported: the whole document would show members that the configuration does not name.
+func (*connector) OpenContent(context.Context, string) (*source.Content, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (c *connector) DescribeScope() string {
+	return fmt.Sprintf("the indexes %s, hidden ones included, on %s", c.options.Index, c.indexURL.Host)
+}
+
+func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
+	request := source.PageRequest{Filter: filter}
+	mapping, err := c.getMappingForRequest(ctx, request)
+	if err != nil {
+		return api.HitCount{}, err
+	}
+	count, err := c.countDocuments(ctx, c.buildQuery(mapping, request))
+	return api.HitCount{Count: count, Exact: filter.Kind == query.KindTrue}, err
+}
+
+func (c *connector) countDocuments(ctx context.Context, clause object) (int64, error) {
+	var reply struct {
+		Count  int64        `json:"count"`
+		Shards *shardCounts `json:"_shards"`
+	}
+	if err := c.fetchDocument(ctx, "_count", indexParameters, object{"query": clause}, &reply); err != nil {
+		return 0, err
+	}
+	return reply.Count, reply.Shards.checkComplete()
+}
+
+// send returns a reply with status 200. A nil body makes a GET.
+func (c *connector) send(ctx context.Context, endpoint, parameters string, body object) (*http.Response, error) {
+	address := c.indexURL.JoinPath(endpoint)
+	address.RawQuery = parameters
+	method, encoded := http.MethodGet, new(bytes.Buffer)
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(encoded).Encode(body); err != nil {
+			return nil, source.Errorf(api.SourceReconfigured, "the cursor does not fit the type of id_field")
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, address.String(), encoded)
+	if err != nil {
+		return nil, httpsource.ClassifyTransportError(err)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, httpsource.ClassifyTransportError(err)
+	}
+	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
+		defer response.Body.Close()
+		failure.Detail += describeErrorType(response)
+		// A shard that closes between the query and the fetch phase gives status 404. A retry has a new search context.
+		if response.StatusCode == http.StatusNotFound && strings.Contains(failure.Detail, "search_context_missing_exception") {
+			failure.Code = api.SourceUnreachable
+		}
+		// The mapping may have changed.
+		c.mapping.Store(nil)
+		return nil, failure
+	}
+	return response, nil
+}
+
+var errorTypePattern = regexp.MustCompile(`"type" ?: ?"([a-z_]{1,60}_exception)"`)
+
+// describeErrorType names the exception of an error reply. Its reason is left out, because it may quote a value.
+func describeErrorType(response *http.Response) string {
+	const maxBytes = 4 << 10
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxBytes)) // The status alone is enough.
+	if found := errorTypePattern.FindSubmatch(body); found != nil {
+		return fmt.Sprintf(" (%s)", found[1])
+	}
+	return ""
+}
+
+func (c *connector) fetchDocument(ctx context.Context, endpoint, parameters string, body object, target any) error {
+	response, err := c.send(ctx, endpoint, parameters, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	document, err := httpsource.BufferBody(response, maxDocumentBytes, nil)
+	if err != nil {
+		return err
+	}
+	if json.Unmarshal(document, target) != nil {
+		return errMalformedReply
+	}
+	return nil
+}

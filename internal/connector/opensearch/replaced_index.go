@@ -1,0 +1,93 @@
+package opensearch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
+)
+
+// indexCheckParameters has local, so that the request needs no cluster manager.
+const indexCheckParameters = "expand_wildcards=all&local=true&filter_path=*.settings.index.uuid,*.aliases,*.data_stream"
+
+// runWithIndexCheck calls search, which translates filter for m, and then verifyIndexes. A search reply has no UUID, so only a later
+// request proves which indexes it has read.
+func (c *connector) runWithIndexCheck(ctx context.Context, m *mapping, filter query.Filter, search func() error) error {
+	if _, terms := filter.SplitRangeBounds(); terms.Kind == query.KindTrue {
+		return search()
+	}
+	if err := runWithinLimits(ctx, search); err != nil {
+		return err
+	}
+	return c.verifyIndexes(ctx, m)
+}
+
+func runWithinLimits(ctx context.Context, sendRequest func() error) error {
+	monitor := source.GetMonitor(ctx)
+	release, err := monitor.AcquireSlot(ctx)
+	if err == nil {
+		defer release()
+		err = monitor.AdmitRequest(ctx)
+	}
+	if err != nil {
+		return httpsource.NewTimeoutError()
+	}
+	sendTime := time.Now()
+	err = sendRequest()
+	if failure, isFailure := errors.AsType[*source.Error](err); isFailure || err == nil {
+		monitor.RecordOutcome(sendTime, failure)
+	}
+	return err
+}
+
+// verifyIndexes fails if a name in m means a new index, since a search takes an index with that name, alias or data stream for the
+// old one. The retry then has the new mapping. An index that was only deleted hides no match.
+func (c *connector) verifyIndexes(ctx context.Context, m *mapping) error {
+	indexByName, err := c.fetchIndexIdentities(ctx, m)
+	if err != nil {
+		return err
+	}
+	for name, index := range indexByName {
+		if m.hasIndex(name) && index.Settings.Index.UUID == m.uuidByIndex[name] {
+			continue
+		}
+		if names := slices.AppendSeq([]string{name, index.DataStream}, maps.Keys(index.Aliases)); slices.ContainsFunc(names, m.hasIndex) {
+			c.mapping.Store(nil)
+			c.verifiedMapping.Store(nil)
+			return source.Errorf(api.SourceUnreachable, "an index was replaced, and the mapping will be read again")
+		}
+	}
+	return nil
+}
+
+func (m *mapping) hasIndex(name string) bool {
+	_, isFound := slices.BinarySearch(m.indexNames, name)
+	return isFound
+}
+
+// fetchIndexIdentities returns the UUIDs, and also the aliases and data streams if a UUID of m is missing. It prefers the endpoint
+// for which the cluster renders no mapping. That has a permission of its own, and returns only the UUIDs.
+func (c *connector) fetchIndexIdentities(ctx context.Context, m *mapping) (map[string]indexDescription, error) {
+	fetchIndexes := func(endpoint string) (indexByName map[string]indexDescription, err error) {
+		err = runWithinLimits(ctx, func() error { return c.fetchDocument(ctx, endpoint, indexCheckParameters, nil, &indexByName) })
+		return indexByName, err
+	}
+	if !c.isSettingsEndpointRefused.Load() {
+		indexByName, err := fetchIndexes("_settings/index.uuid")
+		if err == nil && slices.ContainsFunc(m.indexNames, func(name string) bool { return indexByName[name].Settings.Index.UUID != m.uuidByIndex[name] }) {
+			return fetchIndexes("")
+		}
+		if failure, isFailure := errors.AsType[*source.Error](err); !isFailure || failure.IsRetryable() {
+			return indexByName, err
+		}
+	}
+	indexByName, err := fetchIndexes("")
+	c.isSettingsEndpointRefused.Store(err == nil)
+	return indexByName, err
+}

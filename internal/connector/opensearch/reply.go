@@ -1,0 +1,262 @@
+package opensearch
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
+)
+
+const (
+	// maxUnusedHitBytes allows for the members of a hit that are not part of its row.
+	maxUnusedHitBytes = 32 << 20
+	// hitCopyCount is the memory for one byte of a hit: the decoder's buffer, which doubles, and the decoded members.
+	hitCopyCount = 3
+)
+
+var (
+	errMalformedReply   = source.Errorf(api.SourceInvalidResponse, "the reply is not the expected JSON")
+	errMissingID        = source.Errorf(api.SourceInvalidResponse, "a document lacks id_field, or its value is not indexed")
+	errOverlongDocument = source.Errorf(api.SourceOverlongPage, "a document exceeds max_row_bytes by more than 32 MiB; see source_filtering")
+)
+
+// missingSortValues stand for a missing integer in the sort values of a hit. Each is also a legal id.
+var missingSortValues = []int64{math.MinInt64, math.MinInt32, math.MaxInt32, math.MaxInt64}
+
+// shardCounts is the member _shards of a reply.
+type shardCounts struct {
+	Total      int `json:"total"`
+	Successful int `json:"successful"`
+	Failed     int `json:"failed"`
+}
+
+// checkComplete rejects the partial results that come with status 200. Shards that could not match count as successful.
+func (s *shardCounts) checkComplete() error {
+	switch {
+	case s == nil:
+		return errMalformedReply
+	case s.Failed > 0 || s.Successful < s.Total:
+		return source.Errorf(api.SourceUnreachable, "only %d of %d shards answered", s.Successful, s.Total)
+	default:
+		return nil
+	}
+}
+
+type hit struct {
+	Index   string                       `json:"_index"`
+	Source  map[string]json.RawMessage   `json:"_source"`
+	Fields  map[string][]json.RawMessage `json:"fields"`
+	Ignored []string                     `json:"_ignored"`
+	Sort    []json.RawMessage            `json:"sort"`
+	// InnerHits holds the nested objects that have a time, by its path.
+	InnerHits map[string]struct{ Hits struct{ Hits []hit } } `json:"inner_hits"`
+}
+
+// hitBody bounds the bytes of each hit of a reply, and charges memory for the largest.
+type hitBody struct {
+	reader                                    io.Reader
+	memory                                    source.MemoryAccount
+	byteCount, maxByteCount, chargedByteCount int
+	// err is the failure of a bound or of the connection, which is returned unchanged.
+	err error
+}
+
+func (b *hitBody) Read(buffer []byte) (int, error) {
+	count, err := b.reader.Read(buffer)
+	b.byteCount += count
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		b.err = httpsource.ClassifyReadError(err)
+	case b.byteCount > b.maxByteCount:
+		b.err = errOverlongDocument
+	case b.memory != nil && b.byteCount > b.chargedByteCount:
+		b.err = b.memory.Reserve(hitCopyCount * (b.byteCount - b.chargedByteCount))
+		b.chargedByteCount = b.byteCount
+	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	return count, err
+}
+
+// hitReader turns the reply to a search into rows, one hit at a time.
+type hitReader struct {
+	connector *connector
+	members   []member
+	mapping   *mapping
+	order     source.Order
+	residual  query.Filter
+	page      *keyset.Page
+	yield     func(*source.Row) error
+
+	body    hitBody
+	decoder *json.Decoder
+	builder store.RowBuilder
+	row     source.Row
+	// hasExtremeID is true once a hit had one of missingSortValues as its id.
+	hasExtremeID bool
+	filtering    filteringMode
+	// lastKey is the key of the last hit, or the one after which the page starts.
+	lastKey           *keyset.Key
+	remainingHitCount int
+}
+
+func (r *hitReader) readReply(body io.Reader) error {
+	r.body.reader, r.body.byteCount, r.body.err = body, 0, nil
+	r.body.maxByteCount = r.connector.capabilities.MaxRowBytes + maxUnusedHitBytes
+	r.decoder = json.NewDecoder(&r.body)
+	var (
+		hasTimedOut bool
+		shards      *shardCounts
+		clusters    shardCounts
+	)
+	targets := map[string]any{"timed_out": &hasTimedOut, "_shards": &shards, "_clusters": &clusters}
+	err := r.readObject(func(name string) error {
+		if name == "hits" {
+			return r.readObject(r.readHits)
+		}
+		return r.decodeValue(targets[name])
+	})
+	switch {
+	case err != nil && !r.isResumable(err):
+		return err
+	case hasTimedOut:
+		return source.Errorf(api.SourceTimeout, "the search timed out in the cluster")
+	case clusters.Successful < clusters.Total:
+		return source.Errorf(api.SourceUnreachable, "only %d of %d clusters answered", clusters.Successful, clusters.Total)
+	case err != nil: // The hits before the error count, so they must not be partial results.
+		return cmp.Or(shards.checkComplete(), err)
+	}
+	// Reading to the end verifies the checksum of gzip, and lets the connection be used again.
+	if _, err := r.decoder.Token(); !errors.Is(err, io.EOF) {
+		return r.classifyError(err)
+	}
+	return shards.checkComplete()
+}
+
+func (r *hitReader) classifyError(err error) error {
+	if r.body.err != nil {
+		return r.body.err
+	}
+	return httpsource.ClassifyBodyError(err)
+}
+
+// decodeValue skips the value if target is nil.
+func (r *hitReader) decodeValue(target any) error {
+	if target == nil {
+		target = new(json.RawMessage)
+	}
+	if err := r.decoder.Decode(target); err != nil {
+		return r.classifyError(err)
+	}
+	return nil
+}
+
+// readContainer calls readItem for each item of the object or array that opening starts.
+func (r *hitReader) readContainer(opening json.Delim, readItem func() error) error {
+	if token, err := r.decoder.Token(); token != opening {
+		return r.classifyError(err)
+	}
+	for r.decoder.More() {
+		if err := readItem(); err != nil {
+			return err
+		}
+	}
+	if _, err := r.decoder.Token(); err != nil {
+		return r.classifyError(err)
+	}
+	return nil
+}
+
+func (r *hitReader) readObject(readMember func(name string) error) error {
+	return r.readContainer('{', func() error {
+		token, err := r.decoder.Token()
+		name, ok := token.(string)
+		if !ok {
+			return r.classifyError(err)
+		}
+		return readMember(name)
+	})
+}
+
+func (r *hitReader) readHits(name string) error {
+	if name != "hits" {
+		return r.decodeValue(nil)
+	}
+	return r.readContainer('[', r.readHit)
+}
+
+func (r *hitReader) readHit() error {
+	var current hit
+	if err := r.decodeValue(&current); err != nil {
+		return err
+	}
+	r.body.byteCount = 0
+	key, err := r.parseKey(current.Sort)
+	if err != nil {
+		return err
+	}
+	// Advance must reject a surplus hit and a repeated key, which a search that resumes after lastKey would skip.
+	if r.remainingHitCount > 0 && (r.lastKey == nil || key != *r.lastKey) {
+		if err := r.checkFractions(&current); err != nil {
+			return err
+		}
+	}
+	r.lastKey = &key
+	r.remainingHitCount--
+	r.row.Cursor, err = r.page.Advance(key)
+	if r.row.Cursor == nil {
+		return err
+	}
+	for _, member := range r.members {
+		r.addMember(member, &current)
+	}
+	if r.builder.BuildRow(key.ID, &r.row.Record) != nil {
+		return errMalformedReply
+	}
+	if len(r.row.JSON) > r.connector.capabilities.MaxRowBytes {
+		if !match.Compile(r.residual).Match(&r.row.Record) {
+			return nil // Only the wider query of the cluster has selected it.
+		}
+		return source.Errorf(api.SourceOverlongPage, "a row exceeds max_row_bytes")
+	}
+	r.row.Locator = keyset.AppendLocator(r.row.Locator[:0], key.ID)
+	return r.yield(&r.row)
+}
+
+// parseKey reads the sort values as text, because they have more digits than a float64.
+func (r *hitReader) parseKey(values []json.RawMessage) (key keyset.Key, err error) {
+	if r.order != source.OrderSource && len(values) > 0 {
+		last := len(values) - 1
+		key.Time, err = r.mapping.dateByPath[r.connector.findPath(keyset.TimeField)].parseSortValues(values[:last])
+		if err != nil {
+			return key, err
+		}
+		values = values[last:]
+	}
+	if len(values) != 1 {
+		return key, errMalformedReply
+	}
+	number, numberErr := strconv.ParseInt(string(values[0]), 10, 64)
+	switch {
+	case string(values[0]) == "null":
+		return key, errMissingID
+	case r.mapping.hasIntegerID() && numberErr == nil:
+		r.hasExtremeID = r.hasExtremeID || slices.Contains(missingSortValues, number)
+		key.ID = strconv.FormatInt(number, 10)
+	case r.mapping.hasIntegerID() || json.Unmarshal(values[0], &key.ID) != nil:
+		return key, errMalformedReply
+	}
+	return key, nil
+}

@@ -1,0 +1,98 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/connpool"
+)
+
+// minIndexedRowCount is the size of table from which a missing index is worth a warning.
+const minIndexedRowCount = 20_000
+
+func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source.Finding {
+	t, err := connpool.Use(ctx, c.pool, func(ctx context.Context, s *session) (*table, error) {
+		_, err := s.loadIndexes(ctx)
+		return s.table, err
+	})
+	if err != nil {
+		return []source.Finding{{IsFault: true, Message: err.Error()}}
+	}
+	findings := store.DiagnoseOrdering(c.capabilities, t.id.hasOrderedValues())
+	warn := func(format string, arguments ...any) {
+		findings = append(findings, source.Finding{Message: fmt.Sprintf(format, arguments...)})
+	}
+	if c.options.RowSecurity {
+		warn("row_security is true, so the rows that a policy hides from the user are not searched")
+	}
+	if !t.locale.isUTF8() {
+		warn("the database is in %s, not UTF8, so a search for words or prefixes reads every row", t.locale.serverEncoding)
+	}
+	for _, field := range t.fields {
+		if field.isParsed() {
+			warn("field %q is a %s in a column of type %s; `unsearchable:true` finds the values that cannot be converted",
+				field.name, field.fieldType, field.column.TypeName)
+		}
+	}
+	if indexes := c.indexes.Load(); indexes.estimatedRowCount >= minIndexedRowCount {
+		for _, missing := range indexes.listMissingIndexes(t, c.capabilities.Sortable, c.participantFields) {
+			warn("%s; create an index on %s %s", missing.effect, t.id.Table, missing.definition)
+		}
+	}
+	return findings
+}
+
+// listParticipantFields returns the fields that name people, themselves or through an alias.
+func listParticipantFields(settings *config.Source) []string {
+	isParticipant := func(name string) bool {
+		return query.IsParticipantName(name) || slices.Contains(settings.Participants, name)
+	}
+	names := slices.DeleteFunc(settings.Fields.ListNames(), func(name string) bool { return !isParticipant(name) })
+	for alias, target := range settings.Aliases {
+		if isParticipant(alias) {
+			names = append(names, target)
+		}
+	}
+	return names
+}
+
+type missingIndex struct{ effect, definition string }
+
+func (i *indexSet) listMissingIndexes(t *table, isSortable bool, participantFields []string) (missing []missingIndex) {
+	id := t.id.quoteName()
+	if !i.hasIDOrder {
+		missing = append(missing, missingIndex{"every page reads the whole table", "(" + id + ")"})
+	}
+	if isSortable && !i.hasTimeOrder {
+		missing = append(missing, missingIndex{
+			"every page of a time order reads the whole table",
+			fmt.Sprintf("(%s, %s)", t.findField(source.TimeField).column.quoteName(), id),
+		})
+	}
+	for _, field := range t.fields {
+		name, effect := field.column.quoteName(), fmt.Sprintf("a rare value of field %q may take a scan", field.name)
+		if isIndexed, isProbed := i.comparedFields[field.name]; isProbed && !isIndexed && field.fieldType == query.Keyword && field.column.isText() {
+			missing = append(missing, missingIndex{effect, fmt.Sprintf(`(lower(%s COLLATE "C"))`, name)})
+		}
+		if isIndexed, isProbed := i.trigramFields[field.name]; isProbed && !isIndexed {
+			missing = append(missing, missingIndex{effect, fmt.Sprintf("USING gin (%s gin_trgm_ops)", name)})
+		}
+		addPartialIndex := func(fields map[string]bool, characters string) {
+			if isIndexed, isProbed := fields[field.name]; isProbed && !isIndexed {
+				missing = append(missing, missingIndex{effect, fmt.Sprintf("(%s) WHERE %s ~ '%s'", id, name, characters)})
+			}
+		}
+		addPartialIndex(i.irregularFields, irregularCharacters)
+		addPartialIndex(i.ligatureFields, ligatureCharacters)
+		addPartialIndex(i.repairableFields, repairableExpression)
+		if slices.Contains(participantFields, field.name) && field.column.isText() {
+			addPartialIndex(i.mailboxFields, mailboxExpression)
+		}
+	}
+	return missing
+}

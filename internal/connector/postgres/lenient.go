@@ -1,0 +1,58 @@
+package postgres
+
+import (
+	"fmt"
+
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+// The expressions that widen a condition for query.Predicate.IsLenientAtSource.
+
+const (
+	// mailboxExpression is found in every keyword of which a part can match: Name <address>, or a list of addresses.
+	mailboxExpression = `>|@.*@`
+
+	// unspacedCharacters includes the scripts that are written without spaces.
+	unspacedCharacters = `[^\u0001-\u0e00]`
+	lineWrapExpression = `[ \t\r]*\n[ \t\r>]*`
+	// lenientRegexpCount is the number of expressions of this file that a statement can have.
+	lenientRegexpCount = 4
+)
+
+var (
+	invisibleCharacters = escapeToASCII(spelling.InvisibleCharacters)
+	// repairableExpression is found in every text that fold.Repair changes. The excluded block holds punctuation and symbols.
+	repairableExpression = `[\u0130\u0131\u0307` + invisibleCharacters + `]|[^\u0001-\u0e00\u1e00-\u2bff][ \t\r]*\n`
+)
+
+func isLenientKeyword(predicate *query.Predicate) bool {
+	return predicate.IsLenientAtSource && predicate.Type == query.Keyword
+}
+
+// formatRepair is fold.Repair for the text value. It also joins lines between other characters outside ASCII, which hides no match
+// from spelling.FormatPhraseRegexp.
+func formatRepair(value string) string {
+	return fmt.Sprintf(`regexp_replace(translate(regexp_replace(%s, $re$[%s]$re$, '', 'g'), 'İı', 'ii'), `+
+		`$re$([iI])\u0307+|(%s)%s(?=%[3]s)$re$, $re$\1\2$re$, 'g')`, value, invisibleCharacters, unspacedCharacters, lineWrapExpression)
+}
+
+// formatMailboxSearch accepts the values that satisfy one of predicates by a name or an address inside them.
+func (f *filterFormatter) formatMailboxSearch(field field, predicates []*query.Predicate) string {
+	var expressions []string
+	if !f.isIndexCondition && f.table.locale.isUTF8() {
+		expressions = f.mergeRegexps(predicates, formatKeywordRegexp)
+		if !f.reserveRegexps(len(expressions), true) {
+			expressions = nil
+		}
+	}
+	return field.formatAny(func(value string) string {
+		f.byteCostByField[field.name] += computeByteCost(mailboxExpression)
+		f.repairCostByField[field.name] += computeByteCost(expressions...)
+		condition := f.formatRegexpMatch(value, mailboxExpression)
+		if expressions != nil {
+			condition += " AND " + f.formatRegexpMatch(value, expressions...)
+		}
+		return condition
+	})
+}

@@ -1,0 +1,232 @@
+// Package postgres reads a PostgreSQL table or view by keyset, in one round trip a page.
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/connpool"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
+)
+
+// defaultPoolSize leaves a third of the 100 connections that PostgreSQL allows by default to other clients, however
+// many of its tables are sources.
+var defaultPoolSize = connpool.Size{Max: 16, Warm: 4, AccountMax: 64}
+
+// messageOverheadBytes allows for the framing of a row and for protocol messages other than rows.
+const messageOverheadBytes = 64 << 10
+
+// statementTimeoutFactor lets a statement outlast the source's timeout, which bounds only silence: statement_timeout also covers
+// the transfer of the rows over a slow link.
+const statementTimeoutFactor = 6
+
+type options struct {
+	store.Options `yaml:",inline"`
+
+	DSN      string `yaml:"dsn"`
+	Table    string `yaml:"table"`
+	IDColumn string `yaml:"id_column"`
+	// Columns maps a member of a row to its column. A member that is not a field is returned but not searched.
+	Columns map[string]string `yaml:"columns"`
+	// RowSecurity accepts that policies hide rows. By default a table whose policies apply to the user cannot be read.
+	RowSecurity bool          `yaml:"row_security"`
+	Proxy       network.Proxy `yaml:"proxy"`
+}
+
+// member is one member of a row, other than its id.
+type member struct {
+	name, columnName string
+	// fieldType is zero for a member that is not a field.
+	fieldType query.FieldType
+}
+
+type connector struct {
+	options      options
+	members      []member
+	capabilities source.Capabilities
+	// timeout is the statement_timeout, which ends a query even if the request to cancel it is lost.
+	timeout time.Duration
+	pool    *connpool.Pool[*session]
+	indexes atomic.Pointer[indexSet]
+	// changeCount counts the statements that have found the table changed.
+	changeCount atomic.Int64
+	accountKey  string
+	scope       string
+	datasetName string
+	// participantFields need the partial index for mailboxExpression.
+	participantFields []string
+}
+
+// Open returns the connector of a source of type postgres.
+func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
+	spelling.BuildTables()
+	c := &connector{timeout: statementTimeoutFactor * environment.Timeout}
+	if err := cmp.Or(settings.DecodeOptions(&c.options), c.options.validate(settings)); err != nil {
+		return nil, err
+	}
+	connectionConfig, err := parseDSN(resolveFiles(c.options.DSN, settings))
+	if err != nil {
+		// The text of err repeats the connection string, and cannot mask a password that it could not parse.
+		return nil, settings.Errorf("dsn", "expected postgres://user:password@host:port/database, with special "+
+			"characters percent-encoded, valid parameters and readable certificate files")
+	}
+	if err := configureProxy(connectionConfig, c.options.Proxy); err != nil {
+		return nil, settings.Errorf("", "%v", err)
+	}
+	c.scope = fmt.Sprintf("the table %s of the database %s on %s", c.options.Table,
+		cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.Host)
+	c.datasetName = fmt.Sprintf("%q %q", cmp.Or(connectionConfig.Database, connectionConfig.User), getSearchPath(connectionConfig.RuntimeParams))
+	if c.options.RowSecurity {
+		c.scope += ", without the rows that row-level security hides"
+	}
+	connectionConfig.MaxProtocolMessageBodyLen = settings.MaxRowBytes + messageOverheadBytes
+	connectionConfig.RuntimeParams["client_encoding"] = "UTF8"
+	connectionConfig.RuntimeParams["application_name"] = cmp.Or(connectionConfig.RuntimeParams["application_name"], "fedsearch")
+
+	c.members = c.options.listMembers(settings.Fields)
+	c.participantFields = listParticipantFields(settings)
+	cursorFormat := fmt.Sprintf("postgres %q %q %q", c.options.Table, c.options.IDColumn, c.options.Columns[keyset.TimeField])
+	c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat)
+	if err != nil {
+		return nil, err
+	}
+	for index, field := range c.capabilities.Schema {
+		if field.Name == source.TimeField && field.Type == query.Time {
+			c.capabilities.Schema[index].Traits |= query.TraitLenientFilter
+		}
+	}
+	c.capabilities.HasLocators = true
+	c.capabilities.ReportsStreamFormat = true
+	c.accountKey = fmt.Sprintf("postgres %s %d", connectionConfig.Host, connectionConfig.Port)
+	size := defaultPoolSize
+	// A source with its own limit has been given those connections.
+	if settings.Limits.MaxConcurrency == 0 {
+		size.AccountKey = c.accountKey
+	}
+	c.pool, err = connpool.New(connpool.DivideSize(size, settings, environment),
+		func(ctx context.Context) (*session, error) { return c.openSession(ctx, connectionConfig) })
+	return c, err
+}
+
+func (o *options) validate(settings *config.Source) error {
+	for _, required := range [][2]string{{"dsn", o.DSN}, {"table", o.Table}, {"id_column", o.IDColumn}} {
+		if required[1] == "" {
+			return settings.Errorf(required[0], "a value is required")
+		}
+	}
+	if _, ok := o.Columns["id"]; ok {
+		return settings.Errorf("columns.id", "the member \"id\" always holds id_column")
+	}
+	if field, ok := settings.Fields.Find("id"); ok && field.Type == query.Time {
+		return settings.Errorf("fields.id", "the field \"id\" cannot have the type time")
+	}
+	return nil
+}
+
+// listMembers returns the fields, then the other members of Columns.
+func (o *options) listMembers(fields query.Schema) []member {
+	var members []member
+	for _, field := range fields {
+		columnName := cmp.Or(o.Columns[field.Name], field.Name)
+		if field.Name == "id" {
+			columnName = o.IDColumn
+		}
+		members = append(members, member{name: field.Name, columnName: columnName, fieldType: field.Type})
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.Columns)) {
+		if _, isField := fields.Find(name); !isField {
+			members = append(members, member{name: name, columnName: cmp.Or(o.Columns[name], name)})
+		}
+	}
+	return members
+}
+
+func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
+
+func (c *connector) GetDatasetName() string { return c.datasetName }
+
+func (c *connector) GetAccountKey() string { return c.accountKey }
+
+func (c *connector) KeepWarm(ctx context.Context) { c.pool.KeepWarm(ctx) }
+
+func (c *connector) Close() error {
+	c.pool.Close()
+	return nil
+}
+
+func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	ids, err := keyset.DecodeLocators(request.Locators)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	if ids != nil {
+		request.Cursor = source.Cursor{}
+		request.Limit = len(ids)
+	}
+	after, err := keyset.DecodeCursor(request)
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	// The driver and the builder each hold one row at a time.
+	chargedByteCount := 0
+	chargeAndYield := func(row *source.Row) error {
+		if growth := 2*len(row.JSON) - chargedByteCount; growth > 0 && request.Memory != nil {
+			if err := request.Memory.Reserve(growth); err != nil {
+				return err
+			}
+			chargedByteCount += growth
+		}
+		return yield(row)
+	}
+	return connpool.FetchPage(ctx, c.pool, chargeAndYield, func(ctx context.Context, s *session, emit func(*source.Row)) (source.Cursor, error) {
+		if err := s.refreshTable(ctx); err != nil {
+			return source.Cursor{}, err
+		}
+		if err := s.reportStreamFormat(ctx, &request); err != nil {
+			return source.Cursor{}, err
+		}
+		t := s.table.selectTimeRule(request.KeyRules == source.KeyRulesTruncatedTime).selectFloatFormat(query.And(request.Filter, request.Residual))
+		var selection statement
+		if ids != nil {
+			selection = t.buildLocatorStatement(request, slices.Clone(ids))
+		} else {
+			indexes, err := s.loadIndexes(ctx)
+			if err != nil {
+				return source.Cursor{}, err
+			}
+			selection = t.buildPageStatement(indexes, request, after)
+		}
+		reader := rowReader{table: t, fields: t.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, t.compareIDs), emit: emit}
+		if len(t.listUnparsedFields(request.Filter)) > 0 {
+			reader.matcher = match.Compile(request.Filter)
+		}
+		if err := s.readPage(ctx, &reader, selection); err != nil {
+			return source.Cursor{}, err
+		}
+		return reader.page.GetNextCursor(), nil
+	})
+}
+
+func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
+	return store.FetchRecord(ctx, c, id, yield)
+}
+
+// OpenContent is unsupported: a row has no original besides its members.
+func (*connector) OpenContent(context.Context, string) (*source.Content, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (c *connector) DescribeScope() string { return c.scope }

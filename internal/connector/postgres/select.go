@@ -1,0 +1,198 @@
+package postgres
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A time key is a timestamp in binary format: microseconds since 2000, with the extreme values for the two
+// infinities. Here -infinity is one higher, to make room for null.
+const (
+	nullTimeKey             = math.MinInt64
+	negativeInfinityTimeKey = math.MinInt64 + 1
+	positiveInfinityTimeKey = math.MaxInt64
+	epochUnixSeconds        = 946_684_800
+	// timestampEndDay is the first day after the range of a timestamp. From it on, each date adds 1 to timestampEndKey.
+	timestampEndDay    = 106_751_983
+	microsecondsPerDay = 86_400_000_000
+	timestampEndKey    = timestampEndDay * microsecondsPerDay
+)
+
+// parseTimeKey reads a timestamp or a date in binary format, or null.
+func parseTimeKey(value []byte) int64 {
+	if len(value) == 8 {
+		return max(int64(binary.BigEndian.Uint64(value)), negativeInfinityTimeKey)
+	}
+	if len(value) != 4 {
+		return nullTimeKey
+	}
+	switch day := int64(int32(binary.BigEndian.Uint32(value))); {
+	case day == math.MinInt32:
+		return negativeInfinityTimeKey
+	case day == math.MaxInt32:
+		return positiveInfinityTimeKey
+	case day >= timestampEndDay:
+		return timestampEndKey + day - timestampEndDay
+	default:
+		return day * microsecondsPerDay
+	}
+}
+
+// bindTimeKey returns an expression of type timestamptz, or date beyond the range of that type.
+func (s *statement) bindTimeKey(key int64) string {
+	if key >= timestampEndKey && key != positiveInfinityTimeKey {
+		day := int(key - timestampEndKey + timestampEndDay)
+		return s.bind(time.Unix(epochUnixSeconds, 0).UTC().AddDate(0, 0, day).Format(time.DateOnly)) + "::date"
+	}
+	return s.bind(formatTimeKey(key)) + "::timestamptz"
+}
+
+// formatTimeKey returns a literal of type timestamptz.
+func formatTimeKey(key int64) string {
+	const layout = "-01-02 15:04:05.999999Z"
+	value := time.Unix(epochUnixSeconds+key/1e6, key%1e6*1e3).UTC()
+	switch {
+	case key == negativeInfinityTimeKey:
+		return "-infinity"
+	case key == positiveInfinityTimeKey:
+		return "infinity"
+	case value.Year() < 1:
+		return fmt.Sprintf("%04d%s BC", 1-value.Year(), value.Format(layout))
+	default:
+		return fmt.Sprintf("%04d%s", value.Year(), value.Format(layout))
+	}
+}
+
+// pageQuery holds the parts of the statement of one page.
+type pageQuery struct {
+	*table
+	statement statement
+	// ranges are the conditions for what remains of the stream. One scan of an index on (id) or on (time, id) serves
+	// each in order. An OR of the ranges, or NULLS FIRST, would make the server read from the start.
+	ranges []string
+	// rangeOrder sorts the rows of a range, and streamOrder those of all. Ids are compared in their own collation,
+	// which is that of their index.
+	rangeOrder, streamOrder string
+	// timeValue is the time by which the rows sort, or NULL in source.OrderSource.
+	timeValue string
+	limit     int
+	condition splitCondition
+}
+
+func (t *table) newPageQuery(request source.PageRequest) *pageQuery {
+	q := &pageQuery{table: t, limit: keyset.CountRequestedRows(request), timeValue: "NULL"}
+	sortKeys := []string{"t." + t.id.quoteName()}
+	if request.Order != source.OrderSource {
+		q.timeValue = t.findField(keyset.TimeField).formatSortValue()
+		sortKeys = slices.Insert(sortKeys, 0, q.timeValue)
+	}
+	direction, nullsDirection := " ASC", " ASC NULLS FIRST"
+	if request.Order == source.OrderNewest {
+		direction = " DESC"
+		nullsDirection = " DESC NULLS LAST"
+	}
+	q.rangeOrder = formatOrder(sortKeys, direction)
+	q.streamOrder = formatOrder(sortKeys, nullsDirection)
+	return q
+}
+
+// buildPageStatement selects the rows after a key.
+func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest, after *keyset.Key) statement {
+	q := t.newPageQuery(request)
+	s, id := &q.statement, "t."+t.id.quoteName()
+	switch {
+	case request.Order != source.OrderSource:
+		q.ranges = t.listTimeRanges(s, q.timeValue, id, request.Order, after)
+	case after != nil:
+		q.ranges = []string{id + " > " + t.bindID(s, after.ID)}
+	default:
+		q.ranges = []string{id + " IS NOT NULL"}
+	}
+	q.condition = t.splitFilter(s, request.Filter, indexes, indexes.hasOrder(request.Order), request.NeedsFormat1Rows())
+
+	rows, order := q.formatRows(indexes.planLookups(t, request.Filter)), q.streamOrder
+	if after == nil && t.id.IsNullable {
+		// No range holds a row without an id. Such a row must fail the first page instead of being skipped.
+		rows = fmt.Sprintf("(%s) UNION ALL (SELECT %s, TRUE, FALSE FROM %s AS t WHERE %s IS NULL AND %s AND %s LIMIT 1)",
+			rows, t.formatColumnList(), t.id.Table, id, q.condition.indexed, q.condition.scanned)
+		order = id + " IS NULL DESC, " + order
+	}
+	return q.buildStatement(request, rows, order)
+}
+
+// buildStatement selects the first rows of the subquery rows in order, in the columns that rowReader reads.
+func (q *pageQuery) buildStatement(request source.PageRequest, rows, order string) statement {
+	timeType := "timestamptz"
+	if request.Order != source.OrderSource && q.findField(keyset.TimeField).column.hasType("date") {
+		timeType = "date"
+	}
+	outputs := []string{q.formatIDOutput(), q.timeValue + "::" + timeType, isMatchColumn, isLastColumn}
+	for _, field := range q.selectFields(request) {
+		outputs = append(outputs, "CASE WHEN "+isMatchColumn+" THEN "+q.locale.maskUndefinedBytes(field.formatJSON())+" END",
+			q.locale.maskUndefinedBytes(field.formatUnreadableValue()))
+	}
+	q.statement.text = fmt.Sprintf("SELECT %s FROM (%s) AS t ORDER BY %s LIMIT %d", strings.Join(outputs, ", "), rows, order, q.limit)
+	return q.statement
+}
+
+func (t *table) selectFields(request source.PageRequest) []field {
+	if len(t.listUnparsedFields(request.Filter)) > 0 { // rowReader applies the filter again.
+		request.Residual = query.And(request.Residual, request.Filter)
+	}
+	return store.SelectFields(request, t.fields, func(f field) string { return f.name })
+}
+
+// formatSortValue returns the time by which a row sorts: its only one, or the earliest of several.
+func (f field) formatSortValue() string {
+	if elements := f.formatElements(); elements != "" {
+		return fmt.Sprintf("(SELECT min(%s) FROM %s)", f.formatCast("element"), elements)
+	}
+	return f.formatCast("t." + f.column.quoteName())
+}
+
+// listTimeRanges returns conditions for what remains of the rows without a time and of those with one.
+func (t *table) listTimeRanges(s *statement, timeValue, id string, order source.Order, after *keyset.Key) []string {
+	withoutTime, withTime := timeValue+" IS NULL", timeValue+" IS NOT NULL"
+	isOldest, operator := order == source.OrderOldest, "<"
+	if isOldest {
+		operator = ">"
+	}
+	switch {
+	case after == nil:
+		return []string{withoutTime, withTime}
+	case after.Time == nullTimeKey:
+		withoutTime += fmt.Sprintf(" AND %s %s %s", id, operator, t.bindID(s, after.ID))
+		if !isOldest {
+			return []string{withoutTime}
+		}
+	default:
+		withTime = fmt.Sprintf("(%s, %s) %s (%s, %s)", timeValue, id, operator, s.bindTimeKey(after.Time), t.bindID(s, after.ID))
+		if isOldest {
+			return []string{withTime}
+		}
+	}
+	return []string{withoutTime, withTime}
+}
+
+func formatOrder(sortKeys []string, direction string) string {
+	return strings.Join(sortKeys, direction+", ") + direction
+}
+
+// formatColumnList names each column that a row needs once. The user may lack the privilege to read the others.
+func (t *table) formatColumnList() string {
+	names := []string{t.id.quoteName()}
+	for _, field := range t.fields {
+		names = append(names, field.column.quoteName())
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), ", ")
+}

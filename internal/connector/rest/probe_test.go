@@ -1,0 +1,227 @@
+package rest
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+)
+
+// probedAPI serves the first resultCap rows of each query, and flags its last reply.
+type probedAPI struct {
+	rowCount, resultCap int
+	// tieCount is the number of rows at the end that share a time. They ascend by id in both orders.
+	tieCount int
+	// isRanked makes every order start with the newest row.
+	isRanked bool
+	// selectStatus, if set, returns the status of a failure, or 0.
+	selectStatus func(*http.Request) int
+	requestCount atomic.Int64
+}
+
+var probedParametersByPaging = map[string]string{
+	"cursor, next: next": `offset: "{cursor}"`,
+	"offset":             `offset: "{offset}"`,
+	"keyset":             `offset: "{offset}", after: "{key}", from: "{time.from}", to: "{time.to}"`,
+}
+
+func (p *probedAPI) openConnector(t *testing.T, paging string) *connector {
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		p.requestCount.Add(1)
+		if p.selectStatus != nil {
+			if status := p.selectStatus(request); status != 0 {
+				writer.WriteHeader(status)
+				return object{}
+			}
+		}
+		rows := []object{}
+		for id := readInteger(request, "after") + 1; id <= p.rowCount; id++ {
+			seconds, maxSeconds := 1_700_000_000+min(id, p.rowCount+1-p.tieCount), readInteger(request, "to")
+			if seconds >= readInteger(request, "from") && (maxSeconds == 0 || seconds <= maxSeconds) {
+				rows = append(rows, object{"id": id, "time": seconds})
+			}
+		}
+		if p.isRanked || request.FormValue("order") == "desc" {
+			slices.SortStableFunc(rows, func(left, right object) int { return right["time"].(int) - left["time"].(int) })
+		}
+		if p.resultCap > 0 {
+			rows = rows[:min(p.resultCap, len(rows))]
+		}
+		offset, limit := readInteger(request, "offset"), readInteger(request, "limit")
+		return object{"rows": sliceWindow(rows, offset, limit), "more": offset+limit < len(rows), "next": strconv.Itoa(min(offset+limit, len(rows)))}
+	})
+	pushdown := "none"
+	if paging == "keyset" {
+		pushdown = "inexact"
+	}
+	return openConnector(t, server.url, `request: {query: {limit: "{limit}", order: "{order}", `+probedParametersByPaging[paging]+`}}
+paging: {has_more: more, type: `+paging+`}
+orders: {source: id, oldest: asc, newest: desc}
+max_page_size: 30
+response: {rows: rows, time_format: unix}
+filter: {time_format: unix}
+fields: {time: {type: time, pushdown: `+pushdown+`}}`).(*connector)
+}
+
+// requireWalk walks opened in order, expects expectedCount rows, and reports whether the list was unverified.
+func requireWalk(t *testing.T, opened *connector, order source.Order, expectedCount int) (isUnverified bool) {
+	t.Helper()
+	rows, err := walkRows(t, opened, source.PageRequest{Order: order, Limit: opened.capabilities.MaxPageSize, IsUnverified: &isUnverified})
+	require.NoError(t, err, "%s, %s", opened.Paging.Type, order)
+	require.Len(t, rows, expectedCount, "%s, %s", opened.Paging.Type, order)
+	return isUnverified
+}
+
+func failTimeOrders(status int) func(*http.Request) int {
+	return func(request *http.Request) int {
+		if request.FormValue("order") == "id" {
+			return 0
+		}
+		return status
+	}
+}
+
+func TestRankingThatOverridesTheOrderIsNoResultCap(t *testing.T) {
+	for _, paging := range []string{"offset", "cursor, next: next"} {
+		for _, rowCount := range []int{20, 50, 170} {
+			assert.False(t, requireWalk(t, (&probedAPI{rowCount: rowCount, isRanked: true}).openConnector(t, paging), source.OrderSource, rowCount))
+		}
+	}
+}
+
+func TestListEndsUnverifiedIfItsProbesAreForbidden(t *testing.T) {
+	for _, paging := range []string{"offset", "cursor, next: next"} {
+		mock := &probedAPI{rowCount: 170, selectStatus: failTimeOrders(http.StatusForbidden)}
+		assert.True(t, requireWalk(t, mock.openConnector(t, paging), source.OrderSource, 170))
+	}
+}
+
+func TestTimeOrderEndsUnverifiedIfItsSecondPassKeepsFailing(t *testing.T) {
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests} {
+		mock := &probedAPI{rowCount: 160, tieCount: 20}
+		mock.selectStatus = func(*http.Request) int {
+			if mock.requestCount.Load() > 2 { // The last reply and the first row of the opposite order are served.
+				return status
+			}
+			return 0
+		}
+		opened, isUnverified := mock.openConnector(t, "offset"), false
+		request := source.PageRequest{Order: source.OrderOldest, Cursor: source.NewCursor("155"), IsUnverified: &isUnverified}
+		_, _, err := fetchRows(t, opened, request)
+		assert.Equal(t, status == http.StatusServiceUnavailable, err != nil, err)
+		mock.requestCount.Store(0)
+		rows, _, err := fetchRows(t, opened, request)
+		require.NoError(t, err)
+		assert.Len(t, rows, 5)
+		assert.True(t, isUnverified)
+	}
+}
+
+func TestRetryOmitsOnlyASlowCheckThatWasCancelled(t *testing.T) {
+	for timeout, isSlow := range map[time.Duration]bool{time.Nanosecond: true, time.Hour: false} { // Two thirds of 1 ns bound no probe.
+		ctx, cancel := context.WithCancel(t.Context())
+		mock := &probedAPI{rowCount: 160, selectStatus: func(request *http.Request) int {
+			if request.FormValue("order") != "id" {
+				cancel()
+			}
+			return 0
+		}}
+		opened, isUnverified := mock.openConnector(t, "offset"), false
+		opened.environment.Timeout = timeout
+		request := source.PageRequest{Order: source.OrderSource, Limit: 30, Cursor: source.NewCursor("155"), IsUnverified: &isUnverified}
+		_, err := opened.readBatch(ctx, request)
+		require.Error(t, err)
+		_, err = opened.readBatch(t.Context(), request)
+		require.NoError(t, err)
+		assert.Equal(t, isSlow, isUnverified)
+	}
+}
+
+// slowAdmissionMonitor stands for a request rate whose wait exceeds every deadline.
+type slowAdmissionMonitor struct{ source.Monitor }
+
+func (slowAdmissionMonitor) AdmitRequest(ctx context.Context) error {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+func TestProbeTimeoutExcludesTheWaitForAdmission(t *testing.T) {
+	opened := (&probedAPI{rowCount: 170, resultCap: 100}).openConnector(t, "offset")
+	opened.environment.Timeout = time.Hour
+	ctx := source.WithMonitor(t.Context(), slowAdmissionMonitor{source.GetMonitor(t.Context())})
+	_, err := opened.readBatch(ctx, source.PageRequest{Order: source.OrderSource, Limit: 30, Cursor: source.NewCursor("90")})
+	require.ErrorContains(t, err, "result cap")
+}
+
+func TestPageWithoutASampleAfterARateLimitIsUnverified(t *testing.T) {
+	mock := newSearchAPI(5)
+	mock.unindexedCount = 1
+	mock.quota.Store(1)
+	opened, isUnverified := mock.openConnector(t), false
+	request := conformance.NewRequest(t, opened, "fee")
+	_, _, err := fetchRows(t, opened, request)
+	require.Error(t, err)
+	mock.quota.Store(0)
+	request.IsUnverified = &isUnverified
+	_, _, err = fetchRows(t, opened, request)
+	require.NoError(t, err)
+	assert.True(t, isUnverified)
+}
+
+func TestFailedConfirmationDoesNotAcceptAFalsePushdown(t *testing.T) {
+	mock := newSearchAPI(5)
+	mock.unindexedCount = 1
+	mock.quota.Store(3) // The sample, the list and one pass are served.
+	opened := mock.openConnector(t)
+	request := conformance.NewRequest(t, opened, "fee")
+	_, _, err := fetchRows(t, opened, request)
+	require.Error(t, err)
+	mock.quota.Store(0)
+	_, _, err = fetchRows(t, opened, request)
+	require.ErrorContains(t, err, "omits a row")
+}
+
+func TestSmallResultCapLosesNoRow(t *testing.T) {
+	for paging := range probedParametersByPaging {
+		for _, order := range append(timeOrders, source.OrderSource) {
+			for _, resultCap := range []int{10, 20, 25, 30, 37, 50, 99} {
+				opened := (&probedAPI{rowCount: 170, resultCap: resultCap}).openConnector(t, paging)
+				rows, err := walkRows(t, opened, source.PageRequest{Order: order, Limit: opened.capabilities.MaxPageSize})
+				if err != nil || len(rows) != 170 {
+					assert.ErrorContains(t, err, "result cap", "%s, %s, cap %d", paging, order, resultCap)
+				}
+			}
+		}
+	}
+}
+
+func TestShortListIsServedWhetherOrNotItsProbesAre(t *testing.T) {
+	for paging := range probedParametersByPaging {
+		for _, order := range append(timeOrders, source.OrderSource) {
+			for _, rowCount := range []int{10, 30, 35, 64} {
+				assert.False(t, requireWalk(t, (&probedAPI{rowCount: rowCount, tieCount: 8}).openConnector(t, paging), order, rowCount))
+			}
+			for rowCount, isProbed := range map[int]bool{5: false, 13: false, 20: true} {
+				mock := &probedAPI{rowCount: rowCount}
+				mock.selectStatus = func(*http.Request) int {
+					if mock.requestCount.Load() > 1 {
+						return http.StatusTooManyRequests
+					}
+					return 0
+				}
+				assert.Equal(t, isProbed, requireWalk(t, mock.openConnector(t, paging), order, rowCount))
+			}
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/extract"
+	"github.com/fedsearch/fedsearch/internal/content/rowfit"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
+)
+
+// shownTextBytes bounds the text in a row, apart from the passages that match. Whole files would fill a page with a few rows.
+const shownTextBytes = 32 << 10
+
+var downloadedFields = []string{email.FieldAttachmentText, email.FieldParties, email.FieldParties + email.NameSuffix, email.FieldText}
+
+// describeObject returns the part of a row that a listing gives.
+func describeObject(listed *object) rowfit.Document {
+	newKeyword := func(name, value string) rowfit.Member {
+		return rowfit.Member{Name: name, Values: []string{value}, IsScalar: true}
+	}
+	name := path.Base(listed.Key)
+	return rowfit.Document{ID: listed.Key, Time: listed.LastModified, Members: []rowfit.Member{
+		newKeyword(fieldKey, listed.Key), rowfit.NewText(fieldName, name),
+		newKeyword(fieldExtension, strings.ToLower(strings.TrimPrefix(path.Ext(name), "."))),
+		{Name: fieldSize, Values: []string{strconv.FormatInt(listed.Size, 10)}, IsNumber: true},
+	}}
+}
+
+func (c *connector) getMaxFileBytes(environment source.Environment) int64 {
+	return int64(environment.LimitFileBytes(int(c.MaxFileBytes), 1))
+}
+
+// getUnreadReason returns why an object is not worth a download, or "".
+func (c *connector) getUnreadReason(listed *object, environment source.Environment) extract.Reason {
+	switch reason := extract.ClassifyName(listed.Key); {
+	case reason != "" || listed.Size <= c.getMaxFileBytes(environment):
+		return reason
+	default:
+		return extract.ReasonTooLarge
+	}
+}
+
+// readContent adds the object's text to the row of current.
+func (o *operation) readContent(ctx context.Context, current *entry) (err error) {
+	received := &download{reason: o.getUnreadReason(&current.object, o.fileMemory.Limit)}
+	if received.reason == "" && current.Size > 0 {
+		received, err = o.downloadListedObject(ctx, &current.object)
+	}
+	if errors.Is(err, source.ErrRecordNotFound) {
+		current.isOmitted = true
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	current.object, err = o.findDownloadedVersion(ctx, current.object, received.header)
+	if err != nil {
+		received.memory.Release()
+		return err
+	}
+	return o.extractText(ctx, current, received)
+}
+
+// extractText builds the row of current from received, and releases the memory of received.
+func (o *operation) extractText(ctx context.Context, current *entry, received *download) error {
+	defer received.memory.Release()
+	defer source.GetMonitor(ctx).SuspendTimeout()()
+	file := extract.File{Name: path.Base(current.Key), MediaType: received.header.Get("Content-Type"), Content: received.content}
+	if o.extractions.Acquire(ctx, 1) != nil {
+		return httpsource.NewTimeoutError()
+	}
+	defer o.extractions.Release(1)
+	result, err := o.extractor.ReadFile(ctx, file)
+	if ctx.Err() != nil {
+		return httpsource.NewTimeoutError()
+	} else if err != nil {
+		return err
+	}
+	if received.reason != "" {
+		result.UnsearchableParts = []string{received.reason.FormatPart(file.Name)}
+	}
+	return o.buildRow(current, file.Name, result, received.isWithheld)
+}
+
+func (o *operation) buildRow(current *entry, fileName string, result extract.Result, isWithheld bool) error {
+	var text string
+	var names, texts, matchedNames []string
+	textBytes := 0
+	for _, found := range result.Texts {
+		textBytes += len(found.Text)
+		if found.Name == fileName {
+			text = found.Text
+		} else {
+			names = append(names, found.Name)
+			texts = append(texts, found.Text)
+		}
+	}
+	if err := o.extractor.Memory.Reserve(rowfit.EstimateMemory(textBytes)); err != nil {
+		return err
+	}
+	defer o.extractor.Memory.Release(rowfit.EstimateMemory(textBytes))
+	for _, index := range rowfit.FindMatchingValues(email.FieldAttachmentText, texts, o.Residual) {
+		matchedNames = append(matchedNames, names[index])
+	}
+	document := describeObject(&current.object)
+	document.Members = append(document.Members,
+		rowfit.Member{Name: email.FieldText, Values: []string{text}, IsText: true, IsScalar: true, MaxBytes: shownTextBytes},
+		rowfit.Member{Name: email.FieldAttachmentText, Values: texts, IsText: true, MaxBytes: shownTextBytes},
+		rowfit.Member{Name: email.FieldMatchedAttachments, Values: matchedNames},
+		rowfit.Member{Name: query.UnsearchablePartsField, Values: result.UnsearchableParts})
+	document.Members = append(document.Members, result.Parties.ListMembers(email.FieldParties)...)
+	if isWithheld {
+		document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: downloadedFields})
+	}
+	if err := document.BuildRow(&current.row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
+		return err
+	}
+	if err := o.extractor.Memory.Reserve(len(current.row.JSON)); err != nil {
+		return err
+	}
+	current.reservedBytes = len(current.row.JSON)
+	return nil
+}

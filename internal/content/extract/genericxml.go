@@ -1,0 +1,76 @@
+package extract
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/content/email"
+)
+
+// inlineElements holds the names that common vocabularies give to a formatted part of a paragraph.
+var inlineElements = newNameSet("a b big c em emphasis font hi i r run s small span strong sub sup t text tspan u")
+
+// readXML reads an XML file. Word and LibreOffice can save a whole document as one.
+func (x *extraction) readXML(document string) error {
+	if err := x.reserve(min(len(document), maxTokenBytes)); err != nil {
+		return err
+	}
+	var handler xmlHandler = &genericHandler{x: x}
+	switch prefix := document[:min(len(document), email.SniffBytes)]; {
+	case getWordRootPattern().MatchString(prefix):
+		handler = &officeHandler{markupHandler: markupHandler{x: x, rules: officeRules}}
+	case strings.Contains(prefix, "<office:document"):
+		handler = newOpenDocumentHandler(x, map[string]bool{})
+	}
+	return x.scanXML(strings.NewReader(document), handler)
+}
+
+var getWordRootPattern = compileLazily(`^\s*(<[?!][^>]*>\s*)*<(w:|pkg:package|[^>]*/(wordml|wordprocessingml/))`)
+
+// genericHandler reads a document of an unknown vocabulary. Each value is a line. Text that a tag interrupts, as in
+// kick<b>back</b>, is searchable both as one word and as two.
+type genericHandler struct {
+	x *extraction
+	// isAfterText is true if no element has started since the last text. hasValueEnded is true if an element around
+	// that text has ended, other than an inline one.
+	isAfterText, hasValueEnded bool
+}
+
+func (h *genericHandler) startElement(element *xmlElement) error {
+	h.isAfterText = false
+	if h.hasValueEnded {
+		if err := h.x.writeSeparator(&h.x.part.body, "\n"); err != nil {
+			return err
+		}
+	}
+	for _, attribute := range element.attributes {
+		if err := h.x.writeEncodedNote(string(attribute.value)); err != nil {
+			return err
+		}
+	}
+	return h.x.spend(0)
+}
+
+func (h *genericHandler) endElement(name []byte) error {
+	if !inlineElements[string(name)] && h.isAfterText {
+		h.hasValueEnded = true
+	}
+	return nil
+}
+
+func (h *genericHandler) addText(text []byte) error {
+	body := &h.x.part.body
+	if len(bytes.TrimSpace(text)) == 0 {
+		return h.x.writeSeparator(body, "\n")
+	}
+	h.isAfterText = true
+	h.hasValueEnded = false
+	value := string(text)
+	return cmp.Or(h.x.writeOptionalBreak(body), h.x.write(body, value), h.x.readEncodedText(value))
+}
+
+// writeEncodedNote is writeNote for a value of unknown meaning, which may be encoded.
+func (x *extraction) writeEncodedNote(value string) error {
+	return cmp.Or(x.writeNote(value), x.readEncodedText(value))
+}

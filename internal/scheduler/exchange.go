@@ -1,0 +1,235 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// checkInterval separates the checks of an overdue request. A check adds the interval to the silence, and not the time that
+	// has passed, so time for which this process was paused or had no CPU does not count against the source.
+	checkInterval = 50 * time.Millisecond
+	// minCheckCount checks at least make up a timeout. A source that has never answered is overdue at the first.
+	minCheckCount = 8
+	// minBytesPerSecond is the slowest delivery that is not silence.
+	minBytesPerSecond = 1 << 10
+	// maxDurationFactor times the timeout bounds a read whose source keeps sending without ever finishing. A page that can go on without
+	// the source waits incompleteDurationFactor times the timeout, which by default is within the timeouts of the client and the balancer.
+	maxDurationFactor        = 100
+	incompleteDurationFactor = 20
+)
+
+// The causes with which the context of an attempt ends, unless another attempt has a result.
+var (
+	errAbandoned = fmt.Errorf("the caller has left: %w", context.Canceled)
+	errExpired   = fmt.Errorf("the timeout has passed: %w", context.Canceled)
+)
+
+// IsExpired reports whether the attempt of ctx was cancelled by a timeout.
+func IsExpired(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errExpired) }
+
+// IsAbandoned reports whether the attempt of ctx was cancelled because its caller has left, which says nothing about the source.
+func IsAbandoned(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errAbandoned) }
+
+// exchange is one attempt of a read and its hedge, from sending to a result or the timeout. One goroutine at a time uses it.
+type exchange struct {
+	*read
+	// ctx is the context of the requests. It does not end with the caller's, so that a probe can outlive the caller.
+	ctx     context.Context //nolint:containedctx // An exchange lives for one request.
+	cancel  context.CancelCauseFunc
+	results chan result
+
+	original, hedge *request
+	runningCount    int
+	// failure is the original's, while the hedge is still running.
+	failure result
+	plan    hedgePlan
+
+	// age is the sum of the intervals that have passed.
+	age, overdueDelay time.Duration
+	// sourceSilence is the time for which the source has sent nothing to any request. seen is its state at the last check.
+	sourceSilence time.Duration
+	seen          replyLog
+	// silentProgress is the progress at the start of read.silence.
+	silentProgress     progress
+	isCounted, isProbe bool
+}
+
+// runExchange sends a request that the queue has admitted, and waits for its result.
+func (r *read) runExchange(ctx context.Context, admitted grant) result {
+	p := r.policy
+	x := &exchange{read: r, results: make(chan result), plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
+	x.ctx, x.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	x.original = x.startRequest(admitted, false)
+	if x.plan.isEarly {
+		x.startHedge()
+	}
+	outcome, hasExpired := x.wait(ctx)
+	if hasExpired && x.silence < p.timeout {
+		x.isProbe = p.breaker.startProbe()
+	}
+	switch {
+	case x.isProbe:
+		go x.runProbe()
+	case ctx.Err() != nil:
+		x.cancel(errAbandoned)
+	case hasCode(outcome.err, api.SourceTimeout):
+		x.cancel(errExpired)
+	default:
+		x.cancel(nil)
+	}
+	return outcome
+}
+
+func (x *exchange) startRequest(admitted grant, isHedge bool) *request {
+	started := &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time, applyCancellation: func() {}}
+	if x.policy.limits.MaxConcurrency > 0 {
+		started.ownSlot = make(chan struct{}, 1)
+	}
+	x.runningCount++
+	go func() {
+		outcome := started.run(x.ctx)
+		select {
+		case x.results <- outcome:
+		case <-x.ctx.Done():
+			outcome.release()
+		}
+	}()
+	return started
+}
+
+// runProbe gives a request the whole timeout after its caller has left, to learn whether the source is merely slow.
+func (x *exchange) runProbe() {
+	defer x.cancel(nil)
+	outcome, _ := x.wait(context.Background())
+	outcome.release()
+	x.policy.finishProbe(time.Since(x.original.grant.time), outcome.err)
+}
+
+// wait returns the first success, or else the failure of the original request.
+func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
+	interval := x.getInterval()
+	dueTime := time.Now().Add(interval)
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return result{err: ctx.Err()}, false
+		case outcome := <-x.results:
+			x.runningCount--
+			if outcome.err == nil {
+				x.evaluateHedge(outcome)
+				return outcome, false
+			}
+			if !outcome.isHedge {
+				x.failure = outcome
+			}
+			if x.runningCount == 0 || x.failure.err != nil && !IsTransient(x.failure.err) {
+				x.measureSilence(interval - max(time.Until(dueTime), 0))
+				return x.failure, false
+			}
+		case <-timer.C:
+			// Yielding puts this goroutine behind any reply that has arrived, and makes the lag include the run queue.
+			runtime.Gosched()
+			x.measureSilence(interval)
+			x.adoptOwnerSilence(ctx)
+			if x.hasExpired() {
+				return result{err: source.Errorf(api.SourceTimeout, "the source was silent, or sent less than %d bytes/s, for %v",
+					minBytesPerSecond, x.silence.Round(time.Millisecond))}, true
+			}
+			if maxDuration := x.getMaxDuration(); x.duration >= maxDuration {
+				return result{err: source.Errorf(api.SourceTimeout, "the source did not finish one reply in %v, which is %d times source_timeout",
+					maxDuration, maxDuration/x.policy.timeout)}, false
+			}
+			x.hedgeIfDue(time.Since(dueTime))
+			interval = x.getInterval()
+			dueTime = time.Now().Add(interval)
+			timer.Reset(interval)
+		}
+	}
+}
+
+// GetMaxPageWait returns how long a page waits for a source that is not silent.
+func (p *Policy) GetMaxPageWait(allowIncomplete bool) time.Duration {
+	if allowIncomplete {
+		return incompleteDurationFactor * p.timeout
+	}
+	return maxDurationFactor * p.timeout
+}
+
+func (r *read) getMaxDuration() time.Duration {
+	return r.policy.GetMaxPageWait(r.call.AllowIncomplete && r.call.Class != ClassBackground)
+}
+
+// getInterval returns the time until the next check. A request that is answered as usual needs none.
+func (x *exchange) getInterval() time.Duration {
+	interval := checkInterval
+	if x.age < x.overdueDelay {
+		interval = min(x.overdueDelay-x.age, x.policy.timeout/minCheckCount)
+	}
+	if x.age < x.plan.delay {
+		interval = min(interval, x.plan.delay-x.age)
+	}
+	return max(min(interval, x.policy.timeout-x.silence), time.Millisecond)
+}
+
+// measureSilence accounts for an interval that has passed.
+func (x *exchange) measureSilence(interval time.Duration) {
+	x.age += interval
+	current := x.original.getProgress()
+	current.byteCount += x.hedge.getProgress().byteCount
+	replies := x.policy.breaker.getReplyLog()
+
+	x.sourceSilence += interval
+	hasStepped := current.stepCount > x.silentProgress.stepCount
+	if replies.eventCount != x.seen.eventCount || hasStepped || current.queuedCount > 0 || current.suspensionCount > 0 {
+		x.sourceSilence = 0
+		x.isCounted = false
+	}
+	// The reply may be behind earlier ones that are still arriving, in a queue that this node has built. Requests that are sent
+	// at about the same time reach that queue in any order.
+	hasQueueAdvanced := replies.deliveryCount > x.seen.deliveryCount && replies.lastSendTime.Sub(x.original.grant.time) < minOverdueDelay
+	x.seen = replies
+	switch {
+	case current.queuedCount > 0:
+	case current.suspensionCount > 0 && x.call.Class == ClassDownload:
+		// A gateway may queue it for downloadQueueTimeoutFactor timeouts, and then wait for the source.
+		x.silence += interval / (downloadQueueTimeoutFactor + queueTimeoutFactor)
+	case current.suspensionCount > 0:
+		// The connection that it waits for may be held by a request of the same attempt that hangs.
+		x.silence += interval / queueTimeoutFactor
+	default:
+		x.silence += interval
+		x.duration += interval
+	}
+
+	byteCount := current.byteCount - x.silentProgress.byteCount
+	if float64(byteCount) > minBytesPerSecond*x.silence.Seconds() || hasStepped || hasQueueAdvanced {
+		x.silence = 0
+		x.silentProgress = current
+	}
+}
+
+// adoptOwnerSilence, at the timeout, deducts the time that the reply may have spent behind the replies to the source's owner.
+func (x *exchange) adoptOwnerSilence(ctx context.Context) {
+	if x.silence < x.policy.timeout || x.policy.Router == nil {
+		return
+	}
+	if silence, isKnown := x.policy.Router.FetchOwnerSilence(ctx, time.Since(x.original.grant.time)); isKnown {
+		x.silence = min(x.silence, silence)
+		x.sourceSilence = min(x.sourceSilence, silence)
+	}
+}
+
+// hasExpired reports whether the timeout has passed, or the short timeout where the breaker allows it.
+func (x *exchange) hasExpired() bool {
+	isCutShort := x.sourceSilence >= x.overdueDelay && x.checkBreaker()
+	return x.silence >= x.policy.timeout || isCutShort && !x.isProbe
+}

@@ -1,0 +1,134 @@
+// Package scheduler holds the Policy of each source. It decides when a read is sent, repeated and abandoned, but never
+// which reads are made.
+//
+// Invariant: a source that can make progress does, and a page never waits in this package behind bulk work.
+//
+// A read waits in one queue (queue.go) until the request rate (quota.go), the concurrency limit and, for bulk work,
+// the window of bytes (window.go) admit it. It then has one timeout, which counts only the source's silence
+// (exchange.go), one hedge (hedge.go) and one retry budget (read.go). While the source hangs, the breaker
+// (breaker.go) shortens the timeout.
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/latency"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// Policy holds what one node knows about one source. It is safe for concurrent use.
+type Policy struct {
+	// AcquirePermit, if set before the first call, is asked before each request that the queue has admitted. The timeout is
+	// suspended while it waits.
+	AcquirePermit func(context.Context, Call) (release func(), err error)
+	// Router, if set before the first call, may send a read to another node.
+	Router Router
+
+	timeout   time.Duration
+	hedging   config.Hedging
+	limits    config.Limits
+	fleetSize int
+	metrics   *sourceMetrics
+
+	queue   *queue
+	breaker breaker
+	// A large reply takes longer than a small one, so each size has its own estimate.
+	smallLatency, largeLatency latency.Estimator
+	forwardedLatency           latency.Estimator
+
+	retryBudget, hedgeBudget, spuriousHedgeBudget *budget
+}
+
+// New returns the policy for one source.
+func New(settings *config.Source, environment source.Environment, metrics *Metrics) *Policy {
+	sourceMetrics := metrics.bindSource(settings.Name)
+	return &Policy{
+		timeout:             environment.Timeout,
+		hedging:             settings.Hedging,
+		limits:              settings.Limits,
+		fleetSize:           environment.FleetSize,
+		metrics:             sourceMetrics,
+		queue:               newQueue(settings.Limits, environment, sourceMetrics.queued),
+		retryBudget:         newBudget(retryRatio, retryBurst),
+		hedgeBudget:         newBudget(hedgeRatio, hedgeBurst),
+		spuriousHedgeBudget: newBudget(spuriousHedgeRatio, spuriousHedgeBurst),
+	}
+}
+
+// Execute calls attempt until one call succeeds or the policy gives up.
+//
+// The context of attempt has a source.Monitor and no deadline, and attempt must return promptly once it is done. Attempts
+// run on goroutines of their own and may outlive Execute, so each must write only to state of its own. If T has a method
+// Release, Execute calls it on each successful result that it does not return.
+//
+// The error is ctx.Err() if ctx ended the call. Otherwise it is a *source.Error, or an error of another type
+// that attempt returned, which is never retried.
+func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
+	value, err := forward(ctx, p, call, attempt)
+	if !errors.Is(err, ErrNotForwarded) {
+		return value, err
+	}
+	pending := &read{policy: p, call: call, attempt: func(ctx context.Context) (any, error) { return attempt(ctx) }}
+	outcome := pending.run(ctx)
+	if failure, isFailure := errors.AsType[*source.Error](outcome.err); isFailure {
+		p.RecordFailure(failure.Code)
+		if p.Router != nil && !call.IsLocal {
+			return value, p.Router.AttributeFailure(ctx, failure)
+		}
+	}
+	value, _ = outcome.value.(T)
+	return value, outcome.err
+}
+
+// Acquire waits until the queue admits one request that another node sends. The caller calls release once, when that
+// request has ended.
+func (p *Policy) Acquire(ctx context.Context, call Call) (release func(), err error) {
+	return p.queue.acquirePermit(ctx, call)
+}
+
+// InheritQueue makes p share the queue of the policy that it replaces at a reload, so that the reads of both stay within one set of
+// limits. It precedes the first call. The limits of previous apply until ApplyLimits.
+func (p *Policy) InheritQueue(previous *Policy) { p.queue = previous.queue }
+
+// ApplyLimits makes the queue enforce the limits of p.
+func (p *Policy) ApplyLimits() {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	p.queue.setLimits(p.limits, source.Environment{FleetSize: p.fleetSize, Timeout: p.timeout})
+}
+
+// GetLatency returns the median latency of recent requests, or 0 if none has succeeded.
+func (p *Policy) GetLatency() time.Duration {
+	if median := p.smallLatency.GetEstimate().Median; median > 0 {
+		return median
+	}
+	return cmp.Or(p.largeLatency.GetEstimate().Median, p.forwardedLatency.GetEstimate().Median)
+}
+
+// GetDeclaredLimits returns the source's configured limits, which are the same on every node.
+func (p *Policy) GetDeclaredLimits() config.Limits { return p.limits }
+
+// GetTimeout returns source_timeout.
+func (p *Policy) GetTimeout() time.Duration { return p.timeout }
+
+// RecordFailure counts a fault that was found outside Execute.
+func (p *Policy) RecordFailure(code api.SourceCode) {
+	p.metrics.failures.WithLabelValues(string(code)).Inc()
+}
+
+func (p *Policy) selectEstimator(call Call) *latency.Estimator {
+	if call.expectsLargeReply() {
+		return &p.largeLatency
+	}
+	return &p.smallLatency
+}
+
+func hasCode(err error, code api.SourceCode) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && failure.Code == code
+}

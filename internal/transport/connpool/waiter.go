@@ -1,0 +1,148 @@
+package connpool
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// waiter is a request for a connection. The mutex of the account guards it.
+type waiter struct {
+	member *member
+	// getCost is nil if every connection of the member is equally good.
+	getCost             func(Connection) int
+	hasDial, wasRefused bool
+	granted             chan grant
+
+	recorder *profile.Source
+	monitor  source.Monitor
+	// endWait ends the current wait, which is for a connection in use if isQueued, and otherwise for a dial.
+	endWait  func()
+	isQueued bool
+}
+
+type grant struct {
+	resource *resource
+	err      error
+}
+
+// acquire returns a connection, which the caller passes to release.
+func (m *member) acquire(ctx context.Context) (*resource, error) {
+	a := m.account
+	w := &waiter{member: m, granted: make(chan grant, 1), recorder: profile.FromContext(ctx), monitor: source.GetMonitor(ctx)}
+	w.getCost, _ = ctx.Value(preferenceKey{}).(func(Connection) int)
+	a.mutex.Lock()
+	a.waiters = append(a.waiters, w)
+	a.dispatch()
+	a.mutex.Unlock()
+	defer w.finishWait()
+	select {
+	case result := <-w.granted:
+		return result.resource, result.err
+	case <-ctx.Done():
+	}
+	a.mutex.Lock()
+	wasWaiting := a.removeWaiter(w)
+	a.mutex.Unlock()
+	if !wasWaiting {
+		result := <-w.granted
+		if result.err == nil {
+			m.release(result.resource, nil)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// recordWait reports what w waits for. Time in the queue is not the source's, so it does not count toward the timeout.
+func (w *waiter) recordWait(isQueued bool) {
+	if w.endWait != nil && w.isQueued == isQueued {
+		return
+	}
+	w.finishWait()
+	w.isQueued = isQueued
+	if !isQueued {
+		w.endWait = w.recorder.StartConnect().End
+		return
+	}
+	span := w.recorder.StartQueue()
+	resumeTimeout := w.monitor.SuspendTimeout()
+	w.endWait = func() {
+		span.End()
+		resumeTimeout()
+	}
+}
+
+func (w *waiter) finishWait() {
+	if w.endWait != nil {
+		w.endWait()
+	}
+}
+
+// dispatch serves the waiters in the order of their arrival. The caller holds the mutex.
+func (a *account) dispatch() {
+	a.waiters = slices.DeleteFunc(a.waiters, a.serveWaiter)
+	for _, w := range a.waiters {
+		w.recordWait(!w.hasDial && a.slotCount > a.dialCount)
+	}
+}
+
+// findIdle returns the index of the most recently used among the cheapest idle connections for w, or -1.
+func (a *account) findIdle(w *waiter) int {
+	bestIndex, bestCost := -1, math.MaxInt
+	for index, r := range slices.Backward(a.idle) {
+		if r.member != w.member {
+			continue
+		}
+		if w.getCost == nil {
+			return index
+		}
+		if cost := w.getCost(r.Connection); cost < bestCost {
+			bestIndex = index
+			bestCost = cost
+		}
+	}
+	return bestIndex
+}
+
+// serveWaiter reports whether w has its result. Otherwise it may start a dial for it.
+func (a *account) serveWaiter(w *waiter) bool {
+	m := w.member
+	idleIndex := a.findIdle(w)
+	switch {
+	case m.isClosed:
+		w.granted <- grant{err: errClosed}
+		return true
+	case idleIndex >= 0:
+		w.granted <- grant{resource: a.idle[idleIndex]}
+		a.idle = slices.Delete(a.idle, idleIndex, idleIndex+1)
+		return true
+	case m.hasLoginFailure() && m.slotCount == m.dialCount:
+		// Servers delay a repeated rejection beyond the timeout, which would hide the cause.
+		m.retryLogin()
+		w.granted <- grant{err: m.loginFailure}
+		return true
+	case w.hasDial || m.slotCount >= m.size.Max || m.hasLoginFailure():
+	case m.hasAccountRoom():
+		m.startDial(w)
+	case len(a.idle) > 0 && (m.slotCount == 0 || time.Since(a.idle[0].idleTime) >= minEvictionAge):
+		a.closeResource(a.idle[0])
+		a.idle = slices.Delete(a.idle, 0, 1)
+		m.startDial(w)
+	}
+	return false
+}
+
+func (m *member) hasLoginFailure() bool {
+	return m.loginFailure != nil && time.Since(m.loginFailureTime) < loginFailureLifetime
+}
+
+// retryLogin tries the rejected credentials again in the background, if that is due.
+func (m *member) retryLogin() {
+	if m.slotCount == 0 && time.Since(m.loginFailureTime) >= loginRetryInterval && m.hasAccountRoom() {
+		m.startDial(nil)
+	}
+}

@@ -1,0 +1,65 @@
+# Design decisions
+
+Each entry states a problem, the options that were tried with their figures, and the choice. An entry describes the code at the time
+of writing; [the manual](../../README.md#documentation) describes the product. [`../bugs`](../bugs) has the bugs, by area.
+
+| Entry | Subject |
+| --- | --- |
+| [baseline](baseline.md) | The baseline |
+| [bounded-prefetch](bounded-prefetch.md) | Bounded prefetch |
+| [connector-locators](connector-locators.md) | Locators of S3, OpenSearch and REST |
+| [connector-pushdown](connector-pushdown.md) | Pushing keywords and words to stores that fold differently |
+| [connector-refusals](connector-refusals.md) | When one request of a reply fails |
+| [connector-review](connector-review.md) | Reading the connectors against their systems |
+| [connector-round-trips](connector-round-trips.md) | Round trips of the connectors |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 311a144 cost on the main workloads |
+| [export-manifest](export-manifest.md) | Item hashes, originals and the manifest |
+| [export-memory](export-memory.md) | The memory of concurrent exports |
+| [fail-safe-extraction](fail-safe-extraction.md) | Files that were neither searched nor listed |
+| [fair-memory](fair-memory.md) | Memory on a fresh node, and fairness between callers |
+| [fixed-routing](fixed-routing.md) | Routing by a fixed rule |
+| [fleet-runs](fleet-runs.md) | The fixed routing rule on 200 machines |
+| [forecast](forecast.md) | One round trip on uneven federations |
+| [format-1-figures](format-1-figures.md) | Figures of token format 1 |
+| [gateway-parity](gateway-parity.md) | A gateway that changes nothing but speed |
+| [gateway](gateway.md) | Gateway: reporting progress without breaking the order |
+| [hedging](hedging.md) | Hedging |
+| [imap-folders](imap-folders.md) | IMAP: whole accounts, large folders, and servers that answer differently |
+| [imap-round-trips](imap-round-trips.md) | IMAP: one round trip for a bookmark, two for the next page |
+| [intermittent-tests](intermittent-tests.md) | Tests that fail now and then, and the time of the checks |
+| [load-generator](load-generator.md) | A load generator that does not distort the p99 |
+| [loop-guards](loop-guards.md) | Loop guards |
+| [navigation](navigation.md) | Counts, start times and the previous page |
+| [page-profile](page-profile.md) | The profile of a page |
+| [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
+| [positions](positions.md) | A position is a key |
+| [promise-check](promise-check.md) | Checking the promises on live sources |
+| [pushdown-and-compensation](pushdown-and-compensation.md) | Pushdown and compensation |
+| [query-language](query-language.md) | Queries that found nothing |
+| [range-planner](range-planner.md) | A bound on the requests of a scan |
+| [real-machines](real-machines.md) | What real machines showed |
+| [real-mail](real-mail.md) | Walking real mail |
+| [release-comparison](release-comparison.md) | This version beside the releases |
+| [request-path](request-path.md) | The request path of a node |
+| [rest-connector](rest-connector.md) | The REST connector |
+| [rest-details](rest-details.md) | Comments and attachments of REST rows |
+| [rest-positions](rest-positions.md) | Positions in REST sources |
+| [roofline](roofline.md) | The roofline |
+| [row-list](row-list.md) | A bookmark is a list of rows |
+| [row-parsing](row-parsing.md) | Row parsing and matching |
+| [run-ahead-cursor](run-ahead-cursor.md) | The run-ahead cursor |
+| [s3-positions](s3-positions.md) | Positions in a bucket |
+| [scheduler](scheduler.md) | One scheduler for each source |
+| [sign-in](sign-in.md) | Groups, signing keys and the sign-in of the command line |
+| [simulator](simulator.md) | Simulator |
+| [source-health](source-health.md) | Source health |
+| [source-owners](source-owners.md) | Source owners |
+| [source-transport](source-transport.md) | Transport to native sources |
+| [store-term-lists](store-term-lists.md) | Lists of 20 to 200 terms in PostgreSQL and OpenSearch |
+| [store-values](store-values.md) | Values and rows that PostgreSQL and OpenSearch lost |
+| [text-extraction](text-extraction.md) | Text of files |
+| [time-orders](time-orders.md) | Time orders |
+| [token-layout](token-layout.md) | Token layout |
+| [turn-rule](turn-rule.md) | The turn rule |
+| [verifier](verifier.md) | One verifier decides which rows are new |
+| [web-page](web-page.md) | The web page |

@@ -2,6 +2,10 @@ module github.com/fedsearch/fedsearch
 
 go 1.26.0
 
+// Listeners use plain TCP. Go's default is Multipath TCP where the kernel has it, and a connection that such a
+// listener accepts ignores TCP_NOTSENT_LOWAT, which the write deadlines of a slow download depend on.
+godebug multipathtcp=0
+
 require (
 	github.com/agnivade/levenshtein v1.2.2
 	github.com/aws/smithy-go/aws-http-auth v1.2.2

@@ -48,7 +48,7 @@ type testCluster struct {
 // cluster's directory.
 func startCluster(t *testing.T, specText string) *testCluster {
 	t.Helper()
-	return startClusterWithEngine(t, specText, binaryPath)
+	return startClusterWithOptions(t, specText, binaryPath, false)
 }
 
 // resolveFederation returns the federation that specText describes, with its links off.
@@ -60,11 +60,6 @@ func resolveFederation(t *testing.T, specText string) *federation.Federation {
 	sources, err := spec.Resolve()
 	require.NoError(t, err)
 	return sources
-}
-
-func startClusterWithEngine(t *testing.T, specText, enginePath string) *testCluster {
-	t.Helper()
-	return startClusterWithOptions(t, specText, enginePath, false)
 }
 
 func startClusterWithOptions(t *testing.T, specText, enginePath string, hasPeers bool) *testCluster {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +35,8 @@ const (
 	sampledPageSize  = 4
 	sampledStartTime = "2021-01-25T12:00:00Z"
 )
+
+var pageTokenPattern = regexp.MustCompile(`"page_token": ?"[^"]`)
 
 // The queries that a source applies itself, that keep 1 row in 20 of a scan, and that keep 1 in 500.
 var sampledQueries = []string{"custodian:carol", "otter", "zebra"}

@@ -35,7 +35,8 @@ import (
 
 const mailFields = "fields: {custodian: {type: keyword}, text: {type: text}, time: {type: time}}\n"
 
-var tokenKey = token.GenerateKey()
+// tokenKey has sealed the stored samples.
+const tokenKey = "fsk1.1JtPwvWuu6Pz1UuuYN13dhXbxFoVQzqWE7BYCzQ8XwA"
 
 // skipIfShort skips a long walk, which scripts/test runs without the race detector.
 func skipIfShort(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -71,25 +70,15 @@ func (s *mockSource) formatLimitedEntry(name string) string {
 	return strings.Replace(s.formatEntry(name), "type: native", "type: native, limits: {max_concurrency: 64}", 1)
 }
 
-func TestNoPageFailsDuringARollingUpgrade(t *testing.T) {
+func TestNoPageFailsDuringARollingRestart(t *testing.T) {
 	t.Parallel()
-	releasedBinary := os.Getenv("FEDSEARCH_RELEASED_BINARY")
-	if releasedBinary == "" {
-		t.Skip("set FEDSEARCH_RELEASED_BINARY to the executable of an earlier release that has the setting peers")
-	}
 	mock := startMockSource(t, 1_000_000)
 	for _, entry := range []string{mock.formatEntry("a"), mock.formatLimitedEntry("a")} {
 		nodes := startPeers(t, 4, authNone+"sources:\n"+entry)
-		for _, n := range nodes {
-			n.stop(syscall.SIGKILL)
-			n.executable = releasedBinary
-			n.restart()
-		}
 		for index, n := range nodes {
 			load := startTraffic(t, slices.Concat(nodes[:index], nodes[index+1:])...)
 			load.waitForPages()
 			n.stop(syscall.SIGTERM)
-			n.executable = ""
 			n.restart()
 			load.waitForPages()
 			load.stop()

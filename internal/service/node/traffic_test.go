@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -105,10 +104,6 @@ func (l *traffic) runWalk(nodes []*process) {
 	for !l.isStopped.Load() {
 		node := nodes[rand.N(len(nodes))]
 		page, err := node.fetchPage(request)
-		// An earlier release asks the client to send a token of a later format to another node.
-		if err != nil && node.executable != "" && strings.Contains(err.Error(), `"code":"token_too_new"`) {
-			continue
-		}
 		if err != nil {
 			l.t.Errorf("the page after row %d failed: %v", rowCount, err)
 			return

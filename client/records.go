@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/filename"
@@ -25,7 +26,11 @@ type Content struct {
 }
 
 func formatRecordTarget(path string, reference api.RecordReference) string {
-	return path + "?" + url.Values{"source": {reference.Source}, "id": {reference.ID}}.Encode()
+	parameters := url.Values{"source": {reference.Source}, "id": {reference.ID}}
+	if reference.UIDValidity != 0 {
+		parameters.Set(api.UIDValidityField, strconv.FormatUint(uint64(reference.UIDValidity), 10))
+	}
+	return path + "?" + parameters.Encode()
 }
 
 // FetchRecord returns one row as a page would hold it. A row that does not exist is a problem with api.CodeNotFound.

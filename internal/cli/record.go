@@ -19,7 +19,8 @@ import (
 
 type recordFlags struct {
 	serverFlags
-	outputPath string
+	outputPath  string
+	uidValidity uint32
 }
 
 func newRecordCommand() *cobra.Command {
@@ -31,7 +32,8 @@ func newRecordCommand() *cobra.Command {
   fedsearch record --original . mail-de 17`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := flags.runRecord(command, api.RecordReference{Source: arguments[0], ID: arguments[1]}); err != nil {
+			reference := api.RecordReference{Source: arguments[0], ID: arguments[1], UIDValidity: flags.uidValidity}
+			if err := flags.runRecord(command, reference); err != nil {
 				return errors.New(terminal.FormatError(err, ""))
 			}
 			return nil
@@ -39,6 +41,8 @@ func newRecordCommand() *cobra.Command {
 	}
 	flags.register(command, 2)
 	command.Flags().StringVar(&flags.outputPath, "original", "", "download the original message or file to this new file, or into this directory `path`")
+	command.Flags().Uint32Var(&flags.uidValidity, "uid-validity", 0,
+		"fail unless the IMAP folder still has this `number`, the uid_validity of the row")
 	return command
 }
 

@@ -32,6 +32,7 @@ func (b *boundSource) describe(info *api.SourceInfo) {
 
 // FetchRecord calls emit with the row that reference names. The row is valid during the call.
 func (e *Engine) FetchRecord(ctx context.Context, caller Caller, reference api.RecordReference, emit func(*api.Row) error) error {
+	emit = requireUIDValidity(reference, emit)
 	err := e.useRecordReader(ctx, caller, reference, limiter.Cheap, func(lookup *recordLookup) error {
 		row, err := lookup.fetchRow(ctx)
 		if err != nil {

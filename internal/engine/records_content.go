@@ -41,6 +41,9 @@ func (l *recordLookup) streamContent(parent context.Context, emit func(*source.C
 		return err
 	}
 	defer content.Body.Close()
+	if err := checkUIDValidity(l.RecordReference, content.UIDValidity); err != nil {
+		return err
+	}
 	isGranted := l.lease.Grow(content.GetBufferBytes(), true)
 	if !isGranted {
 		return limiter.ErrOverloaded

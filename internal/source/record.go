@@ -43,6 +43,8 @@ type Content struct {
 	FileName, MediaType string
 	// ByteCount is -1 if it is unknown.
 	ByteCount int64
+	// UIDValidity is that of the IMAP folder from which Body is read, and otherwise 0.
+	UIDValidity uint32
 	// IsRequestInFlight is true if Body is that of a request to the source, which counts against max_concurrency until it is closed.
 	IsRequestInFlight bool
 	// Resume, if set, opens the same version of the original again at offset, as one request. The caller has closed Body.

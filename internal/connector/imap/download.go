@@ -46,7 +46,7 @@ func (d *download) assignFolders(messages []*message) (err error) {
 			current.state = statePending // The earlier attempt may have read another folder.
 		}
 		if found := d.folderByKey[current.folderKey]; found != nil {
-			current.folderName = found.name
+			current.folderName, current.uidValidity = found.name, found.uidValidity
 		} else {
 			current.state = stateGone
 		}

@@ -33,18 +33,6 @@ func TestWalkSurvivesMovesIntoManyFolders(t *testing.T) {
 	})
 }
 
-func TestIDOfReplacedFolderOpensNoOtherMessage(t *testing.T) {
-	knownbug.Run(t, `An error is expected but got nil`, func(t *testing.T) {
-		server := testserver.StartDovecot(t)
-		entry := server.CreateMailbox(t, "A", generateMessages("old", 1))
-		rows := conformance.ReadRows(t, openConnector(t, entry), source.PageRequest{})
-		require.NoError(t, server.Connect(t).Rename("A", "Damaged", nil).Wait())
-		server.CreateMailbox(t, "A", generateMessages("new", 1))
-		_, err := openConnector(t, entry).(source.RecordReader).OpenContent(t.Context(), string(rows[0].ID))
-		assert.Error(t, err)
-	})
-}
-
 func TestDeliveredMessageThatMovesAheadIsMarked(t *testing.T) {
 	knownbug.Run(t, `repeats without may_repeat`, func(t *testing.T) {
 		f := fixture{testserver.StartDovecot(t).MailServer}

@@ -3,9 +3,11 @@ package imap
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
@@ -40,8 +42,9 @@ type message struct {
 	// folderCopies, if set, is the result of findFolderCopies. The row names all of them, and has the id from before the copy.
 	folderCopies []folder
 
-	state      messageState
-	folderName string
+	state       messageState
+	folderName  string
+	uidValidity uint32
 	// draft is set in stateNeedsSections.
 	draft *draft
 	// index, cost and row belong to the batch.
@@ -183,6 +186,9 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	}
 	otherParties := parsed.root.ListOtherParties(content.Text)
 	document.Members = slices.Concat(parsed.root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties), content.ListMembers(o.Residual))
+	document.Members = slices.Insert(document.Members, 0, rowfit.Member{
+		Name: api.UIDValidityField, Values: []string{strconv.FormatUint(uint64(built.uidValidity), 10)}, IsNumber: true,
+	})
 	if o.layout.hasFolders {
 		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: folderNames, IsScalar: true},
 			built.owner.getCustodian())

@@ -85,6 +85,7 @@ func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content
 	}
 	// RFC822.SIZE is only an estimate on Exchange.
 	content := &source.Content{Body: io.NopCloser(reader), FileName: id + ".eml", MediaType: "message/rfc822", ByteCount: -1}
+	content.UIDValidity = reader.uidValidity
 	if reader.isAtEnd {
 		content.ByteCount = int64(reader.offset)
 	}
@@ -98,6 +99,8 @@ type contentReader struct {
 	owner   mailbox
 	target  location
 	chunk   bytes.Reader
+	// uidValidity is that of the folder of the chunk.
+	uidValidity uint32
 	// offset follows the chunk.
 	offset  int
 	isAtEnd bool
@@ -114,8 +117,8 @@ func (c *contentReader) Read(buffer []byte) (int, error) {
 
 // contentChunk is a part of an original. content is nil if the message does not exist.
 type contentChunk struct {
-	content   []byte
-	folderKey uint32
+	content                []byte
+	folderKey, uidValidity uint32
 }
 
 func (o *operation) fetchChunk(target location, offset int) (chunk contentChunk, err error) {
@@ -125,7 +128,7 @@ func (o *operation) fetchChunk(target location, offset int) (chunk contentChunk,
 	if err != nil || found == nil {
 		return chunk, err
 	}
-	chunk.folderKey = found.key
+	chunk.folderKey, chunk.uidValidity = found.key, found.uidValidity
 	uids := []uint32{target.uid}
 	commands := o.listFetchCommands(uids, fmt.Sprintf("BODY.PEEK[]<%d.%d>", offset, contentChunkBytes), false)
 	err = o.runSteps(newFetchStep(found, commands, nil, func(items *fetchedItems) error {
@@ -157,7 +160,7 @@ func (c *contentReader) fetchChunk() error {
 		return source.Errorf(api.SourceChanged, "the message was deleted or moved during the download")
 	}
 	c.chunk.Reset(chunk.content)
-	c.target.folderKey = chunk.folderKey
+	c.target.folderKey, c.uidValidity = chunk.folderKey, chunk.uidValidity
 	c.offset += len(chunk.content)
 	c.isAtEnd = len(chunk.content) < contentChunkBytes
 	return nil

@@ -231,7 +231,10 @@ func (w *folderWalk) guessMessages(guess searchPlan) (messages []*message) {
 }
 
 func (w *folderWalk) newMessage(target *folder, uid uint32) *message {
-	return &message{location: location{w.mailbox.key, target.key, uid}, owner: w.mailbox, folderName: target.name}
+	return &message{
+		location: location{w.mailbox.key, target.key, uid}, owner: w.mailbox,
+		folderName: target.name, uidValidity: target.uidValidity,
+	}
 }
 
 // skipUnusedUIDs moves to the next message of a folder that has lost most of its messages, so that a gap costs one request.

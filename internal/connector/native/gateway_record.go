@@ -13,9 +13,10 @@ import (
 
 // The headers of the reply to POST /content, which hold the fields of a source.Content. The texts are percent-encoded.
 const (
-	GatewayByteCountHeader = "Fedsearch-Byte-Count"
-	GatewayFileNameHeader  = "Fedsearch-File-Name"
-	GatewayMediaTypeHeader = "Fedsearch-Media-Type"
+	GatewayByteCountHeader   = "Fedsearch-Byte-Count"
+	GatewayFileNameHeader    = "Fedsearch-File-Name"
+	GatewayMediaTypeHeader   = "Fedsearch-Media-Type"
+	GatewayUIDValidityHeader = "Fedsearch-Uid-Validity"
 )
 
 // recordGatewayConnector is the connector of a gateway whose source can fetch a row by its id, or may be able to.
@@ -60,5 +61,8 @@ func (c recordGatewayConnector) OpenContent(ctx context.Context, id string) (*so
 	content := &source.Content{Body: response.Body, ByteCount: byteCount, IsRequestInFlight: true}
 	content.FileName, _ = url.PathUnescape(response.Header.Get(GatewayFileNameHeader)) // Either may be empty.
 	content.MediaType, _ = url.PathUnescape(response.Header.Get(GatewayMediaTypeHeader))
+	if uidValidity, err := strconv.ParseUint(response.Header.Get(GatewayUIDValidityHeader), 10, 32); err == nil {
+		content.UIDValidity = uint32(uidValidity)
+	}
 	return content, nil
 }

@@ -44,6 +44,7 @@ func (o contentOpener) OpenContent(ctx context.Context, id string) (content *sou
 		body := &contentBody{hop: opened, receive: func() error { return receiveContent(ctx, opened) }, closeHop: sync.OnceFunc(opened.close)}
 		content = &source.Content{
 			Body: body, FileName: header.FileName, MediaType: header.MediaType, ByteCount: header.ByteCount, IsRequestInFlight: header.IsRequestInFlight,
+			UIDValidity: header.UIDValidity,
 		}
 		return nil
 	}
@@ -109,7 +110,7 @@ func (s *Source) serveContent(ctx context.Context, exchange *link.Exchange, call
 		return limiter.ErrOverloaded
 	}
 	defer s.fleet.memory.downloads.Release(heldBytes)
-	exchange.Send(structcodec.Append(nil, &contentHeader{content.FileName, content.MediaType, content.ByteCount, content.IsRequestInFlight}), false)
+	exchange.Send(structcodec.Append(nil, &contentHeader{content.FileName, content.MediaType, content.ByteCount, content.IsRequestInFlight, content.UIDValidity}), false)
 	buffer := make([]byte, chunkBytes)
 	clientContext, cancel := exchange.WatchClient(ctx, downloadSilenceTimeout)
 	defer cancel()

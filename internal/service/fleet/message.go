@@ -113,6 +113,7 @@ type contentHeader struct {
 	FileName, MediaType string
 	ByteCount           int64
 	IsRequestInFlight   bool
+	UIDValidity         uint32
 }
 
 // describeMessages is part of each digest, so that nodes of different releases never misread each other.

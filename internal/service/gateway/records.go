@@ -118,6 +118,7 @@ func openContent(ctx context.Context, x *exchange) (func(http.ResponseWriter) er
 		header.Set(native.GatewayByteCountHeader, strconv.FormatInt(content.ByteCount, 10))
 		header.Set(native.GatewayFileNameHeader, url.PathEscape(content.FileName))
 		header.Set(native.GatewayMediaTypeHeader, url.PathEscape(content.MediaType))
+		header.Set(native.GatewayUIDValidityHeader, strconv.FormatUint(uint64(content.UIDValidity), 10))
 		_, err := body.WriteTo(timedWriter{writer})
 		return err
 	}, nil

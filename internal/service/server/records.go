@@ -26,15 +26,15 @@ const contentBufferBytes = 64 << 10
 // or a style sheet. Any other is served as application/octet-stream.
 var extensionByMediaType = map[string]string{"message/rfc822": ".eml", "application/json": ".json", "application/pdf": ".pdf"}
 
-// readRecordRequest decodes the parameters source and id into x.recordRequest.
+// readRecordRequest decodes the parameters source, id and uid_validity into x.recordRequest.
 func (x *exchange) readRecordRequest() error {
 	parameters, err := url.ParseQuery(x.request.URL.RawQuery)
 	if err != nil {
 		return api.NewProblem(api.CodeInvalidRequest, "the parameters are malformed (%v); percent-encode source and id", err)
 	}
 	for name := range parameters {
-		if name != "source" && name != "id" {
-			return api.NewProblem(api.CodeInvalidRequest, "unknown parameter %.64q; expected source and id, each percent-encoded", name)
+		if name != "source" && name != "id" && name != api.UIDValidityField {
+			return api.NewProblem(api.CodeInvalidRequest, "unknown parameter %.64q; expected source and id, each percent-encoded, and optionally uid_validity", name)
 		}
 	}
 	for _, name := range []string{"source", "id"} {
@@ -43,6 +43,14 @@ func (x *exchange) readRecordRequest() error {
 		}
 	}
 	x.recordRequest = &api.RecordReference{Source: parameters.Get("source"), ID: parameters.Get("id")}
+	if values, isSet := parameters[api.UIDValidityField]; isSet {
+		uidValidity, err := strconv.ParseUint(values[0], 10, 32)
+		if err != nil || uidValidity == 0 || len(values) > 1 {
+			return api.NewProblem(api.CodeInvalidRequest,
+				"the parameter uid_validity must be given at most once, as a number from 1 to 4294967295")
+		}
+		x.recordRequest.UIDValidity = uint32(uidValidity)
+	}
 	return nil
 }
 

@@ -120,7 +120,7 @@ func FormatOriginal(id string) string { return "Subject: " + id + "\r\n" }
 
 func (h *Handler) serveRecord(writer http.ResponseWriter, request *http.Request) {
 	reference := api.RecordReference{Source: request.FormValue("source"), ID: request.FormValue("id")}
-	switch index := slices.IndexFunc(h.Rows, func(row api.Row) bool { return row.GetReference() == reference }); {
+	switch index := slices.IndexFunc(h.Rows, func(row api.Row) bool { return row.Source == reference.Source && row.ID == reference.ID }); {
 	case index < 0:
 		Reply(api.NewProblem(api.CodeNotFound, "no such row"))(writer, request)
 	case request.URL.Path == "/v1/records":

@@ -29,6 +29,9 @@ type Counts struct {
 	Notices            []SourceFailure `json:"notices,omitempty"`
 	SourceCount        int             `json:"source_count"`
 	RowsScanned        int64           `json:"rows_scanned"`
+	// UnreadRowCount is UnreadRows.GetRowCount.
+	UnreadRowCount *int64     `json:"unread_row_count"`
+	UnreadRows     UnreadRows `json:"unread_rows"`
 }
 
 // CountProgress says how far the count of one source is.

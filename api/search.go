@@ -114,6 +114,8 @@ type ExportLine struct {
 	PageToken string `json:"page_token,omitempty"`
 	// UnverifiedSources accompanies PageToken. It is that of PageInfo, for the rows since the previous checkpoint.
 	UnverifiedSources []string `json:"unverified_sources,omitempty"`
+	// UnreadRows accompanies PageToken unless it is empty. It covers the rows since the previous checkpoint.
+	UnreadRows *UnreadRows `json:"unread_rows,omitempty"`
 	// ScopeBySource accompanies PageToken if the request's URL has summary=true, at the start of a stream and after a change. It holds
 	// the scopes of the sources that had remaining rows.
 	ScopeBySource map[string]string `json:"scopes,omitempty"`
@@ -129,6 +131,8 @@ type ExportSummary struct {
 	UnverifiedSources []string        `json:"unverified_sources"`
 	SourceCount       int             `json:"source_count"`
 	RowsScanned       int64           `json:"rows_scanned"`
+	// UnreadRows covers the rows since the last checkpoint, and is absent if it is empty.
+	UnreadRows *UnreadRows `json:"unread_rows,omitempty"`
 	// Sources is sorted by name. It is set if the request's URL has summary=true.
 	Sources []ExportedSource `json:"sources,omitempty"`
 }

@@ -152,6 +152,7 @@ func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 		Notices:        w.listNotices(),
 		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(unverifiedIndexes...), SourceCount: len(walkPlan.Sources), RowsScanned: progress.State.CountRowsScanned(),
 	}
+	counts.UnreadRows.Add(nil)
 	counts.Complete = len(counts.UnavailableSources) == 0
 	for month, rowCount := range tally.Months {
 		if month != count.NoMonth {

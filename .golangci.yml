@@ -40,6 +40,7 @@ linters:
           allow:
             - github.com/fedsearch/fedsearch/internal/base/filename$
             - github.com/fedsearch/fedsearch/internal/base/sleep$
+            - github.com/fedsearch/fedsearch/internal/ledger$
             - github.com/fedsearch/fedsearch/internal/record$
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal

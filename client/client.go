@@ -2,6 +2,9 @@
 //
 // Every request is stateless and safe to repeat, so the client retries transient failures, on whichever node the
 // balancer picks. A refusal by the server is an [*api.Problem], which errors.As extracts.
+//
+// The iterators drop the rows that a walk repeats. A [Ledger] extends that to several iterations, and lets
+// [Client.CatchUp] find the rows that a walk has missed or that have arrived since.
 package client
 
 import (
@@ -46,6 +49,9 @@ type Options struct {
 	IdleTimeout time.Duration
 	// OnRetry, if set, is called before each wait for a retry.
 	OnRetry func(err error, delay time.Duration)
+	// OnRepeat, if set, is called with the first row of each source that a walk repeats without MayRepeat. The row is
+	// dropped. Either the row has changed its position, or the source has led the walk back.
+	OnRepeat func(row api.RecordReference)
 }
 
 // Client is safe for concurrent use.
@@ -54,6 +60,9 @@ type Client struct {
 	options   Options
 	// shouldRetry is nil unless WithRetryFilter has set it.
 	shouldRetry func(error) bool
+	// ledger and keepsRepeats are zero unless WithLedger has set them.
+	ledger       *Ledger
+	keepsRepeats bool
 }
 
 // New returns a client of the node or balancer at serverURL, such as "https://search.example".

@@ -25,9 +25,30 @@ type Batch struct {
 }
 
 // Export yields every row from request to the end of the results, in the order of paging but much faster. When the
-// stream fails, Export resumes it from the last checkpoint. It yields a row only once a checkpoint covers it, so
-// no row is repeated unless it has MayRepeat. An error ends the iteration, and the NextPageToken of the last batch resumes it.
+// stream fails, Export resumes it from the last checkpoint. It yields a row only once a checkpoint covers it, and
+// drops repeats as WithLedger describes. An error ends the iteration, and the NextPageToken of the last batch resumes it.
 func (c *Client) Export(ctx context.Context, request api.SearchRequest) iter.Seq2[*Batch, error] {
+	return func(yield func(*Batch, error) bool) {
+		filter, err := c.newRepeatFilter(ctx, request)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for batch, err := range c.streamBatches(ctx, request) {
+			if err == nil {
+				batch.Rows = filter.acceptRows(batch.Rows)
+				filter.recordPosition(batch.NextPageToken, nil)
+			}
+			filter.recordError(err)
+			if !yield(batch, err) {
+				return
+			}
+		}
+	}
+}
+
+// streamBatches is Export with every row that the server sends.
+func (c *Client) streamBatches(ctx context.Context, request api.SearchRequest) iter.Seq2[*Batch, error] {
 	return func(yield func(*Batch, error) bool) {
 		var decoder rowDecoder
 		var rows []api.Row

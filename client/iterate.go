@@ -14,7 +14,41 @@ import (
 // With AllowIncomplete, a page whose stop reason is api.StopUnavailable is followed by a source_failed error that
 // names the sources which still have rows. So an iteration that ends without an error has read every source that
 // was not dropped.
+//
+// The pages lack the rows that the walk repeats, as WithLedger describes. RowOffset still counts them.
 func (c *Client) IteratePages(ctx context.Context, request api.SearchRequest) iter.Seq2[*api.Page, error] {
+	return c.filterPages(ctx, request, false)
+}
+
+// filterPages drops the repeats from the pages of a walk in either direction.
+func (c *Client) filterPages(ctx context.Context, request api.SearchRequest, isBackward bool) iter.Seq2[*api.Page, error] {
+	return func(yield func(*api.Page, error) bool) {
+		filter, err := c.newRepeatFilter(ctx, request)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		pages := c.fetchPages(ctx, request)
+		if isBackward {
+			pages = c.fetchPagesBackward(ctx, request)
+			filter.beginBackwardWalk()
+		}
+		for page, err := range pages {
+			if err == nil {
+				page.Rows = filter.acceptRows(page.Rows)
+			}
+			if err == nil && !isBackward {
+				filter.recordPosition(page.NextPageToken, page.UnavailableSources)
+			}
+			filter.recordError(err)
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) fetchPages(ctx context.Context, request api.SearchRequest) iter.Seq2[*api.Page, error] {
 	return func(yield func(*api.Page, error) bool) {
 		for next := request; ; {
 			page, err := c.Search(ctx, next)
@@ -34,7 +68,12 @@ func (c *Client) IteratePages(ctx context.Context, request api.SearchRequest) it
 
 // IteratePagesBackward yields the page of request and then each page before it, empty ones too. The rows within a
 // page keep the order of the search. It ends with an error if rows may precede a page that has no PreviousPageToken.
+// It drops only the rows that this iteration repeats.
 func (c *Client) IteratePagesBackward(ctx context.Context, request api.SearchRequest) iter.Seq2[*api.Page, error] {
+	return c.filterPages(ctx, request, true)
+}
+
+func (c *Client) fetchPagesBackward(ctx context.Context, request api.SearchRequest) iter.Seq2[*api.Page, error] {
 	return func(yield func(*api.Page, error) bool) {
 		for next := request; ; {
 			page, err := c.Search(ctx, next)
@@ -71,19 +110,27 @@ func (c *Client) verifyFirstPage(ctx context.Context, page *api.Page) error {
 	return err
 }
 
-// IterateRows yields each row of IteratePages.
+// IterateRows yields each row of IteratePages. A ledger records only the rows that were yielded.
 func (c *Client) IterateRows(ctx context.Context, request api.SearchRequest) iter.Seq2[api.Row, error] {
 	return func(yield func(api.Row, error) bool) {
-		for page, err := range c.IteratePages(ctx, request) {
+		filter, err := c.newRepeatFilter(ctx, request)
+		if err != nil {
+			yield(api.Row{}, err)
+			return
+		}
+		for page, err := range c.fetchPages(ctx, request) {
 			if err != nil {
+				filter.recordError(err)
 				yield(api.Row{}, err)
 				return
 			}
+			filter.recordPosition("", nil) // No token continues within a page.
 			for _, row := range page.Rows {
-				if !yield(row, nil) {
+				if filter.acceptRow(&row) && !yield(row, nil) {
 					return
 				}
 			}
+			filter.recordPosition(page.NextPageToken, page.UnavailableSources)
 		}
 	}
 }

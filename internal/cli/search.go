@@ -68,6 +68,7 @@ func (f *searchFlags) runSearch(command *cobra.Command, arguments []string) erro
 	if err := removeRepeatedSearch(command.Context(), server, &request); err != nil {
 		return errors.New(terminal.FormatError(err, ""))
 	}
+	server = server.WithLedger(nil) // The command prints one page as the server returns it.
 	iteratePages, isBackward := server.IteratePages, command.Flags().Changed(previousTokenFlag)
 	if isBackward {
 		iteratePages = server.IteratePagesBackward

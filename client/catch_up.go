@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/ledger"
+)
+
+// CatchUpOptions has the members of api.SearchRequest that a ledger does not determine.
+type CatchUpOptions struct {
+	AllowIncomplete bool
+	DropSources     []string
+	// RestartSources applies when a pass resumes.
+	RestartSources []string
+}
+
+// CatchUpBatch holds rows that the ledger lacked. It may have none.
+type CatchUpBatch struct {
+	Rows []api.Row
+	// Result is set in the last batch.
+	Result *CatchUpResult
+}
+
+// CatchUpResult describes a finished pass.
+type CatchUpResult struct {
+	AddedRowCount int64
+	// MissingRowCounts counts, for each source, the rows of the ledger that no longer match. They count in every pass.
+	MissingRowCounts map[string]int64
+	// MovedRowCount counts the mails that have a new id. They are neither added nor missing.
+	MovedRowCount int64
+	// UncheckedSources names the sources with rows in the ledger that were not read whole. None of their rows is missing.
+	UncheckedSources []string
+	Summary          *api.ExportSummary
+}
+
+// passState is the position of an unfinished pass.
+type passState struct {
+	// PageToken belongs to the first walk until Summary is set, and then to the second.
+	PageToken     string             `json:"page_token,omitempty"`
+	Summary       *api.ExportSummary `json:"summary,omitempty"`
+	AddedRowCount int64              `json:"added_row_count"`
+	// UnverifiedSources collects those of every batch of the first walk.
+	UnverifiedSources []string `json:"unverified_sources,omitempty"`
+}
+
+// CatchUp reads the search of known again, yields the rows that known lacks, and adds them to it. That finds a row that
+// has arrived, or that an edit has moved behind the position of a walk. The rows come in no particular order.
+//
+// A new mail is held in memory until the pass ends, since only then can it be told from a moved one. An error ends the
+// iteration, and the next call with the same ledger resumes the pass.
+func (c *Client) CatchUp(ctx context.Context, known *Ledger, options CatchUpOptions) iter.Seq2[*CatchUpBatch, error] {
+	return func(yield func(*CatchUpBatch, error) bool) {
+		if known.state.Pass == nil {
+			known.beginWalk(true)
+			known.state.Pass = new(passState)
+		}
+		pass := &catchUpPass{server: c, ledger: known, state: known.state.Pass, options: options, yield: yield}
+		switch err := pass.readSources(ctx); {
+		case err == nil:
+			yield(pass.finish(), nil)
+		case !errors.Is(err, errStopped):
+			known.recordError(err)
+			yield(nil, err)
+		}
+	}
+}
+
+var errStopped = errors.New("the caller has ended the iteration")
+
+type catchUpPass struct {
+	server  *Client
+	ledger  *Ledger
+	state   *passState
+	options CatchUpOptions
+	yield   func(*CatchUpBatch, error) bool
+}
+
+func (p *catchUpPass) readSources(ctx context.Context) error {
+	list, err := p.ledger.recordScopes(ctx, p.server)
+	if err != nil {
+		return err
+	}
+	search := &p.ledger.state
+	if p.state.Summary == nil {
+		first := api.SearchRequest{Query: search.Query, Sources: search.Sources, AllowIncomplete: p.options.AllowIncomplete}
+		if p.state.PageToken != "" {
+			first = continueRequest(first, p.state.PageToken)
+			first.RestartSources = p.options.RestartSources
+		}
+		first.DropSources = p.options.DropSources
+		if err := p.readWalk(ctx, first); err != nil {
+			return err
+		}
+	}
+	names := ledger.ListSecondWalkSources(search.Order, p.state.Summary, func(name string) bool {
+		return slices.ContainsFunc(list.Sources, func(info api.SourceInfo) bool { return info.Name == name && info.Sortable })
+	})
+	if second, isNeeded := ledger.BuildSecondWalkRequest(search.Query, names, p.state.PageToken, p.options.DropSources); isNeeded {
+		if err := p.readWalk(ctx, second); !ledger.IsOrderUnavailable(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *catchUpPass) readWalk(ctx context.Context, request api.SearchRequest) error {
+	isFirstWalk := p.state.Summary == nil
+	for batch, err := range p.server.streamBatches(ctx, request) {
+		if err != nil {
+			return err
+		}
+		rows := p.selectNewRows(batch.Rows, isFirstWalk)
+		p.state.PageToken = batch.NextPageToken
+		p.state.AddedRowCount += int64(len(rows))
+		if isFirstWalk {
+			p.recordSummary(batch)
+		}
+		if !p.yield(&CatchUpBatch{Rows: rows}, nil) {
+			return errStopped
+		}
+	}
+	return nil
+}
+
+func (p *catchUpPass) recordSummary(batch *Batch) {
+	p.state.UnverifiedSources = sortNames(slices.Concat(p.state.UnverifiedSources, batch.UnverifiedSources))
+	if batch.NextPageToken != "" {
+		return
+	}
+	p.state.Summary = new(api.ExportSummary)
+	if batch.Summary != nil {
+		*p.state.Summary = *batch.Summary
+	}
+	p.state.Summary.UnverifiedSources = sortNames(slices.Concat(p.state.UnverifiedSources, p.state.Summary.UnverifiedSources))
+}
+
+func (p *catchUpPass) selectNewRows(rows []api.Row, reportsRepeats bool) (newRows []api.Row) {
+	for _, row := range rows {
+		status := p.ledger.rows.ObserveInPass(p.ledger.rows.IdentifyRow(&row))
+		if status == ledger.StatusRepeated && reportsRepeats {
+			p.ledger.reportRepeat(p.server, &row)
+		}
+		row.MayRepeat, row.Late = false, false
+		if status == ledger.StatusNew {
+			newRows = append(newRows, row)
+		} else if status == ledger.StatusHeld {
+			p.ledger.heldRows = append(p.ledger.heldRows, row)
+		}
+	}
+	return newRows
+}
+
+func (p *catchUpPass) finish() *CatchUpBatch {
+	var searchedNames []string
+	for _, source := range p.state.Summary.Sources {
+		if source.Searched {
+			searchedNames = append(searchedNames, source.Source)
+		}
+	}
+	known := p.ledger.rows
+	result := known.FinishPass(searchedNames)
+	rows := slices.DeleteFunc(p.ledger.heldRows, func(row api.Row) bool {
+		return known.GetOutcome(known.IdentifyRow(&row)).IsMovedHere
+	})
+	p.ledger.heldRows, p.ledger.state.Pass = nil, nil
+	return &CatchUpBatch{Rows: rows, Result: &CatchUpResult{
+		AddedRowCount: p.state.AddedRowCount + int64(len(rows)), MissingRowCounts: result.MissingRowCounts,
+		MovedRowCount: result.MovedRowCount, UncheckedSources: result.UncheckedSources, Summary: p.state.Summary,
+	}}
+}

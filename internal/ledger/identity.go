@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+const (
+	messageIDField = "message_id"
+	custodianField = "custodian"
+	// unsearchableField is query.UnsearchablePartsField, whose package the client does not import.
+	unsearchableField = "unsearchable_parts"
+)
+
+var (
+	// headerFields and the mailbox identify a message. They are few, since releases differ in how they decode others.
+	headerFields = []string{messageIDField, "time"}
+	// fallbackHeaderFields replaces headerFields for a row without a Message-ID.
+	fallbackHeaderFields = []string{"time", "from", "subject"}
+	// messageContentFields distinguishes messages that share their headerFields. A move changes none of them.
+	messageContentFields = []string{"from", "subject", "to", "cc", "text", "attachments"}
+
+	// refusedContainerParts are in the row that stands for a folder or a mailbox that its server has refused.
+	refusedContainerParts = [][]byte{[]byte(`"folder: refused`), []byte(`"mailbox: refused`)}
+
+	uidValidityName  = []byte(strconv.Quote(api.UIDValidityField))
+	unsearchableName = []byte(strconv.Quote(unsearchableField))
+)
+
+// Fields gives the JSON text of a row's fields.
+type Fields interface {
+	// GetValue returns nil for a field that the row lacks.
+	GetValue(name string) []byte
+	ListMembers() []record.Member
+}
+
+// ParsedFields implements Fields for a JSON object.
+type ParsedFields struct{ *record.Record }
+
+func (p ParsedFields) ListMembers() []record.Member { return p.Members }
+
+// Identity holds the hashes of one row. It is valid only for the ledger that has computed it.
+type Identity struct {
+	table *table
+	entry
+	// isRefusedContainer is true if the row stands for a folder or a mailbox whose messages the walk lacks.
+	isRefusedContainer bool
+}
+
+// IsMail reports whether the row has a UIDVALIDITY, so that a move gives it another id.
+func (i Identity) IsMail() bool { return i.uidValidity != 0 }
+
+// HasStableID reports whether StatusNew proves that the ledger has the row under no other id either.
+func (i Identity) HasStableID() bool { return !i.IsMail() && !i.table.isRescoped }
+
+// IdentifyRow returns the identity of a row as the API returns it.
+func (l *Ledger) IdentifyRow(row *api.Row) Identity {
+	rows := l.getTable(row.Source)
+	needsFields := l.isPersistent || rows.isRescoped || rows.hasMail ||
+		bytes.Contains(row.Fields, uidValidityName) || bytes.Contains(row.Fields, unsearchableName)
+	if !needsFields {
+		return Identity{table: rows, entry: entry{id: l.hashID(row.ID)}}
+	}
+	if _, err := l.parsed.ParseFields(row.Fields); err != nil {
+		l.parsed.Members = nil // Fields that are no object identify nothing.
+	}
+	return l.Identify(row.Source, row.ID, ParsedFields{&l.parsed})
+}
+
+// Identify returns the identity of a row. It is the same for a row that was read back from JSON Lines or from CSV.
+func (l *Ledger) Identify(sourceName, id string, fields Fields) Identity {
+	row := Identity{table: l.getTable(sourceName), entry: entry{id: l.hashID(id)}}
+	if value, err := strconv.ParseUint(string(fields.GetValue(api.UIDValidityField)), 10, 32); err == nil {
+		row.uidValidity = uint32(value)
+	}
+	parts := fields.GetValue(unsearchableField)
+	for _, refusal := range refusedContainerParts {
+		row.isRefusedContainer = row.isRefusedContainer || bytes.Contains(parts, refusal)
+	}
+	names := fallbackHeaderFields
+	if record.FormatValue(fields.GetValue(messageIDField)) != "" {
+		row.flags, names = flagHasMessageID, headerFields
+	}
+	row.header = l.hashFields(fields, getMailbox(fields), names)
+	switch {
+	case row.IsMail() || row.flags&flagHasMessageID != 0:
+		row.content = l.hashFields(fields, nil, messageContentFields)
+	case l.isPersistent || row.table.isRescoped:
+		row.content = l.hashAllFields(fields)
+	}
+	return row
+}
+
+// getMailbox returns the JSON text of the login, which is the first value of the custodian.
+func getMailbox(fields Fields) []byte {
+	values, isArray := bytes.CutPrefix(fields.GetValue(custodianField), []byte("["))
+	if length, err := record.SkipValue(values); isArray && err == nil {
+		return values[:length]
+	}
+	return values
+}
+
+// hashFields hashes firstValue and the value of each of names.
+func (l *Ledger) hashFields(fields Fields, firstValue []byte, names []string) uint32 {
+	l.buffer = appendValue(l.buffer[:0], firstValue)
+	for _, name := range names {
+		l.buffer = appendValue(l.buffer, fields.GetValue(name))
+	}
+	return l.hashBuffer()
+}
+
+// hashAllFields depends neither on the order of the fields nor on empty ones, which a CSV does not keep.
+func (l *Ledger) hashAllFields(fields Fields) (sum uint32) {
+	for _, member := range fields.ListMembers() {
+		if text := string(member.Value); text != "" && text != "null" && text != `""` {
+			l.buffer = append(appendValue(l.buffer[:0], member.Value), member.Name...)
+			sum += l.hashBuffer()
+		}
+	}
+	return sum
+}
+
+func (l *Ledger) hashBuffer() uint32 {
+	return uint32(xxh3.HashSeed(l.buffer, binary.LittleEndian.Uint64(l.salt[:])))
+}
+
+// appendValue appends the text of a JSON value, and its length.
+func appendValue(buffer, value []byte) []byte {
+	start := len(buffer)
+	switch {
+	case len(value) == 0 || value[0] == 'n':
+	case value[0] == '"':
+		buffer = record.AppendUnescaped(buffer, value[1:len(value)-1])
+	default:
+		buffer = append(buffer, value...)
+	}
+	return binary.LittleEndian.AppendUint32(buffer, uint32(len(buffer)-start))
+}

@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// ObserveInPass is Observe for a walk that FinishPass will end. It holds a new mail while a known row of its source is
+// unseen.
+func (l *Ledger) ObserveInPass(row Identity) Status {
+	row.table.isPartlyRead = row.table.isPartlyRead || row.isRefusedContainer
+	canBeMoved := row.IsMail() && row.table.unseenCount > 0
+	if canBeMoved {
+		row.flags |= flagHeld
+	}
+	status := l.Observe(row)
+	if status == StatusNew && canBeMoved {
+		return StatusHeld
+	}
+	return status
+}
+
+// PassResult describes the rows that a pass did not find under their ids.
+type PassResult struct {
+	// MissingRowCounts has an entry for each source with missing rows.
+	MissingRowCounts map[string]int64
+	MovedRowCount    int64
+	// UncheckedSources is sorted. It names the sources that have rows in the ledger and were not read whole.
+	UncheckedSources []string
+}
+
+// FinishPass ends a walk that has read each of searchedSources from its start to its end. In these sources, it pairs
+// held rows with unseen ones, and marks the other unseen ones as missing. GetOutcome then describes each row.
+func (l *Ledger) FinishPass(searchedSources []string) PassResult {
+	result := PassResult{MissingRowCounts: map[string]int64{}}
+	for _, name := range slices.Sorted(maps.Keys(l.tableBySource)) {
+		rows := l.tableBySource[name]
+		isChecked := slices.Contains(searchedSources, name) && !rows.isPartlyRead
+		if isChecked {
+			rows.pairMoves()
+			result.MovedRowCount += int64(len(rows.targetByMovedIndex))
+		} else if rows.entryCount > 0 {
+			result.UncheckedSources = append(result.UncheckedSources, name)
+		}
+		for _, each := range rows.iterateEntries() {
+			each.flags &^= flagHeld | flagMissing
+			if isChecked && each.isUnseen() && each.flags&flagMovedAway == 0 {
+				each.flags |= flagMissing
+				result.MissingRowCounts[name]++
+			}
+		}
+	}
+	return result
+}
+
+// pairMoves pairs held and unseen entries with equal fingerprints one to one, each in the order of their addition.
+func (t *table) pairMoves() {
+	held := t.sortByFingerprint(func(each *entry) bool { return each.flags&flagHeld != 0 }, nil)
+	if len(held) == 0 {
+		return
+	}
+	// The list of unseen entries borrows the memory of the index.
+	unseen := t.sortByFingerprint((*entry).isUnseen, t.slots[:0])
+	defer t.rebuildIndex()
+	t.targetByMovedIndex = map[uint32]uint32{}
+	for len(held) > 0 && len(unseen) > 0 {
+		target, origin := t.getEntry(held[0]), t.getEntry(unseen[0])
+		order := cmp.Compare(target.getFingerprint(), origin.getFingerprint())
+		if order == 0 {
+			target.flags |= flagMovedHere
+			origin.flags |= flagMovedAway
+			t.targetByMovedIndex[unseen[0]] = held[0]
+		}
+		if order <= 0 {
+			held = held[1:]
+		}
+		if order >= 0 {
+			unseen = unseen[1:]
+		}
+	}
+}
+
+// sortByFingerprint appends the indexes of the entries that isSelected accepts to indexes, and sorts them.
+func (t *table) sortByFingerprint(isSelected func(*entry) bool, indexes []uint32) []uint32 {
+	for index, each := range t.iterateEntries() {
+		if isSelected(each) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortFunc(indexes, func(left, right uint32) int {
+		return cmp.Or(cmp.Compare(t.getEntry(left).getFingerprint(), t.getEntry(right).getFingerprint()), cmp.Compare(left, right))
+	})
+	return indexes
+}
+
+// Outcome says what the last pass has found of a row. The zero value means nothing special.
+type Outcome struct {
+	IsMissing bool
+	// IsMovedAway is true for the old id of a moved mail, and IsMovedHere for its new id.
+	IsMovedAway, IsMovedHere bool
+	// MoveID is equal for the two ids of one move, and unique within their source.
+	MoveID uint32
+}
+
+// GetOutcome is valid from FinishPass on. The moves are valid only until the next BeginWalk.
+func (l *Ledger) GetOutcome(row Identity) Outcome {
+	switch index, found := row.table.find(&row.entry); {
+	case found == nil:
+		return Outcome{}
+	case found.flags&flagMovedAway != 0:
+		return Outcome{IsMovedAway: true, MoveID: row.table.targetByMovedIndex[index]}
+	case found.flags&flagMovedHere != 0:
+		return Outcome{IsMovedHere: true, MoveID: index}
+	default:
+		return Outcome{IsMissing: found.flags&flagMissing != 0}
+	}
+}
+
+// SourcePassState is the progress of a pass in one source.
+type SourcePassState struct {
+	// Seen has one bit for each entry, in the order of their addition.
+	Seen         []byte `json:"seen"`
+	IsPartlyRead bool   `json:"partly_read,omitempty"`
+}
+
+// PassState lets a pass continue in a ledger that was built again from the same rows in the same order.
+type PassState map[string]SourcePassState
+
+// GetPassState returns the progress of the present walk.
+func (l *Ledger) GetPassState() PassState {
+	state := PassState{}
+	for name, rows := range l.tableBySource {
+		seen := make([]byte, (rows.entryCount+7)/8)
+		for index, each := range rows.iterateEntries() {
+			if each.flags&flagSeen != 0 {
+				seen[index/8] |= 1 << (index % 8)
+			}
+		}
+		state[name] = SourcePassState{Seen: seen, IsPartlyRead: rows.isPartlyRead}
+	}
+	return state
+}
+
+// RestorePassState marks the entries as state says. It must follow the calls of Add, and precede ObserveInPass for the
+// rows that the pass had added.
+func (l *Ledger) RestorePassState(state PassState) error {
+	for name, rows := range l.tableBySource {
+		saved := state[name]
+		if 8*len(saved.Seen) < rows.entryCount {
+			return errors.New("the state of the pass has fewer rows than the ledger")
+		}
+		for index, each := range rows.iterateEntries() {
+			if saved.Seen[index/8]&(1<<(index%8)) != 0 && each.isUnseen() {
+				rows.markSeen(each)
+			}
+		}
+		rows.isPartlyRead = saved.IsPartlyRead
+	}
+	return nil
+}

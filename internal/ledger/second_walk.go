@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// A pass reads every source in the order interleave, which needs no time and no range of times. That is a second
+// access path for a search in a time order. A search that was itself an interleave gets one from a second walk.
+
+// SecondWalkOrder is the order of the second walk of a pass.
+const SecondWalkOrder = api.OrderOldest
+
+// ListSecondWalkSources returns the sources that a pass reads again in SecondWalkOrder, given the order of the search
+// and the summary of the pass's first walk. These can sort, and their own order is unverified or only declared.
+func ListSecondWalkSources(order api.Order, summary *api.ExportSummary, isSortable func(name string) bool) (names []string) {
+	if order != api.OrderInterleave {
+		return nil
+	}
+	for _, source := range summary.Sources {
+		hasDeclaredOrder := source.Type == "native" || source.Type == "rest"
+		isUnverified := slices.Contains(summary.UnverifiedSources, source.Source)
+		if source.Searched && isSortable(source.Source) && (hasDeclaredOrder || isUnverified) {
+			names = append(names, source.Source)
+		}
+	}
+	return names
+}
+
+// IsOrderUnavailable reports whether err, the error of a second walk, means that its sources cannot serve that walk, so
+// that the pass ends without it. A failure that may be temporary does not.
+func IsOrderUnavailable(err error) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	if !isProblem || slices.Contains([]api.ErrorCode{api.CodeOverloaded, api.CodeUnauthenticated}, problem.Code) {
+		return false
+	}
+	isTemporary := slices.ContainsFunc(problem.Sources, func(failure api.SourceFailure) bool {
+		return slices.Contains([]api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited}, failure.Code)
+	})
+	isRefusal := problem.Code == api.CodeInvalidRequest || problem.Code == api.CodeInvalidQuery || len(problem.Sources) > 0
+	return isRefusal && !isTemporary
+}
+
+// BuildSecondWalkRequest returns the request that starts the second walk of sourceNames, or continues it at pageToken.
+// isNeeded is false if dropSources leaves no source.
+func BuildSecondWalkRequest(query string, sourceNames []string, pageToken string, dropSources []string) (_ api.SearchRequest, isNeeded bool) {
+	request := api.SearchRequest{PageToken: pageToken, AllowIncomplete: true}
+	if pageToken == "" {
+		request.Query, request.Sources, request.Order = query, sourceNames, SecondWalkOrder
+	}
+	for _, name := range sourceNames {
+		if slices.Contains(dropSources, name) {
+			request.DropSources = append(request.DropSources, name)
+		}
+	}
+	return request, len(request.DropSources) < len(sourceNames)
+}

@@ -20,6 +20,8 @@ type Batch struct {
 	UnverifiedSources []string
 	// ScopeBySource is that of api.ExportLine.
 	ScopeBySource map[string]string
+	// UnreadRows counts the rows since the previous batch that might have matched if they had been readable. It may be nil.
+	UnreadRows *api.UnreadRows
 	// Summary is set in the last batch. It names the sources that the query could not search.
 	Summary *api.ExportSummary
 }
@@ -78,6 +80,9 @@ func (c *Client) streamBatches(ctx context.Context, request api.SearchRequest) i
 				event.checkpoint = line.PageToken
 				event.isProgress = event.isProgress || len(rows) > 0
 				batch := &Batch{Rows: rows, NextPageToken: line.PageToken, UnverifiedSources: line.UnverifiedSources, ScopeBySource: line.ScopeBySource, Summary: line.Summary}
+				if batch.UnreadRows = line.UnreadRows; line.Summary != nil {
+					batch.UnreadRows = line.Summary.UnreadRows
+				}
 				event.isLast = !yield(batch, nil) || line.End
 				rows = nil
 			}

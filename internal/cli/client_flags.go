@@ -115,14 +115,14 @@ func (f *serverFlags) buildClientWith(options client.Options) (*client.Client, e
 	return client.New(f.getServerURL(), options)
 }
 
-// formatRestartHint names the flag that resolves the failures that no retry can.
-func formatRestartHint(failures []api.SourceFailure) string {
+// formatRestartHint names the flag that resolves the failures that no retry can. effect is a sentence on the repeated rows.
+func formatRestartHint(failures []api.SourceFailure, effect string) string {
 	names := api.ListLostSources(failures)
 	if len(names) == 0 {
 		return ""
 	}
 	return "\nTo read a source with a lost position again from its start, add --restart-sources " +
-		terminal.Sanitize(strings.Join(names, ",")) + ". Its rows may then repeat, and are marked."
+		terminal.Sanitize(strings.Join(names, ",")) + ". " + effect
 }
 
 // warnOfOmissions names the sources that were not searched, for output that has no space for them.

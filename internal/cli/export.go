@@ -3,13 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -30,7 +27,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Write all the results to a .jsonl or .csv file",
 		Long: "Write all the results to a .jsonl or .csv file, the hash of each row to FILE.items.jsonl,\n" +
 			"and a manifest to FILE.manifest.json. " +
-			"After any interruption, run the same command again to resume.",
+			"After any interruption, run the same command again to resume.\n" +
+			"Once it has finished, add --catch-up to append the matching rows that FILE lacks.",
 		Example: `  fedsearch export --output alice.csv 'custodian:alice time>=2024-01-01'`,
 		Args:    validateQueryArguments,
 		RunE:    flags.runExport,
@@ -39,6 +37,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.options.OutputPath, "output", "", "`file` to write, ending in .jsonl or .csv")
 	command.Flags().BoolVar(&flags.options.SaveOriginals, "originals", false, "also download each row's original message or file into FILE.originals")
 	command.Flags().BoolVar(&flags.options.ListCopies, "list-copies", false, "also list the rows that are copies of one message in FILE.copies.jsonl")
+	command.Flags().BoolVar(&flags.options.CatchUp, "catch-up", false, "read the search of a finished export again, and append the rows that FILE lacks")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("output"), command.MarkFlagFilename("output", "jsonl", "csv")))
 	return command
 }
@@ -74,49 +73,28 @@ func (f *exportFlags) runExport(command *cobra.Command, arguments []string) erro
 		}
 		progress.Update(rowCount)
 	}
+	isCatchUp := options.CatchUp
+	options.OnPassProgress = func(rowCount int64) {
+		hasStarted, isCatchUp = true, true
+		progress.SetDescription("Catching up")
+		progress.Update(rowCount)
+	}
+	options.OnRepeat = func(row api.RecordReference) {
+		progress.Clear()
+		command.PrintErr(formatRepeatWarning(row))
+	}
 	manifest, err := export.Run(command.Context(), server, options)
 	progress.Clear()
 	if err != nil {
 		return errors.New(terminal.FormatError(err, request.Query) + f.formatResumeHint(err, hasStarted))
 	}
 	command.PrintErr(formatWarnings(manifest))
-	_, err = io.WriteString(command.OutOrStdout(), formatSummary(manifest, options.OutputPath))
+	summary := formatSummary(manifest, options.OutputPath)
+	if isCatchUp {
+		summary = formatCatchUp(manifest.GetLastCatchUp(), options.OutputPath) + summary
+	}
+	_, err = io.WriteString(command.OutOrStdout(), summary)
 	return err
-}
-
-func formatCount(count int64, noun string) string {
-	return humanize.Comma(count) + " " + english.PluralWord(int(count), noun, "")
-}
-
-func formatSummary(manifest *export.Manifest, outputPath string) string {
-	summary := fmt.Sprintf("%s holds %s (%s) from %s; %d left out. Manifest: %s\n",
-		outputPath, formatCount(manifest.RowCount, "row"), humanize.Bytes(uint64(manifest.ByteCount)),
-		formatCount(int64(len(manifest.RowCounts)), "source"), len(manifest.SourcesLeftOut)+manifest.NoAccessSourceCount, export.GetManifestPath(outputPath))
-	directory := filepath.Dir(outputPath)
-	if originals := manifest.Originals; originals != nil {
-		summary += fmt.Sprintf("%s holds %s (%s). Rows whose source has no other original: %s.\n", filepath.Join(directory, originals.Directory),
-			formatCount(originals.FileCount, "original"), humanize.Bytes(uint64(originals.ByteCount)), humanize.Comma(originals.RowOnlyCount))
-	}
-	if copies := manifest.Copies; copies != nil {
-		summary += fmt.Sprintf("%s lists %s that are copies of %s.\n", filepath.Join(directory, copies.Name),
-			formatCount(copies.RowCount, "row"), formatCount(copies.MessageCount, "message"))
-	}
-	return summary
-}
-
-// formatWarnings returns a line for each fact that a reader of the output alone would miss.
-func formatWarnings(manifest *export.Manifest) (warnings string) {
-	for _, reason := range manifest.ListIncompleteReasons() {
-		warnings += "Warning: the export is incomplete: " + terminal.Sanitize(reason) + ".\n"
-	}
-	if manifest.MayRepeatRowCount > 0 {
-		warnings += fmt.Sprintf("Warning: rows marked may_repeat, which the export may hold twice: %s.\n", humanize.Comma(manifest.MayRepeatRowCount))
-	}
-	if manifest.UnsearchableRowCount > 0 {
-		warnings += fmt.Sprintf("Warning: rows with content that could not be searched: %s. The query unsearchable:true also finds those that did not match.\n",
-			humanize.Comma(manifest.UnsearchableRowCount))
-	}
-	return warnings
 }
 
 // countHits returns the total for the progress bar, or 0 unless every searched source can count.
@@ -143,6 +121,9 @@ func (f *exportFlags) countHits(ctx context.Context, request api.SearchRequest) 
 
 func (f *exportFlags) formatResumeHint(err error, hasStarted bool) string {
 	const hint = "\nThe export is unfinished. Run the same command to resume."
+	if errors.Is(err, export.ErrNotFinished) {
+		return "\nRun the command without --catch-up first."
+	}
 	if errors.Is(err, export.ErrOriginalFailed) {
 		return hint + " Add --allow-incomplete to finish without the originals that fail."
 	}
@@ -151,9 +132,13 @@ func (f *exportFlags) formatResumeHint(err error, hasStarted bool) string {
 	}
 	switch problem, ok := errors.AsType[*api.Problem](err); {
 	case ok && problem.Code == api.CodeInvalidToken:
+		if f.options.CatchUp {
+			return "\nThe catch-up is unfinished. Resume it against a server that has the token key of its checkpoint, or delete " +
+				"FILE.checkpoint and FILE.catch-up.partial to start it again."
+		}
 		return "\nThe export is unfinished. Resume it against a server that has the token key of its checkpoint, or delete the output file to start again."
 	case ok && len(problem.Sources) > 0:
-		return hint + " Add --drop-sources to leave a source out." + formatRestartHint(problem.Sources)
+		return hint + " Add --drop-sources to leave a source out." + formatRestartHint(problem.Sources, "The rows that the file has are not written again.")
 	}
 	return hint
 }

@@ -24,6 +24,8 @@ import (
 // previousTokenFlag differs from --page-token only in the direction in which pages without rows are passed.
 const previousTokenFlag = "previous-page-token"
 
+const restartEffect = "Its rows may then repeat, and are marked."
+
 type searchFlags struct {
 	clientFlags
 	pageSize  int
@@ -84,7 +86,7 @@ func (f *searchFlags) runSearch(command *cobra.Command, arguments []string) erro
 		return fmt.Errorf("the token belongs to a search that does not start at %q; omit --start-time to resume it, or the token to start there", f.request.StartTime)
 	}
 	if !page.Complete {
-		command.PrintErrln("Warning: this page is incomplete." + terminal.FormatFailures(page.UnavailableSources) + formatRestartHint(page.UnavailableSources))
+		command.PrintErrln("Warning: this page is incomplete." + terminal.FormatFailures(page.UnavailableSources) + formatRestartHint(page.UnavailableSources, restartEffect))
 	}
 	if f.printJSON && len(page.SkippedSources) > 0 {
 		warnOfOmissions(command, page.SourceCount, page.SkippedSources, page.UnavailableSources)
@@ -156,7 +158,7 @@ func formatSearchHint(err error, request api.SearchRequest, isBackward bool) (hi
 		if isBackward {
 			return "\nA previous page needs every source. Retry, or add --drop-sources to leave a source out permanently."
 		}
-		hint = formatRestartHint(problem.Sources)
+		hint = formatRestartHint(problem.Sources, restartEffect)
 		if !request.AllowIncomplete {
 			hint += "\nAdd --allow-incomplete to continue with the other sources."
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,6 +17,8 @@ const (
 	custodianField = "custodian"
 	// unsearchableField is query.UnsearchablePartsField, whose package the client does not import.
 	unsearchableField = "unsearchable_parts"
+	// unservedPartitionID ends the id of the row that stands for a partition of a REST source.
+	unservedPartitionID = "unsearchable"
 )
 
 var (
@@ -25,9 +28,6 @@ var (
 	fallbackHeaderFields = []string{"time", "from", "subject"}
 	// messageContentFields distinguishes messages that share their headerFields. A move changes none of them.
 	messageContentFields = []string{"from", "subject", "to", "cc", "text", "attachments"}
-
-	// refusedContainerParts are in the row that stands for a folder or a mailbox that its server has refused.
-	refusedContainerParts = [][]byte{[]byte(`"folder: refused`), []byte(`"mailbox: refused`)}
 
 	uidValidityName  = []byte(strconv.Quote(api.UIDValidityField))
 	unsearchableName = []byte(strconv.Quote(unsearchableField))
@@ -76,13 +76,7 @@ func (l *Ledger) IdentifyRow(row *api.Row) Identity {
 // Identify returns the identity of a row. It is the same for a row that was read back from JSON Lines or from CSV.
 func (l *Ledger) Identify(sourceName, id string, fields Fields) Identity {
 	row := Identity{table: l.getTable(sourceName), entry: entry{id: l.hashID(id)}}
-	if value, err := strconv.ParseUint(string(fields.GetValue(api.UIDValidityField)), 10, 32); err == nil {
-		row.uidValidity = uint32(value)
-	}
-	parts := fields.GetValue(unsearchableField)
-	for _, refusal := range refusedContainerParts {
-		row.isRefusedContainer = row.isRefusedContainer || bytes.Contains(parts, refusal)
-	}
+	row.uidValidity, row.isRefusedContainer = GetUIDValidity(fields), isRefusedContainer(id, fields)
 	names := fallbackHeaderFields
 	if record.FormatValue(fields.GetValue(messageIDField)) != "" {
 		row.flags, names = flagHasMessageID, headerFields
@@ -95,6 +89,23 @@ func (l *Ledger) Identify(sourceName, id string, fields Fields) Identity {
 		row.content = l.hashAllFields(fields)
 	}
 	return row
+}
+
+// GetUIDValidity is api.Row.GetUIDValidity for fields that are already parsed.
+func GetUIDValidity(fields Fields) uint32 {
+	if text := fields.GetValue(api.UIDValidityField); text != nil {
+		if value, err := strconv.ParseUint(string(text), 10, 32); err == nil {
+			return uint32(value)
+		}
+	}
+	return 0
+}
+
+// isRefusedContainer reports whether a row stands for an IMAP folder or mailbox, or for a partition of a REST source.
+func isRefusedContainer(id string, fields Fields) bool {
+	parts := fields.GetValue(unsearchableField)
+	return parts != nil && (strings.HasSuffix(id, unservedPartitionID) ||
+		bytes.Contains(parts, []byte(`"folder: refused`)) || bytes.Contains(parts, []byte(`"mailbox: refused`)))
 }
 
 // getMailbox returns the JSON text of the login, which is the first value of the custodian.

@@ -57,3 +57,16 @@ func BuildSecondWalkRequest(query string, sourceNames []string, pageToken string
 	}
 	return request, len(request.DropSources) < len(sourceNames)
 }
+
+// ListWalkedSources returns those of sourceNames that a second walk has read to their end. err is nil, or satisfies
+// IsOrderUnavailable. Such an error follows the rows of every source that it does not name.
+func ListWalkedSources(sourceNames, dropSources []string, err error) []string {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	if isProblem && problem.Code != api.CodeSourceFailed {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(sourceNames), func(name string) bool {
+		return slices.Contains(dropSources, name) ||
+			isProblem && slices.ContainsFunc(problem.Sources, func(failure api.SourceFailure) bool { return failure.Source == name })
+	})
+}

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -21,12 +22,12 @@ func BenchmarkRun(b *testing.B) {
 	const batchRowCount, batchCount = 10_000, 50
 	generated, err := dataset.New(dataset.Options{Kind: dataset.Mail, Seed: 1, RowCount: batchRowCount})
 	require.NoError(b, err)
-	var batch []byte
+	var batch []byte // Each id starts with a placeholder for the number of its batch.
 	var row record.Record
 	for index := range batchRowCount {
 		_, err := row.Parse(generated.AppendRow(nil, index))
 		require.NoError(b, err)
-		batch = fmt.Appendf(batch, `{"row":{"source":"mail","id":"%s","fields":%s}}`+"\n", row.ID, row.AppendFields(nil))
+		batch = fmt.Appendf(batch, `{"row":{"source":"mail","id":"###%s","fields":%s}}`+"\n", row.ID, row.AppendFields(nil))
 	}
 	batch = append(batch, `{"page_token":"a"}`+"\n"...)
 	handler := apitest.NewHandler(0)
@@ -39,8 +40,8 @@ func BenchmarkRun(b *testing.B) {
 		b.Run(format, func(b *testing.B) {
 			for b.Loop() {
 				handler.Intercept(func(writer http.ResponseWriter, request *http.Request) {
-					for range batchCount {
-						_, _ = writer.Write(batch)
+					for index := range batchCount {
+						_, _ = writer.Write(bytes.ReplaceAll(batch, []byte("###"), fmt.Appendf(nil, "%03d", index)))
 					}
 					apitest.Reply(api.ExportLine{End: true})(writer, request)
 				})

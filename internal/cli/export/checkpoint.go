@@ -12,9 +12,11 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-// A checkpoint of version 1 lacks the members from HasMayRepeatColumn on, and one of version 2 lacks EscapesInnerFormulas.
+// A checkpoint of version 1 lacks the members from HasMayRepeatColumn on, one of version 2 lacks EscapesInnerFormulas, and one of
+// version 3 lacks those from UnreadRows on.
 const (
-	checkpointVersion  = "fedsearch-export-checkpoint/3"
+	checkpointVersion  = "fedsearch-export-checkpoint/4"
+	checkpointVersion3 = "fedsearch-export-checkpoint/3"
 	checkpointVersion2 = "fedsearch-export-checkpoint/2"
 	checkpointVersion1 = "fedsearch-export-checkpoint/1"
 )
@@ -62,15 +64,25 @@ type checkpoint struct {
 	EscapesInnerFormulas bool `json:"escapes_inner_formulas,omitempty"`
 	// HistoryBySource is optional in every version.
 	HistoryBySource map[string]sourceHistory `json:"source_history,omitempty"`
+	// UnreadRows sums those of every batch. It is nil if an earlier release, which did not count them, began the export.
+	UnreadRows *api.UnreadRows `json:"unread_rows,omitempty"`
+	// UnmarkedRepeatCounts has SearchedSource.RepeatedRowCount for each source.
+	UnmarkedRepeatCounts map[string]int64 `json:"unmarked_repeat_counts,omitempty"`
+	// ReconfiguredSources names the sources whose position was voided by a change of their settings.
+	ReconfiguredSources []string `json:"reconfigured_sources,omitempty"`
+	// Pass is set during a catch-up.
+	Pass *passCheckpoint `json:"catch_up,omitempty"`
 }
 
 func newCheckpoint(search Search) checkpoint {
 	return checkpoint{
-		Version: checkpointVersion, Search: search, StartedAt: time.Now().UTC().Truncate(time.Second),
+		Version: checkpointVersion, Search: search, StartedAt: getPresentTime(),
 		Content:   Content{SHA256: hex.EncodeToString(sha256.New().Sum(nil))},
-		RowCounts: map[string]int64{}, IsDropped: map[string]bool{},
+		RowCounts: map[string]int64{}, IsDropped: map[string]bool{}, UnreadRows: new(api.UnreadRows),
 	}
 }
+
+func getPresentTime() time.Time { return time.Now().UTC().Truncate(time.Second) }
 
 func (c *checkpoint) countRows() (rowCount int64) {
 	for _, sourceRowCount := range c.RowCounts {
@@ -80,16 +92,18 @@ func (c *checkpoint) countRows() (rowCount int64) {
 }
 
 func (e *exporter) saveCheckpoint() error {
-	if err := e.output.Sync(); err != nil {
+	if err := e.sink.Sync(); err != nil {
 		return err
 	}
+	e.capturePassState()
 	e.state.SHA256, e.lastSaveTime = hex.EncodeToString(e.digest.Sum(nil)), time.Now()
 	return e.writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state)
 }
 
-// restoreState sets the state from the files of an earlier run. It returns the manifest if that run finished.
+// restoreState sets the state from the files of an earlier run. It returns the manifest if the export has one, also
+// during a catch-up.
 func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest, error) {
-	saved, err := readJSONFile[checkpoint](GetCheckpointPath(e.OutputPath), checkpointVersion, checkpointVersion2, checkpointVersion1)
+	saved, err := readJSONFile[checkpoint](GetCheckpointPath(e.OutputPath), checkpointVersion, checkpointVersion3, checkpointVersion2, checkpointVersion1)
 	if err != nil {
 		return nil, err
 	}
@@ -103,12 +117,16 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 		return nil, err
 	case !info.Mode().IsRegular():
 		return nil, e.refuseOutput("is not a regular file")
+	case saved != nil && saved.Pass != nil && !isOutputCreated && (info.Size() > 0 || saved.Pass.Base.ByteCount == 0):
+		return manifest, e.resumePass(saved, manifest, search)
+	case e.CatchUp && (saved != nil || manifest == nil || isOutputCreated || info.Size() == 0 && manifest.ByteCount > 0):
+		return nil, fmt.Errorf("output file %q %w", e.OutputPath, ErrNotFinished)
 	case saved != nil && !isOutputCreated && (info.Size() > 0 || (saved.ByteCount == 0 && saved.isEqual(search))):
 		return nil, e.resumeFrom(saved, search)
 	case info.Size() == 0 && (isOutputCreated || manifest == nil || manifest.ByteCount > 0):
 		// The output is new, or the user deleted it to start again.
 		e.state = newCheckpoint(search)
-		if err := e.removeEarlierFiles(saved != nil || manifest != nil); err != nil || isOutputCreated {
+		if err := e.removeEarlierFiles(saved, manifest); err != nil || isOutputCreated {
 			return nil, err
 		}
 		return nil, e.output.Chmod(fileMode)
@@ -123,11 +141,19 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 
 // removeEarlierFiles removes the files that describe a deleted output, if a checkpoint or a manifest shows that they
 // belong to an export. Originals are never removed, and must not be mixed with those of another export.
-func (e *exporter) removeEarlierFiles(hadExport bool) error {
+func (e *exporter) removeEarlierFiles(saved *checkpoint, manifest *Manifest) error {
 	descriptions := []string{e.OutputPath + itemsSuffix, e.OutputPath + copiesSuffix, e.getPendingManifestPath(), GetManifestPath(e.OutputPath), GetCheckpointPath(e.OutputPath)}
 	obstacles := []string{e.OutputPath + originalsSuffix}
-	if !hadExport {
+	if saved == nil && manifest == nil {
 		obstacles = append(obstacles, descriptions...)
+	}
+	if saved != nil && saved.Pass != nil {
+		descriptions = slices.Insert(descriptions, 0, e.OutputPath+spoolSuffix, e.getChangesPath(saved.Pass.Number))
+	}
+	for index := 0; manifest != nil && index < len(manifest.CatchUps); index++ {
+		if manifest.CatchUps[index].Changes != nil {
+			descriptions = slices.Insert(descriptions, 0, e.getChangesPath(index+1))
+		}
 	}
 	if index := slices.IndexFunc(obstacles, fileExists); index >= 0 {
 		return newForeignFileError(obstacles[index])
@@ -162,6 +188,9 @@ func (e *exporter) resumeFrom(saved *checkpoint, search Search) error {
 	e.state = *saved
 	e.isStarted = true
 	e.state.Version = checkpointVersion
+	if saved.PageToken == "" && !saved.IsAtEnd {
+		e.state.UnreadRows = new(api.UnreadRows)
+	}
 	_ = e.output.Chmod(fileMode) // It fails on a file system without modes, where the export must still resume.
 	return e.output.Truncate(saved.ByteCount)
 }

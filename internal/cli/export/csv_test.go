@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -18,7 +19,7 @@ func TestCSVHasNoFormulaUnderAnotherSeparator(t *testing.T) {
 		for range 1 + random.IntN(6) {
 			text.WriteString(fragments[random.IntN(len(fragments))])
 		}
-		f.handler.Rows[index].ID = text.String()
+		f.handler.Rows[index].Source, f.handler.Rows[index].ID = fmt.Sprint("source", index), text.String() // Ids recur.
 	}
 	f.runExport()
 	for index, item := range f.readItems() {

@@ -3,7 +3,7 @@
 // Invariant: the checkpoint file describes a prefix of the output that is already on disk, and holds the token that
 // continues after it. A rerun verifies that prefix, truncates what follows, and continues from the token. The
 // item list, the list of copies and the originals are then derived from the whole output.
-// The manifest is written last, and replaces the checkpoint.
+// The manifest is written last, and replaces the checkpoint. A catch-up appends to a finished export; see catch_up.go.
 package export
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/ledger"
 )
 
 // checkpointInterval bounds the rate of fsync calls, and the work that a crash loses.
@@ -34,6 +35,8 @@ const (
 	formatCSV   = "csv"
 )
 
+var errWriteFailed = errors.New("write the rows")
+
 // Options describes an export.
 type Options struct {
 	// OutputPath ends in .jsonl or .csv.
@@ -43,10 +46,16 @@ type Options struct {
 	// SaveOriginals downloads the original of each row, and ListCopies lists the rows that are one message. Both
 	// also apply to a finished export.
 	SaveOriginals, ListCopies bool
+	// CatchUp reads the search of a finished export again, and appends the rows that the output lacks.
+	CatchUp bool
 	// ClientVersion goes into the manifest.
 	ClientVersion string
 	// OnProgress, if set, receives the number of rows in the output: at the start, and after each batch.
 	OnProgress func(rowCount int64)
+	// OnPassProgress replaces OnProgress during a catch-up. It receives the number of rows that the pass has read in this run.
+	OnPassProgress func(rowCount int64)
+	// OnRepeat, if set, receives the first row of each source that the walk has repeated without a mark. The row is dropped.
+	OnRepeat func(row api.RecordReference)
 	// OnOriginalsProgress, if set, receives the number of rows whose originals have been dealt with, and of all rows.
 	OnOriginalsProgress func(doneCount, rowCount int64)
 }
@@ -61,7 +70,9 @@ type exporter struct {
 	Options
 	server *client.Client
 	output *os.File
-	// digest has consumed the first state.ByteCount bytes of output.
+	// sink receives the rows of the walk. It is output, or the spool of a catch-up.
+	sink *os.File
+	// digest has consumed the first state.ByteCount bytes of sink.
 	digest hash.Hash
 	state  checkpoint
 	// isStarted is true once a checkpoint file for state exists.
@@ -70,6 +81,13 @@ type exporter struct {
 	buffer       []byte
 	// sourceInfoByName describes the sources at the start of this run's stream.
 	sourceInfoByName map[string]api.SourceInfo
+	// ledger has the rows of the output and the sink. rescopedNames are the sources that it knows as rescoped.
+	ledger        *ledger.Ledger
+	rescopedNames []string
+	// base is nil unless this is a catch-up. It is the manifest before the pass.
+	base *Manifest
+	// readRowCount counts the rows that this run has received.
+	readRowCount int64
 }
 
 // Run starts or resumes an export and returns its manifest. If the export is already finished, Run verifies its
@@ -79,13 +97,13 @@ func Run(ctx context.Context, server *client.Client, options Options) (manifest 
 	if format != formatJSONL && format != formatCSV {
 		return nil, fmt.Errorf("output file %q must end in .jsonl or .csv", options.OutputPath)
 	}
-	output, isCreated, err := openOutput(options.OutputPath)
+	output, isCreated, err := openOutput(options.OutputPath, options.CatchUp)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, output.Close()) }()
 
-	e := &exporter{Options: options, server: server, output: output, digest: sha256.New()}
+	e := &exporter{Options: options, server: server.WithLedger(nil), output: output, sink: output, digest: sha256.New()}
 	manifest, err = e.restoreState(Search{
 		Query:           options.Request.Query,
 		Order:           cmp.Or(options.Request.Order, api.OrderInterleave),
@@ -95,9 +113,13 @@ func Run(ctx context.Context, server *client.Client, options Options) (manifest 
 	if err == nil {
 		err = removeTemporaryFiles(filepath.Dir(options.OutputPath), e.isOwnFileName)
 	}
-	if err == nil && manifest == nil {
+	switch {
+	case err != nil:
+	case manifest == nil:
 		manifest, err = e.runToEnd(ctx)
-	} else if err == nil {
+	case e.CatchUp || e.state.Pass != nil:
+		manifest, err = e.runCatchUp(ctx, manifest)
+	default:
 		err = e.amendFinishedExport(ctx, manifest)
 	}
 	if err == nil {
@@ -112,18 +134,25 @@ func Run(ctx context.Context, server *client.Client, options Options) (manifest 
 // isOwnFileName reports whether replaceFile writes the file with this name beside the output.
 func (e *exporter) isOwnFileName(name string) bool {
 	paths := []string{GetCheckpointPath(e.OutputPath), GetManifestPath(e.OutputPath), e.getPendingManifestPath(), e.OutputPath + itemsSuffix, e.OutputPath + copiesSuffix}
-	return slices.ContainsFunc(paths, func(path string) bool { return filepath.Base(path) == name })
+	suffix, hasPrefix := strings.CutPrefix(name, filepath.Base(e.OutputPath))
+	return hasPrefix && changesSuffixPattern.MatchString(suffix) ||
+		slices.ContainsFunc(paths, func(path string) bool { return filepath.Base(path) == name })
 }
 
-func (e *exporter) runToEnd(ctx context.Context) (_ *Manifest, err error) {
-	e.state.Operators, err = e.appendOperator(ctx, e.state.Operators, e.state.countRows())
+// readToEnd writes the remaining rows of the search to the sink, and saves the position that it has reached.
+func (e *exporter) readToEnd(ctx context.Context) (err error) {
+	rowCount := e.state.countRows()
+	if e.base != nil {
+		rowCount = e.base.RowCount
+	}
+	e.state.Operators, err = e.appendOperator(ctx, e.state.Operators, rowCount)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	e.reportProgress()
 	if !e.state.IsAtEnd {
 		if err := e.recordSources(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		if e.state.PageToken == "" {
 			e.state.InitialRestartSources = e.Request.RestartSources
@@ -131,12 +160,20 @@ func (e *exporter) runToEnd(ctx context.Context) (_ *Manifest, err error) {
 		e.keepExhaustedSources(ctx)
 		err = e.copyRemainingRows(ctx)
 	}
-	if e.isStarted && !errors.Is(err, ErrOutputReplaced) {
+	if err == nil && e.state.Pass != nil {
+		err = e.copySecondWalk(ctx)
+	}
+	if e.isStarted && !errors.Is(err, ErrOutputReplaced) && !errors.Is(err, errWriteFailed) {
 		err = errors.Join(err, e.saveCheckpoint())
 	}
-	if err != nil {
+	return err
+}
+
+func (e *exporter) runToEnd(ctx context.Context) (*Manifest, error) {
+	if err := e.readToEnd(ctx); err != nil {
 		return nil, err
 	}
+	e.ledger = nil
 	manifest, err := e.buildManifest(ctx)
 	if err != nil {
 		return nil, err
@@ -187,6 +224,11 @@ func (e *exporter) copyRemainingRows(ctx context.Context) error {
 			return err
 		}
 		e.state.LostSources = uniteNames(e.state.LostSources, api.ListLostSources(problem.Sources))
+		for _, failure := range problem.Sources {
+			if failure.Code == api.SourceReconfigured {
+				e.state.ReconfiguredSources = uniteNames(e.state.ReconfiguredSources, []string{failure.Source})
+			}
+		}
 		neededNames := e.buildRequest().RestartSources
 		if e.state.ByteCount > byteCount || !slices.ContainsFunc(neededNames, func(name string) bool { return !slices.Contains(restartedNames, name) }) {
 			return err
@@ -199,6 +241,9 @@ func (e *exporter) copyRemainingRows(ctx context.Context) error {
 func (e *exporter) buildRequest() api.SearchRequest {
 	request := e.Request
 	request.RestartSources = nil
+	if e.state.Pass != nil {
+		request.Order = api.OrderInterleave
+	}
 	for name := range e.state.IsDropped {
 		if !slices.Contains(e.Request.RestartSources, name) {
 			request.DropSources = uniteNames(request.DropSources, []string{name})
@@ -229,20 +274,20 @@ func (e *exporter) isRestartRedundant(sourceName string) bool {
 
 func (e *exporter) copyRows(ctx context.Context) error {
 	request := e.buildRequest()
+	if err := e.prepareLedger(ctx, request.RestartSources); err != nil {
+		return err
+	}
 	for batch, err := range e.server.Export(ctx, request) {
 		if err != nil {
 			return err
 		}
-		if !e.isStarted {
-			// The output may hold bytes only while a checkpoint claims it.
-			if err := e.writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state); err != nil {
-				return err
-			}
-			e.isStarted = true
-		}
-		if err := e.writeBatch(batch); err != nil {
+		if err := e.startWriting(); err != nil {
 			return err
 		}
+		if err := e.writeRows(batch); err != nil {
+			return err
+		}
+		e.recordPosition(batch)
 		for _, name := range request.RestartSources {
 			delete(e.state.IsDropped, name)
 			e.recordRestart(name)
@@ -251,34 +296,74 @@ func (e *exporter) copyRows(ctx context.Context) error {
 		e.state.LostSources = slices.DeleteFunc(e.state.LostSources, func(name string) bool { return slices.Contains(request.RestartSources, name) })
 		request.RestartSources = nil // The scopes of all batches follow the restart.
 		e.recordScopes(batch.ScopeBySource)
-		if time.Since(e.lastSaveTime) >= checkpointInterval {
-			if err := e.saveCheckpoint(); err != nil {
-				return err
-			}
+		if err := e.recordProgress(); err != nil {
+			return err
 		}
-		e.reportProgress()
 	}
 	return nil
 }
 
-// writeBatch advances the state only if the whole batch was written.
-func (e *exporter) writeBatch(batch *client.Batch) (err error) {
-	if e.state.Format == formatCSV {
+// startWriting writes the first checkpoint, since the sink may hold bytes only while a checkpoint claims it.
+func (e *exporter) startWriting() error {
+	if e.isStarted {
+		return nil
+	}
+	if err := e.writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state); err != nil {
+		return err
+	}
+	if e.state.Pass != nil {
+		if err := e.openSpool(); err != nil {
+			return err
+		}
+	}
+	e.isStarted = true
+	return nil
+}
+
+// recordProgress follows each batch.
+func (e *exporter) recordProgress() error {
+	if time.Since(e.lastSaveTime) >= checkpointInterval {
+		if err := e.saveCheckpoint(); err != nil {
+			return err
+		}
+	}
+	e.reportProgress()
+	return nil
+}
+
+func (e *exporter) getSinkFormat() string {
+	if e.state.Pass != nil {
+		return formatJSONL
+	}
+	return e.state.Format
+}
+
+// writeRows writes the rows of batch that the ledger lacks. After errWriteFailed the ledger is ahead of the sink, so the
+// state must not be saved.
+func (e *exporter) writeRows(batch *client.Batch) (err error) {
+	e.readRowCount += int64(len(batch.Rows))
+	batch.Rows = e.selectNewRows(batch.Rows)
+	if e.getSinkFormat() == formatCSV {
 		e.buffer, err = e.appendCSVBatch(e.buffer[:0], batch)
 	} else {
 		e.buffer = appendJSONLines(e.buffer[:0], batch.Rows)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = e.sink.WriteAt(e.buffer, e.state.ByteCount)
 	}
-	if _, err := e.output.WriteAt(e.buffer, e.state.ByteCount); err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", errWriteFailed, err)
 	}
 	e.digest.Write(e.buffer)
 	e.state.ByteCount += int64(len(e.buffer))
 	for _, row := range batch.Rows {
 		e.state.RowCounts[row.Source]++
 	}
+	return nil
+}
+
+// recordPosition advances the state past batch, whose rows are in the sink.
+func (e *exporter) recordPosition(batch *client.Batch) {
 	for _, name := range e.Request.DropSources {
 		e.state.IsDropped[name] = true
 	}
@@ -287,11 +372,15 @@ func (e *exporter) writeBatch(batch *client.Batch) (err error) {
 	slices.Sort(e.state.UnverifiedSources)
 	e.state.UnverifiedSources = slices.Compact(e.state.UnverifiedSources)
 	e.state.Summary = batch.Summary
-	return nil
+	if e.state.UnreadRows != nil {
+		e.state.UnreadRows.Add(batch.UnreadRows)
+	}
 }
 
 func (e *exporter) reportProgress() {
-	if e.OnProgress != nil {
+	if e.state.Pass != nil && e.OnPassProgress != nil {
+		e.OnPassProgress(e.readRowCount)
+	} else if e.state.Pass == nil && e.OnProgress != nil {
 		e.OnProgress(e.state.countRows())
 	}
 }

@@ -86,6 +86,7 @@ func (f *fixture) writeCheckpoint(saved checkpoint) {
 func TestRunWritesRowsAndManifest(t *testing.T) {
 	f := newFixture(t, "rows.JSONL", 7)
 	f.handler.Rows[2].Late, f.handler.Rows[3].MayRepeat = true, true
+	f.handler.Rows[3].Fields = json.RawMessage(`{"uid_validity":7}`) // Only a mail keeps its mark.
 	manifest := f.runExport()
 	files := f.readFiles()
 	var expected bytes.Buffer
@@ -177,7 +178,7 @@ func TestRunChangesNoFileWhenItRefuses(t *testing.T) {
 		{"has no checkpoint", func(f *fixture) { f.writeFile(f.OutputPath, unrelated) }},
 		{"does not have the format", func(f *fixture) { f.writeFile(GetManifestPath(f.OutputPath), []byte("{}")) }},
 		{"does not have the format", func(f *fixture) {
-			f.writeFile(GetCheckpointPath(f.OutputPath), []byte(`{"version":"fedsearch-export-checkpoint/4"}`))
+			f.writeFile(GetCheckpointPath(f.OutputPath), []byte(`{"version":"fedsearch-export-checkpoint/5"}`))
 		}},
 		{"another search", func(f *fixture) { f.interruptExport(); f.Request.Query = "other" }},
 		{"another search", func(f *fixture) { f.runExport(); f.Request.Sources = []string{"mail"} }},
@@ -200,7 +201,7 @@ func TestRunChangesNoFileWhenItRefuses(t *testing.T) {
 			f.writeFile(filepath.Join(filepath.Dir(f.OutputPath), f.readItems()[6].Original.Name), unrelated)
 		}},
 		{"another export", func(f *fixture) {
-			locked, _, err := openOutput(f.OutputPath)
+			locked, _, err := openOutput(f.OutputPath, false)
 			require.NoError(f, err)
 			f.Cleanup(func() { locked.Close() })
 		}},
@@ -218,17 +219,17 @@ func TestCSVKeepsEveryFieldAndNoFormula(t *testing.T) {
 	f.Request.Order = api.OrderNewest
 	f.handler.Rows[0].Fields = json.RawMessage(`{"text":"=1+1","amount":-9007199254740993,"source":"a \"b\",\nc","=name":null}`)
 	f.handler.Rows[1].Fields = json.RawMessage(`{"text":" \u200b@SUM(A1)","source":["-a",1]}`)
-	f.handler.Rows[2] = api.Row{Source: "mail", ID: "+2", Late: true, MayRepeat: true, Fields: json.RawMessage(`{"text":"\tx","source":"'a","amount":"-5"}`)}
+	f.handler.Rows[2] = api.Row{Source: "mail", ID: "+2", Late: true, MayRepeat: true, Fields: json.RawMessage(`{"text":"\tx","source":"'a","amount":"-5","uid_validity":7}`)}
 	f.handler.Rows[3].Fields = json.RawMessage(`{"text":"＝1","unseen":{"a":"=b"}}`)
 	f.runExport()
 	actual, err := csv.NewReader(bytes.NewReader(f.readFiles()[f.OutputPath])).ReadAll()
 	require.NoError(t, err)
 	assert.Equal(t, [][]string{
-		{"source", "id", "late", "may_repeat", "'=name", "amount", "fields.source", "text", "other_fields"},
-		{"mail", "0", "false", "false", "", "-9007199254740993", "a \"b\",\nc", "'=1+1", ""},
-		{"mail", "1", "false", "false", "", "", `["-a",1]`, "' \u200b@SUM(A1)", ""},
-		{"mail", "'+2", "true", "true", "", "'-5", "''a", "'\tx", ""},
-		{"mail", "3", "false", "false", "", "", "", "'＝1", `{"unseen":{"a":"=b"}}`},
+		{"source", "id", "late", "may_repeat", "'=name", "amount", "fields.source", "text", "uid_validity", "other_fields"},
+		{"mail", "0", "false", "false", "", "-9007199254740993", "a \"b\",\nc", "'=1+1", "", ""},
+		{"mail", "1", "false", "false", "", "", `["-a",1]`, "' \u200b@SUM(A1)", "", ""},
+		{"mail", "'+2", "true", "true", "", "'-5", "''a", "'\tx", "7", ""},
+		{"mail", "3", "false", "false", "", "", "", "'＝1", "", `{"unseen":{"a":"=b"}}`},
 	}, actual)
 }
 

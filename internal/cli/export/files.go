@@ -29,19 +29,22 @@ const fileBufferBytes = 256 << 10
 // ErrOutputReplaced is part of the error of an export that cannot be resumed, because its output is gone.
 var ErrOutputReplaced = errors.New("the output file was deleted, moved or replaced during the export")
 
+// ErrNotFinished is part of the error of a catch-up that has no finished export to continue.
+var ErrNotFinished = errors.New("is not a finished export, which a catch-up needs")
+
 var errForeignFile = errors.New("exists and does not belong to this export")
 
 // temporaryNamePattern matches the files of renameio: a dot, the final name, and a random number of 63 bits.
 var temporaryNamePattern = regexp.MustCompile(`^\.(.+?)\d{12,19}$`)
 
 // openOutput opens or creates the output with an exclusive lock, which ends with the process.
-func openOutput(path string) (output *os.File, isCreated bool, err error) {
+func openOutput(path string, needsWriteAccess bool) (output *os.File, isCreated bool, err error) {
 	output, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
 	isCreated = err == nil
 	if errors.Is(err, fs.ErrExist) {
 		output, err = os.OpenFile(path, os.O_RDWR, 0)
 	}
-	if (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) && isFinishedExport(path) {
+	if (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) && !needsWriteAccess && isFinishedExport(path) {
 		output, err = os.Open(path)
 	}
 	if err != nil {

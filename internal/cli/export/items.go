@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -10,7 +11,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +27,11 @@ const (
 	originalsSuffix = ".originals"
 )
 
+// truncatedField is true in a row whose texts a connector has cut to its max_row_bytes.
+const truncatedField = "truncated"
+
+const possibleMatchSuffix = "so it may not match the query"
+
 // Item is one line of the item list. It describes one row of the output.
 type Item struct {
 	// RowNumber counts from 1.
@@ -38,8 +43,11 @@ type Item struct {
 	MayRepeat             bool  `json:"may_repeat,omitempty"`
 	UnsearchablePartCount int64 `json:"unsearchable_part_count,omitempty"`
 	// IsUnsearched is true if the row has query.UnsearchedFieldsMember.
-	IsUnsearched bool  `json:"unsearched,omitempty"`
-	Original     *File `json:"original,omitempty"`
+	IsUnsearched bool `json:"unsearched,omitempty"`
+	// IsPossibleMatch is true if the row matches only in an uncertain reading or by a value that could not be read.
+	IsPossibleMatch bool  `json:"possible_match,omitempty"`
+	IsTruncated     bool  `json:"truncated,omitempty"`
+	Original        *File `json:"original,omitempty"`
 	// OriginalError says why the original was not saved.
 	OriginalError string `json:"original_error,omitempty"`
 
@@ -146,12 +154,13 @@ func (e *exporter) writeDerivedFiles(ctx context.Context, manifest *Manifest) (e
 func (e *exporter) writePendingManifest(manifest *Manifest, items Content, copies *client.CopyIndex) (err error) {
 	manifest.Items = &File{Name: filepath.Base(e.OutputPath) + itemsSuffix, Content: items}
 	if copies != nil {
-		manifest.Copies, err = e.writeCopies(e.OutputPath+copiesSuffix, copies)
+		manifest.Copies, err = e.writeCopies(e.OutputPath+copiesSuffix, copies, manifest.Copies != nil)
 		if err != nil {
 			return err
 		}
 	}
-	manifest.ClientVersion, manifest.FinishedAt = e.ClientVersion, time.Now().UTC().Truncate(time.Second)
+	manifest.ClientVersion, manifest.FinishedAt = e.ClientVersion, getPresentTime()
+	manifest.redactScopes()
 	manifest.IncompleteReasons = manifest.ListIncompleteReasons()
 	manifest.Complete = len(manifest.IncompleteReasons) == 0
 	return e.writeJSONFile(e.getPendingManifestPath(), manifest)
@@ -197,8 +206,10 @@ func (l *itemLister) readItems(output io.Reader, emit func([]Item) error) error 
 	l.manifest.UnsearchableRowCount = 0
 	l.manifest.UnsearchablePartCount = 0
 	l.manifest.UnsearchedRowCount = 0
+	l.manifest.PossibleMatchRowCount = 0
+	l.manifest.TruncatedRowCount = 0
 	items, rowNumber := make([]Item, 0, rowsPerDirectory), int64(0)
-	for row, err := range iterateStoredRows(output, l.manifest) {
+	for row, err := range iterateStoredRows(output, l.manifest.Format, l.manifest.EscapesInnerFormulas) {
 		if err != nil {
 			return err
 		}
@@ -224,6 +235,14 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 		Content:               Content{ByteCount: int64(len(row.text)), SHA256: hex.EncodeToString(digest[:])},
 		UnsearchablePartCount: countElements(row.getField(query.UnsearchablePartsField)),
 		IsUnsearched:          countElements(row.getField(query.UnsearchedFieldsMember)) > 0,
+		IsPossibleMatch:       bytes.Contains(row.getField(query.UnsearchablePartsField), []byte(possibleMatchSuffix+`"`)),
+		IsTruncated:           string(row.getField(truncatedField)) == "true",
+	}
+	if item.IsPossibleMatch {
+		l.manifest.PossibleMatchRowCount++
+	}
+	if item.IsTruncated {
+		l.manifest.TruncatedRowCount++
 	}
 	if item.IsUnsearched {
 		l.manifest.UnsearchedRowCount++
@@ -272,7 +291,8 @@ func (l *itemLister) writeItemBatch(ctx context.Context, items []Item, encoder *
 	return ctx.Err()
 }
 
-func (e *exporter) writeCopies(path string, index *client.CopyIndex) (_ *Copies, err error) {
+// writeCopies replaces a file with other content only if isListed says that the manifest describes it.
+func (e *exporter) writeCopies(path string, index *client.CopyIndex, isListed bool) (_ *Copies, err error) {
 	copies := &Copies{File: File{Name: filepath.Base(path)}}
 	copies.Content, err = replaceFile(path, func(writer io.Writer) error {
 		encoder := newJSONEncoder(writer)
@@ -284,6 +304,11 @@ func (e *exporter) writeCopies(path string, index *client.CopyIndex) (_ *Copies,
 			}
 		}
 		return nil
-	}, func(content Content) error { return e.checkReplaceable(path, content) })
+	}, func(content Content) error {
+		if isListed {
+			return e.checkOutputPath()
+		}
+		return e.checkReplaceable(path, content)
+	})
 	return copies, err
 }

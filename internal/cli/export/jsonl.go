@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/ledger"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -48,8 +49,7 @@ func (d *jsonLineDecoder) decode(line []byte) (*storedRow, error) {
 	if _, err := d.fields.ParseFields(values[2]); err != nil {
 		return nil, err
 	}
-	return &storedRow{
-		RecordReference: api.RecordReference{Source: record.FormatValue(values[0]), ID: record.FormatValue(values[1])},
-		mayRepeat:       bytes.Contains(line, []byte(mayRepeatMember)), getField: d.fields.GetValue,
-	}, nil
+	row := newStoredRow(record.FormatValue(values[0]), record.FormatValue(values[1]), ledger.ParsedFields{Record: &d.fields})
+	row.mayRepeat, row.fieldsText = bytes.Contains(line, []byte(mayRepeatMember)), values[2]
+	return row, nil
 }

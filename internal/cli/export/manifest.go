@@ -54,6 +54,14 @@ type Manifest struct {
 	NoAccessSourceCount int `json:"no_access_source_count,omitempty"`
 	// EscapesInnerFormulas is true for a CSV whose texts have passed through escapeInnerFormulas.
 	EscapesInnerFormulas bool `json:"escapes_inner_formulas,omitempty"`
+	// TruncatedRowCount counts the exported rows whose text was cut, and PossibleMatchRowCount those with Item.IsPossibleMatch.
+	TruncatedRowCount     int64 `json:"truncated_row_count"`
+	PossibleMatchRowCount int64 `json:"possible_match_row_count"`
+	// UnreadRowCount is UnreadRows.GetRowCount. Both are nil if an earlier release has finished the export.
+	UnreadRowCount *int64              `json:"unread_row_count"`
+	UnreadRows     *api.UnreadRows     `json:"unread_rows,omitempty"`
+	Notices        []api.SourceFailure `json:"notices,omitempty"`
+	CatchUps       []CatchUp           `json:"catch_ups,omitempty"`
 }
 
 // File identifies a file by its path from the directory of the manifest, with slashes.
@@ -89,6 +97,12 @@ type SearchedSource struct {
 	// EarlierScopes holds the other scopes that the source had since its last restart, and ScopesBeforeRestart those before it.
 	EarlierScopes       []string `json:"earlier_scopes,omitempty"`
 	ScopesBeforeRestart []string `json:"scopes_before_restart,omitempty"`
+	// Mailboxes is that of api.ExportedSource.
+	Mailboxes []string `json:"mailboxes,omitempty"`
+	// RepeatedRowCount counts the rows that the source has sent again without a mark, and that were dropped.
+	RepeatedRowCount int64 `json:"repeated_row_count,omitempty"`
+	// IsReconfigured is true if the output may hold rows from before a change of settings that voided the position.
+	IsReconfigured bool `json:"reconfigured,omitempty"`
 }
 
 // OmittedSource is a source that was not searched to its end.
@@ -100,6 +114,8 @@ type OmittedSource struct {
 	// IsPartlyExported is true if the output has RowCount rows that the source gave before it was left out.
 	IsPartlyExported bool  `json:"partly_exported,omitempty"`
 	RowCount         int64 `json:"row_count,omitempty"`
+	// IsReconfigured is that of SearchedSource.
+	IsReconfigured bool `json:"reconfigured,omitempty"`
 }
 
 // ListIncompleteReasons says what the export lacks of what was requested: each selected source that was left out,
@@ -128,6 +144,9 @@ func (m *Manifest) ListIncompleteReasons() []string {
 		if searched := &m.SourcesSearched[index]; searched.hasChangedScope() {
 			reasons = append(reasons, fmt.Sprintf("the scope of source %s changed during the export", searched.Source))
 		}
+	}
+	if pass := m.GetLastCatchUp(); pass != nil && len(pass.UncheckedSources) > 0 {
+		reasons = append(reasons, "sources that the last catch-up did not read whole: "+strings.Join(pass.UncheckedSources, ", "))
 	}
 	if m.UnsearchedRowCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("rows whose content the source withheld: %d", m.UnsearchedRowCount))
@@ -250,11 +269,11 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 	for _, source := range sources {
 		switch name := e.resolveSourceName(source.Source); {
 		case source.Searched:
-			manifest.RowCounts[name] = e.state.RowCounts[name]
 			manifest.SourcesSearched = append(manifest.SourcesSearched, SearchedSource{
-				Source: name, Type: source.Type, Scope: source.Scope, HasContent: source.HasContent, RowCount: e.state.RowCounts[name],
+				Source: name, Type: source.Type, Scope: source.Scope, HasContent: source.HasContent,
 				PushedFilter: source.PushedFilter, EngineFilter: source.EngineFilter, HasOnlyRows: source.Type != "" && !source.HasContent,
 				IsUnverified: slices.Contains(unverifiedNames, name), IsRestarted: slices.Contains(e.state.RestartedSources, name),
+				RepeatedRowCount: e.state.UnmarkedRepeatCounts[name],
 			})
 		case source.Status == api.StatusNoAccess:
 			if selection.Selects(name) {
@@ -273,11 +292,41 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 		searched := &manifest.SourcesSearched[index]
 		hasStaleScope := func(source api.ExportedSource) bool { return source.Source == searched.Source && source.IsScopeStale }
 		searched.addHistory(e.state.HistoryBySource[searched.Source], slices.ContainsFunc(sources, hasStaleScope))
+		searched.IsReconfigured = slices.Contains(e.state.ReconfiguredSources, searched.Source) && (searched.IsRestarted || e.base != nil)
 	}
 	for index := range manifest.SourcesLeftOut {
 		omitted := &manifest.SourcesLeftOut[index]
-		omitted.RowCount = manifest.RowCounts[omitted.Source]
+		omitted.IsReconfigured = slices.Contains(e.state.ReconfiguredSources, omitted.Source)
+	}
+	manifest.distributeRowCounts()
+	manifest.setUnreadRows(&e.state)
+	return manifest, nil
+}
+
+// distributeRowCounts copies RowCounts to the descriptions of the sources.
+func (m *Manifest) distributeRowCounts() {
+	for index := range m.SourcesSearched {
+		searched := &m.SourcesSearched[index]
+		searched.RowCount = m.RowCounts[searched.Source]
+		m.RowCounts[searched.Source] = searched.RowCount
+	}
+	for index := range m.SourcesLeftOut {
+		omitted := &m.SourcesLeftOut[index]
+		omitted.RowCount = m.RowCounts[omitted.Source]
 		omitted.IsPartlyExported = omitted.RowCount > 0
 	}
-	return manifest, nil
+}
+
+// setUnreadRows lists as unknown each source that an earlier release has read, and each that was counted again after a restart.
+func (m *Manifest) setUnreadRows(state *checkpoint) {
+	var unknownNames []string
+	for _, searched := range m.SourcesSearched {
+		if state.UnreadRows == nil || searched.IsRestarted && state.UnreadRows.SumCounts() > 0 {
+			unknownNames = append(unknownNames, searched.Source)
+		}
+	}
+	m.UnreadRows = new(api.UnreadRows)
+	m.UnreadRows.Add(state.UnreadRows)
+	m.UnreadRows.Add(&api.UnreadRows{UnknownSources: unknownNames})
+	m.UnreadRowCount = m.UnreadRows.GetRowCount()
 }

@@ -86,7 +86,7 @@ func TestItemsDescribeEachRowInBothFormats(t *testing.T) {
 		f.ListCopies = true
 		rows := f.handler.Rows
 		rows[0].ID, rows[0].Fields = "='a\",\r\nb", json.RawMessage(`{"message_id":"<-a@x>","text":"\"\n,\"may_repeat\":true","may_repeat":true}`)
-		rows[1].MayRepeat = true
+		rows[1].MayRepeat, rows[1].Fields = true, json.RawMessage(`{"uid_validity":7}`)
 		// These come after the first batch, so the CSV header has no column for unsearchable_parts.
 		rows[4].Fields = json.RawMessage(`{"unsearchable_parts":[{"name":"a,b.pdf"},"c"],"message_id":"-a@x"}`)
 		rows[5].Fields = json.RawMessage(`{"unsearchable_parts":[],"text":"` + strings.Repeat("a", 2*fileBufferBytes) + `"}`)
@@ -174,12 +174,12 @@ func TestFilesOfVersion1Resume(t *testing.T) {
 	)
 	members := fmt.Sprintf(description, len(prefix), sha256.Sum256([]byte(prefix)))
 	f := newFixture(t, "rows.csv", 2)
-	f.handler.Rows[1] = api.Row{Source: "mail", ID: "1", MayRepeat: true, Fields: json.RawMessage(`{"subject":"b"}`)}
+	f.handler.Rows[1] = api.Row{Source: "mail", ID: "1", MayRepeat: true, Fields: json.RawMessage(`{"subject":"b","uid_validity":7}`)}
 	f.writeFile(f.OutputPath, []byte(prefix))
 	f.writeFile(GetCheckpointPath(f.OutputPath), []byte(`{"version":"fedsearch-export-checkpoint/1",`+members+
 		`,"page_token":"-t1","at_end":false,"dropped_sources":{},"csv_fields":["subject"]}`))
 	manifest := f.runExport()
-	assert.Equal(t, prefix+`"mail","1","b","{""may_repeat"":true}"`+"\r\n", string(f.readFiles()[f.OutputPath]))
+	assert.Equal(t, prefix+`"mail","1","b","{""uid_validity"":7,""may_repeat"":true}"`+"\r\n", string(f.readFiles()[f.OutputPath]))
 	assert.Equal(t, []int64{2, 1, 1}, []int64{manifest.RowCount, manifest.MayRepeatRowCount, manifest.Operators[0].AfterRow})
 
 	require.NoError(t, os.Remove(f.OutputPath+itemsSuffix))

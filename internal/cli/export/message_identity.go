@@ -51,7 +51,7 @@ func peekHeader(body *bufio.Reader) (email.Header, error) {
 }
 
 func (d *downloader) fetchFields(ctx context.Context, item *Item) (*record.Record, error) {
-	row, err := d.server.FetchRecord(ctx, item.RecordReference)
+	row, err := d.server.FetchRecord(ctx, d.getPresentReference(item))
 	if err != nil {
 		return nil, err
 	}

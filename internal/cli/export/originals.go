@@ -2,6 +2,7 @@ package export
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -56,6 +57,8 @@ type downloader struct {
 	isFormat1Walk bool
 	// listedItems reads the verified item list of a finished export with originals. It is nil otherwise.
 	listedItems *json.Decoder
+	// targetByRowNumber holds the present identity of each mail that a catch-up has found to have moved.
+	targetByRowNumber map[int64]*api.RecordReference
 	// downloadLock is held exclusively by a download that must run alone, and shared by the others.
 	downloadLock sync.RWMutex
 	outages      outageTracker
@@ -66,6 +69,10 @@ type downloader struct {
 
 func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*downloader, error) {
 	infoByName, err := e.fetchSourceInfo(ctx)
+	if err != nil {
+		return nil, err
+	}
+	targetByRowNumber, err := e.readMoves(manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -89,10 +96,15 @@ func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*down
 	}
 	return &downloader{
 		exporter: e, infoByName: infoByName, searchedSources: manifest.SourcesSearched, rowCount: manifest.RowCount,
-		isFormat1Walk: len(manifest.Operators) > 0 && manifest.Operators[0].AfterRow > 0,
-		outages:       outageTracker{failureCountBySource: map[string]int{}},
-		originals:     &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
+		targetByRowNumber: targetByRowNumber,
+		isFormat1Walk:     len(manifest.Operators) > 0 && manifest.Operators[0].AfterRow > 0,
+		outages:           outageTracker{failureCountBySource: map[string]int{}},
+		originals:         &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
 	}, os.MkdirAll(e.OutputPath+originalsSuffix, directoryMode)
+}
+
+func (d *downloader) getPresentReference(item *Item) api.RecordReference {
+	return *cmp.Or(d.targetByRowNumber[item.RowNumber], &item.RecordReference)
 }
 
 func formatRowNumber(rowNumber int64) string { return fmt.Sprintf("%09d", rowNumber) }
@@ -105,7 +117,7 @@ func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 		return err
 	}
 	listed := make([]*Item, len(items))
-	for index := 0; index < len(items) && d.listedItems != nil; index++ {
+	for index := 0; index < len(items) && d.listedItems != nil && d.listedItems.More(); index++ { // A catch-up adds rows.
 		if err := d.listedItems.Decode(&listed[index]); err != nil {
 			return fmt.Errorf("read the item list: %w", err)
 		}
@@ -196,7 +208,7 @@ func (d *downloader) saveOriginal(ctx context.Context, item *Item, directory str
 		return nil
 	}
 	original := new(File)
-	err := d.downloadContent(ctx, item.RecordReference, func(content *client.Content) error {
+	err := d.downloadContent(ctx, d.getPresentReference(item), func(content *client.Content) error {
 		original.Name = path.Join(directory, formatRowNumber(item.RowNumber)+"-"+content.FileName)
 		return d.writeOriginal(ctx, item, original, content)
 	})

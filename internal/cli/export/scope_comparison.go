@@ -15,15 +15,35 @@ var (
 	excludedFoldersPattern = regexp.MustCompile(`, except (.+?), of `)
 	// graphMailboxesPattern matches variables.mailbox in the description of the preset graph_mail.
 	graphMailboxesPattern = regexp.MustCompile(`(?s)^the messages of the mailboxes (.+), without archive mailboxes `)
+	// scopeIDPattern matches the id of a REST scope, which alone decides whether two such scopes are equal.
+	scopeIDPattern = regexp.MustCompile(` \(scope [0-9a-f]{8}\)$`)
+	// scopeRemarkPattern matches what d9fd47e2 and earlier releases did not state of an IMAP scope.
+	scopeRemarkPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>| \(on Gmail: [^()]*\)`)
 )
 
 // hasDifferentScopes reports whether any two of scopes can select different rows.
 func hasDifferentScopes(scopes []string) bool {
-	return slices.ContainsFunc(scopes, func(scope string) bool { return normalizeScope(scope) != normalizeScope(scopes[0]) })
+	for index, scope := range scopes {
+		if slices.ContainsFunc(scopes[:index], func(other string) bool { return !isSameScope(scope, other) }) {
+			return true
+		}
+	}
+	return false
 }
 
-// normalizeScope removes the address, whose change keeps every position, and sorts the lists whose order has no effect.
+func getScopeID(scope string) string { return scopeIDPattern.FindString(scope) }
+
+func isSameScope(left, right string) bool {
+	if leftID, rightID := getScopeID(left), getScopeID(right); leftID != "" && rightID != "" {
+		return leftID == rightID
+	}
+	return left == right || normalizeScope(left) == normalizeScope(right)
+}
+
+// normalizeScope removes the address, whose change keeps every position, and what only some releases state,
+// and sorts the lists whose order has no effect.
 func normalizeScope(scope string) string {
+	scope = scopeRemarkPattern.ReplaceAllString(scopeIDPattern.ReplaceAllString(redactScope(scope), ""), "$1")
 	scope = scopeAddressPattern.ReplaceAllString(scope, "$1")
 	scope = sortScopeList(scope, excludedFoldersPattern, func(list string) []string { return strings.Split(list, ", ") })
 	return sortScopeList(scope, graphMailboxesPattern, splitMailboxes)

@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"testing"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // exportAcrossScopeChange returns the manifest of an export that begins in earlierScope and resumes in laterScope.
@@ -37,9 +37,8 @@ func TestScopeComparisonIgnoresOnlyTheAddressAndTheOrderOfLists(t *testing.T) {
 }
 
 func TestExportAcrossReorderedPartitionsOfAnyDescriptionIsComplete(t *testing.T) {
-	knownbug.Run(t, "the scope of source mail changed", func(t *testing.T) {
-		assert.Empty(t, exportAcrossScopeChange(t, "the teams a,b on api.example", "the teams b,a on api.example").IncompleteReasons)
-	})
+	manifest := exportAcrossScopeChange(t, "the teams a,b on api.example (scope 0a1b2c3d)", "the teams b,a on api.example (scope 0a1b2c3d)")
+	assert.Empty(t, manifest.IncompleteReasons)
 }
 
 func TestExportAcrossTheUpgradeThatRedactsACredentialIsComplete(t *testing.T) {
@@ -47,8 +46,8 @@ func TestExportAcrossTheUpgradeThatRedactsACredentialIsComplete(t *testing.T) {
 	assert.Empty(t, manifest.IncompleteReasons)
 }
 
-func TestManifestRedactsThePresentCredentialInEarlierScopes(t *testing.T) {
-	content, err := os.ReadFile("testdata/scope_redactions.json") // The web page's tests read it too.
+func TestManifestShowsNoRequestPathInEarlierScopes(t *testing.T) {
+	content, err := os.ReadFile("testdata/scope_paths.json") // The web page's tests read it too.
 	require.NoError(t, err)
 	var changes []struct {
 		Earlier    string `json:"earlier"`
@@ -76,15 +75,29 @@ func TestManifestRedactsThePresentCredentialInEarlierScopes(t *testing.T) {
 }
 
 func TestManifestOmitsACredentialThatWasReplacedAtTheUpgrade(t *testing.T) {
-	knownbug.Run(t, `should not contain "zebra"`, func(t *testing.T) {
-		manifest := exportAcrossScopeChange(t, "the rows of /zebra/cases on api.example", "the rows of /{api_token:a807}/cases on api.example")
-		assert.NotContains(t, manifest.SourcesSearched[0].EarlierScopes[0], "zebra")
-	})
+	manifest := exportAcrossScopeChange(t, "the rows of /zebra/cases on api.example", "the rows of /{api_token:a807}/cases on api.example")
+	assert.NotContains(t, fmt.Sprint(manifest.SourcesSearched), "zebra")
 }
 
 func TestExportThatEndsOnANodeThatShowsACredentialIsComplete(t *testing.T) {
-	knownbug.Run(t, "the scope of source mail changed", func(t *testing.T) {
-		manifest := exportAcrossScopeChange(t, "the rows of /{api_token:a807}/cases on api.example", "the rows of /s3cr3tVALUE/cases on api.example")
-		assert.Empty(t, manifest.IncompleteReasons)
-	})
+	manifest := exportAcrossScopeChange(t, "the rows of /{api_token:a807}/cases on api.example", "the rows of /s3cr3tVALUE/cases on api.example")
+	assert.Empty(t, manifest.IncompleteReasons)
+	assert.NotContains(t, fmt.Sprint(manifest.SourcesSearched), "s3cr3t")
+}
+
+func TestAmendmentRemovesACredentialFromAStoredManifest(t *testing.T) {
+	const storedScope = "the rows of /s3cr3tVALUE/cases on api.example"
+	for _, isCatchUp := range []bool{false, true} {
+		f := newFixture(t, "rows.jsonl", 2)
+		stored := f.runExport()
+		stored.SourcesSearched[0].Scope, stored.SourcesSearched[1].EarlierScopes = storedScope, []string{storedScope}
+		stored.SourcesSearched[1].ScopesBeforeRestart = []string{storedScope}
+		stored.SourcesLeftOut = []OmittedSource{{Source: "cases", Reason: api.StatusDropped, Scope: storedScope}}
+		encoded, err := json.Marshal(stored)
+		require.NoError(t, err)
+		f.writeFile(GetManifestPath(f.OutputPath), encoded)
+		f.CatchUp, f.ListCopies = isCatchUp, !isCatchUp
+		f.runExport()
+		assert.NotContains(t, string(f.readFiles()[GetManifestPath(f.OutputPath)]), "s3cr3t")
+	}
 }

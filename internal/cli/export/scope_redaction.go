@@ -1,31 +1,40 @@
 package export
 
-import (
-	"crypto/sha256"
-	"fmt"
-	"regexp"
-	"strings"
-)
+import "regexp"
 
-// credentialPlaceholderPattern matches a credential as a REST scope states it, its hash, and the next character.
-// web/static/assets/model/export/manifest.js has the same rules.
-var credentialPlaceholderPattern = regexp.MustCompile(`(\{[\w.-]+:([0-9a-f]{4})\})(.)`)
+// requestPathPattern matches the request path in the scope of a REST source without a description, as d9fd47e2 and earlier
+// releases state it. Any part of it can be a credential. web/static/assets/model/export/manifest.js has the same rules.
+var requestPathPattern = regexp.MustCompile(`^the rows of /\S*`)
 
-// redactScope replaces each credential in earlierScope by the placeholder of finalScope that has its offset and its hash.
-// The scopes of 7bad3e9 and earlier releases hold credentials.
-func redactScope(earlierScope, finalScope string) string {
-	for _, match := range credentialPlaceholderPattern.FindAllStringSubmatchIndex(finalScope, -1) {
-		prefix, placeholder, hash, delimiter := finalScope[:match[0]], finalScope[match[2]:match[3]], finalScope[match[4]:match[5]], finalScope[match[6]:match[7]]
-		remainder, hasPrefix := strings.CutPrefix(earlierScope, prefix)
-		if !hasPrefix || strings.HasPrefix(remainder, "{") {
-			continue
-		}
-		for length := 1; length < len(remainder); length++ { // A credential can contain delimiter.
-			if strings.HasPrefix(remainder[length:], delimiter) && fmt.Sprintf("%.2x", sha256.Sum256([]byte(remainder[:length]))) == hash {
-				earlierScope = prefix + placeholder + remainder[length:]
-				break
+// undisclosedScope replaces the text of an earlier release that no present scope confirms as free of credentials.
+const undisclosedScope = "another scope, described by an earlier release"
+
+// redactScope returns scope as present releases state it.
+func redactScope(scope string) string {
+	return requestPathPattern.ReplaceAllLiteralString(scope, "the rows of the API")
+}
+
+// redactEarlierScope is redactScope for a scope that presentScope has replaced. An earlier release also expanded
+// credentials in the description of a REST source, where no pattern finds them.
+func redactEarlierScope(scope, presentScope string) string {
+	if getScopeID(presentScope) != "" && getScopeID(scope) == "" && !isSameScope(scope, presentScope) {
+		return undisclosedScope
+	}
+	return redactScope(scope)
+}
+
+// redactScopes applies redactScope to a manifest that is about to be written, whichever release has supplied its scopes.
+func (m *Manifest) redactScopes() {
+	for index := range m.SourcesSearched {
+		searched := &m.SourcesSearched[index]
+		searched.Scope = redactScope(searched.Scope)
+		for _, scopes := range [][]string{searched.EarlierScopes, searched.ScopesBeforeRestart} {
+			for index, scope := range scopes {
+				scopes[index] = redactScope(scope)
 			}
 		}
 	}
-	return earlierScope
+	for index := range m.SourcesLeftOut {
+		m.SourcesLeftOut[index].Scope = redactScope(m.SourcesLeftOut[index].Scope)
+	}
 }

@@ -86,10 +86,10 @@ func (s *SearchedSource) addHistory(history sourceHistory, isScopeStale bool) {
 		s.Scope = history.Scopes[len(history.Scopes)-1]
 	}
 	for _, scope := range history.ScopesBeforeRestart {
-		s.ScopesBeforeRestart = uniteNames(s.ScopesBeforeRestart, []string{redactScope(scope, s.Scope)})
+		s.ScopesBeforeRestart = uniteNames(s.ScopesBeforeRestart, []string{redactEarlierScope(scope, s.Scope)})
 	}
 	for _, scope := range history.Scopes {
-		if scope = redactScope(scope, s.Scope); s.Scope != "" && scope != s.Scope && !slices.Contains(s.EarlierScopes, scope) {
+		if scope = redactEarlierScope(scope, s.Scope); s.Scope != "" && scope != redactScope(s.Scope) && !slices.Contains(s.EarlierScopes, scope) {
 			s.EarlierScopes = append(s.EarlierScopes, scope)
 		}
 	}

@@ -8,18 +8,23 @@ import (
 	"io"
 	"iter"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/ledger"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
-// storedRow is a row that was read back from the output. text and getField are valid until the next row is read.
+// storedRow is a row that was read back from the output. Its fields and text are valid until the next row is read.
 type storedRow struct {
 	api.RecordReference
 	mayRepeat bool
 	// getField returns the JSON text of a field, or nil.
 	getField func(name string) []byte
+	fields   ledger.Fields
+	// fieldsText is the JSON object of the fields. A row of a CSV lacks it.
+	fieldsText []byte
 	// text is the row's bytes in the output, with its line ending. It starts at byteOffset.
 	text       []byte
 	byteOffset int64
@@ -33,11 +38,38 @@ type storedRowDecoder interface {
 	decode(text []byte) (*storedRow, error)
 }
 
-func iterateStoredRows(output io.Reader, manifest *Manifest) iter.Seq2[*storedRow, error] {
-	var decoder storedRowDecoder = new(jsonLineDecoder)
-	if manifest.Format == formatCSV {
-		decoder = &csvDecoder{escapesInnerFormulas: manifest.EscapesInnerFormulas}
+type storedRows = iter.Seq2[*storedRow, error]
+
+func newStoredRow(sourceName, id string, fields ledger.Fields) *storedRow {
+	reference := api.RecordReference{Source: sourceName, ID: id, UIDValidity: ledger.GetUIDValidity(fields)}
+	return &storedRow{RecordReference: reference, getField: fields.GetValue, fields: fields}
+}
+
+func iterateStoredRows(output io.Reader, format string, escapesInnerFormulas bool) storedRows {
+	if format == formatCSV {
+		return decodeStoredRows(output, &csvDecoder{escapesInnerFormulas: escapesInnerFormulas})
 	}
+	return decodeStoredRows(output, new(jsonLineDecoder))
+}
+
+// readCSVLayout returns a checkpoint with the members by which newCSVEncoder continues output, the CSV of manifest.
+func readCSVLayout(output io.Reader, manifest *Manifest) (*checkpoint, error) {
+	decoder := &csvDecoder{escapesInnerFormulas: manifest.EscapesInnerFormulas}
+	for _, err := range decodeStoredRows(output, decoder) {
+		if err != nil {
+			return nil, err
+		}
+		break
+	}
+	layout := &checkpoint{Search: manifest.Search, EscapesInnerFormulas: manifest.EscapesInnerFormulas}
+	for _, column := range decoder.fieldColumns {
+		layout.CSVFields = append(layout.CSVFields, column.fieldName)
+	}
+	layout.HasMayRepeatColumn = decoder.hasMayRepeatColumn
+	return layout, nil
+}
+
+func decodeStoredRows(output io.Reader, decoder storedRowDecoder) storedRows {
 	return func(yield func(*storedRow, error) bool) {
 		scanner := bufio.NewScanner(output)
 		scanner.Buffer(make([]byte, fileBufferBytes), math.MaxInt)
@@ -75,10 +107,15 @@ func iterateStoredRows(output io.Reader, manifest *Manifest) iter.Seq2[*storedRo
 type csvDecoder struct {
 	escapesInnerFormulas bool
 	indexByColumn        map[string]int
+	fieldColumns         []fieldColumn
+	hasMayRepeatColumn   bool
 	// cells holds the last row, with the quotes of each text cell.
 	cells  [][]byte
 	others record.Record
 }
+
+// fieldColumn is a column that holds a field.
+type fieldColumn struct{ name, fieldName string }
 
 // findUnquoted returns the index of the first separator in data that is outside quotes, or -1.
 func findUnquoted(data []byte, separator byte) int {
@@ -107,7 +144,12 @@ func (d *csvDecoder) decode(text []byte) (*storedRow, error) {
 	if d.indexByColumn == nil {
 		d.indexByColumn = map[string]int{}
 		for index, cell := range d.cells {
-			d.indexByColumn[d.decodeCell(cell)] = index
+			name := d.decodeCell(cell)
+			d.indexByColumn[name] = index
+			if bytes.HasPrefix(cell, []byte{'"'}) { // The fixed columns have no quotes.
+				d.fieldColumns = append(d.fieldColumns, fieldColumn{name, strings.TrimPrefix(name, renamedFieldPrefix)})
+			}
+			d.hasMayRepeatColumn = d.hasMayRepeatColumn || string(cell) == mayRepeatColumn
 		}
 		return nil, nil //nolint:nilnil // storedRowDecoder defines this result.
 	}
@@ -117,13 +159,24 @@ func (d *csvDecoder) decode(text []byte) (*storedRow, error) {
 	if _, err := d.others.ParseFields([]byte(cmp.Or(d.decodeCell(text), "{}"))); err != nil {
 		return nil, err
 	}
-	return &storedRow{
-		RecordReference: api.RecordReference{Source: d.decodeCell(d.cells[0]), ID: d.decodeCell(d.cells[1])},
-		mayRepeat:       string(d.getField(mayRepeatColumn)) == "true", getField: d.getField,
-	}, nil
+	row := newStoredRow(d.decodeCell(d.cells[0]), d.decodeCell(d.cells[1]), d)
+	row.mayRepeat = string(d.GetValue(mayRepeatColumn)) == "true"
+	return row, nil
 }
 
-func (d *csvDecoder) getField(name string) []byte {
+func (d *csvDecoder) ListMembers() []record.Member {
+	members := slices.DeleteFunc(slices.Clone(d.others.Members), func(member record.Member) bool {
+		return !d.hasMayRepeatColumn && string(member.Name) == mayRepeatColumn
+	})
+	for _, column := range d.fieldColumns {
+		if len(d.cells[d.indexByColumn[column.name]]) > 0 {
+			members = append(members, record.Member{Name: []byte(column.fieldName), Value: d.GetValue(column.name)})
+		}
+	}
+	return members
+}
+
+func (d *csvDecoder) GetValue(name string) []byte {
 	index, hasColumn := d.indexByColumn[name]
 	switch {
 	case !hasColumn || len(d.cells[index]) == 0:

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 )
 
-// verifyDerivedFiles compares the item list, the list of copies and every original with its hash.
+// verifyDerivedFiles compares the item list, the lists of copies and of changes, and every original with its hash.
 func (e *exporter) verifyDerivedFiles(manifest *Manifest) error {
 	if err := e.verifyFileName(manifest.File, e.OutputPath); err != nil || manifest.Items == nil {
 		return err
@@ -21,6 +21,15 @@ func (e *exporter) verifyDerivedFiles(manifest *Manifest) error {
 	if manifest.Copies != nil {
 		if err := e.verifyFile(&manifest.Copies.File); err != nil {
 			return err
+		}
+	}
+	for _, pass := range manifest.CatchUps {
+		if pass.Changes != nil {
+			if err := e.verifyFile(pass.Changes); err != nil {
+				return err
+			}
+		} else if pass.MovedRowCount+pass.MissingRowCount > 0 {
+			return e.refuseOutput("has a damaged manifest")
 		}
 	}
 	if manifest.Originals == nil {

@@ -20,7 +20,7 @@ func FormatCounts(counts *api.Counts) string {
 	}
 	return formatCountTable("SOURCE", counts.CountsBySource) + formatCountTable("MONTH (UTC)", byMonth) +
 		fmt.Sprintf("%s %s. %s\n", humanize.Comma(counts.Count), english.PluralWord(int(counts.Count), "row", ""),
-			FormatCoverage(counts.SourceCount, counts.SkippedSources, counts.UnavailableSources)+formatReasons("Note", counts.Notices)+formatUnverified(counts.UnverifiedSources))
+			FormatCoverage(counts.SourceCount, counts.SkippedSources, counts.UnavailableSources)+FormatUnread(&counts.UnreadRows)+FormatNotices(counts.Notices)+formatUnverified(counts.UnverifiedSources))
 }
 
 func formatCountTable(heading string, countByName map[string]int64) string {

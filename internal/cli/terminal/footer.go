@@ -49,7 +49,7 @@ func FormatFooter(page *api.Page) string {
 	if page.SourceCount > 0 {
 		footer += " " + FormatCoverage(page.SourceCount, page.SkippedSources, page.UnavailableSources)
 	}
-	footer += formatReasons("Note", page.Notices)
+	footer += FormatNotices(page.Notices)
 	if len(page.DeferredSources) > 0 {
 		footer += "\nSources whose further rows come later: " + Sanitize(strings.Join(page.DeferredSources, ", "))
 	}
@@ -83,11 +83,11 @@ func FormatCoverage(sourceCount int, skipped, unavailable []api.SourceFailure) s
 	for _, failure := range omitted {
 		isOmitted[failure.Source] = true
 	}
-	return fmt.Sprintf("%d of %s searched.", sourceCount-len(isOmitted), english.Plural(sourceCount, "source", "")) + formatReasons("Not searched", omitted)
+	return fmt.Sprintf("%d of %s searched.", sourceCount-len(isOmitted), english.Plural(sourceCount, "source", "")) + formatReasons("Not searched", omitted, joinNames)
 }
 
 // formatReasons returns a line for each reason in failures with the sources that have it, each after a line break.
-func formatReasons(label string, failures []api.SourceFailure) string {
+func formatReasons(label string, failures []api.SourceFailure, formatNames func([]string) string) string {
 	var reasons []string
 	namesByReason := map[string][]string{}
 	for _, failure := range failures {
@@ -99,7 +99,7 @@ func formatReasons(label string, failures []api.SourceFailure) string {
 	}
 	var builder strings.Builder
 	for _, reason := range reasons {
-		builder.WriteString("\n" + Sanitize(fmt.Sprintf("%s (%s): %s", label, reason, strings.Join(namesByReason[reason], ", "))))
+		builder.WriteString("\n" + Sanitize(fmt.Sprintf("%s (%s): %s", label, reason, formatNames(namesByReason[reason]))))
 	}
 	return builder.String()
 }

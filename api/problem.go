@@ -66,6 +66,8 @@ const (
 	SourceLookupLimit SourceCode = "lookup_limit"
 	// SourceUploadTime is the notice that a source's time is that of the upload, and not of the document.
 	SourceUploadTime SourceCode = "upload_time"
+	// SourceUnknownValue is the notice that the query has a value, such as a custodian, that no source lists.
+	SourceUnknownValue SourceCode = "unknown_value"
 	// SourcePartlyServed is the notice that a source's API may not serve all of its partitions, such as mailboxes.
 	SourcePartlyServed SourceCode = "partly_served"
 )

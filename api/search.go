@@ -132,7 +132,8 @@ type ExportSummary struct {
 	SourceCount       int             `json:"source_count"`
 	RowsScanned       int64           `json:"rows_scanned"`
 	// UnreadRows covers the rows since the last checkpoint, and is absent if it is empty.
-	UnreadRows *UnreadRows `json:"unread_rows,omitempty"`
+	UnreadRows *UnreadRows     `json:"unread_rows,omitempty"`
+	Notices    []SourceFailure `json:"notices,omitempty"`
 	// Sources is sorted by name. It is set if the request's URL has summary=true.
 	Sources []ExportedSource `json:"sources,omitempty"`
 }
@@ -143,6 +144,8 @@ type ExportedSource struct {
 	Type       string `json:"type,omitempty"`
 	Scope      string `json:"scope,omitempty"`
 	HasContent bool   `json:"has_content,omitempty"`
+	// Mailboxes lists, sorted, all mailboxes that a searched source covers, if it has several and can list them.
+	Mailboxes []string `json:"mailboxes,omitempty"`
 	// IsScopeStale is set only for a source that had no rows left when the stream began.
 	IsScopeStale bool `json:"scope_stale,omitempty"`
 }

@@ -236,6 +236,7 @@ func (r *walkRun) describeExportedSources(ctx context.Context) []api.ExportedSou
 		}
 		described[index] = api.ExportedSource{SourceExplanation: explanation, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent}
 	}
+	r.addMailboxes(ctx, described)
 	isStale := r.engine.fetchScopes(ctx, scopeByName)
 	for index, bound := range r.sources {
 		// This run could read the source, so an earlier checkpoint is no better evidence of its scope.

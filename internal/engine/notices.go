@@ -19,5 +19,5 @@ func (w *openedWalk) listNotices() (notices []api.SourceFailure) {
 			}
 		}
 	}
-	return slices.Compact(notices)
+	return slices.Compact(append(notices, w.listUnknownValueNotices()...))
 }

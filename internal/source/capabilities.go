@@ -74,6 +74,8 @@ type Capabilities struct {
 
 	// Notices say what the results of this source do not show by themselves.
 	Notices []Notice
+	// ClosedFields lists the fields besides CustodianField whose values the connector may know as a ValueLister.
+	ClosedFields []string
 
 	// HasLocators is true if rows have a Locator, and the connector serves PageRequest.Locators.
 	HasLocators bool

@@ -19,7 +19,7 @@ const (
 // FormatHint returns a clause to append to an error about the unknown name: the nearest candidate if one is
 // close, otherwise the list of candidates if it is short, otherwise the empty string.
 func FormatHint(name string, candidates []string) string {
-	if nearest, ok := findNearest(name, candidates); ok {
+	if nearest, ok := FindNearest(name, candidates); ok {
 		return fmt.Sprintf("; did you mean %q?", nearest)
 	}
 	if len(candidates) == 0 || len(candidates) > maxListedCount {
@@ -28,7 +28,8 @@ func FormatHint(name string, candidates []string) string {
 	return "; expected one of: " + strings.Join(candidates, ", ")
 }
 
-func findNearest(name string, candidates []string) (nearest string, ok bool) {
+// FindNearest returns the candidate with the least edit distance from name, if one is close enough for a typing error.
+func FindNearest(name string, candidates []string) (nearest string, ok bool) {
 	if len(name) > maxNameBytes {
 		return "", false
 	}

@@ -38,7 +38,7 @@ var (
 
 // The members of a row that say where its message is.
 const (
-	fieldCustodian = "custodian"
+	fieldCustodian = source.CustodianField
 	fieldFolder    = "folder"
 )
 
@@ -94,6 +94,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err != nil {
 		return nil, settings.Errorf("mailboxes", "%v", err)
 	}
+	c.mailboxes.description = describeMailboxes(c.mailboxes.listed)
 	c.capabilities = source.Capabilities{
 		Schema:             c.buildSchema(),
 		Sortable:           settings.Sortable,
@@ -192,25 +193,4 @@ func (c *connector) KeepWarm(ctx context.Context) { c.pools.KeepWarm(ctx, c.list
 func (c *connector) Close() error {
 	c.pools.Close()
 	return nil
-}
-
-func (c *connector) DescribeScope() string {
-	folders, owner := "the folder "+c.endpoint.folderName, "the account "+c.options.Username
-	switch {
-	case c.endpoint.folderName == "":
-		folders = "all folders"
-	case c.endpoint.includesSubfolders:
-		folders += " and its subfolders"
-	}
-	if len(c.options.ExcludeFolders) > 0 {
-		folders += ", except " + strings.Join(slices.Sorted(slices.Values(c.options.ExcludeFolders)), ", ") + ","
-	}
-	var owners []string
-	if len(c.mailboxes.listed) > 0 {
-		owners = append(owners, fmt.Sprintf("%d listed mailboxes (list %08x)", len(c.mailboxes.listed), hashMailboxes(c.mailboxes.listed)))
-	}
-	if c.options.MailboxesPrefix != "" {
-		owners = append(owners, "the mailboxes under "+c.options.MailboxesPrefix)
-	}
-	return fmt.Sprintf("%s of %s on %s", folders, cmp.Or(strings.Join(owners, " and "), owner), c.endpoint.host)
 }

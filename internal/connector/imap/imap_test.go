@@ -66,7 +66,7 @@ func TestScope(t *testing.T) {
 		"url: 'imap://127.0.0.1'":                               "the folder INBOX of the account a on 127.0.0.1",
 		"url: 'imap://127.0.0.1/*', exclude_folders: [Junk]":    "all folders, except Junk, of the account a on 127.0.0.1",
 		"url: 'imap://127.0.0.1/Archive/*'":                     "the folder Archive and its subfolders of the account a on 127.0.0.1",
-		"url: 'imap://127.0.0.1', mailboxes_file: " + path:      "all folders of 2 listed mailboxes (list 4a0c5c06) on 127.0.0.1",
+		"url: 'imap://127.0.0.1', mailboxes_file: " + path:      "all folders of 2 listed mailboxes <ann, bob> (list 4a0c5c06) on 127.0.0.1",
 		"url: 'imap://127.0.0.1/Sent', mailboxes_prefix: user/": "the folder Sent of the mailboxes under user/ on 127.0.0.1",
 	} {
 		assert.Equal(t, expected, openConnector(t, "{name: test, type: imap, username: a, password: b, "+keys+"}").(source.ScopeDescriber).DescribeScope())

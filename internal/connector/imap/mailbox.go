@@ -69,6 +69,9 @@ func (m mailbox) getCustodian() rowfit.Member {
 // mailboxDirectory holds the mailboxes of a source.
 type mailboxDirectory struct {
 	listed []mailbox
+	// description is the part of the scope that names listed.
+	description string
+	values      source.ValueCache
 
 	mutex sync.Mutex
 	// discovered is the last result of discoverMailboxes, and includes listed.

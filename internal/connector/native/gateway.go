@@ -36,6 +36,7 @@ type gatewayConnector struct {
 	description GatewayDescription
 	// fetchedScope is nil until the gateway has described its source.
 	fetchedScope atomic.Pointer[string]
+	values       source.ValueCache
 }
 
 // OpenGateway returns the connector of a source of type gateway.

@@ -53,6 +53,8 @@ type GatewayDescription struct {
 	FileLimit *source.FileLimit `json:"file_limit,omitempty" yaml:"file_limit,omitempty"`
 
 	Notices []source.Notice `json:"notices,omitempty" yaml:"notices,omitempty"`
+
+	ClosedFields []string `json:"closed_fields,omitempty" yaml:"closed_fields,omitempty,flow"`
 }
 
 // GatewayRange says how a source applies the bound that starts a range, and whether it applies the one that ends it.
@@ -114,6 +116,7 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.MaxFileMemoryBytes = d.MaxFileMemoryBytes
 	capabilities.FileLimit = d.FileLimit
 	capabilities.Notices = d.Notices
+	capabilities.ClosedFields = d.ClosedFields
 	if d.StreamsPages {
 		capabilities.MaxLimit = capabilities.MaxPageSize
 	}
@@ -166,7 +169,8 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 	switch {
 	case slices.Equal(configured, current):
 		return nil
-	case slices.Equal(configured, removeOptionalMembers(current, c.description.Scope)):
+	case slices.Equal(removeValueLists(configured), removeValueLists(current)),
+		slices.Equal(configured, removeOptionalMembers(current, c.description.Scope)):
 		return []source.Finding{{Message: "the entry lacks matches and settings that the gateway's release adds; once all nodes are upgraded, " + reprintAdvice}}
 	}
 	return []source.Finding{{IsFault: true, Message: "`fields` or `upstream` differs from the source behind the gateway; " + reprintAdvice}}
@@ -180,6 +184,7 @@ func removeOptionalMembers(encoded []byte, configuredScope string) []byte {
 	}
 	description := &reply.Upstream
 	description.MarkerPageSize, description.MaxFileMemoryBytes, description.FileLimit = 0, 0, nil
+	description.removeValueLists()
 	// Releases up to dfc307c state no hash of an IMAP source's mailboxes, and do not sort its excluded folders.
 	if slices.Equal(sortWords(mailboxListHashPattern.ReplaceAllString(description.Scope, "")), sortWords(configuredScope)) {
 		description.Scope = configuredScope

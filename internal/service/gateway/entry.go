@@ -86,6 +86,7 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		StreamsPages: capabilities.MaxLimit > 0, MaySortNullsLast: capabilities.MaySortNullsLast, HasContent: capabilities.HasContent,
 		MarkerPageSize: capabilities.MaxPageSize, MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes, FileLimit: capabilities.FileLimit,
 	}
+	description.ClosedFields = capabilities.ClosedFields
 	if capabilities.ProgressMarkers { // The source is another gateway.
 		description.MarkerPageSize = capabilities.MarkerPageSize
 	}

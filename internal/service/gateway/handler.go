@@ -39,6 +39,7 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 		"count":     g.buildCountHandler(),
 		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
 		"content":   g.buildHandler(openContent),
+		"values":    g.buildHandler(listValues),
 		"describe":  g.buildHandler(limitDuration(describeSource, g.settings.SourceTimeout)),
 	} {
 		routes.Handle("POST /{source}/"+endpoint, g.requireAccess(handler))

@@ -62,6 +62,8 @@ type request struct {
 	OmitsContent bool            `json:"omits_content"`
 	Locators     []string        `json:"locators"`
 	ID           string          `json:"id"`
+	// Field is the only member of a request to POST /values.
+	Field string `json:"field"`
 }
 
 // decodeRequest returns an *api.Problem that quotes nothing of the body, since that holds search terms.

@@ -27,7 +27,7 @@ func handleExport(x *exchange) error {
 		if !s.isSummaryRequested {
 			s.summary.Sources = nil
 		}
-		if len(s.summary.SkippedSources)+len(s.summary.UnverifiedSources) > 0 || s.isSummaryRequested {
+		if len(s.summary.SkippedSources)+len(s.summary.UnverifiedSources)+len(s.summary.Notices) > 0 || s.isSummaryRequested {
 			lastLine.Summary = &s.summary
 		}
 		return s.writeLine(lastLine)
@@ -60,6 +60,7 @@ func (s *exportStream) updateSummary(page *engine.Page) {
 	summary := &s.summary
 	summary.Sources = page.ExportedSources
 	summary.SkippedSources = page.SkippedSources
+	summary.Notices = page.Notices
 	summary.SourceCount = page.SourceCount
 	summary.RowsScanned = page.RowsScanned
 	summary.UnverifiedSources = append(summary.UnverifiedSources, page.UnverifiedSources...)

@@ -50,6 +50,7 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 	if err := builder.Finish(&c.constants); err != nil {
 		return nil, err
 	}
+	c.capabilities.ClosedFields = c.listClosedFields()
 	c.capabilities.MaxRowBytes = c.computeMaxRowBytes(c.capabilities.MaxRowBytes)
 	for _, alias := range c.aliases {
 		c.capabilities.FileLimit = addLimitedAlias(c.capabilities.FileLimit, alias, c.targetByAlias[alias])

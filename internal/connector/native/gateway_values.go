@@ -1,0 +1,55 @@
+package native
+
+import (
+	"context"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
+)
+
+// maxValuesBytes holds about 200,000 mailboxes.
+const maxValuesBytes = 16 << 20
+
+// ListValues asks the gateway, since its entry holds no values, and would not follow their changes.
+func (c *gatewayConnector) ListValues(ctx context.Context, field string, maxAge time.Duration) source.ValueSet {
+	_, hasField := c.capabilities.Schema.Find(field)
+	if !hasField || field != source.CustodianField && !slices.Contains(c.capabilities.ClosedFields, field) {
+		return source.ValueSet{}
+	}
+	return c.values.Load(ctx, field, maxAge, func(ctx context.Context) (values source.ValueSet, _ error) {
+		request := append(record.AppendString([]byte(`{"field":`), field), '}')
+		response, err := c.postToEndpoint(ctx, "values", identityHeader, request)
+		if err != nil {
+			return values, err
+		}
+		defer response.Body.Close()
+		body, err := httpsource.BufferBody(response, maxValuesBytes, nil)
+		if err == nil {
+			err = json.Unmarshal(body, &values)
+		}
+		return values, err
+	})
+}
+
+var mailboxNamesPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>`)
+
+// removeValueLists removes what an entry of d9fd47e2 lacks. The scope keeps the hash of its mailboxes.
+func (d *GatewayDescription) removeValueLists() {
+	d.Scope, d.ClosedFields = mailboxNamesPattern.ReplaceAllString(d.Scope, "$1"), nil
+}
+
+// removeValueLists applies that method to an encoded GatewayDescribeReply. It returns nil if that is malformed.
+func removeValueLists(encoded []byte) []byte {
+	var reply GatewayDescribeReply
+	if json.Unmarshal(encoded, &reply) != nil {
+		return nil
+	}
+	reply.Upstream.removeValueLists()
+	encoded, _ = json.Marshal(reply) // It holds only plain data.
+	return encoded
+}

@@ -1,0 +1,23 @@
+package query
+
+// BoundTerm is one term of a query on a keyword field.
+type BoundTerm struct {
+	// Text is the value as typed, without quotes.
+	Text   string
+	Filter Filter
+}
+
+// BindKeywordTerms returns each term of q that compares the keyword field with a value, negated or not, in the order
+// of the query.
+func (q *Query) BindKeywordTerms(field Field) (bound []BoundTerm) {
+	schema := Schema{field}
+	binder := q.newBinder(schema)
+	for _, term := range q.terms {
+		if term.field != "" && term.operator == OpEqual && schema.resolveName(term.field) == 0 {
+			if filter := binder.bindTerm(term); filter.Kind != KindFalse {
+				bound = append(bound, BoundTerm{Text: term.plainText, Filter: filter})
+			}
+		}
+	}
+	return bound
+}

@@ -26,17 +26,22 @@ func Unescape(text string) string {
 			return decoded.String()
 		}
 		decoded.WriteString(text[:index])
-		character, length := parseEscape(text[index:])
+		character, length := DecodeEscape(text[index:])
 		text = text[index+length:]
-		if utf16.IsSurrogate(character) && strings.HasPrefix(text, `\u`) {
-			low, lowLength := parseEscape(text)
-			if pair := utf16.DecodeRune(character, low); pair != utf8.RuneError {
-				character = pair
-				text = text[lowLength:]
-			}
-		}
 		decoded.WriteRune(character)
 	}
+}
+
+// DecodeEscape reads the escape, or the surrogate pair of escapes, at the start of text. An invalid escape is its backslash.
+func DecodeEscape(text string) (character rune, length int) {
+	character, length = parseEscape(text)
+	if utf16.IsSurrogate(character) && strings.HasPrefix(text[length:], `\u`) {
+		low, lowLength := parseEscape(text[length:])
+		if pair := utf16.DecodeRune(character, low); pair != utf8.RuneError {
+			return pair, length + lowLength
+		}
+	}
+	return character, length
 }
 
 // parseEscape reads the escape at the start of text. An invalid escape is its backslash.

@@ -12,18 +12,35 @@ func Compile(filter query.Filter) *Matcher {
 	if hasTextPattern(filter) {
 		filter = filter.MapPredicates(addPatternGuard)
 	}
-	root := c.compileFilter(filter)
+	return c.buildMatcher(filter, c.compileFilter(filter))
+}
+
+// compileEach returns a matcher whose root is an orNode with one operand for each of filters.
+func compileEach(filters []query.Filter) *Matcher {
+	var c compiler
+	root := make(orNode, len(filters))
+	for index, filter := range filters {
+		root[index] = c.compileFilter(filter.MapPredicates(addPatternGuard))
+	}
+	return c.buildMatcher(query.Filter{}, root)
+}
+
+func (c *compiler) buildMatcher(filter query.Filter, root node) *Matcher {
 	for _, field := range c.textFields {
 		field.buildIndexes()
 	}
-	return &Matcher{filter: filter, root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons}
+	return &Matcher{
+		filter: filter, root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons,
+		hasAddressCondition: c.hasAddressCondition,
+	}
 }
 
 type compiler struct {
-	textFields    []*textField
-	patternFields []textForm
-	comparisons   []*scalarNode
-	normalizer    normalizer
+	textFields          []*textField
+	patternFields       []textForm
+	comparisons         []*scalarNode
+	normalizer          normalizer
+	hasAddressCondition bool
 }
 
 func isTextPattern(predicate *query.Predicate) bool {
@@ -191,7 +208,7 @@ func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 	case first.Type == query.Text:
 		return c.getTextField(first).addTerms(predicates, &c.normalizer)
 	case first.Type == query.Keyword:
-		return &scalarNode{field: first.Field, test: newKeywordTest(predicates, &c.normalizer)}
+		return c.compileKeywords(predicates)
 	case first.Type == query.Number:
 		test = newNumberTest(first)
 	default:
@@ -200,6 +217,17 @@ func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 	comparison := &scalarNode{field: first.Field, test: test, readsUnparsedValues: first.ReadsUnparsedValues()}
 	c.comparisons = append(c.comparisons, comparison)
 	return comparison
+}
+
+func (c *compiler) compileKeywords(predicates []*query.Predicate) node {
+	compiled := &scalarNode{field: predicates[0].Field, test: newKeywordTest(predicates, &c.normalizer)}
+	if compiled.field == query.UnsearchablePartsField {
+		compiled.test = ignoreMarks(compiled.test)
+	} else if hasAddressCondition(predicates) {
+		compiled.test, compiled.isAddressCondition = acceptUnreadableAddresses(compiled.test), true
+		c.hasAddressCondition = true
+	}
+	return compiled
 }
 
 func (c *compiler) compilePattern(predicate *query.Predicate) node {

@@ -4,10 +4,12 @@
 // JSON, into a signature (signature.go) that can prove a term absent. Only if the result then still depends on a
 // term does the second pass normalize the field (normalize.go) and find all its terms at once (needles.go).
 // Wildcards and proximity (pattern.go) are tested last, on the rows that have their literal words.
+//
+// A term is a certain match if the value of its field has it, and a possible match if only another reading does (readings.go,
+// lattice.go). NOT swaps certain and no match, so it rejects a row only for a certain match.
 package match
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -21,8 +23,25 @@ type Matcher struct {
 	textFields        []*textField
 	patternFieldCount int
 	// comparisons lists the nodes that can meet a value that they cannot read.
-	comparisons []*scalarNode
+	comparisons         []*scalarNode
+	hasAddressCondition bool
+	keepsReadings       bool
+	// bestCaseMatchers caches the matchers of ListUnreadReasons by their unread fields.
+	bestCaseMatchers sync.Map
+	fieldsOnce       sync.Once
+	fields           []query.Field
 }
+
+// Result is the value of a filter for a row.
+type Result uint8
+
+// The results.
+const (
+	No = Result(truthFalse)
+	// Possible means that the result depends on the reading of a text, or on a value that is unreadable or withheld.
+	Possible = Result(truthUnknown)
+	Certain  = Result(truthTrue)
+)
 
 // truthValue is a value of three-valued logic, ordered so that AND is the minimum and OR the maximum.
 type truthValue uint8
@@ -33,7 +52,7 @@ const (
 	truthTrue
 )
 
-// node is a node of a compiled filter. In an exact evaluation it returns truthUnknown only for a value that it cannot read.
+// node is a node of a compiled filter. In an exact evaluation it returns truthUnknown only for a possible match.
 type node interface {
 	evaluate(state *evaluation) truthValue
 }
@@ -48,25 +67,59 @@ type evaluation struct {
 	signatureBuffers signatureBuffers
 	normalizer       normalizer
 	quotedID         []byte
+	// readings is nil unless the row has query.ReadingsMember.
+	readings *readingState
 }
 
 // A pooled evaluation holds row text only until the garbage collector empties the pool.
 var evaluationPool = sync.Pool{New: func() any { return new(evaluation) }}
 
-// Match reports whether the filter accepts row, or may do so because a time or a number in it cannot be read, or because it has
-// query.UnsearchedFieldsMember. For the operators of the native protocol it allocates only where a value is in an unusual form.
-func (m *Matcher) Match(row *record.Record) bool {
-	return m.matchValues(row) || m.matchWithheldValues(row)
+// Match reports whether the filter accepts row or may do so. For the operators of the native protocol it allocates only where a value
+// is in an unusual form.
+func (m *Matcher) Match(row *record.Record) bool { return m.Evaluate(row) != No }
+
+// Evaluate returns the value of the filter for row.
+func (m *Matcher) Evaluate(row *record.Record) Result {
+	if constant, ok := m.root.(constantNode); ok {
+		return Result(constant)
+	}
+	var readings Readings
+	isWithheld := false
+	for index := range row.Members {
+		switch member := &row.Members[index]; string(member.Name) {
+		case query.ReadingsMember:
+			readings = decodeReadings(member.Value)
+		case query.UnsearchedFieldsMember:
+			isWithheld = true
+		}
+	}
+	result := m.evaluateValues(row, readings)
+	if isWithheld && result != truthUnknown && m.dependsOnWithheldValues(row, readings, result) {
+		return Possible
+	}
+	return Result(result)
 }
 
-func (m *Matcher) matchValues(row *record.Record) bool {
-	if constant, ok := m.root.(constantNode); ok {
-		return truthValue(constant) == truthTrue
+func (m *Matcher) evaluateValues(row *record.Record, readings Readings) truthValue {
+	state := m.startEvaluation(row, readings)
+	result := m.root.evaluate(state)
+	if result == truthUnknown {
+		m.startExactPass(state)
+		result = m.root.evaluate(state)
 	}
+	state.release()
+	return result
+}
+
+// startEvaluation returns the state of the first pass. The caller releases it.
+func (m *Matcher) startEvaluation(row *record.Record, readings Readings) *evaluation {
 	state, _ := evaluationPool.Get().(*evaluation)
 	state.row.ID = row.ID
 	state.row.Members = row.Members
 	state.isExact = false
+	if len(readings) > 0 {
+		state.readings = newReadingState(readings)
+	}
 	for index := range m.textFields {
 		if index == len(state.textStates) {
 			state.textStates = append(state.textStates, textState{})
@@ -74,54 +127,29 @@ func (m *Matcher) matchValues(row *record.Record) bool {
 		state.textStates[index].hasSignature = false
 		state.textStates[index].hasHits = false
 	}
-	result := m.root.evaluate(state)
-	if result == truthUnknown {
-		state.isExact = true
-		for index := range m.patternFieldCount {
-			if index == len(state.patternStates) {
-				state.patternStates = append(state.patternStates, patternState{})
-			}
-			state.patternStates[index].isValid = false
-		}
-		result = m.root.evaluate(state)
-	}
-	state.row.ID = nil
-	state.row.Members = nil
-	evaluationPool.Put(state)
-	return result != truthFalse
+	return state
 }
 
-// MarkUnreadable adds to the member unsearchable_parts of row each time or number that the filter compares and
-// cannot read. m may be nil.
-func (m *Matcher) MarkUnreadable(row *record.Record) {
-	if m == nil || len(m.comparisons) == 0 {
-		return
-	}
-	state, _ := evaluationPool.Get().(*evaluation)
-	state.row.ID = row.ID
-	state.row.Members = row.Members
-	var names []string
-	for _, comparison := range m.comparisons {
-		if comparison.evaluate(state) == truthUnknown && !slices.Contains(names, comparison.field) {
-			names = append(names, comparison.field)
+func (m *Matcher) startExactPass(state *evaluation) {
+	state.isExact = true
+	for index := range m.patternFieldCount {
+		if index == len(state.patternStates) {
+			state.patternStates = append(state.patternStates, patternState{})
 		}
+		state.patternStates[index].isValid = false
 	}
-	state.row.ID = nil
-	state.row.Members = nil
-	evaluationPool.Put(state)
-	if len(names) == 0 {
-		return
-	}
-	parts := []byte{'['}
-	for part := range record.IterateScalars(row.GetValue(query.UnsearchablePartsField)) {
-		parts = append(append(parts, part...), ',')
-	}
-	for _, name := range names {
-		parts = append(record.AppendString(parts, "field "+name+": the value cannot be read, so it may not match the query"), ',')
-	}
-	parts[len(parts)-1] = ']'
-	row.JSON = slices.Clone(row.JSON) // It lies in the buffer of a reply.
-	row.SetMember([]byte(query.UnsearchablePartsField), parts)
+}
+
+func (e *evaluation) release() {
+	e.row.ID = nil
+	e.row.Members = nil
+	e.readings = nil
+	evaluationPool.Put(e)
+}
+
+func (m *Matcher) listFields() []query.Field {
+	m.fieldsOnce.Do(func() { m.fields = appendFields(nil, m.filter) })
+	return m.fields
 }
 
 // getValue returns the JSON text of a field, or nil. A source may declare its id as a field.

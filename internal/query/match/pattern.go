@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -32,6 +33,17 @@ type textPattern struct {
 	glob     *glob
 	operands []*textPattern
 	distance int
+	// trie holds glob. It is built for the first row that has readings.
+	trieOnce sync.Once
+	trie     termTrie
+}
+
+func (p *textPattern) getTrie() termTrie {
+	p.trieOnce.Do(func() {
+		p.trie = newTermTrie()
+		p.trie.addTerm(p.glob.pattern, 0)
+	})
+	return p.trie
 }
 
 // span is a match, as the ordinals of its first and its last word.
@@ -62,6 +74,9 @@ func (n *patternNode) evaluate(state *evaluation) truthValue {
 			return truthTrue
 		}
 		start = end
+	}
+	if state.readings != nil {
+		return n.evaluateReadings(state)
 	}
 	return truthFalse
 }

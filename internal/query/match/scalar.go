@@ -21,12 +21,16 @@ type scalarNode struct {
 	field               string
 	test                scalarTest
 	readsUnparsedValues bool
+	isAddressCondition  bool
 }
 
 func (n *scalarNode) evaluate(state *evaluation) truthValue {
 	result := n.testValue(state.getValue(n.field), state)
 	if n.readsUnparsedValues && result != truthTrue {
 		result = max(result, n.testValue(GetUnparsedValues(&state.row)[n.field], state))
+	}
+	if state.readings != nil && n.isAddressCondition && state.readings.readings[n.field].LacksAddress {
+		return max(result, truthUnknown)
 	}
 	return result
 }

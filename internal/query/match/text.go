@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -38,6 +39,20 @@ type textField struct {
 	// heads is a Bloom filter of the needles' first bytes, as many as headMask selects.
 	heads    []uint64
 	headMask uint32
+
+	// trie is built for the first row that has readings.
+	trieOnce sync.Once
+	trie     termTrie
+}
+
+func (f *textField) getTrie() termTrie {
+	f.trieOnce.Do(func() {
+		f.trie = newTermTrie()
+		for _, current := range f.needles {
+			f.trie.addTerm([]byte(current.text), current.id)
+		}
+	})
+	return f.trie
 }
 
 // textState caches what an evaluation has learned about one text field of its row.
@@ -126,20 +141,25 @@ func (n *textNode) evaluate(state *evaluation) truthValue {
 		cached.signature = field.signer.signValue(state.getValue(field.name), &state.signatureBuffers)
 		cached.hasSignature = true
 	}
-	if cached.signature&n.signatureUnion == 0 || !n.mayMatch(cached.signature) {
+	mayMatch := cached.signature&n.signatureUnion != 0 && n.mayMatch(cached.signature)
+	if !mayMatch && state.readings == nil {
 		return truthFalse
 	}
 	if !state.isExact {
 		return truthUnknown
 	}
-	if !cached.hasHits {
+	if mayMatch && !cached.hasHits {
 		cached.hits = field.findHits(state, cached.hits)
 		cached.hasHits = true
 	}
-	if slices.Contains(cached.hits[n.startID:n.endID], true) {
+	switch {
+	case mayMatch && slices.Contains(cached.hits[n.startID:n.endID], true):
 		return truthTrue
+	case state.readings != nil:
+		return n.evaluateReadings(state)
+	default:
+		return truthFalse
 	}
-	return truthFalse
 }
 
 func (n *textNode) mayMatch(signature uint64) bool {

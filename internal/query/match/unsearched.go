@@ -19,12 +19,9 @@ func ListUnsearchedFields(row *record.Record) []string {
 	return names
 }
 
-// matchWithheldValues reports whether the values that the source has withheld from row can make the filter accept it.
-func (m *Matcher) matchWithheldValues(row *record.Record) bool {
+// dependsOnWithheldValues reports whether the values that the source has withheld from row can change result, which is certain.
+func (m *Matcher) dependsOnWithheldValues(row *record.Record, readings Readings, result truthValue) bool {
 	names := ListUnsearchedFields(row)
-	if len(names) == 0 {
-		return false
-	}
 	isPartial := func(name string) bool { return slices.Contains(names, name) }
-	return Compile(m.filter.AssumeValues(isPartial, true)).matchValues(row)
+	return len(names) > 0 && Compile(m.filter.AssumeValues(isPartial, result == truthFalse)).evaluateValues(row, readings) != result
 }

@@ -1,0 +1,118 @@
+package encoded
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/testutil/phrase"
+)
+
+const statement = ":20:STARTUMS\r\n:61:2403010301DR1250,00NTRFNONREF\r\n:86:166?00GUTSCHRIFT"
+
+var phrasesByText = map[string][]string{
+	`CORP\tsmith paid Z\u00fcrich`:                     {"corp smith paid Zürich", "tsmith paid Zürich"},
+	`TOTAL\r4711`:                                      {"4711"},
+	`{"a":"{\"b\":\"wire\\nZ\\u00fcrich\"}"}`:          {"wire Zürich"},
+	`Zu\u0308rich \ud83d\ude00 Z\303\274rich`:          {"Zürich Zürich"},
+	`Z\u00c3\u00bcrich`:                                {"Zürich"},
+	`\u6771\n\u4eac`:                                   {"東京"},
+	"kick\\\n   back":                                  {"kickback"},
+	`wire\.br\transfer`:                                {"wire transfer"},
+	"<b>wire</b>&nbsp;trans<i>fer</i><br>Z&uuml;r":     {"wire transfer Zür"},
+	"&lt;b&gt;wire&lt;/b&gt; Z&amp;uuml;rich":          {"wire Zürich"},
+	`\u003cb\u003ekick\u003c/b\u003e\u003cb\u003eback`: {"kickback", "kick back"},
+	"wire<sup>1</sup> <a\n href=x>transfer":            {"wire transfer"},
+	"\x1b[31mwire\x1b[0m transfer":                     {"wire transfer"},
+	"k\x00i\x00c\x00k\x00 \x00b\x00":                   {"kick b"},
+	"=?utf-8?Q?Z=C3=BC?= =?iso-8859-1?Q?rich?=":        {"Zürich"},
+	"Z=C3=\r\n=BCrich wi=\nre Z=FCrich":                {"Zürich wire Zürich"},
+
+	"https://eur01.safelinks.example/?url=https%3A%2F%2Ffiles.north-star.example%2FZ%25C3%25BCrich": {"files.north-star.example/Zürich"},
+	"/v1/url?u=https://files.north%2Dstar.example/Z%FCrich&k=1":                                     {"files.north-star.example/Zürich"},
+	"/v2/url?u=https-3A__files.north-2Dstar.example_Z-25C3-25BCrich&d=DwMF":                         {"files.north-star.example/Zürich"},
+	"?url=https%3A%2F%2Fa.example%2Fv2%2Furl%3Fu%3Dhttps-3A__files.north-2Dstar.example":            {"files.north-star.example"},
+	"https://a.example/v3/__https://files.example/Z**Arich*offer__;w7wj!!AbC$":                      {"files.example/Zürich#offer"},
+	"https://a.example/ck?u=a1aHR0cHM6Ly9maWxlcy5ub3J0aC5leGFtcGxlL29mZmVy&n=1":                     {"files.north.example/offer"},
+
+	"þNRT000001þ\x14þkickback scheduleþ\r\n": {"NRT000001 kickback schedule"},
+	"þNRT1þ\x14þGuðrún paidþ":                {"NRT1 Guðrún paid"},
+	"ÿaÿ|ÿkickbackÿ":                         {"a kickback"},
+	"17þkickbackþ3":                          {"17 kickback 3"},
+
+	statement + "?32Nordlicht":                                           {"Nordlicht", "NTRFNONREF"},
+	statement + "?20Nord?21licht?22GmbH":                                 {"Nordlicht GmbH"},
+	statement + "?20Nord\r\nlicht":                                       {"Nordlicht"},
+	statement + "?20Nord?2\r\n1licht":                                    {"Nordlicht"},
+	statement + "~20Nord~21licht":                                        {"Nordlicht"},
+	"2024-03-01;Nord?21licht":                                            {"Nordlicht"},
+	"UNH+1'NAD+BY+++Nord:licht Han\r\ndel'UNT+3'":                        {"Nordlicht Handel"},
+	"dn: cn=Nord\n licht\ncn:: WsO8\n cmljaA==\n":                        {"Nordlicht", "Zürich"},
+	"The fee was paid to Nord\nlicht as a part of a kic\nkback":          {"Nordlicht as a part of a kickback"},
+	"The föe was paid to Nord\nlicht as a part of a kic\nkback":          {"Nordlicht as a part of a kickback"},
+	strings.Repeat("x", 75) + " Nord\nlicht":                             {"Nordlicht"},
+	"6220001250Nordlicht    20240301\n6220000017Bern         20240302\n": {"Nordlicht", "Bern"},
+}
+
+func TestEncodedPhraseIsAPossibleMatch(t *testing.T) {
+	for text, phrases := range phrasesByText {
+		for _, expected := range phrases {
+			assert.True(t, phrase.IsPossible(NewText(text), expected), "%q in %q", expected, text)
+		}
+	}
+}
+
+func TestOrdinaryTextHasNoAlternatives(t *testing.T) {
+	for _, text := range []string{
+		"Dana Weiss <dana@north.example> wrote:\n> 50% of AT&T, if a < b > c? See <https://a.example/?amount=45&n=2024>.",
+		"Það er þriðjudagur.", "Он думал о,о нём",
+		"The agent asked for a wire transfer, which was made on the next Friday to\nan account that the auditors had never seen. It was not booked until the\n" +
+			"end of the year, when the board met in Bern and approved it without any\nquestions.",
+	} {
+		assert.Empty(t, FindAlternatives(text), text)
+	}
+}
+
+func FuzzFindAlternatives(f *testing.F) {
+	for text := range phrasesByText {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		alternatives := FindAlternatives(text)
+		require.True(t, slices.IsSortedFunc(alternatives, func(a, b reading.Alternative) int { return a.Start - b.Start }))
+		for _, alternative := range alternatives {
+			require.True(t, alternative.IsValid(len(text)), "%+v", alternative)
+			replaced := text[:alternative.Start] + alternative.Text + text[alternative.End:]
+			require.True(t, !utf8.ValidString(text) || utf8.ValidString(replaced), "%+v", alternative)
+		}
+	})
+}
+
+func BenchmarkFindAlternatives(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	words := strings.Fields("The agent asked for a wire transfer, which wasn't booked until the end of the year in Zürich.")
+	var prose strings.Builder
+	for lineStart := 0; prose.Len() < 100_000; {
+		prose.WriteString(words[random.IntN(len(words))])
+		separator := " "
+		if prose.Len()-lineStart > 65 {
+			separator, lineStart = "\n", prose.Len()
+		}
+		prose.WriteString(separator)
+	}
+	log := strings.Repeat(`2024-03-01 08:00:00 INFO {"message":"paid\nto Z\u00fcrich"} https://a.example/?q=wire%20transfer`+"\n", 1000)
+	for name, text := range map[string]string{"prose": prose.String(), "log": log} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				FindAlternatives(text)
+			}
+		})
+	}
+}

@@ -1,0 +1,244 @@
+package encoded
+
+import (
+	"encoding/hex"
+	"html"
+	"mime"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/net/html/charset"
+	"golang.org/x/text/encoding/charmap"
+
+	"github.com/fedsearch/fedsearch/internal/base/backslash"
+	"github.com/fedsearch/fedsearch/internal/query/fold"
+)
+
+// maxTagBytes bounds a tag, a comment or a run of encoded words. It is at most the overlap of the windows of a long text.
+const maxTagBytes = 2 << 10
+
+var (
+	referencePattern     = regexp.MustCompile(`^&#?\w{1,32};`)
+	terminalStylePattern = regexp.MustCompile(`^\x1b\[[\d;]{0,64}[mK]`)
+	encodedWordsPattern  = regexp.MustCompile(`^=\?[^?\s]+\?[BbQq]\?[^?]*\?=(\s+=\?[^?\s]+\?[BbQq]\?[^?]*\?=)*`)
+	tagNamePattern       = regexp.MustCompile(`^</?([a-zA-Z][\w.-]{0,32}(?::[a-zA-Z][\w.-]{0,32})?)(?:\s|/?>)`)
+	// healthEscapePattern matches the escape of a delimiter or of a format in HL7 version 2.
+	healthEscapePattern = regexp.MustCompile(`^\\([EFHNRST]|\.[a-z]{2})\\`)
+
+	blockElements = strings.Fields("blockquote br dd div dt h1 h2 h3 h4 h5 h6 hr li ol p pre table tbody td th tr ul")
+	// optionalElements have content that a reader may skip.
+	optionalElements = strings.Fields("del ins rp rt s script strike style sub sup")
+
+	wordDecoder = mime.WordDecoder{CharsetReader: charset.NewReaderLabel}
+)
+
+// scanFunctions holds, by its first byte, the function that adds an escape. It returns the length of that, or 0.
+var scanFunctions = [256]func(s *scanner, start int) int{
+	'\\': (*scanner).scanBackslash, '%': (*scanner).scanHexEscape, '&': (*scanner).scanReference, '<': (*scanner).scanTag,
+	'=': (*scanner).scanEqualsSign, 0x1b: (*scanner).scanTerminalStyle, 0: (*scanner).scanZeroByte, 0xc3: (*scanner).scanDoubleEncoding,
+}
+
+func (s *scanner) scanEscapes() {
+	for index := 0; index < len(s.text); index++ {
+		if scan := scanFunctions[s.text[index]]; scan != nil {
+			index += max(0, scan(s, index)-1)
+		}
+	}
+}
+
+// getPrefix returns up to maxTagBytes from start on.
+func (s *scanner) getPrefix(start int) string {
+	return s.text[start:min(len(s.text), start+maxTagBytes)]
+}
+
+// measureLineBreak returns the length of the line break at the start of text, or 0.
+func measureLineBreak(text string) int {
+	if strings.HasPrefix(text, "\r\n") {
+		return 2
+	}
+	if strings.HasPrefix(text, "\n") {
+		return 1
+	}
+	return 0
+}
+
+// scanBackslash adds an escape of JSON and similar languages, or the continuation of a line as in YAML or a Java property.
+func (s *scanner) scanBackslash(start int) int {
+	rest := s.text[start:]
+	if length := measureLineBreak(rest[1:]); length > 0 {
+		length = len(rest) - len(strings.TrimLeft(rest[1+length:], " \t"))
+		s.addDecoding(start, start+length, "")
+		return length
+	}
+	if len(rest) > 2 && (rest[2] == '\\' || rest[1] == '.') {
+		if length := len(healthEscapePattern.FindString(rest[:min(len(rest), len(`\.br\`))])); length > 0 {
+			s.addVariant(start, start+length, " ")
+		}
+	}
+	character, length := backslash.DecodeEscape(rest)
+	if length > 1 {
+		s.addDecoding(start, start+length, string(character))
+	}
+	return length
+}
+
+// scanHexEscape adds the character whose bytes are each written as the byte at start and two hexadecimal digits. A byte that starts
+// no character of UTF-8 is read in Windows-1252.
+func (s *scanner) scanHexEscape(start int) int {
+	const escapeBytes = len("%00")
+	encoded := make([]byte, 0, utf8.UTFMax)
+	for rest := s.text[start:]; len(rest) >= escapeBytes && rest[0] == s.text[start] && !utf8.FullRune(encoded); rest = rest[escapeBytes:] {
+		extended, err := hex.AppendDecode(encoded, []byte(rest[1:escapeBytes]))
+		if err != nil {
+			break
+		}
+		encoded = extended
+	}
+	if len(encoded) == 0 {
+		return 0
+	}
+	character, byteCount := utf8.DecodeRune(encoded)
+	if character != utf8.RuneError || byteCount > 1 {
+		s.addDecoding(start, start+byteCount*escapeBytes, string(character))
+		return byteCount * escapeBytes
+	}
+	// A line break may interrupt the bytes of a character, so the next layer gets the escape unchanged.
+	s.addVariant(start, start+escapeBytes, string(charmap.Windows1252.DecodeByte(encoded[0])))
+	return escapeBytes
+}
+
+// scanEqualsSign adds the encoded words of a mail header, or an escape or a soft line break of quoted-printable text.
+func (s *scanner) scanEqualsSign(start int) int {
+	rest := s.text[start+1:]
+	if strings.HasPrefix(rest, "?") {
+		words := encodedWordsPattern.FindString(s.getPrefix(start))
+		if decoded, err := wordDecoder.DecodeHeader(words); err == nil && decoded != words {
+			s.addDecoding(start, start+len(words), strings.ToValidUTF8(decoded, "\ufffd"))
+			return len(words)
+		}
+	}
+	if length := measureLineBreak(rest); length > 0 && start > 0 && s.text[start-1] != '=' {
+		s.addDecoding(start, start+1+length, "")
+		return 1 + length
+	}
+	// An encoder writes capitals, and escapes no ASCII letter or digit. Most other values, as in amount=45, are no escape.
+	isEscape := len(rest) >= 2 && rest[1] <= 'F' && (rest[0] >= '8' && rest[0] <= 'F' && !(rest[0] <= '9' && rest[1] <= '9' && isDigitAt(rest, 2)) ||
+		slices.Contains([]string{"09", "0A", "0D", "2C", "2D", "2E", "2F", "3A", "3B", "3D", "3F", "5F"}, rest[:2]) ||
+		rest[0] == '2' && !isDigitAt(rest, 2))
+	if !isEscape {
+		return 0
+	}
+	return s.scanHexEscape(start)
+}
+
+func isDigitAt(text string, index int) bool {
+	return index >= 0 && index < len(text) && text[index] >= '0' && text[index] <= '9'
+}
+
+func (s *scanner) scanReference(start int) int {
+	const maxReferenceBytes = 36
+	prefix := s.text[start:min(len(s.text), start+maxReferenceBytes)]
+	if !strings.Contains(prefix, ";") {
+		return 0
+	}
+	reference := referencePattern.FindString(prefix)
+	if decoded := html.UnescapeString(reference); decoded != reference {
+		s.addDecoding(start, start+len(reference), decoded)
+	}
+	return len(reference)
+}
+
+// scanTag adds a tag or a comment. It returns 0, since the attributes may have escapes.
+func (s *scanner) scanTag(start int) int {
+	prefix := s.getPrefix(start)
+	if strings.HasPrefix(prefix, "<!--") {
+		if index := strings.Index(prefix, "-->"); index >= 0 {
+			s.addVariant(start, start+index+len("-->"), "")
+		}
+		return 0
+	}
+	length := 1 + strings.IndexAny(prefix[1:], "<>") + 1
+	if prefix[length-1] != '>' {
+		return 0
+	}
+	groups := tagNamePattern.FindStringSubmatch(prefix[:length])
+	if groups == nil {
+		return 0
+	}
+	name := strings.ToLower(groups[1])
+	if slices.Contains(blockElements, name) {
+		s.addDecoding(start, start+length, "\n")
+		return 0
+	}
+	s.addDecoding(start, start+length, "")
+	s.addVariant(start, start+length, " ")
+	if endTag := "</" + groups[1] + ">"; prefix[1] != '/' && slices.Contains(optionalElements, name) {
+		if index := strings.Index(prefix, endTag); index >= 0 {
+			s.addVariant(start, start+index+len(endTag), "")
+		}
+	}
+	return 0
+}
+
+func (s *scanner) scanTerminalStyle(start int) int {
+	const maxStyleBytes = 68
+	length := len(terminalStylePattern.FindString(s.text[start:min(len(s.text), start+maxStyleBytes)]))
+	if length > 0 {
+		s.addDecoding(start, start+length, "")
+	}
+	return length
+}
+
+// scanZeroByte removes the zero bytes of UTF-16 that was appended to a log.
+func (s *scanner) scanZeroByte(start int) int {
+	if start > 0 && start+1 < len(s.text) && s.text[start-1] != 0 && s.text[start+1] != 0 {
+		s.addDecoding(start, start+1, "")
+	}
+	return 1
+}
+
+// scanDoubleEncoding adds a character whose UTF-8 bytes were each taken for one of Latin-1. The chat exports of Facebook and
+// Instagram write "ü" as \u00c3\u00bc.
+func (s *scanner) scanDoubleEncoding(start int) int {
+	// A leading byte has become one of U+00C0 to U+00FF, and a continuation byte one of U+0080 to U+00BF.
+	if start+3 >= len(s.text) || s.text[start+2] != 0xc2 {
+		return 0
+	}
+	encoded := append(make([]byte, 0, utf8.UTFMax), s.text[start+1]+0x40)
+	for rest := s.text[start+2:]; len(rest) >= 2 && rest[0] == 0xc2 && !utf8.FullRune(encoded); rest = rest[2:] {
+		encoded = append(encoded, rest[1])
+	}
+	if len(encoded) < 2 || !utf8.Valid(encoded) {
+		return 0
+	}
+	s.addDecoding(start, start+2*len(encoded), string(encoded))
+	return 2 * len(encoded)
+}
+
+// scanCharacterPairs adds the characters that the matcher must see together, although two decodings may have produced them: a
+// letter and its marks, and the letters around a line break in a script without spaces.
+func (s *scanner) scanCharacterPairs() {
+	previous, previousStart := ' ', 0
+	for start, character := range s.text {
+		switch {
+		case character == '\n' || character == '\r':
+			if next, _ := utf8.DecodeRuneInString(s.text[start+1:]); character == '\n' && fold.IsUnspaced(previous) && fold.IsUnspaced(next) {
+				s.addVariant(previousStart+utf8.RuneLen(previous), start+1, "")
+			}
+			if character == '\n' {
+				previous = character
+			}
+		case character >= utf8.RuneSelf && unicode.IsMark(character) && start-previousStart < maxMarkedBytes:
+			end := start + utf8.RuneLen(character)
+			s.addVariant(previousStart, end, s.text[previousStart:end])
+		default:
+			previous, previousStart = character, start
+		}
+	}
+}
+
+// maxMarkedBytes bounds a letter with its marks.
+const maxMarkedBytes = 16

@@ -1,0 +1,192 @@
+package encoded
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+)
+
+var (
+	// swiftTagPattern matches the tag of a field of a SWIFT message, such as MT940, at the start of a line.
+	swiftTagPattern = regexp.MustCompile(`^:\d\d[A-Z]?:`)
+	// segmentPattern matches the start of a segment of EDIFACT or X12, after the end of another.
+	segmentPattern = regexp.MustCompile(`^('\r?\n?[A-Z]{3}\+|~\r?\n?[A-Z][A-Z\d]{1,2}\*)`)
+
+	// usualWidths holds the widths at which record formats and mail programs wrap a line.
+	usualWidths = []int{32, 35, 40, 50, 60, 64, 65, 70, 72, 75, 76, 78, 79, 80, 100, 120, 128, 132, 255, 256, 512, 990, 998, 1000, 1024}
+)
+
+// recordSyntax says which syntaxes a text seems to have.
+type recordSyntax struct {
+	isSWIFT, isEDI bool
+	// wrapWidths holds the widths at which lines are cut, whatever their words.
+	wrapWidths []int
+}
+
+// scanRecords adds the places where a record format splits a word, and those where it joins two.
+func (s *scanner) scanRecords() {
+	syntax := s.detectSyntax()
+	start := 0
+	for line := range strings.Lines(s.text) {
+		content := trimLineBreak(line)
+		end, next := start+len(content), s.text[start+len(line):]
+		isFull := len(syntax.wrapWidths) > 0 &&
+			(slices.Contains(syntax.wrapWidths, len(content)) || slices.Contains(syntax.wrapWidths, countCharacters(content)))
+		switch {
+		case content == "" || next == "" || next[0] == '\r' || next[0] == '\n':
+		case len(next) > 1 && (next[0] == ' ' || next[0] == '\t') && next[1] > ' ':
+			// vCard, iCalendar and LDIF fold a line anywhere, and indent its rest by one character.
+			s.addDecoding(end, start+len(line)+1, "")
+		case isFull && !strings.ContainsAny(content[len(content)-1:], " .,:;!") || syntax.isEDI || syntax.isSWIFT && !hasSWIFTTag(next):
+			s.addDecoding(end, start+len(line), "")
+		}
+		// The fields of a record of fixed width are padded, and touch where a value fills its field.
+		if isFull && strings.Contains(content, "  ") || syntax.isSWIFT {
+			s.addFieldBreaks(start, end)
+		}
+		start += len(line)
+	}
+	s.scanSubfields(syntax)
+	s.scanLetterDelimiters()
+}
+
+func trimLineBreak(line string) string { return strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r") }
+
+// countCharacters is utf8.RuneCountInString for valid text, without its branches.
+func countCharacters(text string) int {
+	characterCount := len(text)
+	for index := range len(text) {
+		characterCount -= int(text[index] >> 7 &^ (text[index] >> 6) & 1)
+	}
+	return characterCount
+}
+
+func hasSWIFTTag(line string) bool {
+	return line != "" && line[0] == ':' && swiftTagPattern.MatchString(line[:min(len(line), len(":00A:"))])
+}
+
+func (s *scanner) detectSyntax() (syntax recordSyntax) {
+	const minWidth = 20
+	var byteWidths, characterWidths []int
+	for line := range strings.Lines(s.text) {
+		syntax.isSWIFT = syntax.isSWIFT || hasSWIFTTag(line)
+		if content := trimLineBreak(line); len(content) >= minWidth {
+			byteWidths, characterWidths = append(byteWidths, len(content)), append(characterWidths, countCharacters(content))
+		}
+	}
+	if !slices.Equal(byteWidths, characterWidths) {
+		syntax.wrapWidths = listWrapWidths(characterWidths)
+	}
+	syntax.wrapWidths = append(syntax.wrapWidths, listWrapWidths(byteWidths)...)
+	for _, terminator := range []string{"'", "~"} {
+		s.scanOccurrences(terminator, func(start int) int {
+			prefix := s.text[start:min(len(s.text), start+len("'\r\nAAA+"))]
+			syntax.isEDI = syntax.isEDI || strings.ContainsAny(prefix, "+*") && segmentPattern.MatchString(prefix)
+			return 0
+		})
+	}
+	return syntax
+}
+
+// listWrapWidths returns the widths that far more lines have than the slightly different ones, which a text that is wrapped
+// between words has just as often. One line suffices if it is the longest, and has a usual width.
+func listWrapWidths(widths []int) (wrapWidths []int) {
+	const maxWordLength = 8
+	slices.Sort(widths)
+	countBelow := func(width int) int {
+		index, _ := slices.BinarySearch(widths, width)
+		return index
+	}
+	for start := 0; start < len(widths); {
+		width := widths[start]
+		end := countBelow(width + 1)
+		lineCount := end - start
+		similarCount := countBelow(width+maxWordLength) - countBelow(width-maxWordLength) - lineCount
+		isUsualLimit := slices.Contains(usualWidths, width) && end == len(widths)
+		if lineCount >= 2 && lineCount > similarCount || isUsualLimit && lineCount >= similarCount {
+			wrapWidths = append(wrapWidths, width)
+		}
+		start = end
+	}
+	return wrapWidths
+}
+
+// addFieldBreaks adds an optional break between each number and a word that touches it.
+func (s *scanner) addFieldBreaks(start, end int) {
+	for index := start + 1; index < end; index++ {
+		if isDigitAt(s.text, index-1) != isDigitAt(s.text, index) && utf8.RuneStart(s.text[index]) && reading.IsInsideWord(s.text, index) {
+			s.addVariant(index, index, " ")
+		}
+	}
+}
+
+// scanSubfields adds the separators after which a value that exceeds its subfield continues, even inside a word.
+func (s *scanner) scanSubfields(syntax recordSyntax) {
+	// A bank statement numbers its subfields. An export to another format keeps the usual separator.
+	separators := "?"
+	if syntax.isSWIFT {
+		separators = "?><~^@+"
+	}
+	for _, separator := range separators {
+		s.scanOccurrences(string(separator), func(start int) int {
+			if isDigitAt(s.text, start+1) && isDigitAt(s.text, start+2) {
+				s.addDecoding(start, start+len("?20"), "")
+				s.addVariant(start, start+len("?20"), " ")
+			}
+			return 0
+		})
+	}
+	if !syntax.isEDI {
+		return
+	}
+	s.scanOccurrences(":", func(start int) int {
+		s.addVariant(start, start+1, "")
+		return 0
+	})
+}
+
+// scanLetterDelimiters adds a space in place of each letter that may delimit or quote values, as þ does in a Concordance load file.
+func (s *scanner) scanLetterDelimiters() {
+	for _, letter := range s.listLetterDelimiters() {
+		s.scanOccurrences(string(letter), func(start int) int {
+			s.addVariant(start, start+utf8.RuneLen(letter), " ")
+			return 0
+		})
+	}
+}
+
+// listLetterDelimiters returns the letters outside ASCII that stand on both sides of a separator of values, or of a whole line.
+func (s *scanner) listLetterDelimiters() (letters []rune) {
+	const thorn, lastLatin = 'þ', 'ÿ'
+	// Only Icelandic spells with þ, and also with ð.
+	if strings.ContainsRune(s.text, thorn) && !strings.ContainsRune(s.text, 'ð') {
+		letters = append(letters, thorn)
+	}
+	addLetter := func(before, after string, maxLetter rune) {
+		first, _ := utf8.DecodeRuneInString(after)
+		if first < utf8.RuneSelf || first > maxLetter || slices.Contains(letters, first) {
+			return
+		}
+		if last, _ := utf8.DecodeLastRuneInString(before); first == last && unicode.IsLetter(first) {
+			letters = append(letters, first)
+		}
+	}
+	for index := 1; index+1 < len(s.text); index++ {
+		if s.text[index+1] < utf8.RuneSelf {
+			continue
+		}
+		if separator := s.text[index]; separator < ' ' && separator != '\n' && separator != '\r' && separator != '\t' {
+			addLetter(s.text[:index], s.text[index+1:], unicode.MaxRune)
+		} else if separator == ',' || separator == ';' || separator == '|' || separator == '\t' {
+			addLetter(s.text[:index], s.text[index+1:], lastLatin)
+		}
+	}
+	for line := range strings.Lines(s.text) {
+		addLetter(trimLineBreak(line), line, lastLatin)
+	}
+	return letters
+}

@@ -1,0 +1,238 @@
+package match
+
+import (
+	"iter"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+const (
+	// WindowBytes is how much of a long text is matched at a time. Matching copies a text several times: to JSON, back, and
+	// into its folded words.
+	WindowBytes = 128 << 10
+	// PassageBytes is the length of the passage of a certain match, unless a phrase or a proximity term needs more.
+	PassageBytes = 2 << 10
+	// possiblePassageBytes is the same for a possible match, whose alternatives take up to ten times as much JSON.
+	possiblePassageBytes = 256
+)
+
+// PassageFinder finds, in texts of any length, short passages that satisfy the predicates of a filter on one field.
+type PassageFinder struct {
+	field      string
+	predicates []query.Filter
+	// matcher is compiled on first use. Its root has one operand for each predicate.
+	matcher          *Matcher
+	spannedWordCount int
+	// isFound is indexed like predicates.
+	isFound  []bool
+	passages []reading.Text
+}
+
+// NewPassageFinder seeks the predicates under NOT only with includesNegated.
+func NewPassageFinder(field string, filter query.Filter, includesNegated bool) *PassageFinder {
+	predicates := appendPredicates(nil, filter, field, includesNegated)
+	return &PassageFinder{field: field, predicates: predicates, isFound: make([]bool, len(predicates))}
+}
+
+func appendPredicates(predicates []query.Filter, filter query.Filter, field string, includesNegated bool) []query.Filter {
+	if filter.Kind == query.KindPredicate && filter.Predicate.Field == field {
+		return append(predicates, filter)
+	}
+	for _, child := range filter.Children {
+		if includesNegated || filter.Kind != query.KindNot {
+			predicates = appendPredicates(predicates, child, field, includesNegated)
+		}
+	}
+	return predicates
+}
+
+// HasMatch reports whether any reading of text satisfies a predicate. findAlternatives is that of Readings.AddTexts.
+func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string) []reading.Alternative) bool {
+	for window := range f.splitWindows(text, findAlternatives) {
+		if slices.Max(f.evaluatePredicates(window)) != truthFalse {
+			return true
+		}
+	}
+	return false
+}
+
+// ListPassages returns, for each predicate that one of values satisfies, the first passage that does. Unless mayCut is true, a
+// passage is a whole value.
+func (f *PassageFinder) ListPassages(values []string, mayCut bool) (passages []string) {
+	for _, value := range values {
+		if !mayCut && slices.Contains(f.isFound, false) {
+			f.addPassages(reading.Text{Value: value}, truthUnknown, len(value))
+			f.addPassages(reading.Text{Value: value}, truthTrue, len(value))
+			continue
+		}
+		for window := range f.splitWindows(reading.Text{Value: value}, nil) {
+			f.addPassages(window, truthTrue, PassageBytes)
+		}
+	}
+	for _, passage := range f.passages {
+		passages = append(passages, passage.Value)
+	}
+	return passages
+}
+
+func (f *PassageFinder) addPossiblePassages(text reading.Text, findAlternatives func(string) []reading.Alternative) {
+	for window := range f.splitWindows(text, findAlternatives) {
+		if len(window.Alternatives) > 0 {
+			f.addPassages(window, truthUnknown, possiblePassageBytes)
+		}
+	}
+}
+
+// addPassages adds a passage for each predicate that has none yet, and whose value for window is expected.
+func (f *PassageFinder) addPassages(window reading.Text, expected truthValue, passageBytes int) {
+	var pending []int
+	for index, result := range f.evaluatePredicates(window) {
+		if result == expected && !f.isFound[index] {
+			pending = append(pending, index)
+		}
+		// A certain match makes the readings irrelevant.
+		f.isFound[index] = f.isFound[index] || result == expected || result == truthTrue && len(window.Alternatives) > 0
+	}
+	// Consecutive passages overlap by half, so one of them holds any match of up to half their length.
+	for ; len(pending) > 0; passageBytes *= 4 {
+		for start, end := 0, -1; len(pending) > 0 && end < len(window.Value); {
+			end = start + FindWordBoundary(window.Value[start:], passageBytes)
+			passage, pendingCount := window.Slice(start, end), len(pending)
+			results := f.evaluatePredicates(passage)
+			pending = slices.DeleteFunc(pending, func(index int) bool { return results[index] >= expected })
+			if len(pending) < pendingCount {
+				f.passages = append(f.passages, passage)
+			}
+			start += max(FindWordBoundary(window.Value[start:], passageBytes/2), min(1, end-start))
+		}
+		if passageBytes >= len(window.Value) {
+			return
+		}
+	}
+}
+
+// evaluatePredicates returns the value of each predicate for a row whose field is text.
+func (f *PassageFinder) evaluatePredicates(text reading.Text) []truthValue {
+	if f.matcher == nil {
+		f.matcher = compileEach(f.predicates)
+	}
+	value := record.AppendString(make([]byte, 0, len(text.Value)+len(text.Value)/16+2), text.Value)
+	row := record.Record{Members: []record.Member{{Name: []byte(f.field), Value: value}}}
+	var readings Readings
+	if len(text.Alternatives) > 0 {
+		readings = Readings{f.field: {Passages: []reading.Text{text}}}
+	}
+	state := f.matcher.startEvaluation(&row, readings)
+	defer state.release()
+	f.matcher.startExactPass(state)
+	operands, _ := f.matcher.root.(orNode)
+	results := make([]truthValue, len(operands))
+	for index, operand := range operands {
+		results[index] = operand.evaluate(state)
+	}
+	return results
+}
+
+// splitWindows yields parts of text that overlap so far that one of them holds any match, until each predicate has a passage.
+func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(string) []reading.Alternative) iter.Seq[reading.Text] {
+	return func(yield func(reading.Text) bool) {
+		for start, end := 0, -1; end < len(text.Value) && slices.Contains(f.isFound, false); {
+			end = FindWordBoundary(text.Value, end+max(WindowBytes, end-start))
+			window := text.Slice(start, end)
+			if findAlternatives != nil {
+				window.Alternatives = mergeAlternatives(window.Alternatives, findAlternatives(window.Value))
+			}
+			if !yield(window) || end == len(text.Value) {
+				return
+			}
+			// A match may leave the window through an alternative that starts in it.
+			exit := end
+			if index := slices.IndexFunc(text.Alternatives, func(a reading.Alternative) bool { return a.End > end }); index >= 0 {
+				exit = min(exit, text.Alternatives[index].Start)
+			}
+			start += f.findOverlap(window, exit-start)
+		}
+	}
+}
+
+func mergeAlternatives(first, second []reading.Alternative) []reading.Alternative {
+	merged := append(first, second...)
+	if len(first) > 0 && len(second) > 0 {
+		slices.SortStableFunc(merged, func(a, b reading.Alternative) int { return a.Start - b.Start })
+	}
+	return merged
+}
+
+// findOverlap returns an offset in window before which no match starts that continues past exit.
+func (f *PassageFinder) findOverlap(window reading.Text, exit int) int {
+	if f.spannedWordCount == 0 {
+		for _, leaf := range f.predicates {
+			f.spannedWordCount = max(f.spannedWordCount, countSpannedWords(leaf.Predicate))
+		}
+	}
+	// Even one word needs an overlap: in a script without spaces, a window ends inside a word.
+	for overlapBytes := PassageBytes; overlapBytes < exit; overlapBytes *= 2 {
+		start := FindWordBoundary(window.Value, exit-overlapBytes)
+		if countCertainBoundaries(window, start, exit) >= f.spannedWordCount {
+			return start
+		}
+	}
+	return 0
+}
+
+// countSpannedWords returns a bound on the words of a match of predicate.
+func countSpannedWords(predicate *query.Predicate) int {
+	if predicate.Pattern == nil {
+		return max(1, len(SplitWords(predicate.Value)))
+	}
+	return countPatternWords(predicate.Pattern)
+}
+
+func countPatternWords(pattern *query.Pattern) int {
+	wordCount := pattern.Distance + len(pattern.Text)
+	for index := range pattern.Operands {
+		wordCount += countPatternWords(&pattern.Operands[index])
+	}
+	return wordCount
+}
+
+// countCertainBoundaries counts the word boundaries in text.Value[start:end] that every reading has.
+func countCertainBoundaries(text reading.Text, start, end int) (boundaryCount int) {
+	var buffers normalizer
+	addRange := func(rangeEnd int) {
+		if start < rangeEnd {
+			words := buffers.splitWords([]byte(text.Value[start:rangeEnd]))
+			boundaryCount += max(0, countWordStarts(words, 0, len(words))-1)
+		}
+	}
+	for _, alternative := range text.Alternatives {
+		if alternative.Start < alternative.End {
+			addRange(min(alternative.Start, end))
+			start = max(start, alternative.End)
+		}
+	}
+	addRange(end)
+	return boundaryCount
+}
+
+// FindWordBoundary returns the last offset up to maxOffset that splits no word. In a run of letters that is longer
+// than a word, as in a script without spaces, it returns the last that splits no character.
+func FindWordBoundary(text string, maxOffset int) int {
+	const maxWordBytes = 256
+	if maxOffset >= len(text) {
+		return len(text)
+	}
+	for maxOffset > 0 && !utf8.RuneStart(text[maxOffset]) {
+		maxOffset--
+	}
+	for offset := maxOffset; offset >= max(0, maxOffset-maxWordBytes); offset-- {
+		if character := rune(text[offset]); offset == 0 || (character < utf8.RuneSelf && !query.IsWordCharacter(character)) {
+			return offset
+		}
+	}
+	return maxOffset
+}

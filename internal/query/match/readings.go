@@ -1,0 +1,154 @@
+package match
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+// Readings is the member query.ReadingsMember of a row, by field name. The zero value is empty and ready for use.
+type Readings map[string]FieldReadings
+
+// FieldReadings holds what a field may read as, besides its value.
+type FieldReadings struct {
+	// Passages holds parts of a text field. A term that matches any reading of one is a possible match.
+	Passages []reading.Text `json:"passages,omitempty"`
+	// IsUnknown makes every term on a text field a possible match.
+	IsUnknown bool `json:"is_unknown,omitempty"`
+	// LacksAddress makes every address condition on a keyword field a possible match.
+	LacksAddress bool `json:"lacks_address,omitempty"`
+}
+
+// GetReadings returns the member query.ReadingsMember of row, or nil.
+func GetReadings(row *record.Record) Readings {
+	return decodeReadings(row.GetValue(query.ReadingsMember))
+}
+
+func decodeReadings(value []byte) Readings {
+	if value == nil {
+		return nil
+	}
+	var readings Readings
+	if json.Unmarshal(value, &readings) != nil {
+		return nil // A value of another shape is the source's own member.
+	}
+	return readings
+}
+
+// Encode returns the value of the member, or nil if the row needs none.
+func (r Readings) Encode() []byte {
+	if len(r) == 0 {
+		return nil
+	}
+	value, _ := json.Marshal(r) // Strings and numbers are always valid.
+	return value
+}
+
+// AddText adds the passages of text, a value of field, in which a predicate of filter has only a possible match.
+func (r *Readings) AddText(field string, text reading.Text, filter query.Filter) {
+	if len(text.Alternatives) > 0 {
+		r.AddTexts(field, []reading.Text{text}, nil, filter)
+	}
+}
+
+// AddTexts is AddText for several values. findAlternatives, unless nil, returns further alternatives of a part of a value.
+func (r *Readings) AddTexts(field string, texts []reading.Text, findAlternatives func(string) []reading.Alternative, filter query.Filter) {
+	finder := NewPassageFinder(field, filter, true)
+	for _, text := range texts {
+		finder.addPossiblePassages(text, findAlternatives)
+	}
+	for _, passage := range finder.passages {
+		// The copy does not keep the whole text alive.
+		passage.Value = strings.Clone(passage.Value)
+		r.updateField(field, func(readings *FieldReadings) { readings.Passages = append(readings.Passages, passage) })
+	}
+}
+
+// AddUnknownAddress records that the keyword field lacks the address of one of its parties.
+func (r *Readings) AddUnknownAddress(field string) {
+	r.updateField(field, func(readings *FieldReadings) { readings.LacksAddress = true })
+}
+
+// Add adds all of other.
+func (r *Readings) Add(other Readings) {
+	for field, added := range other {
+		r.updateField(field, func(readings *FieldReadings) {
+			readings.Passages = append(readings.Passages, added.Passages...)
+			readings.IsUnknown = readings.IsUnknown || added.IsUnknown
+			readings.LacksAddress = readings.LacksAddress || added.LacksAddress
+		})
+	}
+}
+
+// DropPassages returns readings of a few bytes that have every possible match of r, for a row that has no space for r.
+func (r Readings) DropPassages() Readings {
+	dropped := maps.Clone(r)
+	for field, readings := range dropped {
+		dropped[field] = FieldReadings{IsUnknown: readings.IsUnknown || len(readings.Passages) > 0, LacksAddress: readings.LacksAddress}
+	}
+	return dropped
+}
+
+func (r *Readings) updateField(field string, update func(*FieldReadings)) {
+	if *r == nil {
+		*r = Readings{}
+	}
+	readings := (*r)[field]
+	update(&readings)
+	(*r)[field] = readings
+}
+
+// readingState caches what an evaluation has learned about the Readings of its row.
+type readingState struct {
+	readings       Readings
+	latticesByForm map[textForm][]*lattice
+	// hitsByField is indexed by needle id.
+	hitsByField map[*textField][]bool
+}
+
+func newReadingState(readings Readings) *readingState {
+	return &readingState{readings: readings, latticesByForm: map[textForm][]*lattice{}, hitsByField: map[*textField][]bool{}}
+}
+
+func (s *readingState) getLattices(form textForm, buffers *normalizer) []*lattice {
+	lattices, isBuilt := s.latticesByForm[form]
+	if !isBuilt {
+		for _, passage := range s.readings[form.name].Passages {
+			lattices = append(lattices, buildLattice(passage, form, buffers))
+		}
+		s.latticesByForm[form] = lattices
+	}
+	return lattices
+}
+
+// evaluateReadings returns the value of n for a row whose field does not have one of its needles.
+func (n *textNode) evaluateReadings(state *evaluation) truthValue {
+	hits, isSearched := state.readings.hitsByField[n.field]
+	if !isSearched {
+		hits = slices.Repeat([]bool{state.readings.readings[n.field.name].IsUnknown}, len(n.field.needles))
+		for _, graph := range state.readings.getLattices(n.field.textForm, &state.normalizer) {
+			n.field.getTrie().findTerms(graph, func(id int, _ latticeSpan) { hits[id] = true })
+		}
+		state.readings.hitsByField[n.field] = hits
+	}
+	return toPossibility(slices.Contains(hits[n.startID:n.endID], true))
+}
+
+// evaluateReadings returns the value of n for a row whose field does not have its pattern.
+func (n *patternNode) evaluateReadings(state *evaluation) truthValue {
+	hasMatch := func(graph *lattice) bool { return len(n.root.listLatticeSpans(graph)) > 0 }
+	return toPossibility(state.readings.readings[n.form.name].IsUnknown ||
+		slices.ContainsFunc(state.readings.getLattices(n.form, &state.normalizer), hasMatch))
+}
+
+func toPossibility(isPossible bool) truthValue {
+	if isPossible {
+		return truthUnknown
+	}
+	return truthFalse
+}

@@ -33,15 +33,15 @@ func ListSecondWalkSources(order api.Order, summary *api.ExportSummary, isSortab
 // that the pass ends without it. A failure that may be temporary does not.
 func IsOrderUnavailable(err error) bool {
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	if !isProblem || slices.Contains([]api.ErrorCode{api.CodeOverloaded, api.CodeUnauthenticated}, problem.Code) {
-		return false
-	}
-	isTemporary := slices.ContainsFunc(problem.Sources, func(failure api.SourceFailure) bool {
-		return slices.Contains([]api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited}, failure.Code)
+	return isProblem && slices.Contains(refusalCodes, problem.Code) && !slices.ContainsFunc(problem.Sources, func(failure api.SourceFailure) bool {
+		return slices.Contains(outageCodes, failure.Code)
 	})
-	isRefusal := problem.Code == api.CodeInvalidRequest || problem.Code == api.CodeInvalidQuery || len(problem.Sources) > 0
-	return isRefusal && !isTemporary
 }
+
+var (
+	refusalCodes = []api.ErrorCode{api.CodeInvalidRequest, api.CodeInvalidQuery, api.CodeTokenBudgetExceeded, api.CodeSourceFailed}
+	outageCodes  = []api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited}
+)
 
 // BuildSecondWalkRequest returns the request that starts the second walk of sourceNames, or continues it at pageToken.
 // isNeeded is false if dropSources leaves no source.

@@ -30,8 +30,6 @@ const (
 // truncatedField is true in a row whose texts a connector has cut to its max_row_bytes.
 const truncatedField = "truncated"
 
-const possibleMatchSuffix = "so it may not match the query"
-
 // Item is one line of the item list. It describes one row of the output.
 type Item struct {
 	// RowNumber counts from 1.
@@ -235,7 +233,7 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 		Content:               Content{ByteCount: int64(len(row.text)), SHA256: hex.EncodeToString(digest[:])},
 		UnsearchablePartCount: countElements(row.getField(query.UnsearchablePartsField)),
 		IsUnsearched:          countElements(row.getField(query.UnsearchedFieldsMember)) > 0,
-		IsPossibleMatch:       bytes.Contains(row.getField(query.UnsearchablePartsField), []byte(possibleMatchSuffix+`"`)),
+		IsPossibleMatch:       bytes.Contains(row.getField(query.UnsearchablePartsField), []byte(query.PossibleMatchSuffix+`"`)),
 		IsTruncated:           string(row.getField(truncatedField)) == "true",
 	}
 	if item.IsPossibleMatch {

@@ -58,10 +58,12 @@ type Manifest struct {
 	TruncatedRowCount     int64 `json:"truncated_row_count"`
 	PossibleMatchRowCount int64 `json:"possible_match_row_count"`
 	// UnreadRowCount is UnreadRows.GetRowCount. Both are nil if an earlier release has finished the export.
-	UnreadRowCount *int64              `json:"unread_row_count"`
-	UnreadRows     *api.UnreadRows     `json:"unread_rows,omitempty"`
-	Notices        []api.SourceFailure `json:"notices,omitempty"`
-	CatchUps       []CatchUp           `json:"catch_ups,omitempty"`
+	UnreadRowCount *int64          `json:"unread_row_count"`
+	UnreadRows     *api.UnreadRows `json:"unread_rows,omitempty"`
+	// Notices is that of api.ExportSummary.
+	Notices []api.SourceFailure `json:"notices,omitempty"`
+	// CatchUps has an entry for each finished pass.
+	CatchUps []CatchUp `json:"catch_ups,omitempty"`
 }
 
 // File identifies a file by its path from the directory of the manifest, with slashes.
@@ -259,7 +261,7 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 		Version: manifestVersion, File: filepath.Base(e.OutputPath), Search: e.state.Search, Content: e.state.Content,
 		StartedAt: e.state.StartedAt, RowCount: e.state.countRows(), RowCounts: maps.Clone(e.state.RowCounts),
 		Operators: e.state.Operators, SourcesSearched: []SearchedSource{}, SourcesLeftOut: []OmittedSource{},
-		EscapesInnerFormulas: e.state.EscapesInnerFormulas,
+		EscapesInnerFormulas: e.state.EscapesInnerFormulas, Notices: summary.Notices,
 	}
 	if e.state.Summary != nil {
 		manifest.RowsScanned = &summary.RowsScanned
@@ -273,7 +275,7 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 				Source: name, Type: source.Type, Scope: source.Scope, HasContent: source.HasContent,
 				PushedFilter: source.PushedFilter, EngineFilter: source.EngineFilter, HasOnlyRows: source.Type != "" && !source.HasContent,
 				IsUnverified: slices.Contains(unverifiedNames, name), IsRestarted: slices.Contains(e.state.RestartedSources, name),
-				RepeatedRowCount: e.state.UnmarkedRepeatCounts[name],
+				RepeatedRowCount: e.state.UnmarkedRepeatCounts[name], Mailboxes: source.Mailboxes,
 			})
 		case source.Status == api.StatusNoAccess:
 			if selection.Selects(name) {

@@ -17,8 +17,8 @@ var (
 	graphMailboxesPattern = regexp.MustCompile(`(?s)^the messages of the mailboxes (.+), without archive mailboxes `)
 	// scopeIDPattern matches the id of a REST scope, which alone decides whether two such scopes are equal.
 	scopeIDPattern = regexp.MustCompile(` \(scope [0-9a-f]{8}\)$`)
-	// scopeRemarkPattern matches what d9fd47e2 and earlier releases did not state of an IMAP scope.
-	scopeRemarkPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>| \(on Gmail: [^()]*\)`)
+	// scopeRemarkPattern matches the parts of an IMAP or S3 scope that select no row, and that releases state differently.
+	scopeRemarkPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>|; time is when an object was last uploaded.*$`)
 )
 
 // hasDifferentScopes reports whether any two of scopes can select different rows.

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 
+	"github.com/fedsearch/fedsearch/internal/base/suggest"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -26,20 +29,84 @@ func (c *connector) Diagnose(ctx context.Context, others []source.Connector) []s
 			siblings = append(siblings, sibling)
 		}
 	}
-	var findings []source.Finding
+	var (
+		findings []source.Finding
+		listed   []listEntry
+		mutex    sync.Mutex
+	)
+	diagnose := func(o *operation) ([]source.Finding, error) {
+		entries, err := o.listEntries("*")
+		if err != nil {
+			return nil, err
+		}
+		mutex.Lock()
+		listed = append(listed, entries...)
+		mutex.Unlock()
+		return o.diagnoseMailbox(entries, siblings)
+	}
 	// A wrong password of a master user would otherwise be tried on every mailbox.
 	for batch := range slices.Chunk(mailboxes, mailboxBatchSize) {
 		failureCount := 0
-		for _, current := range runInMailboxes(ctx, r, batch, func(o *operation) ([]source.Finding, error) { return o.diagnoseMailbox(siblings) }) {
+		for _, current := range runInMailboxes(ctx, r, batch, diagnose) {
 			findings = append(findings, current.result...)
 			if current.err != nil {
 				findings, failureCount = append(findings, newFault(current.err)), failureCount+1
 			}
 		}
 		findings = slices.Compact(findings)
-		if failureCount == len(batch) || len(findings) >= maxListedCount {
+		if failureCount == len(batch) {
 			break
 		}
+		if len(findings) >= maxListedCount {
+			findings = findings[:maxListedCount]
+			// A later mailbox may still have an excluded folder.
+			if len(c.diagnoseExclusions(listed)) == 0 {
+				break
+			}
+		}
+	}
+	return append(c.diagnoseExclusions(listed), findings...)
+}
+
+// diagnoseExclusions reports each of exclude_folders that matches none of entries, the folders of all mailboxes.
+func (c *connector) diagnoseExclusions(entries []listEntry) (findings []source.Finding) {
+	for _, excluded := range c.options.ExcludeFolders {
+		if len(entries) == 0 || slices.ContainsFunc(entries, func(entry listEntry) bool { return entry.isWithin(excluded) }) {
+			continue
+		}
+		message := fmt.Sprintf("exclude_folders has %q, which matches no folder and so excludes nothing", excluded)
+		if nearest, isNear := findNearestFolder(excluded, entries); isNear {
+			message += fmt.Sprintf("; did you mean %q?", nearest)
+		}
+		findings = append(findings, source.Finding{Message: message})
+	}
+	return findings
+}
+
+// findNearestFolder compares name with the paths of entries, and then with their last parts, as "Trash" is of "INBOX.Trash".
+func findNearestFolder(name string, entries []listEntry) (path string, isNear bool) {
+	pathBySpelling := map[string]string{}
+	for _, entry := range entries {
+		if index := strings.LastIndex(entry.name, entry.delimiter); entry.delimiter != "" && index >= 0 {
+			pathBySpelling[entry.name[index+len(entry.delimiter):]] = entry.name
+		}
+	}
+	for _, entry := range entries {
+		pathBySpelling[entry.name] = entry.name
+	}
+	nearest, isNear := suggest.FindNearest(name, slices.Sorted(maps.Keys(pathBySpelling)))
+	return pathBySpelling[nearest], isNear
+}
+
+// diagnoseAccess reports the folders of the mailbox called owner that the server refuses or hides. entries lists all of them.
+func (o *operation) diagnoseAccess(owner string, entries []listEntry) (findings []source.Finding) {
+	for _, refused := range o.refusedFolders {
+		findings = append(findings, source.Finding{IsFault: true, Message: fmt.Sprintf("folder %q: the server refused this folder of %s, "+
+			"so searches list it as unsearchable; grant access to it, or add it to exclude_folders", refused.name, owner)})
+	}
+	if missing := listMissingGmailFolders(entries); o.isGmail() && len(missing) > 0 {
+		findings = append(findings, source.Finding{IsFault: true, Message: fmt.Sprintf("Gmail hides %s of %s, whose messages are not "+
+			"searched; turn on \"Show in IMAP\" in the settings of its labels", formatNames(missing), owner)})
 	}
 	return findings
 }
@@ -64,11 +131,7 @@ func (c *connector) coversMailbox(loginName string) bool {
 	return c.options.MailboxesPrefix != "" || slices.ContainsFunc(c.mailboxes.listed, func(listed mailbox) bool { return listed.key == key })
 }
 
-func (o *operation) diagnoseMailbox(siblings []*connector) (findings []source.Finding, err error) {
-	entries, err := o.listEntries("*")
-	if err != nil {
-		return nil, err
-	}
+func (o *operation) diagnoseMailbox(entries []listEntry, siblings []*connector) (findings []source.Finding, err error) {
 	entries = slices.DeleteFunc(entries, func(entry listEntry) bool { return !entry.isSelectable })
 	loginName, owner := o.options.Username, "the account"
 	if o.mailbox.name != "" {
@@ -86,6 +149,7 @@ func (o *operation) diagnoseMailbox(siblings []*connector) (findings []source.Fi
 	case err != nil:
 		return nil, err
 	}
+	findings = o.diagnoseAccess(owner, entries)
 	uncovered := slices.DeleteFunc(entries, func(entry listEntry) bool {
 		return slices.ContainsFunc(siblings, func(sibling *connector) bool { return sibling.coversMailbox(loginName) && sibling.coversFolder(entry) })
 	})

@@ -22,6 +22,10 @@ var errDateRefused = source.Errorf(api.SourceInvalidResponse,
 var errDatesChanged = &source.Error{Code: api.SourceChanged, Transient: true, Detail: "the server withholds the dates of other messages than " +
 	"at the previous page; try again, and if that fails restart this source"}
 
+// errRefusalsChanged means that the messages of a folder or a mailbox may have passed the cursor while it was refused.
+var errRefusalsChanged = &source.Error{Code: api.SourceChanged, Transient: true, Detail: "the server refuses other folders or " +
+	"mailboxes than at the previous page, which fedsearch check names; try again, and if that fails restart this source"}
+
 // errMessageMoved has a code that is retried.
 var errMessageMoved = staleError{source.Errorf(api.SourceUnreachable, "a message was deleted or moved during the request")}
 
@@ -64,13 +68,20 @@ func classifyConnectionError(err error) error {
 var (
 	// throttlingPattern matches the limits of Exchange and Gmail, which have no response code.
 	throttlingPattern = regexp.MustCompile(`(?i)request is throttled|too many simultaneous connections|exceeded .*bandwidth limits`)
-	backoffPattern    = regexp.MustCompile(`(?i)backoff time: *(\d{1,9}) *milliseconds`)
+	// damagedMessagePattern matches how Yahoo refuses one message, with the code UNAVAILABLE.
+	damagedMessagePattern = regexp.MustCompile(`(?i)FETCH server error while fetching messages`)
+	backoffPattern        = regexp.MustCompile(`(?i)backoff time: *(\d{1,9}) *milliseconds`)
 )
 
 // isThrottled reports whether status, which may be nil, refuses a command because of the load.
 func isThrottled(status *wire.Response) bool {
-	return status != nil && status.Name != "OK" &&
+	return status != nil && status.Name != "OK" && !damagedMessagePattern.MatchString(status.Text) &&
 		(status.HasCode("LIMIT", "UNAVAILABLE", "THROTTLED", "INUSE") || throttlingPattern.MatchString(status.Text))
+}
+
+// isUnconnected reports whether status, which may be nil, is how Exchange refuses a mailbox after it has accepted the login.
+func isUnconnected(status *wire.Response) bool {
+	return status != nil && status.Name != "OK" && strings.Contains(strings.ToLower(status.Text), "authenticated but not connected")
 }
 
 var hintByCommand = map[string]string{"STARTTLS": "; use imaps:// or enable STARTTLS on the server"}

@@ -22,6 +22,8 @@ type folder struct {
 	key uint32
 	// alternateKey is the key that the folder has if the uniqueness of its UIDVALIDITY changes, or 0 if that has no effect.
 	alternateKey uint32
+	// isLabel is true of a folder of Gmail whose messages are all in another folder of the source.
+	isLabel bool
 	folderState
 }
 
@@ -113,6 +115,11 @@ type listEntry struct {
 	folder
 	delimiter    string
 	isSelectable bool
+	flags        []wire.Value
+}
+
+func (e listEntry) hasFlag(name string) bool {
+	return slices.ContainsFunc(e.flags, func(flag wire.Value) bool { return strings.EqualFold(flag.String(), name) })
 }
 
 func newListCommand(pattern string) *wire.Command {
@@ -123,15 +130,14 @@ func parseListResponses(list *wire.Command) (entries []listEntry) {
 	isListed := map[string]bool{}
 	for _, response := range list.Responses {
 		name := normalizeFolderName(response.Data.GetElement(2).String())
-		isPlaceholder := slices.ContainsFunc(response.Data.GetElement(0).List, func(flag wire.Value) bool {
-			return strings.EqualFold(flag.String(), `\Noselect`) || strings.EqualFold(flag.String(), `\NonExistent`)
-		})
+		entry := listEntry{
+			folder:    folder{encodedName: name, name: utf7.DecodeMailboxName(name)},
+			delimiter: response.Data.GetElement(1).String(), flags: response.Data.GetElement(0).List,
+		}
+		entry.isSelectable = !entry.hasFlag(`\Noselect`) && !entry.hasFlag(`\NonExistent`)
 		if !isListed[name] {
 			isListed[name] = true
-			entries = append(entries, listEntry{
-				folder: folder{encodedName: name, name: utf7.DecodeMailboxName(name)}, delimiter: response.Data.GetElement(1).String(),
-				isSelectable: !isPlaceholder,
-			})
+			entries = append(entries, entry)
 		}
 	}
 	return entries

@@ -169,9 +169,9 @@ func (f fixture) testRefusedFolder(t *testing.T, server *testserver.Dovecot) {
 	require.NoError(t, os.Chmod(directory, 0))
 	defer func() { require.NoError(t, os.Chmod(directory, 0o700)) }()
 	connector := openConnector(t, f.FormatEntry("*"))
-	_, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{})
-	require.ErrorContains(t, err, "exclude_folders")
-	assert.NotContains(t, err.Error(), "Locked")
+	rows := conformance.ReadRows(t, connector, source.PageRequest{})
+	require.Equal(t, []string{"Locked"}, listMember(t, rows, "folder"))
+	assert.JSONEq(t, `["folder: refused by the server"]`, string(rows[0].GetValue("unsearchable_parts")))
 	assert.Contains(t, connector.(source.Diagnoser).Diagnose(t.Context(), nil)[0].Message, `folder "Locked"`)
 	assert.Empty(t, conformance.ReadRows(t, openConnector(t, f.FormatEntry("*")+"exclude_folders: [Locked]"), source.PageRequest{}))
 }

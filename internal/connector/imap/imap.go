@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
@@ -59,6 +60,8 @@ type connector struct {
 	getAccessToken accessTokenGetter
 	mailboxes      mailboxDirectory
 	environment    source.Environment
+	// needsUIDOnly is true once a connection has seen that the server limitsView.
+	needsUIDOnly atomic.Bool
 }
 
 // Open returns the connector of a source of type imap.

@@ -37,7 +37,7 @@ func formatHeaderItems(fieldNames []string) string {
 }
 
 func newFetchCommand(set, items string) *wire.Command {
-	return wire.NewCommand("UID FETCH "+set+" (UID "+items+")", "FETCH")
+	return wire.NewCommand("UID FETCH "+set+" (UID "+items+")", "FETCH", "UIDFETCH")
 }
 
 // listFetchCommands returns the commands that fetch items of uids. With isIsolated each message has its own, because a
@@ -59,6 +59,7 @@ type fetchedItems struct {
 	arrival    time.Time
 	hasArrival bool
 	structure  wire.Value
+	size       uint32
 	// sections is keyed by the section of BODY[], without a list of header fields. The value of NIL is nil.
 	sections map[string][]byte
 	// reservedBytes is the memory that the session has reserved for the responses.
@@ -85,6 +86,8 @@ func (f *fetchedItems) addResponse(response *wire.Response) {
 			// A malformed time leaves the zero value, which counts as 1970.
 			f.arrival, _ = time.Parse("2-Jan-2006 15:04:05 -0700", strings.TrimSpace(value.String()))
 			f.hasArrival = true
+		case name == "RFC822.SIZE":
+			f.size = value.ParseNumber()
 		case name == "BODYSTRUCTURE":
 			f.structure = value
 		case isSection:
@@ -94,6 +97,9 @@ func (f *fetchedItems) addResponse(response *wire.Response) {
 }
 
 func getUID(response *wire.Response) uint32 {
+	if response.Name == "UIDFETCH" {
+		return response.Number
+	}
 	items := response.Data.GetElement(0)
 	for index := 0; index < len(items.List); index += 2 {
 		if strings.EqualFold(items.List[index].String(), "UID") {

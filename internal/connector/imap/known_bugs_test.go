@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
@@ -51,14 +50,5 @@ func TestDeliveredMessageThatMovesAheadIsMarked(t *testing.T) {
 			require.NoError(t, err)
 			request.Cursor = next
 		}
-	})
-}
-
-func TestMistypedExcludedFolderIsRefused(t *testing.T) {
-	knownbug.Run(t, `the folder Private was searched`, func(t *testing.T) {
-		f := fixture{testserver.StartDovecot(t).MailServer}
-		f.CreateMailbox(t, "Private", generateMessages("private", 1))
-		rows, _, _ := conformance.FetchRows(t.Context(), openConnector(t, f.FormatEntry("*")+"exclude_folders: [Privat]"), source.PageRequest{})
-		assert.Empty(t, rows, "the folder Private was searched")
 	})
 }

@@ -18,7 +18,8 @@ type stateQuery struct {
 func (s *session) newStateQuery(folders []folder) stateQuery {
 	states := stateQuery{folders: folders, commands: make([]*wire.Command, len(folders))}
 	for index := range folders {
-		if s.usesObjectIDs() {
+		// A server may allow STATUS of a folder and refuse EXAMINE.
+		if s.usesObjectIDs() || s.refusalCountByName[folders[index].encodedName] > 0 {
 			states.commands[index] = newExamineCommand(&folders[index])
 			s.selected = folder{}
 		} else {
@@ -65,7 +66,7 @@ func listEntryFolders(entries []listEntry) []folder {
 // finishListing sets knownFolders from the responses to l. It takes a round trip if the connection lacks a folder.
 func (s *session) finishListing(l listing) error {
 	if err := checkStatus(l.list); err != nil {
-		return err
+		return mailboxError{err}
 	}
 	entries := parseListResponses(l.list)
 	hash := hashFolderNames(entries)
@@ -74,21 +75,15 @@ func (s *session) finishListing(l listing) error {
 		return errFolderReplaced
 	}
 	s.folderNamesHash = hash
-	folders := listEntryFolders(slices.DeleteFunc(entries, func(entry listEntry) bool { return !s.owner.coversFolder(entry) }))
-	stateByName := l.states.parseStates()
-	unknown := s.newStateQuery(slices.DeleteFunc(slices.Clone(folders), func(listed folder) bool { return stateByName[listed.encodedName].uidValidity != 0 }))
-	if err := s.execute(unknown.commands...); err != nil {
+	entries = slices.DeleteFunc(entries, func(entry listEntry) bool { return !s.owner.coversFolder(entry) })
+	s.markLabels(entries)
+	folders, err := s.readStates(listEntryFolders(entries), l.states.parseStates())
+	if err != nil {
 		return err
 	}
-	maps.Copy(stateByName, unknown.parseStates())
 	for index := range folders {
 		listed := &folders[index]
-		listed.folderState = stateByName[listed.encodedName]
 		switch {
-		case listed.uidValidity == 0:
-			// Dovecot repairs a damaged index for the next connection.
-			s.client = nil
-			return s.owner.newFolderRefusal(listed.name)
 		case listed.encodedName != s.selected.encodedName:
 		case listed.hasIdentity(s.selected.folderState):
 			s.selected.folderState = listed.folderState
@@ -98,6 +93,9 @@ func (s *session) finishListing(l listing) error {
 		}
 	}
 	if len(folders) == 0 && !s.owner.layout.hasMailboxes {
+		if len(s.refusedFolders) > 0 {
+			return s.owner.newFolderRefusal(s.refusedFolders[0].name)
+		}
 		return source.Errorf(api.SourceUnreachable, "the account has no such folder; check the folder in url")
 	}
 	if err := assignFolderKeys(folders); err != nil {
@@ -107,7 +105,38 @@ func (s *session) finishListing(l listing) error {
 		s.recordRemovals(&known, findFolder(folders, known.key))
 	}
 	s.knownFolders = folders
+	if s.mailboxName != "" {
+		s.owner.mailboxes.lastOpened.Store(&mailbox{name: s.mailboxName, key: computeMailboxKey(s.mailboxName)})
+	}
 	return nil
+}
+
+// readStates returns those of folders that the server opens, with their states, and sets refusedFolders to the others. It
+// takes a round trip if stateByName lacks one.
+func (s *session) readStates(folders []folder, stateByName map[string]folderState) (opened []folder, err error) {
+	maps.DeleteFunc(stateByName, func(name string, _ folderState) bool { return s.refusalCountByName[name] > 0 })
+	unknown := s.newStateQuery(slices.DeleteFunc(slices.Clone(folders), func(listed folder) bool {
+		return stateByName[listed.encodedName].uidValidity != 0
+	}))
+	if err := s.execute(unknown.commands...); err != nil {
+		return nil, err
+	}
+	maps.Copy(stateByName, unknown.parseStates())
+	opened, s.refusedFolders = make([]folder, 0, len(folders)), nil
+	for _, listed := range folders {
+		listed.folderState = stateByName[listed.encodedName]
+		switch {
+		case listed.uidValidity != 0:
+			s.hasOpenedFolder = s.hasOpenedFolder || s.refusalCountByName[listed.encodedName] > 0
+			delete(s.refusalCountByName, listed.encodedName)
+			opened = append(opened, listed)
+		case s.recordRefusal(&listed):
+			s.refusedFolders = append(s.refusedFolders, listed)
+		default:
+			err = s.owner.newFolderRefusal(listed.name)
+		}
+	}
+	return opened, err
 }
 
 // listFolders returns the current folders that the source covers, in the order of their keys. It takes one round trip,
@@ -168,6 +197,10 @@ func (o *operation) resolveFolders(keys []uint32) (map[uint32]*folder, error) {
 		folderByKey[key] = resolveKey(folders, key)
 		if o.readsRecord && folderByKey[key] == nil && hasChangedKey(folders, key) {
 			return nil, errFolderCopied
+		}
+		// A refused folder has no key, so its messages would pass for deleted.
+		if folderByKey[key] == nil && len(o.refusedFolders) > 0 && (o.readsRecord || len(o.Locators) > 0) {
+			return nil, o.newFolderRefusal(o.refusedFolders[0].name)
 		}
 	}
 	return folderByKey, nil

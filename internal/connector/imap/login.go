@@ -1,13 +1,13 @@
 package imap
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
@@ -67,7 +67,7 @@ func (s *session) secureConnection(ctx context.Context, socket net.Conn) error {
 func (s *session) logIn(ctx context.Context) error {
 	options := &s.owner.options
 	text, hint := "LOGIN "+wire.Quote(options.Username)+" "+wire.Quote(options.Password), "username and password"
-	loginName, discardToken := cmp.Or(s.mailboxName, options.Username), func() {}
+	loginName, discardToken := s.getLoginName(), func() {}
 	switch {
 	case s.owner.getAccessToken != nil:
 		token, discard, err := s.owner.getAccessToken(ctx, loginName)
@@ -88,14 +88,19 @@ func (s *session) logIn(ctx context.Context) error {
 	err := checkStatus(command)
 	if failure, ok := errors.AsType[*source.Error](err); ok && failure.Code != api.SourceRateLimited {
 		discardToken()
-		subject := "the login"
-		if s.mailboxName != "" {
-			subject = fmt.Sprintf("the login to the mailbox %q", s.mailboxName)
-		}
-		detail := fmt.Sprintf("the server refused %s; check %s", subject, hint)
-		err = &source.Error{Code: api.SourceUnreachable, Detail: detail, IsAuthenticationFailure: true}
+		return s.newLoginRefusal("refused %s", hint)
 	}
 	return err
+}
+
+// newLoginRefusal returns a failure that says what the server did, with the login in place of the %s in action.
+func (s *session) newLoginRefusal(action, hint string) error {
+	subject := "the login"
+	if s.mailboxName != "" {
+		subject = fmt.Sprintf("the login to the mailbox %q", s.mailboxName)
+	}
+	detail := fmt.Sprintf("the server %s; check %s", strings.Replace(action, "%s", subject, 1), hint)
+	return &source.Error{Code: api.SourceUnreachable, Detail: detail, IsAuthenticationFailure: true}
 }
 
 func (s *session) formatAuthenticate(mechanism, response string) string {
@@ -108,12 +113,25 @@ func (s *session) formatAuthenticate(mechanism, response string) string {
 
 // identifyServer asks what the server is, in one round trip that also runs otherCommands. A refusal leaves the defaults.
 func (s *session) identifyServer(otherCommands ...*wire.Command) error {
+	if len(otherCommands) > 0 && (s.limitsView() || s.owner.needsUIDOnly.Load()) {
+		if err := s.identifyServer(); err != nil {
+			return err
+		}
+		return s.execute(otherCommands...)
+	}
 	identify := wire.NewCommand("ID NIL", "ID")
 	err := s.execute(append([]*wire.Command{wire.NewCommand("CAPABILITY"), identify}, otherCommands...)...)
 	for _, response := range identify.Responses {
 		s.isDovecot = response.Data.GetElement(0).FindElement("name").String() == "Dovecot"
 	}
-	return err
+	if err != nil || !s.limitsView() {
+		return err
+	}
+	s.owner.needsUIDOnly.Store(true)
+	if len(otherCommands) > 0 {
+		return errNeedsUIDOnly
+	}
+	return s.enableUIDOnly()
 }
 
 // prepareConnection is identifyServer that also sets knownFolders.
@@ -134,7 +152,11 @@ func (s *session) prepareConnection() error {
 	}
 	target := s.owner.newOnlyFolder()
 	examine := newExamineCommand(target)
-	if err := s.identifyServer(examine, wire.NewCommand("FETCH 1 "+formatSectionItem("", 1))); err != nil {
+	commands := []*wire.Command{examine}
+	if !s.limitsView() && !s.owner.needsUIDOnly.Load() {
+		commands = append(commands, wire.NewCommand("FETCH 1 "+formatSectionItem("", 1)))
+	}
+	if err := s.identifyServer(commands...); err != nil {
 		return err
 	}
 	return s.verifyFolder(target, examine)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,8 @@ type mailboxDirectory struct {
 	// description is the part of the scope that names listed.
 	description string
 	values      source.ValueCache
+	// lastOpened is the mailbox whose folders were last listed, or nil.
+	lastOpened atomic.Pointer[mailbox]
 
 	mutex sync.Mutex
 	// discovered is the last result of discoverMailboxes, and includes listed.

@@ -61,6 +61,8 @@ type options struct {
 	// SearchWindow bounds the messages of one SEARCH command, and so the time for which the server is silent.
 	SearchWindow       int             `yaml:"search_window"`
 	MaxAttachmentBytes config.ByteSize `yaml:"max_attachment_bytes"`
+	// MaxDailyDownloadBytes applies to each account. It is nil for the default of the server, and 0 for no limit.
+	MaxDailyDownloadBytes *config.ByteSize `yaml:"max_daily_download_bytes"`
 }
 
 func decodeOptions(settings *config.Source) (options, error) {
@@ -85,6 +87,8 @@ func (o *options) validate(settings *config.Source) error {
 		return settings.Errorf("search_window", "expected 1 to %d", maxSearchWindow)
 	case o.MaxAttachmentBytes < 0 || o.MaxAttachmentBytes > wire.MaxLiteralBytes:
 		return settings.Errorf("max_attachment_bytes", "expected at most %d", wire.MaxLiteralBytes)
+	case o.MaxDailyDownloadBytes != nil && *o.MaxDailyDownloadBytes < 0:
+		return settings.Errorf("max_daily_download_bytes", "expected a size, or 0 for no limit")
 	case len(settings.Fields) > 0:
 		return settings.Errorf("fields", "the fields of a source of type imap are fixed")
 	default:

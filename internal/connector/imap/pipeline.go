@@ -74,6 +74,9 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 	if err == nil && list != nil && !s.hasSameFolders(list) {
 		err = errFolderReplaced
 	}
+	if err == nil {
+		s.recordRefusedOpenings(steps, openings)
+	}
 	for index := 0; err == nil && index < len(steps); index++ {
 		err = s.verifyFolder(steps[index].folder, openings[index])
 	}
@@ -92,6 +95,15 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 		}
 	}
 	return err
+}
+
+// recordRefusedOpenings makes the next listing test each folder of steps whose opening, which may be nil, has failed.
+func (s *session) recordRefusedOpenings(steps []step, openings []*wire.Command) {
+	for index, opening := range openings {
+		if s.owner.layout.hasFolders && opening != nil && opening.IsBarrier && checkStatus(opening) != nil {
+			s.recordRefusal(steps[index].folder)
+		}
+	}
 }
 
 // forgetFolders drops what the connection knows after a failure. It drops the connection too if the open folder may have
@@ -137,6 +149,9 @@ func (s *session) verifyFolder(target *folder, opening *wire.Command) error {
 		s.hasOpenedFolder = true
 		s.hasReadBodies = false
 		s.selected.folderState = parseExamineResponses(opening)
+		if err := s.checkWholeView(target.messageCount); err != nil {
+			return err
+		}
 	default:
 		stateByName := map[string]folderState{}
 		parseStatusResponses(opening, stateByName)

@@ -42,3 +42,30 @@ func (m pointMapping) removeOffset(sums powerSums) powerSums {
 	}
 	return sums
 }
+
+// isAmbiguous reports whether another growth of the folders may have the same sums as the chosen one. Only consecutive
+// points have such relations, and there the variance of the points leaves a single grown folder no alternative.
+func (g *growthSearch) isAmbiguous(points pointMapping) bool {
+	if points.isScrambled || len(g.chosen) == 1 || len(g.folders) <= sumCount {
+		return false
+	}
+	g.trialCount = 0
+	return g.countSolutions(g.growth, 0) != 1 || g.trialCount >= maxTrialCount
+}
+
+// countSolutions counts the ways to divide the remainder[0] new UIDs among the folders from index on that explain
+// remainder. It stops at two, or at maxTrialCount.
+func (g *growthSearch) countSolutions(remainder powerSums, index int) (solutionCount int) {
+	if remainder == (powerSums{}) {
+		return 1
+	}
+	if index == len(g.folders) {
+		return 0
+	}
+	maxGrowth := min(remainder[0], uint64(g.folders[index].lastUID))
+	for growth := uint64(0); growth <= maxGrowth && solutionCount < 2 && g.trialCount < maxTrialCount; growth++ {
+		g.trialCount++
+		solutionCount += g.countSolutions(remainder.addTerm(g.points[index], modulus-growth), index+1)
+	}
+	return solutionCount
+}

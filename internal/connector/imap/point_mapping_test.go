@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const modelMessagesPerFolder = 10
@@ -83,9 +81,10 @@ func TestMailboxWithManyUIDsFindsGrownFolders(t *testing.T) {
 }
 
 func TestCursorWithConsecutivePointsLosesNoMovedMessage(t *testing.T) {
-	knownbug.Run(t, "delivery count of message", func(t *testing.T) {
+	for _, growths := range [][]int{{1, 0, 6, 0, 1}, {0, 4, 0, 4, 0}, {2, 1, 6, 1, 1}, {1, 1, 7, 0, 1}} {
 		model := startWalkOfEarlierRelease(t)
-		model.growFolders([]int{1, 0, 6, 0, 1})
-		model.checkRemainder(t, model.messageCount)
-	})
+		model.growFolders(growths)
+		_, err := model.readUIDs(t, 1000)
+		require.ErrorIs(t, err, errMessagesMoved, "growths %v", growths)
+	}
 }

@@ -129,7 +129,7 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 		}
 		return next, &folders[index], nil
 	}
-	grown, lastReadUID, isSolved := p.sums.findGrownFolder(folders, points)
+	grown, lastReadUID, isSolved := p.sums.findUniqueGrowth(folders, points)
 	if !isSolved && p.hasRemovals(folders) {
 		return next, nil, errMessagesMoved
 	}
@@ -154,7 +154,7 @@ func (p progress) findUnreadIndex(folderKey uint32, folders []folder) int {
 	if !p.hasUniqueStart || !folders[index].sharesUIDValidity() {
 		return index
 	}
-	if _, _, isSolved := p.sums.findGrownFolder(folders[:index], p.sums.detectPointMapping(folders)); isSolved {
+	if _, isSolved := p.sums.searchGrowth(folders[:index], p.sums.detectPointMapping(folders)); isSolved {
 		return index
 	}
 	return slices.IndexFunc(folders, func(f folder) bool { return f.key > folderKey && !f.sharesUIDValidity() })
@@ -173,7 +173,7 @@ func (p progress) mayHaveReadFolder(folders []folder, index int) bool {
 	if !p.hasRemovals(slices.Concat(folders[:index], folders[index+1:])) {
 		return false
 	}
-	_, _, isSolved := p.sums.findGrownFolder(folders[:index], p.sums.detectPointMapping(folders))
+	_, isSolved := p.sums.searchGrowth(folders[:index], p.sums.detectPointMapping(folders))
 	return !isSolved
 }
 
@@ -254,9 +254,22 @@ func (s powerSums) hasFolderKey(key uint32, finished []folder, points pointMappi
 	})
 }
 
-// findGrownFolder returns the first of folders that has UIDs beyond those in s, or nil if none has or if isSolved is false.
-func (s powerSums) findGrownFolder(folders []folder, points pointMapping) (grown *folder, lastReadUID uint32, isSolved bool) {
-	search := growthSearch{folders: folders}
+// findUniqueGrowth returns the first of folders that has UIDs beyond those in s, or nil if none has or if isSolved is false.
+func (s powerSums) findUniqueGrowth(folders []folder, points pointMapping) (grown *folder, lastReadUID uint32, isSolved bool) {
+	search, isSolved := s.searchGrowth(folders, points)
+	if !isSolved || len(search.chosen) == 0 {
+		return nil, 0, isSolved
+	}
+	if search.isAmbiguous(points) {
+		return nil, 0, false
+	}
+	grown = &folders[search.chosen[0]]
+	return grown, grown.lastUID - uint32(search.computeGrowth(search.chosen[0])), true
+}
+
+// searchGrowth chooses the fewest of folders whose growth explains the difference between s and their last UIDs.
+func (s powerSums) searchGrowth(folders []folder, points pointMapping) (search growthSearch, isSolved bool) {
+	search.folders = folders
 	for index := range folders {
 		search.points = append(search.points, points.computePoint(folders[index].key))
 		search.growth = search.growth.addTerm(search.points[index], uint64(folders[index].lastUID))
@@ -264,16 +277,11 @@ func (s powerSums) findGrownFolder(folders []folder, points pointMapping) (grown
 	for index, sum := range points.removeOffset(s) {
 		search.growth[index] = (search.growth[index] + modulus - sum) % modulus
 	}
-	if search.growth == (powerSums{}) {
-		return nil, 0, true
+	isSolved = search.growth == (powerSums{})
+	for grownCount := 1; grownCount <= maxGrownCount && !isSolved; grownCount++ {
+		isSolved = search.extendSet(search.growth, 0, grownCount)
 	}
-	for grownCount := 1; grownCount <= maxGrownCount; grownCount++ {
-		if search.extendSet(search.growth, 0, grownCount) {
-			grown = &folders[search.chosen[0]]
-			return grown, grown.lastUID - uint32(search.computeGrowth(search.chosen[0])), true
-		}
-	}
-	return nil, 0, false
+	return search, isSolved
 }
 
 // growthSearch tries sets of folders until one explains growth.

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +36,15 @@ func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*sour
 	r.readsRecord = true
 	r.readsBody, r.KeyRules = true, source.KeyRulesTruncatedTime
 	r.readsAttachments = true
+	owner, isRefusalRow, err := r.findRefusalOwner(ctx, id)
+	if err != nil {
+		return err
+	}
+	if isRefusalRow {
+		return r.fetchRefusalRow(ctx, owner, yield)
+	}
 	target := c.layout.parseID(id)
-	owner, err := r.findMailbox(ctx, target)
+	owner, err = r.findMailbox(ctx, target)
 	if err != nil {
 		return err
 	}
@@ -67,7 +75,10 @@ func (r *request) fetchCopiedRow(ctx context.Context, owner mailbox, target loca
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	reader := &contentReader{ctx: ctx, request: c.newRequest(source.PageRequest{}), target: c.layout.parseID(id)}
 	reader.request.readsRecord = true
-	var err error
+	_, isRefusalRow, err := reader.request.findRefusalOwner(ctx, id)
+	if err != nil || isRefusalRow {
+		return nil, cmp.Or(err, errors.ErrUnsupported)
+	}
 	reader.owner, err = reader.request.findMailbox(ctx, reader.target)
 	if err != nil {
 		return nil, err
@@ -179,6 +190,9 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 	}
 	total := api.HitCount{Exact: true}
 	for _, current := range runInMailboxes(ctx, r, mailboxes, (*operation).countMessages) {
+		if r.isMailboxRefusal(ctx, current.err) {
+			current.result, current.err = api.HitCount{Count: 1}, nil
+		}
 		if current.err != nil {
 			return api.HitCount{}, current.err
 		}
@@ -205,6 +219,9 @@ func (o *operation) countMessages() (api.HitCount, error) {
 	err = o.runSteps(o.listSearchSteps(filtered)...)
 	for _, counted := range filtered {
 		total = api.HitCount{Count: total.Count + int64(len(counted.matches))}
+	}
+	if o.findRefusal() != nil {
+		total = api.HitCount{Count: total.Count + 1}
 	}
 	return total, err
 }

@@ -68,7 +68,12 @@ func (d *download) fetchMessages(messages []*message) error {
 	if err := d.assignFolders(messages); err != nil {
 		return err
 	}
-	err := d.fetchOnce(messages, false)
+	release, err := d.reserveMessages(messages)
+	if err != nil {
+		return err
+	}
+	defer release()
+	err = d.fetchOnce(messages, false)
 	for len(d.listUnfinished(messages)) > 0 && (err == nil || errors.Is(err, errFetchRefused)) {
 		wasInterrupted := err != nil
 		if err := d.markGoneMessages(messages); err != nil {
@@ -140,7 +145,7 @@ func (d *download) markRefusedMessages(messages []*message) error {
 // then the server's, and every message would be reported.
 func (d *download) checkFolderIsReadable(target *folder) error {
 	sequenceNumbers := []string{"1", "*", fmt.Sprint(target.messageCount/2 + 1)}
-	if int(target.messageCount) < len(sequenceNumbers) {
+	if int(target.messageCount) < len(sequenceNumbers) || d.isUIDOnly {
 		return nil
 	}
 	for _, sequenceNumber := range sequenceNumbers {

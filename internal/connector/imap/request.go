@@ -14,7 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/transport/connpool"
 )
 
-// request is one call of the connector. It may use several sessions at once, and is not modified.
+// request is one call of the connector. It may use several sessions at once, and only probeOnce modifies it.
 type request struct {
 	*connector
 	source.PageRequest
@@ -34,6 +34,11 @@ type request struct {
 	// acceptsOmissions is true if the server's own search decides, although it can omit a match: in an estimate, and in a walk
 	// whose row order depends on it.
 	acceptsOmissions bool
+	// readsLabels is true if a search also reads the labels of Gmail.
+	readsLabels bool
+	// probeOnce sets opensOtherMailbox, the result of probeMailboxes.
+	probeOnce         sync.Once
+	opensOtherMailbox bool
 }
 
 func (c *connector) newRequest(pageRequest source.PageRequest) *request {
@@ -44,6 +49,7 @@ func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 	if !r.acceptsOmissions && searchesBodies(r.Filter) {
 		r.Filter = removeBodyPredicates(r.Filter)
 	}
+	r.readsLabels = r.acceptsOmissions || r.selectsFolders()
 	fields := pageRequest.Residual.ListFields()
 	r.readsBody = r.readsAttachments || slices.ContainsFunc(fields, func(name string) bool { return slices.Contains(bodyFields, name) })
 	r.readsJournalReports = slices.ContainsFunc(fields, isOtherPartiesField)
@@ -105,6 +111,10 @@ func runOperation[R any](ctx context.Context, r *request, target mailbox, run fu
 		for staleCount, hasSeenChanges := 0, false; ; o.isRepeated = true {
 			if err := s.startAttempt(ctx); err != nil {
 				return result, unwrapStaleError(err)
+			}
+			// The sizes of headers and keys are unknown beforehand, so they are only counted.
+			if _, err := o.reserveDownload(0); err != nil {
+				return result, err
 			}
 			result, err = run(o)
 			_, isStale := errors.AsType[staleError](err)

@@ -61,7 +61,7 @@ func (o *operation) listWholeFolders(folders []folder, filter query.Filter) (seg
 	selector := newSelector(filter, o.layout)
 	for _, current := range folders {
 		specialized := selector.specializeFilter(o.mailbox, &current)
-		if specialized.Kind != query.KindFalse && current.messageCount > 0 {
+		if specialized.Kind != query.KindFalse && current.messageCount > 0 && !o.skipsFolder(&current) {
 			segments = append(segments, &segment{folder: &current, uids: wire.Set{{First: 1, Last: max(1, current.lastUID)}}, filter: specialized})
 		}
 	}

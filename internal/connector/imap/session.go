@@ -27,6 +27,10 @@ type session struct {
 	isClosed bool
 
 	connection
+	// refusalCountByName holds, by encoded name, the consecutive refusals of each folder, up to confirmedRefusalCount.
+	refusalCountByName map[string]int
+	// meter caches getMeter.
+	meter *downloadMeter
 	// account, monitor and recorder belong to the current or the last request.
 	account  source.MemoryAccount
 	monitor  source.Monitor
@@ -44,6 +48,8 @@ type connection struct {
 	client     *wire.Conn
 	extensions map[string]bool
 	isDovecot  bool
+	// isUIDOnly is true if the server uses no sequence numbers (RFC 9586).
+	isUIDOnly bool
 	// messageLimit is the most messages that the server processes in one command (RFC 9738). wasCut is true if it has
 	// cut a result.
 	messageLimit uint32
@@ -56,6 +62,8 @@ type connection struct {
 	hasReadBodies bool
 	// knownFolders is the last result of listFolders. It saves a round trip, and every use verifies it.
 	knownFolders []folder
+	// refusedFolders lists the folders of that listing that the server does not open. They have no key and no state.
+	refusedFolders []folder
 	// folderNamesHash covers all folders of that listing.
 	folderNamesHash uint64
 }
@@ -70,7 +78,10 @@ func (c *connector) openSession(ctx context.Context, mailboxName string) (*sessi
 		return nil, unwrapStaleError(err)
 	}
 	// The request meets any failure from here on again, and reports it.
-	if s.prepareConnection() != nil {
+	if err := s.prepareConnection(); source.IsAuthenticationFailure(err) {
+		s.Close()
+		return nil, err
+	} else if err != nil {
 		s.client = nil
 	}
 	return s, nil
@@ -174,6 +185,9 @@ func (m monitoredStream) Read(buffer []byte) (int, error) {
 	byteCount, err := m.Conn.Read(buffer)
 	m.session.monitor.RecordBytes(byteCount)
 	m.session.recorder.AddBytes(byteCount)
+	if meter := m.session.getMeter(); meter != nil {
+		meter.recordBytes(byteCount)
+	}
 	return byteCount, err
 }
 
@@ -211,7 +225,7 @@ func (s *session) observeResponse(response *wire.Response, isAccepted bool) {
 		s.lowerMessageLimit(append(response.Code, "")[1])
 	case response.Name == "EXISTS" && !isAccepted:
 		s.hasArrivals = true
-	case response.Name == "EXPUNGE" || response.HasCode("EXPUNGEISSUED"):
+	case response.Name == "EXPUNGE" || response.Name == "VANISHED" || response.HasCode("EXPUNGEISSUED"):
 		s.hasExpunges = true
 	}
 }
@@ -250,6 +264,11 @@ func (s *session) execute(commands ...*wire.Command) error {
 	for _, command := range commands {
 		if isThrottled(command.Status) {
 			return checkStatus(command)
+		}
+		if isUnconnected(command.Status) {
+			s.client = nil
+			return s.newLoginRefusal("accepted %s, but gives it no access", "that the user has the rights to the mailbox "+
+				"(FullAccess on Exchange), that IMAP is enabled for it, and that the login is its primary address")
 		}
 	}
 	switch {

@@ -85,3 +85,20 @@ func (w *timeWalk) hasSameUndatedDigest(found keyRange) bool {
 	}
 	return (stored == 0 || stored == actual) && (w.spacing == 0 || w.spacing == encodeUndatedDigest(found.undatedDigest))
 }
+
+// hasSameRefusals reports whether the server refuses the folders and mailboxes that it did for the cursor. found must not be
+// exhaustive, so that its digest covers nothing else.
+func (w *timeWalk) hasSameRefusals(found keyRange) bool {
+	actual := found.getWideDigest()
+	switch last := w.getLastKey(0, 0); {
+	case !w.Cursor.Valid || !w.layout.hasFolders:
+		return true
+	case w.isAmongCopies:
+		_, _, isExact := w.selectRemainingCopies(found)
+		return isExact || actual == 0
+	case w.storedLocation.folderKey == last.folderKey:
+		return w.storedLocation.uid^last.uid == actual
+	default:
+		return actual == 0
+	}
+}

@@ -78,6 +78,9 @@ func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
 	result.isExhaustive = !o.trustsDates()
 	result.undatedDigest = k.undatedDigest
 	result.keys = w.sortKeys(keys, result.horizon)
+	if refused := o.findRefusal(); refused != nil {
+		w.addRefusal(&result, refused)
+	}
 	return result, err
 }
 

@@ -53,6 +53,8 @@ type keyRange struct {
 	// withholds the time.
 	isExhaustive  bool
 	undatedDigest uint64
+	// refusals is covered by undatedDigest too, in any search.
+	refusals []*refusal
 }
 
 func (r *request) newTimeWalk() (*timeWalk, error) {
@@ -127,19 +129,30 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	if err == nil && w.spacing != 0 && len(found.keys) < r.Limit && found.horizon != w.end {
 		found, err = w.mergeKeys(ctx, mailboxes, false)
 	}
-	if found.isExhaustive && !w.hasSameUndatedDigest(found) {
+	switch {
+	case err != nil:
+		return page{}, err
+	case found.isExhaustive && !w.hasSameUndatedDigest(found) && len(found.refusals) == 0:
 		return page{}, errDatesChanged
+	case found.isExhaustive && !w.hasSameUndatedDigest(found), !found.isExhaustive && !w.hasSameRefusals(found):
+		return page{}, errRefusalsChanged
 	}
-	return w.buildPage(found, mailboxes), err
+	listed := w.buildPage(found, mailboxes)
+	return listed, w.buildRefusalRows(listed, found.refusals)
 }
 
 // mergeKeys returns the keys of all mailboxes up to the nearest of their horizons.
 func (w *timeWalk) mergeKeys(ctx context.Context, mailboxes []mailbox, usesSpacing bool) (keyRange, error) {
 	merged := keyRange{horizon: w.end}
-	for _, current := range runInMailboxes(ctx, w.request, mailboxes, func(o *operation) (keyRange, error) { return w.listKeys(o, usesSpacing) }) {
+	for index, current := range runInMailboxes(ctx, w.request, mailboxes, func(o *operation) (keyRange, error) { return w.listKeys(o, usesSpacing) }) {
+		if w.isMailboxRefusal(ctx, current.err) {
+			current = outcome[keyRange]{result: keyRange{horizon: w.end}}
+			w.addRefusal(&current.result, &refusal{owner: mailboxes[index]})
+		}
 		if current.err != nil {
 			return keyRange{}, current.err
 		}
+		merged.refusals = append(merged.refusals, current.result.refusals...)
 		merged.keys = append(merged.keys, current.result.keys...)
 		merged.isExhaustive = merged.isExhaustive || current.result.isExhaustive
 		merged.undatedDigest += current.result.undatedDigest

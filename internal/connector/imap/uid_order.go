@@ -25,7 +25,9 @@ func (r *request) listMessagesByUID(ctx context.Context) (result page, err error
 	if err != nil {
 		return page{}, err
 	}
-	mailboxes = slices.DeleteFunc(mailboxes, func(candidate mailbox) bool { return candidate.key < after.mailboxKey })
+	mailboxes = slices.DeleteFunc(mailboxes, func(candidate mailbox) bool {
+		return candidate.key < after.mailboxKey || candidate.key == after.mailboxKey && after.progress.sums == refusedProgress.sums
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	searches := r.prepareSearches(ctx, mailboxes[:min(len(mailboxes), 2+mailboxBatchSize)], after)
@@ -35,6 +37,9 @@ func (r *request) listMessagesByUID(ctx context.Context) (result page, err error
 			startSearches(searches[index:])
 		}
 		found, err := search()
+		if r.isMailboxRefusal(ctx, err) {
+			found, err = r.appendRefusal(page{}, &refusal{owner: mailboxes[index]})
+		}
 		_, isFolderRefused := errors.AsType[folderError](err)
 		switch {
 		case index > 0 && (isFolderRefused || source.IsAuthenticationFailure(err)):

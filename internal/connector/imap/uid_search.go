@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -87,8 +88,14 @@ func (w *folderWalk) listMessages() (page, error) {
 	if err := w.skipUnusedUIDs(&plan); err != nil {
 		return page{}, err
 	}
-	err = w.checkMoves(&plan, folders)
-	return w.buildPage(plan, prefetched), err
+	if err := w.checkMoves(&plan, folders); err != nil {
+		return page{}, err
+	}
+	result := w.buildPage(plan, prefetched)
+	if refused := w.findRefusal(); refused != nil && plan.isAtEnd {
+		return w.appendRefusal(result, refused)
+	}
+	return result, nil
 }
 
 // runGuess sends the searches of guess and the first FETCH of prefetched, and returns the current folders. Without isListed
@@ -144,7 +151,7 @@ func (w *folderWalk) planSearch(folders []folder) searchPlan {
 		if current != nil && plan.end.uid < current.lastUID {
 			plan.unreadKeys = append(plan.unreadKeys, current.key)
 		}
-		if current == nil || current.messageCount == 0 || plan.end.uid >= current.lastUID {
+		if current == nil || current.messageCount == 0 || plan.end.uid >= current.lastUID || w.skipsFolder(current) {
 			current = w.leaveFolder(&plan, current, folders)
 			if current == nil {
 				break
@@ -197,7 +204,7 @@ func (w *folderWalk) leaveFolder(plan *searchPlan, finished *folder, folders []f
 	plan.leavesFolder = true
 	var next uidPosition
 	if w.layout.hasFolders {
-		next, following, plan.err = findNextFolder(plan.end, finished, folders)
+		next, following, plan.err = w.findNextOpenedFolder(plan.end, finished, folders)
 	}
 	if following != nil {
 		plan.end = next
@@ -206,10 +213,29 @@ func (w *folderWalk) leaveFolder(plan *searchPlan, finished *folder, folders []f
 	return following
 }
 
+// findNextOpenedFolder is findNextFolder for a mailbox that may have refused folders. One that is refused at the start
+// and opened later must not pass for a new folder, which the second pass may omit. So it counts as a removal, unless it
+// is still refused at the end, where the refusal row names it.
+func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder, folders []folder) (uidPosition, *folder, error) {
+	var hash uint32
+	if refused := w.findRefusal(); refused != nil {
+		hash = uint32(refused.computeHash())
+	}
+	if position.folderKey == 0 {
+		position.progress.removals += hash
+	}
+	next, following, err := findNextFolder(position, finished, folders)
+	if errors.Is(err, errMessagesMoved) && hash != 0 {
+		position.progress.removals -= hash
+		return findNextFolder(position, finished, folders)
+	}
+	return next, following, err
+}
+
 // guessMessages returns the messages that the first segment of guess is likely to match: those that the cursor lists,
 // or without a filter the next UIDs.
 func (w *folderWalk) guessMessages(guess searchPlan) (messages []*message) {
-	if len(guess.segments) == 0 || w.wasRefused {
+	if len(guess.segments) == 0 || w.wasRefused || w.getMeter() != nil {
 		return nil
 	}
 	first := guess.segments[0]

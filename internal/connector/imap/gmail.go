@@ -1,0 +1,50 @@
+package imap
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+// gmailCapability is announced only by Gmail.
+const gmailCapability = "X-GM-EXT-1"
+
+// gmailFolderFlags are the special-use flags (RFC 6154) of All Mail, Trash and Spam, whose names follow the language of
+// the account. Each message is in exactly one of them. Any other folder is a label, which shows messages of All Mail again.
+var gmailFolderFlags = []string{`\all`, `\trash`, `\junk`}
+
+func (s *session) isGmail() bool {
+	host := strings.ToLower(s.owner.endpoint.host)
+	return s.extensions[gmailCapability] || host == "imap.gmail.com" || host == "imap.googlemail.com"
+}
+
+// markLabels sets isLabel in covered, the folders that the source reads, if All Mail is among them.
+func (s *session) markLabels(covered []listEntry) {
+	if !s.isGmail() || !slices.ContainsFunc(covered, func(entry listEntry) bool { return entry.hasFlag(gmailFolderFlags[0]) }) {
+		return
+	}
+	for index := range covered {
+		covered[index].isLabel = !slices.ContainsFunc(gmailFolderFlags, covered[index].hasFlag)
+	}
+}
+
+// selectsFolders reports whether the query of r can name a label, by its name or by an id in it.
+func (r *request) selectsFolders() bool {
+	fields := slices.Concat(r.Filter.ListFields(), r.Residual.ListFields())
+	return slices.Contains(fields, fieldFolder) || slices.Contains(fields, query.IDField)
+}
+
+// skipsFolder reports whether a search passes over target. A label stays among the folders of the walk, so that the
+// cursors, locators and ids that name it keep their meaning.
+func (r *request) skipsFolder(target *folder) bool { return target.isLabel && !r.readsLabels }
+
+// listMissingGmailFolders returns the names of those of All Mail, Trash and Spam that entries lacks.
+func listMissingGmailFolders(entries []listEntry) (names []string) {
+	for index, name := range []string{"All Mail", "Trash", "Spam"} {
+		if !slices.ContainsFunc(entries, func(entry listEntry) bool { return entry.hasFlag(gmailFolderFlags[index]) }) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

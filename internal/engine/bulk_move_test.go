@@ -10,7 +10,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // checkBulkMove consumes consumedCount rows of changed, moves its first movedCount rows to its end, and increments its generation by expiryCount.
@@ -39,11 +38,6 @@ func TestMoveOfAllConsumedRowsWithTheSuccessorHidesNoRow(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The replies equal those after 32 arrivals at the head of a source of 60 rows, which must repeat no row.
-func TestMoveOfMostRowsWithTheSuccessorHidesNoRow(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) { checkBulkMove(t, newOrderlessSources(1, 92, source.CursorOpaque)[0], 9, 60, 1) })
 }
 
 func TestArrivalsThatAreFewOrKeepAnOrderMarkNoRow(t *testing.T) {

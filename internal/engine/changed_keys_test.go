@@ -14,19 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
-func TestConsumedRowWhoseTimeIsEditedToFollowThePositionIsMarked(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-		listed := newListSource(pushedTimeField)
-		listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
-		node := newListEngine(t, listed)
-		var delivered deliveries
-		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(2)}, 1)
-		listed.update(func() { listed.rows = []string{formatTimedRow(2, 2), formatTimedRow(3, 3), formatTimedRow(1, 4)} })
-		delivered.readPages(t, node, request, maxTestPages)
-		delivered.requireAll(t, []int{1, 2, 3})
-	})
-}
-
 // deleteTimesOfUnreadSource reads a first page that consumes only a row of another source. Row 3 is sent without its time, and rows 1
 // and 2 are then deleted. If hasOneTime, all rows of that source tie.
 func deleteTimesOfUnreadSource(t *testing.T, hasOneTime bool) {

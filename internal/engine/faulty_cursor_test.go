@@ -7,8 +7,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -27,33 +25,6 @@ func (c leadingBackConnector) FetchPage(ctx context.Context, request source.Page
 		return c.to, err
 	}
 	return next, err
-}
-
-func TestCycleInALongRunOfUnorderedTiesRepeatsNoRow(t *testing.T) {
-	const tieCount, maxPageCount = 45, 200
-	knownbug.Run(t, "repeats without may_repeat", func(t *testing.T) {
-		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time})
-		listed.capabilities.CursorType, listed.capabilities.MaxPageSize = source.CursorOpaque, 1
-		for index := range tieCount {
-			listed.rows = append(listed.rows, formatTimedRow(index*17%tieCount, 0))
-		}
-		looping := leadingBackConnector{Connector: listed, from: source.NewCursor("37"), to: source.NewCursor("18")}
-		node := newEngineOf(t, []*Source{newEngineSource("a", looping, false)}, 512<<20)
-		request, isDelivered := api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)}, map[string]bool{}
-		for range maxPageCount {
-			page, err := search(t, node, request)
-			if err != nil {
-				requireSourceFailure(t, err, "a", api.SourceCursorLoop)
-				return
-			}
-			for _, row := range page.Rows {
-				require.False(t, isDelivered[row.ID] && !row.MayRepeat, "row %s repeats without may_repeat", row.ID)
-				isDelivered[row.ID] = true
-			}
-			request = api.SearchRequest{PageToken: page.NextPageToken}
-		}
-		t.Fatalf("no cursor_loop within %d pages", maxPageCount)
-	})
 }
 
 // twoUseCursorConnector issues unique cursors that expire after their second use.

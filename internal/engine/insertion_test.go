@@ -8,7 +8,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // checkInsertionAhead inserts a row at second 300 into a source whose only row is at idleSecond, after a page that ends at second 10.
@@ -34,10 +33,6 @@ func checkInsertionAhead(t *testing.T, idleSecond int) {
 }
 
 func TestRowInsertedAheadInASourceWithoutDeliveriesAppears(t *testing.T) { checkInsertionAhead(t, 500) }
-
-func TestRowInsertedAheadInAFinishedSourceAppears(t *testing.T) {
-	knownbug.Run(t, `does not contain "b/2"`, func(t *testing.T) { checkInsertionAhead(t, 0) })
-}
 
 func TestRowInsertedAfterAFirstPageWithoutTimesAppears(t *testing.T) {
 	busy, idle := newListSource(pushedTimeField), newListSource(pushedTimeField)

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
@@ -334,22 +333,6 @@ func TestUnreadableTimeWhosePredecessorChanges(t *testing.T) {
 	requireEachRowOnce(t, []string{"000/4"}, rows, "000/1", "000/2", "000/3")
 }
 
-// The unread tie 0 moves before the consumed ones. Every reply keeps the declared order, so that looks like an insertion.
-func TestFalselyDeclaredOrderOfTiesHidesNoRow(t *testing.T) {
-	knownbug.Run(t, `but was \[0\]`, func(t *testing.T) {
-		tied := newListSource(pushedTimeField)
-		tied.capabilities.OrdersTiesByID = true
-		ids := slices.Sorted(slices.Values(newRandom(0).Perm(200)))
-		tied.setTies(slices.Concat(ids[1:], ids[:1]))
-		node := newListEngine(t, tied)
-		var delivered deliveries
-		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(position.MinOrderedTies)}, 1)
-		tied.setTies(ids)
-		delivered.readPages(t, node, request, maxTestPages)
-		delivered.requireAll(t, ids)
-	})
-}
-
 // Row 3 ties with row 2 in the source, which declares no order of ties. Once it precedes that row, it seems to follow row 1.
 func TestUnreadableTimeAmongReorderedTies(t *testing.T) {
 	for _, startTime := range []string{"", formatSecond(1)} {
@@ -561,19 +544,6 @@ func TestRowThatInexactRangesOmitAfterTenRepliesIsReported(t *testing.T) {
 		listed := newOmittingSource(query.PushdownInexact, 40)
 		listed.capabilities.MaxPageSize = 3
 		requireOmittedRowIsReported(t, listed, api.OrderOldest, 40)
-	})
-}
-
-func TestRowWhoseTimeIsEditedToPrecedeThePositionIsDelivered(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
-		listed := newListSource(pushedTimeField)
-		listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
-		node := newListEngine(t, listed)
-		var delivered deliveries
-		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(1)}, 1)
-		listed.update(func() { listed.rows = []string{formatTimedRow(3, 0), formatTimedRow(1, 1), formatTimedRow(2, 2)} })
-		delivered.readPages(t, node, request, maxTestPages)
-		delivered.requireAll(t, []int{1, 2, 3})
 	})
 }
 

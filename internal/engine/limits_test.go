@@ -15,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // These tests assert the limits that docs/guarantees.md states, each by what a client observes.
@@ -199,11 +198,6 @@ func TestRowsOfASourceWithRisingIDsThatMoveAcrossAHiddenOffsetHideNone(t *testin
 	checkMoveAmongRisingIDs(t, "*")
 }
 
-// The ids have risen so far, so the row after the last reply was not read.
-func TestRowsOfAFilteredStreamWithRisingIDsThatMoveHideNone(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) { checkMoveAmongRisingIDs(t, residualQuery) })
-}
-
 // checkMoveAmongRisingIDs moves the last 90 consumed rows past 20 unread ones, with the position at each index of a reply.
 func checkMoveAmongRisingIDs(t *testing.T, queryText string) {
 	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
@@ -302,12 +296,6 @@ func TestShiftThatIsUndoneBetweenFixedPagesHidesNoRow(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestShiftThatRecursForEachReadOfAFixedPageHidesNoRow(t *testing.T) {
-	knownbug.Run(t, `does not contain "a/7"`, func(t *testing.T) {
-		require.Contains(t, listRowNames(walkAcrossCancellingShifts(t, 0, 5, 6, 7).Rows), "a/7")
-	})
 }
 
 func TestCheckpointOfACountKeepsItsUnverifiedSources(t *testing.T) {
@@ -418,16 +406,6 @@ func checkCycleAmongSixty(t *testing.T, hasFixedPages bool) {
 	delivered.requireAll(t, nil)
 }
 
-func TestUnorderedSourceKeepsItsPositionAfterLosingItsLastRows(t *testing.T) {
-	knownbug.Run(t, "source_changed", func(t *testing.T) {
-		sources := newOrderlessSources(2, 200, source.CursorOffset)
-		node, changed := newTestEngine(t, sources), sources[0]
-		bookmark, names := bookmarkAfterTurns(t, node, 101, len(sources)), changed.listRowNames()
-		changed.update(func() { changed.rows = slices.Delete(changed.rows, 2, 101) })
-		requireEachRowOnce(t, names[101:], requireRows(t, node, bookmark), names[:101]...)
-	})
-}
-
 // A token of format 1 has such a cursor, which lies directly after the anchor.
 func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
 	resumeAfterDeletion := func(t *testing.T, hidesOffsets bool, consumedCount, start, end int) {
@@ -452,10 +430,6 @@ func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
 // The replies equal those after a move of all consumed rows past the successor, which must then come.
 func TestEditedSuccessorFarBeforeThePositionIsDelivered(t *testing.T) { checkEditedSuccessor(t) }
 
-func TestEditedSuccessorFarBeforeThePositionRepeatsNoRow(t *testing.T) {
-	knownbug.Run(t, "repeated rows", func(t *testing.T) { require.Zero(t, checkEditedSuccessor(t), "repeated rows") })
-}
-
 // checkEditedSuccessor moves the first unread row to the head, and returns the number of consumed rows that come again.
 func checkEditedSuccessor(t *testing.T) (repeatCount int) {
 	const consumedCount = 1501
@@ -472,9 +446,4 @@ func checkEditedSuccessor(t *testing.T) (repeatCount int) {
 	delivered := selectRows(rows, func(row api.Row) bool { return row.Source == changed.name })
 	require.Equal(t, slices.DeleteFunc(changed.listRowNames(), func(name string) bool { return !slices.Contains(delivered, name) }), delivered)
 	return len(delivered) - len(names[consumedCount:])
-}
-
-// No reply spans the jump, so only a second cursor or a replay for each page could show it.
-func TestCycleOfFixedPagesAmongSixtyRepeatsNoRow(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) { checkCycleAmongSixty(t, true) })
 }

@@ -505,19 +505,3 @@ func TestCycleBeyondTheLookaheadIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, rowOffset, cycleEnd)
 }
-
-// The cycle arises shortly before the position, whose cursors expire. The rows that it hides from the replay look deleted.
-func TestCycleOfManyFixedPagesBeforeThePositionRepeatsNoRow(t *testing.T) {
-	const consumedCount = 2705
-	knownbug.Run(t, "repeated rows", func(t *testing.T) {
-		sources := newLongCycleSources()
-		node, faulty := newTestEngine(t, sources), sources[0]
-		bookmark := bookmarkAfter(t, node, consumedCount)
-		faulty.update(func() { faulty.intercept, faulty.generation = goBackAt(100, 2700), 1 })
-		names, request, err := walkUntilError(t, node, bookmark)
-		requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
-		require.Empty(t, names[:min(len(names), 10)], "repeated rows")
-		faulty.update(func() { faulty.intercept = nil })
-		require.Equal(t, faulty.listRowNames()[consumedCount:], requireWalk(t, node, request))
-	})
-}

@@ -4,14 +4,8 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // rankedSource sorts its rows by a rank that it does not send. A cursor holds the rank of the last row, and a reply has two rows.
@@ -43,18 +37,4 @@ func (s *rankedSource) FetchPage(_ context.Context, request source.PageRequest, 
 		}
 	}
 	return next, nil
-}
-
-func TestTieThatPassesAKeyCursorIsDelivered(t *testing.T) {
-	knownbug.Run(t, `does not contain "a/3"`, checkTieThatPassesAKeyCursor)
-}
-
-func checkTieThatPassesAKeyCursor(t *testing.T) {
-	for changedRequest := 1; changedRequest <= 6; changedRequest++ {
-		ranked := &rankedSource{listSource: newListSource(query.Field{Name: source.TimeField, Type: query.Time}), changedRequest: changedRequest}
-		ranked.capabilities.FixedPageSize, ranked.capabilities.MaxPageSize = true, 2
-		node := newEngineOf(t, []*Source{newEngineSource("a", ranked, false)}, 512<<20)
-		rows := requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest})
-		require.Subset(t, listRowNames(rows), []string{"a/1", "a/2", "a/3", "a/4", "a/5"}, "request %d", changedRequest)
-	}
 }

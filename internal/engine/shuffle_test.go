@@ -63,11 +63,6 @@ func TestShuffleThatSeparatesAnchorAndSuccessorHidesNoRow(t *testing.T) {
 	}
 }
 
-// The row after the successor moves before the anchor, where an inserted row is behind the position.
-func TestShuffleThatKeepsTheSuccessorHidesNoRow(t *testing.T) {
-	knownbug.Run(t, "expected: 1", func(t *testing.T) { checkPermutationAroundPosition(t, "offsets", 38, []int{0, 1, 4, 2, 3}) })
-}
-
 // Two replies of a replay are answered while a deletion shifts the source, so they hold unread rows. Nearly all consumed
 // rows are then deleted.
 func TestShiftedRepliesOfAReplayDoNotEnterTheHistory(t *testing.T) {

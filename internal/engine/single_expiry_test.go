@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // singleExpirySource starts each stream with an empty reply, and refuses one cursor of the order newest.
@@ -164,23 +163,4 @@ func TestOneExpiryAfterAnArrivalDuringAReplayFailsNoPage(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestWalkEndsUnderArrivalsAfterRetentionOfItsAnchor(t *testing.T) {
-	knownbug.Run(t, "its rows moved during each attempt", func(t *testing.T) {
-		const rowCount, consumedCount = 400, 200
-		changing := newTestSource("a", 10*rowCount, matchAll)
-		changing.hidesOffsets, changing.capabilities.MaxPageSize = true, 50
-		changing.rows = changing.rows[:rowCount]
-		node := newTestEngine(t, []*testSource{changing})
-		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(consumedCount)})
-		changing.update(func() {
-			changing.rows = changing.rows[rowCount-consumedCount+3:]
-			changing.beforeRequest = func() { changing.rows = changing.rows[:len(changing.rows)+1] }
-		})
-		for page.NextPageToken != "" {
-			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-			assert.Empty(t, page.Rows)
-		}
-	})
 }

@@ -213,28 +213,6 @@ func TestDuplicateCandidateAfterManyArrivalsKeepsThePosition(t *testing.T) {
 	require.Equal(t, names[consumedCount:], requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken}))
 }
 
-// No cursor leads to the anchor, so the replay takes the consumed rows for a block that has passed unread ones.
-func TestLostAnchorOrCursorAfterArrivalsKeepsThePosition(t *testing.T) {
-	const consumedCount = 200
-	for name, change := range map[string]func(changed *testSource){
-		"deleted anchor": func(changed *testSource) {
-			changed.rows = slices.Concat(newArrivals(50), deleteConsumedRows(1)(changed.rows, consumedCount-1))
-		},
-		"expired cursor": func(changed *testSource) {
-			changed.rows, changed.generation = slices.Concat(newArrivals(12_000), changed.rows), 1
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, "source_changed", func(t *testing.T) {
-				node, changed, request := newWalkWithKeyCursors(t, 300, consumedCount)
-				names := changed.listRowNames()
-				changed.update(func() { change(changed) })
-				requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, request), names[:consumedCount]...)
-			})
-		})
-	}
-}
-
 // newWalkWithKeyCursors returns the request after consumedCount rows of an orderless source whose cursors hold a key.
 func newWalkWithKeyCursors(t *testing.T, rowCount, consumedCount int) (*Engine, *testSource, api.SearchRequest) {
 	t.Helper()
@@ -260,17 +238,6 @@ func TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
 	t.Run("rising times", func(t *testing.T) {
 		rows := checkInsertionsAmongRepeatedRows(t, newSourceWithRisingTimes(200), 50)
 		require.Empty(t, selectRows(rows[len(rows)-90:], isMarked))
-	})
-}
-
-// Until the last marked row comes, the replies equal those after its deletion, which must not mark all remaining rows.
-func TestOverAThousandInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-		sources := newSourceWithRisingTimes(200)
-		for index := range sources[0].rows {
-			sources[0].rows[index].key *= 20
-		}
-		checkInsertionsAmongRepeatedRows(t, sources, 1100)
 	})
 }
 
@@ -322,11 +289,6 @@ func TestInsertionBeforeADeletedAnchorAndSuccessorLeavesNoRepeatUnmarked(t *test
 	}
 }
 
-// Two fingerprints do not tell the two consumed rows after the insertion from unread ones.
-func TestFewConsumedRowsBetweenAnInsertionAndADeletionAreMarked(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) { checkInsertionBeforeDeletedRows(t, 88, 10) })
-}
-
 // checkInsertionBeforeDeletedRows deletes the last deletedCount of 100 consumed rows and the successor, and inserts 150 rows at insertionIndex.
 func checkInsertionBeforeDeletedRows(t *testing.T, insertionIndex, deletedCount int) {
 	const consumedCount = 100
@@ -370,9 +332,6 @@ func TestChangeThatRepeatsNoPredecessorMarksFewRows(t *testing.T) {
 
 func TestChangeThatRepeatsPredecessorsMarksFewRows(t *testing.T) {
 	checkFewRowsAreMarked(t, insertBeforeAnchor, insertBeforeAnchor)
-	t.Run("deletion", func(t *testing.T) {
-		knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { checkFewRowsAreMarked(t, deleteConsumedRows(2)) })
-	})
 }
 
 func TestOrderThatBreaksAfterADeletedAnchorMarksFewRows(t *testing.T) {

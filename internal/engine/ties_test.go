@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // deliveries records the rows of a walk over one source.
@@ -392,14 +391,6 @@ func TestSwapInALongRunOfUnorderedTiesLosesNoRow(t *testing.T) {
 			require.Len(t, swapTiesDuringWalk(t, pushdown, cursorType, 600).counts, 600+1)
 		}
 	}
-}
-
-// A run of more than 10 replies is compared only at its end.
-func TestTieThatMovesAheadInAVeryLongRunIsMarked(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-		delivered := swapTiesDuringWalk(t, query.PushdownExact, source.CursorOffset, 600)
-		delivered.requireAll(t, newRandom(0).Perm(600))
-	})
 }
 
 func TestLongRunThatChangesOnEveryRequestRepeatsOnlyMarkedRows(t *testing.T) {

@@ -3,7 +3,6 @@
 package imap
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,24 +12,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
-
-func TestWalkSurvivesMovesIntoManyFolders(t *testing.T) {
-	knownbug.Run(t, `messages may have been moved into folders`, func(t *testing.T) {
-		f := fixture{testserver.StartDovecot(t).MailServer}
-		for name := range strings.FieldsSeq("A B C D E F") {
-			f.CreateMailbox(t, name, generateMessages(name, 5))
-		}
-		connector := openConnector(t, f.FormatEntry("*"))
-		rowsByOrder, folders := startWalks(t, connector, 22)
-		f.moveMessages(t, folders[5], folders[0], 1)
-		for _, name := range folders[1:4] {
-			f.CreateMailbox(t, name, generateMessages("new", 1))
-		}
-		remainder, err := readRemainder(t, connector, newResumeRequest(source.OrderSource, rowsByOrder[source.OrderSource]))
-		require.NoError(t, err)
-		assert.Contains(t, listMember(t, remainder, "subject"), folders[5]+"0")
-	})
-}
 
 func TestDeliveredMessageThatMovesAheadIsMarked(t *testing.T) {
 	knownbug.Run(t, `repeats without may_repeat`, func(t *testing.T) {

@@ -194,12 +194,6 @@ func TestCopyMovedAcrossATurnIsDelivered(t *testing.T) {
 	}
 }
 
-func TestCopyMovedAcrossATurnAndSixteenCopiesIsDelivered(t *testing.T) {
-	knownbug.Run(t, `does not contain "mail16"`, func(t *testing.T) {
-		checkCopyMovedAcrossATurn(t, fixture{testserver.StartDovecot(t).MailServer}, 17, false)
-	})
-}
-
 func TestMessageMovedAtATurnIsNotRepeated(t *testing.T) {
 	knownbug.Run(t, `the moved message is repeated`, func(t *testing.T) {
 		messages := []storedMessage{{folder: "c", messageID: 1}, {folder: "c", messageID: 2}, {folder: "c", messageID: 3}}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log"
@@ -65,4 +66,40 @@ func ExampleClient_Export() {
 	// Output:
 	// rows: 3 last: false
 	// rows: 1 last: true
+}
+
+// A ledger that is saved after a search lets a later process find what is new.
+func ExampleClient_CatchUp() {
+	server, err := client.New(serverURL, client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	search := api.SearchRequest{Query: "zebra"}
+	known := client.NewLedger(search)
+	for row, err := range server.WithLedger(known).IterateRows(context.Background(), search) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		if row.ID == "2" {
+			break
+		}
+	}
+	var file bytes.Buffer
+	if err := known.Save(&file); err != nil {
+		log.Fatal(err)
+	}
+
+	known, err = client.ReadLedger(&file, search)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for batch, err := range server.CatchUp(context.Background(), known, client.CatchUpOptions{}) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		for _, row := range batch.Rows {
+			fmt.Println(row.Source, row.ID)
+		}
+	}
+	// Output: mail 3
 }

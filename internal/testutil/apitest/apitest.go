@@ -27,6 +27,8 @@ const (
 // for the list of sources are neither intercepted nor recorded.
 type Handler struct {
 	Rows []api.Row
+	// Sources goes into the summary of an export. An older node sends none.
+	Sources []api.ExportedSource
 	// User is the caller's name.
 	User string
 
@@ -81,7 +83,7 @@ func (h *Handler) ListExportLines(rowOffset int) (lines []any) {
 			lines = append(lines, api.ExportLine{PageToken: FormatToken(index + 1)})
 		}
 	}
-	return append(lines, api.ExportLine{End: true, Summary: &api.ExportSummary{UnverifiedSources: []string{"chat"}, RowsScanned: 100}})
+	return append(lines, api.ExportLine{End: true, Summary: &api.ExportSummary{UnverifiedSources: []string{"chat"}, RowsScanned: 100, Sources: h.Sources}})
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+// passScenario is an element of testdata/passes.json. Added has indexes in Pass, and Missing indexes in Stored.
+type passScenario struct {
+	Name              string
+	Stored, Pass      []api.Row
+	Added, Missing    []int
+	MovedRowCount     int64    `json:"moved_row_count"`
+	UnsearchedSources []string `json:"unsearched_sources"`
+	RescopedSources   []string `json:"rescoped_sources"`
+}
+
+// runPass returns the indexes of the rows of the pass that are added, and those of the stored rows that are missing.
+func (s *passScenario) runPass(known *Ledger) (added, missing []int, _ PassResult) {
+	known.BeginWalk()
+	added, missing = []int{}, []int{}
+	for index := range s.Pass {
+		if status := known.ObserveInPass(known.IdentifyRow(&s.Pass[index])); status == StatusNew || status == StatusHeld {
+			added = append(added, index)
+		}
+	}
+	result := known.FinishPass(slices.DeleteFunc([]string{"archive", "cases", "mail", "notes"}, func(name string) bool {
+		return slices.Contains(s.UnsearchedSources, name)
+	}))
+	for index := range s.Stored {
+		if known.GetOutcome(known.IdentifyRow(&s.Stored[index])).IsMissing {
+			missing = append(missing, index)
+		}
+	}
+	isMovedHere := func(index int) bool { return known.GetOutcome(known.IdentifyRow(&s.Pass[index])).IsMovedHere }
+	return slices.DeleteFunc(added, isMovedHere), missing, result
+}
+
+func TestPassAddsAndMissesTheRightRows(t *testing.T) {
+	content, err := os.ReadFile("testdata/passes.json") // The web page's tests read it too.
+	require.NoError(t, err)
+	var scenarios []passScenario
+	require.NoError(t, json.Unmarshal(content, &scenarios))
+	for _, scenario := range scenarios {
+		t.Run(scenario.Name, func(t *testing.T) {
+			known := NewPersistent()
+			for index := range scenario.Stored {
+				known.Add(known.IdentifyRow(&scenario.Stored[index]))
+			}
+			for _, name := range scenario.RescopedSources {
+				known.MarkRescoped(name)
+			}
+			added, missing, result := scenario.runPass(known)
+			assert.Equal(t, scenario.Added, added)
+			assert.Equal(t, scenario.Missing, missing)
+			assert.Equal(t, scenario.MovedRowCount, result.MovedRowCount)
+
+			added, missing, result = scenario.runPass(storeAndLoad(t, known))
+			assert.Empty(t, added, "second pass")
+			assert.Equal(t, scenario.Missing, missing, "second pass")
+			assert.Zero(t, result.MovedRowCount, "second pass")
+		})
+	}
+}
+
+func storeAndLoad(t *testing.T, known *Ledger) *Ledger {
+	t.Helper()
+	var stored bytes.Buffer
+	require.NoError(t, known.Write(&stored, nil))
+	loaded, err := Read(&stored, new(any))
+	require.NoError(t, err)
+	return loaded
+}
+
+func newMail(sourceName string, id, messageID int) *api.Row {
+	fields := fmt.Appendf(nil, `{"message_id":"%d@example.com","uid_validity":7}`, messageID)
+	return &api.Row{Source: sourceName, ID: strconv.Itoa(id), Fields: fields}
+}
+
+func TestLedgerAgreesWithAMap(t *testing.T) {
+	random, known, isKnown := rand.New(rand.NewPCG(1, 0)), New(), map[string]bool{}
+	for range 100_000 {
+		row := api.Row{Source: strconv.Itoa(random.IntN(3)), ID: strconv.Itoa(random.IntN(30_000))}
+		name := row.Source + "/" + row.ID
+		require.Equal(t, isKnown[name], known.Observe(known.IdentifyRow(&row)) == StatusRepeated, name)
+		isKnown[name] = true
+	}
+}
+
+func measureHeap() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// The live heap after a collection depends on no timing.
+func TestMillionRowsTakeAtMost32Megabytes(t *testing.T) {
+	const rowCount = 1_000_000
+	for _, sourceCount := range []int{1, 1000} {
+		var names []string
+		for index := range sourceCount {
+			names = append(names, fmt.Sprint("mail-", index))
+		}
+		initialBytes, known := measureHeap(), NewPersistent()
+		for index := range rowCount {
+			known.Add(known.IdentifyRow(newMail(names[index%sourceCount], index, index)))
+		}
+		assert.LessOrEqual(t, measureHeap()-initialBytes, int64(32_000_000), "%d sources", sourceCount)
+		require.Equal(t, StatusHeld, known.ObserveInPass(known.IdentifyRow(newMail(names[0], rowCount, 0))))
+		require.EqualValues(t, 1, known.FinishPass(names).MovedRowCount)
+		usedBytes := measureHeap() - initialBytes
+		t.Logf("%d sources: %d bytes", sourceCount, usedBytes)
+		assert.LessOrEqual(t, usedBytes, int64(32_000_000), "%d sources, after a pass", sourceCount)
+		runtime.KeepAlive(known)
+	}
+}
+
+func encodeSample(t testing.TB) []byte {
+	known := NewPersistent()
+	for index := range 5 {
+		known.Add(known.IdentifyRow(newMail("mail", index, index)))
+	}
+	var stored bytes.Buffer
+	require.NoError(t, known.Write(&stored, "metadata"))
+	return stored.Bytes()
+}
+
+func TestReadRefusesEveryChangedOrCutByte(t *testing.T) {
+	sample := encodeSample(t)
+	for index := range sample {
+		expected, changed := ErrDamaged, slices.Clone(sample)
+		if changed[index] ^= 1; index < len(formatLine) {
+			expected = ErrFormat
+		}
+		for _, data := range [][]byte{changed, sample[:index]} {
+			_, err := Read(bytes.NewReader(data), new(string))
+			require.ErrorIs(t, err, expected, "byte %d", index)
+		}
+	}
+	_, err := Read(bytes.NewReader(append(sample, 0)), new(string))
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(encodeSample(f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if loaded, err := Read(bytes.NewReader(data), new(any)); err == nil {
+			assert.Equal(t, loaded.GetPassState(), storeAndLoad(t, loaded).GetPassState())
+		}
+	})
+}

@@ -9,6 +9,8 @@ import (
 // People holds the addresses and the display names of one address field.
 type People struct {
 	Addresses, Names []string
+	// LacksAddress is true if a party has a name, or a distinguished name of Exchange, and no address.
+	LacksAddress bool
 }
 
 var (
@@ -19,6 +21,8 @@ var (
 	plainAddressPattern = regexp.MustCompile(`[^\s<>(),;:"'@\[\]][^\s<>(),;:"@\[\]]*@[^\s<>(),;:"'@\[\]]+`)
 	// enclosedMailboxPattern matches the end of a mailbox that an unbalanced quote or parenthesis has made part of the next one's name.
 	enclosedMailboxPattern = regexp.MustCompile(`<([^<>@]+@[^<>]+)>\s*[,;]`)
+	// undisclosedPattern matches the placeholder that stands for no party.
+	undisclosedPattern = regexp.MustCompile(`(?i)^(undisclosed|unlisted)[ .-]recipients?\b|^no To-header`)
 	// spacedAddressPattern matches an address with spaces around its @ and its dots, which RFC 5322 allows (sections 3.4.1 and 4.4).
 	spacedAddressPattern = regexp.MustCompile(`^\s*[^\s.@]+(\s*\.\s*[^\s.@]+)*\s*@\s*[^\s.@]+(\s*\.\s*[^\s.@]+)+\s*$`)
 )
@@ -28,11 +32,14 @@ var (
 func (p *People) addField(value string) {
 	var mailbox []string
 	tokens := addressTokenPattern.FindAllString(value, -1)
-	endMailbox := func() {
-		addressCount := len(p.Addresses)
+	endMailbox := func(isGroupName bool) {
+		addressCount, nameCount := len(p.Addresses), len(p.Names)
 		p.addMailbox(mailbox)
 		if address := joinSpacedAddress(mailbox); address != "" && !slices.Contains(p.Addresses[addressCount:], address) {
 			p.Addresses = append(p.Addresses, address)
+		}
+		if !isGroupName && len(p.Addresses) == addressCount && len(p.Names) > nameCount {
+			p.LacksAddress = p.LacksAddress || !undisclosedPattern.MatchString(p.Names[nameCount])
 		}
 		mailbox = mailbox[:0]
 	}
@@ -40,12 +47,12 @@ func (p *People) addField(value string) {
 	for index, token := range tokens {
 		isSeparator := token == ";" || token == ":" || (token == "," && !isCommaInName(mailbox, tokens[index+1:], style))
 		if isSeparator {
-			endMailbox()
+			endMailbox(token == ":")
 		} else {
 			mailbox = append(mailbox, token)
 		}
 	}
-	endMailbox()
+	endMailbox(false)
 }
 
 // joinSpacedAddress returns the address in the tokens of one mailbox if it contains comments or spaces, without those. Otherwise it returns "".

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
@@ -23,8 +24,10 @@ const maxPartCount = 10_000
 type Content struct {
 	// Text holds the text parts, with the messages that are forwarded inline.
 	Text string
+	// Alternatives holds the other readings of Text.
+	Alternatives []reading.Alternative
 	// Links holds the link targets and the alternative texts of images in the HTML parts of Text, and the text outside the parts.
-	Links []string
+	Links []reading.Text
 	// AttachmentNames holds the file names of the parts, outside attachments.
 	AttachmentNames []string
 	Attachments     []Attachment
@@ -38,6 +41,13 @@ type Content struct {
 type Attachment struct {
 	// Name is a path such as "forwarded.eml/figures.zip/q1.xlsx". A part without a name has its media type there.
 	Name, Text string
+	// Alternatives holds the other readings of Text.
+	Alternatives []reading.Alternative
+}
+
+// GetReadings returns the text with its alternatives.
+func (a Attachment) GetReadings() reading.Text {
+	return reading.Text{Value: a.Text, Alternatives: a.Alternatives}
 }
 
 // FileReader returns the texts and the unsearchable parts of an attached file that is not mail. Their names start
@@ -53,7 +63,8 @@ func (p *Part) Extract(readFile FileReader) (Content, error) {
 func (e *extractor) extractContent(message *Part) (Content, error) {
 	var body textCollector
 	e.addPart(message, &body, 0)
-	e.content.Text, e.content.Links = strings.Join(body.texts, "\n\n"), body.links
+	text := reading.Join(body.texts, "\n\n")
+	e.content.Text, e.content.Alternatives, e.content.Links = text.Value, text.Alternatives, body.links
 	return e.content, e.err
 }
 
@@ -65,22 +76,19 @@ func (p *Part) ExtractWithHeader(readFile FileReader) (Content, error) {
 }
 
 // Render returns the text and the links of a part that is text, and the reasons why some of it is unsearchable.
-func (p *Part) Render() (text string, links, reasons []string) {
+func (p *Part) Render() (text reading.Text, links []reading.Text, reasons []string) {
 	return p.renderContent(p.decodeBody())
 }
 
-func (p *Part) renderContent(content []byte) (text string, links, reasons []string) {
-	text, links, isCharsetKnown, isCut := p.renderText(content)
-	if isCut {
-		reasons = append(reasons, reasonTooManyParts)
-	}
+func (p *Part) renderContent(content []byte) (text reading.Text, links []reading.Text, reasons []string) {
+	text, links, isCharsetKnown := p.renderText(content)
 	if !isCharsetKnown {
 		reasons = append(reasons, reasonUnknownCharset)
 	}
-	if !p.hasKnownEncoding() && findEmbeddedReason(text) == "" {
+	if !p.hasKnownEncoding() && findEmbeddedReason(text.Value) == "" {
 		reasons = append(reasons, "unsupported format")
 	}
-	if reason := findEmbeddedReason(text); reason != "" {
+	if reason := findEmbeddedReason(text.Value); reason != "" {
 		reasons = append(reasons, reason)
 	}
 	return text, links, reasons
@@ -99,21 +107,20 @@ type extractor struct {
 type textCollector struct {
 	// path is empty for the body. For an attachment it ends in a slash.
 	path         string
-	texts, links []string
+	texts, links []reading.Text
 }
 
-func (c *textCollector) addText(text string) {
-	text = strings.TrimSpace(text)
-	if text != "" {
+func (c *textCollector) addText(text reading.Text) {
+	if text = text.TrimSpace(); text.Value != "" {
 		c.texts = append(c.texts, text)
 	}
 }
 
 // addHTML leaves out an HTML part whose words occur in the part before it in the same sequence. Any other part may
 // hold a word or a phrase that its alternative lacks.
-func (c *textCollector) addHTML(text string) {
-	joinWords := func(text string) string { return " " + strings.Join(match.SplitWords(text), " ") + " " }
-	if len(c.texts) == 0 || !strings.Contains(joinWords(c.texts[len(c.texts)-1]), joinWords(text)) {
+func (c *textCollector) addHTML(text reading.Text) {
+	joinWords := func(text reading.Text) string { return " " + strings.Join(match.SplitWords(text.Value), " ") + " " }
+	if len(c.texts) == 0 || len(text.Alternatives) > 0 || !strings.Contains(joinWords(c.texts[len(c.texts)-1]), joinWords(text)) {
 		c.addText(text)
 	}
 }
@@ -139,11 +146,11 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	case collector.path == "":
 		e.content.AttachmentNames = append(e.content.AttachmentNames, fileName)
 	default:
-		collector.addText(fileName)
+		collector.addText(reading.Text{Value: fileName})
 	}
 	// Content-Type may give another name than Content-Disposition.
 	if typeName := (&Part{Parameters: part.Parameters}).GetFileName(); typeName != "" && typeName != fileName {
-		collector.links = append(collector.links, typeName)
+		collector.links = append(collector.links, reading.Text{Value: typeName})
 	}
 	if part.hasUnknownHeaderCharset() {
 		e.addUnsearchable(collector.path+"header", reasonUnknownCharset)
@@ -177,8 +184,8 @@ func (e *extractor) addAttachment(part *Part, name string, depth int) {
 		index := len(e.content.Attachments)
 		collector := textCollector{path: name + "/"}
 		e.addContent(part, name, &collector, depth)
-		if text := strings.Join(append(collector.texts, collector.links...), "\n\n"); text != "" {
-			e.content.Attachments = slices.Insert(e.content.Attachments, index, Attachment{name, text})
+		if text := reading.Join(append(collector.texts, collector.links...), "\n\n"); text.Value != "" {
+			e.content.Attachments = slices.Insert(e.content.Attachments, index, Attachment{name, text.Value, text.Alternatives})
 		}
 		return
 	}
@@ -190,7 +197,7 @@ func (e *extractor) addAttachment(part *Part, name string, depth int) {
 		e.addUnsearchable(name, "unsupported format")
 	}
 	if content := part.decodeBody(); !part.isDetachedSignature(content) {
-		e.addFile(name, part.formatMediaType(), content, "")
+		e.addFile(name, part.formatMediaType(), content)
 	}
 }
 
@@ -221,7 +228,7 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 	}
 	for _, child := range children {
 		if part.IsMessage() {
-			collector.addText(child.formatForwardedHeader())
+			collector.addText(reading.Text{Value: child.formatForwardedHeader()})
 		}
 		if part.IsMessage() && e.isFile && depth > 0 {
 			e.content.EnclosedParties.Add(child.ListAllParties(""))
@@ -240,7 +247,7 @@ func (e *extractor) addSignedContent(part *Part, name string, collector *textCol
 	if fileName := part.GetFileName(); signed.Header.Get("Content-Type") != "" || fileName == "" || strings.EqualFold(fileName, "smime.p7m") {
 		e.addPart(signed, collector, depth+1)
 	} else {
-		e.addFile(name, "", content, "")
+		e.addFile(name, "", content)
 	}
 }
 
@@ -249,7 +256,7 @@ func (e *extractor) addText(part *Part, name string, collector *textCollector) {
 	content := part.decodeBody()
 	if hasFileSignature(content) {
 		if !part.IsCut {
-			e.addFile(name, "", content, "")
+			e.addFile(name, "", content)
 		}
 		return
 	}
@@ -263,10 +270,8 @@ func (e *extractor) addText(part *Part, name string, collector *textCollector) {
 	} else {
 		collector.addText(text)
 	}
-	if e.readFile != nil && part.mayHoldEncodedText(content, text) {
-		e.addFile(name, part.formatMediaType(), content, strings.TrimSpace(text))
-	} else if e.readFile != nil {
-		e.addEscapedLines(name, text)
+	if e.readFile != nil && part.mayHoldEncodedText(content, text.Value) {
+		e.addFile(name, part.formatMediaType(), content, text.Value, reading.Join(links, "\n").Value)
 	}
 }
 

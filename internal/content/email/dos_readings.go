@@ -1,40 +1,22 @@
 package email
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
-// listDOSReadings returns the passages around the bytes outside ASCII of content, which is not UTF-8 and has no declared charset, in code
-// page 850. It returns nil if such a byte is not a plausible letter of a word there.
-func listDOSReadings(content []byte) (readings []string) {
-	const contextBytes, spaces = 64, " \t\r\n"
-	if !isPlausibleDOSText(content) {
-		return nil
-	}
-	for offset := 0; offset < len(content) && len(readings) < maxRereadWordCount; offset++ {
-		if content[offset] < utf8.RuneSelf {
-			continue
-		}
-		start, end := max(0, offset-contextBytes), min(len(content), offset+2*contextBytes)
-		if start > 0 {
-			start += bytes.IndexAny(content[start:offset], spaces) + 1
-		}
-		offset = min(offset+contextBytes, end)
-		if length := bytes.LastIndexAny(content[offset:end], spaces); length >= 0 && end < len(content) {
-			end = offset + length
-		}
-		reading, _ := charmap.CodePage850.NewDecoder().Bytes(content[start:end]) // Every byte has a character.
-		readings = append(readings, string(reading))
-	}
-	return readings
+func decodeDOS(content []byte) string {
+	decoded, _ := charmap.CodePage850.NewDecoder().Bytes(content) // Every byte has a character.
+	return string(decoded)
 }
 
+// isPlausibleDOSText reports whether each byte outside ASCII of content is a plausible letter of a word in code page 850.
 func isPlausibleDOSText(content []byte) bool {
 	decodeAt := func(index int) rune {
 		if index < 0 || index >= len(content) {
@@ -58,8 +40,8 @@ func isPlausibleDOSText(content []byte) bool {
 	return hasAccentedWord && (!slices.Contains(content, 0x93) || !slices.Contains(content, 0x94))
 }
 
-// listDOSHeaderReadings applies listDOSReadings to the displayed header fields.
-func (p *Part) listDOSHeaderReadings() []string {
+// listDOSHeaderReadings returns the displayed header fields that may be in code page 850, as the alternative of an empty text.
+func (p *Part) listDOSHeaderReadings() []reading.Text {
 	var content []byte
 	for _, name := range ForwardedFieldNames {
 		for _, value := range p.Header.Values(name) {
@@ -68,8 +50,8 @@ func (p *Part) listDOSHeaderReadings() []string {
 			}
 		}
 	}
-	if content == nil || !isDefaultLabel(p.findCharset()) {
+	if content == nil || !isDefaultLabel(p.findCharset()) || !isPlausibleDOSText(content) {
 		return nil
 	}
-	return listDOSReadings(content)
+	return []reading.Text{{Alternatives: []reading.Alternative{{Text: decodeDOS(content)}}}}
 }

@@ -25,7 +25,7 @@ func readPlainText(name, mediaType string, content []byte) ([]Attachment, []stri
 		return nil, []string{name + ": unsupported format"}, nil
 	}
 	text, _, _ := part.Render()
-	return []Attachment{{name, strings.TrimSpace(text)}}, nil, nil
+	return []Attachment{{Name: name, Text: strings.TrimSpace(text.Value)}}, nil, nil
 }
 
 func buildRow(t testing.TB, raw string, maxRowBytes int, residual query.Filter) *record.Record {

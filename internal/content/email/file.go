@@ -11,14 +11,20 @@ import (
 // SniffBytes is the length of the prefix that decides between text and binary.
 const SniffBytes = 8 << 10
 
-// IsBinary tolerates the stray control characters of logs and database exports. Random bytes have 10%.
+// IsBinary tolerates the stray control characters of logs, and one that delimits the values of an export. Random bytes have 10%.
 func IsBinary(content []byte) bool {
 	content = content[:min(len(content), SniffBytes)]
+	var countByControl [0x1a]int
 	controlCount := 0
 	for _, value := range content {
 		if value < '\t' || (value > '\r' && value < 0x1a) {
+			countByControl[value]++
 			controlCount++
 		}
+	}
+	// No more than every second byte is a delimiter, and the zero byte never is one.
+	if delimiterCount := slices.Max(countByControl[1:]); delimiterCount <= len(content)/2 && controlCount-delimiterCount <= 1 {
+		return false
 	}
 	return controlCount > 1+len(content)/50
 }
@@ -36,9 +42,8 @@ func (p *Part) mayHoldEncodedText(content []byte, text string) bool {
 	isProse := slices.Contains([]string{"text/plain", "text/html", "text/enriched"}, p.MediaType)
 	return p.GetFileName() != "" || p.MediaType == "message/partial" || (strings.HasPrefix(p.MediaType, "text/") && !isProse) ||
 		IsBinary([]byte(text[:min(len(text), SniffBytes)])) ||
-		// A data URL, a URL with an escape, an encoded word, and the source of another message, as in a delivery report.
-		bytes.Contains(content, []byte(";base64,")) || percentPattern.MatchString(text) || encodedWordPattern.MatchString(text) ||
-		strings.Contains(text, "\nContent-Transfer-Encoding:")
+		// A data URL, and the source of another message, as in a delivery report.
+		bytes.Contains(content, []byte(";base64,")) || strings.Contains(text, "\nContent-Transfer-Encoding:")
 }
 
 // formatMediaType returns the media type with the parameters that say how to read a text.
@@ -52,25 +57,29 @@ func (p *Part) formatMediaType() string {
 	return mime.FormatMediaType(p.MediaType, parameters)
 }
 
-// addFile passes content to the FileReader, if there is one. displayedText is in the body already, and is not repeated.
-func (e *extractor) addFile(name, mediaType string, content []byte, displayedText string) {
+// addFile passes content to the FileReader, if there is one. knownTexts are in the body and in its links already, and are not
+// repeated.
+func (e *extractor) addFile(name, mediaType string, content []byte, knownTexts ...string) {
 	if e.readFile == nil {
 		return
 	}
 	texts, unsearchableParts, err := e.readFile(name, mediaType, content)
 	e.err = err
 	for _, attachment := range texts {
-		if rest, isRepeated := strings.CutPrefix(attachment.Text, displayedText); isRepeated && (rest == "" || rest[0] == '\n') {
-			attachment.Text = strings.TrimSpace(rest)
+		text := attachment.GetReadings()
+		for _, known := range knownTexts {
+			if rest, isRepeated := strings.CutPrefix(text.Value, strings.TrimSpace(known)); isRepeated && (rest == "" || rest[0] == '\n') {
+				text = text.Slice(len(text.Value)-len(rest), len(text.Value)).TrimSpace()
+			}
 		}
-		if attachment.Text != "" {
-			e.content.Attachments = append(e.content.Attachments, attachment)
+		if text.Value != "" {
+			e.content.Attachments = append(e.content.Attachments, Attachment{attachment.Name, text.Value, text.Alternatives})
 		}
 	}
 	// Only the last elements can belong to the same part: its charset and an embedded block.
 	recent := e.content.UnsearchableParts[max(0, len(e.content.UnsearchableParts)-2):]
 	for _, unsearchable := range unsearchableParts {
-		if displayedText == "" || !slices.Contains(recent, unsearchable) {
+		if len(knownTexts) == 0 || !slices.Contains(recent, unsearchable) {
 			e.content.UnsearchableParts = append(e.content.UnsearchableParts, unsearchable)
 		}
 	}

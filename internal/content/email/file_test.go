@@ -12,10 +12,10 @@ func TestFileLabelledAsTextReachesTheFileReader(t *testing.T) {
 	for _, disposition := range []string{"", "attachment"} {
 		part := Part{MediaType: "text/plain", Disposition: disposition, Parameters: map[string]string{"charset": "us-ascii"}, Body: []byte("%PDF-1.4")}
 		content, err := part.Extract(func(name, _ string, file []byte) ([]Attachment, []string, error) {
-			return []Attachment{{name, "text of " + string(file)}}, nil, nil
+			return []Attachment{{Name: name, Text: "text of " + string(file)}}, nil, nil
 		})
 		require.NoError(t, err)
-		assert.Equal(t, Content{Attachments: []Attachment{{"text/plain", "text of %PDF-1.4"}}}, content)
+		assert.Equal(t, Content{Attachments: []Attachment{{Name: "text/plain", Text: "text of %PDF-1.4"}}}, content)
 	}
 }
 

@@ -2,11 +2,10 @@ package email
 
 import (
 	"regexp"
-	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/htmltext"
 )
 
@@ -24,8 +23,8 @@ func isCalendarOrContact(mediaType string) bool {
 	return strings.HasSuffix(mediaType, "calendar") || strings.HasSuffix(mediaType, "vcard") || mediaType == "application/ics"
 }
 
-// renderText returns the text of a part as a mail client displays it. isCut is that of htmltext.ConvertWithReadings.
-func (p *Part) renderText(content []byte) (text string, links []string, isCharsetKnown, isCut bool) {
+// renderText returns the text of a part as a mail client displays it.
+func (p *Part) renderText(content []byte) (text reading.Text, links []reading.Text, isCharsetKnown bool) {
 	label := decodeParameter(p.Parameters, "charset")
 	if p.MediaType == "text/html" && (label == "" || strings.EqualFold(label, "us-ascii")) && !utf8.Valid(content) {
 		if found := metaCharsetPattern.FindSubmatch(content); found != nil {
@@ -36,41 +35,41 @@ func (p *Part) renderText(content []byte) (text string, links []string, isCharse
 		// A line may be folded inside a character.
 		content = []byte(foldedLineReplacer.Replace(string(content)))
 	}
-	text, isCharsetKnown = DecodeCharset(label, content)
-	undeclared, isPlausible := decodeUndeclared(label, content, text)
-	text, links, isCut = p.renderDecodedText(text)
+	decoded, isCharsetKnown := DecodeCharset(label, content)
+	undeclared, isPlausible := decodeUndeclared(label, content, decoded)
+	text, links = p.renderDecodedText(decoded)
 	if undeclared != "" {
-		otherText, otherLinks, _ := p.renderDecodedText(undeclared)
-		if !hasSameWords(otherText, text) {
-			text += "\n\n" + otherText
-		}
-		if !slices.Equal(otherLinks, links) {
-			links = append(links, otherLinks...)
-		}
+		text, links = p.addDecoding(text, links, undeclared)
 	}
 	if isCharsetKnown && isDefaultLabel(label) && !utf8.Valid(content) {
-		links = slices.Concat(links, listOtherReadings(text), listDOSReadings(content))
+		text = addOtherCharsets(text)
+		if isPlausibleDOSText(content) {
+			text, links = p.addDecoding(text, links, decodeDOS(content))
+		}
 	}
-	return text, links, isCharsetKnown && isPlausible, isCut
+	return text, links, isCharsetKnown && isPlausible
 }
 
-// hasSameWords reports whether two readings differ at most in currency signs, as ISO-8859-15 and Windows-1252 often do.
-func hasSameWords(first, second string) bool {
-	replaceSymbol := func(character rune) rune {
-		if unicode.Is(unicode.Sc, character) {
-			return ' '
-		}
-		return character
+// addDecoding adds decoded, the part in another charset, to the alternatives of its text and of its links.
+func (p *Part) addDecoding(text reading.Text, links []reading.Text, decoded string) (reading.Text, []reading.Text) {
+	otherText, otherLinks := p.renderDecodedText(decoded)
+	for index := range min(len(links), len(otherLinks)) {
+		links[index] = addAligned(links[index], otherLinks[index].Value)
 	}
-	return strings.Map(replaceSymbol, first) == strings.Map(replaceSymbol, second)
+	return addAligned(text, otherText.Value), append(links, otherLinks[min(len(links), len(otherLinks)):]...)
+}
+
+func addAligned(text reading.Text, other string) reading.Text {
+	text.Alternatives = reading.Sort(append(text.Alternatives, reading.Align(text.Value, other)...))
+	return text
 }
 
 // renderDecodedText is the part of renderText that follows the conversion to UTF-8.
-func (p *Part) renderDecodedText(decoded string) (text string, links []string, isCut bool) {
-	text = strings.ReplaceAll(decoded, "\r\n", "\n")
+func (p *Part) renderDecodedText(decoded string) (_ reading.Text, links []reading.Text) {
+	text := strings.ReplaceAll(decoded, "\r\n", "\n")
 	switch {
 	case p.MediaType == "text/html":
-		text, links, isCut = htmltext.ConvertWithLinks(text)
+		return htmltext.Read(text)
 	case p.MediaType == "text/enriched":
 		text = enrichedCommandPattern.ReplaceAllString(text, "")
 	case isCalendarOrContact(p.MediaType):
@@ -79,7 +78,7 @@ func (p *Part) renderDecodedText(decoded string) (text string, links []string, i
 		// Without delsp a line ends between words, so joining the lines would change no match.
 		text = joinFlowedLines(text)
 	}
-	return text, links, isCut
+	return reading.Text{Value: text}, nil
 }
 
 // joinFlowedLines joins each line that ends in a space to the next, without that space (RFC 3676).

@@ -74,7 +74,7 @@ func TestFileReaderGetsContentThatIsNotDisplayed(t *testing.T) {
 	for raw, expected := range map[string]bool{
 		pgp + pgpSignature: false, pgp + "-----BEGIN PGP SIGNED MESSAGE-----\n\nzebra\n" + pgpSignature: true, pgp + pgpSignature + "zebra": true,
 		pkcs7 + signedData + "\x00\x00": false, pkcs7 + signedData + "\xa0\x07\x04\x05zebra\x00\x00": true, pkcs7 + "zebra": true,
-		"\n100% sure": false, "\nhttps://x.example/?u=carl%40panama.example": true, "\nSubject: =?utf-8?Q?M=C3=BCller?=": true,
+		"\n100% sure": false, "\ndata:text/plain;base64,ZmVl": true, "\nhttps://x.example/?u=carl%40panama.example": false,
 	} {
 		isRead := false
 		_, err := Parse([]byte(raw)).Extract(func(string, string, []byte) ([]Attachment, []string, error) {

@@ -77,11 +77,15 @@ func (p *Part) parsePeople(fieldNames ...string) (people People) {
 func (p *People) Add(other People) {
 	p.Addresses = append(p.Addresses, other.Addresses...)
 	p.Names = append(p.Names, other.Names...)
+	p.LacksAddress = p.LacksAddress || other.LacksAddress
 }
 
 // ListMembers returns the member called name with the distinct addresses, and the one with the distinct display names.
 func (p *People) ListMembers(name string) []rowfit.Member {
-	return []rowfit.Member{{Name: name, Values: listDistinct(p.Addresses)}, {Name: name + NameSuffix, Values: listDistinct(p.Names), IsText: true}}
+	return []rowfit.Member{
+		{Name: name, Values: listDistinct(p.Addresses), LacksAddress: p.LacksAddress},
+		{Name: name + NameSuffix, Values: listDistinct(p.Names), IsText: true},
+	}
 }
 
 func listDistinct(values []string) (distinct []string) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
 )
@@ -45,7 +46,10 @@ func (p *Part) ListHeaderMembers() []rowfit.Member {
 	for _, field := range AddressFields {
 		people := p.parsePeople(field.HeaderName)
 		members = append(members,
-			rowfit.Member{Name: field.Member, Values: people.Addresses, IsScalar: field.isScalar, IsAlwaysPresent: field.isAlwaysPresent},
+			rowfit.Member{
+				Name: field.Member, Values: people.Addresses, IsScalar: field.isScalar, IsAlwaysPresent: field.isAlwaysPresent,
+				LacksAddress: people.LacksAddress,
+			},
 			rowfit.Member{Name: field.Member + NameSuffix, Values: people.Names, IsScalar: field.isScalar, IsText: true})
 	}
 	if messageID := ParseMessageID(p.Header); messageID != "" {
@@ -73,22 +77,25 @@ func (p *Part) findCharset() string {
 // ListMembers returns the members of a row that come from the body. residual is the filter that the caller applies
 // to the row: FieldMatchedAttachments names the attachments that hold one of its terms.
 func (c *Content) ListMembers(residual query.Filter) []rowfit.Member {
-	var texts, matchedNames []string
+	var texts []reading.Text
 	for _, attachment := range c.Attachments {
-		texts = append(texts, attachment.Text)
+		texts = append(texts, attachment.GetReadings())
 	}
-	for _, index := range rowfit.FindMatchingValues(FieldAttachmentText, texts, residual) {
+	text := rowfit.NewContent(FieldText, reading.Text{Value: c.Text, Alternatives: c.Alternatives})
+	text.IsScalar = true
+	attachmentText := rowfit.NewContent(FieldAttachmentText, texts...)
+	if ReadsAttachments(residual) {
+		attachmentText.MaxBytes = searchedAttachmentBytes
+	}
+	var matchedNames []string
+	for _, index := range attachmentText.FindMatchingValues(residual) {
 		matchedNames = append(matchedNames, c.Attachments[index].Name)
 	}
-	maxAttachmentBytes := 0
-	if ReadsAttachments(residual) {
-		maxAttachmentBytes = searchedAttachmentBytes
-	}
 	return []rowfit.Member{
-		rowfit.NewText(FieldText, c.Text),
+		text,
 		{Name: FieldAttachments, Values: c.AttachmentNames, IsText: true, IsAlwaysPresent: true},
-		{Name: FieldLinks, Values: c.Links, IsText: true},
-		{Name: FieldAttachmentText, Values: texts, IsText: true, MaxBytes: maxAttachmentBytes},
+		rowfit.NewContent(FieldLinks, c.Links...),
+		attachmentText,
 		{Name: FieldMatchedAttachments, Values: matchedNames},
 		{Name: query.UnsearchablePartsField, Values: c.UnsearchableParts},
 	}

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 var (
@@ -122,11 +124,11 @@ func (e *extractor) addUndisplayedPart(part *Part, collector *textCollector, dep
 // InformationalFieldNames lists the header fields other than Subject that hold free text of the author (RFC 5322, section 3.6.5).
 var InformationalFieldNames = []string{"Keywords", "Comments"}
 
-func (p *Part) listInformationalTexts() (texts []string) {
+func (p *Part) listInformationalTexts() (texts []reading.Text) {
 	for _, name := range InformationalFieldNames {
 		for _, value := range p.Header.Values(name) {
 			if value != "" {
-				texts = append(texts, p.decodeText(value))
+				texts = append(texts, reading.Text{Value: p.decodeText(value)})
 			}
 		}
 	}

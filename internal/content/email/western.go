@@ -7,6 +7,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 // westernAlphabets holds the letters outside ASCII of French, Spanish, Catalan, Portuguese, Italian and the Scandinavian
@@ -111,29 +113,40 @@ func isWesternLetterSequence(previous, current, next rune) bool {
 }
 
 // maxRereadWordCount bounds the words that are read in other charsets. A text in one of those would have failed isWestern long before.
-const maxRereadWordCount = 200
+const maxRereadWordCount = 2000
 
-// listOtherReadings returns the distinct words that text, which was read as Windows-1252, has in the Central European and the Baltic
-// code page. A short text in these can pass isWestern, as the Hungarian "tűz" does as "tûz".
-func listOtherReadings(text string) (readings []string) {
-	isRead := map[string]bool{}
-	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !unicode.IsLetter(character) }) {
-		if len(isRead) == maxRereadWordCount || !strings.ContainsFunc(word, isAccentedLetter) || isRead[word] {
+// addOtherCharsets adds the readings that the words of text, which was read as Windows-1252, have in the Central European and the
+// Baltic code page, and in Mac Roman. A short text in these can pass isWestern, as the Hungarian "tűz"
+// does as "tûz".
+func addOtherCharsets(text reading.Text) reading.Text {
+	isWordByte := func(value byte) bool { return value >= utf8.RuneSelf || unicode.IsLetter(rune(value)) }
+	for start, end, wordCount := 0, 0, 0; start < len(text.Value) && wordCount < maxRereadWordCount; start = end + 1 {
+		for end = start; end < len(text.Value) && isWordByte(text.Value[end]); {
+			end++
+		}
+		word := text.Value[start:end]
+		if utf8.RuneCountInString(word) == len(word) {
 			continue
 		}
-		isRead[word] = true
+		wordCount++
 		encoded, err := charmap.Windows1252.NewEncoder().String(word)
-		codePages := []*charmap.Charmap{charmap.Windows1250, charmap.Windows1257}
-		// These are the letters of Windows-1252 at the codes of ä, å, é, ö, ú, û and ü in Mac Roman.
-		if strings.ContainsAny(word, "ŠŒŽšœžŸ") {
-			codePages = append(codePages, charmap.Macintosh)
-		}
-		for _, codePage := range codePages {
-			reading, _ := codePage.NewDecoder().String(encoded) // Every byte has a character.
-			if err == nil && reading != word && !slices.Contains(readings, reading) {
-				readings = append(readings, reading)
+		for _, codePage := range listOtherCodePages(word) {
+			if other, _ := codePage.NewDecoder().String(encoded); err == nil && other != word { // Every byte has a character.
+				text.Alternatives = append(text.Alternatives, reading.Alternative{Start: start, End: end, Text: other})
 			}
 		}
 	}
-	return readings
+	text.Alternatives = reading.Sort(text.Alternatives)
+	return text
+}
+
+func listOtherCodePages(word string) (codePages []*charmap.Charmap) {
+	if strings.ContainsFunc(word, isAccentedLetter) {
+		codePages = append(codePages, charmap.Windows1250, charmap.Windows1257)
+	}
+	// These are the letters of Windows-1252 at the codes of ä, å, é, ö, ú, û and ü in Mac Roman.
+	if strings.ContainsAny(word, "ŠŒŽšœžŸ") {
+		codePages = append(codePages, charmap.Macintosh)
+	}
+	return codePages
 }

@@ -54,7 +54,9 @@ func (s *scanner) scanRecords() {
 	s.scanLetterDelimiters()
 }
 
-func trimLineBreak(line string) string { return strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r") }
+func trimLineBreak(line string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
+}
 
 // countCharacters is utf8.RuneCountInString for valid text, without its branches.
 func countCharacters(text string) int {

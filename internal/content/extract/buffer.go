@@ -1,10 +1,11 @@
 package extract
 
 import (
-	"bytes"
+	"cmp"
 	"strings"
+	"unicode/utf8"
 
-	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 const (
@@ -12,22 +13,30 @@ const (
 	wordSeparators = " \t\n,;"
 	// chunkBytes is the unit in which text is stored and charged.
 	chunkBytes = 16 << 10
+	// breakMarker stands for writeOptionalBreak in a text that is written later. It is a Unicode noncharacter, so no text needs it.
+	breakMarker = "\uffff"
+	// An alternative takes alternativeMemoryBytes in the arrays that hold it, and counts as alternativeTextBytes against maxTextBytes.
+	alternativeMemoryBytes, alternativeTextBytes = 96, 8
 )
 
 // textBuffer collects text in chunks. One growing array would leave several times its size in garbage.
 type textBuffer struct {
-	chunks []string
-	// splitLines holds the second readings of the lines that have a wordbreak.Marker.
-	splitLines []string
-	tail       []byte
-	byteCount  int
-	lastByte   byte
-	hasText    bool
+	chunks       []string
+	tail         []byte
+	alternatives []reading.Alternative
+	byteCount    int
+	lastByte     byte
+	// endsInWord is true after a word character, and hasOptionalBreak if the next text may start another word.
+	endsInWord, hasOptionalBreak bool
+	hasText                      bool
 }
 
 func (b *textBuffer) appendText(text string) {
 	if text == "" {
 		return
+	}
+	if first, _ := utf8.DecodeRuneInString(text); b.hasOptionalBreak && b.endsInWord && reading.IsWordCharacter(first) {
+		b.alternatives = append(b.alternatives, reading.Alternative{Start: b.byteCount, End: b.byteCount, Text: " "})
 	}
 	if b.byteCount == 0 && len(text) >= chunkBytes {
 		b.chunks = append(b.chunks, text)
@@ -36,25 +45,18 @@ func (b *textBuffer) appendText(text string) {
 	}
 	b.byteCount += len(text)
 	b.lastByte = text[len(text)-1]
-	b.hasText = b.hasText || (text != wordbreak.Marker && strings.TrimSpace(text) != "")
-	// A chunk ends between words, and if possible between lines, so that a marker has its context.
-	if (len(b.tail) >= chunkBytes && b.lastByte == '\n') || (len(b.tail) >= 4*chunkBytes && strings.ContainsAny(text, wordSeparators)) {
-		b.flushTail(bytes.LastIndexAny(b.tail, wordSeparators) + 1)
+	last, _ := utf8.DecodeLastRuneInString(text)
+	b.endsInWord, b.hasOptionalBreak = reading.IsWordCharacter(last), false
+	b.hasText = b.hasText || strings.TrimSpace(text) != ""
+	if len(b.tail) >= chunkBytes {
+		b.flushTail()
 	}
 }
 
-// flushTail moves the first byteCount bytes of the tail to a chunk.
-func (b *textBuffer) flushTail(byteCount int) {
-	if byteCount == 0 {
-		return
+func (b *textBuffer) flushTail() {
+	if len(b.tail) > 0 {
+		b.chunks, b.tail = append(b.chunks, string(b.tail)), nil
 	}
-	joined, splitLines := wordbreak.Resolve(string(b.tail[:byteCount]))
-	b.chunks = append(b.chunks, joined)
-	if splitLines != "" {
-		b.splitLines = append(b.splitLines, splitLines)
-		b.byteCount += len(splitLines)
-	}
-	b.tail = bytes.Clone(b.tail[byteCount:])
 }
 
 // part collects the text of one file.
@@ -69,29 +71,50 @@ type part struct {
 	// textMemoryBytes is what is charged for the buffers.
 	textMemoryBytes  int
 	encodedFileCount int
-	// isCopied is true if another part holds the decoded copy.
-	isCopied bool
 }
 
 func (p *part) countTextBytes() int { return p.body.byteCount + p.notes.byteCount + p.values.byteCount }
 
 // joinText returns the whole text. It copies nothing if that was written at once.
-func (p *part) joinText() string {
+func (p *part) joinText() reading.Text {
 	var chunks []string
+	var alternatives []reading.Alternative
+	byteCount := 0
 	for _, buffer := range []*textBuffer{&p.body, &p.notes, &p.values} {
-		buffer.flushTail(len(buffer.tail))
-		for _, section := range [][]string{buffer.chunks, buffer.splitLines} {
-			if len(section) == 0 {
-				continue
+		if buffer.flushTail(); len(buffer.chunks) == 0 {
+			continue
+		}
+		if len(chunks) > 0 {
+			chunks, byteCount = append(chunks, "\n\n"), byteCount+len("\n\n")
+		}
+		first := strings.TrimLeft(buffer.chunks[0], " \n")
+		trimmedBytes := len(buffer.chunks[0]) - len(first)
+		for _, alternative := range buffer.alternatives {
+			// A limit may have cut the text of an alternative.
+			if alternative.IsValid(buffer.byteCount) {
+				alternative.Start, alternative.End = byteCount+max(0, alternative.Start-trimmedBytes), byteCount+max(0, alternative.End-trimmedBytes)
+				alternatives = append(alternatives, alternative)
 			}
-			if len(chunks) > 0 {
-				chunks = append(chunks, "\n\n")
-			}
-			section[0] = strings.TrimLeft(section[0], " \n")
-			chunks = append(chunks, section...)
+		}
+		chunks, byteCount = append(append(chunks, first), buffer.chunks[1:]...), byteCount+buffer.byteCount-trimmedBytes
+	}
+	return repairEncoding(reading.Text{Value: strings.Join(chunks, ""), Alternatives: reading.Sort(alternatives)}).TrimSpace()
+}
+
+// repairEncoding replaces the bytes that are not UTF-8, and keeps the offsets of the alternatives.
+func repairEncoding(text reading.Text) reading.Text {
+	if len(text.Alternatives) == 0 || utf8.ValidString(text.Value) {
+		text.Value = strings.ToValidUTF8(text.Value, "\ufffd")
+		return text
+	}
+	value := []byte(text.Value)
+	for index, character := range text.Value {
+		if character == utf8.RuneError && !strings.HasPrefix(text.Value[index:], "\ufffd") {
+			value[index] = '?'
 		}
 	}
-	return strings.TrimSpace(strings.ToValidUTF8(strings.Join(chunks, ""), "\ufffd"))
+	text.Value = string(value)
+	return text
 }
 
 // write appends text to a buffer of the open part. It keeps the words that fit if text exceeds a limit.
@@ -119,9 +142,59 @@ func (x *extraction) write(buffer *textBuffer, text string) error {
 		}
 		x.part.textMemoryBytes += growth
 	}
-	buffer.appendText(text)
+	alternativeCount := len(buffer.alternatives)
+	for isMarked := true; isMarked; buffer.hasOptionalBreak = buffer.hasOptionalBreak || isMarked {
+		var fragment string
+		fragment, text, isMarked = strings.Cut(text, breakMarker)
+		buffer.appendText(fragment)
+	}
 	x.remainingTextBytes -= x.part.countTextBytes() - previousBytes
-	return cutErr
+	return cmp.Or(cutErr, x.chargeAlternatives(len(buffer.alternatives)-alternativeCount, 0))
+}
+
+func (x *extraction) chargeAlternatives(alternativeCount, textBytes int) error {
+	if alternativeCount == 0 {
+		return nil
+	}
+	x.remainingTextBytes -= alternativeCount*alternativeTextBytes + textBytes
+	if x.remainingTextBytes < 0 {
+		return partError{ReasonTooLarge}
+	}
+	return x.charge(alternativeCount*alternativeMemoryBytes + textBytes)
+}
+
+// addAlternative adds another reading of a range of buffer.
+func (x *extraction) addAlternative(buffer *textBuffer, alternative reading.Alternative) error {
+	err := x.chargeAlternatives(1, len(alternative.Text))
+	if err == nil {
+		buffer.alternatives = append(buffer.alternatives, alternative)
+	}
+	return err
+}
+
+// writeVerbatim is write for a text whose offsets must not change.
+func (x *extraction) writeVerbatim(buffer *textBuffer, text string) error {
+	return x.write(buffer, strings.ReplaceAll(text, breakMarker, "\ufffd"))
+}
+
+// writeReadings is write for a text with alternatives.
+func (x *extraction) writeReadings(buffer *textBuffer, text reading.Text) error {
+	offset := buffer.byteCount
+	err := x.writeVerbatim(buffer, text.Value)
+	for index := 0; index < len(text.Alternatives) && err == nil; index++ {
+		alternative := text.Alternatives[index]
+		alternative.Start, alternative.End = offset+alternative.Start, offset+alternative.End
+		err = x.addAlternative(buffer, alternative)
+	}
+	return err
+}
+
+// writeLinks is writeNote for the links of a text.
+func (x *extraction) writeLinks(links []reading.Text) error {
+	if len(links) == 0 {
+		return nil
+	}
+	return cmp.Or(x.writeReadings(&x.part.values, reading.Join(links, "\n").TrimSpace()), x.write(&x.part.values, "\n"))
 }
 
 // writeSeparator ends a word with a separator of at most one byte, unless buffer is at the start of a word.
@@ -134,10 +207,8 @@ func (x *extraction) writeSeparator(buffer *textBuffer, separator string) error 
 
 // writeOptionalBreak makes the next text searchable both as a new word and as the rest of the last one.
 func (x *extraction) writeOptionalBreak(buffer *textBuffer) error {
-	if buffer.lastByte <= ' ' {
-		return nil
-	}
-	return x.write(buffer, wordbreak.Marker)
+	buffer.hasOptionalBreak = true
+	return nil
 }
 
 // writeNote adds a line that belongs to no phrase of the open part.

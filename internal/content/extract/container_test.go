@@ -19,7 +19,7 @@ func TestSplitsMailboxAtAnySeparator(t *testing.T) {
 	second := string(filesample.BuildMail("From: omar\r\n", "", "b.pdf", filesample.Build("pdf", sentence)))
 	for _, separator := range []string{"From \n", "From\r\n", "From dana@north.example\n", "From - Fri Mar  1 08:00:00 2024\n"} {
 		result := readContent(t, "inbox", []byte("\ufeff"+separator+first+"\n\n"+separator+second))
-		assert.Contains(t, result.Texts, Text{"inbox/2/b.pdf", sentence}, separator)
+		assert.Contains(t, result.Texts, Text{Name: "inbox/2/b.pdf", Text: sentence}, separator)
 		assertPhrases(t, result, "From Bern we heard at 10:30 of a fee")
 		assert.Empty(t, result.UnsearchableParts)
 	}

@@ -29,8 +29,8 @@ func TestDecodesJSON(t *testing.T) {
 	const document = `{"text":"ok\nkickback in Z\u00fcrich \ud840\udc00","path":"C:\\new\/x"}`
 	const expected = "{\"text\":\"ok\nkickback in Zürich 𠀀\",\"path\":\"C:\\new/x\"}"
 	for _, name := range []string{"chat.json", "chat.txt", "chat"} {
-		assert.Equal(t, Result{Texts: []Text{{name, expected}}}, readContent(t, name, []byte("\ufeff"+document)))
-		assert.Equal(t, Result{Texts: []Text{{name, expected + "\n" + expected}}}, readContent(t, name, []byte(document+"\r\n"+document)))
+		assert.Equal(t, Result{Texts: []Text{{Name: name, Text: expected}}}, readContent(t, name, []byte("\ufeff"+document)))
+		assert.Equal(t, Result{Texts: []Text{{Name: name, Text: expected + "\n" + expected}}}, readContent(t, name, []byte(document+"\r\n"+document)))
 	}
 	assert.Equal(t, "[\"a\tcut\\u00", readContent(t, "a.json", []byte(`["a\tcut\u00`)).Texts[0].Text)
 	assert.Equal(t, `C:\new\temp`, readContent(t, "a.txt", []byte(`C:\new\temp`)).Texts[0].Text)
@@ -125,7 +125,7 @@ func TestListsTextThatItMayHaveMisread(t *testing.T) {
 	}
 	result, err := New(nil).ReadFile(t.Context(), File{Name: "a", MediaType: "text/plain; charset=iso-8859-1", Content: []byte(sentence)})
 	require.NoError(t, err)
-	assert.Equal(t, Result{Texts: []Text{{"a", sentence}}}, result)
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: sentence}}}, result)
 }
 
 // FuzzText reaches the readers that a file name selects.
@@ -152,5 +152,5 @@ func TestSearchesEachPlausibleReadingOfAnUndeclaredCharset(t *testing.T) {
 
 func TestListsAPictureBesideText(t *testing.T) {
 	result := readContent(t, "a", filesample.BuildPDF("q 200 0 0 40 0 0 cm BI ID x EI Q BT /F 9 Tf (see above) Tj ET"))
-	assert.Equal(t, Result{Texts: []Text{{"a", "see above"}}, UnsearchableParts: []string{"a: picture"}}, result)
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "see above"}}, UnsearchableParts: []string{"a: picture"}}, result)
 }

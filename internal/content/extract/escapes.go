@@ -2,12 +2,8 @@ package extract
 
 import (
 	"bytes"
-	"cmp"
-	"iter"
 	"strings"
-	"unicode"
 
-	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 )
 
@@ -16,127 +12,29 @@ var (
 	getQuotedPrintablePattern  = compileLazily(`:[ \t]*(?i:quoted-printable)`)
 )
 
-// readEncodedText adds what is encoded inside text, which the caller has written as it is. Any format can hold these
-// encodings, and none says so reliably. The decoded form is only added, so a wrong guess hides no word.
+// readEncodedText adds the files and the texts that are in base64 inside text, which the caller has written as it is. The other
+// encodings are alternatives, which package encoded finds when a query reads the text.
 func (x *extraction) readEncodedText(text string) error {
-	return x.readEncodedLines(text, decodeEscapes)
-}
-
-// readEncodedLines is readEncodedText with the function that undoes the escapes of a line.
-func (x *extraction) readEncodedLines(text string, decodeLine func(string) lineReading) error {
-	// Decoding even a short line takes as long as parsing this many bytes.
-	const decodedLineBytes = 192
 	hasName := strings.Contains(text, "rintable") || strings.Contains(text, "RINTABLE") // This is much faster than the pattern.
 	if hasName && getQuotedPrintablePattern().MatchString(text) {
-		if err := x.recordFailure(x.readQuotedPrintable(text)); err != nil {
+		if err := x.recordFailure(x.checkQuotedPrintable(text)); err != nil {
 			return err
 		}
-	}
-	passage := linePassage{x: x}
-	hasEscapedLine, hasOtherLine := false, false
-	for segment := range splitSegments(text) {
-		reading := decodeLine(segment)
-		if !reading.isHTML && reading.text != segment && strings.ContainsAny(segment, "\\\x1b") {
-			hasEscapedLine = true
-		} else {
-			hasOtherLine = hasOtherLine || strings.ContainsFunc(segment, isLetterOrDigit)
-		}
-		err := passage.addLine(reading)
-		if err == nil && reading.text != segment {
-			err = x.spend(decodedLineBytes)
-			if !reading.isHTML {
-				err = cmp.Or(err, x.writeNote(reading.text))
-			}
-		}
-		if err != nil {
-			return cmp.Or(err, passage.flushText())
-		}
-	}
-	if err := passage.flushText(); err != nil {
-		return err
 	}
 	if err := x.readNarrowBase64(text); err != nil {
 		return err
 	}
-	if err := x.readBase64Runs(text); err != nil || !hasEscapedLine || !hasOtherLine {
-		return err
-	}
-	return x.writeDecodedCopy(text, decodeLine)
+	return x.readBase64Runs(text)
 }
 
-func isLetterOrDigit(character rune) bool {
-	return unicode.IsLetter(character) || unicode.IsDigit(character)
-}
-
-// splitSegments yields the parts of text that are decoded at once, which are mostly lines.
-func splitSegments(text string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for rest := text; rest != ""; {
-			end := extendPastOpenTags(rest, extendPastContinuations(rest, findSegmentEnd(rest)))
-			if !yield(rest[:end]) {
-				return
-			}
-			rest = rest[end:]
-		}
-	}
-}
-
-// maxSegmentBytes bounds the part of a line that is decoded at once.
-const maxSegmentBytes = 64 << 10
-
-// extendPastOpenTags returns end, or if an HTML tag is wrapped there, the end of the line of text on which it closes.
-func extendPastOpenTags(text string, end int) int {
-	const maxTagBytes = 512
-	for start := 0; end < maxSegmentBytes; {
-		line := text[start:end]
-		if strings.IndexByte(line, '<') < 0 || strings.LastIndexByte(line, '<') < strings.LastIndexByte(line, '>') {
-			break
-		}
-		index := end + strings.IndexAny(text[end:min(len(text), end+maxTagBytes)], "<>")
-		if index < end || text[index] != '>' {
-			break
-		}
-		nextEnd := index + findSegmentEnd(text[index:])
-		if !hasInlineMarkup(text[start:nextEnd]) {
-			break
-		}
-		start, end = index, nextEnd
-	}
-	return end
-}
-
-// extendPastContinuations returns end, or if a backslash directly after a word continues the line there, the end of the last continued line.
-func extendPastContinuations(text string, end int) int {
-	for end < min(len(text), maxSegmentBytes) {
-		line, isContinued := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(text[:end], "\n"), "\r"), `\`)
-		if !isContinued || line == "" || strings.ContainsAny(line[len(line)-1:], " \t\\") ||
-			backslash.HasWindowsPath(text[strings.LastIndexByte(line, '\n')+1:end]) {
-			break
-		}
-		end += findSegmentEnd(text[end:])
-	}
-	return end
-}
-
-// findSegmentEnd returns the length of the first line of text, or of its first words if it is very long.
-func findSegmentEnd(text string) int {
-	prefix := text[:min(len(text), maxSegmentBytes)]
-	if index := strings.IndexByte(prefix, '\n'); index >= 0 {
-		return index + 1
-	}
-	if index := strings.LastIndexAny(prefix, wordSeparators); index >= 0 && len(prefix) < len(text) {
-		return index + 1
-	}
-	return len(prefix)
-}
-
-// readQuotedPrintable decodes a text that holds the source of a message, such as a mailbox in an unknown format.
-func (x *extraction) readQuotedPrintable(text string) error {
+// checkQuotedPrintable lists a text that holds the source of a message if its escapes are in an unknown charset.
+func (x *extraction) checkQuotedPrintable(text string) error {
 	if err := x.reserve(3 * len(text)); err != nil {
 		return err
 	}
 	defer x.release(3 * len(text))
-	return x.writeNote(x.decodeQuotedPrintable([]byte(text), ""))
+	x.decodeQuotedPrintable([]byte(text), "")
+	return nil
 }
 
 func (x *extraction) decodeQuotedPrintable(encoded []byte, charset string) string {
@@ -145,7 +43,7 @@ func (x *extraction) decodeQuotedPrintable(encoded []byte, charset string) strin
 	for _, reason := range reasons {
 		x.addReason(Reason(reason))
 	}
-	return text
+	return text.Value
 }
 
 // decodeProperties decodes the quoted-printable values of vCard 2.1 and vCalendar 1.0, each of which has its own charset.

@@ -61,11 +61,8 @@ type File struct {
 	Content         []byte
 }
 
-// Text is the text of one file.
-type Text struct {
-	// Name is File.Name, or a path below it such as "figures.zip/q1.xlsx".
-	Name, Text string
-}
+// Text is the text of one file. Its Name is File.Name, or a path below it such as "figures.zip/q1.xlsx".
+type Text = email.Attachment
 
 // Result is what a file holds. A file that was read in part is in both lists.
 type Result struct {
@@ -143,7 +140,6 @@ func (e *Extractor) readWithLock(ctx context.Context, file File, unitCount int64
 	memoryBytes := max(0, cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)-len(file.Content))
 	x := extraction{
 		ctx: ctx, extractor: e, remainingMemoryBytes: memoryBytes, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes,
-		remainingCopyBytes: maxCopyBytes,
 	}
 	err := x.addPart(file.Name, func() error { return x.readFile(file) })
 	x.refund(memoryBytes - x.remainingMemoryBytes)

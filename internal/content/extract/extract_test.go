@@ -4,8 +4,10 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,8 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/content/encoded"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
+	"github.com/fedsearch/fedsearch/internal/testutil/phrase"
 )
 
 const sentence = "The wire transfer reached Zürich"
@@ -44,10 +49,19 @@ func listWords(result Result) (words string) {
 	return words
 }
 
+// hasPhrase reports whether a search finds the phrase in any reading of a text of result.
+func hasPhrase(result Result, expected string) bool {
+	return slices.ContainsFunc(result.Texts, func(text Text) bool {
+		readings := text.GetReadings()
+		readings.Alternatives = reading.Sort(append(encoded.FindAlternatives(text.Text), text.Alternatives...))
+		return phrase.IsPossible(readings, expected)
+	})
+}
+
 func assertPhrases(t *testing.T, result Result, phrases ...string) {
 	t.Helper()
-	for _, phrase := range phrases {
-		assert.Contains(t, listWords(result), joinWords(phrase))
+	for _, expected := range phrases {
+		assert.True(t, hasPhrase(result, expected), "%q is not in %.1000s", expected, fmt.Sprintf("%+v", result.Texts))
 	}
 }
 
@@ -105,14 +119,14 @@ func TestReadsTextFormats(t *testing.T) {
 		"numeric.xml": `<?xml version="1.0"?><title><b>Z&#252;rich</b></title>`,
 		"latin1.xml":  `<?xml version="1.0" encoding="ISO-8859-1"?><a><![CDATA[Z` + "\xfcrich]]></a>",
 	} {
-		assert.Equal(t, Result{Texts: []Text{{name, "Zürich"}}}, readContent(t, name, []byte(content)))
+		assert.Equal(t, Result{Texts: []Text{{Name: name, Text: "Zürich"}}}, readContent(t, name, []byte(content)))
 	}
 	for _, text := range []string{"BMW sold a car", "From: Dana\nMemo: see %PDF-1.4\nSubject: fees\n\nPay.", "log\x00line", "Received: 5 crates\nNote: wet"} {
-		assert.Equal(t, Result{Texts: []Text{{"a", text}}}, readContent(t, "a", []byte(text)))
+		assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: text}}}, readContent(t, "a", []byte(text)))
 	}
 	result, err := New(nil).ReadFile(t.Context(), File{Name: "a", MediaType: "text/csv; charset=Shift_JIS", Content: []byte("\x93\x8c\x8b\x9e")})
 	require.NoError(t, err)
-	assert.Equal(t, Result{Texts: []Text{{"a", "東京"}}}, result)
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "東京"}}}, result)
 	assert.Equal(t, Result{}, readContent(t, "empty.txt", nil))
 }
 
@@ -145,7 +159,7 @@ func TestFormatsCellsAsValues(t *testing.T) {
 		"xl/sharedStrings.xml", `<sst><si><t/></si><si><r><t>split</t></r><r><t>run_x000D_next</t></r></si></sst>`,
 		"xl/worksheets/sheet1.xml", `<worksheet><row><c t="s"><v>1</v></c><c><f>A2*2</f><v>1234.5599999999999</v></c><c><v>1.25E+6</v></c><c s="1"><v>1.5</v></c>
 			<c s="2"><v>501</v></c><c s="3"><v>7</v></c><c s="4"><v>0.07</v></c><c t="b"><v>1</v></c></row><oddHeader>&amp;C&amp;12Privileged</oddHeader></worksheet>`))
-	require.Equal(t, Result{Texts: []Text{{"a.xlsx", "splitrun\rnext\t1234.56\t1250000\t1904-01-02 12:00:00\t00501\t7\t7%\tTRUE\n\n\nPrivileged\n\n\ndays\n501\n7 days\n0.07\n7.00%"}}}, result)
+	require.Equal(t, Result{Texts: []Text{{Name: "a.xlsx", Text: "splitrun\rnext\t1234.56\t1250000\t1904-01-02 12:00:00\t00501\t7\t7%\tTRUE\n\n\nPrivileged\n\n\ndays\n501\n7 days\n0.07\n7.00%"}}}, result)
 }
 
 func TestKeepsRevisionsOutOfPhrases(t *testing.T) {

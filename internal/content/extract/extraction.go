@@ -19,7 +19,6 @@ type extraction struct {
 	// reservedBytes is the working memory of the open parts. remainingMemoryBytes also counts the text so far.
 	reservedBytes, remainingMemoryBytes       int
 	remainingTextBytes, remainingDecodedBytes int
-	remainingCopyBytes                        int
 	fileCount, depth                          int
 	// part is the innermost open part.
 	part *part
@@ -44,8 +43,8 @@ func (x *extraction) addPart(name string, read func() error) error {
 	}
 	err = x.recordFailure(err)
 	text := x.part.joinText()
-	if text != "" {
-		x.result.Texts = slices.Insert(x.result.Texts, index, Text{name, text})
+	if text.Value != "" {
+		x.result.Texts = slices.Insert(x.result.Texts, index, Text{Name: name, Text: text.Value, Alternatives: text.Alternatives})
 	}
 	x.refund(max(0, x.part.textMemoryBytes-x.part.countTextBytes()))
 	x.release(x.reservedBytes - reservedBytes)

@@ -15,10 +15,6 @@ type fileReader func(x *extraction, file File) error
 
 // readFile fills the open part by the format that the content shows.
 func (x *extraction) readFile(file File) error {
-	if file.MediaType == email.DecodedCopyMediaType {
-		return x.writeDecodedCopy(string(file.Content), decodeEscapes)
-	}
-	x.part.isCopied = file.MediaType == email.CopiedPassageMediaType
 	if len(file.Content) > MaxFileBytes {
 		return partError{ReasonTooLarge}
 	}

@@ -3,8 +3,12 @@ package extract
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 )
 
@@ -73,4 +77,40 @@ func (h *genericHandler) addText(text []byte) error {
 // writeEncodedNote is writeNote for a value of unknown meaning, which may be encoded.
 func (x *extraction) writeEncodedNote(value string) error {
 	return cmp.Or(x.writeNote(value), x.readEncodedText(value))
+}
+
+// addCharsetWords adds the words that document, the source of the open part, has in another charset to each place where the part
+// has their first reading.
+func (x *extraction) addCharsetWords(document reading.Text) error {
+	if len(document.Alternatives) == 0 {
+		return nil
+	}
+	othersByWord := map[string][]string{}
+	for _, alternative := range document.Alternatives {
+		words := strings.FieldsFunc(document.Value[alternative.Start:alternative.End], isASCIISeparator)
+		others := strings.FieldsFunc(alternative.Text, isASCIISeparator)
+		for index := range min(len(words), len(others)) {
+			if word := words[index]; word != others[index] && !slices.Contains(othersByWord[word], others[index]) {
+				othersByWord[word] = append(othersByWord[word], others[index])
+			}
+		}
+	}
+	for _, buffer := range []*textBuffer{&x.part.body, &x.part.notes, &x.part.values} {
+		buffer.flushTail()
+		buffer.chunks = slices.DeleteFunc([]string{strings.Join(buffer.chunks, "")}, func(text string) bool { return text == "" })
+		text, end := strings.Join(buffer.chunks, ""), 0
+		for word := range strings.FieldsFuncSeq(text, isASCIISeparator) {
+			end += strings.Index(text[end:], word) + len(word)
+			for _, other := range othersByWord[word] {
+				if err := x.addAlternative(buffer, reading.Alternative{Start: end - len(word), End: end, Text: other}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func isASCIISeparator(character rune) bool {
+	return character < utf8.RuneSelf && !unicode.IsLetter(character)
 }

@@ -28,7 +28,7 @@ Signed in as CORP\tsmith
 	assert.NotRegexp(t, "nsecond|nthird", fmt.Sprint(result.Texts))
 }
 
-func TestDecodedCopiesDoNotCountAgainstTheTextLimit(t *testing.T) {
+func TestDecodedLinesDoNotCountAgainstTheTextLimit(t *testing.T) {
 	const logCount, logBytes = 16, 1_000_000
 	lines := strings.Repeat(strings.Repeat("transfer ", 60)+"\n", 2) + "\x1b[31mslow\x1b[0m\n"
 	var entries []string
@@ -37,25 +37,10 @@ func TestDecodedCopiesDoNotCountAgainstTheTextLimit(t *testing.T) {
 	}
 	result := readContent(t, "a.zip", filesample.BuildZIP(entries...))
 	assert.Empty(t, result.UnsearchableParts)
-	assert.Equal(t, maxCopyBytes/logBytes, countTextsWith(result, "slow\ntransfer"))
-}
-
-func countTextsWith(result Result, substring string) (textCount int) {
-	for _, text := range result.Texts {
-		if strings.Contains(text.Text, substring) {
-			textCount++
-		}
-	}
-	return textCount
+	assertPhrases(t, Result{Texts: result.Texts[logCount-1:]}, "slow transfer")
 }
 
 func TestDoesNotRepeatAPathWithoutAnEscapeAfterJSON(t *testing.T) {
 	result := readContent(t, "a.log", []byte(`{"event": "start"}`+"\n"+`Copied C:\Users\Dana\Offer.xlsx`))
 	assert.Equal(t, 1, strings.Count(fmt.Sprint(result.Texts), "Offer"))
-}
-
-func TestCopiesTheBodyOfAMailInsteadOfItsPassages(t *testing.T) {
-	result := readContent(t, "a.eml", []byte("Subject: fee\n\nto\nZ\\u00fcrich\none\ntwo\nthree\nK\\u00f6ln"))
-	assert.Equal(t, 1, countTextsWith(result, "to\nZürich"))
-	assert.Equal(t, 1, countTextsWith(result, "three\nKöln"))
 }

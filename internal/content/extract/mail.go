@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 )
 
@@ -148,9 +149,6 @@ func (x *extraction) readMessage(raw []byte) error {
 	prefix := x.part.name + "/"
 	message := email.Parse(raw)
 	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
-		if mediaType == email.PassageMediaType || mediaType == email.CopiedPassageMediaType {
-			x.fileCount--
-		}
 		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
 	})
 	if err := x.recordFailure(err); err != nil {
@@ -161,11 +159,12 @@ func (x *extraction) readMessage(raw []byte) error {
 	for _, unsearchable := range content.UnsearchableParts {
 		x.result.UnsearchableParts = append(x.result.UnsearchableParts, prefix+unsearchable)
 	}
-	if err := cmp.Or(x.write(&x.part.body, content.Text), x.writeNote(strings.Join(slices.Concat(content.AttachmentNames, content.Links), "\n"))); err != nil {
+	if err := cmp.Or(x.writeReadings(&x.part.body, reading.Text{Value: content.Text, Alternatives: content.Alternatives}),
+		x.writeNote(strings.Join(content.AttachmentNames, "\n")), x.writeLinks(content.Links)); err != nil {
 		return err
 	}
 	for _, attachment := range content.Attachments {
-		if err := x.addPart(prefix+attachment.Name, func() error { return x.write(&x.part.body, attachment.Text) }); err != nil {
+		if err := x.addPart(prefix+attachment.Name, func() error { return x.writeReadings(&x.part.body, attachment.GetReadings()) }); err != nil {
 			return err
 		}
 	}

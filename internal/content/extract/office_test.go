@@ -82,5 +82,5 @@ func TestListsEveryPartOfAPackageThatItCannotRead(t *testing.T) {
 
 func TestReadsADateFieldButNotTheDateOfSaving(t *testing.T) {
 	result := readContent(t, "a", []byte(`<office:document><dc:date>2031-05-06</dc:date><text:p>Paid <text:date>1 March</text:date></text:p></office:document>`))
-	assert.Equal(t, Result{Texts: []Text{{"a", "Paid 1 March"}}}, result)
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "Paid 1 March"}}}, result)
 }

@@ -6,8 +6,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-
-	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
 
 // officeRules covers WordprocessingML, PresentationML, DrawingML and the parts of SpreadsheetML other than cells.
@@ -73,10 +71,10 @@ type officeHandler struct {
 	isInPlaceholder, isInPicture bool
 	// isAfterDropCap is true from the paragraph of a drop cap to the start of the next one, which continues its word.
 	isAfterDropCap bool
-	// The depths count the open tracked changes.
-	insertionDepth, deletionDepth int
-	isInFieldCode                 bool
-	original                      originalParagraph
+	// changeDepth counts the open tracked changes, and deletionDepth the deletions among them.
+	changeDepth, deletionDepth int
+	isInFieldCode              bool
+	revisions                  revisionWriter
 }
 
 func (h *officeHandler) startElement(element *xmlElement) error {
@@ -119,7 +117,7 @@ func (h *officeHandler) endElement(name []byte) error {
 			return err
 		}
 		// The end of a paragraph also ends a deletion.
-		err = cmp.Or(err, h.x.writeSeparator(&h.x.part.notes, "\n"), h.original.writeText(h.x))
+		err = cmp.Or(err, h.x.writeSeparator(&h.x.part.notes, "\n"), h.revisions.endParagraph(h.x))
 	}
 	return cmp.Or(err, h.markupHandler.endElement(name))
 }
@@ -127,25 +125,38 @@ func (h *officeHandler) endElement(name []byte) error {
 // trackChanges handles a start tag if step is 1, and an end tag if it is -1.
 func (h *officeHandler) trackChanges(name []byte, step int) error {
 	switch string(name) {
-	case "ins", "moveto":
-		h.insertionDepth = max(0, h.insertionDepth+step)
 	case "del", "movefrom", "deltext":
 		h.deletionDepth = max(0, h.deletionDepth+step)
+		fallthrough
+	case "ins", "moveto":
+		h.changeDepth += step
+		switch {
+		case h.changeDepth < 0:
+			h.changeDepth = 0
+		case h.changeDepth == 0:
+			return h.revisions.endChange(h.x)
+		case h.changeDepth == 1 && step > 0:
+			h.revisions.startChange(h.x)
+		}
 	case "instrtext", "delinstrtext":
 		h.isInFieldCode = step > 0
 	case "br", "cr", "tab", "ptab", "sym", "nobreakhyphen":
+		if step > 0 && h.deletionDepth == 0 && h.noteDepth == 0 {
+			// It also separates two deletions.
+			return cmp.Or(h.x.writeSeparator(&h.x.part.notes, "\n"), h.revisions.endParagraph(h.x))
+		}
 		if step > 0 {
-			return h.addOriginalText([]byte(cmp.Or(h.rules[string(name)].literal, " ")))
+			return h.addDeletedText([]byte(cmp.Or(h.rules[string(name)].literal, " ")))
 		}
 	}
 	return nil
 }
 
-func (h *officeHandler) addOriginalText(text []byte) error {
-	if h.isInFieldCode {
+func (h *officeHandler) addDeletedText(text []byte) error {
+	if h.isInFieldCode || h.deletionDepth == 0 {
 		return nil
 	}
-	return h.original.addText(h.x, text, h.insertionDepth > 0, h.deletionDepth > 0)
+	return h.revisions.addDeletedText(h.x, text)
 }
 
 func (h *officeHandler) addText(text []byte) error {
@@ -155,11 +166,11 @@ func (h *officeHandler) addText(text []byte) error {
 	if h.textDepth > 0 {
 		isBoundary := h.runs.startText()
 		if isBoundary {
-			if err := cmp.Or(h.x.writeOptionalBreak(h.getTarget()), h.addOriginalText([]byte(wordbreak.Marker))); err != nil {
+			if err := h.x.writeOptionalBreak(h.getTarget()); err != nil {
 				return err
 			}
 		}
-		if err := h.addOriginalText(text); err != nil {
+		if err := h.addDeletedText(text); err != nil {
 			return err
 		}
 	}

@@ -99,7 +99,7 @@ type openDocumentHandler struct {
 	// cellValue is the number or the date of the open cell, until its text.
 	cellValue string
 	changes   changeIndex
-	original  originalParagraph
+	revisions revisionWriter
 }
 
 func newOpenDocumentHandler(x *extraction, isBoundaryStyle map[string]bool) *openDocumentHandler {
@@ -185,7 +185,7 @@ func (h *openDocumentHandler) endElement(name []byte) (err error) {
 		h.changes.isInDeletion = false
 	case "p", "h":
 		if h.noteDepth == 0 {
-			err = h.original.writeText(h.x)
+			err = h.revisions.endParagraph(h.x)
 		}
 	}
 	return cmp.Or(err, h.markupHandler.endElement(name))

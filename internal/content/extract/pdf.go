@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/pdf"
 )
 
@@ -20,12 +21,16 @@ func (x *extraction) readPDF(file File) error { return pdf.Read(x.ctx, file.Cont
 // pdfSink adds the content of a PDF file to the open part.
 type pdfSink struct{ x *extraction }
 
-func (s pdfSink) WriteText(text string) error { return s.x.write(&s.x.part.body, text) }
+func (s pdfSink) WriteText(text string) error { return s.x.writeVerbatim(&s.x.part.body, text) }
 func (s pdfSink) WriteNote(text string) error { return s.x.writeNote(text) }
 func (s pdfSink) AddFault(fault pdf.Fault)    { s.x.addReason(Reason(fault)) }
 func (s pdfSink) Spend(byteCount int) error   { return s.x.spend(byteCount) }
 func (s pdfSink) Reserve(byteCount int) error { return s.x.reserve(byteCount) }
 func (s pdfSink) Release(byteCount int)       { s.x.release(byteCount) }
+
+func (s pdfSink) AddAlternative(alternative reading.Alternative) error {
+	return s.x.addAlternative(&s.x.part.body, alternative)
+}
 
 // metadataRules leaves out the identifiers, dates and thumbnails that programs write into XMP.
 var metadataRules = vocabulary{}.addRule(elementRule{isSetting: true}, `producer creatortool createdate modifydate metadatadate

@@ -1,10 +1,6 @@
 package extract
 
-import (
-	"testing"
-
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
-)
+import "testing"
 
 func TestJoinsSeveralShortLinesAcrossAPageBreak(t *testing.T) {
 	result := readTwoPages(t, `(He made) ' (a third-) ' (party wire) ' 0 -500 Td (Page 1 of 2) '`,
@@ -43,10 +39,8 @@ func TestJoinsACompoundAfterASoftHyphenAtAPageBreak(t *testing.T) {
 }
 
 func TestJoinsACellBelowARepeatedHeaderRow(t *testing.T) {
-	knownbug.Run(t, `does not contain " wire transfer "`, func(t *testing.T) {
-		result := readTwoPages(t, `(The agent asked) ' (for a wire) ' 200 24 Td (It was paid) ' (in Bern) '`,
-			`(Annual report) ' 0 -30 Td (Purpose of) ' (the payment) ' 200 24 Td (Status of) ' (the payment) ' `+
-				`-200 -10 Td (transfer to) ' (Grand Cayman) ' 200 24 Td (on the next) ' (Friday) '`)
-		assertPhrases(t, result, "wire transfer")
-	})
+	result := readTwoPages(t, `(The agent asked) ' (for a wire) ' 200 24 Td (It was paid) ' (in Bern) '`,
+		`(Annual report) ' 0 -30 Td (Purpose of) ' (the payment) ' 200 24 Td (Status of) ' (the payment) ' `+
+			`-200 -10 Td (transfer to) ' (Grand Cayman) ' 200 24 Td (on the next) ' (Friday) '`)
+	assertPhrases(t, result, "wire transfer")
 }

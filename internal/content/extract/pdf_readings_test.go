@@ -65,7 +65,7 @@ func TestSearchesEachReadingOfAPDFInItsContext(t *testing.T) {
 }
 
 func TestDoesNotJoinTheLinesOfAPDFParagraph(t *testing.T) {
-	assert.Equal(t, Result{Texts: []Text{{"a", "they kick\nback the ball"}}}, readPage(t, `(they kick) ' (back the ball) '`))
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "they kick\nback the ball"}}}, readPage(t, `(they kick) ' (back the ball) '`))
 }
 
 func TestJoinsAParagraphAcrossAPageBreak(t *testing.T) {
@@ -141,7 +141,7 @@ func TestListsAWordWithAnUnmappedLigature(t *testing.T) {
 	} {
 		assert.Equal(t, []string{"a: font without Unicode mapping"}, readLigature(t, test.mappings, test.operators).UnsearchableParts, test.name)
 	}
-	assert.Equal(t, Result{Texts: []Text{{"a", "final"}}}, readLigature(t, "<35> <fb01> <61> <0061>", "(5nal) Tj"))
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "final"}}}, readLigature(t, "<35> <fb01> <61> <0061>", "(5nal) Tj"))
 }
 
 func TestListsAFontWithAWrongButPlausibleMapping(t *testing.T) {
@@ -156,12 +156,12 @@ func TestDoesNotRepeatTheLinesOfUnspacedText(t *testing.T) {
 		Content:     formatPage("/G 10 Tf " + strings.Repeat("<53174eac5e02> ' ", 3)),
 		FontEntries: "/G << /Subtype /Type0 /DescendantFonts [<< >>] /Encoding /UniGB-UCS2-H >>",
 	}.Build())
-	assert.Equal(t, Result{Texts: []Text{{"a", "北京市\n北京市\n北京市"}}}, result)
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "北京市\n北京市\n北京市"}}}, result)
 }
 
 func assertSearchedOrListed(t *testing.T, result Result, phrase string) {
 	t.Helper()
-	assert.True(t, len(result.UnsearchableParts) > 0 || strings.Contains(listWords(result), joinWords(phrase)), "neither searched nor listed")
+	assert.True(t, len(result.UnsearchableParts) > 0 || hasPhrase(result, phrase), "neither searched nor listed")
 }
 
 func TestJoinsACenteredColumnThatIsDrawnLineByLine(t *testing.T) {
@@ -171,10 +171,8 @@ func TestJoinsACenteredColumnThatIsDrawnLineByLine(t *testing.T) {
 
 // The second cell starts where the first ends, and neither is clipped.
 func TestSeparatesTheWordsOfTouchingCells(t *testing.T) {
-	knownbug.Run(t, `neither searched nor listed`, func(t *testing.T) {
-		result := readPage(t, `(paid) Tj ET BT 118.9 700 Td (kickback) Tj`)
-		assertSearchedOrListed(t, result, "kickback")
-	})
+	result := readPage(t, `(paid) Tj ET BT 118.9 700 Td (kickback) Tj`)
+	assertSearchedOrListed(t, result, "kickback")
 }
 
 func TestDoesNotJoinTheMiddleOfAPageWithTheNext(t *testing.T) {
@@ -182,7 +180,7 @@ func TestDoesNotJoinTheMiddleOfAPageWithTheNext(t *testing.T) {
 	result := readTwoPages(t, first, `(transfer was) ' (made) '`)
 	assert.Empty(t, result.UnsearchableParts)
 	assertPhrases(t, result, "transfer was made")
-	assert.NotContains(t, fmt.Sprint(result.Texts), "wire transfer")
+	assert.False(t, hasPhrase(result, "wire transfer"))
 }
 
 func TestSeparatesACompoundAtALineEndBesideOtherReadings(t *testing.T) {

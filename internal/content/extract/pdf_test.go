@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
 )
 
@@ -18,13 +19,16 @@ func TestInterpretsTextOperators(t *testing.T) {
 		`3 Tc (TOP SECRET) Tj`:                                              "TOP SECRET",
 		`[(plan) -280 (A) -280 (I) -280 (think)] TJ`:                        "plan A I think",
 		`(Z\374rich \(a\\b\) (c)) Tj <20 6> Tj`:                             "Zürich (a\\b) (c) `",
-		`12 TL (a well-) ' (known fact) '`:                                  "a wellknown fact\n\n\na well-known fact",
+		`12 TL (a well-) ' (known fact) '`:                                  "a wellknown fact",
 		`(b) Tj 0.2 0 Td (b) Tj (old) Tj`:                                   "bold",
 		`(a) Tj /Span <</ActualText (ffi)>> BDC (\001\002) Tj EMC (x) Tj`:   "affix",
 		"ET BI /W 1 ID \x00(EI \xff( EI BT 3 Tr (after) Tj % comment (\n":   "after",
 		`200 0 Td (right) Tj -200 0 Td (left) Tj /Missing 9 Tf ( font) Tj `: "right\nleft font",
 	} {
-		expectedResult := Result{Texts: []Text{{"a", expected}}}
+		expectedResult := Result{Texts: []Text{{Name: "a", Text: expected}}}
+		if strings.Contains(content, "well-") {
+			expectedResult.Texts[0].Alternatives = []reading.Alternative{{Start: 6, End: 6, Text: "-"}}
+		}
 		if strings.Contains(content, " BI ") {
 			expectedResult.UnsearchableParts = []string{"a: picture"}
 		}
@@ -45,7 +49,7 @@ func TestDecodesFonts(t *testing.T) {
 		{composite + "/Encoding /Identity-H", "<002400250026>", ""},
 	} {
 		file := filesample.PDF{Content: "BT /G 10 Tf " + test.shown + " Tj ET", FontEntries: "/G << " + test.font + " >>", Objects: []string{toUnicode}}
-		expected := Result{Texts: []Text{{"a", test.expected}}}
+		expected := Result{Texts: []Text{{Name: "a", Text: test.expected}}}
 		if test.expected == "" {
 			expected = Result{UnsearchableParts: []string{"a: font without Unicode mapping"}}
 		}
@@ -65,13 +69,13 @@ func TestReadsTextOutsidePageContent(t *testing.T) {
 		},
 	}.Build())
 	assertPhrases(t, result, "in a form", "Ж", "stamp", "field value")
-	assert.Equal(t, Text{"a.pdf/b.docx", sentence}, result.Texts[1])
+	assert.Equal(t, Text{Name: "a.pdf/b.docx", Text: sentence}, result.Texts[1])
 	assert.Empty(t, result.UnsearchableParts)
 }
 
 func TestReportsAStampedScan(t *testing.T) {
 	result := readContent(t, "a", filesample.BuildPDF("q 612 0 0 792 0 0 cm BI ID x EI Q BT /F 9 Tf (ACME0001) Tj ET"))
-	assert.Equal(t, Result{Texts: []Text{{"a", "ACME0001"}}, UnsearchableParts: []string{"a: scanned"}}, result)
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "ACME0001"}}, UnsearchableParts: []string{"a: scanned"}}, result)
 }
 
 func TestRepairsCrossReferences(t *testing.T) {
@@ -81,6 +85,6 @@ func TestRepairsCrossReferences(t *testing.T) {
 		"no startxref": bytes.Replace(intact, []byte("startxref"), nil, 1),
 		"shifted":      bytes.Replace(intact, []byte("/Catalog"), []byte("/Catalog       "), 1),
 	} {
-		assert.Equal(t, Result{Texts: []Text{{name, sentence}}}, readContent(t, name, content))
+		assert.Equal(t, Result{Texts: []Text{{Name: name, Text: sentence}}}, readContent(t, name, content))
 	}
 }

@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/content/encoded"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+	"github.com/fedsearch/fedsearch/internal/testutil/phrase"
 )
 
 func TestListsAMetafileUnlessItIsAPreview(t *testing.T) {
@@ -71,7 +73,7 @@ func readCell(t *testing.T, properties, formatCode, value string) Result {
 
 func TestAnExtensionDoesNotResetTheDateSystem(t *testing.T) {
 	result := readCell(t, `<workbookPr date1904="1"/><x15:workbookPr chartTrackingRefBase="1"/>`, "yyyy-mm-dd", "43890")
-	assert.Equal(t, Result{Texts: []Text{{"a", "2024-03-01"}}}, result)
+	assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: "2024-03-01"}}}, result)
 }
 
 func TestSearchesANumberAsItsValueAndAsDisplayed(t *testing.T) {
@@ -165,7 +167,7 @@ func TestSearchesRareFormsOfMailAndText(t *testing.T) {
 func TestAccountingFormatAddsNoTextToACell(t *testing.T) {
 	const formatCode = `_(\$* #,##0.00_);_(\$* \(#,##0.00\);_(\$* \-??_);_(@_)`
 	for _, value := range []string{"1234.56", "-1234.56"} {
-		assert.Equal(t, Result{Texts: []Text{{"a", value}}}, readCell(t, "", formatCode, value))
+		assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: value}}}, readCell(t, "", formatCode, value))
 	}
 }
 
@@ -190,12 +192,11 @@ func TestJoinsEveryPairOfLinesOfLongEmbeddedHTML(t *testing.T) {
 	for index := range 30_000 {
 		fmt.Fprintf(&content, "<b>w%d</b>\n", index)
 	}
-	words := strings.Fields(readContent(t, "a.csv", []byte(content.String())).Texts[0].Text)
-	hasPair := map[[2]string]bool{}
-	for index, word := range words[1:] {
-		hasPair[[2]string{words[index], word}] = true
-	}
+	text := encoded.NewText(readContent(t, "a.csv", []byte(content.String())).Texts[0].Text)
+	offset := 0
 	for index := range 29_999 {
-		require.True(t, hasPair[[2]string{fmt.Sprint("w", index), fmt.Sprint("w", index+1)}], "lines %d and %d", index, index+1)
+		pair := text.Slice(offset, offset+len(fmt.Sprintf("<b>w%d</b>\n<b>w%d</b>", index, index+1)))
+		require.True(t, phrase.IsPossible(pair, fmt.Sprintf("w%d w%d", index, index+1)), "lines %d and %d", index, index+1)
+		offset += strings.IndexByte(pair.Value, '\n') + 1
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 	"unicode"
-
-	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
 )
 
 const sharedStringsPart = "xl/sharedstrings.xml"
@@ -108,7 +106,7 @@ func (b *workbook) addText(text []byte) error {
 	}
 	isBoundary := b.runs.startText()
 	if isBoundary {
-		b.sharedText = append(b.sharedText, wordbreak.Marker...)
+		b.sharedText = append(b.sharedText, breakMarker...)
 	}
 	b.sharedText = append(b.sharedText, text...)
 	return nil

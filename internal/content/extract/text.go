@@ -13,8 +13,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/backslash"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
-	"github.com/fedsearch/fedsearch/internal/content/htmltext"
 )
 
 // The media types that select a reader of text.
@@ -153,21 +153,15 @@ func (x *extraction) readTypedText(source *email.Part) error {
 	for _, reason := range reasons {
 		x.addReason(Reason(reason))
 	}
-	decodeLine := decodeEscapes
 	if source.MediaType == typeJSON {
-		// Unless a string holds more JSON, a backslash that remains is meant literally.
-		if !strings.Contains(text, `\":`) && !strings.Contains(text, `\\u0`) {
-			decodeLine = decodeLetters
-		}
-		links = append(links, listLiteralLines(text)...)
-		text = backslash.Unescape(text)
+		text = unescapeJSON(text)
 	}
 	if source.MediaType == typeXML {
-		x.release(max(0, workingBytes-len(text)))
-		return x.readXML(text)
+		x.release(max(0, workingBytes-len(text.Value)))
+		return cmp.Or(x.readXML(text.Value), x.addCharsetWords(text))
 	}
 	x.release(workingBytes)
-	if err := x.recordFailure(cmp.Or(x.write(&x.part.body, text), x.writeNote(strings.Join(links, "\n")))); err != nil {
+	if err := x.recordFailure(cmp.Or(x.writeReadings(&x.part.body, text), x.writeLinks(links))); err != nil {
 		return err
 	}
 	if source.MediaType == typeHTML {
@@ -175,20 +169,37 @@ func (x *extraction) readTypedText(source *email.Part) error {
 			return err
 		}
 	}
-	return x.readEncodedLines(text, decodeLine)
+	return x.readEncodedText(text.Value)
 }
 
-// listLiteralLines returns the lines of text that seem to have an escape outside any JSON string, as in a log that only starts with JSON.
-func listLiteralLines(text string) (lines []string) {
-	for line := range strings.Lines(text) {
-		if !strings.Contains(line, `\`) || strings.HasPrefix(strings.TrimLeft(line, " \t[,"), `"`) {
-			continue
-		}
-		if (!strings.Contains(line, `"`) || backslash.HasWindowsPath(line)) && backslash.Unescape(line) != line {
-			lines = append(lines, line)
-		}
+// unescapeJSON decodes the escapes of text, except in the lines that seem to have one outside any JSON string, as in a log that only
+// starts with JSON.
+func unescapeJSON(text reading.Text) reading.Text {
+	if !strings.Contains(text.Value, `\`) {
+		return text
 	}
-	return lines
+	var value strings.Builder
+	value.Grow(len(text.Value))
+	var alternatives []reading.Alternative
+	offset := 0
+	for line := range strings.Lines(text.Value) {
+		isLiteral := !strings.Contains(line, `\`) ||
+			!strings.HasPrefix(strings.TrimLeft(line, " \t[,"), `"`) && (!strings.Contains(line, `"`) || backslash.HasWindowsPath(line))
+		decode := backslash.Unescape
+		if isLiteral {
+			decode = func(text string) string { return text }
+		}
+		sliced, copied, start := text.Slice(offset, offset+len(line)), 0, value.Len()
+		for _, alternative := range sliced.Alternatives {
+			// The alternatives are those of another charset, and each is decoded like the text that it replaces.
+			start, copied = start+len(decode(line[copied:alternative.Start])), alternative.Start
+			end := start + len(decode(line[alternative.Start:alternative.End]))
+			alternatives = append(alternatives, reading.Alternative{Start: start, End: end, Text: decode(alternative.Text)})
+		}
+		value.WriteString(decode(line))
+		offset += len(line)
+	}
+	return reading.Text{Value: value.String(), Alternatives: alternatives}
 }
 
 // fitText cuts the body of source to what the limits allow, and returns the memory that rendering it takes.
@@ -201,9 +212,6 @@ func (x *extraction) fitText(source *email.Part) (workingBytes int) {
 		maxBytes = maxTextBytes
 	}
 	workingBytes = copyCount * len(source.Body)
-	if source.MediaType == typeHTML {
-		workingBytes += htmltext.EstimateRevisionMemory(source.Body)
-	}
 	if !utf8.Valid(source.Body) {
 		// A byte outside ASCII becomes up to three.
 		workingBytes += copyCount * 2 * countHighBytes(source.Body)

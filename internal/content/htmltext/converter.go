@@ -7,7 +7,7 @@ import (
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
 
-	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 // separatingProperties holds the CSS by which an inline element may be displayed apart from its neighbors.
@@ -18,11 +18,14 @@ var depthStepByTokenType = map[html.TokenType]int{html.StartTagToken: 1, html.En
 // converter is the state of one call of convertDocument.
 type converter struct {
 	tokenizer    *html.Tokenizer
-	convertInner func(string) string
-	blocks       strings.Builder
-	links        []string
+	convertInner func(string) reading.Text
+	writer       textWriter
+	links        []reading.Text
 	isListed     map[string]bool
-	revisions    revisions
+	// revisionStarts holds the offsets of the open deletions and insertions.
+	revisionStarts map[atom.Atom][]int
+	// annotationStart is the offset of the open ruby annotation, or -1. scriptStart is that of the last tag with boundaryScript.
+	annotationStart, scriptStart int
 	// codeElement is the open script or style element, or 0, and code is its content.
 	codeElement atom.Atom
 	code        string
@@ -32,42 +35,39 @@ type converter struct {
 	hasLayoutRules bool
 }
 
-func convertDocument(document string, convertInner func(string) string) (text, mixedReadings string, links []string, isCut bool) {
+func convertDocument(document string, convertInner func(string) reading.Text) (text reading.Text, links []reading.Text) {
 	c := converter{
-		tokenizer: html.NewTokenizer(strings.NewReader(document)), convertInner: convertInner,
-		isListed: map[string]bool{"": true}, styledDepths: map[atom.Atom]int{},
+		tokenizer: html.NewTokenizer(strings.NewReader(document)), convertInner: convertInner, annotationStart: -1,
+		isListed: map[string]bool{"": true}, styledDepths: map[atom.Atom]int{}, revisionStarts: map[atom.Atom][]int{},
 	}
-	c.blocks.Grow(len(document))
 	for tokenType := c.tokenizer.Next(); tokenType != html.ErrorToken; tokenType = c.tokenizer.Next() {
 		switch tokenType {
 		case html.TextToken:
 			if c.codeElement == 0 {
-				c.writeText(textReplacer.Replace(string(c.tokenizer.Text())))
+				c.writer.writeText(c.tokenizer.Text())
 			} else {
 				c.code = string(c.tokenizer.Text())
 			}
 		case html.CommentToken:
-			c.addLink(convertInner(trimComment(string(c.tokenizer.Text()))))
+			c.addNested(trimComment(string(c.tokenizer.Text())))
 		case html.StartTagToken, html.EndTagToken, html.SelfClosingTagToken:
 			c.readTag(tokenType)
 		}
 	}
 	// A script or a style sheet without an end tag contains the rest of the document.
-	c.addLink(convertInner(c.code))
+	c.addNested(c.code)
 	c.endCode()
-	c.revisions.endLine()
-	text, splitLines := resolveMarkers(c.blocks.String())
-	if splitLines != "" || strings.Contains(c.blocks.String(), wordbreak.Marker) {
-		mixedReadings, isCut = listMixedReadings(c.blocks.String())
-	}
-	revisedLines, splitRevisedLines := resolveMarkers(c.revisions.lines.String())
-	return collapseSpaces(text, splitLines, revisedLines, splitRevisedLines), mixedReadings, c.links, isCut
+	return c.writer.buildText(), c.links
 }
 
-func (c *converter) addLink(link string) {
-	if !c.isListed[link] {
-		c.isListed[link] = true
-		c.links = append(c.links, link)
+func (c *converter) addLink(link string) { c.addNote(reading.Text{Value: link}) }
+
+func (c *converter) addNested(document string) { c.addNote(c.convertInner(document)) }
+
+func (c *converter) addNote(note reading.Text) {
+	if !c.isListed[note.Value] {
+		c.isListed[note.Value] = true
+		c.links = append(c.links, note)
 	}
 }
 
@@ -76,11 +76,6 @@ func (c *converter) endCode() {
 		c.addLink(text)
 	}
 	c.codeElement, c.code = 0, ""
-}
-
-func (c *converter) writeText(text string) {
-	c.revisions.addText(c.blocks.String(), text)
-	c.blocks.WriteString(text)
 }
 
 func (c *converter) readTag(tokenType html.TokenType) {
@@ -93,7 +88,7 @@ func (c *converter) readTag(tokenType html.TokenType) {
 	}
 	if c.codeElement == atom.Style && strings.Contains(strings.ToLower(c.code), "<style") {
 		// This end tag belongs to a later style sheet.
-		c.addLink(c.convertInner(c.code))
+		c.addNested(c.code)
 	}
 	c.endCode()
 	if tokenType == html.StartTagToken && (element == atom.Script || element == atom.Style) {
@@ -105,15 +100,54 @@ func (c *converter) readTag(tokenType html.TokenType) {
 	c.hasLayoutRules = c.hasLayoutRules || element == atom.Style || element == atom.Link
 	isStyled := hasAttribute && c.readAttributes(element)
 	step := depthStepByTokenType[tokenType]
-	separator := separatorByElement[element]
-	if separator == "" && (isStyled || c.styledDepths[element] > 0 || (c.hasLayoutRules && (element == atom.Span || element == atom.A))) {
+	kind := boundaryByElement[element]
+	if kind == boundaryNone && (isStyled || c.styledDepths[element] > 0 || (c.hasLayoutRules && (element == atom.Span || element == atom.A))) {
 		c.styledDepths[element] = max(0, c.styledDepths[element]+step)
-		separator = styleMarker
+		kind = boundaryOptional
 	}
-	// The separators of a revision belong to it.
-	c.revisions.addDepth(element, max(step, 0))
-	c.writeText(separator)
-	c.revisions.addDepth(element, min(step, 0))
+	c.trackOmissions(element, step)
+	c.writeBoundary(element, kind)
+}
+
+func (c *converter) writeBoundary(element atom.Atom, kind boundary) {
+	switch kind {
+	case boundaryNone:
+	case boundaryBlock:
+		c.writer.writeSeparator('\n')
+	case boundaryWord:
+		c.writer.writeSeparator(' ')
+	case boundaryScript:
+		if end := len(c.writer.text); element == atom.Sub && c.writer.isFootnoteMark(c.scriptStart) {
+			// The letters around the subscript of N₂O form no word.
+			c.writer.alternatives = append(c.writer.alternatives, reading.Alternative{Start: c.scriptStart, End: end, Text: " "})
+		} else if c.writer.isFootnoteMark(c.scriptStart) {
+			c.writer.addOmission(c.scriptStart)
+		}
+		c.scriptStart, c.writer.hasOptionalBreak = len(c.writer.text), true
+	case boundaryOptional:
+		c.writer.hasOptionalBreak = true
+	}
+}
+
+// trackOmissions lets a reading leave out each deletion, insertion and ruby annotation. step is 1 for a start tag, and -1 for an end tag.
+func (c *converter) trackOmissions(element atom.Atom, step int) {
+	switch element {
+	case atom.Del, atom.S, atom.Strike, atom.Ins:
+		if starts := c.revisionStarts[element]; step > 0 {
+			c.revisionStarts[element] = append(starts, len(c.writer.text))
+		} else if step < 0 && len(starts) > 0 {
+			c.writer.addOmission(starts[len(starts)-1])
+			c.revisionStarts[element] = starts[:len(starts)-1]
+		}
+	case atom.Rt, atom.Rp, atom.Rb, atom.Ruby: // The end tags of an annotation are optional.
+		if c.annotationStart >= 0 {
+			c.writer.addOmission(c.annotationStart)
+		}
+		c.annotationStart = -1
+		if step > 0 && (element == atom.Rt || element == atom.Rp) {
+			c.annotationStart = len(c.writer.text)
+		}
+	}
 }
 
 // readAttributes adds the texts in the attributes of the current tag, and reports whether a style may set its element apart.
@@ -121,8 +155,10 @@ func (c *converter) readAttributes(element atom.Atom) (isStyled bool) {
 	for hasMore := true; hasMore; {
 		var key, value []byte
 		key, value, hasMore = c.tokenizer.TagAttr()
-		c.addLink(readAttribute(element, key, value, c.convertInner))
+		c.addLink(readAttribute(element, key, value))
 		switch string(key) {
+		case "srcdoc":
+			c.addNested(string(value))
 		case "class", "id", "hidden":
 			isStyled = true
 		case "style":

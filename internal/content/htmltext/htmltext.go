@@ -5,92 +5,56 @@ import (
 	"bytes"
 	"regexp"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/net/html/atom"
 
 	"github.com/fedsearch/fedsearch/internal/base/percent"
-	"github.com/fedsearch/fedsearch/internal/base/wordbreak"
-	"github.com/fedsearch/fedsearch/internal/query/fold"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
-// separatorByElement holds the elements that end a word. Others, such as <b>, may stand inside one.
-var separatorByElement = func() map[atom.Atom]string {
-	separators := map[atom.Atom]string{}
-	for name := range strings.FieldsSeq(`address article aside blockquote body br caption center dd details dialog dir div dl dt fieldset
-		figcaption figure footer form h1 h2 h3 h4 h5 h6 header hgroup hr legend li listing main marquee menu nav ol optgroup p plaintext pre
-		section summary table tbody tfoot thead title tr ul xmp`) {
-		separators[atom.Lookup([]byte(name))] = "\n"
-	}
-	for name := range strings.FieldsSeq("button img input option select td textarea th") {
-		separators[atom.Lookup([]byte(name))] = " "
-	}
+// boundary is the effect of a tag on the words around it.
+type boundary uint8
+
+const (
+	// boundaryNone is that of an element such as <b>, which may stand inside a word.
+	boundaryNone boundary = iota
+	// boundaryOptional may end a word, depending on a style.
+	boundaryOptional
+	// boundaryScript is boundaryOptional for an element that may hold the mark of a footnote.
+	boundaryScript
+	boundaryWord
+	boundaryBlock
+)
+
+var boundaryByElement = func() map[atom.Atom]boundary {
 	// The zero atom stands for every unknown element, which a style sheet may display in either way.
-	for _, element := range []atom.Atom{0, atom.Sub, atom.Sup, atom.Rt, atom.Label} {
-		separators[element] = wordbreak.Marker
-	}
-	for _, element := range []atom.Atom{
-		atom.Del, atom.Ins, atom.S, atom.Strike, atom.Q, atom.Audio, atom.Canvas, atom.Embed,
-		atom.Iframe, atom.Math, atom.Meter, atom.Noscript, atom.Object, atom.Progress, atom.Svg, atom.Template, atom.Video,
+	boundaries := map[atom.Atom]boundary{0: boundaryScript}
+	for kind, names := range map[boundary]string{
+		boundaryBlock: `address article aside blockquote body br caption center dd details dialog dir div dl dt fieldset figcaption figure
+			footer form h1 h2 h3 h4 h5 h6 header hgroup hr legend li listing main marquee menu nav ol optgroup p plaintext pre section
+			summary table tbody tfoot thead title tr ul xmp`,
+		boundaryWord:     "button img input option select td textarea th",
+		boundaryScript:   "label sub sup",
+		boundaryOptional: "audio canvas del embed iframe ins math meter noscript object progress q rt s strike svg template video",
 	} {
-		separators[element] = styleMarker
+		for name := range strings.FieldsSeq(names) {
+			boundaries[atom.Lookup([]byte(name))] = kind
+		}
 	}
-	return separators
+	return boundaries
 }()
-
-// sourceLineEnd stands for a line end in the document's source, which does not end a block.
-const sourceLineEnd = "\r"
-
-// textReplacer also removes soft hyphens. A zero-width space may separate two words, or only hint where one may break.
-var textReplacer = strings.NewReplacer("\n", sourceLineEnd, "\u00ad", "", "\u200b", styleMarker)
 
 // Convert returns the text of a document or fragment, with one line for each block.
 func Convert(document string) string {
-	text, _, _ := ConvertWithLinks(document)
-	return text
+	text, _ := Read(document)
+	return text.Value
 }
 
-// ConvertWithLinks is Convert that also returns the distinct link targets, percent-decoded, and the texts in
-// attributes and comments. They are separate from text, where they would interrupt a phrase. isCut is that of ConvertWithReadings.
-func ConvertWithLinks(document string) (text string, links []string, isCut bool) {
-	text, mixedReadings, links, isCut := convertDocument(document, convertNested)
-	if mixedReadings != "" {
-		links = append(links, mixedReadings)
-	}
-	return text, links, isCut
-}
-
-// ConvertWithReadings is Convert that also returns the passages in which only some adjacent elements separate words.
-// isCut is true if document has too many such elements to read them all.
-func ConvertWithReadings(document string) (text, mixedReadings string, isCut bool) {
-	text, mixedReadings, _, isCut = convertDocument(document, convertNested)
-	return text, mixedReadings, isCut
-}
-
-// collapseSpaces joins the lines of texts that have a word, with one space between words. It keeps a sourceLineEnd between two
-// characters of scripts without spaces as a line break, across which a search matches.
-func collapseSpaces(texts ...string) string {
-	var collapsed strings.Builder
-	for _, text := range texts {
-		collapsed.Grow(len(text))
-		for line := range strings.Lines(text) {
-			separator := "\n"
-			for sourceLine := range strings.SplitSeq(line, sourceLineEnd) {
-				last, _ := utf8.DecodeLastRuneInString(collapsed.String())
-				if first, _ := utf8.DecodeRuneInString(strings.TrimSpace(sourceLine)); fold.IsUnspaced(last) && fold.IsUnspaced(first) {
-					separator = "\n"
-				}
-				for word := range strings.FieldsSeq(sourceLine) {
-					if collapsed.Len() > 0 {
-						collapsed.WriteString(separator)
-					}
-					collapsed.WriteString(word)
-					separator = " "
-				}
-			}
-		}
-	}
-	return collapsed.String()
+// Read is Convert with the other readings of the text: where a style may set an element apart, without the marks of footnotes, and
+// without any deletion, insertion or ruby annotation. It also returns the distinct link targets, percent-decoded, and the texts in
+// attributes and comments. They are separate from text, where they would interrupt a phrase.
+func Read(document string) (text reading.Text, links []reading.Text) {
+	return convertDocument(document, convertNested)
 }
 
 // settingsPattern matches the comments in which Office stores its settings.
@@ -109,21 +73,23 @@ func trimComment(comment string) string {
 }
 
 // convertNested returns all text of a document inside another. Its own nested documents stay as they are written.
-func convertNested(document string) string {
+func convertNested(document string) reading.Text {
 	if !strings.ContainsAny(document, "<&") {
-		return strings.TrimSpace(document)
+		return trimDocument(document)
 	}
-	text, _, links, _ := convertDocument(document, strings.TrimSpace)
-	return strings.TrimSpace(text + "\n" + strings.Join(links, "\n"))
+	text, links := convertDocument(document, trimDocument)
+	return reading.Join(append([]reading.Text{text}, links...), "\n").TrimSpace()
+}
+
+func trimDocument(document string) reading.Text {
+	return reading.Text{Value: strings.TrimSpace(document)}
 }
 
 // readAttribute returns the text of an attribute, or "" if it has none.
-func readAttribute(element atom.Atom, key, value []byte, convertInner func(string) string) string {
+func readAttribute(element atom.Atom, key, value []byte) string {
 	switch name := atom.Lookup(key); {
 	case bytes.HasPrefix(bytes.TrimSpace(value), []byte("data:")) && bytes.Contains(value, []byte(";base64,")):
 		return ""
-	case name == atom.Srcdoc:
-		return convertInner(string(value))
 	case name == atom.Href && (element == atom.A || element == atom.Area || element == 0), name == atom.Action:
 	case name == atom.Alt, name == atom.Title, name == atom.Placeholder, name == atom.Label, name == atom.Value && element == atom.Input:
 	default:

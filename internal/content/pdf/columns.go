@@ -3,25 +3,23 @@ package pdf
 import (
 	"math"
 	"slices"
-	"strings"
 )
 
 const (
 	// minGutter is the least gap between two columns, as a multiple of the font size.
 	minGutter = 1.2
-	// maxColumnCount and maxColumnBytes bound the open columns, and the text of each.
-	maxColumnCount, maxColumnBytes = 32, 4 << 10
+	// maxColumnCount bounds the open columns.
+	maxColumnCount = 32
 )
 
-// column is text whose lines start, end or are centered at one position. isInterrupted is true if other text was drawn between them.
+// column is text whose lines start, end or are centered at one position.
 type column struct {
-	text string
+	lastLine textRange
 	// start is the first glyph of the last line, and width is the width of that line.
 	start glyph
 	width float64
 	// serial is the value of layout.segmentCount at the last line.
-	serial        int
-	isInterrupted bool
+	serial int
 }
 
 // addColumnSegments adds each part of the open line between two gutters to its column.
@@ -31,8 +29,7 @@ func (l *layout) addColumnSegments() {
 		if end == 0 {
 			end = len(rest)
 		}
-		texts, _ := listTexts(rest[:end])
-		l.addColumnSegment(rest[0].placed, rest[0].placed.measureWidth(rest[end-1].placed), strings.Join(texts, ""))
+		l.addColumnSegment(rest[:end])
 		rest = rest[end:]
 	}
 }
@@ -46,7 +43,7 @@ func (l *layout) findColumn(start glyph, width float64) (nearest *column) {
 		leading := math.Abs(above) / start.size
 		rightOffset := along + width - open.width
 		hasAlignment := math.Abs(along) <= start.size/2 || min(math.Abs(along+rightOffset)/2, math.Abs(rightOffset)) < start.size/4
-		if leading < minLineShift || leading > maxLeading || !hasAlignment || !hasSameSize(open.start, start) || len(open.text) > maxColumnBytes {
+		if leading < minLineShift || leading > maxLeading || !hasAlignment || !hasSameSize(open.start, start) {
 			continue
 		}
 		if leading < nearestLeading {
@@ -56,33 +53,20 @@ func (l *layout) findColumn(start glyph, width float64) (nearest *column) {
 	return nearest
 }
 
-func (l *layout) addColumnSegment(start glyph, width float64, text string) {
+// addColumnSegment lets segment continue the last line of its column, if other text was drawn between them.
+func (l *layout) addColumnSegment(segment []lineGlyph) {
 	l.segmentCount++
-	if open := l.findColumn(start, width); open != nil {
-		stem, hasHyphen := cutFinalHyphen(open.text)
-		separator := " "
-		if hasHyphen {
-			separator = markerOptionalHyphen
+	start := segment[0].placed
+	added := column{lastLine: getRange(segment), start: start, width: start.measureWidth(segment[len(segment)-1].placed), serial: l.segmentCount}
+	if open := l.findColumn(start, added.width); open != nil {
+		if open.serial+1 < added.serial {
+			l.addContinuation(open.lastLine, added.lastLine)
 		}
-		*open = column{text: stem + separator + text, start: start, width: width, serial: l.segmentCount, isInterrupted: open.isInterrupted || open.serial+1 < l.segmentCount}
+		*open = added
 		return
 	}
 	// A single word or number starts no running text.
-	if strings.Contains(text, " ") {
-		l.writeColumns(len(l.columns) + 1 - maxColumnCount)
-		l.columns = append(l.columns, column{text: text, start: start, width: width, serial: l.segmentCount})
+	if slices.ContainsFunc(segment[1:], func(drawn lineGlyph) bool { return drawn.isWordStart && !drawn.isScriptEdge }) {
+		l.columns = append(slices.Delete(l.columns, 0, max(0, len(l.columns)+1-maxColumnCount)), added)
 	}
-}
-
-// writeColumns closes the columnCount oldest columns, and adds those that were interrupted to the notes.
-func (l *layout) writeColumns(columnCount int) {
-	if columnCount <= 0 {
-		return
-	}
-	for _, closed := range l.columns[:columnCount] {
-		if closed.isInterrupted {
-			l.writeMarkedNote(closed.text)
-		}
-	}
-	l.columns = slices.Delete(l.columns, 0, columnCount)
 }

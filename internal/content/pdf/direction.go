@@ -12,16 +12,15 @@ func isRightToLeft(text string) bool {
 	return first >= 0x590 && first < 0x900 && !unicode.IsDigit(first)
 }
 
-// orderLine returns the text of a line in reading order, and adds the other orders that it may have to the notes. texts holds its
-// glyphs and separators in drawing order. isLeftward is true if some were drawn from the right.
-func (l *layout) orderLine(texts []string, isLeftward bool) string {
-	drawn := strings.Join(texts, "")
+// listOrders returns the text of a line in reading order, and then in the other orders that it may have. texts holds its glyphs and
+// separators in drawing order, and drawn is their concatenation. isLeftward is true if some were drawn from the right.
+func (l *layout) listOrders(drawn string, texts []string, isLeftward bool) []string {
 	if !slices.ContainsFunc(texts, isRightToLeft) {
-		return drawn
+		return []string{drawn}
 	}
 	score := scoreVisualOrder(drawn)
 	if isLeftward && score <= 0 {
-		return drawn
+		return []string{drawn}
 	}
 	l.visualOrderScore += score
 	// A page does not record the base direction of a paragraph, which orders its runs of either direction.
@@ -44,10 +43,7 @@ func (l *layout) orderLine(texts []string, isLeftward bool) string {
 	} else if score == 0 {
 		readings = append(readings, drawn)
 	}
-	for _, reading := range slices.Compact(readings)[1:] {
-		l.writeMarkedNote(reading)
-	}
-	return readings[0]
+	return slices.Compact(readings)
 }
 
 // scoreVisualOrder counts the words of text that start with a letter that can only end a word, minus those that end with one.

@@ -49,6 +49,8 @@ type lineGlyph struct {
 	isObjectStart bool
 	// isLeftward is true if the glyph lies to the left of the previous one.
 	isLeftward bool
+	// startOffset and endOffset are those of text in the written text. listTexts sets them from the start of the line.
+	startOffset, endOffset int
 }
 
 // layout finds words and lines, which a page does not mark. It keeps the order in which glyphs are drawn: writers draw
@@ -74,8 +76,8 @@ type layout struct {
 	columns                 []column
 	segmentCount            int
 	pageWords               pageWords
-	// markedText is the text whose second readings have not been written.
-	markedText []byte
+	// writtenBytes is the length of the text so far, without pendingLine.
+	writtenBytes int
 	// visualOrderScore is the sum of scoreVisualOrder over the lines of the file.
 	visualOrderScore int
 }
@@ -104,10 +106,13 @@ func isUnusualInWord(previous, next rune) bool {
 		unicode.IsLower(previous) && unicode.IsUpper(next)
 }
 
-// markCapitalizedCells sets isCellEdge where a text object starts a capitalized word directly after another word, as in "USDBern".
-func markCapitalizedCells(line []lineGlyph) {
+// markTouchingCells sets isCellEdge where a text object starts directly after a word, and either starts a capitalized word, as in
+// "USDBern", or it and the previous one have several glyphs. Some writers draw each glyph of a word as an object.
+func markTouchingCells(line []lineGlyph) {
 	for index := 1; index+1 < len(line); index++ {
-		if drawn := &line[index]; drawn.isObjectStart && unicode.IsUpper(getFirstRune(drawn.text)) && unicode.IsLower(getFirstRune(line[index+1].text)) {
+		drawn, previous, next := &line[index], &line[index-1], &line[index+1]
+		isCapitalized := unicode.IsUpper(getFirstRune(drawn.text)) && unicode.IsLower(getFirstRune(next.text))
+		if drawn.isObjectStart && (isCapitalized || index > 1 && !previous.isObjectStart && !next.isObjectStart) {
 			drawn.isCellEdge = true
 		}
 	}
@@ -351,7 +356,9 @@ func markKernedLetters(run []lineGlyph) {
 // listTexts returns the texts of the glyphs of line, and the separators between them.
 func listTexts(line []lineGlyph) (texts []string, isLeftward bool) {
 	texts = make([]string, 0, len(line)*5/4)
+	offset := 0
 	for index, drawn := range line {
+		textCount := len(texts)
 		switch {
 		case drawn.isScriptEdge && drawn.text != "":
 			texts = append(texts, markerScript)
@@ -368,6 +375,11 @@ func listTexts(line []lineGlyph) (texts []string, isLeftward bool) {
 			softHyphen = markerSoftHyphen
 		}
 		texts = append(texts, strings.ReplaceAll(drawn.text, "\u00ad", softHyphen))
+		for _, text := range texts[textCount:] {
+			line[index].startOffset = offset
+			offset += measureDisplayedText(text)
+		}
+		line[index].endOffset = offset
 		isLeftward = isLeftward || drawn.isLeftward
 	}
 	return texts, isLeftward
@@ -378,11 +390,12 @@ func (l *layout) endLine() {
 		return
 	}
 	markWordStarts(l.line)
-	markCapitalizedCells(l.line)
+	markTouchingCells(l.line)
 	markSpacedLetters(l.line)
-	l.addColumnSegments()
-	l.pageWords.addLine(l.line)
-	ended := textLine{text: strings.TrimSpace(l.orderLine(listTexts(l.line))), first: l.line[0].placed, last: l.previous}
+	texts, isLeftward := listTexts(l.line)
+	drawnText := strings.Join(texts, "")
+	orders := l.listOrders(drawnText, texts, isLeftward)
+	ended := textLine{textRange: textRange{text: strings.TrimSpace(orders[0])}, first: l.line[0].placed, last: l.previous}
 	wordCount := 0
 	for index := range l.line {
 		drawn := &l.line[index]
@@ -398,19 +411,53 @@ func (l *layout) endLine() {
 		}
 	}
 	ended.cellWidth = ended.cellStart.measureWidth(ended.last)
-	l.line = l.line[:0]
 	l.addLine(ended)
+	for _, order := range orders[1:] {
+		stem, _ := cutFinalHyphen(strings.TrimSpace(order))
+		l.addMarkedAlternative(l.pendingLine.startOffset, l.pendingLine.endOffset, stem)
+	}
+	l.placeOffsets(drawnText, orders[0] == drawnText)
+	l.addColumnSegments()
+	l.pageWords.addLine(l.line)
+	l.line = l.line[:0]
+}
+
+// placeOffsets converts the offsets of the glyphs of the pending line to those in the written text. Unless the line is written as it
+// is drawn, each glyph gets those of the whole line.
+func (l *layout) placeOffsets(drawnText string, isInDrawnOrder bool) {
+	start, end := l.pendingLine.startOffset, l.pendingLine.endOffset
+	shift := start - (len(drawnText) - len(strings.TrimLeftFunc(drawnText, unicode.IsSpace)))
+	for index := range l.line {
+		drawn := &l.line[index]
+		drawn.startOffset, drawn.endOffset = max(start, min(drawn.startOffset+shift, end)), max(start, min(drawn.endOffset+shift, end))
+		if !isInDrawnOrder {
+			drawn.startOffset, drawn.endOffset = start, end
+		}
+	}
+}
+
+// getRange returns the range of glyphs, with the text of its first and its last ones.
+func getRange(glyphs []lineGlyph) textRange {
+	first, last := &glyphs[0], &glyphs[len(glyphs)-1]
+	bounds := textRange{startOffset: first.startOffset, endOffset: last.endOffset, text: first.text}
+	if len(glyphs) > 1 {
+		beforeLast := &glyphs[len(glyphs)-2]
+		bounds.text += beforeLast.text + strings.ReplaceAll(last.text, "\u00ad", "-")
+		if _, hasHyphen := cutFinalHyphen(bounds.text); hasHyphen {
+			bounds.endOffset = beforeLast.endOffset
+		}
+	}
+	return bounds
 }
 
 // endText ends the text of a page or of an annotation.
 func (l *layout) endText(isPage bool) {
 	l.endLine()
 	l.addLine(textLine{})
-	l.writeSecondReadings()
 	l.writeDropCaps()
 	visualLines := l.pageWords.listVisualLines()
 	l.writeReorderedLines(visualLines)
-	l.writeColumns(len(l.columns))
+	l.columns = l.columns[:0]
 	if isPage {
 		l.writePageJoins(append(l.pageWords.listColumns(visualLines), l.pageWords.listColumns(l.pageWords.splitCloseCells(visualLines))...))
 	}

@@ -21,9 +21,9 @@ const (
 	minDropCapRatio = 1.5
 )
 
-// textLine is a finished line. Its text has markers.
+// textLine is a finished line.
 type textLine struct {
-	text string
+	textRange
 	// first and last are glyphs of the line. cellStart is the first glyph after its last column gap.
 	first, cellStart, last glyph
 	// firstWordWidth is in the units of the page. cellWordCount counts the words from cellStart on.
@@ -137,6 +137,8 @@ func (l *layout) addLine(next textLine) {
 	default:
 		l.writeText("\n")
 	}
+	nextStem, _ := cutFinalHyphen(next.text)
+	next.startOffset, next.endOffset = l.writtenBytes, l.writtenBytes+measureDisplayedText(nextStem)
 	l.pendingLine = next
 	if next.text != "" && len(next.text) <= maxPageLineBytes {
 		if len(l.pageLines) == maxPageLineCount {
@@ -150,19 +152,18 @@ func (l *layout) addLine(next textLine) {
 func (l *layout) writeDropCaps() {
 	for index := range l.pageLines {
 		initial := &l.pageLines[index]
-		letter, head, rest := initial.first, initial.text, ""
-		if text := strings.TrimFunc(head, isPunctuationOrSpace); utf8.RuneCountInString(text) == 1 && unicode.IsLetter(getFirstRune(text)) {
-			rest = l.findLineBeside(initial)
-		} else if unicode.IsUpper(getFirstRune(letter.text)) && initial.firstWordWidth <= letter.width {
-			if head == letter.text { // The glyph has an accent.
-				rest = l.findLineBeside(initial)
-			} else if letter.size >= minDropCapRatio*initial.last.size {
-				// The rest of the line was drawn next, and at a similar height.
-				head, rest = letter.text, strings.TrimLeft(strings.TrimPrefix(head, letter.text), " "+markerScript)
+		letter, text := initial.first, strings.TrimFunc(initial.text, isPunctuationOrSpace)
+		isCapital := unicode.IsUpper(getFirstRune(letter.text)) && initial.firstWordWidth <= letter.width
+		switch {
+		// The glyph of a capital may have an accent.
+		case utf8.RuneCountInString(text) == 1 && unicode.IsLetter(getFirstRune(text)), isCapital && initial.text == letter.text:
+			if rest := l.findLineBeside(initial); rest != nil {
+				l.addMarkedAlternative(rest.startOffset, rest.startOffset, " "+initial.text)
 			}
-		}
-		if rest != "" {
-			l.writeMarkedNote(head + rest)
+		case isCapital && letter.size >= minDropCapRatio*initial.last.size && strings.HasPrefix(initial.text, letter.text+" "):
+			// The rest of the line was drawn next, and at a similar height.
+			start := initial.startOffset + len(letter.text)
+			l.addAlternative(start, start+len(" "), "")
 		}
 	}
 }
@@ -171,8 +172,8 @@ func isPunctuationOrSpace(character rune) bool {
 	return unicode.In(character, unicode.Punct, unicode.Space)
 }
 
-// findLineBeside returns the text of the highest line in smaller type that starts beside the drop cap initial, or "".
-func (l *layout) findLineBeside(initial *textLine) (text string) {
+// findLineBeside returns the highest line in smaller type that starts beside the drop cap initial, or nil.
+func (l *layout) findLineBeside(initial *textLine) (found *textLine) {
 	letter, maxAbove := &initial.first, 0.0
 	isLeftward := isRightToLeft(strings.TrimFunc(initial.text, isPunctuationOrSpace))
 	for index := range l.pageLines {
@@ -183,10 +184,10 @@ func (l *layout) findLineBeside(initial *textLine) (text string) {
 			gap = max(letter.measureWidth(line.first), letter.measureWidth(line.last))
 		}
 		if letter.size >= minDropCapRatio*line.first.size && math.Abs(gap) < line.first.size && above > maxAbove && above < letter.size {
-			text, maxAbove = line.text, above
+			found, maxAbove = line, above
 		}
 	}
-	return text
+	return found
 }
 
 func hasSameSize(left, right glyph) bool { return math.Abs(left.size-right.size) < left.size/20 }

@@ -68,7 +68,7 @@ func (r *reader) readDictionary(dictionary types.Dict, pending types.Array) type
 		case key == "Contents" && dictionary["ByteRange"] != nil:
 			// These are the bytes of a signature.
 		case key == "RC" || key == "RV":
-			r.writeNote(htmltext.Convert(r.getText(dictionary[key])))
+			r.writeRichText(r.getText(dictionary[key]))
 		case key == "V":
 			// The value of a radio button is a name.
 			r.writeNote(r.getText(dictionary[key]))
@@ -88,6 +88,17 @@ func (r *reader) readDictionary(dictionary types.Dict, pending types.Array) type
 		r.addFault(FaultAudio)
 	}
 	return pending
+}
+
+// writeRichText writes the text of an XHTML document. A note has no alternatives, so a text with some follows that of the pages.
+func (r *reader) writeRichText(document string) {
+	text, _ := htmltext.Read(document)
+	if len(text.Alternatives) == 0 {
+		r.writeNote(text.Value)
+		return
+	}
+	r.layout.writeText("\n")
+	r.layout.writeReadings(text)
 }
 
 // writeStrings writes a string, or those of an array. A choice of a drop-down list may be a pair of a value and a label.

@@ -5,26 +5,24 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-
-	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
-// These counts bound the candidates on either side of a page break.
-const maxJoinedParagraphCount, maxJoinedBlockCount, maxJoinedCellCount = 2, 4, 2
+// These counts bound the candidates on either side of a page break. A cell may continue below a title and repeated header rows.
+const maxJoinedParagraphCount, maxJoinedBlockCount, maxJoinedCellCount = 2, 4, 6
 
 // writePageJoins joins the last paragraphs and blocks of the previous page with the first ones of this page that have the same font size.
 // Headers, footers and footnotes are drawn between them.
 func (l *layout) writePageJoins(columns [][]textLine) {
 	starts, ends := listParagraphBounds(l.pageLines)
-	blockStarts, blockEnds := l.listOuterBlockBounds(mergeLeftwardRuns(l.pageLines), maxJoinedBlockCount)
+	blockStarts, blockEnds := listOuterBlockBounds(mergeLeftwardRuns(l.pageLines), maxJoinedBlockCount, l.isNearPageEdge)
 	starts = appendNewLines(starts[:min(len(starts), maxJoinedParagraphCount)], blockStarts)
-	isJoined := map[[2]string]bool{}
+	isJoined := map[[2]int]bool{}
 	joinLines := func(ends, starts []textLine) {
 		for _, end := range ends {
 			for _, start := range starts {
-				if pair := [2]string{end.text, start.text}; end.hasSizeOf(&start) && !strings.HasSuffix(end.text, ".") && !isJoined[pair] {
+				if pair := [2]int{end.endOffset, start.startOffset}; end.hasSizeOf(&start) && !isJoined[pair] {
 					isJoined[pair] = true
-					l.writePageJoin(end.text, start.text)
+					l.addContinuation(end.textRange, start.textRange)
 				}
 			}
 		}
@@ -38,7 +36,10 @@ func (l *layout) writePageJoins(columns [][]textLine) {
 	// Each cell of a table's row continues at its own position.
 	var columnEnds [][]textLine
 	for _, lines := range columns {
-		starts, ends := l.listOuterBlockBounds(lines, maxJoinedCellCount)
+		starts, ends := listOuterBlockBounds(lines, maxJoinedCellCount, func(glyph, float64) bool { return true })
+		// A cell need not start a block: the rules of a table, and not its spacing, may separate it from the header row.
+		starts = appendNewLines(starts, lines[:min(len(lines), maxJoinedCellCount)])
+		ends = ends[:min(len(ends), maxJoinedBlockCount)]
 		for _, previous := range l.previousColumnEnds {
 			if isAligned(previous[0].first, lines[0].first) {
 				joinLines(previous, starts)
@@ -66,7 +67,7 @@ func listColumnBreaks(lines []textLine) (pairs [][2]textLine) {
 		_, startHeight := end.first.measureOffset(start.first)
 		_, footnoteHeight := end.first.measureOffset(lines[endIndex+1].first)
 		if startHeight > start.first.size && footnoteHeight < 0 {
-			pairs = append(pairs, [2]textLine{extendLine(lines, endIndex, -1), extendLine(lines, index, 1)})
+			pairs = append(pairs, [2]textLine{lines[endIndex], lines[index]})
 		}
 	}
 	return pairs
@@ -77,40 +78,18 @@ func (t *textLine) hasSizeOf(next *textLine) bool {
 	return hasSameSize(t.last, next.first) || t.last.size < t.first.size && hasSameSize(t.first, next.first)
 }
 
-// extendLine returns lines[index] with the text of the previous lines if step is -1, or of the next ones if step is 1, until it has
-// contextWordCount words.
-func extendLine(lines []textLine, index, step int) textLine {
-	const maxBytes = 12 * contextWordCount // This bounds text without spaces.
-	line := lines[index]
-	for ; hasEvenLeading(lines, max(index, index+step)) && len(line.text) < maxBytes && len(strings.Fields(line.text)) < contextWordCount; index += step {
-		if step > 0 {
-			line.text = joinLineTexts(line.text, lines[index+1].text)
-		} else {
-			line.text = joinLineTexts(lines[index-1].text, line.text)
-		}
-	}
-	return line
-}
-
-func joinLineTexts(upper, lower string) string {
-	if stem, hasHyphen := cutFinalHyphen(upper); hasHyphen {
-		return stem + markerFinalHyphen + lower
-	}
-	return upper + "\n" + lower
-}
-
 func isAligned(left, right glyph) bool {
 	return math.Abs(left.x-right.x) < left.size/2 && hasSameSize(left, right)
 }
 
 // listOuterBlockBounds returns the first maxCount starts and the last maxCount ends of listBlockBounds for each font size.
-// It adds those of listShortLineBounds, and omits those that are too far inside the page to be next to a header or a footer.
-func (l *layout) listOuterBlockBounds(lines []textLine, maxCount int) (starts, ends []textLine) {
+// It adds those of listShortLineBounds, and omits those that isCandidate rejects. Its direction is that of isNearPageEdge.
+func listOuterBlockBounds(lines []textLine, maxCount int, isCandidate func(start glyph, direction float64) bool) (starts, ends []textLine) {
 	const maxSizeCount = 4
 	selectFirst := func(candidates []textLine, direction float64, maxCount int) (selected []textLine) {
 		countBySize := map[float64]int{}
 		for _, line := range candidates {
-			if !l.isNearPageEdge(line.first, direction) {
+			if !isCandidate(line.first, direction) {
 				continue
 			}
 			size := math.Round(line.first.size)
@@ -140,10 +119,10 @@ func listShortLineBounds(lines []textLine) (starts, ends []textLine) {
 	}
 	for index := range lines {
 		if continuesBlock(lines, index) && isShort(index-1) {
-			starts = append(starts, extendLine(lines, index, 1))
+			starts = append(starts, lines[index])
 		}
 		if continuesBlock(lines, index+1) && isShort(index+1) && !isShort(index) {
-			ends = append(ends, extendLine(lines, index, -1))
+			ends = append(ends, lines[index])
 		}
 	}
 	return starts, ends
@@ -166,27 +145,10 @@ func (l *layout) isNearPageEdge(start glyph, direction float64) bool {
 	return true
 }
 
-func (l *layout) writePageJoin(end, start string) {
-	separator := " "
-	if fold.IsUnspaced(getLastRune(end)) && fold.IsUnspaced(getFirstRune(start)) {
-		separator = "\n"
-	}
-	texts := []string{end + separator + start}
-	if stem, hasHyphen := cutFinalHyphen(end); hasHyphen || mayBeSplitKoreanWord(end, start) {
-		texts = append(texts, stem+start)
-	}
-	for _, text := range texts {
-		l.writeMarkedNote(strings.ReplaceAll(text, markerFinalHyphen, ""))
-		if strings.Contains(text, markerFinalHyphen) {
-			l.writeMarkedNote(strings.ReplaceAll(text, markerFinalHyphen, "-"))
-		}
-	}
-}
-
-// appendNewLines appends the elements of added whose text is not in lines.
+// appendNewLines appends the elements of added that are not in lines.
 func appendNewLines(lines, added []textLine) []textLine {
 	for _, line := range added {
-		if !slices.ContainsFunc(lines, func(other textLine) bool { return other.text == line.text }) {
+		if !slices.ContainsFunc(lines, func(other textLine) bool { return other.textRange == line.textRange }) {
 			lines = append(lines, line)
 		}
 	}
@@ -201,9 +163,9 @@ func listParagraphBounds(lines []textLine) (starts, ends []textLine) {
 	}
 	for index := range lines {
 		if isContinued := continuesParagraph(index + 1); isContinued && !continuesParagraph(index) {
-			starts = append(starts, extendLine(lines, index, 1))
+			starts = append(starts, lines[index])
 		} else if !isContinued && continuesParagraph(index) {
-			ends = append(ends, extendLine(lines, index, -1))
+			ends = append(ends, lines[index])
 		}
 	}
 	return starts, ends
@@ -214,10 +176,10 @@ func listParagraphBounds(lines []textLine) (starts, ends []textLine) {
 func listBlockBounds(lines []textLine) (starts, ends []textLine) {
 	for index := range lines {
 		if !continuesBlock(lines, index) {
-			starts = append(starts, extendLine(lines, index, 1))
+			starts = append(starts, lines[index])
 		}
 		if !continuesBlock(lines, index+1) {
-			ends = append(ends, extendLine(lines, index, -1))
+			ends = append(ends, lines[index])
 		}
 	}
 	return starts, ends
@@ -258,6 +220,7 @@ func mergeLeftwardRuns(runs []textLine) (lines []textLine) {
 			separator = markerScript
 		}
 		lines[len(lines)-1].text += separator + run.text
+		lines[len(lines)-1].endOffset = run.endOffset
 	}
 	return lines
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/types"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 const (
@@ -50,6 +52,8 @@ const (
 // Sink receives the content of a file, and bounds the work on it. Its first error ends Read.
 type Sink interface {
 	WriteText(text string) error
+	// AddAlternative receives another reading of a range of all that WriteText receives, before or after this call.
+	AddAlternative(alternative reading.Alternative) error
 	// WriteNote receives text outside the pages' own, such as a comment or the value of a form field.
 	WriteNote(text string) error
 	// AddFile receives an embedded file.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/charmap"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
 )
 
@@ -18,10 +19,16 @@ type recordingSink struct {
 	text         string
 	notes, files []string
 	faults       []Fault
+	alternatives []reading.Alternative
 }
 
 func (s *recordingSink) WriteText(text string) error {
 	s.text += text
+	return nil
+}
+
+func (s *recordingSink) AddAlternative(alternative reading.Alternative) error {
+	s.alternatives = append(s.alternatives, alternative)
 	return nil
 }
 
@@ -124,7 +131,9 @@ func TestReportsAPageThatIsMostlyImage(t *testing.T) {
 
 func TestWritesASuperscriptBothApartAndJoined(t *testing.T) {
 	sink := readSample(t, filesample.PDF{Content: "BT /F 10 Tf (the 1) Tj /F 6 Tf 4 Ts (st) Tj /F 10 Tf 0 Ts ( fee) Tj 4 Ts (2) Tj ET"})
-	assert.Equal(t, &recordingSink{text: "the 1 st fee 2\n", notes: []string{"the 1st fee2", "the 1st fee 2", "1 st fee2"}}, sink)
+	assert.Equal(t, &recordingSink{text: "the 1 st fee 2\n", alternatives: []reading.Alternative{
+		{Start: 5, End: 6}, {Start: 12, End: 13}, {Start: 12, End: 14, Text: " "},
+	}}, sink)
 }
 
 func TestReadsTextAndFilesAnywhereBelowTheCatalog(t *testing.T) {

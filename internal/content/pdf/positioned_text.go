@@ -20,6 +20,8 @@ const (
 type pageWord struct {
 	left, right, baseline, size float64
 	startOffset, endOffset      int
+	// written is the range of the word in the written text.
+	written textRange
 	// nextIndex is the index of the word that follows it in its line, or -1. hasPrevious is true if it follows another.
 	nextIndex   int
 	hasPrevious bool
@@ -42,6 +44,7 @@ func (p *pageWords) addLine(line []lineGlyph) {
 	if line[0].placed.directionX < 0.99 || slices.ContainsFunc(line, func(drawn lineGlyph) bool { return isRightToLeft(drawn.text) }) {
 		return
 	}
+	firstIndex := 0
 	for index := range line {
 		drawn := &line[index]
 		if len(p.words) == maxPageWordCount || len(p.text)+len(drawn.text) > maxPageWordBytes {
@@ -49,6 +52,7 @@ func (p *pageWords) addLine(line []lineGlyph) {
 		}
 		// Text without spaces has no word start at the gap that another element fills.
 		if index == 0 || drawn.isWordStart || isUnspaced(drawn.text) && drawn.gap > minScriptShift {
+			firstIndex = index
 			p.words = append(p.words, pageWord{
 				left: drawn.placed.x, baseline: drawn.placed.y, size: drawn.placed.size, startOffset: len(p.text), nextIndex: -1,
 				isObjectStart: index == 0 || drawn.isObjectStart,
@@ -57,6 +61,10 @@ func (p *pageWords) addLine(line []lineGlyph) {
 		p.text = append(p.text, drawn.text...)
 		word := &p.words[len(p.words)-1]
 		word.right, word.endOffset = drawn.placed.x+drawn.placed.width, len(p.text)
+		word.written = textRange{startOffset: line[firstIndex].startOffset, endOffset: drawn.endOffset}
+		if index > firstIndex && (drawn.text == "-" || drawn.text == "‐" || drawn.text == "\u00ad") {
+			word.written.endOffset = drawn.startOffset
+		}
 	}
 }
 
@@ -126,14 +134,33 @@ func (p *pageWords) formatAdjacentLine(lines []visualLine, index, step int) stri
 	return ""
 }
 
-// writeReorderedLines adds each line that was not drawn in sequence to the notes, between its neighbors.
+// writeReorderedLines adds each line that was not drawn in sequence as an alternative of its words that were drawn first. Its
+// neighbors may have been drawn elsewhere too, so it is also inserted between copies of them.
 func (l *layout) writeReorderedLines(lines []visualLine) {
 	p := &l.pageWords
 	for index, line := range lines {
-		if line.isReordered {
-			l.writeMarkedNote(strings.TrimSpace(p.formatAdjacentLine(lines, index, -1) + "\n" + p.formatLine(line) + "\n" + p.formatAdjacentLine(lines, index, 1)))
+		if !line.isReordered {
+			continue
+		}
+		text := p.formatLine(line)
+		start, end := p.findFirstRun(line, 2*len(text))
+		l.addMarkedAlternative(start, end, text)
+		l.addMarkedAlternative(start, start, "\n"+p.formatAdjacentLine(lines, index, -1)+"\n"+text+"\n"+p.formatAdjacentLine(lines, index, 1)+"\n")
+	}
+}
+
+// findFirstRun returns the range, of at most maxBytes, of the words of line that were written first.
+func (p *pageWords) findFirstRun(line visualLine, maxBytes int) (start, end int) {
+	start = math.MaxInt
+	for index := line.firstIndex; index >= 0; index = p.words[index].nextIndex {
+		start = min(start, p.words[index].written.startOffset)
+	}
+	for index := line.firstIndex; index >= 0; index = p.words[index].nextIndex {
+		if wordEnd := p.words[index].written.endOffset; wordEnd <= start+maxBytes {
+			end = max(end, wordEnd)
 		}
 	}
+	return start, max(start, end)
 }
 
 // splitCloseCells splits lines where a text object follows several words of another, as in cells less than minColumnGap apart.
@@ -163,7 +190,8 @@ func (p *pageWords) listColumns(lines []visualLine) (columns [][]textLine) {
 		word := &p.words[line.firstIndex]
 		start := glyph{x: word.left, y: word.baseline, width: p.words[line.lastIndex].right - word.left, size: word.size, directionX: 1}
 		index := slices.IndexFunc(columns, func(column []textLine) bool { return isAligned(column[0].first, start) })
-		added := textLine{text: p.formatLine(line), first: start, cellStart: start, last: start}
+		written := textRange{word.written.startOffset, p.words[line.lastIndex].written.endOffset, strings.ReplaceAll(p.formatLine(line), "\u00ad", "-")}
+		added := textLine{textRange: written, first: start, cellStart: start, last: start}
 		switch {
 		case len(added.text) > maxPageLineBytes:
 		case index >= 0 && len(columns[index]) == maxLineCount:

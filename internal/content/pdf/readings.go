@@ -2,7 +2,12 @@ package pdf
 
 import (
 	"regexp"
+	"slices"
 	"strings"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
 // A marker stands at a position in the text that has two readings. No glyph yields a control character.
@@ -17,168 +22,120 @@ const (
 	markerFinalHyphen = "\x04"
 	// markerWrap is the end of a line that may lie inside a word.
 	markerWrap = "\x05"
-
-	allMarkers = markerScript + markerOptionalHyphen + markerSoftHyphen + markerFinalHyphen + markerWrap
-
 	// markerCell may be the edge of a table cell, or only of a run inside a word.
 	markerCell = "\x06"
 	// markerRedrawn precedes a character that is either overprinted, or both the last of one cell and the first of the next.
 	markerRedrawn = "\x07"
 
-	// cellMarkers are resolved before allMarkers, so that each of their two readings has all the readings of the others.
-	cellMarkers = markerCell + markerRedrawn
+	allMarkers = markerScript + markerOptionalHyphen + markerSoftHyphen + markerFinalHyphen + markerWrap + markerCell + markerRedrawn
 )
 
-var (
-	firstReading  = strings.NewReplacer(markerScript, " ", markerOptionalHyphen, "", markerSoftHyphen, "-", markerFinalHyphen, "-\n", markerWrap, "\n")
-	secondReading = strings.NewReplacer(markerScript, "", markerOptionalHyphen, "-", markerSoftHyphen, "", markerFinalHyphen, "", markerWrap, "")
+// readingsByMarker holds the displayed text of each marker, and its alternative.
+var readingsByMarker = map[string][2]string{
+	markerScript: {" ", ""}, markerOptionalHyphen: {"", "-"}, markerSoftHyphen: {"-", ""}, markerFinalHyphen: {"-\n", ""},
+	markerWrap: {"\n", ""}, markerCell: {"", " "}, markerRedrawn: {"", ""},
+}
 
-	cellJoiner = strings.NewReplacer(markerCell, "", markerRedrawn, "")
-	// footnoteMarkPattern matches a superscript of numbers or reference signs at the end of a word. Group 1 ends in the next word.
-	footnoteMarkPattern = regexp.MustCompile(markerScript + `(?:(?:[\[(]?(?:\d{1,3}|[*†‡§]+)[\]),–-]*)+|[ivx]{2,4}|[a-z])` + markerScript +
-		`?([^\pL\pN` + markerScript + `]+[\pL\pN])`)
-	redrawnPattern = regexp.MustCompile(markerRedrawn + "(.?)")
-)
+// footnoteMarkPattern matches numbers, reference signs or letters up to the end of a word. Group 1 is the mark.
+var footnoteMarkPattern = regexp.MustCompile(`^((?:[\[(]?(?:\d{1,3}|[*†‡§]+)[\]),–-]*)+|[ivx]{2,4}|[a-z])(?:[^\pL\pN]|$)`)
 
-const (
-	// contextWordCount is how many words before and after a second reading are repeated, so that phrases match.
-	contextWordCount = 10
-	// maxFragmentCount is the most fragments of a word that are joined apart from its others.
-	maxFragmentCount = 4
-	// maxMarkedBytes bounds the text that is buffered for second readings.
-	maxMarkedBytes = 32 << 10
-)
+// resolveMarkers returns marked as it is displayed, with an alternative for each marker and each mark of a footnote.
+func resolveMarkers(marked string) reading.Text {
+	const maxMarkBytes = 32
+	var value []byte
+	var alternatives []reading.Alternative
+	for index := strings.IndexAny(marked, allMarkers); index >= 0; index = strings.IndexAny(marked, allMarkers) {
+		marker, readings := marked[index:index+1], readingsByMarker[marked[index:index+1]]
+		start := len(value) + index
+		value, marked = append(append(value, marked[:index]...), readings[0]...), marked[index+1:]
+		add := func(end int, text string) {
+			alternatives = append(alternatives, reading.Alternative{Start: start, End: end, Text: text})
+		}
+		if marker == markerRedrawn {
+			_, length := utf8.DecodeRuneInString(marked)
+			add(start, marked[:length])
+			add(start, marked[:length]+" ")
+			continue
+		}
+		add(len(value), readings[1])
+		if marker != markerScript {
+			continue
+		}
+		if groups := footnoteMarkPattern.FindStringSubmatch(marked[:min(len(marked), maxMarkBytes)]); groups != nil {
+			add(len(value)+len(groups[1]), " ")
+		}
+	}
+	if alternatives == nil {
+		return reading.Text{Value: marked}
+	}
+	return reading.Text{Value: string(append(value, marked...)), Alternatives: alternatives}
+}
 
-// writeText writes the first reading of text, and buffers it for writeSecondReadings.
-func (l *layout) writeText(text string) {
+// measureDisplayedText returns the length of the value of resolveMarkers.
+func measureDisplayedText(marked string) int {
+	byteCount := len(marked)
+	for index := range len(marked) {
+		if marked[index] >= markerScript[0] && marked[index] <= markerRedrawn[0] {
+			byteCount += len(readingsByMarker[marked[index:index+1]][0]) - 1
+		}
+	}
+	return byteCount
+}
+
+// writeText writes marked as it is displayed, and its alternatives.
+func (l *layout) writeText(marked string) { l.writeReadings(resolveMarkers(marked)) }
+
+func (l *layout) writeReadings(text reading.Text) {
 	if l.reader.err == nil {
-		l.reader.err = l.reader.sink.WriteText(firstReading.Replace(cellJoiner.Replace(text)))
+		l.reader.err = l.reader.sink.WriteText(text.Value)
 	}
-	l.markedText = append(l.markedText, text...)
-	if (len(l.markedText) >= maxMarkedBytes && text == "\n") || len(l.markedText) >= 4*maxMarkedBytes {
-		l.writeSecondReadings()
+	for _, alternative := range text.Alternatives {
+		l.addAlternative(l.writtenBytes+alternative.Start, l.writtenBytes+alternative.End, alternative.Text)
+	}
+	l.writtenBytes += len(text.Value)
+}
+
+func (l *layout) addAlternative(start, end int, text string) {
+	if l.reader.err == nil && start <= end {
+		l.reader.err = l.reader.sink.AddAlternative(reading.Alternative{Start: start, End: end, Text: text})
 	}
 }
 
-// splitCells replaces the cellMarkers of text with markerScript, whose first reading is a space.
-func splitCells(text string) string {
-	return strings.ReplaceAll(redrawnPattern.ReplaceAllString(text, "${1}"+markerScript+"${1}"), markerCell, markerScript)
-}
-
-// writeMarkedNote adds the first reading of text to the notes, with its cells both joined and split. If text has a markerScript,
-// it also adds the second reading.
-func (l *layout) writeMarkedNote(text string) {
-	l.reader.writeNote(firstReading.Replace(cellJoiner.Replace(text)))
-	if strings.ContainsAny(text, cellMarkers) {
-		l.reader.writeNote(firstReading.Replace(splitCells(text)))
-	}
-	if strings.Contains(text, markerScript) {
-		l.reader.writeNote(secondReading.Replace(cellJoiner.Replace(text)))
-		l.writeWithoutFootnoteMarks(cellJoiner.Replace(text))
-	}
-}
-
-// writeWithoutFootnoteMarks adds text to the notes without the marks that may interrupt a phrase, if it has any.
-func (l *layout) writeWithoutFootnoteMarks(text string) {
-	if unmarked := footnoteMarkPattern.ReplaceAllString(text, "${1}"); unmarked != text {
-		l.reader.writeNote(firstReading.Replace(unmarked))
-	}
-}
-
-// writeSecondReadings adds a note for each passage of the buffered text that has markers, and empties the buffer.
-func (l *layout) writeSecondReadings() {
-	text := string(l.markedText)
-	l.markedText = l.markedText[:0]
-	l.writePassages(cellJoiner.Replace(text))
-	if !strings.ContainsAny(text, cellMarkers) {
-		return
-	}
-	words := strings.Fields(text)
-	for _, indexes := range groupMarkedWords(words, cellMarkers) {
-		start, end := findPassageBounds(words, indexes)
-		passage := splitCells(strings.Join(words[start:end], " "))
-		l.reader.writeNote(firstReading.Replace(passage))
-		l.writePassages(passage)
-	}
-}
-
-// writePassages adds the second readings of text, which has no cellMarkers, to the notes.
-func (l *layout) writePassages(text string) {
-	words := strings.Fields(text)
-	for _, indexes := range groupMarkedWords(words, allMarkers) {
-		for _, index := range indexes {
-			l.writePartialJoins(words[index])
+// addMarkedAlternative adds marked as it is displayed, with all its joins, and with all its splits.
+func (l *layout) addMarkedAlternative(start, end int, marked string) {
+	text := resolveMarkers(marked)
+	applyAlternatives := func(isApplied func(reading.Alternative) bool) string {
+		var applied strings.Builder
+		copied := 0
+		for _, alternative := range text.Alternatives {
+			if alternative.Start >= copied && isApplied(alternative) {
+				applied.WriteString(text.Value[copied:alternative.Start] + alternative.Text)
+				copied = alternative.End
+			}
 		}
-		l.writePassage(words, indexes)
+		return applied.String() + text.Value[copied:]
+	}
+	joined := applyAlternatives(func(a reading.Alternative) bool { return a.Text == "" })
+	split := applyAlternatives(func(a reading.Alternative) bool { return a.Text != "" })
+	for _, variant := range slices.Compact([]string{joined, text.Value, split}) {
+		l.addAlternative(start, end, variant)
 	}
 }
 
-// groupMarkedWords returns the indexes of the words that contain any of markers, in one group for each passage.
-func groupMarkedWords(words []string, markers string) (groups [][]int) {
-	previousIndex := 0
-	for index, word := range words {
-		if !strings.ContainsAny(word, markers) {
-			continue
-		}
-		if len(groups) == 0 || index-previousIndex > contextWordCount {
-			groups = append(groups, nil)
-		}
-		groups[len(groups)-1] = append(groups[len(groups)-1], index)
-		previousIndex = index
-	}
-	return groups
+// textRange is a line or a part of one, with its offsets in the written text.
+type textRange struct {
+	// endOffset excludes a final hyphen.
+	startOffset, endOffset int
+	// text has markers.
+	text string
 }
 
-// findPassageBounds returns the range of the words at indexes, with their context.
-func findPassageBounds(words []string, indexes []int) (start, end int) {
-	return max(0, indexes[0]-contextWordCount), min(len(words), indexes[len(indexes)-1]+1+contextWordCount)
-}
-
-// writePassage writes the second reading of the words at indexes, with their context. If they are several, it also writes each
-// between the first readings of its neighbors, as "CO₂ emissions¹" needs.
-func (l *layout) writePassage(words []string, indexes []int) {
-	start, end := findPassageBounds(words, indexes)
-	text := strings.Join(words[start:end], " ")
-	l.reader.writeNote(secondReading.Replace(text))
-	if strings.Contains(text, markerWrap) && strings.Contains(text, markerScript) {
-		// A line may end between two words, of which one has a markerScript inside. Most lines of Korean end in a markerWrap.
-		l.reader.writeNote(secondReading.Replace(strings.ReplaceAll(text, markerWrap, " ")))
-	}
-	l.writeWithoutFootnoteMarks(text)
-	if strings.Contains(text, markerOptionalHyphen) && strings.ContainsAny(text, markerScript+markerWrap) {
-		// The hyphen may belong to a compound, while the other markers separate words.
-		hyphenated := strings.ReplaceAll(text, markerOptionalHyphen, "-")
-		l.reader.writeNote(firstReading.Replace(hyphenated))
-		l.writeWithoutFootnoteMarks(hyphenated)
-	}
-	if len(indexes) == 1 {
-		return
-	}
-	for position, index := range indexes {
-		contextEnd := end
-		if position+1 < len(indexes) {
-			contextEnd = indexes[position+1] + 1
-		}
-		passage := strings.Join(words[start:index], " ") + " " + secondReading.Replace(words[index]) + " " + strings.Join(words[index+1:contextEnd], " ")
-		l.reader.writeNote(strings.TrimSpace(firstReading.Replace(passage)))
-		start = index
-	}
-}
-
-// writePartialJoins writes the words that result if only some of the markers of word separate words.
-func (l *layout) writePartialJoins(word string) {
-	isMarker := func(character rune) bool { return strings.ContainsRune(allMarkers, character) }
-	fragments := strings.FieldsFunc(strings.ReplaceAll(word, markerOptionalHyphen, ""), isMarker)
-	if len(fragments) > 1 && strings.Contains(word, markerOptionalHyphen) {
-		l.reader.writeNote(strings.Join(fragments, ""))
-	}
-	for length := 2; length < len(fragments) && length <= 4*maxFragmentCount; length++ {
-		// A longer word may still have a separate one before it and after it.
-		if length > maxFragmentCount && length < len(fragments)-2 {
-			continue
-		}
-		for start := 0; start+length <= len(fragments); start++ {
-			l.reader.writeNote(strings.Join(fragments[start:start+length], ""))
-		}
+// addContinuation lets next follow previous directly, although other text is written between them.
+func (l *layout) addContinuation(previous, next textRange) {
+	l.addAlternative(previous.endOffset, next.startOffset, " ")
+	_, hasHyphen := cutFinalHyphen(previous.text)
+	isUnspaced := fold.IsUnspaced(getLastRune(previous.text)) && fold.IsUnspaced(getFirstRune(next.text))
+	if hasHyphen || isUnspaced || mayBeSplitKoreanWord(previous.text, next.text) {
+		l.addAlternative(previous.endOffset, next.startOffset, "")
 	}
 }

@@ -8,17 +8,20 @@ import (
 	"cmp"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// firstPassageBytes is the length of a passage, unless a phrase or a proximity term needs more.
-const firstPassageBytes = 2 << 10
+// markBytes is the space in a row for the element of unsearchable_parts that marks a possible match in one field.
+const markBytes = 128
+
+// EstimateMemory returns the bytes that a document with textBytes of text takes while its row is built.
+func EstimateMemory(textBytes int) int { return textBytes + min(2*textBytes, 16*match.WindowBytes) }
 
 // Member is a member of a row that holds strings.
 type Member struct {
@@ -34,6 +37,12 @@ type Member struct {
 	IsAlwaysPresent bool
 	// MaxBytes, unless 0, shortens the member even in a row that has space for it. Its passages do not count.
 	MaxBytes int
+	// LacksAddress is true if the member holds addresses, and one of its parties has none.
+	LacksAddress bool
+
+	// isContent and alternatives, which is indexed like Values, are set by NewContent.
+	isContent    bool
+	alternatives [][]reading.Alternative
 }
 
 func (m Member) exceedsMaxBytes() bool {
@@ -55,36 +64,74 @@ type Document struct {
 	// Time is left out if it is zero.
 	Time    time.Time
 	Members []Member
+
+	// readings is set by BuildRow.
+	readings match.Readings
 }
 
-// BuildRow writes a row of at most maxRowBytes that satisfies residual if and only if the whole document does. A
-// shortened row has the member "truncated". It fails only if the passages alone exceed maxRowBytes.
+// BuildRow writes a row of at most maxRowBytes for which residual has the same match.Result as for the whole document.
+// A shortened row has the member "truncated". It fails only if the passages alone exceed maxRowBytes.
 func (d Document) BuildRow(row *record.Record, maxRowBytes int, residual query.Filter) error {
+	for _, member := range d.Members {
+		member.AddReadings(&d.readings, residual)
+	}
+	if len(d.readings.Encode()) > maxRowBytes/4 {
+		d.readings = d.readings.DropPassages()
+	}
+	maxRowBytes -= markBytes * len(d.readings)
 	d = d.reduceMembers(maxRowBytes, residual)
-	if err := d.Encode(row); err != nil || (len(row.JSON) <= maxRowBytes && !slices.ContainsFunc(d.Members, Member.exceedsMaxBytes)) {
+	if err := d.encode(row, false); err != nil || (len(row.JSON) <= maxRowBytes && !slices.ContainsFunc(d.Members, Member.exceedsMaxBytes)) {
 		return err
 	}
 	matcher := match.Compile(residual)
-	isMatch := matcher.Match(row)
+	result := matcher.Evaluate(row)
 	passages := make([][]string, len(d.Members))
-	if err := d.encodeShortened(row, maxRowBytes, passages); err != nil || matcher.Match(row) == isMatch {
+	if err := d.encodeShortened(row, maxRowBytes, passages); err != nil || matcher.Evaluate(row) == result {
 		return err
 	}
 	for index, member := range d.Members {
 		passages[index] = member.findPassages(residual)
 	}
-	if err := d.encodeShortened(row, maxRowBytes, passages); err != nil || matcher.Match(row) == isMatch {
+	if err := d.encodeShortened(row, maxRowBytes, passages); err != nil || matcher.Evaluate(row) == result {
 		return err
 	}
 	return newOverlongError(maxRowBytes)
+}
+
+// reduceMembers returns a document that gives the same row as d, and that is small enough to be encoded whole.
+func (d Document) reduceMembers(maxRowBytes int, filter query.Filter) Document {
+	d.Members = slices.Clone(d.Members)
+	for index, member := range d.Members {
+		if member.IsText {
+			d.Members[index].Values = ReduceTexts(member.Name, member.Values, maxRowBytes, filter)
+		}
+	}
+	return d
+}
+
+// ReduceTexts returns values unless they are far longer than keptBytes. Otherwise it returns more than their first
+// keptBytes, and the passages that give each predicate of filter on field the value that it has for all of them.
+func ReduceTexts(field string, values []string, keptBytes int, filter query.Filter) []string {
+	member := Member{Name: field, Values: values, IsText: true, MaxBytes: keptBytes + match.WindowBytes}
+	if !member.exceedsMaxBytes() {
+		return values
+	}
+	return slices.Concat(member.cutValues(keptBytes+match.PassageBytes), member.findPassages(filter))
 }
 
 func newOverlongError(maxRowBytes int) error {
 	return source.Errorf(api.SourceOverlongPage, "the values that the query needs of one row exceed max_row_bytes %d", maxRowBytes)
 }
 
-// Encode writes the whole document.
-func (d Document) Encode(row *record.Record) error { return d.encode(row, false) }
+// Encode writes the whole document. Of its readings it writes only which members lack an address.
+func (d Document) Encode(row *record.Record) error {
+	for _, member := range d.Members {
+		if member.LacksAddress {
+			d.readings.AddUnknownAddress(member.Name)
+		}
+	}
+	return d.encode(row, false)
+}
 
 func (d Document) encode(row *record.Record, isTruncated bool) error {
 	var builder record.Builder
@@ -102,6 +149,9 @@ func (d Document) encode(row *record.Record, isTruncated bool) error {
 			builder.AddStrings(member.Name, member.Values)
 		}
 	}
+	if readings := d.readings.Encode(); readings != nil {
+		builder.AddJSON(query.ReadingsMember, readings)
+	}
 	if isTruncated {
 		builder.AddJSON("truncated", []byte("true"))
 	}
@@ -113,11 +163,12 @@ func (d Document) encode(row *record.Record, isTruncated bool) error {
 
 // encodeShortened lowers one bound on the bytes of every member until the row fits, so the small members stay whole.
 func (d Document) encodeShortened(row *record.Record, maxRowBytes int, passages [][]string) error {
-	shortened := Document{ID: d.ID, Time: d.Time, Members: slices.Clone(d.Members)}
+	shortened := Document{ID: d.ID, Time: d.Time, Members: slices.Clone(d.Members), readings: d.readings}
 	for maxMemberBytes := maxRowBytes; ; {
 		for index, member := range d.Members {
 			// No phrase matches across the elements of an array, as it could across a separator in one string.
-			shortened.Members[index].Values = slices.Concat(member.cutValues(min(maxMemberBytes, cmp.Or(member.MaxBytes, maxMemberBytes))), passages[index])
+			values := slices.Concat(member.cutValues(min(maxMemberBytes, cmp.Or(member.MaxBytes, maxMemberBytes))), passages[index])
+			shortened.Members[index].Values = appendPossiblePassages(values, d.readings[member.Name])
 		}
 		if err := shortened.encode(row, true); err != nil || len(row.JSON) <= maxRowBytes {
 			return err
@@ -135,7 +186,7 @@ func (m Member) cutValues(maxBytes int) []string {
 	const separatorBytes = len(`"",`)
 	for index, value := range m.Values {
 		if len(value) > maxBytes && m.IsText {
-			return append(m.Values[:index:index], value[:findWordBoundary(value, max(0, maxBytes))])
+			return append(m.Values[:index:index], value[:match.FindWordBoundary(value, max(0, maxBytes))])
 		}
 		if len(value) > maxBytes {
 			return m.Values[:index]
@@ -145,109 +196,7 @@ func (m Member) cutValues(maxBytes int) []string {
 	return m.Values
 }
 
-// findWordBoundary returns the last offset up to maxOffset that splits no word. In a run of letters that is longer
-// than a word, as in a script without spaces, it returns the last that splits no character.
-func findWordBoundary(text string, maxOffset int) int {
-	const maxWordBytes = 256
-	if maxOffset >= len(text) {
-		return len(text)
-	}
-	for maxOffset > 0 && !utf8.RuneStart(text[maxOffset]) {
-		maxOffset--
-	}
-	for offset := maxOffset; offset >= max(0, maxOffset-maxWordBytes); offset-- {
-		if character := rune(text[offset]); offset == 0 || (character < utf8.RuneSelf && !query.IsWordCharacter(character)) {
-			return offset
-		}
-	}
-	return maxOffset
-}
-
-// listPredicates returns the predicates of filter on field. Those under NOT are included only with includesNegated.
-func listPredicates(filter query.Filter, field string, includesNegated bool) []query.Filter {
-	if filter.Kind == query.KindPredicate && filter.Predicate.Field == field {
-		return []query.Filter{filter}
-	}
-	var predicates []query.Filter
-	for _, child := range filter.Children {
-		if includesNegated || filter.Kind != query.KindNot {
-			predicates = append(predicates, listPredicates(child, field, includesNegated)...)
-		}
-	}
-	return predicates
-}
-
-func encodeValue(field, value string) *record.Record {
-	var row record.Record
-	_ = Document{ID: "value", Members: []Member{NewText(field, value)}}.Encode(&row) // Any string is valid.
-	return &row
-}
-
-// FindMatchingValues returns the indexes of the values that satisfy a predicate of filter on field, outside NOT.
-func FindMatchingValues(field string, values []string, filter query.Filter) (indexes []int) {
-	if len(values) == 0 {
-		return nil
-	}
-	predicates := listPredicates(filter, field, false)
-	if len(predicates) == 0 {
-		return nil
-	}
-	matcher := match.Compile(query.Filter{Kind: query.KindOr, Children: append(predicates, predicates[0])})
-	for index, value := range values {
-		if len(value) > windowBytes {
-			if len(findWindows(field, value, predicates)) > 0 {
-				indexes = append(indexes, index)
-			}
-		} else if matcher.Match(encodeValue(field, value)) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
 // findPassages returns, for each predicate of filter that the member satisfies, the first value or passage that does.
-func (m Member) findPassages(filter query.Filter) (passages []string) {
-	var pending []*match.Matcher
-	predicates := listPredicates(filter, m.Name, true)
-	for _, predicate := range predicates {
-		pending = append(pending, match.Compile(predicate))
-	}
-	for _, value := range m.listCandidates(predicates) {
-		var satisfied []*match.Matcher
-		satisfied, pending = partitionMatchers(pending, m.Name, value)
-		if len(satisfied) > 0 && !m.IsText {
-			passages = append(passages, value)
-			satisfied = nil
-		}
-		// Consecutive passages overlap by half, so one of them holds any match of up to half their length.
-		for passageBytes := firstPassageBytes; len(satisfied) > 0; passageBytes *= 8 {
-			for rest := value; len(satisfied) > 0; rest = rest[findWordBoundary(rest, passageBytes/2):] {
-				passage := rest[:findWordBoundary(rest, passageBytes)]
-				var found []*match.Matcher
-				found, satisfied = partitionMatchers(satisfied, m.Name, passage)
-				if len(found) > 0 {
-					passages = append(passages, passage)
-				}
-				if len(passage) == len(rest) {
-					break
-				}
-			}
-		}
-	}
-	return passages
-}
-
-func partitionMatchers(matchers []*match.Matcher, field, value string) (satisfied, unsatisfied []*match.Matcher) {
-	if len(matchers) == 0 {
-		return nil, nil
-	}
-	row := encodeValue(field, value)
-	for _, matcher := range matchers {
-		if matcher.Match(row) {
-			satisfied = append(satisfied, matcher)
-		} else {
-			unsatisfied = append(unsatisfied, matcher)
-		}
-	}
-	return satisfied, unsatisfied
+func (m Member) findPassages(filter query.Filter) []string {
+	return match.NewPassageFinder(m.Name, filter, true).ListPassages(m.Values, m.IsText)
 }

@@ -58,5 +58,5 @@ func TestRowThatCannotHoldItsPassagesIsRefused(t *testing.T) {
 
 func TestFindMatchingValues(t *testing.T) {
 	filter := conformance.BindQuery(t, "(zebra OR wir*) -lion", schema)
-	assert.Equal(t, []int{0, 3}, FindMatchingValues("files", []string{"a zebra", "lion", "", "wire"}, filter))
+	assert.Equal(t, []int{0, 3}, Member{Name: "files", Values: []string{"a zebra", "lion", "", "wire"}}.FindMatchingValues(filter))
 }

@@ -15,11 +15,11 @@ import (
 )
 
 func TestRowOfALongTextMatchesAsTheWholeTextDoes(t *testing.T) {
-	filler := strings.Repeat("filler ", windowBytes/4)
+	filler := strings.Repeat("filler ", match.WindowBytes/4)
 	for _, text := range []string{`"wire transfer"`, "trans", "transfer -last", "wire NEAR/40000 last", "wire NEAR/1000 last", "送金"} {
 		filter := conformance.BindQuery(t, text, query.Schema{{Name: "text", Type: query.Text}})
 		// The terms move across the end of the first window.
-		for offset := windowBytes - 20; offset <= windowBytes; offset += 4 {
+		for offset := match.WindowBytes - 20; offset <= match.WindowBytes; offset += 4 {
 			document := Document{ID: "1", Members: []Member{NewText("text", filler[:offset]+" wire transfer 海外送金 "+filler+"last")}}
 			var whole, row record.Record
 			require.NoError(t, document.Encode(&whole))

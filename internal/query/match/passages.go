@@ -2,6 +2,7 @@ package match
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -64,14 +65,16 @@ func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string
 // passage is a whole value.
 func (f *PassageFinder) ListPassages(values []string, mayCut bool) (passages []string) {
 	for _, value := range values {
-		if !mayCut && slices.Contains(f.isFound, false) {
-			f.addPassages(reading.Text{Value: value}, truthUnknown, len(value))
+		if !mayCut {
 			f.addPassages(reading.Text{Value: value}, truthTrue, len(value))
 			continue
 		}
 		for window := range f.splitWindows(reading.Text{Value: value}, nil) {
 			f.addPassages(window, truthTrue, PassageBytes)
 		}
+	}
+	for index := 0; !mayCut && index < len(values); index++ {
+		f.addPassages(reading.Text{Value: values[index]}, truthUnknown, len(values[index])) // An address that cannot be read.
 	}
 	for _, passage := range f.passages {
 		passages = append(passages, passage.Value)
@@ -89,6 +92,9 @@ func (f *PassageFinder) addPossiblePassages(text reading.Text, findAlternatives 
 
 // addPassages adds a passage for each predicate that has none yet, and whose value for window is expected.
 func (f *PassageFinder) addPassages(window reading.Text, expected truthValue, passageBytes int) {
+	if !slices.Contains(f.isFound, false) {
+		return
+	}
 	var pending []int
 	for index, result := range f.evaluatePredicates(window) {
 		if result == expected && !f.isFound[index] {
@@ -100,19 +106,31 @@ func (f *PassageFinder) addPassages(window reading.Text, expected truthValue, pa
 	// Consecutive passages overlap by half, so one of them holds any match of up to half their length.
 	for ; len(pending) > 0; passageBytes *= 4 {
 		for start, end := 0, -1; len(pending) > 0 && end < len(window.Value); {
-			end = start + FindWordBoundary(window.Value[start:], passageBytes)
+			end = findNextBoundary(window.Value, start, passageBytes)
 			passage, pendingCount := window.Slice(start, end), len(pending)
 			results := f.evaluatePredicates(passage)
 			pending = slices.DeleteFunc(pending, func(index int) bool { return results[index] >= expected })
 			if len(pending) < pendingCount {
 				f.passages = append(f.passages, passage)
 			}
-			start += max(FindWordBoundary(window.Value[start:], passageBytes/2), min(1, end-start))
+			start = findNextBoundary(window.Value, start, passageBytes/2)
 		}
 		if passageBytes >= len(window.Value) {
 			return
 		}
 	}
+}
+
+// findNextBoundary is FindWordBoundary for an offset after start, even if that lies in a long word.
+func findNextBoundary(text string, start, byteCount int) int {
+	offset := FindWordBoundary(text, start+byteCount)
+	if offset > start {
+		return offset
+	}
+	for offset = min(len(text), start+byteCount); offset < len(text) && !utf8.RuneStart(text[offset]); {
+		offset++
+	}
+	return offset
 }
 
 // evaluatePredicates returns the value of each predicate for a row whose field is text.
@@ -177,7 +195,7 @@ func (f *PassageFinder) findOverlap(window reading.Text, exit int) int {
 	// Even one word needs an overlap: in a script without spaces, a window ends inside a word.
 	for overlapBytes := PassageBytes; overlapBytes < exit; overlapBytes *= 2 {
 		start := FindWordBoundary(window.Value, exit-overlapBytes)
-		if countCertainBoundaries(window, start, exit) >= f.spannedWordCount {
+		if countFewestWords(window, start, exit) > f.spannedWordCount {
 			return start
 		}
 	}
@@ -200,23 +218,24 @@ func countPatternWords(pattern *query.Pattern) int {
 	return wordCount
 }
 
-// countCertainBoundaries counts the word boundaries in text.Value[start:end] that every reading has.
-func countCertainBoundaries(text reading.Text, start, end int) (boundaryCount int) {
-	var buffers normalizer
-	addRange := func(rangeEnd int) {
-		if start < rangeEnd {
-			words := buffers.splitWords([]byte(text.Value[start:rangeEnd]))
-			boundaryCount += max(0, countWordStarts(words, 0, len(words))-1)
-		}
-	}
+// countFewestWords returns the least number of words that a reading of text has between the offsets start and end.
+func countFewestWords(text reading.Text, start, end int) int {
+	part := reading.Text{Value: text.Value[start:end]}
 	for _, alternative := range text.Alternatives {
+		if alternative.Start < start || alternative.End > end {
+			alternative = reading.Alternative{Start: max(alternative.Start, start), End: min(alternative.End, end)}
+		}
 		if alternative.Start < alternative.End {
-			addRange(min(alternative.Start, end))
-			start = max(start, alternative.End)
+			part.Alternatives = reading.AppendShifted(part.Alternatives, []reading.Alternative{alternative}, -start)
 		}
 	}
-	addRange(end)
-	return boundaryCount
+	graph := buildLattice(part, textForm{}, new(normalizer))
+	wordCountByVertex := slices.Repeat([]int32{math.MaxInt32}, len(graph.isReachable))
+	wordCountByVertex[graph.edges[0].from] = 0
+	for _, current := range graph.edges {
+		wordCountByVertex[current.to] = min(wordCountByVertex[current.to], wordCountByVertex[current.from]+current.wordCount)
+	}
+	return int(wordCountByVertex[graph.edges[len(graph.edges)-1].to])
 }
 
 // FindWordBoundary returns the last offset up to maxOffset that splits no word. In a run of letters that is longer

@@ -85,6 +85,20 @@ func (r *Readings) Add(other Readings) {
 	}
 }
 
+// Reduce returns the readings of r that filter needs. If those exceed maxBytes, it returns their DropPassages.
+func (r Readings) Reduce(filter query.Filter, maxBytes int) (reduced Readings) {
+	for field, readings := range r {
+		reduced.AddTexts(field, readings.Passages, nil, filter)
+		if readings.Passages = nil; (readings.IsUnknown || readings.LacksAddress) && slices.Contains(filter.ListFields(), field) {
+			reduced.Add(Readings{field: readings})
+		}
+	}
+	if len(reduced.Encode()) > maxBytes {
+		return reduced.DropPassages()
+	}
+	return reduced
+}
+
 // DropPassages returns readings of a few bytes that have every possible match of r, for a row that has no space for r.
 func (r Readings) DropPassages() Readings {
 	dropped := maps.Clone(r)
@@ -151,4 +165,18 @@ func toPossibility(isPossible bool) truthValue {
 		return truthUnknown
 	}
 	return truthFalse
+}
+
+// AddAliases gives each alias in targetByAlias the readings that its target has in row.
+func AddAliases(row *record.Record, targetByAlias map[string]string) {
+	readings := GetReadings(row)
+	fieldCount := len(readings)
+	for alias, target := range targetByAlias {
+		if aliased, hasReadings := readings[target]; hasReadings {
+			readings[alias] = aliased
+		}
+	}
+	if len(readings) > fieldCount {
+		row.SetMember([]byte(query.ReadingsMember), readings.Encode())
+	}
 }

@@ -1,0 +1,71 @@
+package rowfit
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/content/encoded"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+)
+
+// NewContent returns a member that holds the texts of messages or files. Their encoded text is searched too.
+func NewContent(name string, texts ...reading.Text) Member {
+	member := Member{Name: name, IsText: true, isContent: true}
+	for _, text := range texts {
+		member.Values, member.alternatives = append(member.Values, text.Value), append(member.alternatives, text.Alternatives)
+	}
+	return member
+}
+
+// listTexts returns the values of m with their alternatives, and the function that finds further ones, or nil.
+func (m Member) listTexts() (texts []reading.Text, findAlternatives func(string) []reading.Alternative) {
+	for index, value := range m.Values {
+		texts = append(texts, reading.Text{Value: value})
+		if index < len(m.alternatives) {
+			texts[index].Alternatives = m.alternatives[index]
+		}
+	}
+	if m.isContent {
+		return texts, encoded.FindAlternatives
+	}
+	return texts, nil
+}
+
+// FindMatchingValues returns the indexes of the values that have a reading that satisfies a predicate of filter outside NOT.
+func (m Member) FindMatchingValues(filter query.Filter) (indexes []int) {
+	if len(m.Values) == 0 {
+		return nil
+	}
+	finder := match.NewPassageFinder(m.Name, filter, false)
+	texts, findAlternatives := m.listTexts()
+	for index, text := range texts {
+		if finder.HasMatch(text, findAlternatives) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// AddReadings adds the readings of m that filter needs.
+func (m Member) AddReadings(readings *match.Readings, filter query.Filter) {
+	if m.LacksAddress && slices.Contains(filter.ListFields(), m.Name) {
+		readings.AddUnknownAddress(m.Name)
+	}
+	if m.isContent && len(m.Values) > 0 && filter.Kind != query.KindTrue {
+		texts, findAlternatives := m.listTexts()
+		readings.AddTexts(m.Name, texts, findAlternatives, filter)
+	}
+}
+
+// appendPossiblePassages appends the passages of the possible matches that values, the start of a member, lack. They show a
+// reviewer why the row is a result.
+func appendPossiblePassages(values []string, readings match.FieldReadings) []string {
+	for _, passage := range readings.Passages {
+		if !slices.ContainsFunc(values, func(value string) bool { return strings.Contains(value, passage.Value) }) {
+			values = append(values, passage.Value)
+		}
+	}
+	return values
+}

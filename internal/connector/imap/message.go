@@ -219,9 +219,5 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 
 func (o *operation) readFile(name, mediaType string, content []byte) ([]email.Attachment, []string, error) {
 	result, err := o.extractor.ReadFile(o.ctx, extract.File{Name: name, MediaType: mediaType, Content: content})
-	texts := make([]email.Attachment, len(result.Texts))
-	for index, text := range result.Texts {
-		texts[index] = email.Attachment(text)
-	}
-	return texts, result.UnsearchableParts, err
+	return result.Texts, result.UnsearchableParts, err
 }

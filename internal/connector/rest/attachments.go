@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
@@ -68,6 +70,7 @@ func (d *rowDraft) listAttachments(path string, parent gjson.Result) {
 func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reservedBytes int, err error) {
 	results := make([]extract.Result, len(draft.attachments))
 	matchedNames := make([][]string, len(results))
+	readings := make([]match.Readings, len(results))
 	byteCounts := make([]int, len(results))
 	isWithheld := make([]bool, len(results))
 	group, ctx := errgroup.WithContext(ctx)
@@ -86,7 +89,7 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 			if err != nil {
 				return err
 			}
-			matchedNames[index] = r.reduceTexts(&results[index], draft.owner.capabilities.MaxRowBytes)
+			matchedNames[index] = r.reduceTexts(&results[index], &readings[index], draft.owner.capabilities.MaxRowBytes)
 			byteCount := 0
 			for _, text := range results[index].Texts {
 				byteCount += 3 * len(text.Text) // The text, its JSON and the row.
@@ -104,6 +107,7 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 	}
 	for index, result := range results {
 		reservedBytes += byteCounts[index]
+		draft.readings.Add(readings[index])
 		for _, text := range result.Texts {
 			draft.appendAddedText(email.FieldAttachmentText, text.Text)
 		}
@@ -117,16 +121,18 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 
 // reduceTexts replaces the texts of result by what a row needs of them, so that the long ones are freed before the row
 // is complete. It returns the names of those that hold a term of the query.
-func (r *rowReader) reduceTexts(result *extract.Result, maxRowBytes int) (matchedNames []string) {
-	var texts []string
+func (r *rowReader) reduceTexts(result *extract.Result, readings *match.Readings, maxRowBytes int) (matchedNames []string) {
+	var texts []reading.Text
 	for _, text := range result.Texts {
-		texts = append(texts, text.Text)
+		texts = append(texts, text.GetReadings())
 	}
-	for _, index := range rowfit.FindMatchingValues(email.FieldAttachmentText, texts, r.residual) {
+	member := rowfit.NewContent(email.FieldAttachmentText, texts...)
+	member.AddReadings(readings, r.residual)
+	for _, index := range member.FindMatchingValues(r.residual) {
 		matchedNames = append(matchedNames, result.Texts[index].Name)
 	}
 	result.Texts = nil
-	for _, text := range rowfit.ReduceTexts(email.FieldAttachmentText, texts, maxRowBytes, r.residual) {
+	for _, text := range rowfit.ReduceTexts(email.FieldAttachmentText, member.Values, maxRowBytes, r.residual) {
 		result.Texts = append(result.Texts, extract.Text{Text: strings.Clone(text)})
 	}
 	return matchedNames

@@ -11,8 +11,10 @@ import (
 	"github.com/tidwall/gjson"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/htmltext"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -212,21 +214,18 @@ func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string
 	case member.isHTML && found.Type == gjson.String:
 		return formatString(d.convertHTML(member.name, found.Str))
 	case member.fieldType == query.Text && hasMarkup(found.Str):
-		d.appendAddedText(renderedTextField, d.convertHTML(member.name, found.Str))
+		d.appendAddedText(renderedTextField, d.convertHTML(renderedTextField, found.Str))
 	}
 	return found.Raw
 }
 
-// convertHTML returns the text of document, and adds its mixed readings to renderedTextField.
+// convertHTML returns the text of document, and keeps its other readings for the field called fieldName.
 func (d *rowDraft) convertHTML(fieldName, document string) string {
-	text, mixedReadings, isCut := htmltext.ConvertWithReadings(document)
-	if isCut {
-		d.noteUnsearchable(fieldName)
+	text, _ := htmltext.Read(document)
+	if len(text.Alternatives) > 0 {
+		d.readings.Add(match.Readings{fieldName: {Passages: []reading.Text{text}}})
 	}
-	if mixedReadings != "" {
-		d.appendAddedText(renderedTextField, mixedReadings)
-	}
-	return text
+	return text.Value
 }
 
 // convertArray converts each element, and returns the text of array itself if none has changed.

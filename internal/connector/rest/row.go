@@ -32,6 +32,8 @@ type rowDraft struct {
 	attachments       []gjson.Result
 	unsearchableParts []string
 	unsearchedFields  []string
+	// readings holds whole texts until fitTexts has reduced it to what the filter needs.
+	readings match.Readings
 	// isTruncated is true once fitTexts has shortened the arrays.
 	isTruncated bool
 	// detailMask has bit i set if the detail at index i takes a request for this row.
@@ -151,7 +153,7 @@ func (d *rowDraft) countBytes() (byteCount int) {
 	for _, part := range slices.Concat(d.unsearchableParts, d.unsearchedFields) {
 		byteCount += len(part)
 	}
-	return byteCount
+	return byteCount + len(d.readings.Encode())
 }
 
 // fitTexts shortens the text fields if the row exceeds max_row_bytes, which the engine would refuse. Every predicate
@@ -159,6 +161,7 @@ func (d *rowDraft) countBytes() (byteCount int) {
 func (d *rowDraft) fitTexts(residual query.Filter) {
 	capabilities := &d.owner.capabilities
 	maxBytes := capabilities.MaxRowBytes - min(rowOverheadBytes, capabilities.MaxRowBytes/4)
+	d.readings = d.readings.Reduce(residual, maxBytes/4)
 	if d.countBytes() > maxBytes {
 		d.releaseLargeMembers()
 	}
@@ -223,6 +226,9 @@ func (d *rowDraft) buildRecord(builder *record.Builder, target *record.Record) e
 	}
 	if len(d.unsearchedFields) > 0 {
 		builder.AddStrings(query.UnsearchedFieldsMember, d.unsearchedFields)
+	}
+	if readings := d.readings.Encode(); readings != nil {
+		builder.AddJSON(query.ReadingsMember, readings)
 	}
 	if d.isTruncated {
 		builder.AddJSON("truncated", []byte("true"))

@@ -17,7 +17,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // extractionSample is a file and a query that matches it. The query implies "NOT unsearchable:true" unless it names unsearchable_parts.
@@ -43,7 +42,7 @@ func TestSearchesExtractedTextDirectlyAndThroughAGateway(t *testing.T) {
 }
 
 func loadSample(t *testing.T, name, query string) extractionSample {
-	content, err := os.ReadFile(filepath.Join("..", "extract", "testdata", name))
+	content, err := os.ReadFile(filepath.Join("..", "..", "content", "extract", "testdata", name))
 	require.NoError(t, err)
 	return extractionSample{name, content, query}
 }
@@ -359,10 +358,8 @@ func TestEscapesInAMailLoseNoRowUnderNot(t *testing.T) {
 		{"account.eml", []byte("Subject: fee\n\n" + `ask CORP\tsmith`), "smith"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {
-			knownbug.Run(t, "elements differ", func(t *testing.T) {
-				connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
-				conformance.CheckWalks(t, connector, api.SearchRequest{Query: "NOT " + sample.query}, []string{sample.key})
-			})
+			connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: "NOT " + sample.query}, []string{sample.key})
 		})
 	}
 }
@@ -374,23 +371,21 @@ func TestPhraseInMixedSpansIsFoundAfterManyOthers(t *testing.T) {
 	conformance.CheckWalks(t, connector, api.SearchRequest{Query: `"globex holdings"`}, []string{"a.html"})
 }
 
-func TestHTMLWithTooManyMixedSpansIsListed(t *testing.T) {
+func TestHTMLWithManyMixedSpansIsSearchedInEveryCombination(t *testing.T) {
 	paragraph := "<p>the <span>a</span><span>b</span><span>c</span><span>d</span><span>e</span> fee"
-	content := "<style>p {}</style>" + strings.Repeat(paragraph, 400)
+	content := "<style>p {}</style>" + strings.Repeat(paragraph, 400) + "<p><span>G</span><span>lobex</span><span>Holdings</span>"
 	connector := newSubject(t, startBucket(t, map[string][]byte{
 		"a.html":     []byte(content),
 		"b.eml":      []byte("Subject: fee\nContent-Type: text/html\n\n" + content),
 		"c.csv":      []byte("1," + content),
 		"short.html": []byte("<style>p {}</style>" + paragraph + "<p>paid"),
 	}), "").OpenConnector(t)
-	conformance.CheckWalks(t, connector, api.SearchRequest{Query: "unsearchable:true"}, []string{"a.html", "b.eml", "c.csv"})
+	conformance.CheckWalks(t, connector, api.SearchRequest{Query: `"globex holdings" "ab cde fee" NOT unsearchable:true`}, []string{"a.html", "b.eml", "c.csv"})
 }
 
 func TestReturnAfterCapitalsHidesNoMatch(t *testing.T) {
-	knownbug.Run(t, "elements differ", func(t *testing.T) {
-		bucket := startBucket(t, map[string][]byte{"a.eml": []byte("Subject: fee\n\n" + `TOTAL\r4711`)})
-		conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), api.SearchRequest{Query: "4711 OR unsearchable:true"}, []string{"a.eml"})
-	})
+	bucket := startBucket(t, map[string][]byte{"a.eml": []byte("Subject: fee\n\n" + `TOTAL\r4711`)})
+	conformance.CheckWalks(t, newSubject(t, bucket, "").OpenConnector(t), api.SearchRequest{Query: "4711"}, []string{"a.eml"})
 }
 
 func TestMatchesAcrossDecodedLinesAtTheirDistance(t *testing.T) {
@@ -418,10 +413,8 @@ func TestAttachmentTextOmitsTheBodyOfAMail(t *testing.T) {
 		"copied.eml":   "R&amp;D\none\nthe invoice\nthree\nQ&amp;A",
 	} {
 		t.Run(key, func(t *testing.T) {
-			knownbug.Run(t, "elements differ", func(t *testing.T) {
-				connector := newSubject(t, startBucket(t, map[string][]byte{key: []byte("Subject: fee\n\n" + body)}), "").OpenConnector(t)
-				conformance.CheckWalks(t, connector, api.SearchRequest{Query: "invoice NOT attachment_text:invoice"}, []string{key})
-			})
+			connector := newSubject(t, startBucket(t, map[string][]byte{key: []byte("Subject: fee\n\n" + body)}), "").OpenConnector(t)
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: "invoice NOT attachment_text:invoice"}, []string{key})
 		})
 	}
 }
@@ -440,10 +433,8 @@ func TestMatchesBeyondTheContextOfAFurtherReading(t *testing.T) {
 		{"continuation.eml", []byte("Subject: fee\n\n" + escapedLines + `M\u00fcnchen and\` + "\nthen\none\ntwo\nthree\n" + `K\u00f6ln`), "Zürich NEAR/6 Köln"},
 	} {
 		t.Run(sample.key, func(t *testing.T) {
-			knownbug.Run(t, "elements differ", func(t *testing.T) {
-				connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
-				conformance.CheckWalks(t, connector, api.SearchRequest{Query: sample.query + " OR unsearchable:true"}, []string{sample.key})
-			})
+			connector := newSubject(t, startBucket(t, map[string][]byte{sample.key: sample.content}), "").OpenConnector(t)
+			conformance.CheckWalks(t, connector, api.SearchRequest{Query: sample.query}, []string{sample.key})
 		})
 	}
 }

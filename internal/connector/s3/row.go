@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
@@ -90,29 +91,30 @@ func (o *operation) extractText(ctx context.Context, current *entry, received *d
 }
 
 func (o *operation) buildRow(current *entry, fileName string, result extract.Result, isWithheld bool) error {
-	var text string
-	var names, texts, matchedNames []string
+	var text reading.Text
+	var texts []reading.Text
+	var names, matchedNames []string
 	textBytes := 0
 	for _, found := range result.Texts {
 		textBytes += len(found.Text)
 		if found.Name == fileName {
-			text = found.Text
+			text = found.GetReadings()
 		} else {
 			names = append(names, found.Name)
-			texts = append(texts, found.Text)
+			texts = append(texts, found.GetReadings())
 		}
 	}
 	if err := o.extractor.Memory.Reserve(rowfit.EstimateMemory(textBytes)); err != nil {
 		return err
 	}
 	defer o.extractor.Memory.Release(rowfit.EstimateMemory(textBytes))
-	for _, index := range rowfit.FindMatchingValues(email.FieldAttachmentText, texts, o.Residual) {
+	ownText, attachmentText := rowfit.NewContent(email.FieldText, text), rowfit.NewContent(email.FieldAttachmentText, texts...)
+	ownText.IsScalar, ownText.MaxBytes, attachmentText.MaxBytes = true, shownTextBytes, shownTextBytes
+	for _, index := range attachmentText.FindMatchingValues(o.Residual) {
 		matchedNames = append(matchedNames, names[index])
 	}
 	document := describeObject(&current.object)
-	document.Members = append(document.Members,
-		rowfit.Member{Name: email.FieldText, Values: []string{text}, IsText: true, IsScalar: true, MaxBytes: shownTextBytes},
-		rowfit.Member{Name: email.FieldAttachmentText, Values: texts, IsText: true, MaxBytes: shownTextBytes},
+	document.Members = append(document.Members, ownText, attachmentText,
 		rowfit.Member{Name: email.FieldMatchedAttachments, Values: matchedNames},
 		rowfit.Member{Name: query.UnsearchablePartsField, Values: result.UnsearchableParts})
 	document.Members = append(document.Members, result.Parties.ListMembers(email.FieldParties)...)

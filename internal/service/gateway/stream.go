@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -50,6 +52,10 @@ func (x *exchange) defineStream() error {
 	x.definition.Connector = pinned.PinRequestSettings(x.definition.Connector)
 	if asked.NeedsCurrentScope {
 		x.definition.Connector = x.scopeLog.WrapConnector(x.definition.Connector)
+	}
+	if getMatcher := x.definition.GetMatcher; clientResidual.Kind != query.KindTrue {
+		// The client's filter reads the other readings of a row too.
+		x.definition.GetMatcher = sync.OnceValue(func() *match.Matcher { return getMatcher().KeepReadings() })
 	}
 	x.connector = &requestConnector{
 		Connector: x.definition.Connector, heartbeat: &x.heartbeat, clientResidual: clientResidual, omitsContent: asked.OmitsContent,

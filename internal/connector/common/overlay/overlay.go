@@ -204,6 +204,7 @@ func (c *connector) extendRows(yield func(*source.Row) error) func(*source.Row) 
 		}
 		c.addUnsearchedAliases(&extended.Record)
 		c.addUnparsedAliases(&extended.Record)
+		match.AddAliases(&extended.Record, c.targetByAlias)
 		return yield(&extended)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -71,6 +72,8 @@ type Result struct {
 	UnsearchableParts []string
 	// Parties holds the senders and the recipients of the messages in the file.
 	Parties email.People
+	// Dates holds the Date headers of the messages in the file, and the creation and modification times of its documents.
+	Dates []time.Time
 }
 
 // Extractor reads the files of one request. It is safe for concurrent use.

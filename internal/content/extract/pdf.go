@@ -38,7 +38,7 @@ var metadataRules = vocabulary{}.addRule(elementRule{isSetting: true}, `producer
 	schema namespaceuri prefix name valuetype category`)
 
 func (s pdfSink) AddMetadata(packet []byte) error {
-	err := s.x.scanXML(bytes.NewReader(packet), &markupHandler{x: s.x, rules: metadataRules})
+	err := s.x.scanXML(bytes.NewReader(packet), &dateHandler{xmlHandler: &markupHandler{x: s.x, rules: metadataRules}, x: s.x})
 	// Unbalanced tags hide none of the values.
 	if errors.Is(err, errUnbalanced) {
 		return nil

@@ -131,6 +131,7 @@ func (x *extraction) scanEntry(entry *zip.File, handler xmlHandler) error {
 		return err
 	}
 	defer x.release(bufferBytes)
+	handler = x.readPropertyDates(entry.Name, handler)
 	reader, err := openEntry(entry)
 	if err == nil {
 		err = x.scanXML(transform.NewReader(boundedReader{x, reader}, unicode.BOMOverride(encoding.Nop.NewDecoder())), handler)

@@ -130,6 +130,7 @@ func (r *reader) readXFA(form types.Object) {
 func (r *reader) readProperties(catalog types.Dict) {
 	if r.table.Info != nil {
 		properties := r.getDictionary(*r.table.Info)
+		r.readDates(properties)
 		for _, key := range slices.Sorted(maps.Keys(properties)) {
 			if !slices.Contains(generatedInfoKeys, key) {
 				r.writeStrings(properties[key], 0)

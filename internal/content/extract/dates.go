@@ -1,0 +1,84 @@
+package extract
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+// maxDateCount bounds Result.Dates. It exceeds the dates of maxFileCount documents.
+const maxDateCount = 8 * maxFileCount
+
+var (
+	// propertyPartNames lists the entries that hold the properties of an Office or OpenDocument file.
+	propertyPartNames = []string{"core.xml", "meta.xml"}
+	// dateNames lists the elements and attributes of those entries and of XMP that say when a document was written or changed.
+	dateNames = []string{"created", "modified", "creation-date", "date", "createdate", "modifydate"}
+)
+
+func (x *extraction) addDate(date time.Time) {
+	if len(x.result.Dates) < maxDateCount {
+		x.result.Dates = append(x.result.Dates, date.UTC())
+	}
+}
+
+// setMessageDate replaces the dates from firstIndex on, which are those of the attachments of message, by its Date header.
+func (x *extraction) setMessageDate(firstIndex int, message *email.Part) {
+	if date, hasDate := email.ParseDate(message.Header); hasDate {
+		x.result.Dates = x.result.Dates[:firstIndex]
+		x.addDate(date)
+	}
+}
+
+// AddDate implements pdf.DateSink.
+func (s pdfSink) AddDate(date time.Time) { s.x.addDate(date) }
+
+// readPropertyDates returns handler for the entry called name, with a dateHandler around it if that holds properties.
+func (x *extraction) readPropertyDates(name string, handler xmlHandler) xmlHandler {
+	if slices.Contains(propertyPartNames, strings.ToLower(path.Base(name))) || path.Ext(name) == ".psmdcp" {
+		return &dateHandler{xmlHandler: handler, x: x}
+	}
+	return handler
+}
+
+// dateHandler records the values of dateNames, and passes every token on.
+type dateHandler struct {
+	xmlHandler
+	x        *extraction
+	isInDate bool
+}
+
+func (h *dateHandler) startElement(element *xmlElement) error {
+	h.isInDate = h.isInDate || slices.Contains(dateNames, string(element.name))
+	for _, attribute := range element.attributes {
+		if slices.Contains(dateNames, string(attribute.name)) {
+			h.parseDate(attribute.value)
+		}
+	}
+	return h.xmlHandler.startElement(element)
+}
+
+func (h *dateHandler) endElement(name []byte) error {
+	h.isInDate = h.isInDate && !slices.Contains(dateNames, string(name))
+	return h.xmlHandler.endElement(name)
+}
+
+func (h *dateHandler) addText(text []byte) error {
+	if h.isInDate {
+		h.parseDate(text)
+	}
+	return h.xmlHandler.addText(text)
+}
+
+// parseDate accepts ISO 8601, with or without a time and a zone.
+func (h *dateHandler) parseDate(text []byte) {
+	// ParseTimeValue would take a bare year for Unix time.
+	if date, isDate, _ := record.ParseTimeValue(bytes.TrimSpace(text)); isDate && bytes.Contains(text, []byte("-")) {
+		h.x.addDate(date)
+	}
+}

@@ -64,7 +64,7 @@ const (
 	SourceNoSuchField SourceCode = "no_such_field"
 	// SourceLookupLimit marks a source that cannot fetch a row by its id, and is too large to scan for it.
 	SourceLookupLimit SourceCode = "lookup_limit"
-	// SourceUploadTime is the notice that a source's time is that of the upload, and not of the document.
+	// SourceUploadTime is the notice that a source's time is that of the upload, unless only a date in the file matches.
 	SourceUploadTime SourceCode = "upload_time"
 	// SourceUnknownValue is the notice that the query has a value, such as a custodian, that no source lists.
 	SourceUnknownValue SourceCode = "unknown_value"

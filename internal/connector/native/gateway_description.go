@@ -169,8 +169,8 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 	switch {
 	case slices.Equal(configured, current):
 		return nil
-	case slices.Equal(removeValueLists(configured), removeValueLists(current)),
-		slices.Equal(configured, removeOptionalMembers(current, c.description.Scope)):
+	case slices.Equal(removeLaterAdditions(configured), removeLaterAdditions(current)),
+		slices.Equal(removeLaterAdditions(configured), removeOptionalMembers(current, c.description.Scope)):
 		return []source.Finding{{Message: "the entry lacks matches and settings that the gateway's release adds; once all nodes are upgraded, " + reprintAdvice}}
 	}
 	return []source.Finding{{IsFault: true, Message: "`fields` or `upstream` differs from the source behind the gateway; " + reprintAdvice}}
@@ -184,7 +184,7 @@ func removeOptionalMembers(encoded []byte, configuredScope string) []byte {
 	}
 	description := &reply.Upstream
 	description.MarkerPageSize, description.MaxFileMemoryBytes, description.FileLimit = 0, 0, nil
-	description.removeValueLists()
+	description.removeLaterAdditions()
 	// Releases up to dfc307c state no hash of an IMAP source's mailboxes, and do not sort its excluded folders.
 	if slices.Equal(sortWords(mailboxListHashPattern.ReplaceAllString(description.Scope, "")), sortWords(configuredScope)) {
 		description.Scope = configuredScope

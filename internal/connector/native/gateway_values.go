@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
@@ -38,18 +40,24 @@ func (c *gatewayConnector) ListValues(ctx context.Context, field string, maxAge 
 
 var mailboxNamesPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>`)
 
-// removeValueLists removes what an entry of d9fd47e2 lacks. The scope keeps the hash of its mailboxes.
-func (d *GatewayDescription) removeValueLists() {
+// removeLaterAdditions removes what differs in an entry of d9fd47e2. The scope keeps the hash of its mailboxes.
+func (d *GatewayDescription) removeLaterAdditions() {
 	d.Scope, d.ClosedFields = mailboxNamesPattern.ReplaceAllString(d.Scope, "$1"), nil
+	// The notice on the time of a bucket has changed, and ends its scope too.
+	for index, notice := range d.Notices {
+		if notice.Code == api.SourceUploadTime {
+			d.Scope, d.Notices[index].Detail = strings.TrimSuffix(d.Scope, notice.Detail), ""
+		}
+	}
 }
 
-// removeValueLists applies that method to an encoded GatewayDescribeReply. It returns nil if that is malformed.
-func removeValueLists(encoded []byte) []byte {
+// removeLaterAdditions applies that method to an encoded GatewayDescribeReply. It returns nil if that is malformed.
+func removeLaterAdditions(encoded []byte) []byte {
 	var reply GatewayDescribeReply
 	if json.Unmarshal(encoded, &reply) != nil {
 		return nil
 	}
-	reply.Upstream.removeValueLists()
+	reply.Upstream.removeLaterAdditions()
 	encoded, _ = json.Marshal(reply) // It holds only plain data.
 	return encoded
 }

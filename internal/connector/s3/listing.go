@@ -33,6 +33,8 @@ type object struct {
 	Size                    int64
 	// origin is nil if no listing has returned the object.
 	origin *listingOrigin
+	// isRefusedDirectory is true if the object stands for a directory that the store does not list.
+	isRefusedDirectory bool
 }
 
 // isDirectory is true of the empty object that stands for a directory in a console.
@@ -45,6 +47,8 @@ type listing struct {
 	TruncationFlag                      *bool `xml:"IsTruncated"`
 	IsTruncated                         bool  `xml:"-"`
 	EncodingType, NextContinuationToken string
+	// IsDenied is true if listDirectory has made this listing up.
+	IsDenied bool `xml:"-"`
 }
 
 // listRequest asks for up to maxCount keys that start with prefix and follow after.
@@ -122,7 +126,7 @@ func (c *connector) requireListing(ctx context.Context, request listRequest, mem
 func (c *connector) continueListing(ctx context.Context, request listRequest, memory *extract.Memory) (*listing, error) {
 	request.maxCount = max(request.maxCount, minListedCount)
 	directory := getDirectory(max(request.after, request.prefix), request.prefix)
-	reply, err := c.requireListing(ctx, listRequest{directory, request.after, request.maxCount}, memory)
+	reply, err := c.listDirectory(ctx, listRequest{directory, request.after, request.maxCount}, request.prefix, memory)
 	for err == nil && !reply.IsTruncated && directory != request.prefix {
 		missingCount := request.maxCount - len(reply.Contents)
 		if missingCount <= 0 {
@@ -136,17 +140,20 @@ func (c *connector) continueListing(ctx context.Context, request listRequest, me
 			part := &directoryRest{firstKey: strings.TrimSuffix(directory, "/") + "0"}
 			parts, directory = append(parts, part), getDirectory(part.firstKey, request.prefix)
 			following := listRequest{directory, part.firstKey, max(missingCount, minListedCount)}
-			group.Go(func() (err error) {
-				part.first, err = c.findObject(ctx, part.firstKey)
-				return err
+			group.Go(func() error {
+				part.first, part.firstErr = c.findObject(ctx, part.firstKey)
+				return nil
 			})
 			group.Go(func() (err error) {
-				part.following, err = c.requireListing(ctx, following, memory)
+				part.following, err = c.listDirectory(ctx, following, request.prefix, memory)
 				return err
 			})
 		}
 		err = group.Wait()
 		for index := 0; err == nil && index < len(parts) && !reply.IsTruncated; index++ {
+			if parts[index].firstErr != nil && !parts[index].following.IsDenied {
+				return nil, parts[index].firstErr
+			}
 			if first := parts[index].first; first != nil {
 				reply.Contents = append(reply.Contents, *first)
 			}
@@ -166,6 +173,7 @@ func getDirectory(key, prefix string) string {
 type directoryRest struct {
 	firstKey  string
 	first     *object
+	firstErr  error
 	following *listing
 }
 

@@ -35,8 +35,9 @@ const (
 // entry is an object that becomes a row.
 type entry struct {
 	object
-	row          source.Row
-	needsContent bool
+	row source.Row
+	// needsDates is true if the object cannot match by its upload time. It then needsContent too, or cannot match at all.
+	needsContent, needsDates bool
 	// lookup is set while only the locator of the object is known.
 	lookup *lookup
 	// isOmitted is true if the object turned out to be gone.
@@ -56,6 +57,8 @@ type operation struct {
 	extractions *semaphore.Weighted
 	// pushed, possible and certain read only what a listing gives. The last two are nil unless Residual reads content.
 	pushed, possible, certain *match.Matcher
+	// times is nil unless the dates of a file can decide whether it matches.
+	times *timeSelector
 
 	// entries have not been yielded yet.
 	entries       []*entry
@@ -74,6 +77,12 @@ func (c *connector) newOperation(request source.PageRequest) *operation {
 	o.extractor = extract.New(&o.account)
 	o.fileMemory = c.environment.SelectFileMemory(&request)
 	o.extractor.SetFileMemory(o.fileMemory.Limit.MaxFileMemoryBytes, o.fileMemory.Available.MaxFileMemoryBytes, o.fileMemory.NewShortageError)
+	if c.DocumentDates {
+		o.times = newTimeSelector(request.Residual)
+	}
+	if o.times != nil {
+		o.pushed = match.Compile(assumeAnyTime(request.Filter, true))
+	}
 	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
 		o.possible = match.Compile(request.Residual.AssumeValues(isContentField, true))
 		o.certain = match.Compile(request.Residual.AssumeValues(isContentField, false))
@@ -124,7 +133,7 @@ func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	if o.possible != nil && !o.Cursor.Valid {
+	if (o.possible != nil || o.times != nil) && !o.Cursor.Valid {
 		// The engine does not know yet how common the word is, and a common one fills a page from few objects.
 		o.Limit = min(o.Limit, pipelineDepth)
 	}
@@ -179,7 +188,7 @@ func (o *operation) addEntry(listed object, previousKey string, after position) 
 	}
 	added.row.Cursor = after.encode(o.capabilities.MaxCursorBytes)
 	added.row.MayRepeat = after.doubtBytes > 0
-	if passesFilter {
+	if passesFilter && !listed.isRefusedDirectory {
 		added.row.Locator = o.encodeLocator(&listed, previousKey, isDownloaded)
 	}
 	o.entries = append(o.entries, added)
@@ -189,10 +198,17 @@ func (o *operation) addEntry(listed object, previousKey string, after position) 
 // describeEntry builds the part of the row that a listing gives, and decides whether the query needs more.
 func (o *operation) describeEntry(current *entry) (passesFilter bool, _ error) {
 	row := &current.row.Record
+	if current.isRefusedDirectory {
+		return true, encodeRefusedDirectory(&current.object, row)
+	}
 	if err := describeObject(&current.object).Encode(row); err != nil {
 		return false, err
 	}
 	current.needsContent = o.possible != nil && o.possible.Match(row) && (!o.OmitsContent || !o.certain.Match(row))
+	current.needsDates = o.times != nil && !o.times.possible.Match(row)
+	if current.needsDates {
+		current.needsContent = o.times.anyTime.Match(row)
+	}
 	return o.pushed.Match(row), nil
 }
 

@@ -94,6 +94,10 @@ func (c *connector) sendGet(ctx context.Context, key string, parameters url.Valu
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		refused := readRefusal(response)
+		if refused.code == "AccessDenied" && !c.RequesterPays {
+			// S3 does not say that the missing header is the cause.
+			refused.failure.Detail += "; for a Requester Pays bucket, set requester_pays: true"
+		}
 		httpsource.RecordFailure(response, refused.failure)
 		return nil, refused, nil
 	}
@@ -110,6 +114,9 @@ func (c *connector) buildGetRequest(ctx context.Context, key string, parameters 
 	if key != "" {
 		// An object that was stored with a Content-Encoding must arrive as it was stored.
 		request.Header.Set("Accept-Encoding", "identity")
+	}
+	if c.RequesterPays {
+		request.Header.Set("X-Amz-Request-Payer", "requester")
 	}
 	if c.identity.AccessKeyID != "" && signer.SignRequest(&sigv4.SignRequestInput{
 		Request: request, PayloadHash: emptyPayloadHash[:], Credentials: c.identity, Service: "s3", Region: c.Region,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -119,9 +120,12 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 		rowfit.Member{Name: query.UnsearchablePartsField, Values: result.UnsearchableParts})
 	document.Members = append(document.Members, result.Parties.ListMembers(email.FieldParties)...)
 	if isWithheld {
-		document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: downloadedFields})
+		document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: current.listDownloadedFields()})
 	}
-	if err := document.BuildRow(&current.row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
+	if o.possible == nil { // The file was read only for its dates.
+		document.Members = slices.DeleteFunc(document.Members, func(member rowfit.Member) bool { return slices.Contains(downloadedFields, member.Name) })
+	}
+	if err := o.buildTimedRow(document, result.Dates, &current.row.Record); err != nil {
 		return err
 	}
 	if err := o.extractor.Memory.Reserve(len(current.row.JSON)); err != nil {

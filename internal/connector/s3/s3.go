@@ -46,7 +46,19 @@ const (
 	fieldSize      = "size"
 )
 
-const timeNotice = "time is when an object was last uploaded, not when its document was written or sent"
+// The notices on the time, without and with document_dates. A client that compares scopes relies on their common start.
+const (
+	uploadTimeNotice   = "time is when an object was last uploaded, not when its document was written or sent"
+	documentTimeNotice = "time is when an object was last uploaded, or the file's own date if only that matches: " +
+		"the Date of a mail, or when a document was created or changed"
+)
+
+func (o *options) getTimeNotice() string {
+	if o.DocumentDates {
+		return documentTimeNotice
+	}
+	return uploadTimeNotice
+}
 
 // schema is sorted by name. The fields with pushdown none need the object's content.
 var schema = query.Schema{
@@ -72,6 +84,10 @@ type options struct {
 	MaxFileBytes config.ByteSize    `yaml:"max_file_bytes"`
 	TLS          network.TLSOptions `yaml:"tls"`
 	Proxy        network.Proxy      `yaml:"proxy"`
+	// DocumentDates lets a date range match a file by its own dates, at the cost of its download.
+	DocumentDates bool `yaml:"document_dates"`
+	// RequesterPays accepts the charges of a Requester Pays bucket.
+	RequesterPays bool `yaml:"requester_pays"`
 }
 
 // accessKey is the zero value for a public bucket.
@@ -113,7 +129,7 @@ type connector struct {
 
 // Open returns the connector of a source of type s3.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
-	c := &connector{options: options{Region: "us-east-1", MaxFileBytes: extract.MaxFileBytes}}
+	c := &connector{options: options{Region: "us-east-1", MaxFileBytes: extract.MaxFileBytes, DocumentDates: true}}
 	if err := settings.DecodeOptions(&c.options); err != nil {
 		return nil, err
 	}
@@ -121,7 +137,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		Schema: schema, MaxPageSize: min(cmp.Or(settings.MaxPageSize, maxListedCount), maxListedCount), MaxRowBytes: settings.MaxRowBytes,
 		RowCost: rowCost, CursorType: source.CursorKeyset, MaxCursorBytes: cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes),
 		CursorFormat: "s3 " + c.Prefix, HasLocators: true, HasContent: true,
-		Notices: []source.Notice{{Field: source.TimeField, Code: api.SourceUploadTime, Detail: timeNotice}},
+		Notices: []source.Notice{{Field: source.TimeField, Code: api.SourceUploadTime, Detail: c.getTimeNotice()}},
 	}
 	var err error
 	c.identity, err = c.Credentials.load(settings)
@@ -164,6 +180,8 @@ func (c *connector) validate(settings *config.Source) (err error) {
 		return settings.Errorf("max_file_bytes", "expected 1 to %d, got %d", extract.MaxFileBytes, c.MaxFileBytes)
 	case c.capabilities.MaxCursorBytes < minCursorBytes:
 		return settings.Errorf("max_cursor_bytes", "expected at least %d, got %d", minCursorBytes, c.capabilities.MaxCursorBytes)
+	case c.RequesterPays && c.identity.AccessKeyID == "":
+		return settings.Errorf("requester_pays", "credentials are required, since their account is charged")
 	case settings.Sortable:
 		return settings.Errorf("sortable", "a bucket is listed only in the order of its keys")
 	case len(settings.Fields) > 0:
@@ -188,5 +206,5 @@ func (c *connector) DescribeScope() string {
 	if c.Prefix != "" {
 		scope += fmt.Sprintf(" whose keys start with %q", c.Prefix)
 	}
-	return scope + "; " + timeNotice
+	return scope + "; " + c.getTimeNotice()
 }

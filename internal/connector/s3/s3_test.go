@@ -77,13 +77,14 @@ func TestDownloadsOnlyWhatCanChangeTheResult(t *testing.T) {
 	}
 	connector := newSubject(t, bucket, "prefix: Legal/").OpenConnector(t)
 	for queryText, expected := range map[string]struct{ rowCount, downloadCount, maxListingCount int }{
-		"*":                                           {3000, 0, 9},
-		"name:0007 OR size>5":                         {1, 0, 10},
-		"time<2024-03-01 zebra":                       {0, 0, 10},
-		"key:legal/2022/* extension:txt":              {333, 0, 1},
-		"key:legal/2022/100* zebra":                   {7, 7, 1},
-		"id:Legal/2023/2001.txt zebra":                {1, 1, 1},
-		"key:legal/2021/001* NOT extension:csv zebra": {3, 3, 1},
+		"*":                                                   {3000, 0, 9},
+		"name:0007 OR size>5":                                 {1, 0, 10},
+		"time<2024-03-01 zebra":                               {0, 2000, 10},
+		"time<2024-03-01 extension:png zebra":                 {0, 0, 10},
+		"key:legal/2022/* extension:txt":                      {333, 0, 1},
+		"key:legal/2022/100* zebra":                           {7, 7, 1},
+		"id:Legal/2023/2001.txt zebra":                        {1, 1, 1},
+		"key:legal/2021/001* NOT extension:csv zebra":         {3, 3, 1},
 		"key:legal/2021/001* (name:0012 OR size>5) NOT okapi": {1, 1, 1},
 	} {
 		bucket.ListingCount.Store(0)

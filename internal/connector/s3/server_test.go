@@ -29,6 +29,10 @@ func TestMinIO(t *testing.T) {
 	documents := server.CreateBucket(t, "documents", buildDocumentObjects())
 	t.Run("Conformance", func(t *testing.T) { conformance.Run(t, conformance.NewSubject(t, Open, documents)) })
 
+	t.Run("DocumentDates", func(t *testing.T) {
+		checkDocumentDates(t, openEntry(t, server.CreateBucket(t, "dated", buildDatedObjects())))
+	})
+
 	t.Run("LongKeys", func(t *testing.T) {
 		for seed, shape := range [][2]int{{3, 240}, {8, 100}, {40, 20}} {
 			keys, contentByKey := generateKeys(rand.New(rand.NewPCG(uint64(seed), 0)), 150, shape[0], shape[1]), map[string][]byte{}

@@ -1,0 +1,102 @@
+package s3
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/content/rowfit"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A file has several times: that of its upload, and the dates that it states. It matches if the whole query holds for one
+// of them, and its row has that one as its time. So the two bounds of a range apply to the same date, NOT excludes a file
+// only if all its times are in the range, and the engine and a gateway apply the query to the row as to any other.
+
+// memberUploadTime is in a row whose time is a date of the file.
+const memberUploadTime = "upload_time"
+
+func isTimeField(name string) bool { return name == source.TimeField }
+
+// timeSelector finds the times of a file for which a query can hold. It is safe for concurrent use.
+type timeSelector struct {
+	// residual reads a whole row. possible reads what a listing gives, and anyTime that without its time.
+	residual, possible, anyTime *match.Matcher
+	// timePredicates holds one matcher for each predicate on the time.
+	timePredicates []*match.Matcher
+}
+
+// newTimeSelector returns nil if residual does not read the time.
+func newTimeSelector(residual query.Filter) *timeSelector {
+	if !slices.ContainsFunc(residual.ListFields(), isTimeField) {
+		return nil
+	}
+	possible := residual.AssumeValues(isContentField, true)
+	s := &timeSelector{residual: match.Compile(residual), possible: match.Compile(possible), anyTime: match.Compile(assumeAnyTime(possible, true))}
+	residual.MapPredicates(func(leaf query.Filter) query.Filter {
+		if isTimeField(leaf.Predicate.Field) {
+			s.timePredicates = append(s.timePredicates, match.Compile(leaf))
+		}
+		return leaf
+	})
+	return s
+}
+
+// assumeAnyTime returns filter with each predicate on the time replaced by value, and under NOT by its opposite.
+func assumeAnyTime(filter query.Filter, value bool) query.Filter {
+	if filter.Kind == query.KindPredicate && isTimeField(filter.Predicate.Field) {
+		return query.NewConstant(value)
+	}
+	filter.Children = slices.Clone(filter.Children)
+	for index, child := range filter.Children {
+		filter.Children[index] = assumeAnyTime(child, value != (filter.Kind == query.KindNot))
+	}
+	return filter.MapPredicates(func(leaf query.Filter) query.Filter { return leaf }) // This folds the constants.
+}
+
+// listCandidates returns the first of dates for each distinct outcome of the predicates on the time, other than that of uploadTime.
+func (s *timeSelector) listCandidates(uploadTime time.Time, dates []time.Time) (candidates []time.Time) {
+	isSeen := map[string]bool{}
+	var row record.Record
+	for index, date := range slices.Concat([]time.Time{uploadTime}, dates) {
+		_ = rowfit.Document{ID: "time", Time: date}.Encode(&row) // Any time is valid.
+		outcomes := make([]byte, len(s.timePredicates))
+		for predicateIndex, predicate := range s.timePredicates {
+			if predicate.Match(&row) {
+				outcomes[predicateIndex] = 1
+			}
+		}
+		if index > 0 && !date.IsZero() && !isSeen[string(outcomes)] {
+			candidates = append(candidates, date)
+		}
+		isSeen[string(outcomes)] = true
+	}
+	return candidates
+}
+
+// buildTimedRow builds the row of document, whose time is that of the upload. If the query fails for that time, the row has the
+// first of dates for which it holds.
+func (o *operation) buildTimedRow(document rowfit.Document, dates []time.Time, row *record.Record) error {
+	if err := document.BuildRow(row, o.capabilities.MaxRowBytes, o.Residual); err != nil || o.times == nil || o.times.residual.Match(row) {
+		return err
+	}
+	uploadTime := document.Time
+	document.Members = append(slices.Clip(document.Members),
+		rowfit.Member{Name: memberUploadTime, Values: []string{uploadTime.UTC().Format(time.RFC3339Nano)}, IsScalar: true})
+	for _, document.Time = range o.times.listCandidates(uploadTime, dates) {
+		if err := document.BuildRow(row, o.capabilities.MaxRowBytes, o.Residual); err != nil || o.times.residual.Match(row) {
+			return err
+		}
+	}
+	return nil
+}
+
+// listDownloadedFields returns the fields that are unknown if the store withholds the content of e.
+func (e *entry) listDownloadedFields() []string {
+	if e.needsDates {
+		return append(slices.Clip(downloadedFields), source.TimeField)
+	}
+	return downloadedFields
+}

@@ -15,6 +15,8 @@ import (
 // errFetchRefused means that the server cannot deliver one of the requested messages.
 var errFetchRefused = source.Errorf(api.SourceUnreachable, "the server refused FETCH")
 
+var errSearchRefused = source.Errorf(api.SourceUnreachable, "the server refused SEARCH")
+
 var errDateRefused = source.Errorf(api.SourceInvalidResponse,
 	"the server does not send the date of a message; search in the order interleave, which lists it as unsearchable")
 
@@ -108,6 +110,8 @@ func classifyRefusal(commandName string, status *wire.Response) error {
 		return source.Errorf(api.SourceInvalidResponse, "the server does not support %s%s", commandName, hintByCommand[commandName])
 	case commandName == "FETCH":
 		return errFetchRefused
+	case commandName == "SEARCH":
+		return errSearchRefused
 	default:
 		return source.Errorf(api.SourceUnreachable, "the server refused %s%s", commandName, hintByCommand[commandName])
 	}

@@ -159,12 +159,13 @@ func (c *connector) buildSchema() query.Schema {
 	if c.options.ServerSearch == searchText {
 		textPushdown = query.PushdownInexact
 	}
+	const addressTraits = query.TraitWordSearch | query.TraitLenientFilter
 	schema := query.Schema{
 		{Name: query.IDField, Type: query.Keyword, Pushdown: query.PushdownInexact, Traits: query.TraitRowID},
 		{Name: query.UnsearchablePartsField, Type: query.Keyword},
 		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown, Traits: query.TraitLenientFilter},
 		{Name: email.FieldMessageID, Type: query.Keyword, Pushdown: headerPushdown},
-		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitWordSearch},
+		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | addressTraits},
 		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitLenientFilter},
 	}
 	for _, name := range []string{email.FieldAttachments, email.FieldAttachmentText, email.FieldLinks, email.FieldSubject, email.FieldText} {
@@ -172,7 +173,7 @@ func (c *connector) buildSchema() query.Schema {
 	}
 	for _, field := range email.AddressFields {
 		schema = append(schema,
-			query.Field{Name: field.Member, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitWordSearch},
+			query.Field{Name: field.Member, Type: query.Keyword, Pushdown: headerPushdown, Traits: addressTraits},
 			query.Field{Name: field.Member + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitLenientFilter})
 	}
 	if c.layout.hasFolders {

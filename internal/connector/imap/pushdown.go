@@ -23,7 +23,7 @@ const (
 
 // trustsDates reports whether a search by date finds every message.
 func (o *operation) trustsDates() bool {
-	return o.options.TimeSource == timeFromArrival || o.isDovecot || o.options.TrustServerDates
+	return o.options.TimeSource == timeFromArrival || (o.isDovecot || o.options.TrustServerDates) && !o.hasUnreadableMessage
 }
 
 // searchesDateText reports whether a search by date uses buildDateTextKey, because the server's reading of a date is unknown.
@@ -36,6 +36,9 @@ func (o *operation) searchesDateText() bool {
 // Cyrus searches only the addresses that it can parse. Dovecot searches the text of a field, but decodes fewer charsets than package
 // email, and in some drops the last letter of each encoded word. No search key reveals such a word, so only a Message-ID is safe.
 func (o *operation) trustsHeaderSearch(predicate *query.Predicate) bool {
+	if o.hasUnreadableMessage {
+		return false
+	}
 	if !o.acceptsOmissions {
 		return o.isDovecot && predicate.Field == email.FieldMessageID && !strings.Contains(predicate.Value, "=?")
 	}
@@ -169,6 +172,9 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 		otherParties := root.ListOtherParties("")
 		document := rowfit.Document{ID: "header", Time: time.Unix(o.getUnixTime(root.Header, items.arrival), 0)}
 		document.Members = append(root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties)...)
+		if hasUnknownAddress(document.Members) {
+			return nil
+		}
 		err := document.Encode(&row)
 		isExcluded[items.uid] = err == nil && !matcher.Match(&row)
 		return err
@@ -180,4 +186,20 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 		})
 		return nil
 	}}}
+}
+
+// hasUnknownAddress reports whether a party in members may be anybody. The pushed filter can hold only the words of an
+// address, which would exclude such a message.
+func hasUnknownAddress(members []rowfit.Member) bool {
+	valuesByName := map[string][]string{}
+	for _, member := range members {
+		valuesByName[member.Name] = member.Values
+	}
+	for name, addresses := range valuesByName {
+		names, isAddressField := valuesByName[name+email.NameSuffix]
+		if isAddressField && (len(names) > len(addresses) || slices.ContainsFunc(addresses, match.IsUnreadableAddress)) {
+			return true
+		}
+	}
+	return false
 }

@@ -91,6 +91,9 @@ type operation struct {
 	mailbox mailbox
 	// isRepeated is true unless this is the first attempt, and wasRefused if an earlier one met errFetchRefused.
 	isRepeated, wasRefused bool
+	// hasUnreadableMessage is true if an earlier attempt suggests that Dovecot cannot read the file of a message. It then
+	// fails every SEARCH that reads a header, so the source filters the headers itself.
+	hasUnreadableMessage bool
 	// needsArrivals is set if the result would differ with messages that arrived before the request. ignoresExpunges is
 	// set if the operation itself finds out why a message is missing.
 	needsArrivals, ignoresExpunges bool
@@ -126,6 +129,9 @@ func runOperation[R any](ctx context.Context, r *request, target mailbox, run fu
 			case errors.Is(err, errFetchRefused) && !o.wasRefused:
 				// The cause may be the connection, as when its folder has been renamed.
 				o.wasRefused = true
+				s.client = nil
+			case s.isDovecot && !o.hasUnreadableMessage && (errors.Is(err, errSearchRefused) || errors.Is(err, errFetchRefused) || errors.Is(err, errDateRefused)):
+				o.hasUnreadableMessage = true
 				s.client = nil
 			case isStale && staleCount < maxStaleCount:
 				staleCount++

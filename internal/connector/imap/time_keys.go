@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -190,7 +191,8 @@ func (k *keySearch) newKeyStep(target *folder, commands []*wire.Command, accepts
 		if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header) && isMailFolder(target.name)) {
 			key.unixTime, key.isDateWithheld = k.clampTime(key.unixTime), true
 		}
-		if k.layout.hasFolders {
+		// With emptyIdentity, fetchIdentities would ask for the header of an unreadable message.
+		if k.layout.hasFolders && (items.hasHeader() || !k.operation.hasUnreadableMessage) {
 			key.identity = uint32(xxh3.HashString(email.ParseMessageID(header)))
 		}
 		k.keyByLocation[key.location] = key
@@ -224,6 +226,35 @@ func (k *keySearch) requestKeys(uidsByFolder map[*folder][]uint32) error {
 	return k.operation.runSteps(steps...)
 }
 
+// requestReadableKeys requests the missing keys of segments. Dovecot closes the connection at a message that it cannot
+// read, so the request is repeated without that one, which is the first that a new connection has not answered.
+func (k *keySearch) requestReadableKeys(segments []*segment) error {
+	const maxUnreadableCount = 32
+	o := k.operation
+	isUnreadable := map[location]bool{}
+	for attempt := 0; ; attempt++ {
+		uidsByFolder := k.listMissingUIDs(segments)
+		var missing []timeKey
+		for target, uids := range uidsByFolder {
+			uidsByFolder[target] = slices.DeleteFunc(uids, func(uid uint32) bool { return isUnreadable[k.getLocation(target, uid)] })
+			for _, uid := range uidsByFolder[target] {
+				missing = append(missing, timeKey{location: k.getLocation(target, uid)})
+			}
+		}
+		err := k.requestKeys(uidsByFolder)
+		if !errors.Is(err, errFetchRefused) || !o.hasUnreadableMessage || attempt > maxUnreadableCount {
+			return err
+		}
+		missing = slices.DeleteFunc(missing, func(key timeKey) bool { return k.keyByLocation[key.location].uid != 0 })
+		if attempt > 0 && len(missing) > 0 {
+			isUnreadable[slices.MinFunc(missing, timeKey.compare).location] = true
+		}
+		if err := o.reconnect(o.ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // retryKeys is requestKeys for messages that the server has left out. It may still send their arrival, which can rank a
 // message unless the server searches the periods by a header that only it has read.
 func (k *keySearch) retryKeys(uidsByFolder map[*folder][]uint32) error {
@@ -231,7 +262,11 @@ func (k *keySearch) retryKeys(uidsByFolder map[*folder][]uint32) error {
 	acceptsArrival := k.options.TimeSource == timeFromArrival || !o.trustsDates()
 	var steps []step
 	for target, uids := range uidsByFolder {
-		if commands := append(o.listFetchCommands(uids, "INTERNALDATE", true), o.listFetchCommands(uids, k.formatKeyItems(), true)...); len(commands) > 0 {
+		commands := o.listFetchCommands(uids, "INTERNALDATE", true)
+		if !o.hasUnreadableMessage {
+			commands = append(commands, o.listFetchCommands(uids, k.formatKeyItems(), true)...)
+		}
+		if len(commands) > 0 {
 			steps = append(steps, k.newKeyStep(target, commands, acceptsArrival))
 		}
 	}
@@ -269,7 +304,7 @@ func (k *keySearch) fetchIdentities(segments []*segment) error {
 
 // fetchKeys returns the keys of the matches of segments. A message whose date the server does not send ranks as the oldest.
 func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
-	if err := k.requestKeys(k.listMissingUIDs(segments)); err != nil {
+	if err := k.requestReadableKeys(segments); err != nil {
 		return nil, err
 	}
 	existing, err := k.operation.findExistingUIDs(k.listMissingUIDs(segments))

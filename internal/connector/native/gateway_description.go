@@ -189,11 +189,6 @@ func removeOptionalMembers(encoded []byte, configuredScope string) []byte {
 	if slices.Equal(sortWords(mailboxListHashPattern.ReplaceAllString(description.Scope, "")), sortWords(configuredScope)) {
 		description.Scope = configuredScope
 	}
-	for name := range description.TraitsByField {
-		if description.TraitsByField[name] &^= query.TraitLenientFilter; description.TraitsByField[name] == 0 {
-			delete(description.TraitsByField, name)
-		}
-	}
 	encoded, _ = json.Marshal(reply) // It holds only plain data.
 	return encoded
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
@@ -43,6 +44,11 @@ var mailboxNamesPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>`)
 // removeLaterAdditions removes what differs in an entry of d9fd47e2. The scope keeps the hash of its mailboxes.
 func (d *GatewayDescription) removeLaterAdditions() {
 	d.Scope, d.ClosedFields = mailboxNamesPattern.ReplaceAllString(d.Scope, "$1"), nil
+	for name := range d.TraitsByField {
+		if d.TraitsByField[name] &^= query.TraitLenientFilter; d.TraitsByField[name] == 0 {
+			delete(d.TraitsByField, name)
+		}
+	}
 	// The notice on the time of a bucket has changed, and ends its scope too.
 	for index, notice := range d.Notices {
 		if notice.Code == api.SourceUploadTime {

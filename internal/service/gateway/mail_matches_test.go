@@ -1,0 +1,64 @@
+//go:build connectors
+
+package gateway_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
+)
+
+func TestUnreadableAddressIsAPossibleMatch(t *testing.T) {
+	var messages []string
+	for subject, sender := range map[string]string{
+		"encapsulated": "IMCEAEX-_O=NORTH_OU=FIRST_CN=RECIPIENTS_CN=DW@relay.example",
+		"directory":    "D. W. </O=NORTH/OU=FIRST/CN=RECIPIENTS/CN=DW>",
+		"plain":        "dana@north.example",
+		"other":        "lee@south.example",
+	} {
+		messages = append(messages, "Date: 1 Mar 2024 10:00:00 +0000\r\nFrom: "+sender+"\r\nSubject: "+subject+"\r\n\r\nzebra\r\n")
+	}
+	possible := []string{"encapsulated", "directory", "plain"}
+	for _, server := range []testserver.MailServer{testserver.StartDovecot(t).MailServer, testserver.StartCyrus(t)} {
+		checkMailSearches(t, server.CreateMailbox(t, "A", messages), map[string][]string{
+			"from:dana@north.example": possible, "from:@north.example": possible, "participants:dana@north.example": possible,
+			"-from:dana@north.example": {"encapsulated", "directory", "other"},
+		})
+	}
+}
+
+func TestUnreadableMessageBlocksNoOther(t *testing.T) {
+	server := testserver.StartDovecot(t)
+	directory := server.WriteMaildir(server.Username, "A", generateMail("A", 4))
+	require.NoError(t, os.Chmod(filepath.Join(directory, "1000000001.M0.test:2,"), 0))
+	for _, folderName := range []string{"A", "*"} {
+		refused := map[string]string{"A": "<nil> <nil>", "*": "<nil> A"}[folderName] + " message: refused by the server"
+		checkMailSearches(t, server.FormatEntry(folderName), map[string][]string{
+			"*": {"A0", "A2", "A3", refused}, "zebra time>=2024-03-03": {"A2", "A3", refused},
+		})
+	}
+}
+
+func TestFileInMinIOMatchesByItsOwnDate(t *testing.T) {
+	entry := testserver.StartMinIO(t).CreateBucket(t, "mail", map[string][]byte{
+		"a.eml": []byte("From: a@example.com\r\n" + generateMail("a", 1)[0]), "b.txt": []byte("zebra"),
+	})
+	for path, node := range openBothPaths(t, entry) {
+		for _, text := range []string{"time:2024-03-01", "zebra time:2024-03-01", "NOT time>2024-03-02"} {
+			page, err := node.Search(t.Context(), engine.Caller{}, &api.SearchRequest{Query: text})
+			require.NoError(t, err)
+			require.Len(t, page.Rows, 1, "%s %s", path, text)
+			var fields struct{ Time string }
+			require.NoError(t, json.Unmarshal(page.Rows[0].Fields, &fields))
+			assert.Equal(t, "2024-03-01T10:00:00Z", fields.Time)
+		}
+	}
+}

@@ -75,10 +75,7 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 		err = errFolderReplaced
 	}
 	if err == nil {
-		s.recordRefusedOpenings(steps, openings)
-	}
-	for index := 0; err == nil && index < len(steps); index++ {
-		err = s.verifyFolder(steps[index].folder, openings[index])
+		err = s.verifyFolders(steps, openings)
 	}
 	if err != nil {
 		s.forgetFolders(err)
@@ -97,13 +94,17 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 	return err
 }
 
-// recordRefusedOpenings makes the next listing test each folder of steps whose opening, which may be nil, has failed.
-func (s *session) recordRefusedOpenings(steps []step, openings []*wire.Command) {
+// verifyFolders is verifyFolder for each of steps. The next listing tests every folder whose EXAMINE has failed.
+func (s *session) verifyFolders(steps []step, openings []*wire.Command) (err error) {
 	for index, opening := range openings {
 		if s.owner.layout.hasFolders && opening != nil && opening.IsBarrier && checkStatus(opening) != nil {
 			s.recordRefusal(steps[index].folder)
 		}
 	}
+	for index := 0; err == nil && index < len(steps); index++ {
+		err = s.verifyFolder(steps[index].folder, openings[index])
+	}
+	return err
 }
 
 // forgetFolders drops what the connection knows after a failure. It drops the connection too if the open folder may have

@@ -59,7 +59,7 @@ func TestEncodingsGiveTheSameConfiguration(t *testing.T) {
 		assert.Equal(t, 100, parsed.Sources[0].MaxPageSize, name)
 		assert.Equal(t, HedgingOff, parsed.Sources[0].Hedging, name)
 		assert.Equal(t, query.Schema{
-			{Name: "body", Type: query.Text, Pushdown: query.PushdownInexact}, {Name: "größe", Type: query.Number},
+			{Name: "body", Type: query.Text, Pushdown: query.PushdownInexact, Traits: query.TraitMarkup}, {Name: "größe", Type: query.Number},
 		}, parsed.Sources[0].Fields, name)
 	}
 }

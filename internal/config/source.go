@@ -68,6 +68,8 @@ type sourceEntry struct {
 type fieldEntry struct {
 	Type     string `yaml:"type"`
 	Pushdown string `yaml:"pushdown"`
+	// Markup is false for a text field that holds no HTML or wiki markup.
+	Markup *bool `yaml:"markup"`
 }
 
 var commonSourceKeys = slices.Collect(maps.Keys(mapFields(reflect.ValueOf(sourceEntry{}))))
@@ -155,7 +157,13 @@ func (s *Source) buildSchema(fieldByName map[string]fieldEntry) error {
 		if err := cmp.Or(checkRequired(e, name), e.find("type").wrapError(typeError), e.find("pushdown").wrapError(pushdownError)); err != nil {
 			return err
 		}
-		s.Fields = append(s.Fields, query.Field{Name: name, Type: fieldType, Pushdown: pushdown})
+		field := query.Field{Name: name, Type: fieldType, Pushdown: pushdown}
+		if fieldType == query.Text && (entry.Markup == nil || *entry.Markup) {
+			field.Traits = query.TraitMarkup
+		} else if entry.Markup != nil && *entry.Markup {
+			return e.find("markup").errorf("markup applies only to the type text")
+		}
+		s.Fields = append(s.Fields, field)
 	}
 	return nil
 }

@@ -31,7 +31,9 @@ func (s Schema) EnableLenientFilters() {
 
 // newPredicate returns a predicate on f with the rules of Grammar2, and without an operator.
 func (f Field) newPredicate() Predicate {
-	return Predicate{Field: f.Name, Type: f.Type, IsLenient: f.isLenient(), IsLenientAtSource: f.IsLenientAtSource()}
+	return Predicate{
+		Field: f.Name, Type: f.Type, IsLenient: f.isLenient(), IsLenientAtSource: f.IsLenientAtSource(), ReadsMarkup: f.hasMarkup(),
+	}
 }
 
 // bindTextSpellings matches the words of field, which may be a keyword field.

@@ -67,6 +67,9 @@ type Predicate struct {
 	// IsLenientAtSource is true if a keyword or text IsLenient although its field has pushdown, so that the connector must widen its filter.
 	// For a time it means that the source must not round the value.
 	IsLenientAtSource bool
+	// ReadsMarkup is true if a text is matched as markup.Read displays it, and possibly matches in its other readings. The native protocol
+	// does not carry it.
+	ReadsMarkup bool
 	// IgnoresAccents is true if a keyword or text is compared after fold.RemoveAccents.
 	IgnoresAccents bool
 	// IsRangeBound is true if the predicate is no term of the query, but bounds the range of keys that one request reads.

@@ -78,7 +78,8 @@ func (j *jsonPattern) convertPattern(depth int) (_ Pattern, isValid bool) {
 }
 
 func (d filterDecoder) convertExtendedPredicate(j *jsonFilter) (Filter, error) {
-	if _, isDeclared := d.schema.Find(j.Field); !isDeclared && j.Field != IDField {
+	field, isDeclared := d.schema.Find(j.Field)
+	if !isDeclared && j.Field != IDField {
 		return Filter{}, newUndeclaredFieldError(j.Field)
 	}
 	extension := j.Extension
@@ -88,7 +89,7 @@ func (d filterDecoder) convertExtendedPredicate(j *jsonFilter) (Filter, error) {
 	}
 	fieldType, _ := ParseFieldType(extension.Type) // An invalid type has no operators.
 	predicate := Predicate{
-		Field: j.Field, Type: fieldType, Operator: j.Operator,
+		Field: j.Field, Type: fieldType, Operator: j.Operator, ReadsMarkup: field.hasMarkup(),
 		IsLenient: extension.IsLenient, IgnoresAccents: extension.IgnoresAccents, Superset: &superset,
 	}
 	var isValid bool

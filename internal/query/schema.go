@@ -60,6 +60,9 @@ const (
 	TraitLenientFilter
 	// TraitLenientAtSource marks a field whose predicates have IsLenientAtSource. No source declares it: see EnableLenientFilters.
 	TraitLenientAtSource
+	// TraitMarkup marks a text field whose values may hold HTML or wiki markup, so that its predicates have ReadsMarkup. Older tokens
+	// lack it, and so keep their rows.
+	TraitMarkup
 )
 
 // The members of a row that the language refers to.

@@ -118,6 +118,9 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.MaxTextBytes > 0 {
 		members = fmt.Appendf(members, `,"max_text_bytes":%d`, request.MaxTextBytes)
 	}
+	if request.Filter.ReadsMarkup() || request.Residual.ReadsMarkup() {
+		members = append(members, `,"markup":true`...)
+	}
 	if bounds.Kind != query.KindTrue {
 		members = bounds.AppendJSON(append(members, `,"range":`...))
 	}

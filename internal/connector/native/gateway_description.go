@@ -102,7 +102,7 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 		return settings.Errorf("upstream.ordered_by", "%v", err)
 	}
 	for index, field := range capabilities.Schema {
-		capabilities.Schema[index].Traits = d.TraitsByField[field.Name]
+		capabilities.Schema[index].Traits = d.TraitsByField[field.Name] | field.Traits&query.TraitMarkup // The gateway decides on markup.
 	}
 	capabilities.AppliesWholeFilter = true
 	capabilities.PrefersRanges = d.PrefersRanges

@@ -25,6 +25,8 @@ type splitEvidence struct {
 	phrases []string
 	// joinedRegexp matches a term that ends with the first fragment, after another word. It is empty if phrases covers those splits.
 	joinedRegexp string
+	// termSets are phrases between whose terms others may stand, such as those of a tag.
+	termSets []string
 }
 
 // buildSplitEvidence returns nil unless word is short and ASCII. A first fragment within the first headCount segments may follow another
@@ -113,6 +115,9 @@ func (e *splitEvidence) buildClauses(path string) []object {
 	}
 	for _, phrase := range e.phrases {
 		clauses = append(clauses, object{"match_phrase": object{path: object{"query": phrase, "analyzer": "standard"}}})
+	}
+	for _, terms := range e.termSets {
+		clauses = append(clauses, object{"match": object{path: object{"query": terms, "analyzer": "standard", "operator": "and"}}})
 	}
 	return clauses
 }

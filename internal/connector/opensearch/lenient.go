@@ -55,7 +55,7 @@ type fragmentRegexps struct {
 }
 
 // buildFragmentRegexps returns nil if an expression would be too long.
-func buildFragmentRegexps(word spelling.Word, isPrefix bool) *fragmentRegexps {
+func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup bool) *fragmentRegexps {
 	pattern, end := word.Pattern, fragmentEndRegexp
 	if isPrefix || len(pattern) > maxFragmentSegments {
 		pattern, end = pattern[:min(len(pattern), maxFragmentSegments)], anyRegexp
@@ -73,12 +73,19 @@ func buildFragmentRegexps(word spelling.Word, isPrefix bool) *fragmentRegexps {
 	result := &fragmentRegexps{joined: joinedStartRegexp + joined + end, rareLetterCount: rareLetterCount}
 	result.start, result.head = formatTail(0, end), strings.Join(atoms[:first], "(")+strings.Repeat(")?", max(first-1, 0))
 	result.buildEvidence = func() *splitEvidence { return buildSplitEvidence(word, isPrefix, first, result.head) }
+	if readsMarkup {
+		result.start = formatMarkupFragment(result.start, word, pattern[0])
+		result.buildEvidence = func() *splitEvidence { return buildMarkupEvidence(word, isPrefix, first, result.head) }
+	}
 	for slot, index := range indexes {
 		head := ""
 		for _, atom := range atoms[:index] {
 			head = "(" + head + atom + ")?"
 		}
 		result.covering = append(result.covering, head+formatTail(index, end))
+		if readsMarkup {
+			result.covering[slot] = formatMarkupFragment(result.covering[slot], word, pattern[index])
+		}
 		if len(result.covering[slot]) > maxRegexpLength-len(joinedStartRegexp+"()") {
 			return nil
 		}

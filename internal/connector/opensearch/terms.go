@@ -28,6 +28,10 @@ const (
 	longTermRegexp      = ".{127}.*"
 	irregularTermRegexp = ".*" + spelling.IrregularCharacters + ".*"
 
+	// These match a keyword that satisfies match.IsUnreadableAddress, and one of its terms.
+	unreadableAddressRegexp     = anyRegexp + "(=|IMCEA|mcea)" + anyRegexp
+	unreadableAddressTermRegexp = wordStartRegexp + "(imcea.*|ou|cn|c)"
+
 	// These surround the pattern of a word.
 	wordStartRegexp, wordEndRegexp, anyRegexp = "(.*[^0-9a-z])?", "([^0-9a-z].*)?", ".*"
 	// maxPatternLength leaves room for them.
@@ -45,6 +49,9 @@ func (b *queryBuilder) buildKeywordClause(field indexedField, predicates []*quer
 		if expressions[index] == "" {
 			return nil
 		}
+	}
+	if store.AcceptsUnreadableAddresses(predicates) {
+		expressions = append(expressions, unreadableAddressRegexp)
 	}
 	return buildOr(buildRegexpClauses(field.keywordPath, mergeRegexps(expressions)...)...)
 }
@@ -65,6 +72,9 @@ func (b *queryBuilder) buildKeywordWordsClause(textPath string, keywords []*quer
 			domainTerms := listKeywordTermRegexps(domain, isPrefix)
 			terms[index] = append(terms[index], domainTerms[:min(len(domainTerms), max(store.MaxWordsPerTerm-len(terms[index]), 0))]...)
 		}
+	}
+	if store.AcceptsUnreadableAddresses(keywords) {
+		terms = append(terms, []string{unreadableAddressTermRegexp})
 	}
 	return b.buildTermsClause(textPath, terms, false)
 }
@@ -185,7 +195,7 @@ func listTermRegexps(predicate *query.Predicate, fragmentsByRegexp map[string]*f
 		pattern := casePairPattern.ReplaceAllString(word.Pattern.FormatRegexp(), "$1")
 		if word.Pattern != nil && len(pattern) <= maxPatternLength && !strings.ContainsFunc(word.Canonical, isUnsafeInTerm) {
 			if predicate.IsLenientAtSource {
-				if fragments := buildFragmentRegexps(word, isPrefix && index == len(words)-1); fragments != nil {
+				if fragments := buildFragmentRegexps(word, isPrefix && index == len(words)-1, predicate.ReadsMarkup); fragments != nil {
 					fragmentsByRegexp[fragments.joined] = fragments
 					expressions = append(expressions, fragments.joined)
 				}
@@ -205,7 +215,11 @@ func listTermRegexps(predicate *query.Predicate, fragmentsByRegexp map[string]*f
 			// The analyzer makes a term of each ideograph.
 			if character >= '\u4e00' && character <= '\u9fa5' {
 				pattern, _ := spelling.ExpandKeyword(string(character))
-				expressions = append(expressions, pattern.FormatRegexp()+anyRegexp)
+				expression := pattern.FormatRegexp()
+				if predicate.ReadsMarkup {
+					expression = formatAlternation([]string{expression, formatReferenceTerms(slices.Concat(pattern...))})
+				}
+				expressions = append(expressions, expression+anyRegexp)
 			}
 		}
 	}

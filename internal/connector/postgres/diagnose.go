@@ -8,6 +8,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/connpool"
 )
@@ -90,6 +91,7 @@ func (i *indexSet) listMissingIndexes(t *table, isSortable bool, participantFiel
 		addPartialIndex(i.irregularFields, irregularCharacters)
 		addPartialIndex(i.ligatureFields, ligatureCharacters)
 		addPartialIndex(i.repairableFields, repairableExpression)
+		addPartialIndex(i.splitWordFields, markup.SplitWordExpression)
 		if slices.Contains(participantFields, field.name) && field.column.isText() {
 			addPartialIndex(i.mailboxFields, mailboxExpression)
 		}

@@ -73,6 +73,8 @@ type filterFormatter struct {
 	byteCostByField map[string]float64
 	// repairCostByField holds the further work for each byte of a text that is repaired, or of a keyword with mailboxExpression.
 	repairCostByField map[string]float64
+	// markupCostByField holds the further work for each byte of a text that has markup.
+	markupCostByField map[string]float64
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
 	// hasOmittedSearch is true if a search was written as TRUE.
@@ -84,7 +86,10 @@ type filterFormatter struct {
 }
 
 func (t *table) newFormatter(s *statement) *filterFormatter {
-	return &filterFormatter{table: t, statement: s, byteCostByField: map[string]float64{}, repairCostByField: map[string]float64{}}
+	return &filterFormatter{
+		table: t, statement: s,
+		byteCostByField: map[string]float64{}, repairCostByField: map[string]float64{}, markupCostByField: map[string]float64{},
+	}
 }
 
 func (f *filterFormatter) formatFilter(filter query.Filter) string {

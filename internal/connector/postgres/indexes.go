@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -30,8 +31,10 @@ type indexSet struct {
 	comparedFields, trigramFields, irregularFields, ligatureFields map[string]bool
 	// repairableFields and mailboxFields have the partial index for repairableExpression and for mailboxExpression.
 	repairableFields, mailboxFields map[string]bool
-	estimatedRowCount               float64
-	probeTime                       time.Time
+	// splitWordFields have the partial index for markup.SplitWordExpression. Only the fields with query.TraitMarkup are probed.
+	splitWordFields   map[string]bool
+	estimatedRowCount float64
+	probeTime         time.Time
 }
 
 func (i *indexSet) hasOrder(order source.Order) bool {
@@ -65,8 +68,10 @@ func parsePlan(text []byte) (planNode, error) {
 func (n planNode) isServedByIndex() bool {
 	// The server doubles the backslashes of a constant under some settings.
 	filter := strings.ReplaceAll(n.Filter, `\\`, `\`)
-	isFiltered := slices.ContainsFunc([]string{probeConstant, irregularCharacters, ligatureCharacters, repairableExpression, mailboxExpression},
-		func(constant string) bool { return strings.Contains(filter, constant) })
+	constants := []string{
+		probeConstant, irregularCharacters, ligatureCharacters, repairableExpression, mailboxExpression, markup.SplitWordExpression,
+	}
+	isFiltered := slices.ContainsFunc(constants, func(constant string) bool { return strings.Contains(filter, constant) })
 	return n.Type != "Sort" && !isFiltered && !slices.ContainsFunc(n.Children, func(child planNode) bool { return !child.isServedByIndex() })
 }
 
@@ -84,6 +89,7 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 	indexes := &indexSet{
 		comparedFields: map[string]bool{}, trigramFields: map[string]bool{}, irregularFields: map[string]bool{},
 		ligatureFields: map[string]bool{}, repairableFields: map[string]bool{}, mailboxFields: map[string]bool{}, probeTime: time.Now(),
+		splitWordFields: map[string]bool{},
 	}
 	var statements []statement
 	var readers []func(planNode)
@@ -121,6 +127,11 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 			addConditionProbe(indexes.irregularFields, func(probe *statement) string { return name + " ~ " + probe.bind(irregularCharacters) })
 			addConditionProbe(indexes.ligatureFields, func(probe *statement) string { return name + " ~ " + probe.bind(ligatureCharacters) })
 			addConditionProbe(indexes.repairableFields, func(probe *statement) string { return name + " ~ " + probe.bind(repairableExpression) })
+			if t.hasMarkup(field) {
+				addConditionProbe(indexes.splitWordFields, func(probe *statement) string {
+					return name + " ~ " + probe.bind(markup.SplitWordExpression)
+				})
+			}
 		}
 	}
 	err := s.execute(ctx, func(values [][]byte) error {

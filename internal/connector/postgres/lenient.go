@@ -4,14 +4,18 @@ import (
 	"fmt"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // The expressions that widen a condition for query.Predicate.IsLenientAtSource.
 
 const (
-	// mailboxExpression is found in every keyword of which a part can match: Name <address>, or a list of addresses.
-	mailboxExpression = `>|@.*@`
+	// mailboxExpression is found in every keyword of which a part can match: Name <address>, a list of addresses, or an
+	// unreadableAddressExpression.
+	mailboxExpression = `>|@.*@|` + unreadableAddressExpression
+	// unreadableAddressExpression is found in every keyword that satisfies match.IsUnreadableAddress.
+	unreadableAddressExpression = `=|IMCEA|mcea`
 
 	// unspacedCharacters includes the scripts that are written without spaces.
 	unspacedCharacters = `[^\u0001-\u0e00]`
@@ -24,6 +28,8 @@ var (
 	invisibleCharacters = escapeToASCII(spelling.InvisibleCharacters)
 	// repairableExpression is found in every text that fold.Repair changes. The excluded block holds punctuation and symbols.
 	repairableExpression = `[\u0130\u0131\u0307` + invisibleCharacters + `]|[^\u0001-\u0e00\u1e00-\u2bff][ \t\r]*\n`
+	// unusualExpression is found in every text that can hide a word from its spelling.Pattern.
+	unusualExpression = irregularCharacters + "|" + repairableExpression
 )
 
 func isLenientKeyword(predicate *query.Predicate) bool {
@@ -44,6 +50,9 @@ func (f *filterFormatter) formatMailboxSearch(field field, predicates []*query.P
 		expressions = f.mergeRegexps(predicates, formatKeywordRegexp)
 		if !f.reserveRegexps(len(expressions), true) {
 			expressions = nil
+		}
+		if expressions != nil && store.AcceptsUnreadableAddresses(predicates) {
+			expressions[0] += "|" + unreadableAddressExpression
 		}
 	}
 	return field.formatAny(func(value string) string {

@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 )
 
 const (
@@ -36,6 +37,8 @@ type lookup struct {
 	omitsLigatures bool
 	// isLenient is true if the rows with repairableExpression have to be added.
 	isLenient bool
+	// readsMarkup is true if the rows with markup.SplitWordExpression have to be added.
+	readsMarkup bool
 }
 
 // planLookups returns lookups that together find every match of filter, or nil.
@@ -45,7 +48,8 @@ func (i *indexSet) planLookups(t *table, filter query.Filter) (lookups []lookup)
 	}
 	lookupByTerm := map[*query.Predicate]lookup{}
 	terms := store.FindCover(filter, func(term *query.Predicate) (isUsable bool) {
-		if i.trigramFields[term.Field] && i.irregularFields[term.Field] && (!term.IsLenientAtSource || i.repairableFields[term.Field]) {
+		if i.trigramFields[term.Field] && i.irregularFields[term.Field] && (!term.IsLenientAtSource || i.repairableFields[term.Field]) &&
+			(!term.ReadsMarkup || i.splitWordFields[term.Field]) {
 			lookupByTerm[term], isUsable = buildLookup(term, i.ligatureFields[term.Field], t.id.HasUnicodeTrigrams)
 		}
 		return isUsable
@@ -67,7 +71,7 @@ func buildLookup(term *query.Predicate, hasLigatureIndex, hasUnicodeTrigrams boo
 				(!unicode.IsLetter(character) && !unicode.IsDigit(character))
 		})
 	}
-	result.fieldName, result.isLenient = term.Field, term.IsLenientAtSource
+	result.fieldName, result.isLenient, result.readsMarkup = term.Field, term.IsLenientAtSource, term.ReadsMarkup
 	var runs []spelling.Pattern
 	for _, word := range spelling.ExpandWords(term.Value, term.Operator == query.OpMatchPrefix) {
 		runs = append(runs, nil)
@@ -108,13 +112,14 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 	var selections []string
 	for _, field := range t.fields {
 		var first, second []string
-		var omitsLigatures, isLenient bool
+		var omitsLigatures, isLenient, readsMarkup bool
 		for _, current := range lookups {
 			if current.fieldName == field.name {
 				first = append(first, current.expressions[0])
 				second = append(second, current.expressions[1])
 				omitsLigatures = omitsLigatures || current.omitsLigatures
 				isLenient = isLenient || current.isLenient
+				readsMarkup = readsMarkup || current.readsMarkup
 			}
 		}
 		if first == nil {
@@ -130,6 +135,9 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 		}
 		if isLenient {
 			selections = append(selections, selectIDs+s.bind(repairableExpression))
+		}
+		if readsMarkup {
+			selections = append(selections, selectIDs+s.bind(markup.SplitWordExpression))
 		}
 	}
 	return strings.Join(selections, " UNION ALL ")

@@ -65,7 +65,7 @@ func (r *rowReader) addField(field field, value, unreadableValue []byte) {
 		value = []byte("null")
 	case field.fieldType == query.Text && field.column.hasType("bytea"):
 		r.builder.AddUnsearchablePart(field.name, "binary data is not decoded; convert it to text in a view")
-	case field.fieldType != 0 && field.column.hasType("xml") && bytes.ContainsRune(value, '&'):
+	case field.fieldType != 0 && field.column.hasType("xml") && bytes.ContainsRune(value, '&') && !r.table.hasMarkup(field):
 		r.builder.AddUnsearchablePart(field.name, "XML references are not decoded; convert the value to text in a view")
 	}
 	value, isLossy := field.unmaskValue(value)

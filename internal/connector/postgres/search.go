@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
@@ -45,7 +46,7 @@ func formatRegexp(predicate *query.Predicate) string {
 		if !slices.ContainsFunc(words, func(word spelling.Word) bool { return word.Pattern != nil }) {
 			return ""
 		}
-		return spelling.FormatPhraseRegexp(words)
+		return spelling.FormatPhraseRegexp(words, selectPhraseGap(predicate))
 	}
 	switch expression := formatKeywordRegexp(predicate); {
 	case expression == "":
@@ -104,7 +105,11 @@ func (f *filterFormatter) formatSearch(field field, predicates []*query.Predicat
 		words, others = splitPlainTerms(predicates)
 	}
 	expressions := f.mergeRegexps(others, formatRegexp)
-	isLenient := store.IsAnyLenient(predicates)
+	isLenient, readsMarkup := store.IsAnyLenient(predicates), slices.ContainsFunc(predicates, isMarkupSearch)
+	if field.fieldType == query.Text && field.column.hasType("bytea") && !f.isFormat1 {
+		// Such a value is listed as unreadable, so it has to be counted as unread.
+		return "(t." + field.column.quoteName() + " IS NOT NULL)"
+	}
 	if !f.reserveRegexps(len(expressions), isLenient) || !f.table.locale.isUTF8() ||
 		f.isFormat1 && len(expressions[0]) > maxRegexpBytes {
 		f.hasOmittedSearch = true
@@ -127,14 +132,21 @@ func (f *filterFormatter) formatSearch(field field, predicates []*query.Predicat
 	}
 	return field.formatAny(func(value string) string {
 		condition := formatTest(value, f.byteCostByField)
-		if !isRepaired {
-			return condition
+		var rareConditions []string
+		if isRepaired {
+			// The length of a bracket expression adds no work.
+			f.byteCostByField[field.name] += computeByteCost(irregularCharacters)
+			f.repairCostByField[field.name] += repairByteCost
+			rareConditions = append(rareConditions, fmt.Sprintf("%s AND (%s OR %s)", f.formatRegexpMatch(value, unusualExpression),
+				f.formatRegexpMatch(value, irregularCharacters), formatTest(formatRepair(value), f.repairCostByField)))
 		}
-		// The length of a bracket expression adds no work.
-		f.byteCostByField[field.name] += computeByteCost(irregularCharacters)
-		f.repairCostByField[field.name] += repairByteCost
-		return fmt.Sprintf("%s OR %s AND (%s OR %s)", condition, f.formatRegexpMatch(value, irregularCharacters+"|"+repairableExpression),
-			f.formatRegexpMatch(value, irregularCharacters), formatTest(formatRepair(value), f.repairCostByField))
+		if readsMarkup {
+			// One pass tells that a plain text needs neither condition.
+			guard := f.formatRegexpMatch(value, unusualExpression+"|"+markup.SplitWordGuardExpression)
+			rareConditions = append(rareConditions, f.formatSplitWordSearch(field, value, predicates))
+			rareConditions = []string{guard + " AND (" + strings.Join(rareConditions, " OR ") + ")"}
+		}
+		return strings.Join(append([]string{condition}, rareConditions...), " OR ")
 	})
 }
 

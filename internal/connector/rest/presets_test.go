@@ -34,7 +34,7 @@ func TestEveryPresetOpens(t *testing.T) {
 	require.Equal(t, listPresetNames(), slices.Sorted(maps.Keys(presetEntries)))
 	for name, entry := range presetEntries {
 		field, _ := openConnector(t, "https://records.example", entry).Capabilities().Schema.Find("text")
-		assert.Equal(t, query.Field{Name: "text", Type: query.Text}, field, name)
+		assert.Equal(t, query.Field{Name: "text", Type: query.Text, Traits: query.TraitMarkup}, field, name)
 	}
 }
 

@@ -31,7 +31,7 @@ func (c *compiler) buildMatcher(filter query.Filter, root node) *Matcher {
 	}
 	return &Matcher{
 		filter: filter, root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons,
-		hasAddressCondition: c.hasAddressCondition,
+		hasAddressCondition: c.hasAddressCondition, markupFields: c.markupFields,
 	}
 }
 
@@ -41,6 +41,7 @@ type compiler struct {
 	comparisons         []*scalarNode
 	normalizer          normalizer
 	hasAddressCondition bool
+	markupFields        []string
 }
 
 func isTextPattern(predicate *query.Predicate) bool {
@@ -201,6 +202,7 @@ func (c *compiler) compileOr(operands []query.Filter) node {
 // compilePredicates compiles the OR of predicates that canMerge, or one that is not mergeable.
 func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 	first := predicates[0]
+	c.addMarkupField(first)
 	var test scalarTest
 	switch {
 	case isTextPattern(first):

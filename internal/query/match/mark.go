@@ -34,7 +34,7 @@ func (m *Matcher) MarkUnreadable(row *record.Record) {
 		return
 	}
 	readings := GetReadings(row)
-	if len(m.comparisons) == 0 && readings == nil && !m.hasAddressCondition {
+	if len(m.comparisons) == 0 && readings == nil && !m.hasAddressCondition && m.markupFields == nil {
 		return
 	}
 	if readings != nil && !m.keepsReadings {
@@ -46,7 +46,7 @@ func (m *Matcher) MarkUnreadable(row *record.Record) {
 	for _, comparison := range m.comparisons {
 		marks = appendMarks(marks, comparison, state)
 	}
-	if readings != nil || m.hasAddressCondition {
+	if state.readings != nil || m.hasAddressCondition {
 		marks = appendMarks(marks, m.root, state)
 	}
 	state.release()

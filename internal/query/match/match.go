@@ -25,6 +25,7 @@ type Matcher struct {
 	// comparisons lists the nodes that can meet a value that they cannot read.
 	comparisons         []*scalarNode
 	hasAddressCondition bool
+	markupFields        []string
 	keepsReadings       bool
 	// bestCaseMatchers caches the matchers of ListUnreadReasons by their unread fields.
 	bestCaseMatchers sync.Map
@@ -115,7 +116,7 @@ func (m *Matcher) evaluateValues(row *record.Record, readings Readings) truthVal
 func (m *Matcher) startEvaluation(row *record.Record, readings Readings) *evaluation {
 	state, _ := evaluationPool.Get().(*evaluation)
 	state.row.ID = row.ID
-	state.row.Members = row.Members
+	state.row.Members, readings = m.renderMarkup(row.Members, readings, &state.normalizer)
 	state.isExact = false
 	if len(readings) > 0 {
 		state.readings = newReadingState(readings)

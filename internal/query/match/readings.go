@@ -145,7 +145,12 @@ func (n *textNode) evaluateReadings(state *evaluation) truthValue {
 	hits, isSearched := state.readings.hitsByField[n.field]
 	if !isSearched {
 		hits = slices.Repeat([]bool{state.readings.readings[n.field.name].IsUnknown}, len(n.field.needles))
-		for _, graph := range state.readings.getLattices(n.field.textForm, &state.normalizer) {
+		for _, passage := range state.readings.readings[n.field.name].Passages {
+			if len(passage.Alternatives) == 0 {
+				n.field.markText(hits, []byte(passage.Value), &state.normalizer)
+				continue
+			}
+			graph := buildLattice(passage, n.field.textForm, &state.normalizer)
 			n.field.getTrie().findTerms(graph, func(id int, _ latticeSpan) { hits[id] = true })
 		}
 		state.readings.hitsByField[n.field] = hits

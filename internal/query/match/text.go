@@ -170,13 +170,17 @@ func (n *textNode) mayMatch(signature uint64) bool {
 func (f *textField) findHits(state *evaluation, hits []bool) []bool {
 	hits, buffers := append(hits[:0], make([]bool, len(f.needles))...), &state.normalizer
 	for scalar := range record.IterateScalars(state.getValue(f.name)) {
-		text := buffers.unquoteScalar(scalar)
-		f.markHits(hits, f.splitWords(text, buffers))
-		if repaired := buffers.repairIf(f.isLenient, text); repaired != nil {
-			f.markHits(hits, f.splitWords(repaired, buffers))
-		}
+		f.markText(hits, buffers.unquoteScalar(scalar), buffers)
 	}
 	return hits
+}
+
+// markText sets the element of hits for each needle that text has.
+func (f *textField) markText(hits []bool, text []byte, buffers *normalizer) {
+	f.markHits(hits, f.splitWords(text, buffers))
+	if repaired := buffers.repairIf(f.isLenient, text); repaired != nil {
+		f.markHits(hits, f.splitWords(repaired, buffers))
+	}
 }
 
 // markHits sets the element of hits for each needle that occurs in words.

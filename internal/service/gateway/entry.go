@@ -94,7 +94,7 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 	if describer, canDescribe := source.As[source.ScopeDescriber](u.connector); canDescribe {
 		description.Scope = describer.DescribeScope()
 	}
-	for _, field := range capabilities.Schema {
+	for _, field := range capabilities.Schema.RemoveMarkupTraits() {
 		if field.Traits != 0 {
 			description.TraitsByField[field.Name] = field.Traits
 		}

@@ -57,6 +57,8 @@ type request struct {
 	// MarkerIDs asks for the true id and key in each marker of a stream that has keys.
 	MarkerIDs   bool `json:"marker_ids"`
 	RowLocators bool `json:"row_locators"`
+	// Markup is true if the client's walk reads the markup in text fields. A walk that began without that keeps its rows.
+	Markup bool `json:"markup"`
 	// Residual, OmitsContent and Locators, which are in base64url, are those of source.PageRequest.
 	Residual     json.RawMessage `json:"residual"`
 	OmitsContent bool            `json:"omits_content"`

@@ -22,9 +22,13 @@ import (
 // defineStream sets the stream that the request reads, and its start. The source gets the requests that an engine would send it.
 func (x *exchange) defineStream() error {
 	target, asked := x.upstream, x.request
-	filter, filterErr := query.DecodeGatewayFilter(asked.Filter, target.capabilities.Schema)
+	schema := target.capabilities.Schema
+	if asked.ProgressMarkers && !asked.Markup {
+		schema = schema.RemoveMarkupTraits()
+	}
+	filter, filterErr := query.DecodeGatewayFilter(asked.Filter, schema)
 	bounds, boundsErr := query.DecodeFilter(asked.Range, target.capabilities.Schema)
-	clientResidual, residualErr := query.DecodeGatewayFilter(asked.Residual, target.capabilities.Schema)
+	clientResidual, residualErr := query.DecodeGatewayFilter(asked.Residual, schema)
 	err := errors.Join(filterErr, boundsErr, residualErr)
 	if err != nil {
 		return source.Errorf(api.SourceReconfigured, "%v; the engine's entry must have the fields that --print-sources prints", err)

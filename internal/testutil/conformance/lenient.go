@@ -19,9 +19,13 @@ var (
 		"kickback", "istanbul", "diyarbakir", "strasse", "Straße", "office", "first", "café", "Müller", "tax", "ab", "x", "47110", "v2", "mississippi",
 		"перевод", "Ωμέγα", "東京都", "送金記録", "ありがとう", "การโอน", "한국어", "تحويل", "Donaudampfschifffahrtsgesellschaftskapitän",
 	}
-	wordInsertions = []string{"\u200b", "\u200b", "\u00ad", "\u200c", "\u200d", "\u200e", "\u2060", "\ufeff", "\u034f", "\u0890", "\U000e0041", "\n", " \r\n> > "}
-	wordSeparators = []string{" ", " ", ", ", ".", "_", "'", "-", "\n", "@", "。", "\u200b", "\u00a0"}
-	lenientPeople  = [][2]string{
+	wordInsertions      = []string{"\u200b", "\u200b", "\u00ad", "\u200c", "\u200d", "\u200e", "\u2060", "\ufeff", "\u034f", "\u0890", "\U000e0041", "\n", " \r\n> > "}
+	wordSeparators      = []string{" ", " ", ", ", ".", "_", "'", "-", "\n", "@", "。", "\u200b", "\u00a0"}
+	unreadableAddresses = []string{
+		"/O=NORTH/OU=EXCHANGE/CN=RECIPIENTS/CN=DW", "EX:/o=North/cn=dw", "IMCEAEX-_O=NORTH_CN=DW@relay.example", "DW <imceanotes-dw@relay.example>",
+		"c=de;a= ;p=North;s=W",
+	}
+	lenientPeople = [][2]string{
 		{"Dana Weiss", "dana@north.example"}, {"Lee, Bob", "bob@south.example"}, {"Jörg Straße", "jörg.strasse@north.example"},
 		{"Adana", "adana@north.example.org"}, {"O'Brien", "o'brien+tag@south.example"}, {"田中", "tanaka@east.example"},
 	}
@@ -39,6 +43,9 @@ func GenerateLenientValues(random *rand.Rand, count int) (texts, keywords []stri
 			format := pickValue(random, []string{"%[2]s", "%s <%s>", `"%s" <%s>`, "<%[2]s>", strings.Repeat("other@west.example, ", 15) + "%[2]s"})
 			mailbox := fmt.Sprintf(format, person[0], person[1])
 			mailboxes = append(mailboxes, pickValue(random, []string{mailbox, strings.ToUpper(mailbox), norm.NFD.String(mailbox)}))
+		}
+		if len(texts)%50 == 0 {
+			mailboxes[0] = unreadableAddresses[len(texts)/50%len(unreadableAddresses)]
 		}
 		texts, keywords = append(texts, text.String()), append(keywords, strings.Join(mailboxes, pickValue(random, []string{", ", ";", ",\r\n\t"})))
 	}

@@ -84,14 +84,19 @@ func formatClass(characters string) string {
 }
 
 // FormatPhraseRegexp returns an expression that is found in every value that has words next to each other, unless
-// that value holds one of the IrregularCharacters. It uses the anchors ^ and $, which Lucene lacks.
-func FormatPhraseRegexp(words []Word) string {
+// that value holds one of the IrregularCharacters. It uses the anchors ^ and $, which Lucene lacks. Unless skippedStart
+// is empty, any text that starts with that expression may also stand between two words.
+func FormatPhraseRegexp(words []Word, skippedStart string) string {
 	const separator = "[^0-9A-Za-z]"
+	gap := separator + "*"
+	if skippedStart != "" {
+		gap += "(" + skippedStart + ".*" + separator + ")?"
+	}
 	var expression strings.Builder
 	for index, word := range words {
 		switch {
 		case index > 0:
-			expression.WriteString(separator + "*")
+			expression.WriteString(gap)
 		case word.HasStartBoundary:
 			expression.WriteString("(^|" + separator + ")")
 		}

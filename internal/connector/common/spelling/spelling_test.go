@@ -96,7 +96,7 @@ func checkPattern(t *testing.T, operator query.Operator, term string, values []s
 			return 0
 		}
 		predicate.Type = query.Text
-		expression = FormatPhraseRegexp(ExpandWords(term, operator == query.OpMatchPrefix)) + "|" + IrregularCharacters
+		expression = FormatPhraseRegexp(ExpandWords(term, operator == query.OpMatchPrefix), "") + "|" + IrregularCharacters
 	}
 	compiled := regexp.MustCompile("(?s)" + expression)
 	matcher := match.Compile(query.Filter{Kind: query.KindPredicate, Predicate: predicate})

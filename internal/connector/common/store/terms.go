@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 )
@@ -82,4 +83,11 @@ func GroupWords(terms [][]string) [][]string {
 // IsAnyLenient reports whether one of predicates has IsLenientAtSource. Those of one field differ if only an alias of it names people.
 func IsAnyLenient(predicates []*query.Predicate) bool {
 	return slices.ContainsFunc(predicates, func(predicate *query.Predicate) bool { return predicate.IsLenientAtSource })
+}
+
+// AcceptsUnreadableAddresses reports whether a value with match.IsUnreadableAddress may be a possible match of one of keywords.
+func AcceptsUnreadableAddresses(keywords []*query.Predicate) bool {
+	return IsAnyLenient(keywords) && slices.ContainsFunc(keywords, func(keyword *query.Predicate) bool {
+		return keyword.Operator == query.OpPrefix || strings.Contains(keyword.Value, "@")
+	})
 }

@@ -1,0 +1,65 @@
+package opensearch
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
+)
+
+// The clauses for a text with query.Predicate.ReadsMarkup.
+//
+// Markup ends a term as U+200B does (lenient.go), so it splits a word into the same fragments. Three things differ: the terms of a tag
+// stand between the fragments, a letter can be the term of a reference, and the analyzer does not end a term at the underscore of
+// Textile's [_x_] or at the semicolon between two digits.
+
+// afterReferenceRegexp matches a numeric reference at the start of a term that continues with a digit.
+const afterReferenceRegexp = "([0-9]+|x[0-9a-f]+);"
+
+func hasDigit(word spelling.Word) bool { return strings.ContainsAny(word.Canonical, "0123456789") }
+
+// formatMarkupFragment widens fragmentRegexp, which matches the terms that cover segment of word.
+func formatMarkupFragment(fragmentRegexp string, word spelling.Word, segment []string) string {
+	start := "_?"
+	if hasDigit(word) {
+		start = "(_|" + afterReferenceRegexp + ")?"
+	}
+	return formatAlternation([]string{start + fragmentRegexp, formatReferenceTerms(segment) + "(;.*)?"})
+}
+
+// formatReferenceTerms returns an expression for the terms of the references to the characters of segment.
+func formatReferenceTerms(segment []string) string {
+	names, codes := spelling.ListReferences(segment)
+	var decimals, hexadecimals []string
+	for _, code := range codes {
+		decimals, hexadecimals = append(decimals, strconv.Itoa(int(code))), append(hexadecimals, strconv.FormatInt(int64(code), 16))
+	}
+	for index, name := range names {
+		names[index] = strings.ToLower(name)
+	}
+	slices.Sort(names)
+	return formatAlternation(append(slices.Compact(names), "0*"+formatAlternation(decimals), "x0*"+formatAlternation(hexadecimals)))
+}
+
+// buildMarkupEvidence is buildSplitEvidence for a text with markup.
+func buildMarkupEvidence(word spelling.Word, isPrefix bool, headCount int, headRegexp string) *splitEvidence {
+	evidence := buildSplitEvidence(word, isPrefix, headCount, headRegexp)
+	if evidence == nil || hasDigit(word) {
+		return nil
+	}
+	evidence.phrases = slices.DeleteFunc(evidence.phrases, func(phrase string) bool {
+		hasLongFragment := slices.ContainsFunc(strings.Fields(phrase), func(term string) bool { return len(term) >= markup.MinLongFragmentLength })
+		if hasLongFragment {
+			evidence.termSets = append(evidence.termSets, phrase)
+		}
+		return hasLongFragment
+	})
+	references := formatReferenceTerms(slices.Concat(word.Pattern...))
+	evidence.rareRegexp = formatAlternation([]string{evidence.rareRegexp, references, markup.TermExpression, "_.*"})
+	if len(evidence.rareRegexp) > maxRegexpLength {
+		return nil
+	}
+	return evidence
+}

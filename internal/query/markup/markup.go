@@ -1,0 +1,199 @@
+// Package markup reads the HTML or wiki markup in a stored text as a person sees it. It knows HTML, Markdown, Jira's wiki markup,
+// Textile, MediaWiki and BBCode, and needs no declaration of which one a text has.
+//
+// A store searches the stored text, so its filter must be wider than every reading. The expressions in expressions.go state what a
+// reading can do to the stored words. A new rule must stay within them.
+package markup
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+)
+
+var escapedMarkupPattern = regexp.MustCompile(EscapedMarkupExpression)
+
+// MayOccurInJSON is false if Read changes no string in the JSON text value. It is much faster than Read.
+func MayOccurInJSON(value []byte) bool {
+	if len(value) == 0 {
+		return false
+	}
+	// The brackets of an array are no markup. The search for one byte is vectorized.
+	content := value[1:max(1, len(value)-1)]
+	for _, character := range []byte("<&[]{}*~`") {
+		if bytes.IndexByte(content, character) >= 0 {
+			return true
+		}
+	}
+	for _, sequence := range jsonSequences {
+		if bytes.Contains(content, sequence) {
+			return true
+		}
+	}
+	return false
+}
+
+// jsonSequences holds the markup that has none of those bytes, and the escapes with which JSON can spell ASCII punctuation.
+var jsonSequences = [][]byte{[]byte(`''`), []byte(`\":`), []byte(`%(`), []byte(`!`), []byte(`\u00`)}
+
+// Read returns stored as a person sees it, and the other texts that it may stand for. The first of those is stored itself, unless
+// that equals displayed.Value. hasMarkup is false if stored has no other reading.
+func Read(stored string) (displayed reading.Text, others []reading.Text, hasMarkup bool) {
+	displayed = renderText(stored)
+	if displayed.Value == stored {
+		return displayed, nil, len(displayed.Alternatives) > 0
+	}
+	others = []reading.Text{{Value: stored}}
+	if (strings.Contains(stored, "&lt;/") || strings.Contains(stored, "&amp;")) && escapedMarkupPattern.MatchString(stored) {
+		others = append(others, renderText(displayed.Value))
+	}
+	return displayed, others, true
+}
+
+// effect is what a piece of markup does to the words around it.
+type effect uint8
+
+const (
+	// joins is no word boundary, as the tag in kick<b>back. A style may still set its element apart.
+	joins effect = iota
+	// mayJoin is a word boundary that a reader may ignore, as the tag in H<sub>2</sub>O.
+	mayJoin
+	separates
+	endsLine
+	endsBlock
+	// mayBeSkipped is text that a phrase may pass over.
+	mayBeSkipped
+	// mayBeTag is mayBeSkipped for text that may also stand inside a word.
+	mayBeTag
+)
+
+// renderer is the state of one call of renderText.
+type renderer struct {
+	stored string
+	// output holds the rendered text of stored[:copiedOffset].
+	output       []byte
+	copiedOffset int
+	alternatives []reading.Alternative
+	// wordAlternatives apply only between two word characters.
+	wordAlternatives []reading.Alternative
+	// optionalElement is the open element whose content a reader may skip.
+	optionalElement optionalElement
+	// absentTexts lists what findText has not found, so that no search to the end is repeated.
+	absentTexts []string
+	hasBBCode   bool
+	// hasMarkupTerm is true once a piece of markup had a term of TermExpression.
+	hasMarkupTerm bool
+}
+
+func renderText(stored string) reading.Text {
+	r := renderer{stored: stored, hasBBCode: strings.Contains(stored, "[/")}
+	for index := 0; index < len(stored); index++ {
+		length := 0
+		switch first := stored[index]; {
+		case first == '<':
+			length = r.readAngleBracket(index)
+		case first == '&':
+			length = r.readReference(index)
+		case wikiRulesByFirstByte[first] != nil:
+			length = r.readWikiMarkup(index)
+		}
+		index += max(length-1, 0)
+	}
+	if r.copiedOffset > 0 {
+		r.copyUpTo(len(stored))
+		stored = string(r.output)
+	}
+	for _, alternative := range r.wordAlternatives {
+		previous, _ := utf8.DecodeLastRuneInString(stored[:alternative.Start])
+		next, _ := utf8.DecodeRuneInString(stored[alternative.End:])
+		if reading.IsWordCharacter(previous) && reading.IsWordCharacter(next) {
+			r.alternatives = append(r.alternatives, alternative)
+		}
+	}
+	return reading.Text{Value: stored, Alternatives: reading.Sort(r.alternatives)}
+}
+
+func (r *renderer) copyUpTo(offset int) {
+	if r.output == nil {
+		r.output = make([]byte, 0, len(r.stored))
+	}
+	r.output = append(r.output, r.stored[r.copiedOffset:offset]...)
+	r.copiedOffset = offset
+}
+
+// getOutputOffset returns the offset in the output of a stored offset that is not before copiedOffset.
+func (r *renderer) getOutputOffset(offset int) int { return len(r.output) + offset - r.copiedOffset }
+
+func (r *renderer) replaceRange(start, length int, text string) {
+	r.copyUpTo(start)
+	r.output = append(r.output, text...)
+	r.copiedOffset += length
+}
+
+// applyEffect renders length bytes of markup at start. It returns the number of bytes that no other rule may read.
+func (r *renderer) applyEffect(start, length int, kind effect) int {
+	offset := r.getOutputOffset(start)
+	if !r.canJoin(start, start+length) {
+		switch kind {
+		case joins, mayJoin:
+			kind = separates
+		case mayBeTag:
+			kind = mayBeSkipped
+		}
+	}
+	switch kind {
+	case joins:
+		r.replaceRange(start, length, "")
+		r.wordAlternatives = append(r.wordAlternatives, reading.Alternative{Start: offset, End: offset, Text: " "})
+	case mayJoin:
+		r.replaceRange(start, length, " ")
+		r.addOptionalJoin(offset, offset+1)
+	case separates:
+		r.replaceRange(start, length, " ")
+	case endsLine:
+		r.replaceRange(start, length, "\n")
+	case endsBlock:
+		r.replaceRange(start, length, "\n\n")
+	case mayBeTag:
+		r.addOptionalJoin(offset, offset+length)
+		fallthrough
+	case mayBeSkipped:
+		r.alternatives = append(r.alternatives, reading.Alternative{Start: offset, End: offset + length, Text: " "})
+	}
+	return length
+}
+
+// addOptionalJoin lets the output range [start, end) vanish, together with such a range that ends at start.
+func (r *renderer) addOptionalJoin(start, end int) {
+	for _, previous := range slices.Backward(r.wordAlternatives) {
+		if previous.End != start {
+			break
+		}
+		if previous.Text == "" {
+			start = previous.Start
+			break
+		}
+	}
+	r.wordAlternatives = append(r.wordAlternatives, reading.Alternative{Start: start, End: end})
+}
+
+// findText returns the offset after the first occurrence of text from start on, or -1. start must not decrease between calls.
+func (r *renderer) findText(start int, text string) int {
+	if slices.Contains(r.absentTexts, text) {
+		return -1
+	}
+	index := strings.Index(r.stored[start:], text)
+	if index < 0 {
+		r.absentTexts = append(r.absentTexts, text)
+		return -1
+	}
+	return start + index + len(text)
+}
+
+func isAlphanumeric(character byte) bool { return isLetter(character) || character-'0' <= 9 }
+
+func isLetter(character byte) bool { return character|0x20-'a' < 26 }

@@ -83,7 +83,8 @@ func (s *scanner) scanHyphenLink(start int) int {
 func (s *scanner) scanStarLink(start int) int {
 	bounds := starLinkPattern.FindStringSubmatchIndex(s.getPrefix(start))
 	if bounds == nil {
-		return 0
+		// No later link in these bytes has an end either.
+		return strings.IndexAny(s.getPrefix(start)+" ", " \n")
 	}
 	listed, _ := decodeBase64(s.text[start+bounds[4] : start+bounds[5]])
 	characters, end := []rune(listed), start+bounds[3]

@@ -1,6 +1,8 @@
 package encoded
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -58,11 +60,18 @@ func trimLineBreak(line string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
 }
 
-// countCharacters is utf8.RuneCountInString for valid text, without its branches.
+// countCharacters is utf8.RuneCountInString for valid text. It counts the continuation bytes, eight at a time.
 func countCharacters(text string) int {
+	const highBits = 0x8080808080808080
 	characterCount := len(text)
+	for ; len(text) >= 8; text = text[8:] {
+		chunk := binary.LittleEndian.Uint64([]byte(text[:8]))
+		characterCount -= bits.OnesCount64(chunk &^ (chunk << 1) & highBits)
+	}
 	for index := range len(text) {
-		characterCount -= int(text[index] >> 7 &^ (text[index] >> 6) & 1)
+		if !utf8.RuneStart(text[index]) {
+			characterCount--
+		}
 	}
 	return characterCount
 }
@@ -164,6 +173,9 @@ func (s *scanner) scanLetterDelimiters() {
 // listLetterDelimiters returns the letters outside ASCII that stand on both sides of a separator of values, or of a whole line.
 func (s *scanner) listLetterDelimiters() (letters []rune) {
 	const thorn, lastLatin = 'þ', 'ÿ'
+	if countCharacters(s.text) == len(s.text) {
+		return nil
+	}
 	// Only Icelandic spells with þ, and also with ð.
 	if strings.ContainsRune(s.text, thorn) && !strings.ContainsRune(s.text, 'ð') {
 		letters = append(letters, thorn)

@@ -21,22 +21,25 @@ const (
 
 // textBuffer collects text in chunks. One growing array would leave several times its size in garbage.
 type textBuffer struct {
-	chunks       []string
-	tail         []byte
-	alternatives []reading.Alternative
-	byteCount    int
-	lastByte     byte
-	// endsInWord is true after a word character, and hasOptionalBreak if the next text may start another word.
-	endsInWord, hasOptionalBreak bool
-	hasText                      bool
+	chunks        []string
+	tail          []byte
+	alternatives  []reading.Alternative
+	byteCount     int
+	lastByte      byte
+	lastCharacter rune
+	// hasOptionalBreak is true if the next text may start another word.
+	hasOptionalBreak, hasText bool
 }
 
 func (b *textBuffer) appendText(text string) {
 	if text == "" {
 		return
 	}
-	if first, _ := utf8.DecodeRuneInString(text); b.hasOptionalBreak && b.endsInWord && reading.IsWordCharacter(first) {
-		b.alternatives = append(b.alternatives, reading.Alternative{Start: b.byteCount, End: b.byteCount, Text: " "})
+	if b.hasOptionalBreak {
+		if first, _ := utf8.DecodeRuneInString(text); reading.IsWordCharacter(b.lastCharacter) && reading.IsWordCharacter(first) {
+			b.alternatives = append(b.alternatives, reading.Alternative{Start: b.byteCount, End: b.byteCount, Text: " "})
+		}
+		b.hasOptionalBreak = false
 	}
 	if b.byteCount == 0 && len(text) >= chunkBytes {
 		b.chunks = append(b.chunks, text)
@@ -45,8 +48,7 @@ func (b *textBuffer) appendText(text string) {
 	}
 	b.byteCount += len(text)
 	b.lastByte = text[len(text)-1]
-	last, _ := utf8.DecodeLastRuneInString(text)
-	b.endsInWord, b.hasOptionalBreak = reading.IsWordCharacter(last), false
+	b.lastCharacter, _ = utf8.DecodeLastRuneInString(text)
 	b.hasText = b.hasText || strings.TrimSpace(text) != ""
 	if len(b.tail) >= chunkBytes {
 		b.flushTail()
@@ -55,7 +57,7 @@ func (b *textBuffer) appendText(text string) {
 
 func (b *textBuffer) flushTail() {
 	if len(b.tail) > 0 {
-		b.chunks, b.tail = append(b.chunks, string(b.tail)), nil
+		b.chunks, b.tail = append(b.chunks, string(b.tail)), b.tail[:0]
 	}
 }
 

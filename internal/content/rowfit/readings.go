@@ -12,7 +12,7 @@ import (
 
 // NewContent returns a member that holds the texts of messages or files. Their encoded text is searched too.
 func NewContent(name string, texts ...reading.Text) Member {
-	member := Member{Name: name, IsText: true, isContent: true}
+	member := Member{Name: name, IsText: true, isPlainWindow: map[string]bool{}}
 	for _, text := range texts {
 		member.Values, member.alternatives = append(member.Values, text.Value), append(member.alternatives, text.Alternatives)
 	}
@@ -27,10 +27,19 @@ func (m Member) listTexts() (texts []reading.Text, findAlternatives func(string)
 			texts[index].Alternatives = m.alternatives[index]
 		}
 	}
-	if m.isContent {
-		return texts, encoded.FindAlternatives
+	if m.isPlainWindow == nil {
+		return texts, nil
 	}
-	return texts, nil
+	return texts, m.findEncodedText
+}
+
+func (m Member) findEncodedText(window string) []reading.Alternative {
+	if m.isPlainWindow[window] {
+		return nil
+	}
+	alternatives := encoded.FindAlternatives(window)
+	m.isPlainWindow[window] = len(alternatives) == 0
+	return alternatives
 }
 
 // FindMatchingValues returns the indexes of the values that have a reading that satisfies a predicate of filter outside NOT.
@@ -53,7 +62,7 @@ func (m Member) AddReadings(readings *match.Readings, filter query.Filter) {
 	if m.LacksAddress && slices.Contains(filter.ListFields(), m.Name) {
 		readings.AddUnknownAddress(m.Name)
 	}
-	if m.isContent && len(m.Values) > 0 && filter.Kind != query.KindTrue {
+	if m.isPlainWindow != nil && len(m.Values) > 0 && filter.Kind != query.KindTrue {
 		texts, findAlternatives := m.listTexts()
 		readings.AddTexts(m.Name, texts, findAlternatives, filter)
 	}

@@ -40,9 +40,10 @@ type Member struct {
 	// LacksAddress is true if the member holds addresses, and one of its parties has none.
 	LacksAddress bool
 
-	// isContent and alternatives, which is indexed like Values, are set by NewContent.
-	isContent    bool
-	alternatives [][]reading.Alternative
+	// NewContent sets these. alternatives is indexed like Values. isPlainWindow spares a second scan of the parts of Values that have
+	// no encoded text.
+	alternatives  [][]reading.Alternative
+	isPlainWindow map[string]bool
 }
 
 func (m Member) exceedsMaxBytes() bool {

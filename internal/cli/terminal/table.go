@@ -9,7 +9,7 @@ import (
 	"github.com/mattn/go-runewidth"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -59,7 +59,7 @@ func formatRow(row api.Row, fields []string) ([]string, error) {
 	if row.MayRepeat {
 		cells[0] += " (may repeat)"
 	}
-	if parsed.GetValue(query.UnsearchedFieldsMember) != nil {
+	if match.IsMarkedPossible(&parsed) {
 		cells[0] += " (may not match)"
 	}
 	if len(fields) == 0 {

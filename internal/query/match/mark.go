@@ -1,6 +1,7 @@
 package match
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -53,6 +54,12 @@ func (m *Matcher) MarkUnreadable(row *record.Record) {
 	if len(marks) > 0 {
 		addMarks(row, marks)
 	}
+}
+
+// IsMarkedPossible reports whether a delivered row may not match its query.
+func IsMarkedPossible(row *record.Record) bool {
+	return row.GetValue(query.UnsearchedFieldsMember) != nil ||
+		bytes.Contains(row.GetValue(query.UnsearchablePartsField), []byte(query.PossibleMatchSuffix+`"`))
 }
 
 // appendMarks appends a mark for each leaf of root that is unknown, as are all nodes above it.

@@ -141,6 +141,17 @@ func TestAlternativesLoseNoRow(t *testing.T) {
 	}
 }
 
+func TestSplitKeepsEveryPossibleMatch(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 3000 {
+		text, source := generateAmbiguousText(random), generateNestedQuery(random, random.IntN(4))
+		matcher, row := compileQuery(t, source), buildWholeRow(t, text)
+		pushdown := []query.Pushdown{query.PushdownInexact, query.PushdownExact}[random.IntN(2)]
+		pushed, residual := query.Split(matcher.filter, func(*query.Predicate) query.Pushdown { return pushdown }, random.IntN(4) == 0)
+		require.Equal(t, matcher.Evaluate(row), min(Compile(pushed).Evaluate(row), Compile(residual).Evaluate(row)), "%s on %+v", source, text)
+	}
+}
+
 func TestMatchesThroughAlternatives(t *testing.T) {
 	for _, scenario := range []struct {
 		query, text string
@@ -187,6 +198,7 @@ func TestMarksOnlyTheFieldsThatDecideAPossibleMatch(t *testing.T) {
 		matcher.MarkUnreadable(row)
 		assert.Equal(t, expected, string(row.GetValue(query.UnsearchablePartsField)), source)
 		assert.Nil(t, row.GetValue(query.ReadingsMember))
+		assert.Equal(t, expected != "", IsMarkedPossible(row), source)
 	}
 }
 

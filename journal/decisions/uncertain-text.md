@@ -1,0 +1,54 @@
+# Uncertain text
+
+## The problem
+Text often has several readings: `CORP\tsmith` is an account or holds a tab, a PDF cell may continue on the next page, `fee²` is one
+word or two. The extractor searched a further reading by appending a copy of it, with some context, to the text or to
+`attachment_text`. A copy is indistinguishable from the text, and its context is finite, so six expected-failure tests stayed:
+
+- `audit NOT smith` dropped the mail, because the copy had `smith`. The rules that avoided such copies then hid `4711` in `TOTAL\r4711`.
+- `invoice NOT attachment_text:invoice` dropped a mail without attachments, because its body held `&amp;`.
+- A phrase that needed two readings, or reached beyond the 10 words or 64 bytes of context, was missed.
+- A reading that is usually wrong, such as a break between two touching PDF cells, could not be added at all, since it would lose rows
+  under NOT. One attempt at table cells across pages had found 113 true pairs and added 8,934 false ones.
+
+Concordance load files, MT940 statements and rewritten links failed for the same reason: each needed one more kind of copy.
+
+## The decision
+A text is a value and a list of alternatives, each of which replaces one byte range (`reading.Text`). An optional break, an optional
+join, an escape, an omitted footnote mark and a jump over a footer are all of that one form. A term is true if the value has it, unknown
+if another combination has it, and otherwise false. The matcher already had that three-valued logic for unreadable numbers, with NOT as
+`true - x`, so nesting, the mark in `unsearchable_parts` and the split of a filter needed nothing new. The split pushes an inexact
+predicate only outside NOT, which a seeded test now checks for all three values.
+
+**Matching.** `match.lattice` is a graph whose paths spell the normalized words of every reading. A trie of all needles runs over it
+once, with wildcards as loops. A proximity is a shortest path in words. A seeded test compares the result with the plain matcher on each
+enumerated reading. Rows without alternatives never build a lattice.
+
+**In a row.** The connector, which knows the filter, keeps for each predicate that is only possible one passage of about 256 bytes with
+its alternatives, in the member `alternative_readings`. A peer relays the member. A gateway relays it if the node has a filter of its own.
+The engine removes it on delivery. If the passages exceed a quarter of `max_row_bytes`, the row says instead that every term on the
+field is possible, so it never fails the source.
+
+**Encodings** are found by `encoded.FindAlternatives`, window by window, and only if the filter reads the field. It applies one layer,
+searches the result again, and maps the findings back to the source, so nested encodings need no rules of their own.
+
+## Options that were rejected
+These were weighed on paper and not built.
+
+| Option | Why not |
+| --- | --- |
+| Keep the copies, in a member that NOT ignores | It fixes the two NOT faults and leaves the bounded context. Five nearby HTML edges already needed 30 copies. |
+| Markers inside the text | Every function that cuts, trims or displays a text would have to know them, and a source could send them. |
+| Offsets into the row's own value | A shortened row, an alias and an array each change the offsets. A passage stands alone. |
+| Only a verdict for each predicate in the row | The smallest row, but the connector and the engine must then name predicates alike, across aliases, pattern guards and a gateway. |
+| A lattice of words | An optional break inside a word multiplies the words, quadratically in a letter-spaced line. |
+| Finding encodings in the matcher, for every source | No filter of PostgreSQL or OpenSearch is a superset of that, short of reading every row. |
+
+## What it costs
+MEASUREMENTS
+
+A wrong guess now costs a marked row and no longer a lost one, so the guards against guesses are gone: `C:\temp` is a possible match for
+`emp`. A party with only a name is a possible match for every address, so such mail appears, marked, in every search for one.
+
+The lattice of a window and the alternatives of HTML during its conversion are not charged to the memory account. A window grows beyond
+128 KiB only as far as one alternative or one proximity reaches.

@@ -191,15 +191,7 @@ func (o *operation) listHeaderFilterSteps(current *segment) []step {
 // hasUnknownAddress reports whether a party in members may be anybody. The pushed filter can hold only the words of an
 // address, which would exclude such a message.
 func hasUnknownAddress(members []rowfit.Member) bool {
-	valuesByName := map[string][]string{}
-	for _, member := range members {
-		valuesByName[member.Name] = member.Values
-	}
-	for name, addresses := range valuesByName {
-		names, isAddressField := valuesByName[name+email.NameSuffix]
-		if isAddressField && (len(names) > len(addresses) || slices.ContainsFunc(addresses, match.IsUnreadableAddress)) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(members, func(member rowfit.Member) bool {
+		return member.LacksAddress || !member.IsText && slices.ContainsFunc(member.Values, match.IsUnreadableAddress)
+	})
 }

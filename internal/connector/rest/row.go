@@ -161,6 +161,7 @@ func (d *rowDraft) countBytes() (byteCount int) {
 func (d *rowDraft) fitTexts(residual query.Filter) {
 	capabilities := &d.owner.capabilities
 	maxBytes := capabilities.MaxRowBytes - min(rowOverheadBytes, capabilities.MaxRowBytes/4)
+	d.addEncodedReadings(residual)
 	d.readings = d.readings.Reduce(residual, maxBytes/4)
 	if d.countBytes() > maxBytes {
 		d.releaseLargeMembers()

@@ -74,6 +74,7 @@ func (c *connector) selectCandidates(ctx context.Context, request source.PageReq
 	var builder record.Builder
 	var listedRow record.Record
 	candidates := slices.DeleteFunc(slices.Clone(drafts), func(draft *rowDraft) bool {
+		draft.addEncodedReadings(request.Residual)
 		return draft.buildRecord(&builder, &listedRow) != nil || !matcher.Match(&listedRow)
 	})
 	for _, detail := range c.details {

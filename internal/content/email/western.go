@@ -120,8 +120,9 @@ const maxRereadWordCount = 2000
 // does as "tûz".
 func addOtherCharsets(text reading.Text) reading.Text {
 	isWordByte := func(value byte) bool { return value >= utf8.RuneSelf || unicode.IsLetter(rune(value)) }
-	for start, end, wordCount := 0, 0, 0; start < len(text.Value) && wordCount < maxRereadWordCount; start = end + 1 {
-		for end = start; end < len(text.Value) && isWordByte(text.Value[end]); {
+	for end, wordCount := 0, 0; end < len(text.Value) && wordCount < maxRereadWordCount; end++ {
+		start := end
+		for end < len(text.Value) && isWordByte(text.Value[end]) {
 			end++
 		}
 		word := text.Value[start:end]

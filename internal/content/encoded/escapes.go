@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"github.com/fedsearch/fedsearch/internal/base/backslash"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
@@ -124,14 +125,22 @@ func (s *scanner) scanEqualsSign(start int) int {
 		s.addDecoding(start, start+1+length, "")
 		return 1 + length
 	}
-	// An encoder writes capitals, and escapes no ASCII letter or digit. Most other values, as in amount=45, are no escape.
-	isEscape := len(rest) >= 2 && rest[1] <= 'F' && (rest[0] >= '8' && rest[0] <= 'F' && !(rest[0] <= '9' && rest[1] <= '9' && isDigitAt(rest, 2)) ||
-		slices.Contains([]string{"09", "0A", "0D", "2C", "2D", "2E", "2F", "3A", "3B", "3D", "3F", "5F"}, rest[:2]) ||
-		rest[0] == '2' && !isDigitAt(rest, 2))
-	if !isEscape {
+	if !isQuotedPrintableEscape(rest) {
 		return 0
 	}
 	return s.scanHexEscape(start)
+}
+
+// isQuotedPrintableEscape reports whether text, which follows an equals sign, starts with what an encoder writes there. That is in
+// capitals, and no ASCII letter or digit. A longer number, as in year=2024, is a value.
+func isQuotedPrintableEscape(text string) bool {
+	const hexDigits = "0123456789ABCDEF"
+	if len(text) < 2 || isDigitAt(text, 0) && isDigitAt(text, 1) && isDigitAt(text, 2) {
+		return false
+	}
+	high, low := strings.IndexByte(hexDigits, text[0]), strings.IndexByte(hexDigits, text[1])
+	value := rune(high<<4 | low)
+	return high >= 0 && low >= 0 && (value >= utf8.RuneSelf || !reading.IsWordCharacter(value))
 }
 
 func isDigitAt(text string, index int) bool {

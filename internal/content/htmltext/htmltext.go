@@ -3,12 +3,13 @@ package htmltext
 
 import (
 	"bytes"
+	"net/url"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/net/html/atom"
 
-	"github.com/fedsearch/fedsearch/internal/base/percent"
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
@@ -95,7 +96,13 @@ func readAttribute(element atom.Atom, key, value []byte) string {
 	default:
 		return ""
 	}
-	target := strings.ReplaceAll(strings.TrimSpace(string(value)), " ", "%20")
-	// A mail filter that rewrites links percent-encodes the original target.
-	return percent.Decode(target, func(content []byte) string { return strings.ToValidUTF8(string(content), "\ufffd") })
+	// A mail filter that rewrites links percent-encodes the original target. Package encoded finds any further encoding.
+	return escapesPattern.ReplaceAllStringFunc(strings.TrimSpace(string(value)), func(escapes string) string {
+		if decoded, err := url.PathUnescape(escapes); err == nil && utf8.ValidString(decoded) {
+			return decoded
+		}
+		return escapes
+	})
 }
+
+var escapesPattern = regexp.MustCompile(`(%[[:xdigit:]]{2})+`)

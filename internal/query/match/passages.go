@@ -178,11 +178,10 @@ func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(st
 }
 
 func mergeAlternatives(first, second []reading.Alternative) []reading.Alternative {
-	merged := append(first, second...)
-	if len(first) > 0 && len(second) > 0 {
-		slices.SortStableFunc(merged, func(a, b reading.Alternative) int { return a.Start - b.Start })
+	if len(first) == 0 {
+		return second
 	}
-	return merged
+	return reading.Sort(append(first, second...))
 }
 
 // findOverlap returns an offset in window before which no match starts that continues past exit.

@@ -20,16 +20,17 @@ func TestUnreadableAddressIsAPossibleMatch(t *testing.T) {
 	var messages []string
 	for subject, sender := range map[string]string{
 		"encapsulated": "IMCEAEX-_O=NORTH_OU=FIRST_CN=RECIPIENTS_CN=DW@relay.example",
+		"directory":    "D. W. </O=NORTH/OU=FIRST/CN=RECIPIENTS/CN=DW>",
 		"plain":        "dana@north.example",
 		"other":        "lee@south.example",
 	} {
 		messages = append(messages, "Date: 1 Mar 2024 10:00:00 +0000\r\nFrom: "+sender+"\r\nSubject: "+subject+"\r\n\r\nzebra\r\n")
 	}
-	possible := []string{"encapsulated", "plain"}
+	possible := []string{"directory", "encapsulated", "plain"}
 	for _, server := range []testserver.MailServer{testserver.StartDovecot(t).MailServer, testserver.StartCyrus(t)} {
 		checkMailSearches(t, server.CreateMailbox(t, "A", messages), map[string][]string{
 			"from:dana@north.example": possible, "from:@north.example": possible, "participants:dana@north.example": possible,
-			"-from:dana@north.example": {"encapsulated", "other"},
+			"-from:dana@north.example": {"directory", "encapsulated", "other"},
 		})
 	}
 }

@@ -1,0 +1,47 @@
+package rest
+
+import (
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/encoded"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+// addEncodedReadings adds the possible matches of filter in the escapes, rewritten links and record syntax of the text fields so far.
+// Those of the attachments are added as each is read.
+func (d *rowDraft) addEncodedReadings(filter query.Filter) {
+	for _, name := range filter.ListFields() {
+		if field, _ := d.owner.capabilities.Schema.Find(name); field.Type != query.Text || name == email.FieldAttachmentText {
+			continue
+		}
+		texts := slices.Clone(d.readings[name].Passages)
+		for _, value := range d.listValues(name) {
+			texts = append(texts, reading.Text{Value: value})
+		}
+		d.readings.AddTexts(name, texts, encoded.FindAlternatives, filter)
+	}
+}
+
+// listValues returns the text of each value of the field called name.
+func (d *rowDraft) listValues(name string) (values []string) {
+	add := func(json string) {
+		for _, element := range gjson.Parse(json).Array() {
+			values = append(values, element.String())
+		}
+	}
+	for _, member := range d.members {
+		if member.name == name {
+			add(member.json)
+		}
+	}
+	for _, array := range d.arrays {
+		for index := 0; array.name == name && index < len(array.elements); index++ {
+			add(array.elements[index])
+		}
+	}
+	return values
+}

@@ -162,10 +162,11 @@ func TestRetiredSourceWithoutContentLacksNoOriginal(t *testing.T) {
 
 func TestOverwrittenObjectIsNotTheOriginalOfItsRow(t *testing.T) {
 	for presentFields, isSameVersion := range map[string]bool{
-		`{"key":"0","size":27,"time":"2024-03-01T08:00:00Z"}`:     true,
-		`{"key":"0","size":27,"time":"2024-03-01T08:00:00.999Z"}`: true,
-		`{"key":"0","size":27,"time":"2024-03-01T08:00:01Z"}`:     false,
-		`{"key":"0","size":15,"time":"2024-03-01T08:00:00Z"}`:     false,
+		`{"key":"0","size":27,"time":"2024-03-01T08:00:00Z"}`:                                      true,
+		`{"key":"0","size":27,"time":"2024-03-01T08:00:00.999Z"}`:                                  true,
+		`{"key":"0","size":27,"time":"2024-03-01T08:00:01Z"}`:                                      false,
+		`{"key":"0","size":27,"time":"2019-01-01T00:00:00Z","upload_time":"2024-03-01T08:00:00Z"}`: true,
+		`{"key":"0","size":15,"time":"2024-03-01T08:00:00Z"}`:                                      false,
 	} {
 		for _, fileName := range []string{"rows.jsonl", "rows.csv"} {
 			f := newFixture(t, fileName, 1)

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,7 +18,9 @@ type objectVersion struct {
 // readObjectVersion returns nil for any other row. It tests the fields, because a gateway hides the type of its source.
 func readObjectVersion(id string, getField func(name string) []byte) *objectVersion {
 	size := record.FormatValue(getField("size"))
-	uploadTime, hasTime := record.ParseRFC3339([]byte(record.FormatValue(getField("time"))))
+	// A row has upload_time if its time is the file's own date.
+	timeText := cmp.Or(record.FormatValue(getField("upload_time")), record.FormatValue(getField("time")))
+	uploadTime, hasTime := record.ParseRFC3339([]byte(timeText))
 	if record.FormatValue(getField("key")) != id || size == "" || !hasTime {
 		return nil
 	}

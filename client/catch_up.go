@@ -145,10 +145,12 @@ func (p *catchUpPass) selectNewRows(rows []api.Row, reportsRepeats bool) (newRow
 			p.ledger.reportRepeat(p.server, &row)
 		}
 		row.MayRepeat, row.Late = false, false
-		if status == ledger.StatusNew {
+		switch status {
+		case ledger.StatusNew:
 			newRows = append(newRows, row)
-		} else if status == ledger.StatusHeld {
+		case ledger.StatusHeld:
 			p.ledger.heldRows = append(p.ledger.heldRows, row)
+		default:
 		}
 	}
 	return newRows

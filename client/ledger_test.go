@@ -84,7 +84,8 @@ func TestRevisitedPageKeepsItsRows(t *testing.T) {
 func TestRowThatWasNotYieldedIsNotInTheLedger(t *testing.T) {
 	known := client.NewLedger(zebraRequest)
 	server := newClient(t, apitest.NewHandler(3), client.Options{}).WithLedger(known)
-	for range server.IterateRows(t.Context(), zebraRequest) {
+	for _, err := range server.IterateRows(t.Context(), zebraRequest) {
+		require.NoError(t, err)
 		break
 	}
 	ids, _, err := collectPass(t, server, known)
@@ -97,7 +98,8 @@ func TestRestartRepeatsNoRowUnlessAReconfiguredSourceHasAnotherUnderItsID(t *tes
 		handler, known := apitest.NewHandler(4), client.NewLedger(zebraRequest)
 		server := newClient(t, handler, client.Options{MaxAttempts: 1})
 		handler.Intercept(nil, apitest.Reply(newSourceProblem(code)))
-		for range server.WithLedger(known).IteratePages(t.Context(), zebraRequest) {
+		for _, err := range server.WithLedger(known).IteratePages(t.Context(), zebraRequest) {
+			require.NoError(t, err)
 			known = saveAndRead(t, known)
 			break
 		}

@@ -112,19 +112,21 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 		return nil, err
 	}
 	info, err := e.output.Stat()
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	// isDiscarded is true if the output is new, or the user has deleted or emptied it to start again.
+	isDiscarded := info.Size() == 0 && (isOutputCreated || manifest == nil || manifest.ByteCount > 0)
+	switch {
 	case !info.Mode().IsRegular():
 		return nil, e.refuseOutput("is not a regular file")
-	case saved != nil && saved.Pass != nil && !isOutputCreated && (info.Size() > 0 || saved.Pass.Base.ByteCount == 0):
+	case saved != nil && saved.Pass != nil && !isDiscarded:
 		return manifest, e.resumePass(saved, manifest, search)
-	case e.CatchUp && (saved != nil || manifest == nil || isOutputCreated || info.Size() == 0 && manifest.ByteCount > 0):
+	case e.CatchUp && (saved != nil || manifest == nil || isDiscarded):
 		return nil, fmt.Errorf("output file %q %w", e.OutputPath, ErrNotFinished)
-	case saved != nil && !isOutputCreated && (info.Size() > 0 || (saved.ByteCount == 0 && saved.isEqual(search))):
+	case saved != nil && saved.Pass == nil && !isOutputCreated && (info.Size() > 0 || (saved.ByteCount == 0 && saved.isEqual(search))):
 		return nil, e.resumeFrom(saved, search)
-	case info.Size() == 0 && (isOutputCreated || manifest == nil || manifest.ByteCount > 0):
-		// The output is new, or the user deleted it to start again.
+	case isDiscarded:
 		e.state = newCheckpoint(search)
 		if err := e.removeEarlierFiles(saved, manifest); err != nil || isOutputCreated {
 			return nil, err

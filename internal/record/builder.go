@@ -1,6 +1,9 @@
 package record
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Builder builds rows for connectors whose sources do not reply in the native row format. The zero value is ready
 // for Reset. It ignores a member called "id", so that a source's field cannot replace the row's identity.
@@ -14,6 +17,9 @@ func (b *Builder) Reset(id string) {
 	b.buffer = AppendString(append(b.buffer[:0], `{"id":`...), id)
 	b.err = nil
 }
+
+// Grow makes space for byteCount more bytes.
+func (b *Builder) Grow(byteCount int) { b.buffer = slices.Grow(b.buffer, byteCount) }
 
 // AddString adds a string member.
 func (b *Builder) AddString(name, value string) {

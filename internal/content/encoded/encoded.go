@@ -26,6 +26,7 @@ type scanner struct {
 	text string
 	// decodings are applied to get the next layer. Of those that overlap, the first counts. variants are not applied.
 	decodings, variants []reading.Alternative
+	letterDelimiters    []rune
 }
 
 func (s *scanner) addDecoding(start, end int, text string) {

@@ -40,6 +40,8 @@ var (
 var scanFunctions = [256]func(s *scanner, start int) int{
 	'\\': (*scanner).scanBackslash, '%': (*scanner).scanHexEscape, '&': (*scanner).scanReference, '<': (*scanner).scanTag,
 	'=': (*scanner).scanEqualsSign, 0x1b: (*scanner).scanTerminalStyle, 0: (*scanner).scanZeroByte, 0xc3: (*scanner).scanDoubleEncoding,
+	0x01: (*scanner).scanControlCharacter, 0x14: (*scanner).scanControlCharacter, 0x1c: (*scanner).scanControlCharacter,
+	0x1d: (*scanner).scanControlCharacter, 0x1e: (*scanner).scanControlCharacter, 0x1f: (*scanner).scanControlCharacter,
 }
 
 func (s *scanner) scanEscapes() {

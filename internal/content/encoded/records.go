@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
@@ -31,9 +30,10 @@ type recordSyntax struct {
 
 // scanRecords adds the places where a record format splits a word, and those where it joins two.
 func (s *scanner) scanRecords() {
-	syntax := s.detectSyntax()
+	lines := slices.AppendSeq(make([]string, 0, strings.Count(s.text, "\n")+1), strings.Lines(s.text))
+	syntax := s.detectSyntax(lines)
 	start := 0
-	for line := range strings.Lines(s.text) {
+	for _, line := range lines {
 		content := trimLineBreak(line)
 		end, next := start+len(content), s.text[start+len(line):]
 		isFull := len(syntax.wrapWidths) > 0 &&
@@ -53,7 +53,7 @@ func (s *scanner) scanRecords() {
 		start += len(line)
 	}
 	s.scanSubfields(syntax)
-	s.scanLetterDelimiters()
+	s.scanLetterDelimiters(lines)
 }
 
 func trimLineBreak(line string) string {
@@ -80,10 +80,10 @@ func hasSWIFTTag(line string) bool {
 	return line != "" && line[0] == ':' && swiftTagPattern.MatchString(line[:min(len(line), len(":00A:"))])
 }
 
-func (s *scanner) detectSyntax() (syntax recordSyntax) {
+func (s *scanner) detectSyntax(lines []string) (syntax recordSyntax) {
 	const minWidth = 20
-	var byteWidths, characterWidths []int
-	for line := range strings.Lines(s.text) {
+	byteWidths, characterWidths := make([]int, 0, len(lines)), make([]int, 0, len(lines))
+	for _, line := range lines {
 		syntax.isSWIFT = syntax.isSWIFT || hasSWIFTTag(line)
 		if content := trimLineBreak(line); len(content) >= minWidth {
 			byteWidths, characterWidths = append(byteWidths, len(content)), append(characterWidths, countCharacters(content))
@@ -93,10 +93,11 @@ func (s *scanner) detectSyntax() (syntax recordSyntax) {
 		syntax.wrapWidths = listWrapWidths(characterWidths)
 	}
 	syntax.wrapWidths = append(syntax.wrapWidths, listWrapWidths(byteWidths)...)
-	for _, terminator := range []string{"'", "~"} {
+	for _, syntaxCharacters := range []string{"'+", "~*"} {
+		terminator, operator := syntaxCharacters[:1], syntaxCharacters[1:]
 		s.scanOccurrences(terminator, func(start int) int {
 			prefix := s.text[start:min(len(s.text), start+len("'\r\nAAA+"))]
-			syntax.isEDI = syntax.isEDI || strings.ContainsAny(prefix, "+*") && segmentPattern.MatchString(prefix)
+			syntax.isEDI = syntax.isEDI || strings.Contains(prefix, operator) && segmentPattern.MatchString(prefix)
 			return 0
 		})
 	}
@@ -158,49 +159,4 @@ func (s *scanner) scanSubfields(syntax recordSyntax) {
 		s.addVariant(start, start+1, "")
 		return 0
 	})
-}
-
-// scanLetterDelimiters adds a space in place of each letter that may delimit or quote values, as þ does in a Concordance load file.
-func (s *scanner) scanLetterDelimiters() {
-	for _, letter := range s.listLetterDelimiters() {
-		s.scanOccurrences(string(letter), func(start int) int {
-			s.addVariant(start, start+utf8.RuneLen(letter), " ")
-			return 0
-		})
-	}
-}
-
-// listLetterDelimiters returns the letters outside ASCII that stand on both sides of a separator of values, or of a whole line.
-func (s *scanner) listLetterDelimiters() (letters []rune) {
-	const thorn, lastLatin = 'þ', 'ÿ'
-	if countCharacters(s.text) == len(s.text) {
-		return nil
-	}
-	// Only Icelandic spells with þ, and also with ð.
-	if strings.ContainsRune(s.text, thorn) && !strings.ContainsRune(s.text, 'ð') {
-		letters = append(letters, thorn)
-	}
-	addLetter := func(before, after string, maxLetter rune) {
-		first, _ := utf8.DecodeRuneInString(after)
-		if first < utf8.RuneSelf || first > maxLetter || slices.Contains(letters, first) {
-			return
-		}
-		if last, _ := utf8.DecodeLastRuneInString(before); first == last && unicode.IsLetter(first) {
-			letters = append(letters, first)
-		}
-	}
-	for index := 1; index+1 < len(s.text); index++ {
-		if s.text[index+1] < utf8.RuneSelf {
-			continue
-		}
-		if separator := s.text[index]; separator < ' ' && separator != '\n' && separator != '\r' && separator != '\t' {
-			addLetter(s.text[:index], s.text[index+1:], unicode.MaxRune)
-		} else if separator == ',' || separator == ';' || separator == '|' || separator == '\t' {
-			addLetter(s.text[:index], s.text[index+1:], lastLatin)
-		}
-	}
-	for line := range strings.Lines(s.text) {
-		addLetter(trimLineBreak(line), line, lastLatin)
-	}
-	return letters
 }

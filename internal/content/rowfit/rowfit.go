@@ -46,12 +46,13 @@ type Member struct {
 	isPlainWindow map[string]bool
 }
 
-func (m Member) exceedsMaxBytes() bool {
-	byteCount := 0
+func (m Member) exceedsMaxBytes() bool { return m.MaxBytes > 0 && m.countBytes() > m.MaxBytes }
+
+func (m Member) countBytes() (byteCount int) {
 	for _, value := range m.Values {
 		byteCount += len(value)
 	}
-	return m.MaxBytes > 0 && byteCount > m.MaxBytes
+	return byteCount
 }
 
 // NewText returns a member that holds one text.
@@ -135,7 +136,13 @@ func (d Document) Encode(row *record.Record) error {
 }
 
 func (d Document) encode(row *record.Record, isTruncated bool) error {
+	const memberOverheadBytes, bytesPerEscape = 32, 32
 	var builder record.Builder
+	byteCount := len(d.ID)
+	for _, member := range d.Members {
+		byteCount += memberOverheadBytes + member.countBytes()
+	}
+	builder.Grow(byteCount + byteCount/bytesPerEscape)
 	builder.Reset(d.ID)
 	if !d.Time.IsZero() {
 		builder.AddTime(source.TimeField, d.Time)

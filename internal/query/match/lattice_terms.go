@@ -90,7 +90,7 @@ func (t termTrie) findTerms(graph *lattice, yield func(id int, match latticeSpan
 			if current.startsWord(label, index) {
 				walk.point.wordCount++
 			}
-			if len(walk.current) > 0 || t[0].oneChild != 0 || bytes.IndexByte(t[0].labels, label[index]) >= 0 {
+			if len(walk.current) > 0 || t.mayStartWith(label[index:]) {
 				walk.readByte(label[index:], start)
 			}
 		}
@@ -98,6 +98,22 @@ func (t termTrie) findTerms(graph *lattice, yield func(id int, match latticeSpan
 			pendingByVertex[current.to] = appendPartialMatch(pendingByVertex[current.to], partial)
 		}
 	}
+}
+
+// mayStartWith reports whether a term may start with the first two bytes of text. It spares the walk nearly every word.
+func (t termTrie) mayStartWith(text []byte) bool {
+	node := &t[0]
+	for _, label := range text[:min(2, len(text))] {
+		if node.oneChild != 0 || node.anyChild != 0 || len(node.termIDs) > 0 {
+			return true
+		}
+		index := slices.Index(node.labels, label)
+		if index < 0 {
+			return false
+		}
+		node = &t[node.children[index]]
+	}
+	return true
 }
 
 func appendPartialMatch(partials []partialMatch, added partialMatch) []partialMatch {

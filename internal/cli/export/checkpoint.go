@@ -128,10 +128,7 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 		return nil, e.resumeFrom(saved, search)
 	case isDiscarded:
 		e.state = newCheckpoint(search)
-		if err := e.removeEarlierFiles(saved, manifest); err != nil || isOutputCreated {
-			return nil, err
-		}
-		return nil, e.output.Chmod(fileMode)
+		return nil, e.prepareEmptyOutput(saved, manifest, isOutputCreated)
 	case manifest == nil:
 		return nil, e.refuseOutput("already exists and has no checkpoint or manifest")
 	case info.Size() != manifest.ByteCount:
@@ -139,6 +136,13 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 	default:
 		return manifest, e.verifyOutput(manifest.Search, search, manifest.Content)
 	}
+}
+
+func (e *exporter) prepareEmptyOutput(saved *checkpoint, manifest *Manifest, isOutputCreated bool) error {
+	if err := e.removeEarlierFiles(saved, manifest); err != nil || isOutputCreated {
+		return err
+	}
+	return e.output.Chmod(fileMode)
 }
 
 // removeEarlierFiles removes the files that describe a deleted output, if a checkpoint or a manifest shows that they

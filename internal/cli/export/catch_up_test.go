@@ -139,7 +139,7 @@ func TestCatchUpResumesFromEveryCrashState(t *testing.T) {
 		f.handler.Intercept(nil, apitest.Reply(overloaded)) // The request after the walk fails.
 		f.requireFailure("overloaded")
 		afterWalk := f.readFiles()
-		f.handler.Intercept(nil, apitest.Reply(overloaded), apitest.Reply(overloaded)) // The originals fail.
+		f.handler.Intercept(nil, apitest.Reply(overloaded)) // The first download fails.
 		f.requireFailure("overloaded")
 		afterAppend := f.readFiles()
 		expected, final := f.runExport(), f.readFiles()

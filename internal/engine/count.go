@@ -74,7 +74,7 @@ func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWal
 	}
 	for index := range state.Sources {
 		// The months are summed over the sources, so one source's share cannot be taken out.
-		if each := &state.Sources[index]; each.IsRestarted || each.Status == merge.Dropped && tally.Counts[index] > 0 {
+		if each := &state.Sources[index]; each.IsRestarted || each.Status == merge.Dropped && tally.HasShare(index, each) {
 			return current, current.rewindCount(), nil
 		}
 	}
@@ -152,7 +152,14 @@ func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 		Notices:        w.listNotices(),
 		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(unverifiedIndexes...), SourceCount: len(walkPlan.Sources), RowsScanned: progress.State.CountRowsScanned(),
 	}
-	counts.UnreadRows.Add(nil)
+	var uncountedIndexes []int
+	for index := range tally.Counts {
+		if tally.LacksUnreadRows && !walkPlan.Sources[index].IsEmpty {
+			uncountedIndexes = append(uncountedIndexes, index)
+		}
+	}
+	counts.UnreadRows = w.describeUnreadRows(&tally.UnreadCounts, uncountedIndexes)
+	counts.UnreadRowCount = counts.UnreadRows.GetRowCount()
 	counts.Complete = len(counts.UnavailableSources) == 0
 	for month, rowCount := range tally.Months {
 		if month != count.NoMonth {

@@ -128,7 +128,14 @@ func readExportPage(run *walkRun) (*Page, error) {
 	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Code == api.CodeOverloaded && run.prefetcher.GetRefusedSize() > 0 {
 		return nil, errExportSpace
 	}
-	return page, err
+	if err != nil {
+		return nil, err
+	}
+	unread := run.describeUnreadRows(&run.lastMerged.UnreadCounts, run.lastMerged.InexactUnreadIndexes)
+	if len(unread.CountsByReason)+len(unread.UnknownSources) > 0 {
+		page.UnreadRows = &unread
+	}
+	return page, nil
 }
 
 // waitForSpace returns nil once the other exports leave neededBytes. The jitter keeps two that have failed together from restarting together.

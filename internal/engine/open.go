@@ -34,6 +34,8 @@ type openedWalk struct {
 	sourceNames []string
 	// formatPins is parallel to them too.
 	formatPins []plan.FormatPin
+	// hidesUnread is parallel to them once describeUnreadRows has been called.
+	hidesUnread []bool
 	// scopeLogs is parallel to them in an export, and nil otherwise.
 	scopeLogs []source.ScopeLog
 }

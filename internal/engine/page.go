@@ -29,6 +29,8 @@ type Page struct {
 	IsHeartbeat bool
 	// ScopeBySource is that of api.ExportLine.
 	ScopeBySource map[string]string
+	// UnreadRows is that of api.ExportLine.
+	UnreadRows *api.UnreadRows
 	// ExportedSources is set on the page that ends an export.
 	ExportedSources []api.ExportedSource
 
@@ -115,6 +117,10 @@ func (p *Page) AppendExportLines(buffer []byte) []byte {
 	buffer = appendToken(append(buffer, `{"page_token":`...), p.NextPageToken)
 	if len(p.UnverifiedSources) > 0 {
 		buffer = appendArray(append(buffer, `,"unverified_sources":`...), p.UnverifiedSources, record.AppendString)
+	}
+	if p.UnreadRows != nil {
+		encoded, _ := json.Marshal(p.UnreadRows) // Strings and integers cannot fail.
+		buffer = append(append(buffer, `,"unread_rows":`...), encoded...)
 	}
 	if len(p.ScopeBySource) > 0 {
 		encoded, _ := json.Marshal(p.ScopeBySource) // Strings cannot fail.

@@ -95,6 +95,8 @@ type PageRequest struct {
 	// sets it.
 	KeepsSourceOrder bool
 	KeyRules         KeyRules
+	// MarksUnreadRows makes a gateway send a progress marker for every row that has an UnreadReason.
+	MarksUnreadRows bool
 	// HashesMarkerIDs makes a gateway send the hash of the id in every progress marker, as it does for an entry that does not
 	// describe its source.
 	HashesMarkerIDs bool

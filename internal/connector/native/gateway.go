@@ -106,6 +106,9 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.ReplyScopes != nil && c.capabilities.AppliesWholeFilter {
 		members = append(members, `,"current_scope":true`...)
 	}
+	if request.MarksUnreadRows {
+		members = append(members, `,"unread_markers":true`...)
+	}
 	if request.MarkerPageSize > 0 {
 		members = fmt.Appendf(members, `,"marker_page_size":%d`, request.MarkerPageSize)
 	}

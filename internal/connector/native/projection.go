@@ -91,6 +91,9 @@ func (c projectingConnector) listScanFields(request source.PageRequest) []string
 	fields := append(request.ListRequiredFields(), c.capabilities.OrderedBy.ListPositionFields()...)
 	if request.Residual.Kind != query.KindTrue {
 		fields = append(fields, query.UnsearchedFieldsMember)
+		if _, listsParts := c.capabilities.Schema.Find(query.UnsearchablePartsField); listsParts {
+			fields = append(fields, query.UnsearchablePartsField)
+		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(fields)))
 }

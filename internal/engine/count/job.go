@@ -125,7 +125,7 @@ func (j *job) openSources() (counters []*sourceCounter) {
 		}
 		opened.Definition.OmitsContent = true
 		counters = append(counters, &sourceCounter{
-			Source: opened, job: j, index: index, position: state.Position, months: Histogram{}, ownsTally: j.progress.Tally.Counts[index] == 0,
+			Source: opened, job: j, index: index, position: state.Position, months: Histogram{}, ownsTally: !j.progress.Tally.HasShare(index, state),
 		})
 	}
 	j.runningCount = len(counters)

@@ -34,9 +34,11 @@ type sourceCounter struct {
 	job      *job
 	index    int
 	position position.Position
-	// months holds what this counter has added to the tally. ownsTally is true if that is all of the source's count.
-	months    Histogram
-	ownsTally bool
+	// months and unreadCounts hold what this counter has added to the tally. ownsTally is true if that is all of the
+	// source's count.
+	months       Histogram
+	unreadCounts source.UnreadCounts
+	ownsTally    bool
 	// hasAskedTotal is true once the source's own count was tried.
 	hasAskedTotal bool
 	// marksAllRows is true if the last batch has marked all remaining rows of an unordered stream.
@@ -145,10 +147,16 @@ func (c *sourceCounter) addBatch(batch *position.Batch) error {
 		}
 		added[month]++
 	}
+	var addedUnread source.UnreadCounts
+	if !batch.CountUnreadRows(&addedUnread, 0, batch.CountRows()) {
+		return source.Errorf(api.SourceChanged, "its rows moved during the count, so that some may have been counted before")
+	}
+	c.unreadCounts.Add(&addedUnread, 1)
 	c.months.add(added, 1)
 	c.position = batch.GetPosition(batch.CountRows())
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(added, 1)
+		progress.Tally.UnreadCounts.Add(&addedUnread, 1)
 		progress.Tally.Counts[c.index] += int64(len(batch.Matches))
 		progress.State.Sources[c.index].Position = c.position
 		progress.Tally.IsUnverified[c.index] = progress.Tally.IsUnverified[c.index] || batch.IsUnverified
@@ -161,9 +169,10 @@ func (c *sourceCounter) replaceTally(months Histogram, end position.Position) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(c.months, -1)
 		progress.Tally.Months.add(months, 1)
+		progress.Tally.UnreadCounts.Add(&c.unreadCounts, -1)
 		progress.Tally.IsUnverified[c.index] = false
 		progress.Tally.Counts[c.index], progress.State.Sources[c.index].Position = months.GetTotal(), end
 	})
-	c.months = months
+	c.months, c.unreadCounts = months, source.UnreadCounts{}
 	c.position = end
 }

@@ -9,6 +9,9 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // Month counts the UTC months since January of the year 0.
@@ -69,6 +72,14 @@ type Tally struct {
 	IsUnverified []bool
 	// TimeHash is set only in a checkpoint. It identifies the settings by which the counted rows got their months, or is 0.
 	TimeHash uint16
+	// UnreadCounts is summed over the sources. LacksUnreadRows is true if the count began in a release without it.
+	UnreadCounts    source.UnreadCounts
+	LacksUnreadRows bool
+}
+
+// HasShare reports whether the sums may hold rows of the source at index, whose state is state.
+func (t *Tally) HasShare(index int, state *merge.SourceState) bool {
+	return t.Counts[index] > 0 || state.Position.RowCount > 0 && t.UnreadCounts != source.UnreadCounts{}
 }
 
 // NewTally returns the tally at the start of sourceCount sources.
@@ -77,5 +88,8 @@ func NewTally(sourceCount int) *Tally {
 }
 
 func (t *Tally) clone() *Tally {
-	return &Tally{Months: maps.Clone(t.Months), Counts: slices.Clone(t.Counts), RowsToScan: slices.Clone(t.RowsToScan), IsUnverified: slices.Clone(t.IsUnverified)}
+	return &Tally{
+		Months: maps.Clone(t.Months), Counts: slices.Clone(t.Counts), RowsToScan: slices.Clone(t.RowsToScan),
+		IsUnverified: slices.Clone(t.IsUnverified), UnreadCounts: t.UnreadCounts, LacksUnreadRows: t.LacksUnreadRows,
+	}
 }

@@ -69,6 +69,10 @@ type Page struct {
 	Failures []SourceError
 	// UnverifiedIndexes lists the sources with a key whose position the page has accepted without proof.
 	UnverifiedIndexes []int
+	// UnreadCounts counts the consumed rows that do not match. It omits those of the sources at InexactUnreadIndexes
+	// that an earlier page may have counted.
+	UnreadCounts         source.UnreadCounts
+	InexactUnreadIndexes []int
 	// Next is the state after Rows. It is valid until the next call of Walk.NextPage.
 	Next *State
 }
@@ -189,10 +193,24 @@ func (w *Walk) markExhausted(index int) {
 
 // skipRows consumes rowCount buffered rows of the source at index.
 func (w *Walk) skipRows(index, rowCount int) {
+	w.countUnreadRows(index, rowCount)
 	w.inputs[index].offset += rowCount
 	w.inputs[index].rowCount += int64(rowCount)
 	w.state.Sources[index].Position.RowCount += int64(rowCount)
 	w.scannedRows += rowCount * (1 + w.plan.Sources[index].ExtraRowCost)
+}
+
+// countUnreadRows adds the next rowCount buffered rows of the source at index to the page.
+func (w *Walk) countUnreadRows(index, rowCount int) {
+	current := &w.inputs[index]
+	if current.batch == nil || current.batch.UnreadReasons == nil {
+		return
+	}
+	isExact := !w.state.Sources[index].IsRestarted &&
+		current.batch.CountUnreadRows(&w.page.UnreadCounts, current.offset, current.offset+rowCount)
+	if !isExact && !slices.Contains(w.page.InexactUnreadIndexes, index) {
+		w.page.InexactUnreadIndexes = append(w.page.InexactUnreadIndexes, index)
+	}
 }
 
 // deliverRow consumes the next buffered row of the source at index, which is a match.

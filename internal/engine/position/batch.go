@@ -76,6 +76,8 @@ type Batch struct {
 	Matches []Match
 	// MayRepeat is nil, or true for each row that the stream may have consumed before, whether or not it matches.
 	MayRepeat []bool
+	// UnreadReasons is nil, or has an element for each row.
+	UnreadReasons []source.UnreadReason
 	// Start precedes the first row, and End follows the last.
 	Start, End Position
 	Rules      *Rules
@@ -96,6 +98,21 @@ type Batch struct {
 
 // IsMatchlessRoundTrip reports whether the batch has no match, and its request has waited for the previous reply.
 func (b *Batch) IsMatchlessRoundTrip() bool { return len(b.Matches) == 0 && !b.IsPipelined }
+
+// CountUnreadRows adds the rows from start to end to counts. It reports false if one of them may have been counted before.
+func (b *Batch) CountUnreadRows(counts *source.UnreadCounts, start, end int) (isExact bool) {
+	isExact = true
+	for index := start; index < min(end, len(b.UnreadReasons)); index++ {
+		switch reason := b.UnreadReasons[index]; {
+		case reason == 0:
+		case b.MayRepeat != nil && b.MayRepeat[index]:
+			isExact = false
+		default:
+			counts[reason]++
+		}
+	}
+	return isExact
+}
 
 // GetPosition returns the position to store after the first rowCount rows of the batch.
 func (b *Batch) GetPosition(rowCount int) Position {

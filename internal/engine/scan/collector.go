@@ -93,7 +93,7 @@ func (c *collector) buildRequest() source.PageRequest {
 	s, sent := c.stream, &c.reply.request
 	asked := source.PageRequest{
 		Filter: s.BuildFilter(sent.origin, sent.bound), Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit,
-		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, KeyRules: s.KeyRules,
+		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, KeyRules: s.KeyRules, MarksUnreadRows: s.MarksUnreadRows,
 		Memory: c, IsRecovering: &c.reply.isRecovering,
 		IsUnverified: &c.reply.isUnverified,
 	}
@@ -128,6 +128,9 @@ func (c *collector) addRow(row *source.Row) error {
 	if err := c.addKeys(row, isMatch); err != nil {
 		return err
 	}
+	if needsMatch && !isMatch && row.MayBeUnread() {
+		c.addUnreadReason(row, index)
+	}
 	if reply.Hashes[index] == reply.request.firstNewHash {
 		reply.request.retainFrom = min(reply.request.retainFrom, index)
 	}
@@ -142,6 +145,15 @@ func (c *collector) addRow(row *source.Row) error {
 		reply.matches = append(reply.matches, position.Match{Index: index})
 	}
 	return c.reserveStep()
+}
+
+func (c *collector) addUnreadReason(row *source.Row, index int) {
+	if reason := row.FindUnreadReason(c.stream.matcher); reason != 0 {
+		if c.reply.unreadReasons == nil {
+			c.reply.unreadReasons = make([]source.UnreadReason, c.reply.request.limit)
+		}
+		c.reply.unreadReasons[index] = reason
+	}
 }
 
 func (c *collector) addMatch(row *source.Row, index int) error {

@@ -337,6 +337,9 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 		Rows: r.window.Slice(result.Cut, end), Matches: cutMatches(reply.matches, result.Cut-replyStart, end-replyStart),
 		Start: r.position, Rules: &r.stream.rules, Checkpoints: r.window.checkpoints, FirstOffset: int64(result.Cut),
 	}
+	if reply.unreadReasons != nil {
+		batch.UnreadReasons = reply.unreadReasons[result.Cut-replyStart : end-replyStart]
+	}
 	if r.stream.rules.OrdersTies(&r.position.Proof) { // The last consumed row stands for all earlier ones.
 		result.FirstEvidence = max(result.Cut-1, 0)
 	}

@@ -20,6 +20,8 @@ type Reply struct {
 	// MeanRowBytes includes the rows that do not match.
 	MeanRowBytes int
 	request      request
+	// unreadReasons is nil, or has an element for each row that the limit allows.
+	unreadReasons []source.UnreadReason
 	// matches holds all those of the rows from firstRetained to retainedEnd.
 	matches                    []position.Match
 	firstRetained, retainedEnd int

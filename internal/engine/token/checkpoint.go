@@ -42,9 +42,8 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 	for _, isUnverified := range tally.IsUnverified {
 		writer.WriteBool(isUnverified)
 	}
-	if tally.TimeHash != 0 {
-		writer.WriteBits(uint64(tally.TimeHash), 16)
-	}
+	writer.WriteBits(uint64(tally.TimeHash), 16)
+	codeUnreadCounts(&bitstream.Codec{Writer: writer}, tally)
 	payload := writer.Finish()
 	marked := *t
 	marked.PageSize = checkpointPageSize
@@ -88,10 +87,23 @@ func (r *KeyRing) OpenTally(pageToken, sealedTally string, sourceCount int) (*co
 				tally.IsUnverified[sourceIndex] = reader.ReadBool()
 			}
 			tally.TimeHash = uint16(reader.ReadBits(16))
+			codeUnreadCounts(&bitstream.Codec{Reader: reader}, tally)
 			return tally, err
 		}
 	}
 	return nil, errors.New("the signature of its counts does not match: it was altered or truncated")
+}
+
+// codeUnreadCounts writes or reads the end of tally. A checkpoint before format 6 lacks it, and its first bit reads as false.
+func codeUnreadCounts(codec *bitstream.Codec, tally *count.Tally) {
+	if tally.LacksUnreadRows = !codec.CodeFlag(!tally.LacksUnreadRows); tally.LacksUnreadRows {
+		return
+	}
+	for reason := range tally.UnreadCounts {
+		if codec.CodeFlag(tally.UnreadCounts[reason] > 0) {
+			codec.CodeSized(&tally.UnreadCounts[reason])
+		}
+	}
 }
 
 // codeTally writes tally, or reads it into an empty one.

@@ -10,12 +10,14 @@ import (
 )
 
 // A row starts with a byte of flags and its cursor. A match continues with its locator, its JSON and its member count.
-// An excluded row continues with the length of its JSON, its id, and the value of each position field.
+// An excluded row continues with the length of its JSON, its id, the value of each position field, and its unread reason
+// if flagUnread is set.
 // A number is a varint, and a string is its length and its bytes.
 const (
 	flagExcluded = 1 << iota
 	flagHasCursor
 	flagMayRepeat
+	flagUnread
 )
 
 // rowEncoder applies the residual filter on the owner. The client neither parses nor matches a row that fails it, and
@@ -38,6 +40,10 @@ func (e *rowEncoder) appendRow(chunk []byte, row *source.Row) []byte {
 	if row.MayRepeat {
 		flags |= flagMayRepeat
 	}
+	var reason source.UnreadReason
+	if !isMatch && row.MayBeUnread() {
+		reason, flags = row.FindUnreadReason(e.matcher), flags|flagUnread
+	}
 	chunk = appendString(append(chunk, flags), row.Cursor)
 	if isMatch {
 		return binary.AppendUvarint(appendString(appendString(chunk, row.Locator), row.JSON), uint64(len(row.Members)))
@@ -45,6 +51,9 @@ func (e *rowEncoder) appendRow(chunk []byte, row *source.Row) []byte {
 	chunk = appendString(binary.AppendUvarint(chunk, uint64(row.GetByteCount())), row.ID)
 	for _, name := range e.positionFields {
 		chunk = appendString(chunk, row.GetValue(name))
+	}
+	if flags&flagUnread != 0 {
+		chunk = appendString(chunk, reason.AppendJSON(nil))
 	}
 	return chunk
 }
@@ -110,6 +119,9 @@ func (d *rowDecoder) readRow() {
 		if len(value) > 0 {
 			row.Members = append(row.Members, record.Member{Name: name, Value: value})
 		}
+	}
+	if flags&flagUnread != 0 {
+		row.Members = append(row.Members, record.Member{Name: []byte(source.UnreadReasonMember), Value: d.readString()})
 	}
 }
 

@@ -45,13 +45,27 @@ func newRowVersion(idHash uint64, key position.Key) rowVersion {
 	return rowVersion{idHash: idHash, key: key}
 }
 
-// buildMarker returns the marker of the row at index, which does not match, if that row has one. Unless the client needs the id
-// to order rows with equal keys, the marker holds only its hash, so that not even the id of such a row leaves the site.
+// buildMarker returns the marker of the row at index, which does not match, if that row has one.
 func (x *exchange) buildMarker(batch *position.Batch, index int) (marker replyRow, hasMarker bool) {
-	hash := batch.Hashes[index]
-	if !x.markers.selectsRow(hash) {
+	isUnread := x.definition.MarksUnreadRows && batch.UnreadReasons != nil && batch.UnreadReasons[index] != 0
+	if !isUnread && !x.markers.selectsRow(batch.Hashes[index]) {
 		return replyRow{}, false
 	}
+	marker, hasMarker = x.describeMarker(batch, index)
+	if isUnread {
+		fields := batch.UnreadReasons[index].AppendJSON([]byte(`{"` + source.UnreadReasonMember + `":`))
+		if len(marker.fields) > len("{}") {
+			fields = append(fields, ',')
+		}
+		marker.fields = append(fields, marker.fields[1:]...)
+	}
+	return marker, hasMarker
+}
+
+// describeMarker returns the id and the key of the row at index. Unless the client needs the id to order rows with equal
+// keys, the marker holds only its hash, so that not even the id of such a row leaves the site.
+func (x *exchange) describeMarker(batch *position.Batch, index int) (marker replyRow, hasMarker bool) {
+	hash := batch.Hashes[index]
 	if x.connector.namedMarkers != 0 {
 		// A row without a readable value has the key of a neighbor in batch.
 		for _, key := range []position.Key{batch.Keys[index], position.FirstKey} {

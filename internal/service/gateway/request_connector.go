@@ -58,7 +58,7 @@ func (c *requestConnector) wrapYield(yield func(*source.Row) error) func(*source
 	var reduced source.Row
 	return func(row *source.Row) error {
 		hash := xxh3.Hash(row.ID)
-		isMarker := c.namedMarkers.selectsRow(hash)
+		isMarker := c.namedMarkers.selectsRow(hash) || c.namedMarkers != 0 && row.MayBeUnread()
 		if !isMarker && !c.omitsContent {
 			return yield(row)
 		}
@@ -76,6 +76,9 @@ func (c *requestConnector) wrapYield(yield func(*source.Row) error) func(*source
 		reduced.MayRepeat = row.MayRepeat
 		reduced.IsMatch = isMatch(c.getMatcher(), row)
 		reduced.Excluded = !reduced.IsMatch
+		if reduced.Excluded && row.MayBeUnread() {
+			reduced.SetMember([]byte(source.UnreadReasonMember), row.FindUnreadReason(c.getMatcher()).AppendJSON(nil))
+		}
 		reduced.OmittedBytes = max(row.GetByteCount()-len(reduced.JSON), 0)
 		return yield(&reduced)
 	}

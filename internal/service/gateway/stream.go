@@ -49,6 +49,7 @@ func (x *exchange) defineStream() error {
 	}
 	x.definition = x.codec.definition
 	x.definition.KeyRules = asked.KeyRules
+	x.definition.MarksUnreadRows = asked.UnreadMarkers && asked.ProgressMarkers
 	if x.usesEarlierKeys() {
 		x.definition.KeyRules = source.KeyRulesFormat3
 	}

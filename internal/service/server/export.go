@@ -27,7 +27,8 @@ func handleExport(x *exchange) error {
 		if !s.isSummaryRequested {
 			s.summary.Sources = nil
 		}
-		if len(s.summary.SkippedSources)+len(s.summary.UnverifiedSources)+len(s.summary.Notices) > 0 || s.isSummaryRequested {
+		noteCount := len(s.summary.SkippedSources) + len(s.summary.UnverifiedSources) + len(s.summary.Notices)
+		if noteCount > 0 || s.summary.UnreadRows != nil || s.isSummaryRequested {
 			lastLine.Summary = &s.summary
 		}
 		return s.writeLine(lastLine)
@@ -59,6 +60,9 @@ func (s *exportStream) writePage(page *engine.Page) error {
 func (s *exportStream) updateSummary(page *engine.Page) {
 	summary := &s.summary
 	summary.Sources = page.ExportedSources
+	if page.NextPageToken == "" { // Any other page has its counts in its checkpoint.
+		summary.UnreadRows = page.UnreadRows
+	}
 	summary.SkippedSources = page.SkippedSources
 	summary.Notices = page.Notices
 	summary.SourceCount = page.SourceCount

@@ -6,6 +6,7 @@
 package structcodec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,10 +19,14 @@ import (
 // maxDepth bounds the nesting of pointers and slices in the input of Decode.
 const maxDepth = 1000
 
+// maxExpansion bounds the memory of the slices that Decode creates, for each byte of its input. Append writes a byte for
+// each field, and the largest field takes 24.
+const maxExpansion = 64
+
 // ErrMalformed means that the input is not the output of Append for the same type.
 var ErrMalformed = errors.New("structcodec: malformed input")
 
-var timeType = reflect.TypeFor[time.Time]()
+var timeType, bytesType = reflect.TypeFor[time.Time](), reflect.TypeFor[[]byte]()
 
 // Describe returns the layout of valueType, which is equal in two programs if they can exchange its values.
 // It fails if Append would lose a part of the value.
@@ -81,6 +86,8 @@ func appendValue(buffer []byte, value reflect.Value) []byte {
 		return append(buffer, 1)
 	case kind == reflect.Pointer:
 		return appendValue(append(buffer, 1), value.Elem())
+	case value.Type() == bytesType:
+		return append(binary.AppendUvarint(buffer, uint64(value.Len())+1), value.Bytes()...)
 	case kind == reflect.Slice:
 		buffer = binary.AppendUvarint(buffer, uint64(value.Len())+1)
 		for index := range value.Len() {
@@ -108,7 +115,7 @@ func appendValue(buffer []byte, value reflect.Value) []byte {
 // Decode reads a value from the start of data into *target, which must be zero, and returns the remaining bytes.
 // The value shares no memory with data.
 func Decode[T any](data []byte, target *T) (remainder []byte, err error) {
-	d := decoder{data: data}
+	d := decoder{data: data, freeBytes: maxExpansion * uint64(len(data))}
 	d.readValue(reflect.ValueOf(target).Elem(), 0)
 	if d.isMalformed {
 		return nil, ErrMalformed
@@ -119,6 +126,18 @@ func Decode[T any](data []byte, target *T) (remainder []byte, err error) {
 type decoder struct {
 	data        []byte
 	isMalformed bool
+	// freeBytes is the memory that further slices may take.
+	freeBytes uint64
+}
+
+// reserveElements reports whether the input can hold elementCount elements of sliceType.
+func (d *decoder) reserveElements(sliceType reflect.Type, elementCount uint64) bool {
+	byteCount := elementCount * uint64(sliceType.Elem().Size())
+	if elementCount > uint64(len(d.data)) || byteCount > d.freeBytes {
+		return false
+	}
+	d.freeBytes -= byteCount
+	return true
 }
 
 func (d *decoder) readNumber() uint64 {
@@ -152,7 +171,10 @@ func (d *decoder) readValue(target reflect.Value, depth int) {
 	case kind == reflect.Pointer && depth < maxDepth:
 		target.Set(reflect.New(target.Type().Elem()))
 		d.readValue(target.Elem(), depth+1)
-	case kind == reflect.Slice && depth < maxDepth && number-1 <= uint64(len(d.data)):
+	case target.Type() == bytesType && number-1 <= uint64(len(d.data)):
+		target.SetBytes(bytes.Clone(d.data[:number-1]))
+		d.data = d.data[number-1:]
+	case kind == reflect.Slice && depth < maxDepth && d.reserveElements(target.Type(), number-1):
 		target.Set(reflect.MakeSlice(target.Type(), int(number-1), int(number-1)))
 		for index := range target.Len() {
 			d.readValue(target.Index(index), depth+1)

@@ -99,6 +99,9 @@ func (r *reader) readStep(ctx context.Context, needed need) (*position.Batch, er
 		next = *r
 		batch, err = next.recoverFrom(ctx, err)
 	}
+	if err == nil && startsRepeats(&r.position, batch) {
+		err = next.checkStableOrder(ctx, &batch.Start)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -96,19 +96,21 @@ func TestShiftedRepliesOfAReplayDoNotEnterTheHistory(t *testing.T) {
 
 // Before each request the first row expires and a new one arrives, so the walk ends only if it reads faster than that.
 func TestWalkOfARotatingSourceEnds(t *testing.T) {
-	knownbug.Run(t, "walk did not end", func(t *testing.T) {
-		sources := newOrderlessSources(1, 520, source.CursorOpaque)
-		changed := sources[0]
-		changed.capabilities.MaxPageSize = 50
-		changed.beforeRequest = func() {
-			changed.rows = append(slices.Clone(changed.rows[1:]), testRow{key: changed.rows[len(changed.rows)-1].key + 1})
-		}
-		node, request := newTestEngine(t, sources), api.SearchRequest{Query: "*", PageSize: new(200)}
-		for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
-			require.Less(t, pageCount, 10, "walk did not end")
-			page, err := search(t, node, request)
-			require.NoError(t, err, "walk did not end")
-			request = api.SearchRequest{PageToken: page.NextPageToken}
-		}
-	})
+	for name, cursorType := range map[string]source.CursorType{"opaque": source.CursorOpaque, "offset": source.CursorOffset} {
+		t.Run(name, func(t *testing.T) {
+			sources := newOrderlessSources(1, 520, cursorType)
+			changed := sources[0]
+			changed.capabilities.MaxPageSize = 50
+			changed.beforeRequest = func() {
+				changed.rows = append(slices.Clone(changed.rows[1:]), testRow{key: changed.rows[len(changed.rows)-1].key + 1})
+			}
+			node, request := newTestEngine(t, sources), api.SearchRequest{Query: "*", PageSize: new(200)}
+			for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
+				require.Less(t, pageCount, 10, "walk did not end")
+				page, err := search(t, node, request)
+				require.NoError(t, err, "walk did not end")
+				request = api.SearchRequest{PageToken: page.NextPageToken}
+			}
+		})
+	}
 }

@@ -51,7 +51,7 @@ func (r *reader) resolveAddress() {
 		s.moveHintTo(hint, 0) // Only the whole run shows a tie that has passed the consumed ones.
 		return
 	}
-	s.moveHintTo(hint, hint.Index+hint.Skip-s.rules.CountOverlapRows(&current.Proof))
+	s.moveHintTo(hint, hint.Index+hint.Skip-s.rules.CountOverlapRows(&current.Proof)-r.shiftOverlap)
 }
 
 // checkNextAddress validates the cursor that ends a reply of an addressable source.

@@ -32,6 +32,7 @@ func (r *reader) retry() (*position.Batch, error) {
 		return nil, r.newMovingRowsError()
 	}
 	r.retryCount++
+	r.hasShifted = true
 	r.retriedRows = r.window.Rows
 	r.position.Hint.Stall = position.Stall{}
 	r.forgetReplies()
@@ -71,6 +72,7 @@ func (r *reader) undoUnconfirmedRestart(before *position.Position) {
 // replaceHint returns the batch after the window has shown that the hint does not lead to the position.
 func (r *reader) replaceHint(ctx context.Context, read *pendingRead, reply *Reply) (*position.Batch, error) {
 	current, replay := &r.position, r.position.Replay
+	r.hasShifted = true
 	switch {
 	case read.isPipelined && !replay.IsActive: // That reply may be older than the hint.
 		return r.retry()

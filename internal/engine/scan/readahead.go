@@ -191,8 +191,22 @@ func (r *reader) addPrefixCheckpoint(read *pendingRead, reply *Reply) error {
 	if err != nil {
 		return err
 	}
-	if length := prefix.CountRows(); length > 0 && length < reply.CountRows() && prefix.next.Valid && slices.Equal(prefix.Hashes, reply.Hashes[:length]) {
+	if length := findPrefixEnd(prefix.Hashes, reply.Hashes); length > 0 && length < reply.CountRows() && prefix.next.Valid {
 		r.window.addCheckpoint(r.newCheckpoint(prefix.next, r.window.CountRows()-reply.CountRows()+length))
 	}
 	return nil
+}
+
+// findPrefixEnd returns the number of hashes up to the last one of prefix, or 0 unless both agree in all rows that
+// they share before it. Either may have further first rows, which arrived or expired between the two requests.
+func findPrefixEnd(prefix, hashes []uint64) int {
+	if len(prefix) == 0 {
+		return 0
+	}
+	end := slices.Index(hashes, prefix[len(prefix)-1]) + 1
+	sharedCount := min(end, len(prefix))
+	if !slices.Equal(prefix[len(prefix)-sharedCount:], hashes[end-sharedCount:end]) {
+		return 0
+	}
+	return end
 }

@@ -55,6 +55,10 @@ type reader struct {
 	recorded []recordedReply
 	// overlappedSkip is the Skip of the last hint that overlapNextReply has changed since the last new row, or zero.
 	overlappedSkip int64
+	// shiftOverlap is the number of further rows that the replies of an unordered stream share, because it has shifted.
+	shiftOverlap int64
+	// hasShifted is true if an attempt has failed since the last new row.
+	hasShifted bool
 	// emptyReplyCount counts the consecutive empty replies after the window.
 	emptyReplyCount int
 	// isHintStored is true until a reply has rows. hasStoredReplay is true if a token held a replay, until a new row follows it.
@@ -358,6 +362,7 @@ func (r *reader) deliverRows(read *pendingRead, reply *Reply, result verify.Resu
 	batch.Start.Hint.Stall = position.Stall{}
 	r.lastInferredKey = position.FirstKey
 	if batch.CountRows() > 0 {
+		r.widenOverlap()
 		r.retryCount = 0
 		r.replayCount = 0
 		r.expiryCount, r.longestExpiredReplay = 0, 0

@@ -16,6 +16,8 @@ const (
 	maxLazySkip = 4
 	// unorderedTieOverlap is the overlap that is planned for a reply before its ties, which have no order, are known.
 	unorderedTieOverlap = 6
+	// minShiftOverlap is the first value of reader.shiftOverlap.
+	minShiftOverlap = 8
 )
 
 // request identifies a source request within a stream.
@@ -112,17 +114,32 @@ func (r *reader) getPlannedOverlap() int64 {
 	if s := r.stream; s.HasKey && !s.rules.OrdersTies(&r.position.Proof) {
 		return int64(min(unorderedTieOverlap, (s.Capabilities.MaxPageSize+1)/2))
 	}
-	return 1
+	return 1 + r.shiftOverlap
+}
+
+// widenOverlap doubles shiftOverlap if the last rows of an unordered stream took a further attempt. Otherwise a source
+// that shifts between any two requests would advance by only as many rows as it has shifted.
+func (r *reader) widenOverlap() {
+	if s := r.stream; s.Class == position.Unordered && !s.Capabilities.FixedPageSize && r.hasShifted {
+		r.shiftOverlap = min(max(2*r.shiftOverlap, minShiftOverlap), int64(s.Capabilities.MaxPageSize/2))
+	}
+	r.hasShifted = false
 }
 
 // planPrefix returns the limit of a second request beside sent that obtains an opaque cursor before the last row that will be
 // consumed, or zero.
 func (r *reader) planPrefix(sent *request, needed need) int {
 	s := r.stream
-	if s.CursorType != source.CursorOpaque || s.Capabilities.FixedPageSize || s.rules.CanReopen(&r.position) || r.position.Replay.IsActive {
+	if s.CursorType != source.CursorOpaque || s.Capabilities.FixedPageSize || s.rules.CanReopen(&r.position) {
 		return 0
 	}
 	newRows := int64(sent.limit - sent.retainFrom)
+	if r.shiftOverlap > 0 && newRows <= r.shiftOverlap { // Only rows that have shifted into this reply are new.
+		return max(sent.limit-int(r.shiftOverlap), 0)
+	}
+	if r.position.Replay.IsActive {
+		return 0
+	}
 	if needed.missingRows <= newRows || needed.consumedRows > 0 {
 		newRows = min(newRows, needed.consumedRows)
 	}

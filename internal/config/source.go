@@ -23,6 +23,7 @@ const (
 	maxCursorBytes     = 64 << 10
 	maxRowBytes        = 256 << 20
 	defaultMaxRowBytes = 1 << 20
+	maxEmptyReplies    = 1_000_000
 	maxRate            = 10_000_000
 )
 
@@ -43,6 +44,8 @@ type Source struct {
 	Hedging     Hedging `yaml:"hedging"`
 	// LoopGuard is LoopGuardDefault or LoopGuardRunAhead.
 	LoopGuard string `yaml:"loop_guard"`
+	// MaxEmptyReplies bounds the consecutive replies without a new row.
+	MaxEmptyReplies int `yaml:"max_empty_replies"`
 	// Constants maps the name of a keyword field to the value that it has in every row.
 	Constants map[string]string `yaml:"constants"`
 	// Aliases maps a further name to the field that it stands for.
@@ -142,6 +145,7 @@ func decodeSource(e element) (*Source, error) {
 		checkRange(e.find("max_page_size"), s.MaxPageSize, 1, maxSourcePageSize),
 		checkRange(e.find("max_cursor_bytes"), s.MaxCursorBytes, 1, maxCursorBytes),
 		checkRange(e.find("max_row_bytes"), entry.MaxRowByteCount, 1, maxRowBytes),
+		checkRange(e.find("max_empty_replies"), s.MaxEmptyReplies, 1, maxEmptyReplies),
 		checkChoice(e.find("hedging"), &s.Hedging, string(HedgingOff), string(HedgingLate), string(HedgingEarly)),
 		checkChoice(e.find("loop_guard"), &s.LoopGuard, LoopGuardDefault, LoopGuardRunAhead),
 		s.Limits.validate(e.find("limits")),

@@ -108,7 +108,10 @@ func (w *openedWalk) rewindCount() count.Progress {
 
 func (w *openedWalk) openCountedSource(index int) (count.Source, *source.Error) {
 	opened, err := w.openSource(index)
-	return count.Source{Definition: opened.Definition, Policy: opened.Policy, RowSize: opened.RowSize}, err
+	return count.Source{
+		Definition: opened.Definition, Policy: opened.Policy, RowSize: opened.RowSize,
+		MaxEmptyReplies: w.getMaxEmptyReplies(index), CanExpire: w.token.Plan.Sources[index].CanExpire,
+	}, err
 }
 
 func (w *openedWalk) listCountFailures(progress count.Progress) (failures []api.SourceFailure) {

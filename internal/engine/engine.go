@@ -22,6 +22,8 @@ type Source struct {
 	Name, Type string
 	Connector  source.Connector
 	Policy     *scheduler.Policy
+	// MaxEmptyReplies is zero for merge.DefaultMaxEmptyReplies.
+	MaxEmptyReplies int
 }
 
 // Options holds the parts of an Engine.

@@ -74,9 +74,7 @@ func checkWalkWithTwoUseCursors(t *testing.T, pageSize int) {
 }
 
 func TestWalkWithCursorsOfTwoUsesEndsOrIsRefused(t *testing.T) {
-	knownbug.Run(t, "has not ended", func(t *testing.T) {
-		for _, pageSize := range []int{7, 2, 3, 4, 6, 8, 9, 12} {
-			checkWalkWithTwoUseCursors(t, pageSize)
-		}
-	})
+	for _, pageSize := range []int{7, 2, 3, 4, 6, 8, 9, 12} {
+		checkWalkWithTwoUseCursors(t, pageSize)
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // liveSource is a source that changes during a walk. Its keys leave room for rows at either end and between any two.
@@ -134,9 +133,7 @@ func TestLiveSources(t *testing.T) {
 
 // Two replays alternate: one checks a duplicate candidate and rejects the anchor, and the next accepts it and raises that candidate.
 func TestWalkEndsAfterEditedRowsFollowAnEarlierAnchor(t *testing.T) {
-	knownbug.Run(t, "walk did not end", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { checkLiveWalkWithin(t, 2100169, 500) })
-	})
+	synctest.Test(t, func(t *testing.T) { checkLiveWalkWithin(t, 2100169, 500) })
 }
 
 func checkLiveWalk(t *testing.T, seed uint64) { checkLiveWalkWithin(t, seed, maxTestPages/10) }

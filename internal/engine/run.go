@@ -86,7 +86,15 @@ func (r *walkRun) startMerge(reader merge.Reader, options merge.Options) {
 		reader = r.turn
 	}
 	options.CanStore = r.token.CanStore
+	options.GetMaxEmptyReplies = r.getMaxEmptyReplies
 	r.merge = merge.NewWalk(r.token.Plan.GetMergePlan(), r.token.State, reader, options)
+}
+
+func (w *openedWalk) getMaxEmptyReplies(index int) int {
+	if w.sources[index] == nil {
+		return 0
+	}
+	return w.sources[index].MaxEmptyReplies
 }
 
 // checkSource returns an error if the source at index has remaining rows and the configuration has voided its position.

@@ -31,6 +31,9 @@ type Source struct {
 	Definition scan.Definition
 	Policy     *scheduler.Policy
 	RowSize    *prefetch.RowSize
+	// MaxEmptyReplies and CanExpire mean the same as in package merge.
+	MaxEmptyReplies int
+	CanExpire       bool
 }
 
 // Options configures Run.

@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -101,6 +102,7 @@ func (c *sourceCounter) readStream(ctx context.Context, maxRows int64, useBatch 
 	defer memory.close()
 	stream, replyRows := scan.NewStream(c.Definition, memory, c.position, position.FirstKey), c.getReplyRowCount()
 	var rowCount int64
+	var stall merge.Stall
 	for depth, waitCount := 1, 0; !c.position.AtEnd && rowCount < maxRows; {
 		depth = min(depth, c.job.getPipelineDepth(replyRows, int(c.Definition.EstimateFilterBytes())))
 		demand := position.Demand{MinRows: rowCount + int64(depth*replyRows)}
@@ -115,7 +117,7 @@ func (c *sourceCounter) readStream(ctx context.Context, maxRows int64, useBatch 
 			depth *= 2
 			waitCount = 0
 			rowCount += int64(batch.CountRows())
-			err = useBatch(batch)
+			err = cmp.Or(useBatch(batch), c.checkProgress(&stall, batch))
 			memory.Release(batch.ByteCount)
 		}
 		if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !errors.As(err, new(requestError)) {
@@ -128,6 +130,16 @@ func (c *sourceCounter) readStream(ctx context.Context, maxRows int64, useBatch 
 			c.hasAskedTotal = true
 			c.useOwnCount(ctx)
 		}
+	}
+	return nil
+}
+
+// checkProgress adds batch to stall, and returns an error if that exceeds the bound of a walk.
+func (c *sourceCounter) checkProgress(stall *merge.Stall, batch *position.Batch) error {
+	stall.AddBatch(batch)
+	maxCost := stall.ComputeMaxCost(c.MaxEmptyReplies, c.position.RowCount, c.Definition.Window)
+	if stall.ComputeCost(maxCost) > maxCost {
+		return stall.NewError(c.CanExpire)
 	}
 	return nil
 }

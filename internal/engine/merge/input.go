@@ -15,7 +15,10 @@ type input struct {
 	recovery *recovery
 	// replyCount and matchlessReplies count within the page in progress.
 	replyCount, matchlessReplies int32
-	hasFailed                    bool
+	stall                        Stall
+	// continuesStall is true if the page started with the source stalled, and has loaded none of its rows.
+	continuesStall bool
+	hasFailed      bool
 }
 
 // countBufferedRows returns the number of loaded rows that are not consumed.

@@ -82,6 +82,8 @@ type State struct {
 	Pace Pace
 	// LimitedScanRows is the number of rows that the last page scanned if the replies of one of several sources ended it, or zero.
 	LimitedScanRows int
+	// StallCost is the sum of Stall.ComputeCost over the last pages, if they consumed no row.
+	StallCost int64
 	// Sources is parallel to the plan's sources.
 	Sources []SourceState
 }
@@ -140,6 +142,7 @@ func (s *State) Clone() *State {
 
 // Restart makes the walk read the source at index again from its start.
 func (s *State) Restart(index int) {
+	s.StallCost = 0
 	current := &s.Sources[index]
 	*current = SourceState{
 		Position: position.Position{RowCount: current.Position.RowCount}, IsRestarted: true,
@@ -149,6 +152,7 @@ func (s *State) Restart(index int) {
 
 // Drop removes the remaining rows of the source at index from the walk.
 func (s *State) Drop(index int) {
+	s.StallCost = 0
 	s.Sources[index] = SourceState{Status: Dropped, Position: position.Position{RowCount: s.Sources[index].Position.RowCount}}
 }
 

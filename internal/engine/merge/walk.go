@@ -44,6 +44,8 @@ type Options struct {
 	// CanStore reports whether the token of state keeps the cursors of the sources at indexes. A page ends in the middle of a
 	// search only then. If it is nil, every token does.
 	CanStore func(state *State, indexes []int) bool
+	// GetMaxEmptyReplies, if set, returns that setting of the source at index, or zero for the default.
+	GetMaxEmptyReplies func(index int) int
 }
 
 // Row is one delivered row.
@@ -97,6 +99,8 @@ type Walk struct {
 	endRate float64
 	// isUninterruptible is true once a token has proved too small for the progress of a search.
 	isUninterruptible bool
+	// refusedStallCost is the cost at which checkProgress has refused a source, or zero.
+	refusedStallCost int64
 }
 
 // NewWalk returns a Walk that starts at state.
@@ -117,6 +121,8 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 	for index := range w.inputs {
 		w.inputs[index].replyCount = 0
 		w.inputs[index].matchlessReplies = 0
+		w.inputs[index].stall = Stall{}
+		w.inputs[index].continuesStall = w.state.StallCost > 0 && w.state.Sources[index].isStalled()
 	}
 	fillPage := w.mergeByTime
 	if w.plan.Order == api.OrderInterleave {
@@ -126,9 +132,11 @@ func (w *Walk) NextPage(pageSize int) (Page, error) {
 		return Page{}, err
 	}
 	if w.page.StopReason == api.StopRecovering {
+		w.storeStallCost(w.page.Next)
 		return Page{StopReason: api.StopRecovering, Failures: w.page.Failures, UnverifiedIndexes: w.page.UnverifiedIndexes, Next: w.page.Next}, nil
 	}
 	w.storePositions()
+	w.storeStallCost(w.state)
 	w.state.LimitedScanRows = 0
 	if w.page.StopReason == api.StopScanLimit && w.scannedRows < MaxScannedRows && len(w.inputs) > 1 {
 		w.state.LimitedScanRows = max(w.scannedRows, 1)
@@ -231,6 +239,9 @@ func (w *Walk) deliverRow(index int, isLate bool) {
 // over. If the source's demands are all served, it calls forecast.
 func (w *Walk) loadBatch(index int, forecast func()) error {
 	current := &w.inputs[index]
+	if err := w.checkProgress(index); err != nil {
+		return w.skipFailedSource(index, err)
+	}
 	if w.needsRecoveringPage(index) {
 		return w.interruptPage()
 	}
@@ -262,6 +273,8 @@ func (w *Walk) acceptBatch(index int, batch *position.Batch) {
 	current := &w.inputs[index]
 	current.setBatch(batch)
 	current.replyCount++
+	current.stall.AddBatch(batch)
+	current.continuesStall = current.continuesStall && batch.CountRows() == 0
 	if batch.IsMatchlessRoundTrip() {
 		current.matchlessReplies++
 	}

@@ -33,6 +33,8 @@ type engineEntry struct {
 	Keyed          bool                         `yaml:"keyed,omitempty"`
 	Fields         map[string]*yaml.Node        `yaml:"fields"`
 	Upstream       native.GatewayDescription    `yaml:"upstream"`
+
+	MaxEmptyReplies int `yaml:"max_empty_replies,omitempty"`
 }
 
 // WriteEngineSources writes the `sources` by which an engine uses the gateway at baseURL. It writes no secret.
@@ -43,7 +45,10 @@ func (g *Gateway) WriteEngineSources(output io.Writer, baseURL string) error {
 	}
 	var entries []engineEntry
 	for index := range g.settings.Sources {
-		entries = append(entries, g.buildEngineEntry(g.upstreamByName[g.settings.Sources[index].Name], address))
+		settings := &g.settings.Sources[index]
+		entry := g.buildEngineEntry(g.upstreamByName[settings.Name], address)
+		entry.MaxEmptyReplies = settings.MaxEmptyReplies
+		entries = append(entries, entry)
 	}
 	encoder := yaml.NewEncoder(output)
 	encoder.SetIndent(2)

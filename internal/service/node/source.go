@@ -46,6 +46,7 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 		return nil, err
 	}
 	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: scheduler.New(settings, environment, n.policyMetrics)}
+	opened.MaxEmptyReplies = settings.MaxEmptyReplies
 	if previous != nil {
 		opened.Policy.InheritQueue(previous.Policy)
 	}

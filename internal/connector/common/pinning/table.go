@@ -19,6 +19,8 @@ var commonRuleByPath = map[string]rule{
 	"max_row_bytes":    ignorePinnedByPlan,
 	"limits":           ignoreHarmless,
 	"hedging":          ignoreHarmless,
+
+	"max_empty_replies": ignoreHarmless,
 }
 
 var nativeRuleByPath = map[string]rule{

@@ -18,7 +18,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 var allOrders = []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest}
@@ -212,11 +211,13 @@ func addScope(configure func(*testSource)) func(*testSource) {
 	}
 }
 
-func TestFullTokenKeepsItsScopeHashes(t *testing.T) {
-	opened := requireOpened(t, newTestEngine(t, newNamedSources(122, 0, addScope(makeSeekable(24)))), api.SearchRequest{Query: "*"})
-	knownbug.Run(t, "ScopeHash of source 0", func(t *testing.T) {
-		require.NotZero(t, opened.token.Plan.Sources[0].ScopeHash, "ScopeHash of source 0")
-	})
+func TestFullTokenWithoutScopeHashesListsItsSourcesAsUnverified(t *testing.T) {
+	for sourceCount, expectedCount := range map[int]int{60: 0, 122: 122} {
+		node := newTestEngine(t, newNamedSources(sourceCount, 3, addScope(makeSeekable(24))))
+		first := requirePage(t, node, api.SearchRequest{Query: "*"})
+		require.Len(t, first.UnverifiedSources, expectedCount)
+		require.Len(t, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken}).UnverifiedSources, expectedCount)
+	}
 }
 
 func TestScopeHashesLowerNoSourceCount(t *testing.T) {

@@ -8,7 +8,5 @@ import (
 )
 
 func TestRepeatsOfAChangingSourceAmongDeferredOnesAreMarked(t *testing.T) {
-	knownbug.Run(t, "repeats without a mark", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(33000164)) })
-	})
+	synctest.Test(t, func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(33000164)) })
 }

@@ -36,6 +36,8 @@ type openedWalk struct {
 	formatPins []plan.FormatPin
 	// hidesUnread is parallel to them once describeUnreadRows has been called.
 	hidesUnread []bool
+	// unguardedIndexes is set by findUnguardedSources.
+	unguardedIndexes []int
 	// scopeLogs is parallel to them in an export, and nil otherwise.
 	scopeLogs []source.ScopeLog
 }
@@ -55,7 +57,9 @@ func (e *Engine) openRequest(caller Caller, request *api.SearchRequest, acceptsC
 	var err error
 	isChanged := true
 	if request.PageToken == "" {
-		current.token, err = e.createToken(caller, request)
+		if current.token, err = e.createToken(caller, request); err == nil {
+			current.findUnguardedSources()
+		}
 		if err == nil && request.StartTime != "" {
 			err = current.moveToStartTime(request)
 		}
@@ -208,6 +212,7 @@ func (w *openedWalk) resume(request *api.SearchRequest, acceptsCheckpoint bool) 
 	if opened.IsCheckpoint() && !acceptsCheckpoint {
 		return false, newCheckpointProblem()
 	}
+	w.findUnguardedSources()
 	isChanged = w.adoptPageSizes() || !opened.IsKeyCurrent && opened.Bookmark == nil // Opening a bookmark seals it again.
 	isChanged = w.adoptFileLimits() || isChanged
 	if request.PageSize != nil && *request.PageSize != opened.PageSize {

@@ -256,13 +256,14 @@ func listSkipped(walkPlan *plan.Plan) []api.SourceFailure {
 	return skipped
 }
 
-// listUnverified returns the names of the sources that the walk reads without a key, and of those at indexes.
+// listUnverified returns the names of the sources that the walk reads without a key or a guard, and of those at indexes.
 func (w *openedWalk) listUnverified(indexes ...int) []string {
 	names := []string{}
 	for index := range w.token.Plan.Sources {
 		planned := &w.token.Plan.Sources[index]
 		isRead := !planned.IsEmpty && w.token.State.Sources[index].Status != merge.Dropped
-		if isRead && w.getClass(index) == position.Unordered || slices.Contains(indexes, index) {
+		isUnproven := isRead && (w.getClass(index) == position.Unordered || slices.Contains(w.unguardedIndexes, index))
+		if isUnproven || slices.Contains(indexes, index) {
 			names = append(names, planned.Name)
 		}
 	}

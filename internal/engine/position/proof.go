@@ -163,6 +163,13 @@ func (r *Repeats) IsEarlierAnchor(hash uint64) bool {
 	return r.AnchorDigest != 0 && AddToDigest(0, hash) == r.AnchorDigest
 }
 
+// MayBeEarlierAnchor is IsEarlierAnchor for a digest that may come from the anchor of a full token, which keeps only
+// 16 or 20 bits of its hash. It is also true for 1 other row in 65,536 then.
+func (r *Repeats) MayBeEarlierAnchor(hash uint64) bool {
+	digest := r.AnchorDigest
+	return r.IsEarlierAnchor(hash) || digest != 0 && (uint32(hash)&0xffff == digest || uint32(hash)&0xfffff == digest)
+}
+
 // Signature holds some bits of the hashes of a row: 48 of its id's, and above them 16 of its content's.
 type Signature struct {
 	Bits uint64

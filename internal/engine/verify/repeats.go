@@ -19,7 +19,8 @@ func MarkRepeats(batch *position.Batch) {
 	markedCount := repeats.CountMarkedRows(batch.Hashes[:tieCount])
 	batch.MayRepeat = make([]bool, batch.CountRows())
 	for index, hash := range batch.Hashes {
-		batch.MayRepeat[index] = index < tieCount && (int64(index) < markedCount || repeats.IsEarlierAnchor(hash)) ||
+		isEarlierAnchor := repeats.IsEarlierAnchor(hash) || !batch.Rules.HasKey && repeats.MayBeEarlierAnchor(hash)
+		batch.MayRepeat[index] = index < tieCount && (int64(index) < markedCount || isEarlierAnchor) ||
 			leadEnd != 0 && uint16(hash) == leadEnd && batch.HasInferredKey(index, index+1) ||
 			marksInferredRows && (batch.HasInferredKey(index, index+1) || batch.Keys[index] == position.LastKey && batch.Start.Inference.HasConsumedRows)
 	}

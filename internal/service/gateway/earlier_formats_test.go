@@ -50,15 +50,15 @@ func TestEarlierNodeWithAnOlderEntryGetsTheOrderOfAFormat3Gateway(t *testing.T) 
 	})
 }
 
-func TestTokenBeforeFormat4IsRefusedAfterAChangeOfItsTime(t *testing.T) {
-	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) {
-		entry := serveCases(t)
-		w := newWalk(newRoutedEngine(t, entry, true), "*", api.OrderOldest, 30)
-		w.readRows(t, 30)
-		w.dropCursor(t, dropStreamFormat)
-		w.node = newRoutedEngine(t, strings.ReplaceAll(entry, "created", "updated"), true)
-		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
-	})
+// Such a position is the same for the old and the new settings, so a change cannot be refused.
+func TestPositionWithoutAStreamFormatIsUnverified(t *testing.T) {
+	entry := serveCases(t)
+	w := newWalk(newRoutedEngine(t, entry, true), "*", api.OrderOldest, 30)
+	w.readRows(t, 30)
+	require.NotContains(t, fetchPage(t, w.node, w.request).UnverifiedSources, "a")
+	w.dropCursor(t, dropStreamFormat)
+	w.node = newRoutedEngine(t, strings.ReplaceAll(entry, "created", "updated"), true)
+	require.Contains(t, fetchPage(t, w.node, w.request).UnverifiedSources, "a")
 }
 
 func TestPositionWithoutFormatIsFoundInItsOwnOrderAfterAShift(t *testing.T) {

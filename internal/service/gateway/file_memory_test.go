@@ -9,7 +9,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
@@ -88,8 +87,18 @@ func removeFileLimits(t *testing.T, pageToken string) string {
 
 func TestSearchOfAnEarlierReleaseAdoptsTheFileLimit(t *testing.T) { checkLimitLoweredAfterRows(t, 2) }
 
-func TestStoredTokenWithoutAFileLimitIsRefusedAfterItIsLowered(t *testing.T) {
-	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) { checkLimitLoweredAfterRows(t, 1) })
+func TestStoredTokenWithoutAFileLimitIsUnverified(t *testing.T) {
+	bucket := s3mock.Start(t)
+	bucket.Put("1.txt", []byte("invoice"))
+	bucket.Put("2.txt", []byte(strings.Repeat("invoice ", 1000)))
+	entry := "name: files\ntype: s3\nmax_page_size: 1\nurl: " + bucket.URL + "\nmax_file_bytes: "
+	for _, hasGateway := range []bool{false, true} {
+		w := newWalk(newRoutedEngine(t, entry+"1MiB", hasGateway), "invoice", api.OrderInterleave, 1)
+		w.readRows(t, 1)
+		require.Empty(t, fetchPage(t, w.node, w.request).UnverifiedSources)
+		w.request.PageToken = removeFileLimits(t, w.request.PageToken)
+		require.Equal(t, []string{"a"}, fetchPage(t, newRoutedEngine(t, entry+"100", hasGateway), w.request).UnverifiedSources)
+	}
 }
 
 // checkLimitLoweredAfterRows lowers max_file_bytes after rowCount rows of a search whose first row an earlier release served.

@@ -1,0 +1,25 @@
+package engine
+
+import "github.com/fedsearch/fedsearch/internal/engine/plan"
+
+// A guard is a value by which a token notices that a source was reconfigured. A token of an earlier release lacks some,
+// and a full one omits some. Its rows may then be lost instead of refused, so the source is listed as unverified.
+
+// findUnguardedSources records the sources whose positions lack a guard in the token as it was opened.
+func (w *openedWalk) findUnguardedSources() {
+	for index := range w.token.Plan.Sources {
+		bound := w.engine.sourcesByName[w.token.Plan.Sources[index].Name]
+		if bound != nil && w.token.State.Sources[index].HasRemainingRows() && w.lacksGuard(index, bound) {
+			w.unguardedIndexes = append(w.unguardedIndexes, index)
+		}
+	}
+}
+
+func (w *openedWalk) lacksGuard(index int, bound *boundSource) bool {
+	walkPlan, state, capabilities := w.token.Plan, &w.token.State.Sources[index], &bound.capabilities
+	planned := &walkPlan.Sources[index]
+	lacksScope := planned.ScopeHash == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
+	lacksFormat := capabilities.ReportsStreamFormat && state.StreamFormat == 0 && state.Position.RowCount > 0
+	return !planned.PinsSettings || lacksScope || lacksFormat ||
+		walkPlan.FindMissingLimits(index, bound.Connector, capabilities.FileLimit) != plan.ContentLimits{}
+}

@@ -7,6 +7,8 @@ type NoPreviousReason string
 const (
 	// NoPreviousUnseekable means that a source applies no range on the time.
 	NoPreviousUnseekable NoPreviousReason = "unseekable_source"
+	// NoPreviousNullKeys means that a source's entry lacks the setting null_keys, without which it is not read by ranges.
+	NoPreviousNullKeys NoPreviousReason = "undeclared_null_keys"
 	// NoPreviousUnorderedTies means that a source does not order rows with equal times by id.
 	NoPreviousUnorderedTies NoPreviousReason = "unordered_ties"
 	// NoPreviousIncomplete means that the walk has skipped a failed source, or dropped or restarted one.

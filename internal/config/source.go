@@ -44,6 +44,10 @@ type Source struct {
 	Hedging     Hedging `yaml:"hedging"`
 	// LoopGuard is LoopGuardDefault or LoopGuardRunAhead.
 	LoopGuard string `yaml:"loop_guard"`
+	// NullKeys is "none", "first", "last" or empty. Only the types native and rest have it.
+	NullKeys string `yaml:"null_keys"`
+	// ReadMode is ReadModeAuto or ReadModeSequential.
+	ReadMode string `yaml:"read_mode"`
 	// MaxEmptyReplies bounds the consecutive replies without a new row.
 	MaxEmptyReplies int `yaml:"max_empty_replies"`
 	// Constants maps the name of a keyword field to the value that it has in every row.
@@ -81,6 +85,12 @@ var commonSourceKeys = slices.Collect(maps.Keys(mapFields(reflect.ValueOf(source
 const (
 	LoopGuardDefault  = "default"
 	LoopGuardRunAhead = "run_ahead"
+)
+
+// The values of read_mode.
+const (
+	ReadModeAuto       = "auto"
+	ReadModeSequential = "sequential"
 )
 
 // Limits bounds the load that the whole fleet puts on one source. Zero means no limit.
@@ -130,7 +140,7 @@ func decodeSource(e element) (*Source, error) {
 	e.sourceName = name.Value
 	e.keyPath = ""
 	entry := sourceEntry{
-		Source:          Source{Hedging: HedgingLate, LoopGuard: LoopGuardDefault, entry: e, resolvedPaths: new(sync.Map)},
+		Source:          Source{Hedging: HedgingLate, LoopGuard: LoopGuardDefault, ReadMode: ReadModeAuto, entry: e, resolvedPaths: new(sync.Map)},
 		MaxRowByteCount: defaultMaxRowBytes,
 	}
 	for key, field := range mapFields(reflect.ValueOf(&entry).Elem()) {
@@ -148,9 +158,23 @@ func decodeSource(e element) (*Source, error) {
 		checkRange(e.find("max_empty_replies"), s.MaxEmptyReplies, 1, maxEmptyReplies),
 		checkChoice(e.find("hedging"), &s.Hedging, string(HedgingOff), string(HedgingLate), string(HedgingEarly)),
 		checkChoice(e.find("loop_guard"), &s.LoopGuard, LoopGuardDefault, LoopGuardRunAhead),
+		checkChoice(e.find("read_mode"), &s.ReadMode, ReadModeAuto, ReadModeSequential),
+		s.checkNullKeys(e.find("null_keys")),
 		s.Limits.validate(e.find("limits")),
 		s.buildSchema(entry.FieldByName),
 	)
+}
+
+func (s *Source) checkNullKeys(e element) error {
+	switch {
+	case s.NullKeys == "":
+		return nil
+	case s.Type == "gateway":
+		return e.errorf("set it in the gateway's own configuration, and print this entry again")
+	case s.Type != "native" && s.Type != "rest":
+		return e.errorf("only the types native and rest have it; type %s knows where its rows without a time sort", s.Type)
+	}
+	return checkChoice(e, &s.NullKeys, "none", "first", "last")
 }
 
 func (s *Source) buildSchema(fieldByName map[string]fieldEntry) error {

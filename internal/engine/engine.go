@@ -56,17 +56,25 @@ type Engine struct {
 
 type boundSource struct {
 	*Source
-	capabilities source.Capabilities
-	canSeekTime  bool
-	rowSize      prefetch.RowSize
+	capabilities  source.Capabilities
+	hasTimeRanges bool
+	rowSize       prefetch.RowSize
 }
+
+// canSeekTime reports whether a walk with this plan.Plan.UsesContract can start the source at any time.
+func (b *boundSource) canSeekTime(usesContract bool) bool {
+	return b.hasTimeRanges && b.capabilities.AllowsRanges(usesContract)
+}
+
+// lacksNullKeys reports whether the setting null_keys alone would give a new walk the source's ranges.
+func (b *boundSource) lacksNullKeys() bool { return b.canSeekTime(false) && !b.canSeekTime(true) }
 
 // New returns an Engine over options.Sources, whose names are distinct.
 func New(options Options) (*Engine, error) {
 	engine := &Engine{keys: options.Keys, limiter: options.Limiter, sourcesByName: map[string]*boundSource{}}
 	var names []string
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
-		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), canSeekTime: plan.CanSeekTime(configured.Connector)}
+		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}
 		engine.sources = append(engine.sources, bound)
 		engine.sourcesByName[bound.Name] = bound
 		names = append(names, bound.Name)
@@ -127,7 +135,7 @@ func (e *Engine) ListSources(caller Caller) api.SourceList {
 		if !caller.canRead(bound.Name) {
 			continue
 		}
-		info := api.SourceInfo{Name: bound.Name, Type: bound.Type, Sortable: bound.capabilities.Sortable, Seekable: bound.canSeekTime, Fields: map[string]api.FieldInfo{}}
+		info := api.SourceInfo{Name: bound.Name, Type: bound.Type, Sortable: bound.capabilities.Sortable, Seekable: bound.canSeekTime(true), Fields: map[string]api.FieldInfo{}}
 		for _, field := range bound.capabilities.Schema {
 			info.Fields[field.Name] = api.FieldInfo{Type: field.Type.String(), Pushdown: field.Pushdown.String()}
 		}

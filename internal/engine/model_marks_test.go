@@ -4,7 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestRepeatsOfAChangingSourceAmongDeferredOnesAreMarked(t *testing.T) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -43,8 +44,9 @@ func (w *openedWalk) moveToStartTime(request *api.SearchRequest) error {
 	}
 	var unseekable []api.SourceFailure
 	for index := range w.token.Plan.Sources {
-		if name := w.token.Plan.Sources[index].Name; w.token.State.Sources[index].Status == merge.Active && !w.engine.sourcesByName[name].canSeekTime {
-			unseekable = append(unseekable, newUnseekableFailure(name))
+		bound := w.engine.sourcesByName[w.token.Plan.Sources[index].Name]
+		if w.token.State.Sources[index].Status == merge.Active && !bound.canSeekTime(true) {
+			unseekable = append(unseekable, newUnseekableFailure(bound))
 			w.token.State.Drop(index)
 		}
 	}
@@ -75,8 +77,29 @@ func (w *openedWalk) formatStartTime() string {
 	return ""
 }
 
-func newUnseekableFailure(name string) api.SourceFailure {
-	return api.SourceFailure{Source: name, Code: api.SourceUnsupportedOrder, Detail: "it applies no range on time, which start_time requires"}
+func newUnseekableFailure(bound *boundSource) api.SourceFailure {
+	detail := "it applies no range on time, which start_time requires"
+	switch {
+	case bound.lacksNullKeys():
+		detail = "its entry has no null_keys, which start_time requires; `fedsearch check` prints the line to add"
+	case bound.hasTimeRanges:
+		detail = "it has read_mode: sequential, and start_time requires ranges"
+	}
+	return api.SourceFailure{Source: bound.Name, Code: api.SourceUnsupportedOrder, Detail: detail}
+}
+
+// formatNullKeysAdvice returns the end of the message that refuses walkPlan for its size.
+func (e *Engine) formatNullKeysAdvice(walkPlan *plan.Plan) string {
+	var names []string
+	for index := range walkPlan.Sources {
+		if bound := e.sourcesByName[walkPlan.Sources[index].Name]; bound.lacksNullKeys() {
+			names = append(names, bound.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d of them, such as %q, need a cursor only because their entries have no null_keys", len(names), names[0])
 }
 
 // turnReader is the merge.Reader of a time order. It observes what turning the walk around depends on.
@@ -116,7 +139,9 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 		case planned.IsEmpty || state.Sources[index].Status == merge.Dropped:
 		case bound == nil:
 			return api.NoPreviousIncomplete
-		case !bound.canSeekTime || class != position.Seekable && class != position.Keyset || w.token.Plan.IsFormat1:
+		case bound.lacksNullKeys() && w.token.Plan.UsesContract:
+			return api.NoPreviousNullKeys
+		case !bound.canSeekTime(w.token.Plan.UsesContract) || class != position.Seekable && class != position.Keyset || w.token.Plan.IsFormat1:
 			return api.NoPreviousUnseekable
 		case !bound.capabilities.OrdersTiesByID && !bound.capabilities.ReversesTies:
 			obstacle = api.NoPreviousUnorderedTies
@@ -181,6 +206,9 @@ func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
 	}
 	var indexes []int
 	for index := range w.token.Plan.Sources {
+		if w.hasDeclaredNullKeys(index) {
+			continue
+		}
 		mayHaveNewTail := w.token.Plan.Order == api.OrderOldest && !w.token.Plan.Sources[index].HasTail
 		if w.hasNoTime(index) || mayHaveNewTail && (w.showsTail(w.token.State, index) || w.showsTail(end, index)) {
 			indexes = append(indexes, index)
@@ -201,11 +229,15 @@ func (w *openedWalk) canRecordTails(page *Page) bool {
 		return false
 	}
 	for index := range w.sources {
-		if w.hasNoTime(index) {
+		if !w.hasDeclaredNullKeys(index) && (w.token.Plan.Order == api.OrderOldest || w.hasNoTime(index)) {
 			return true
 		}
 	}
-	return w.token.Plan.Order == api.OrderOldest
+	return false
+}
+
+func (w *openedWalk) hasDeclaredNullKeys(index int) bool {
+	return w.token.Plan.UsesContract && w.sources[index] != nil && w.sources[index].capabilities.NullKeys.IsDeclared()
 }
 
 // hasNoTime reports whether the token shows plan.Source.HadNoTime for the source at index.

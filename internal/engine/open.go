@@ -154,7 +154,7 @@ func (e *Engine) createToken(caller Caller, request *api.SearchRequest) (*token.
 	}
 	created, err := token.New(walkPlan, pageSize)
 	if err != nil {
-		return nil, api.NewProblem(api.CodeTokenBudgetExceeded, "%v", err)
+		return nil, api.NewProblem(api.CodeTokenBudgetExceeded, "%v%s", err, e.formatNullKeysAdvice(walkPlan))
 	}
 	for _, index := range unsortableIndexes {
 		created.State.Drop(index)

@@ -262,7 +262,8 @@ func (w *openedWalk) listUnverified(indexes ...int) []string {
 	for index := range w.token.Plan.Sources {
 		planned := &w.token.Plan.Sources[index]
 		isRead := !planned.IsEmpty && w.token.State.Sources[index].Status != merge.Dropped
-		isUnproven := isRead && (w.getClass(index) == position.Unordered || slices.Contains(w.unguardedIndexes, index))
+		lacksDeclaration := w.sources[index] != nil && w.sources[index].capabilities.IsUnverified
+		isUnproven := isRead && (lacksDeclaration || w.getClass(index) == position.Unordered || slices.Contains(w.unguardedIndexes, index))
 		if isUnproven || slices.Contains(indexes, index) {
 			names = append(names, planned.Name)
 		}
@@ -282,8 +283,8 @@ func (w *openedWalk) describeDropped(index int) api.SourceFailure {
 	if walkPlan.Order != api.OrderInterleave && bound != nil && !bound.capabilities.Sortable {
 		return newUnsortableFailure(bound.Name, w.token.GetUserOrder())
 	}
-	if w.token.State.HasStartTime() && bound != nil && !bound.canSeekTime {
-		return newUnseekableFailure(bound.Name)
+	if w.token.State.HasStartTime() && bound != nil && !bound.canSeekTime(walkPlan.UsesContract) {
+		return newUnseekableFailure(bound)
 	}
 	return api.SourceFailure{Source: walkPlan.Sources[index].Name, Code: api.SourceDropped, Detail: "the walk continues without it"}
 }

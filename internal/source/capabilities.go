@@ -65,6 +65,11 @@ type Capabilities struct {
 	OrdersTiesByID bool
 	// ReversesTies is true if the connector itself guarantees that OrderNewest is the exact reverse of OrderOldest.
 	ReversesTies bool
+	// NullKeys and ReadsSequentially, the setting read_mode, decide AllowsRanges.
+	NullKeys          NullKeys
+	ReadsSequentially bool
+	// IsUnverified is true if the entry lacks a declaration without which no reply shows that rows are withheld.
+	IsUnverified bool
 	// MaySortNullsLast is true if the rows without a time may end both time orders.
 	MaySortNullsLast bool
 	// HasTimeInEveryRow is true if the connector knows that no row lacks a time.

@@ -95,8 +95,9 @@ type PageRequest struct {
 	// sets it.
 	KeepsSourceOrder bool
 	KeyRules         KeyRules
-	// MarksUnreadRows makes a gateway send a progress marker for every row that has an UnreadReason.
-	MarksUnreadRows bool
+	// UsesContract is true if the walk began with token format 6. A gateway then reads its source by Capabilities.NullKeys,
+	// and sends a progress marker for every row that has an UnreadReason.
+	UsesContract bool
 	// HashesMarkerIDs makes a gateway send the hash of the id in every progress marker, as it does for an entry that does not
 	// describe its source.
 	HashesMarkerIDs bool

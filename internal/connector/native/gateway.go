@@ -57,6 +57,7 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	capabilities.ReportsStreamFormat = true
 	capabilities.OpaqueRowCursors = !o.Keyed
 	capabilities.OrdersTiesByID = false
+	capabilities.NullKeys = source.NullKeysByConnector
 	capabilities.Schema = slices.Clone(capabilities.Schema)
 	gateway := &gatewayConnector{}
 	if o.Upstream == nil {
@@ -106,8 +107,8 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.ReplyScopes != nil && c.capabilities.AppliesWholeFilter {
 		members = append(members, `,"current_scope":true`...)
 	}
-	if request.MarksUnreadRows {
-		members = append(members, `,"unread_markers":true`...)
+	if request.UsesContract {
+		members = append(members, `,"uses_contract":true`...)
 	}
 	if request.MarkerPageSize > 0 {
 		members = fmt.Appendf(members, `,"marker_page_size":%d`, request.MarkerPageSize)

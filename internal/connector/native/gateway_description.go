@@ -50,6 +50,9 @@ type GatewayDescription struct {
 	MarkerPageSize     int `json:"marker_page_size,omitempty" yaml:"marker_page_size,omitempty"`
 	MaxFileMemoryBytes int `json:"max_file_memory_bytes,omitempty" yaml:"max_file_memory_bytes,omitempty"`
 
+	NullKeys     source.NullKeys `json:"null_keys,omitempty" yaml:"null_keys,omitempty"`
+	IsUnverified bool            `json:"unverified,omitempty" yaml:"unverified,omitempty"`
+
 	FileLimit *source.FileLimit `json:"file_limit,omitempty" yaml:"file_limit,omitempty"`
 
 	Notices []source.Notice `json:"notices,omitempty" yaml:"notices,omitempty"`
@@ -110,6 +113,10 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.OrdersTiesByID = d.OrdersTiesByID
 	capabilities.ReversesTies = d.ReversesTies
 	capabilities.MaySortNullsLast = d.MaySortNullsLast
+	capabilities.NullKeys, capabilities.IsUnverified = d.NullKeys, d.IsUnverified
+	if d.MaySortNullsLast && d.NullKeys == source.NullKeysByConnector { // An earlier release printed the entry.
+		capabilities.NullKeys = source.NullKeysUndeclared
+	}
 	capabilities.HasLocators = d.HasLocators
 	capabilities.HasContent = d.HasContent
 	capabilities.MarkerPageSize = d.MarkerPageSize

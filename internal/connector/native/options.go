@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
@@ -109,7 +110,12 @@ func (o *options) validate(settings *config.Source) error {
 
 func (o *options) buildCapabilities(settings *config.Source) source.Capabilities {
 	maxCursorBytes := cmp.Or(settings.MaxCursorBytes, defaultMaxCursorBytes)
+	nullKeys := source.NullKeysUndeclared
+	if field, _ := settings.Fields.Find(source.TimeField); field.Pushdown == query.PushdownExact {
+		nullKeys = source.NullKeysImplied
+	}
 	return source.Capabilities{
+		NullKeys:           cmp.Or(source.NullKeys(settings.NullKeys), nullKeys),
 		Schema:             settings.Fields,
 		Sortable:           settings.Sortable,
 		MaxPageSize:        cmp.Or(settings.MaxPageSize, defaultMaxPageSize),

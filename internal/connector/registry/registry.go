@@ -59,6 +59,9 @@ func wrapConnector(settings *config.Source, opened source.Connector) (source.Con
 		return nil, err
 	}
 	connector = pinning.Wrap(settings, connector)
+	if settings.ReadMode == config.ReadModeSequential {
+		connector = sequentialConnector{connector}
+	}
 	if settings.LoopGuard != config.LoopGuardRunAhead {
 		return connector, nil
 	}

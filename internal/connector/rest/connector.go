@@ -3,6 +3,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,6 +149,10 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 		MaxPageSize: c.maxPageSize, MaxRowBytes: settings.MaxRowBytes, FixedPageSize: !c.Paging.VariableLimit,
 		MaxCursorBytes: c.maxCursorBytes, MaxTimeCursorBytes: c.maxCursorBytes,
 		MaySortNullsLast: c.Preset == "", HasTimeInEveryRow: c.Preset != "", // The presets sort by a time that every record has.
+	}
+	capabilities.NullKeys = cmp.Or(source.NullKeys(settings.NullKeys), source.NullKeysUndeclared)
+	if c.Preset != "" {
+		capabilities.NullKeys = cmp.Or(source.NullKeys(settings.NullKeys), source.NullKeysNone)
 	}
 	if len(c.details) > 0 || c.hasAttachments() {
 		capabilities.RowCost = detailRowCost

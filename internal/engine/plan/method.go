@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
@@ -29,8 +30,29 @@ func GetTimeOrdering(order source.Order) source.Ordering {
 	return source.Ordering{Field: source.TimeField, IsDescending: order == source.OrderNewest}
 }
 
-// ListMethods returns the ways in which connector can serve order, best first. Any order of the source serves OrderSource.
-func ListMethods(connector source.Connector, order source.Order) (methods []scan.Method) {
+// ListMethods returns the ways in which connector can serve order in a new walk, best first. Any order of the source
+// serves OrderSource.
+func ListMethods(connector source.Connector, order source.Order) []scan.Method {
+	return ListWalkMethods(connector, order, true)
+}
+
+// ListWalkMethods is ListMethods for a walk with this Plan.UsesContract.
+func ListWalkMethods(connector source.Connector, order source.Order, usesContract bool) []scan.Method {
+	return listMethods(connector, order, new(connector.Capabilities()).AllowsRanges(usesContract))
+}
+
+// ListStoredMethods returns every method that a stored position may have, first those of a source that allows ranges.
+func ListStoredMethods(connector source.Connector, order source.Order) []scan.Method {
+	methods := listMethods(connector, order, true)
+	for _, method := range listMethods(connector, order, false) {
+		if !slices.Contains(methods, method) {
+			methods = append(methods, method)
+		}
+	}
+	return methods
+}
+
+func listMethods(connector source.Connector, order source.Order, allowsRanges bool) (methods []scan.Method) {
 	capabilities := connector.Capabilities()
 	add := func(class position.Class, hasKey bool, order source.Order, ordering source.Ordering) {
 		methods = append(methods, scan.Method{Layout: position.Layout{Class: class, HasKey: hasKey, CursorType: capabilities.CursorType}, Order: order, Ordering: ordering})
@@ -43,12 +65,16 @@ func ListMethods(connector source.Connector, order source.Order) (methods []scan
 	if isKeyset && !capabilities.PrefersRanges {
 		add(position.Keyset, false, order, undeclared)
 	}
-	hasRange := classifyRange(connector, &capabilities, ordering, false) != query.PushdownNone
-	if hasRange {
+	hasRange := allowsRanges && classifyRange(connector, &capabilities, ordering, false) != query.PushdownNone
+	oldest := GetTimeOrdering(source.OrderOldest)
+	hasOldestRange := order == source.OrderSource && capabilities.Sortable && classifyRange(connector, &capabilities, oldest, false) != query.PushdownNone
+	switch {
+	case hasRange:
 		add(position.Seekable, true, order, ordering)
-	} else if oldest := GetTimeOrdering(source.OrderOldest); order == source.OrderSource && capabilities.Sortable &&
-		classifyRange(connector, &capabilities, oldest, false) != query.PushdownNone {
+	case hasOldestRange && allowsRanges:
 		add(position.Seekable, true, source.OrderOldest, oldest)
+	case hasOldestRange && !isKeyset && ordering.Field == "" && !capabilities.ProgressMarkers: // The time still proves the position.
+		add(position.Ordered, true, source.OrderOldest, oldest)
 	}
 	if isKeyset && capabilities.PrefersRanges {
 		add(position.Keyset, false, order, undeclared)
@@ -61,7 +87,7 @@ func ListMethods(connector source.Connector, order source.Order) (methods []scan
 		add(position.Unordered, false, order, undeclared)
 	}
 	// A gateway can reach any time by scanning its source from the start. That is slow, and needs no space for a cursor.
-	if capabilities.AppliesWholeFilter && order != source.OrderSource && !hasRange {
+	if capabilities.AppliesWholeFilter && order != source.OrderSource && !hasRange && !capabilities.ReadsSequentially {
 		add(position.Seekable, true, order, ordering)
 	}
 	return methods

@@ -9,7 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// CanSeekTime reports whether connector serves both time orders from any time.
+// CanSeekTime reports whether connector applies a range in both time orders. Its contract may still forbid them.
 func CanSeekTime(connector source.Connector) bool {
 	capabilities := connector.Capabilities()
 	hasRange := func(order source.Order) bool {

@@ -34,6 +34,8 @@ type Plan struct {
 	IsFormat1 bool
 	// IsFormat2 is true if the walk is known to have had a token of format 2, or with IsFormat1 also of format 3.
 	IsFormat2 bool
+	// UsesContract is true if the walk began with token format 6 or later, and so relies on source.Capabilities.NullKeys.
+	UsesContract bool
 	// Sources is sorted by name.
 	Sources []Source
 	// SlotBudget is the number of token bits that the sources' cursors share, or zero if all of them fit.
@@ -96,7 +98,7 @@ func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
 	if err := parsed.Check(schemas); err != nil {
 		return nil, err
 	}
-	built := &Plan{QueryText: parsed.GetText(), Query: parsed, Order: order, Sources: make([]Source, len(inputs))}
+	built := &Plan{QueryText: parsed.GetText(), Query: parsed, Order: order, UsesContract: true, Sources: make([]Source, len(inputs))}
 	for index, input := range inputs {
 		built.Sources[index] = built.buildSource(input)
 	}
@@ -133,7 +135,7 @@ func (p *Plan) buildSource(input Input) Source {
 	})
 
 	var candidates []Source
-	for _, method := range ListMethods(input.Connector, p.GetSourceOrder()) {
+	for _, method := range ListWalkMethods(input.Connector, p.GetSourceOrder(), p.UsesContract) {
 		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
 		candidate.Method, candidate.Window = method, selectWindow(&used, method)
 		candidate.FormatHash = p.hashFormat(&candidate, &used)
@@ -207,6 +209,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
 	definition.Connector = planned.PinRequestSettings(definition.Connector)
+	definition.SetContract(p.UsesContract)
 	definition.HasTail, definition.HadNoTime = planned.HasTail, planned.HadNoTime
 	definition.Pushed = filters.pushed
 	definition.Residual = filters.residual

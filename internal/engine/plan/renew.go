@@ -30,7 +30,7 @@ func (p *Plan) ListRenewals(index int, connector source.Connector, isRepositione
 		class := candidate.Method.Class
 		return class != position.Keyset && (p.IsFormat1 && class != position.Unordered || isRepositioned && class != position.Seekable)
 	})
-	if len(renewals) == 0 || isRepositioned && !CanSeekTime(connector) {
+	if len(renewals) == 0 || isRepositioned && (!CanSeekTime(connector) || !capabilities.AllowsRanges(p.UsesContract)) {
 		return nil, errors.New("it no longer applies a range on time")
 	}
 	return renewals, nil

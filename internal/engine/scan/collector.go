@@ -93,7 +93,7 @@ func (c *collector) buildRequest() source.PageRequest {
 	s, sent := c.stream, &c.reply.request
 	asked := source.PageRequest{
 		Filter: s.BuildFilter(sent.origin, sent.bound), Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit,
-		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, KeyRules: s.KeyRules, MarksUnreadRows: s.MarksUnreadRows,
+		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, KeyRules: s.KeyRules, UsesContract: s.UsesContract,
 		Memory: c, IsRecovering: &c.reply.isRecovering,
 		IsUnverified: &c.reply.isUnverified,
 	}

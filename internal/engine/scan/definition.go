@@ -69,8 +69,8 @@ type Definition struct {
 	// KeepsSourceOrder forbids a gateway to read its source in an order that it can seek in.
 	KeepsSourceOrder bool
 	KeyRules         source.KeyRules
-	// MarksUnreadRows is that of source.PageRequest. It decides which rows the stream of a gateway has.
-	MarksUnreadRows bool
+	// UsesContract is that of source.PageRequest. SetContract sets it.
+	UsesContract bool
 	// OmitsContent gives a match no ID, and as its Fields only the JSON value of its time.
 	OmitsContent bool
 	// StartsAtFirstRow is true if the walk has not started at a time or turned around.

@@ -68,7 +68,7 @@ func (r *reader) checkOppositeLead(ctx context.Context, leadHashes []uint64) err
 func (s *Stream) probeOppositeLead(ctx context.Context, batch *position.Batch, endsStream bool) (bool, error) {
 	end := &batch.End
 	hasLead := end.Tail == position.TailAbsent && end.LeadEnd != 0
-	if !endsStream || !hasLead || !end.Estimates.IsRangeLoose || !batch.Checkpoints.Origin.HasValue() ||
+	if s.HasDeclaredSegments() || !endsStream || !hasLead || !end.Estimates.IsRangeLoose || !batch.Checkpoints.Origin.HasValue() ||
 		s.Order == source.OrderSource || s.IsBackward || s.Capabilities.MaySortNullsLast {
 		return false, nil
 	}

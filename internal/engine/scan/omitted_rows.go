@@ -87,7 +87,7 @@ func (s *Stream) newOmittedRowsError() error {
 // with keysets sorts its rows itself.
 func (s *Stream) needsRangeComparison(batch *position.Batch, bound position.Key) bool {
 	isReplayedAnyway := s.Capabilities.MaySortNullsLast && !s.IsAddressable()
-	if s.rules.CanSeekTail || s.HasStableCursors() || s.Capabilities.ProgressMarkers || s.HasTightQuota || isReplayedAnyway || !s.tracksInferredRows() {
+	if s.HasDeclaredSegments() || s.rules.CanSeekTail || s.HasStableCursors() || s.Capabilities.ProgressMarkers || s.HasTightQuota || isReplayedAnyway || !s.tracksInferredRows() {
 		return false
 	}
 	return !s.IsReopened && bound == position.FirstKey && batch.Checkpoints.Origin.HasValue() && !s.position.Inference.HasConsumedRows && !batch.End.Inference.HasConsumedRows

@@ -127,6 +127,9 @@ func (s *Stream) probeTail(ctx context.Context) (tail position.Tail, err error) 
 }
 
 func (s *Stream) runTailProbes(ctx context.Context) (position.Tail, error) {
+	if s.HasDeclaredSegments() {
+		return s.readSegmentStart(ctx)
+	}
 	if !s.rules.CanSeekTail || !s.PushesRangeEnd || s.IsBackward {
 		return s.probeOppositeOrder(ctx)
 	}

@@ -18,7 +18,8 @@ import (
 func (s *Stream) markIrreversibleTail(ctx context.Context, batch *position.Batch) error {
 	isFiltered := batch.Checkpoints.Origin == position.LastKey
 	mayRepeat := isFiltered && s.position.Inference.HasConsumedRows
-	mayBeIrreversible := s.Capabilities.MaySortNullsLast || s.mayHaveUndeclaredTail() || isFiltered && !s.IsBackward
+	isDeclared := s.HasDeclaredSegments() && s.Capabilities.NullKeys != source.NullKeysImplied
+	mayBeIrreversible := s.Capabilities.MaySortNullsLast || s.mayHaveUndeclaredTail() || isFiltered && !s.IsBackward && !isDeclared
 	if canTurn := s.CanTurn && mayBeIrreversible; !canTurn && !mayRepeat && !s.isBackwardWithFixedNulls {
 		return nil
 	}

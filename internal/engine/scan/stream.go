@@ -85,6 +85,7 @@ func NewStream(definition Definition, transport Transport, start position.Positi
 	if !s.HasKey {
 		s.position.Key = earliest
 	}
+	s.applyContract()
 	s.completeUnreadKey()
 	if s.Capabilities.ProgressMarkers && s.Class == position.Unordered { // A marker's id is a hash, and the gateway follows the trends itself.
 		s.position.BrokenTrends |= position.IDTrends
@@ -303,7 +304,7 @@ func (s *Stream) joinRunPredecessor(batch *position.Batch) {
 }
 
 func (s *Stream) needsTailProbe() bool {
-	return s.getTail == nil && s.position.Tail == position.TailUnknown && s.Order != source.OrderSource
+	return s.getTail == nil && s.position.Tail == position.TailUnknown && s.Order != source.OrderSource && !s.excludesTail()
 }
 
 // probeTailAhead starts to learn whether rows without a time end the stream, beside the first request for a range.
@@ -364,7 +365,7 @@ func (s *Stream) passRangeEnd(batch *position.Batch, mayOmitTail bool) {
 		batch.End = batch.End.SkipTo(position.LastKey)
 	case mayOmitTail, s.Capabilities.MaySortNullsLast && batch.End.Tail == position.TailAbsent && batch.Checkpoints.Origin.HasValue() && batch.End.RowCount > 0:
 		abandonRanges(&batch.End) // Rows without a time lead the stream, as blank values do, and null values may still end it.
-	case verify.IsStreamEnd(&batch.End.Proof, batch.Checkpoints.Origin):
+	case verify.IsStreamEnd(&batch.End.Proof, batch.Checkpoints.Origin), batch.End.Tail == position.TailUnknown && s.excludesTail():
 		batch.End = position.Position{RowCount: batch.End.RowCount, AtEnd: true}
 	case s.rules.CanSeekTail:
 		batch.End = batch.End.SkipTo(position.LastKey)

@@ -61,7 +61,7 @@ func (r *KeyRing) SealPayload(bookmark *Bookmark, payload Payload) (string, erro
 // OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has another format than t.
 func (r *KeyRing) OpenPayload(t *Token, text string) Payload {
 	sealed, err := r.decrypt(text)
-	if err != nil || sealed.version != t.selectVersion() || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
+	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
 		return nil
 	}
 	return sealed.payload
@@ -76,7 +76,7 @@ func (r *KeyRing) SealBookmark(t *Token, start Payload, rowList []byte) (string,
 	if len(payload) > maxPayloadSize {
 		return "", ErrTooLarge
 	}
-	return r.encrypt(t.selectVersion(), payload)
+	return r.encrypt(formatVersion, payload)
 }
 
 // openBookmark returns the token that sealed, a bookmark, starts with. What follows the start in format 2 is only a

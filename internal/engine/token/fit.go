@@ -181,7 +181,7 @@ func (f *fitting) write(levelIndex int, widths []int) bool {
 	header.codeHeader(encoder.bits, new(header.Plan.SlotBudget))
 	encoder.widths = widths
 	encoder.hasStreamFormats = f.hasStreamFormats
-	encoder.IsFormat3 = f.version == 3
+	encoder.IsFormat3, encoder.isFormat5 = f.version == 3, f.version <= 5
 	encoder.codeState(f.state, f.details)
 
 	lengths, fullLength := make([]int, 0, len(f.details)), 0

@@ -21,9 +21,7 @@ import (
 const (
 	// formatVersion is the first byte of a token. It fixes the layout, the grammar and the turn rule. Every format has
 	// the same header and cipher, so that a node can tell a later one from a forgery.
-	formatVersion = 4
-	// maxFormatVersion has the layout of formatVersion. Only a walk whose matches a node of that format would change gets it.
-	maxFormatVersion = 5
+	formatVersion = 6
 
 	keyPrefix   = "fsk1."
 	keySize     = 32

@@ -33,6 +33,8 @@ type stateCodec struct {
 	level level
 	// isFormat2 is true for a reader of that format, which differs in its positions.
 	isFormat2 bool
+	// isFormat5 is true for that format and all earlier ones.
+	isFormat5 bool
 	// hasStreamFormats is true if the state holds merge.SourceState.StreamFormat.
 	hasStreamFormats bool
 	// previousFormat is the stream format of the last source that has one stored.
@@ -99,6 +101,14 @@ func (c *stateCodec) codeState(state *merge.State, details []position.Detail) {
 			c.plan.IsFormat2 = isFormat2
 		}
 		c.CodeBool(&c.hasStreamFormats)
+	}
+	if !c.isFormat5 {
+		if usesContract := c.CodeFlag(c.plan.UsesContract); c.Reader != nil {
+			c.plan.UsesContract = usesContract
+		}
+		if c.CodeFlag(state.StallCost > 0) {
+			c.CodeCount(&state.StallCost, merge.MaxStallCost)
+		}
 	}
 	if c.Reader != nil {
 		for index := range state.Sources {

@@ -32,5 +32,5 @@ func (r *KeyRing) RecordTails(t *Token, text string, indexes []int) (string, err
 	if fits := len(payload) <= maxPayloadSize && recorded.checkRepositionedSize() == nil; !fits {
 		return "", ErrTooLarge
 	}
-	return r.encrypt(t.selectVersion(), payload)
+	return r.encrypt(formatVersion, payload)
 }

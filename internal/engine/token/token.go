@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // ErrTooLarge means that the positions exceed what the walk's plan reserved for them. That takes billions of rows from one
@@ -66,25 +65,7 @@ func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return r.encrypt(t.selectVersion(), fitted.payload)
-}
-
-// selectVersion returns the earliest format whose nodes bind the query of t as this one does.
-func (t *Token) selectVersion() byte {
-	if t.Plan.Query.GetGrammar() > query.Grammar3 {
-		return maxFormatVersion
-	}
-	for index := range t.Plan.Sources {
-		if planned := &t.Plan.Sources[index]; planned.HasPreciseTimes || slices.ContainsFunc(planned.Schema, needsFormat5) {
-			return maxFormatVersion
-		}
-	}
-	return formatVersion
-}
-
-// needsFormat5 is also true for a keyword of OpenSearch, where format 4 implies source.KeyRulesIndexedKeywords.
-func needsFormat5(field query.Field) bool {
-	return field.IsLenientAtSource() || field.Type == query.Keyword && field.Pushdown == query.PushdownInexact && field.Traits&query.TraitLenientFilter != 0
+	return r.encrypt(formatVersion, fitted.payload)
 }
 
 // CanStore reports whether the token of state keeps the cursors of the sources at indexes.
@@ -99,8 +80,8 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sealed.version > maxFormatVersion {
-		return nil, fmt.Errorf("%w: it has format %d, and this node reads up to %d", ErrTooNew, sealed.version, maxFormatVersion)
+	if sealed.version > formatVersion {
+		return nil, fmt.Errorf("%w: it has format %d, and this node reads up to %d", ErrTooNew, sealed.version, formatVersion)
 	}
 	open := decode
 	if len(sealed.payload) > 0 && sealed.payload[0] == bookmarkPrefix {
@@ -148,7 +129,7 @@ func decode(sealed envelope, directory *Directory) (*Token, error) {
 		decoder := newStateCodec(codec, walkPlan, levels[opened.levelIndex])
 		decoder.isFormat2 = sealed.version == 2
 		walkPlan.IsFormat2 = decoder.isFormat2
-		decoder.IsFormat3 = sealed.version <= 3
+		decoder.IsFormat3, decoder.isFormat5 = sealed.version <= 3, sealed.version <= 5
 		decoder.codeState(opened.State, nil)
 		decoder.codeHistories(opened.State, nil, 0)
 		walkPlan.IsFormat2 = walkPlan.IsFormat2 || (walkPlan.IsFormat1 && decoder.IsFormat3)

@@ -197,7 +197,7 @@ func TestEveryAlteredCharacterIsRejected(t *testing.T) {
 
 func TestTokenOfALaterFormatIsNotCalledInvalid(t *testing.T) {
 	ring := newKeyRing(t)
-	text, err := ring.encrypt(maxFormatVersion+1, []byte("any payload"))
+	text, err := ring.encrypt(formatVersion+1, []byte("any payload"))
 	require.NoError(t, err)
 	_, err = ring.Open(text, nil)
 	require.ErrorIs(t, err, ErrTooNew)

@@ -150,7 +150,7 @@ func (u *upstream) openCursor(filter query.Filter, asked *request) (*cursorCodec
 // listDefinitions yields the streams that a cursor may belong to: one for each method, and then those of the other loop_guard.
 func (u *upstream) listDefinitions(filter query.Filter, order source.Order) iter.Seq[scan.Definition] {
 	return func(yield func(scan.Definition) bool) {
-		methods := plan.ListMethods(u.connector, order)
+		methods := plan.ListStoredMethods(u.connector, order)
 		for _, method := range methods {
 			if !yield(plan.DefineStream(u.connector, filter, method)) {
 				return

@@ -92,6 +92,10 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		MarkerPageSize: capabilities.MaxPageSize, MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes, FileLimit: capabilities.FileLimit,
 	}
 	description.ClosedFields = capabilities.ClosedFields
+	description.NullKeys, description.IsUnverified = capabilities.NullKeys, capabilities.IsUnverified
+	if capabilities.ReadsSequentially { // The gateway can still reach a time by a scan.
+		description.NullKeys = source.NullKeysUndeclared
+	}
 	if capabilities.ProgressMarkers { // The source is another gateway.
 		description.MarkerPageSize = capabilities.MarkerPageSize
 	}
@@ -104,7 +108,7 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 			description.TraitsByField[field.Name] = field.Traits
 		}
 	}
-	method := plan.ListMethods(u.connector, source.OrderSource)[0]
+	method := plan.ListStoredMethods(u.connector, source.OrderSource)[0]
 	description.PrefersRanges = method.Class == position.Seekable
 	if description.PrefersRanges && method.Order == source.OrderSource {
 		description.OrderedBy = method.Ordering.String()

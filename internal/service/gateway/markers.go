@@ -47,7 +47,7 @@ func newRowVersion(idHash uint64, key position.Key) rowVersion {
 
 // buildMarker returns the marker of the row at index, which does not match, if that row has one.
 func (x *exchange) buildMarker(batch *position.Batch, index int) (marker replyRow, hasMarker bool) {
-	isUnread := x.definition.MarksUnreadRows && batch.UnreadReasons != nil && batch.UnreadReasons[index] != 0
+	isUnread := x.markers != 0 && x.definition.UsesContract && batch.UnreadReasons != nil && batch.UnreadReasons[index] != 0
 	if !isUnread && !x.markers.selectsRow(batch.Hashes[index]) {
 		return replyRow{}, false
 	}

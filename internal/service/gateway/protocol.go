@@ -54,8 +54,8 @@ type request struct {
 	NeedsCurrentScope bool `json:"current_scope"`
 	// Range bounds the keys of the rows. The reply is a contiguous part of the stream of Filter that covers it.
 	Range json.RawMessage `json:"range"`
-	// UnreadMarkers is source.PageRequest.MarksUnreadRows.
-	UnreadMarkers bool `json:"unread_markers"`
+	// UsesContract is that of source.PageRequest.
+	UsesContract bool `json:"uses_contract"`
 	// MarkerIDs asks for the true id and key in each marker of a stream that has keys.
 	MarkerIDs   bool `json:"marker_ids"`
 	RowLocators bool `json:"row_locators"`

@@ -49,7 +49,7 @@ func (x *exchange) defineStream() error {
 	}
 	x.definition = x.codec.definition
 	x.definition.KeyRules = asked.KeyRules
-	x.definition.MarksUnreadRows = asked.UnreadMarkers && asked.ProgressMarkers
+	x.definition.SetContract(asked.UsesContract)
 	if x.usesEarlierKeys() {
 		x.definition.KeyRules = source.KeyRulesFormat3
 	}
@@ -100,6 +100,9 @@ func (x *exchange) applyRange(bounds query.Filter) {
 		return query.NewFilter(bound)
 	})
 	pushed, _ := plan.SplitFilter(bounds, x.definition.Capabilities.Schema, x.definition.Connector)
+	if !x.definition.Capabilities.AllowsRanges(x.definition.UsesContract) {
+		pushed = query.Filter{}
+	}
 	x.definition.Pushed = query.And(x.definition.Pushed, pushed)
 	if pushed.Kind != query.KindTrue || bounds.Kind != query.KindPredicate || x.request.Order == source.OrderSource {
 		return
@@ -124,6 +127,8 @@ func (x *exchange) search(ctx context.Context, maxRequestCount int) (*reply, err
 		return nil, err
 	}
 	result.streamFormat = format
+	// The node's entry may have been printed before the source lost its ranges, or by a release without the declaration.
+	result.isUnverified = result.isUnverified || x.upstream.capabilities.IsUnverified || x.definition.Class == position.Unordered
 	return result, nil
 }
 

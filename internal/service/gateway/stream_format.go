@@ -27,10 +27,11 @@ const streamHashShift = 4
 
 // selectMethod returns how a request without a cursor is read, and reports whether the source still has that method.
 func (u *upstream) selectMethod(asked *request) (_ scan.Method, hasFormat1Markers, exists bool) {
-	methods, pinned := plan.ListMethods(u.connector, asked.Order), asked.getStreamFormat()
+	methods, pinned := plan.ListWalkMethods(u.connector, asked.Order, asked.UsesContract), asked.getStreamFormat()
 	isSelected := func(scan.Method) bool { return true }
 	switch {
 	case pinned != 0:
+		methods = plan.ListStoredMethods(u.connector, asked.Order)
 		hasFormat1Markers = pinned&format1MarkersFlag != 0
 		isSelected = func(method scan.Method) bool { return method.Class == position.Class(pinned&classMask) }
 	case !asked.AnyOrder || asked.MethodRule == source.MethodRuleFormat1:

@@ -67,6 +67,13 @@ func (s *Source) BuildEngineEntry(address string) map[string]any {
 	if s.OrderedByID && s.Dataset.IDBytes > 0 {
 		entry["max_id_bytes"] = s.Dataset.IDBytes
 	}
+	if s.Sortable || s.OrderedByTime {
+		entry["null_keys"] = "none"
+		if s.Dataset.MissingTimeFraction > 0 {
+			entry["null_keys"] = "first"
+		}
+	}
 	maps.Copy(entry, s.Engine)
+	maps.DeleteFunc(entry, func(_ string, value any) bool { return value == nil })
 	return entry
 }

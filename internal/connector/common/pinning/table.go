@@ -21,6 +21,8 @@ var commonRuleByPath = map[string]rule{
 	"hedging":          ignoreHarmless,
 
 	"max_empty_replies": ignoreHarmless,
+	"null_keys":         ignoreHarmless,
+	"read_mode":         ignoreHarmless,
 }
 
 var nativeRuleByPath = map[string]rule{

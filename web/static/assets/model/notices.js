@@ -93,6 +93,8 @@ export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, 
 /** @type {Record<string, string>} The server gives no reason in the mixed order. */
 const NO_PREVIOUS_TEXTS = {
   interleave: "In the mixed order a bookmark only leads forward. Newest first and oldest first also lead back.",
+  undeclared_null_keys:
+    "One of the sources cannot be read backward until an operator adds the setting null_keys to its entry.",
   unseekable_source: "One of the sources cannot be read backward, because it does not filter by time.",
   unordered_ties: "One of the sources lists rows with the same time in an order that cannot be reversed.",
   incomplete: "A source was passed over, dropped or read again, so the earlier pages cannot be computed from here.",

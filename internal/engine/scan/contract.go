@@ -1,0 +1,183 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/verify"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A source that declares source.NullKeys has two segments: the rows with a time, and at one end those without. No key is
+// inferred for it. A reply that contradicts the declaration fails the page, and leaves the position as it was.
+
+const sequentialAdvice = "read_mode: sequential"
+
+// SetContract sets UsesContract, and removes the ranges that the source's contract does not allow.
+func (d *Definition) SetContract(usesContract bool) {
+	d.UsesContract = usesContract
+	switch capabilities := &d.Capabilities; {
+	case capabilities.AllowsRanges(usesContract):
+	case capabilities.AppliesWholeFilter && !capabilities.ReadsSequentially: // The gateway scans its source up to the range.
+		d.RangePushdown, d.PushesRangeEnd = min(d.RangePushdown, query.PushdownInexact), false
+	default:
+		d.RangePushdown, d.PushesRangeEnd = query.PushdownNone, false
+	}
+}
+
+// HasDeclaredSegments reports whether the stream is ordered by time, and relies on the source's declaration.
+func (d *Definition) HasDeclaredSegments() bool {
+	capabilities := &d.Capabilities
+	return d.UsesContract && capabilities.NullKeys.IsDeclared() && !capabilities.ReadsSequentially &&
+		d.Ordering.Field == source.TimeField && d.getKeyType() == query.Time
+}
+
+// hasTrailingSegment reports whether the source declares that rows without a time end this order.
+func (d *Definition) hasTrailingSegment() bool {
+	nullKeys := d.Capabilities.NullKeys
+	return nullKeys != source.NullKeysNone && (nullKeys == source.NullKeysLast) != d.Ordering.IsDescending
+}
+
+// applyContract turns off what the declaration replaces, and moves a position that needs ranges to the source's cursors.
+func (s *Stream) applyContract() {
+	if s.Class == position.Seekable && !s.Capabilities.AllowsRanges(s.UsesContract) && s.RangePushdown == query.PushdownNone && !s.position.AtEnd {
+		if s.position.Hint.Origin != position.FirstKey || s.position.Hint.Bound != position.FirstKey {
+			abandonRanges(&s.position)
+		}
+		s.position.Estimates.IsRangeLoose = true
+	}
+	if s.HasDeclaredSegments() {
+		s.Capabilities.MaySortNullsLast, s.Capabilities.HasTimeInEveryRow = false, true
+		s.HasTail, s.HadNoTime, s.MaxHeadKey = false, false, position.FirstKey
+	}
+}
+
+// excludesTail reports whether the declaration alone shows that the ranges reach the end of the stream. The position does
+// not store that, so that a corrected declaration applies to it.
+func (s *Stream) excludesTail() bool {
+	return s.HasDeclaredSegments() && !s.hasTrailingSegment() && s.Capabilities.NullKeys != source.NullKeysImplied
+}
+
+// readSegmentStart is probeTail for a stream that HasDeclaredSegments, and not excludesTail. It takes one request, unless
+// that finds a row.
+func (s *Stream) readSegmentStart(ctx context.Context) (position.Tail, error) {
+	if !s.hasTrailingSegment() {
+		return position.TailAbsent, s.checkImpliedLead(ctx)
+	}
+	sent := request{isReversed: true}
+	if s.rules.CanSeekTail && s.PushesRangeEnd {
+		sent = request{origin: position.LastKey, isTailProbe: true}
+	}
+	first, err := s.readFirstRow(ctx, sent)
+	if first.isEnded || first.isFound && sent.isReversed && verify.IsReadableValue(first.key) {
+		return position.TailAbsent, err
+	}
+	return position.TailPresent, err
+}
+
+// checkImpliedLead refuses a source that has rows without a time which do not lead the stream. Its entry has not
+// declared where they are, and its ranges would omit them.
+func (s *Stream) checkImpliedLead(ctx context.Context) error {
+	if !s.rules.CanSeekTail || !s.PushesRangeEnd {
+		return nil
+	}
+	omitted, err := s.findOmittedRow(ctx)
+	if omitted.isFound {
+		return s.newContradiction("it has rows without a readable time that are not its oldest")
+	}
+	return err
+}
+
+// assignDeclaredKeys is prepareKeys for a stream that HasDeclaredSegments.
+func (r *reader) assignDeclaredKeys(ctx context.Context, reply *Reply) error {
+	s, nullKey := r.stream, position.FirstKey
+	if s.hasTrailingSegment() {
+		nullKey = position.LastKey
+	}
+	for index, key := range reply.Keys {
+		if !verify.IsReadableValue(key) {
+			if s.Capabilities.NullKeys == source.NullKeysNone {
+				return s.newContradiction("a row has no readable time")
+			}
+			reply.Keys[index] = nullKey
+		}
+		if index > 0 && reply.Keys[index].Compare(reply.Keys[index-1]) < 0 {
+			return r.newOrderError(reply, index)
+		}
+	}
+	reply.IsKeyInferred = make([]bool, len(reply.Keys))
+	if err := r.checkSegmentBoundary(ctx, reply); err != nil {
+		return err
+	}
+	r.applyRange(reply)
+	return nil
+}
+
+// newOrderError describes the row at index of reply, which sorts before the row before it.
+func (r *reader) newOrderError(reply *Reply, index int) error {
+	s := r.stream
+	if !reply.Keys[index].HasValue() || !reply.Keys[index-1].HasValue() {
+		return s.newMisplacedRowError()
+	}
+	return source.Errorf(api.SourceInvalidResponse, "row %d of the reply after row %d is out of the order %q by %s",
+		index+1, r.position.RowCount, s.Order, s.Ordering)
+}
+
+// checkSegmentBoundary validates the order of the segments between reply, whose keys are assigned, and its neighbors.
+func (r *reader) checkSegmentBoundary(ctx context.Context, reply *Reply) error {
+	s, first, previous := r.stream, reply.Keys[0], r.position.Key
+	if rowCount := r.window.CountRows(); rowCount > 0 {
+		previous = r.window.Keys[rowCount-1]
+		isInOtherSegment := first.HasValue() != previous.HasValue() && first.Compare(previous) < 0
+		if isInOtherSegment && !slices.Contains(r.window.Hashes, reply.Hashes[0]) {
+			return r.confirmMisplacedRow(ctx, reply)
+		}
+	}
+	entersTail := reply.Keys[len(reply.Keys)-1] == position.LastKey && previous != position.LastKey && r.position.Key != position.LastKey
+	if !entersTail || s.Class != position.Seekable || reply.request.origin != position.FirstKey {
+		return nil
+	}
+	// The next request would select only rows without a time, so no later reply could show a time that follows these.
+	lastValue := previous
+	if index := slices.Index(reply.Keys, position.LastKey); index > 0 {
+		lastValue = reply.Keys[index-1]
+	}
+	isValueAhead, err := r.isValueAhead(ctx, reply, lastValue)
+	if isValueAhead && err == nil {
+		return s.newMisplacedRowError()
+	}
+	return err
+}
+
+// confirmMisplacedRow handles a reply that starts in an earlier segment than the window ends in. Insertions before an
+// offset explain that too, and the window's rows then come again.
+func (r *reader) confirmMisplacedRow(ctx context.Context, reply *Reply) error {
+	if slices.ContainsFunc(reply.Hashes, func(hash uint64) bool { return slices.Contains(r.window.Hashes, hash) }) {
+		return nil
+	}
+	isUnmoved, err := r.isWindowEndUnmoved(ctx)
+	if isUnmoved && err == nil {
+		return r.stream.newMisplacedRowError()
+	}
+	return err
+}
+
+func (s *Stream) newMisplacedRowError() error {
+	end := "start"
+	if s.hasTrailingSegment() {
+		end = "end"
+	}
+	return s.newContradiction("a row without a readable time is not at the " + end + " of the order")
+}
+
+func (s *Stream) newContradiction(observation string) error {
+	declared := s.Capabilities.NullKeys
+	if declared == source.NullKeysImplied {
+		declared = source.NullKeysFirst
+	}
+	return source.Errorf(api.SourceInvalidResponse, "%s, which contradicts null_keys: %s; set %s, "+
+		"or the null_keys that `fedsearch check` prints", observation, declared, sequentialAdvice)
+}

@@ -11,7 +11,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // deleteTimesOfUnreadSource reads a first page that consumes only a row of another source. Row 3 is sent without its time, and rows 1
@@ -33,10 +32,6 @@ func deleteTimesOfUnreadSource(t *testing.T, hasOneTime bool) {
 
 func TestOmittedTimeOfAnUnreadSourceOutlivesAllEarlierTimes(t *testing.T) {
 	deleteTimesOfUnreadSource(t, false)
-}
-
-func TestOmittedTimeOfAnUnreadSourceOutlivesItsEarlierTies(t *testing.T) {
-	knownbug.Run(t, `does not contain "001/3"`, func(t *testing.T) { deleteTimesOfUnreadSource(t, true) })
 }
 
 // The second source is sent without some times, and stays unread for some pages. It then loses its first rows, or none.

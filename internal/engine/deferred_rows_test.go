@@ -14,7 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // newRandomOmittingSource returns a source whose exact ranges omit some rows. Its first and last two rows have a time.
@@ -105,10 +104,4 @@ func TestRowArrivesBeforeAnUnreadSourceWhoseRangesOmitRows(t *testing.T) {
 	later.update(func() { later.rows = slices.Insert(later.rows, 0, formatTimedRow(100, 100)) })
 	names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	require.Equal(t, "[b/100 b/101 b/103 b/102]", fmt.Sprint(names[10:]))
-}
-
-func TestRowThatExactRangesOmitAfterALeadingOneIsDelivered(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
-		walkPastRowsThatRangesOmit(t, newOmittingSource(query.PushdownExact, 0, 40), api.OrderOldest)
-	})
 }

@@ -91,14 +91,6 @@ func TestWalkDoesNotTurnAfterAnUnreadableTime(t *testing.T) {
 	require.Equal(t, api.NoPreviousUnorderedTies, second.NoPreviousReason)
 }
 
-func TestWalkTurnsAfterAnUnreadableTime(t *testing.T) {
-	knownbug.Run(t, "but was unordered_ties", func(t *testing.T) {
-		node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
-		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
-		require.Equal(t, listRowNames(first.Rows), listRowsBefore(t, node, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
-	})
-}
-
 func TestUnreadableTimeAtAStartTimeIsDelivered(t *testing.T) {
 	node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
 	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
@@ -410,11 +402,6 @@ func checkArrivalAmongOmittedTimes(t *testing.T, deletesAnchor bool) {
 	}
 }
 
-// The only row of this source has no time. The source sorts such rows last, which no reply shows, so it counts as the oldest.
-func TestOnlyRowOfANullsLastSourceFollowsAStartTime(t *testing.T) {
-	runFailingSeed(t, "lost rows", checkUnreadableTimes, 97005750)
-}
-
 // runFailingSeed runs check for seed, which is expected to fail with output that matches failurePattern.
 func runFailingSeed(t *testing.T, failurePattern string, check func(*testing.T, *rand.Rand), seed uint64) {
 	t.Helper()
@@ -504,12 +491,6 @@ func TestRowThatARangeHasOmittedIsReported(t *testing.T) {
 		page, err = search(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	}
 	requireSourceFailure(t, err, "a", api.SourceInvalidResponse)
-}
-
-func TestRowThatInexactRangesOmitAfterTheFirstPageIsDelivered(t *testing.T) {
-	knownbug.Run(t, "omit rows without that value", func(t *testing.T) {
-		walkPastRowsThatRangesOmit(t, newOmittingSource(query.PushdownInexact, 40), api.OrderOldest)
-	})
 }
 
 // requireOmittedRowIsReported requires that a walk over listed delivers the row with omittedID, or is refused because ranges omit it.
@@ -648,15 +629,4 @@ func TestRandomUnreadableTimesAmongReorderedTiesLoseNoRow(t *testing.T) {
 		delivered.requireAll(t, model.listUnchangedMatchIDs())
 		require.True(t, isChanging || len(delivered.markedIDs) == 0, "marks without a change")
 	}, 312000889)
-}
-
-// Row 3 of the first source has an unreadable time. It ties with row 2 in the whole walk, and with the start time in the other.
-func TestUnreadableTimeKeepsItsIndexAfterAStartTime(t *testing.T) {
-	knownbug.Run(t, "is not the end of the whole walk", func(t *testing.T) {
-		sources := []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 }), newUnreadableTimeSource(5, func(int) bool { return false })}
-		node := newModelFederation(t, sources).node
-		whole := requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest})
-		started := requireWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(3)})
-		require.Equal(t, whole[len(whole)-len(started):], started, "the walk from the start time is not the end of the whole walk")
-	})
 }

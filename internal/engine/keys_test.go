@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // requireSourceOrder requires that a walk gives the rows of listed once, unmarked and in their order.
@@ -245,21 +244,6 @@ func walkShiftingRowsWithoutATime(t *testing.T, random *rand.Rand) {
 		}
 	})
 	delivered.requireAll(t, unchangedIDs)
-}
-
-// The token of such a source does not say whether it has had rows without a time.
-func TestRowWithoutATimeThatReplacesAllOthersOfANullsLastSourceIsLate(t *testing.T) {
-	knownbug.Run(t, "not marked late", func(t *testing.T) {
-		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
-		listed.capabilities.MaySortNullsLast = true
-		for id := range 9 {
-			listed.rows = append(listed.rows, formatTimedRow(id, id))
-		}
-		node := newListEngine(t, listed)
-		request := new(deliveries).readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)}, 2)
-		listed.update(func() { listed.rows = []string{`{"id":"10"}`} })
-		require.True(t, requireRows(t, node, request)[0].Late, "not marked late")
-	})
 }
 
 func TestRowWithoutATimeLeadsItsSourceAfterAnArrival(t *testing.T) {

@@ -3,7 +3,6 @@ package engine
 import (
 	"testing"
 	"testing/synctest"
-
 )
 
 func TestRepeatsOfAChangingSourceAmongDeferredOnesAreMarked(t *testing.T) {

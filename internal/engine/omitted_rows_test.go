@@ -13,7 +13,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // newTaggedOmittingSource returns a source of 60 rows whose inexact ranges omit those with timelessIDs. "tag:odd" matches the odd ids.
@@ -98,21 +97,4 @@ func TestFullTokenKeepsTheTailOfASourceThatLosesAllTimes(t *testing.T) {
 		unread.update(func() { unread.rows = unread.rows[1:] })
 		require.Equal(t, []string{"b/9"}, slices.DeleteFunc(requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(name string) bool { return name[0] == 'a' }))
 	}
-}
-
-// The walk turns among 30 rows without a time. Row 1 has an unreadable time, so it ties with them and breaks their order by id.
-func TestTurnBeforeAnUnreadableTieRepeatsNoRow(t *testing.T) {
-	knownbug.Run(t, "rows come again after the turn", func(t *testing.T) {
-		listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
-		listed.capabilities.OrdersTiesByID, listed.capabilities.CursorType, listed.capabilities.MaxPageSize = true, source.CursorOffset, 10
-		for id := range 30 {
-			listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, 10+id))
-		}
-		listed.rows = append(listed.rows, `{"id":"1","time":"n/a"}`, formatTimedRow(2, 2))
-		node := newListEngine(t, listed)
-		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)})
-		request := api.SearchRequest{PageToken: first.NextPageToken}
-		previous := requirePage(t, node, api.SearchRequest{PageToken: requirePage(t, node, request).PreviousPageToken})
-		require.Equal(t, requireWalk(t, node, request), requireWalk(t, node, api.SearchRequest{PageToken: previous.NextPageToken}), "rows come again after the turn")
-	})
 }

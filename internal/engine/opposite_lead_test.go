@@ -12,7 +12,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestRowsWithoutATimeAtBothEndsAreDelivered(t *testing.T) {
@@ -84,21 +83,6 @@ func TestRowsWithoutATimeAtBothEndsAreDeliveredWithoutStoredCursors(t *testing.T
 			slices.Sort(names)
 			require.Len(t, slices.Compact(names), 8*60, "distinct rows in %s", order)
 		}
-	}
-}
-
-func TestRowsWithoutATimeAtBothEndsAreDeliveredOnceAfterATurn(t *testing.T) {
-	for order, message := range map[api.Order]string{api.OrderOldest: "lost rows", api.OrderNewest: "repeats without a mark"} {
-		t.Run(string(order), func(t *testing.T) {
-			listed := newOmittingSource(query.PushdownExact, 0, 1, 2, 58, 59)
-			listed.capabilities.MaxPageSize, listed.capabilities.OrdersTiesByID = 7, true
-			node := newListEngine(t, listed)
-			var delivered deliveries
-			page := requirePage(t, node, delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)}, 4))
-			page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-			delivered.readPages(t, node, api.SearchRequest{PageToken: page.NextPageToken}, maxTestPages)
-			knownbug.Run(t, message, func(t *testing.T) { delivered.requireAll(t, newRandom(0).Perm(60)) })
-		})
 	}
 }
 

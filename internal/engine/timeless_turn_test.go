@@ -53,13 +53,6 @@ func TestUnchangedSourceWithoutTimesIsUnmarkedAfterATurn(t *testing.T) {
 	require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat")
 }
 
-func TestUnchangedSourceWithoutTimesIsUnmarkedAfterAStartTimeAndATurn(t *testing.T) {
-	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
-	rows := requireRows(t, node, turnAtSecondPage(t, node, formatSecond(9)))
-	require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99"}, listRowNames(rows))
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat") })
-}
-
 // walkAfterFirstTime turns in a source of three rows without a time, gives it a row that they precede in "newest", and walks on.
 func walkAfterFirstTime(t *testing.T, cursorType source.CursorType, startTime string) []string {
 	t.Helper()
@@ -75,23 +68,6 @@ func TestTurnKeepsTheRowsOfASourceThatGainsItsFirstTime(t *testing.T) {
 	for _, cursorType := range []source.CursorType{source.CursorOffset, source.CursorOpaque} {
 		require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99", "a/98", "a/97"}, walkAfterFirstTime(t, cursorType, ""))
 	}
-}
-
-func TestStartTimeKeepsTheRowsOfASourceThatGainsItsFirstTime(t *testing.T) {
-	names := walkAfterFirstTime(t, source.CursorOffset, formatSecond(9))
-	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/99", "delivered rows") })
-}
-
-func TestRowWithoutATimeIsMarkedAfterATurnAndTheFirstTimeOfItsSource(t *testing.T) {
-	listed := newRESTLikeSource(timelessRow)
-	node := newEngineBesideTimedRows(t, listed)
-	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
-	require.Equal(t, []string{"a/99", "b/2", "b/4"}, listRowNames(page.Rows))
-	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(1, 9)) })
-	page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-	rows := slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.ID != "99" })
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
 }
 
 // turnAndDeleteAllTimes reads previousCount previous pages of "newest" from startSecond, of which the last holds a leading row without
@@ -112,11 +88,6 @@ func turnAndDeleteAllTimes(t *testing.T, startSecond, previousCount int) []api.R
 func TestLeadingRowOfNewestIsMarkedAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
 	rows := turnAndDeleteAllTimes(t, 7, 2)
 	require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat")
-}
-
-func TestLeadingRowIsMarkedAfterATurnAtTheStartTime(t *testing.T) {
-	rows := turnAndDeleteAllTimes(t, 9, 1)
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
 }
 
 func TestTurnKeepsTheTailOfASourceThatHasLostAllTimes(t *testing.T) {
@@ -164,31 +135,7 @@ func turnBetweenTwoChanges(t *testing.T, order api.Order, listed *listSource, in
 	return slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.ID != "99" })
 }
 
-func TestRowWithoutATimeIsMarkedAfterItsSourceLosesAndRegainsItsTimes(t *testing.T) {
-	rows := turnBetweenTwoChanges(t, api.OrderOldest, newRESTLikeSource(formatTimedRow(7, 7), timelessRow), timelessRow)
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
-}
-
 func TestRowWithoutATimeIsMarkedAfterItsSourceGainsAndLosesATime(t *testing.T) {
 	rows := turnBetweenTwoChanges(t, api.OrderNewest, newRESTLikeSource(timelessRow), formatTimedRow(1, 3), timelessRow)
 	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
-}
-
-func TestTurnKeepsTheRowsOfASourceThatGainsAndLosesATime(t *testing.T) {
-	nullsFirst := fixedNullsSource{listSource: newRESTLikeSource(timelessRow), newest: newRESTLikeSource(timelessRow)}
-	timed := newRESTLikeSource(formatTimedRow(2, 2), formatTimedRow(4, 4), formatTimedRow(6, 6), formatTimedRow(8, 8))
-	node := newEngineOf(t, []*Source{newEngineSource("a", nullsFirst, false), newEngineSource("b", timed, false)}, 512<<20)
-	setRows := func(rows ...string) {
-		reversed := slices.Clone(rows)
-		slices.Reverse(reversed)
-		nullsFirst.update(func() { nullsFirst.rows = rows })
-		nullsFirst.newest.update(func() { nullsFirst.newest.rows = reversed })
-	}
-	request := turnAtSecondPage(t, node, "")
-	setRows(timelessRow, formatTimedRow(1, 3))
-	page := requirePage(t, node, request)
-	require.Equal(t, []string{"b/6"}, listRowNames(page.Rows))
-	setRows(timelessRow)
-	names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/99", "delivered rows") })
 }

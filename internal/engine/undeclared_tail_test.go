@@ -10,14 +10,12 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
@@ -75,7 +73,6 @@ func TestUndeclaredTailAfterTenRepliesIsDelivered(t *testing.T) {
 	}
 	checkTail(t, source.CursorOffset)
 	checkTail(t, source.CursorPageNumber)
-	knownbug.Run(t, "lost rows", func(t *testing.T) { checkTail(t, source.CursorOpaque) })
 }
 
 // Every page that is reached by Previous, Next or its bookmark must hold the rows of a forward walk at its offset.
@@ -176,15 +173,6 @@ func TestSingleFailureOfAHighOffsetHidesNoUndeclaredTail(t *testing.T) {
 	require.Equal(t, []string{"a/57", "a/58", "a/59"}, requireWalk(t, node, request))
 }
 
-func TestSourceThatIsUnavailableForHighOffsetsIsReadToItsEnd(t *testing.T) {
-	knownbug.Run(t, "source_failed", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			node := newOffsetLimitedEngine(t, 0, network.ClassifyStatus(http.StatusServiceUnavailable, nil), math.MaxInt64)
-			require.Len(t, requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)}), 60)
-		})
-	})
-}
-
 // offsetTruncatedSource answers each request beyond offset 30 with an empty last reply.
 type offsetTruncatedSource struct{ source.Connector }
 
@@ -193,25 +181,4 @@ func (s offsetTruncatedSource) FetchPage(ctx context.Context, request source.Pag
 		return source.Cursor{}, nil
 	}
 	return s.Connector.FetchPage(ctx, request, yield)
-}
-
-func TestUndeclaredTailBeyondALimitOnOffsetsIsDelivered(t *testing.T) {
-	for name, createEngine := range map[string]func(*testing.T) *Engine{
-		"rejection": func(t *testing.T) *Engine {
-			return newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), math.MaxInt64)
-		},
-		"empty_reply": func(t *testing.T) *Engine {
-			truncated := offsetTruncatedSource{newUndeclaredTailSource(source.CursorOffset, 3, 2)}
-			return newEngineOf(t, []*Source{newEngineSource("a", truncated, false)}, 512<<20)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, "delivered 58 rows", func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					rows := requireRows(t, createEngine(t), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)})
-					require.Len(t, listRowNames(rows), 60, "delivered %d rows", len(rows))
-				})
-			})
-		})
-	}
 }

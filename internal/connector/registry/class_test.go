@@ -22,12 +22,13 @@ import (
 
 // No test sends a request to these addresses.
 const (
-	httpURL     = "url: 'http://127.0.0.1:1', "
-	timeField   = "fields: {time: {type: time}}"
-	pushedTime  = "fields: {time: {type: time, pushdown: inexact}}"
-	timeOrders  = "orders: {source: asc, oldest: asc, newest: desc}, "
-	nativeEntry = "type: native, " + httpURL
-	restEntry   = "type: rest, credentials: {bearer: {token: test}}, " + httpURL
+	httpURL        = "url: 'http://127.0.0.1:1', "
+	timeField      = "fields: {time: {type: time}}"
+	undeclaredTime = "fields: {time: {type: time, pushdown: inexact}}"
+	pushedTime     = "null_keys: none, fields: {time: {type: time, pushdown: inexact}}"
+	timeOrders     = "orders: {source: asc, oldest: asc, newest: desc}, "
+	nativeEntry    = "type: native, " + httpURL
+	restEntry      = "type: rest, credentials: {bearer: {token: test}}, " + httpURL
 )
 
 func formatBucketEntry(address string) string {
@@ -67,11 +68,14 @@ func TestPositionClassOfEveryConnector(t *testing.T) {
 	const cursor, link = "cursor, next: next", "link, next: next, link_parameter: after"
 	// Each value holds the classes in the orders interleave, oldest and newest.
 	for entry, expected := range map[string]string{
-		nativeEntry + timeField:                          "unordered refused refused",
-		nativeEntry + "ordered_by: id, " + timeField:     "ordered refused refused",
-		nativeEntry + "ordered_by: -time, " + pushedTime: "seekable refused refused",
-		nativeEntry + "sortable: true, " + timeField:     "unordered ordered ordered",
-		nativeEntry + "sortable: true, " + pushedTime:    "seekable seekable seekable",
+		nativeEntry + timeField:                                                       "unordered refused refused",
+		nativeEntry + "ordered_by: id, " + timeField:                                  "ordered refused refused",
+		nativeEntry + "ordered_by: -time, " + pushedTime:                              "seekable refused refused",
+		nativeEntry + "sortable: true, " + timeField:                                  "unordered ordered ordered",
+		nativeEntry + "sortable: true, " + pushedTime:                                 "seekable seekable seekable",
+		nativeEntry + "sortable: true, " + undeclaredTime:                             "ordered ordered ordered",
+		nativeEntry + "sortable: true, read_mode: sequential, " + pushedTime:          "ordered ordered ordered",
+		nativeEntry + "sortable: true, fields: {time: {type: time, pushdown: exact}}": "seekable seekable seekable",
 
 		"type: postgres, dsn: 'postgres://reader:test@127.0.0.1:1/a', table: a, id_column: id, " + timeField: "seekable seekable seekable",
 		"type: opensearch, index: a, id_field: id, " + httpURL + timeField:                                   "seekable seekable seekable",
@@ -86,16 +90,16 @@ func TestPositionClassOfEveryConnector(t *testing.T) {
 		restEntry + "preset: redmine":                                     "seekable seekable seekable",
 		restEntry + "preset: servicenow":                                  "seekable refused refused",
 
-		formatRESTEntry(cursor, "cursor") + timeField:                                                                         "unordered refused refused",
-		formatRESTEntry(cursor, "cursor", "order") + timeOrders + timeField:                                                   "unordered ordered ordered",
-		formatRESTEntry(cursor, "cursor", "order", "time.from") + timeOrders + pushedTime:                                     "seekable seekable ordered",
-		formatRESTEntry(cursor, "cursor", "order", "time.from", "time.to") + timeOrders + pushedTime:                          "seekable seekable seekable",
-		formatRESTEntry(link, "cursor", "order", "time.from", "time.to") + timeOrders + pushedTime:                            "seekable seekable seekable",
-		formatRESTEntry("offset", "offset", "order", "time.from", "time.to") + timeOrders + pushedTime:                        "seekable seekable seekable",
-		formatRESTEntry("page", "page", "time.to") + "ordered_by: -time, " + pushedTime:                                       "seekable refused refused",
-		formatRESTEntry("time", "offset", "order", "time.from", "time.to") + timeOrders + pushedTime:                          "seekable seekable seekable",
-		formatRESTEntry("keyset", "key") + timeField:                                                                          "seekable refused refused",
-		formatRESTEntry(cursor, "cursor", "rank.gte") + "ordered_by: rank, fields: {rank: {type: number, pushdown: inexact}}": "seekable refused refused",
+		formatRESTEntry(cursor, "cursor") + timeField:                                                                                          "unordered refused refused",
+		formatRESTEntry(cursor, "cursor", "order") + timeOrders + timeField:                                                                    "unordered ordered ordered",
+		formatRESTEntry(cursor, "cursor", "order", "time.from") + timeOrders + pushedTime:                                                      "seekable seekable ordered",
+		formatRESTEntry(cursor, "cursor", "order", "time.from", "time.to") + timeOrders + pushedTime:                                           "seekable seekable seekable",
+		formatRESTEntry(link, "cursor", "order", "time.from", "time.to") + timeOrders + pushedTime:                                             "seekable seekable seekable",
+		formatRESTEntry("offset", "offset", "order", "time.from", "time.to") + timeOrders + pushedTime:                                         "seekable seekable seekable",
+		formatRESTEntry("page", "page", "time.to") + "ordered_by: -time, " + pushedTime:                                                        "seekable refused refused",
+		formatRESTEntry("time", "offset", "order", "time.from", "time.to") + timeOrders + pushedTime:                                           "seekable seekable seekable",
+		formatRESTEntry("keyset", "key") + timeField:                                                                                           "seekable refused refused",
+		formatRESTEntry(cursor, "cursor", "rank.gte") + "null_keys: none, ordered_by: rank, fields: {rank: {type: number, pushdown: inexact}}": "seekable refused refused",
 	} {
 		node := newEngine(t, entry, 1)
 		var classes []string

@@ -55,6 +55,14 @@ func (s *Stream) applyContract() {
 	}
 }
 
+// hasDeclaredKeyRules reports whether assignDeclaredKeys applies to the reader's position. One that was reached before the
+// entry had its declaration may hold keys that this would not assign.
+func (r *reader) hasDeclaredKeyRules() bool {
+	s, current := r.stream, &r.position
+	isInferred := current.Inference != position.Inference{} || current.Key == position.LastKey && !s.hasTrailingSegment()
+	return s.HasDeclaredSegments() && !isInferred && !s.Capabilities.ProgressMarkers // A gateway validates its source itself.
+}
+
 // excludesTail reports whether the declaration alone shows that the ranges reach the end of the stream. The position does
 // not store that, so that a corrected declaration applies to it.
 func (s *Stream) excludesTail() bool {
@@ -97,10 +105,14 @@ func (r *reader) assignDeclaredKeys(ctx context.Context, reply *Reply) error {
 	if s.hasTrailingSegment() {
 		nullKey = position.LastKey
 	}
+	reply.endsWithUnreadableKey = !verify.IsReadableValue(reply.Keys[len(reply.Keys)-1])
 	for index, key := range reply.Keys {
 		if !verify.IsReadableValue(key) {
 			if s.Capabilities.NullKeys == source.NullKeysNone {
 				return s.newContradiction("a row has no readable time")
+			}
+			if reply.request.origin.HasValue() && s.RangePushdown == query.PushdownExact {
+				return s.newContradiction("an exact range has a row without a readable time")
 			}
 			reply.Keys[index] = nullKey
 		}
@@ -137,7 +149,7 @@ func (r *reader) checkSegmentBoundary(ctx context.Context, reply *Reply) error {
 		}
 	}
 	entersTail := reply.Keys[len(reply.Keys)-1] == position.LastKey && previous != position.LastKey && r.position.Key != position.LastKey
-	if !entersTail || s.Class != position.Seekable || reply.request.origin != position.FirstKey {
+	if !entersTail || s.Class != position.Seekable || r.bound != position.FirstKey || reply.request.origin == position.LastKey {
 		return nil
 	}
 	// The next request would select only rows without a time, so no later reply could show a time that follows these.

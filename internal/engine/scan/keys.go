@@ -55,7 +55,7 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	if len(reply.Keys) == 0 || !s.hasDeclaredKeys() {
 		return nil
 	}
-	if s.HasDeclaredSegments() && !s.Capabilities.ProgressMarkers { // A gateway has validated its source, by its own settings.
+	if r.hasDeclaredKeyRules() {
 		return r.assignDeclaredKeys(ctx, reply)
 	}
 	if s.hasSharedLead.Load() && r.position.Key == position.LastKey {

@@ -63,7 +63,7 @@ func TestVersionChangesWithTheLayout(t *testing.T) {
 		Frame   Frame
 	}]())
 	require.NoError(t, err)
-	require.Equal(t, "1 HASH", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
+	require.Equal(t, "1 c77ba1f103a3d435", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
 		"if a release has this version, raise it; then store the new hash")
 }
 

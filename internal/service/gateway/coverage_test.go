@@ -30,13 +30,13 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
-				"MarkerPageSize MaxFileMemoryBytes FileLimit",
+				"NullKeys ReadsSequentially IsUnverified MarkerPageSize MaxFileMemoryBytes FileLimit",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat HasTimeInEveryRow",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
-				"StreamFormat MethodRule ReplyStreamFormat ReplyScopes MarkerPageSize MaxFileMemoryBytes MaxFileBytes MaxTextBytes",
+				"UsesContract StreamFormat MethodRule ReplyStreamFormat ReplyScopes MarkerPageSize MaxFileMemoryBytes MaxFileBytes MaxTextBytes",
 			local: "Memory RetainedFields",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},

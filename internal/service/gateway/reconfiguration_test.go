@@ -215,7 +215,7 @@ func TestRestartIsRefusedIfTheQueryHasLostItsField(t *testing.T) {
 }
 
 func TestSeekableSourceSurvivesChangesOfItsFixedPageSize(t *testing.T) {
-	entry := addTimePushdown.Replace(serveCases(t))
+	entry := addTimePushdown.Replace(serveCases(t)) + "\nnull_keys: none"
 	for _, hasGateway := range []bool{false, true} {
 		for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest} {
 			w := newWalk(newRoutedEngine(t, entry, hasGateway), "*", order, 15)

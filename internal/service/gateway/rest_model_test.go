@@ -106,6 +106,9 @@ fields: {tag: {type: keyword}, time: {type: time, pushdown: %[7]s}}
 	if m.ordersTiesByID {
 		entry += "ordered_by: time\n"
 	}
+	if m.isSeekable {
+		entry += "null_keys: none\n"
+	}
 	return entry
 }
 

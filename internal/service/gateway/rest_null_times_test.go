@@ -40,14 +40,18 @@ func TestRESTNavigationAmongNullTimes(t *testing.T) {
 
 func checkNavigationAmongNullTimes(t *testing.T, random *rand.Rand) {
 	var entries, names []string
-	isReversible := true
+	isDeclared := true
 	for sourceIndex := range 1 + random.IntN(3) {
 		drawn := drawStaticAPI(random, pickValue(random, "offset", "page", "cursor", "link"))
 		drawn.nullOrder = pickValue(random, "smallest", "largest", "first", "last")
 		drawn.nullRunLength = pickValue(random, 0, 1, 5, 25)
 		drawn.rowCount = drawn.nullRunLength + pickValue(random, 2, 10, 40)
-		isReversible = isReversible && (drawn.nullOrder == "smallest" || drawn.nullOrder == "largest" || drawn.nullRunLength == 0 && !drawn.hasNullTimes)
-		entry, hasGateway := drawn.serve(t)+"orders_ties_by_id: true\n", random.IntN(3) == 0
+		nullKeys := map[string]string{"smallest": "first", "largest": "last"}[drawn.nullOrder]
+		if drawn.nullRunLength == 0 && !drawn.hasNullTimes {
+			nullKeys = "none"
+		}
+		isDeclared = isDeclared && nullKeys != ""
+		entry, hasGateway := drawn.serve(t)+"orders_ties_by_id: true\nnull_keys: "+nullKeys+"\n", random.IntN(3) == 0
 		if hasGateway {
 			entry = startGateway(t, "source_timeout: 1m", entry).entry
 		}
@@ -66,7 +70,7 @@ func checkNavigationAmongNullTimes(t *testing.T, random *rand.Rand) {
 		actual, firstPage := f.readBothDirections(t, request)
 		start := 0
 		if firstPage.NoPreviousReason != "" { // docs/navigation.md: Previous needs null times at opposite ends of the two orders.
-			require.False(t, isReversible, "no_previous_reason is %s", firstPage.NoPreviousReason)
+			require.False(t, isDeclared, "no_previous_reason is %s", firstPage.NoPreviousReason)
 			start = max(len(expected)-len(actual), 0)
 		}
 		require.Equal(t, strings.Join(expected[start:], " "), strings.Join(actual, " "), "start_time %q, no_previous_reason %q", request.StartTime, firstPage.NoPreviousReason)
@@ -74,5 +78,10 @@ func checkNavigationAmongNullTimes(t *testing.T, random *rand.Rand) {
 	secondPage := api.SearchRequest{PageToken: f.readPage(t, request).NextPageToken, PageSize: new(3)}
 	checkPagesAround(secondPage)
 	request.StartTime = restBaseTime.Add(pickValue(random, -100_000*time.Hour, 0, time.Second, 5*time.Hour, 100_000*time.Hour)).Format(time.RFC3339)
-	checkPagesAround(request)
+	if isDeclared {
+		checkPagesAround(request)
+		return
+	}
+	_, err := f.node.Search(t.Context(), engine.Caller{}, &request)
+	require.ErrorContains(t, err, "null_keys")
 }

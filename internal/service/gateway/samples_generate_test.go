@@ -33,7 +33,7 @@ var (
 
 	nameLinePattern = regexp.MustCompile(`(?m)^name: .*`)
 	// laterSettingPattern matches the settings that the first release lacks.
-	laterSettingPattern = regexp.MustCompile(`(?m)^(aliases|loop_guard|orders_ties_by_id|ordered_by).*\n`)
+	laterSettingPattern = regexp.MustCompile(`(?m)^(aliases|loop_guard|orders_ties_by_id|ordered_by|null_keys).*\n`)
 )
 
 // release is the executable that is sampled.

@@ -128,7 +128,8 @@ func (x *exchange) search(ctx context.Context, maxRequestCount int) (*reply, err
 	}
 	result.streamFormat = format
 	// The node's entry may have been printed before the source lost its ranges, or by a release without the declaration.
-	result.isUnverified = result.isUnverified || x.upstream.capabilities.IsUnverified || x.definition.Class == position.Unordered
+	result.isUnverified = result.isUnverified || x.upstream.capabilities.IsUnverified ||
+		x.request.UsesContract && x.definition.Class == position.Unordered
 	return result, nil
 }
 

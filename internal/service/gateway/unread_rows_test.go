@@ -79,7 +79,7 @@ func TestCountAndExportStateTheUnreadRows(t *testing.T) {
 func TestUnreadRowsAreUnknownIfTheSourceSearchesTheText(t *testing.T) {
 	entry := serveCases(t)
 	entry = entry[:len(entry)-1] + ", unsearchable_parts: {type: keyword}, text: {type: text, pushdown: inexact}}"
-	entry = strings.Replace(entry, "api_key:", `q: "{text.contains}", api_key:`, 1)
+	entry = strings.Replace(entry, "api_key:", `q: "{text.match}", api_key:`, 1)
 	for _, hasGateway := range []bool{false, true} {
 		node := newRoutedEngine(t, entry, hasGateway)
 		counts := countRows(t, node, "text:invoice")

@@ -197,9 +197,15 @@ func TestImpliedDeclarationRefusesRowsThatItsRangesWouldOmit(t *testing.T) {
 // readAround returns the rows of all pages before the page of request, of that page, and of those after it.
 func readAround(t *testing.T, node *Engine, request api.SearchRequest) (rows []api.Row) {
 	t.Helper()
-	for page := requirePage(t, node, request); page.PreviousPageToken != ""; {
+	page := requirePage(t, node, request)
+	for page.NoPreviousReason == api.NoPreviousScanning {
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+	}
+	for require.Empty(t, page.NoPreviousReason); page.PreviousPageToken != ""; require.Empty(t, page.NoPreviousReason) {
 		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-		require.Empty(t, page.NoPreviousReason)
+		for page.StopReason == api.StopRecovering {
+			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
+		}
 		rows = slices.Concat(page.Rows, rows)
 	}
 	return append(rows, requireRows(t, node, request)...)

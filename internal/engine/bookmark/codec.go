@@ -24,6 +24,7 @@ var (
 	stopReasons       = []api.StopReason{api.StopPageFull, api.StopEnd, api.StopScanLimit, api.StopSizeLimit}
 	noPreviousReasons = []api.NoPreviousReason{
 		"", api.NoPreviousUnseekable, api.NoPreviousUnorderedTies, api.NoPreviousIncomplete, api.NoPreviousTokenSize, api.NoPreviousScanning,
+		api.NoPreviousNullKeys,
 	}
 )
 

@@ -59,7 +59,11 @@ func (s *Stream) applyContract() {
 // entry had its declaration may hold keys that this would not assign.
 func (r *reader) hasDeclaredKeyRules() bool {
 	s, current := r.stream, &r.position
-	isInferred := current.Inference != position.Inference{} || current.Key == position.LastKey && !s.hasTrailingSegment()
+	isInOtherSegment := current.Key == position.LastKey
+	if s.hasTrailingSegment() {
+		isInOtherSegment = current.Key == position.FirstKey && current.TieCount > 0
+	}
+	isInferred := current.Inference != position.Inference{} || isInOtherSegment
 	return s.HasDeclaredSegments() && !isInferred && !s.Capabilities.ProgressMarkers // A gateway validates its source itself.
 }
 

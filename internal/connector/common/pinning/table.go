@@ -56,14 +56,15 @@ var ruleByPathByType = map[string]map[string]rule{
 		"time_source":   ignorePinnedByPlan,
 		"server_search": ignorePinnedByPlan,
 
-		"tls":                  ignoreHarmless,
-		"proxy":                ignoreHarmless,
-		"password":             ignoreHarmless,
-		"password_file":        ignoreHarmless,
-		"oauth2":               ignoreHarmless,
-		"trust_server_dates":   ignoreHarmless,
-		"search_window":        ignoreHarmless,
-		"max_attachment_bytes": ignorePinnedByPlan,
+		"tls":                      ignoreHarmless,
+		"proxy":                    ignoreHarmless,
+		"password":                 ignoreHarmless,
+		"password_file":            ignoreHarmless,
+		"oauth2":                   ignoreHarmless,
+		"trust_server_dates":       ignoreHarmless,
+		"max_daily_download_bytes": ignoreHarmless,
+		"search_window":            ignoreHarmless,
+		"max_attachment_bytes":     ignorePinnedByPlan,
 		// A cursor names its mailbox and its folder, so others may come and go.
 		"mailboxes":        ignoreHarmless,
 		"mailboxes_file":   ignoreHarmless,
@@ -175,5 +176,7 @@ var ruleByPathByType = map[string]map[string]rule{
 		"credentials":    ignoreHarmless,
 		"region":         ignoreHarmless,
 		"max_file_bytes": ignorePinnedByPlan,
+		"requester_pays": ignoreHarmless,
+		"document_dates": ignoreHarmless, // It changes which objects match, and no position.
 	},
 }

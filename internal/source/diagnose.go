@@ -14,4 +14,6 @@ type Finding struct {
 	IsFault bool
 	// Message names the cause and the setting to change.
 	Message string
+	// Change, if set, is the line to add to the entry or to replace in it.
+	Change string
 }

@@ -8,10 +8,19 @@ type SettingHashes struct {
 	Common, TimeOrders uint64
 	// ValueByField covers where a field's value comes from, and PushdownByField how a predicate on it is sent to the source.
 	ValueByField, PushdownByField map[string]uint64
-	// Scope covers the parts of an address, and the parameters named like credentials, that select the rows of every stream. No sum
-	// includes it, because tokens of earlier releases lack it. CanHaveScope is true for every source of a type with such settings.
-	Scope        uint64
-	CanHaveScope bool
+	// Scope covers the scope_id of a REST entry or, without one, equals AddressScope, which covers its address and constant
+	// parameters. Format5Scope covers those parts of them that tokens of format 5 pin. No sum includes these hashes, because
+	// earlier tokens lack them. CanHaveScope is true for every source of a type with such settings.
+	Scope, AddressScope, Format5Scope uint64
+	CanHaveScope                      bool
+}
+
+// ListScopes returns the scope of a new stream, and then the others under which a stored position is valid. h may be nil.
+func (h *SettingHashes) ListScopes() []uint64 {
+	if h == nil || !h.CanHaveScope {
+		return nil
+	}
+	return []uint64{h.Scope, h.AddressScope, h.Format5Scope}
 }
 
 // HashStream returns the hash of the settings of a stream in order and ordering, without a filter. h may be nil.

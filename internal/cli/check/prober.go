@@ -100,6 +100,9 @@ func (p *prober) open(environment source.Environment) {
 	}
 	p.connector, p.capabilities = connector, connector.Capabilities()
 	p.report.PositionClass = plan.ListMethods(connector, source.OrderSource)[0].Class.String()
+	if rest, isREST := source.As[restContract](connector); isREST {
+		p.report.ScopeID = rest.GetScopeID()
+	}
 	p.settings.Hedging = config.HedgingOff
 	p.policy = scheduler.New(p.settings, environment, scheduler.NewMetrics(prometheus.NewRegistry()))
 }
@@ -121,6 +124,7 @@ func (p *prober) probe(ctx context.Context, others []source.Connector) {
 	records := p.checkSample(pages)
 	for _, step := range []func(){
 		func() { p.checkStability(ctx, pages) },
+		func() { p.checkContract(ctx) },
 		func() { p.checkRanges(ctx) },
 		func() { p.checkOrders(ctx) },
 		func() { p.checkPushdown(ctx, records) },
@@ -146,9 +150,9 @@ func (p *prober) runDiagnosis(ctx context.Context, others []source.Connector) {
 	}
 	for _, finding := range findings {
 		if finding.IsFault {
-			p.addFault("", "%s", finding.Message)
+			p.addFault(finding.Change, "%s", finding.Message)
 		} else {
-			p.addAdvice("", "%s", finding.Message)
+			p.addAdvice(finding.Change, "%s", finding.Message)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (c *rangeCheck) compareRanges(ctx context.Context, isPreferred bool) (err e
 	if c.isLoose {
 		c.addAdvice("", "a range of %s returns rows before its bound, so searches follow the source's cursors, which take space in a token", c.Ordering)
 	}
-	if isPreferred && !c.isComplete && c.Order != source.OrderNewest {
+	if isPreferred && !c.isComplete && c.Order == source.OrderSource { // checkContract counts for the time orders.
 		c.compareCounts(ctx)
 	}
 	return c.checkRangeEnd(ctx)
@@ -122,7 +122,7 @@ func (c *rangeCheck) selectRows() (indexes []int) {
 		indexes = append(indexes, keyed[len(keyed)-1-boundary*len(keyed)/boundaryCount])
 	}
 	for _, state := range []keyState{keyUnreadable, keyMissing} {
-		if found := indexesByState[state]; found != nil {
+		if found := indexesByState[state]; found != nil && c.Order == source.OrderSource { // null_keys covers the time orders.
 			indexes = append(indexes, found[0], found[len(found)-1])
 		}
 	}
@@ -159,7 +159,7 @@ func (c *rangeCheck) reportOmission(index int) (isFault bool) {
 		c.addFault(change, "a range that starts at the %s of row %d leaves that row out, so searches would lose rows", name, index+1)
 	case row.state == keyUnreadable:
 		c.addFault(change, "row %d of the order %q has an unreadable %s, and ranges leave it out, so searches would lose rows", index+1, c.Order, name)
-	case !isTrailing || c.Order == source.OrderOldest:
+	case !isTrailing:
 		c.addFault(change, "row %d of the order %q has no %s, and ranges leave it out, so searches would lose rows", index+1, c.Order, name)
 	default:
 		return false // A search reads the end of such an order without a range.

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -47,33 +48,57 @@ const timedEntry = `sources:
   - name: tickets
     type: rest
     url: %s
-    request: {query: {limit: "{limit}", offset: "{offset}", order: "{order}", from: "{time.from}", to: "{time.to}"}}
+    request: {credentials_check: none, query: {limit: "{limit}", offset: "{offset}", order: "{order}", from: "{time.from}", to: "{time.to}"}}
     paging: {type: offset}
     orders: {source: asc, oldest: asc, newest: desc}
     filter: {time_format: unix}
-    response: {rows: rows, total: total, time_format: unix}
+    null_keys: first
+    response: {max_results: none, rows: rows, total: total, time_format: unix}
     fields: {time: {type: time, pushdown: %s}}
 `
 
-func TestRangesThatOmitRowsWithoutAKeyAreAFault(t *testing.T) {
-	for mock, expected := range map[timedAPI]string{
-		{rowCount: 31, index: 15, value: "n/a"}:                   `row 16 of the order "oldest" has an unreadable time`,
-		{rowCount: 31, index: 30, value: "n/a"}:                   `row 31 of the order "oldest" has an unreadable time`,
-		{rowCount: 31, index: 0, value: "n/a"}:                    `row 31 of the order "newest" has an unreadable time`,
-		{rowCount: 900, index: 700}:                               `row 701 of the order "oldest" has no time`,
-		{rowCount: 31, index: 30}:                                 `row 31 of the order "oldest" has no time`,
-		{rowCount: 5000, index: 2500, value: "n/a"}:               "the widest range of time by 1,",
-		{rowCount: 31, index: 0}:                                  "",
-		{rowCount: 5000, index: 0}:                                "",
-		{rowCount: 31, index: 15, value: "n/a", isInRanges: true}: "",
-	} {
-		server := httptest.NewServer(mock)
-		t.Cleanup(server.Close)
-		report := ProbeEngine(t.Context(), writeConfig(t, engineKeys+fmt.Sprintf(timedEntry, server.URL, "inexact")))
-		assert.Contains(t, formatText(t, report), expected)
-		assert.Equal(t, min(len(expected), 1), report.Findings.CountFaults(), "%+v: %v", mock, report.Findings)
+func probeTimedAPI(t *testing.T, mock timedAPI, declaration string) *Report {
+	server := httptest.NewServer(mock)
+	t.Cleanup(server.Close)
+	entry := strings.Replace(fmt.Sprintf(timedEntry, server.URL, "inexact"), "null_keys: first", declaration, 1)
+	return ProbeEngine(t.Context(), writeConfig(t, engineKeys+entry))
+}
 
-		report = ProbeEngine(t.Context(), writeConfig(t, engineKeys+fmt.Sprintf(timedEntry, server.URL, "none")))
-		assert.Zero(t, report.Findings.CountFaults(), "%+v after the suggested change: %v", mock, report.Findings)
+func TestRangesThatOmitRowsWithoutAKeyAreAFault(t *testing.T) {
+	t.Parallel()
+	type result struct{ observation, change string }
+	for mock, expected := range map[timedAPI]result{
+		{rowCount: 31, index: 15, value: "n/a"}:                   {`row 16 of the order "oldest" has no readable time`, sequentialChange},
+		{rowCount: 31, index: 15, value: "n/a", isInRanges: true}: {`row 16 of the order "oldest" has no readable time`, sequentialChange},
+		{rowCount: 900, index: 700}:                               {`row 701 of the order "oldest" has no readable time`, sequentialChange},
+		{rowCount: 5000, index: 2500, value: "n/a"}:               {`row 2501 of the order "oldest" has no readable time`, sequentialChange},
+		{rowCount: 20_500, index: 10_250, value: "n/a"}:           {"the widest range of time by 1,", sequentialChange},
+		{rowCount: 31, index: 30, value: "n/a"}:                   {`end the order "oldest"`, "null_keys: last"},
+		{rowCount: 31, index: 30}:                                 {`end the order "oldest"`, "null_keys: last"},
+		{rowCount: 31, index: 0, value: "n/a"}:                    {`lead the order "oldest"`, "null_keys: first"},
+		{rowCount: 31, index: 0}:                                  {`lead the order "oldest"`, "null_keys: first"},
+		{rowCount: 5000, index: 0}:                                {`lead the order "oldest"`, "null_keys: first"},
+		{rowCount: 31, index: -1}:                                 {"every row has a readable time", "null_keys: none"},
+	} {
+		t.Run(fmt.Sprint(mock), func(t *testing.T) {
+			t.Parallel()
+			declarations := []string{"", "null_keys: none", "null_keys: first", "null_keys: last"}
+			if mock.rowCount > 1000 {
+				declarations = declarations[1:2]
+			}
+			for _, declaration := range declarations {
+				report := probeTimedAPI(t, mock, declaration)
+				if declaration == expected.change || declaration != "" && mock.index < 0 {
+					assert.Zero(t, report.Findings.CountFaults(), "%s: %v", declaration, report.Findings)
+					continue
+				}
+				assert.Contains(t, formatText(t, report), expected.observation)
+				assert.Contains(t, formatText(t, report), "change "+expected.change)
+				assert.Equal(t, min(len(declaration), 1), report.Findings.CountFaults(), "%s: %v", declaration, report.Findings)
+			}
+			if mock.rowCount <= 5000 {
+				assert.Zero(t, probeTimedAPI(t, mock, expected.change).Findings.CountFaults(), "after the suggested change")
+			}
+		})
 	}
 }

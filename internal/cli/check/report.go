@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -52,6 +53,8 @@ type SourceReport struct {
 	PositionClass string `json:"position_class"`
 	// Sortable is true if the source declares the time orders and served both.
 	Sortable bool `json:"sortable"`
+	// ScopeID is the value of scope_id that keeps the positions of a REST source when its address changes.
+	ScopeID string `json:"scope_id,omitempty"`
 }
 
 // TokenReport says how much of a token the query "*" needs over all the sources that serve one order.
@@ -112,6 +115,10 @@ func (r *Report) addSource(p *prober) {
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
 	writeTable(&text, "SOURCE\tTYPE\tSTATUS\tROUND TRIP\tFULL PAGE\tPAGE ROWS\tCURSOR BYTES\tID BYTES\tSORTABLE\tPOSITION", r.Sources, (*SourceReport).formatRow)
+	scoped := slices.DeleteFunc(slices.Clone(r.Sources), func(s SourceReport) bool { return s.ScopeID == "" })
+	writeTable(&text, "SOURCE\tBEFORE ITS ADDRESS CHANGES, ADD", scoped, func(s *SourceReport) string {
+		return fmt.Sprintf("%s\tscope_id: %q", s.Name, s.ScopeID)
+	})
 	writeTable(&text, "ORDER\tSOURCES\tTOKEN BYTES\tRESULT", r.Tokens, (*TokenReport).formatRow)
 	for _, finding := range r.Findings {
 		label := strings.TrimSuffix(string(finding.Severity)+": "+finding.Source, ": ")

@@ -18,7 +18,7 @@ var (
 	// scopeIDPattern matches the id of a REST scope, which alone decides whether two such scopes are equal.
 	scopeIDPattern = regexp.MustCompile(` \(scope [0-9a-f]{8}\)$`)
 	// scopeRemarkPattern matches the parts of an IMAP or S3 scope that select no row, and that releases state differently.
-	scopeRemarkPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>|; time is when an object was last uploaded.*$`)
+	scopeRemarkPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>|; (?:time is when an object was last uploaded|not searched: ).*$`)
 )
 
 // hasDifferentScopes reports whether any two of scopes can select different rows.

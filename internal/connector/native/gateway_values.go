@@ -41,9 +41,16 @@ func (c *gatewayConnector) ListValues(ctx context.Context, field string, maxAge 
 
 var mailboxNamesPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>`)
 
+// A REST scope has gained an id and what is not searched, and has lost request.path.
+var (
+	restAdditionsPattern = regexp.MustCompile(`(; not searched: .*)? \(scope [0-9a-f]{8}\)$`)
+	restPathPattern      = regexp.MustCompile(`^the rows of \S+( \(list | on )`)
+)
+
 // removeLaterAdditions removes what differs in an entry of d9fd47e2. The scope keeps the hash of its mailboxes.
 func (d *GatewayDescription) removeLaterAdditions() {
 	d.Scope, d.ClosedFields = mailboxNamesPattern.ReplaceAllString(d.Scope, "$1"), nil
+	d.Scope = restPathPattern.ReplaceAllString(restAdditionsPattern.ReplaceAllString(d.Scope, ""), "the rows of the API$1")
 	for name := range d.TraitsByField {
 		if d.TraitsByField[name] &^= query.TraitLenientFilter; d.TraitsByField[name] == 0 {
 			delete(d.TraitsByField, name)

@@ -32,7 +32,7 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 		return &batch{}, nil
 	}
 	if err == nil {
-		err = c.checkGiteaUnits(ctx, request.Memory, read.items)
+		err = c.checkGiteaUnits(ctx, request, read)
 	}
 	if err == nil && read.isLast {
 		if isRepeated, err := c.isRepeatedPage(ctx, read); isRepeated || err != nil {
@@ -105,10 +105,11 @@ func (c *connector) checkContinuity(ctx context.Context, read *page) error {
 	case read.isLast:
 		return nil
 	case len(read.items) == 0:
-		return newResultCapError()
+		return c.newResultCapError()
 	case c.Paging.Type != pagingPage || read.isFull:
 		return nil
-	case c.Paging.End == endEmptyPage && read.endOffset < c.Response.MaxResults && c.Response.MaxResults <= read.sent.offset+int64(read.sent.limit):
+	case c.Paging.End == endEmptyPage && !c.Response.MaxResults.isReached(read.endOffset) &&
+		c.Response.MaxResults.isReached(read.sent.offset+int64(read.sent.limit)):
 		read.isLast = true // The page ends before the result cap, and the next one would start after it.
 		return nil
 	case c.Paging.End == endEmptyPage:

@@ -59,7 +59,7 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 		}
 	}
 	readsDetails := slices.ContainsFunc(request.ListRequiredFields(), func(name string) bool { return !c.isListedField(name) })
-	if (len(c.details) > 0 || c.hasAttachments()) && (readsDetails || !request.OmitsContent) {
+	if (len(c.details) > 0 || c.hasAttachments() || c.Supplement != nil) && (readsDetails || !request.OmitsContent) {
 		if err := c.completeRows(ctx, request, drafts); err != nil {
 			return source.Cursor{}, err
 		}

@@ -3,7 +3,6 @@
 package rest
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +28,7 @@ const minWarmConnectionCount = 4
 
 type connector struct {
 	*options
+	settings    *config.Source
 	client      *http.Client
 	environment source.Environment
 	// baseURL starts the address of every request. Replies contribute values to later requests, never addresses.
@@ -40,7 +40,8 @@ type connector struct {
 	// addedFields are those that the connector declares and fills itself.
 	addedFields []string
 	admission   *httpsource.Admission
-	endChecks   *endCheckCache
+	// addressID is the result of pinning.GetScopeID.
+	addressID string
 	// discoveryHash is the result of pinning.HashPartitionDiscovery.
 	discoveryHash uint64
 	// partition is set in the copy of the connector that reads one partition.
@@ -48,7 +49,7 @@ type connector struct {
 	// selectedIDs and prefetched are set in the copies that serve locators. Each of selectedIDs matches plainPattern.
 	selectedIDs []string
 	prefetched  *detailPrefetch
-	// isLookup is true in a copy that seeks located rows, for which the end of a list proves nothing.
+	// isLookup is true in a copy that seeks located rows or serves `fedsearch check`, and so does not test the end of a list.
 	isLookup bool
 }
 
@@ -60,14 +61,15 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c := &connector{
 		options: loaded, placeholderUses: loaded.indexPlaceholders(), members: loaded.listMembers(), details: loaded.listDetails(),
-		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment), endChecks: new(endCheckCache),
+		admission: httpsource.NewAdmission(settings.Limits, loaded.Request.PipelineDepth, environment),
+		settings:  settings, addressID: pinning.GetScopeID(settings),
 	}
 	c.environment = environment
 	c.baseURL, err = c.ParseURL(c.URL)
 	if err != nil {
 		return nil, settings.Errorf("url", "%v", err)
 	}
-	if err := (validator{connector: c, settings: settings}).checkOptions(); err != nil {
+	if err := (validator{c}).checkOptions(); err != nil {
 		return nil, err
 	}
 	c.capabilities = c.buildCapabilities(settings)
@@ -148,11 +150,8 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 		ConjunctionsOnly: true, HasLocators: true, Sortable: c.isSortable(), OrdersTiesByID: c.OrdersTiesByID, MaxIDBytes: c.MaxIDBytes,
 		MaxPageSize: c.maxPageSize, MaxRowBytes: settings.MaxRowBytes, FixedPageSize: !c.Paging.VariableLimit,
 		MaxCursorBytes: c.maxCursorBytes, MaxTimeCursorBytes: c.maxCursorBytes,
+		NullKeys: c.getNullKeys(), IsUnverified: !c.isContractDeclared(),
 		MaySortNullsLast: c.Preset == "", HasTimeInEveryRow: c.Preset != "", // The presets sort by a time that every record has.
-	}
-	capabilities.NullKeys = cmp.Or(source.NullKeys(settings.NullKeys), source.NullKeysUndeclared)
-	if c.Preset != "" {
-		capabilities.NullKeys = cmp.Or(source.NullKeys(settings.NullKeys), source.NullKeysNone)
 	}
 	if len(c.details) > 0 || c.hasAttachments() {
 		capabilities.RowCost = detailRowCost
@@ -200,7 +199,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if len(request.Locators) > 0 {
 		return c.fetchLocatedRows(ctx, request, nil, yield)
 	}
-	listed, err := c.readCheckedBatch(ctx, request)
+	listed, err := c.readBatch(ctx, request)
 	if err != nil {
 		return source.Cursor{}, err
 	}

@@ -63,7 +63,7 @@ func (c *connector) buildFollowingCall(previous *page) (call, error) {
 	case sent.offset > previous.sent.offset && c.usesPlaceholder(placeholderOffset):
 		return sent, nil
 	case previous.next == "":
-		return sent, newResultCapError()
+		return sent, c.newResultCapError()
 	default:
 		return sent, newInvalidReplyError("after an empty page, paging.next gives no greater value for {offset}")
 	}

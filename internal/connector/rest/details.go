@@ -74,7 +74,7 @@ func (o *options) isDetailField(name string) bool {
 			return true
 		}
 	}
-	return false
+	return o.Supplement != nil && len(o.Supplement.Fields[name].paths) > 0
 }
 
 // listFields returns the names of the fields that a reply may add to.

@@ -211,6 +211,9 @@ func TestServiceNowLabelsJournalsAndWithheldFields(t *testing.T) {
 		if request.FormValue("sysparm_query") == "descriptionISNOTEMPTY" {
 			return object{"result": []object{{"description": "text"}, {"description": ""}}}
 		}
+		if strings.HasSuffix(request.URL.Path, "/ar_incident") {
+			return object{"result": []object{}}
+		}
 		assert.Equal(t, "all", request.FormValue("sysparm_display_value"))
 		rows := []object{{}, {}}
 		for index, row := range rows {
@@ -228,7 +231,8 @@ func TestServiceNowLabelsJournalsAndWithheldFields(t *testing.T) {
 	opened := openConnector(t, mock.url, presetEntries["servicenow"])
 	assert.Equal(t, []string{"a0"}, conformance.SearchIDs(t, opened, "status:resolved status:6 zürich time:2024-03-01T08:00:00Z"))
 	assert.Equal(t, []string{"a1"}, conformance.SearchIDs(t, opened, "unsearchable_parts:text"))
-	requireFindings(t, opened, `warning: field "text" is withheld`, "warning: the attachments", "fault: access rules blank the description")
+	requireFindings(t, opened, `warning: field "text" is withheld`, "warning: the attachments", "fault: access rules blank the description",
+		"warning: a column that is encrypted")
 }
 
 func TestRowWithAWithheldDetailMayMatch(t *testing.T) {

@@ -3,15 +3,15 @@ package rest
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 // sampleRowCount is the number of rows that Diagnose reads with their details.
@@ -23,36 +23,8 @@ type checkOptions struct {
 	When    replyCondition `yaml:"when"`
 	Message string         `yaml:"message"`
 	IsFault bool           `yaml:"is_fault"`
-}
-
-func (c *connector) DescribeScope() string { return c.formatScope(c.describeRows(c.bindVariables())) }
-
-func (c *connector) describeRows(values bindings) string {
-	description, isBound := c.Description.expandFirst(values)
-	if !isBound {
-		path, _ := c.Request.Path.expandEscaped(redactCredentials(values))
-		description = "the rows of the API"
-		if path != "" {
-			description = "the rows of " + path
-		}
-	}
-	return description
-}
-
-// redactCredentials replaces each credential in values by its name and 16 bits of a hash. Another credential may select other rows,
-// so the scope must change with it.
-func redactCredentials(values bindings) bindings {
-	redacted := maps.Clone(values)
-	for name, bound := range values {
-		if pinning.IsCredentialName(name) {
-			redacted[name] = newTrustedValue(fmt.Sprintf("{%s:%.2x}", name, sha256.Sum256([]byte(bound.text))))
-		}
-	}
-	return redacted
-}
-
-func (c *connector) formatScope(description string) string {
-	return strings.TrimSuffix(description+" on "+c.baseURL.Host+"; "+c.describeUnservedPartitions(), "; ")
+	// If names a variable, without whose value the check is skipped.
+	If string `yaml:"if"`
 }
 
 func newFault(format string, arguments ...any) source.Finding {
@@ -68,7 +40,8 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 	if err != nil {
 		return nil // Paging shows this failure.
 	}
-	return slices.Concat(c.diagnoseFirstPage(ctx, first), c.diagnoseSample(ctx, first), c.runChecks(ctx))
+	return slices.Concat(c.diagnoseFirstPage(ctx, first), c.diagnoseSample(ctx, first), c.diagnoseKeyCondition(ctx, first),
+		c.diagnoseCredentials(ctx), c.diagnoseGiteaUnits(ctx), c.runChecks(ctx))
 }
 
 func (c *connector) newSampleRequest() source.PageRequest {
@@ -97,6 +70,18 @@ func (c *connector) diagnoseFirstPage(ctx context.Context, first *page) []source
 		return nil
 	}
 	return []source.Finding{newFault("page %d has rows that no search reads; set paging.first_page to %[1]d", c.Paging.FirstPage-1)}
+}
+
+// diagnoseKeyCondition finds an API that answers a condition on the key with no rows.
+func (c *connector) diagnoseKeyCondition(ctx context.Context, first *page) []source.Finding {
+	sent := c.newCall(c.newSampleRequest())
+	if c.Paging.Type != pagingKeyset || len(first.items) < 2 || !c.bindKey(sent.values, getScalarText(c.getRowValue(first.items[0], c.Paging.Key))) {
+		return nil
+	}
+	if err := c.checkRangeConditions(ctx, sent); httpsource.HasCode(err, api.SourceInvalidResponse) {
+		return []source.Finding{newFault("%v", err)}
+	}
+	return nil
 }
 
 // diagnoseSample names the fields and details that cannot be read in the first rows.
@@ -142,7 +127,7 @@ func (c *connector) runChecks(ctx context.Context) []source.Finding {
 	var findings []source.Finding
 	for _, name := range slices.Sorted(maps.Keys(c.Checks)) {
 		check := c.Checks[name]
-		if check == nil {
+		if check == nil || check.If != "" && c.Variables[check.If] == "" {
 			continue
 		}
 		if check.Request.Path != "" {
@@ -178,13 +163,22 @@ func (p *partitionedConnector) Diagnose(ctx context.Context, _ []source.Connecto
 		return err
 	})
 	findings := p.base.runChecks(ctx)
+	if len(partitions) > 0 {
+		findings = append(findings, p.base.bindPartition(partitions[0]).diagnoseCredentials(ctx)...)
+	}
 	if err != nil {
 		findings = append(findings, newFault("a partition cannot be read, which fails every search that selects it: %v", err))
 	}
+	listName := "variables." + p.base.Partitions.Variable
+	if p.base.isDiscovered() {
+		listName = "partitions.list"
+	}
 	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
 		names := slices.Sorted(slices.Values(namesByReason[reason]))
-		findings = append(findings, newWarning("%d of the %d entries of partitions.list are not searched (%s), among them %s; unsearchable:true names all",
-			len(names), len(partitions), reason, strings.Join(names[:min(len(names), sampleRowCount)], ", ")))
+		finding := newWarning("%d of the %d entries of %s are not searched (%s), among them %s; unsearchable:true names all",
+			len(names), len(partitions), listName, reason, strings.Join(names[:min(len(names), sampleRowCount)], ", "))
+		finding.IsFault = !p.base.isDiscovered() || len(names) == len(partitions)
+		findings = append(findings, finding)
 	}
 	return findings
 }

@@ -28,7 +28,7 @@ var entryByPagingType = map[string]string{
 	"cursor that repeats":  cursorRequest + "paging: {type: cursor, next: mark, end: same_cursor}\n",
 	"cursor that is an id": `request: {query: {limit: "{limit}", last: "{cursor}"}}` + "\npaging: {type: cursor, next: last}\n",
 	"keyset with link":     strings.Replace(keysetPaging, "keyset", "keyset, next: next", 1),
-	"time": `request: {query: {limit: "{limit}", offset: "{offset}", from: "{time.from}", to: "{time.to}", order: "{order}"}}` +
+	"time": "null_keys: none\n" + `request: {query: {limit: "{limit}", offset: "{offset}", from: "{time.from}", to: "{time.to}", order: "{order}"}}` +
 		"\npaging: {type: time}\n" + timeOrderEntry,
 }
 

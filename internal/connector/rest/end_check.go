@@ -3,16 +3,15 @@ package rest
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
-// This file holds the requests that test whether a list has ended where a reply says so.
+// The end of a list gets one request that looks for a hidden result cap. Further requests only confirm a contradiction.
 
 // minResultCap is the least number of rows after which the end of every list is tested for a hidden result cap.
 const minResultCap = 100
@@ -23,54 +22,24 @@ const minSmallResultCap, smallResultCapStep = 10, 5
 // mayBeResultCap reports whether the end of a list of rowCount rows is tested. Most searches end within one reply, and a test would
 // double their requests, so such a list must have the length of a usual cap.
 func (c *connector) mayBeResultCap(rowCount int64) bool {
-	isCapUnknown := c.Preset == "" && c.Response.MaxResults == 0 && !c.isLookup
-	return rowCount >= minResultCap ||
-		isCapUnknown && rowCount >= minSmallResultCap && (rowCount >= int64(c.maxPageSize) || rowCount%smallResultCapStep == 0)
+	isUsualCap := rowCount >= minSmallResultCap && (rowCount >= int64(c.maxPageSize) || rowCount%smallResultCapStep == 0)
+	return !c.isLookup && (rowCount >= minResultCap || isUsualCap && !c.Response.MaxResults.isDeclared())
 }
 
-// maxUntimedReplyCount bounds the replies that findRowBeyond searches for a row with a time.
-const maxUntimedReplyCount = 16
+// limitEndProbe returns a context whose requests end before the scheduler cancels the whole reply.
+func (c *connector) limitEndProbe(ctx context.Context) context.Context {
+	return httpsource.WithRequestTimeout(ctx, c.environment.Timeout*2/3)
+}
 
-// checkRangeConditions fails if the API applies the key or a time bound of sent, whose reply was empty, so that it matches no row. It
-// repeats sent without them, and then with values that one of those rows satisfies.
-func (c *connector) checkRangeConditions(ctx context.Context, sent call) error {
-	isTimeBound := func(predicate *query.Predicate) bool { return predicate.Type == query.Time }
-	_, hasKey := sent.values[placeholderKey]
-	if !hasKey && !slices.ContainsFunc(sent.predicates, isTimeBound) {
-		return nil
+// absorbProbeFailure returns nil, and reports the list of request as unverified, if the API has failed a probe with err. The walk
+// needs no row of a probe, so a retry would only repeat the reply before it.
+func absorbProbeFailure(ctx context.Context, request source.PageRequest, err error) error {
+	err = ignoreRejection(err)
+	if _, isFailure := errors.AsType[*source.Error](err); !isFailure || ctx.Err() != nil {
+		return err
 	}
-	probe := call{
-		predicates: slices.DeleteFunc(slices.Clone(sent.predicates), isTimeBound), limit: min(sampleRowCount, c.maxPageSize),
-		values: maps.Clone(sent.values), memory: sent.memory,
-	}
-	if !c.usesPlaceholder(placeholderLimit) {
-		probe.limit = c.maxPageSize
-	}
-	delete(probe.values, placeholderKey)
-	delete(probe.values, placeholderNextKey)
-	sample, err := c.readNonEmptyPage(ctx, probe)
-	if err != nil || len(sample.items) == 0 {
-		return ignoreRejection(err)
-	}
-	if hasKey && len(sample.items) > 1 {
-		key, err := c.readKey(sample.items[0], "")
-		if err != nil {
-			return err
-		}
-		c.bindKey(probe.values, key)
-	}
-	for _, predicate := range sent.predicates {
-		if instant, hasTime := c.readTimeField(sample.items[len(sample.items)-1], predicate.Field); hasTime && isTimeBound(predicate) {
-			probe.predicates = append(probe.predicates, &query.Predicate{Field: predicate.Field, Type: query.Time, Operator: predicate.Operator, Time: instant})
-		}
-	}
-	matched, err := c.readNonEmptyPage(ctx, probe)
-	if err != nil || len(matched.items) > 0 {
-		return ignoreRejection(err)
-	}
-	failure := newInvalidReplyError("a condition on the key or a time matches no row, although a row satisfies it; check that the account may query ranges")
-	failure.Transient = true // That row may have been deleted between the two requests.
-	return failure
+	reportUnverified(request)
+	return nil
 }
 
 // ignoreRejection returns nil if err only means that the API does not accept a probe, as one that requires a time bound does.
@@ -82,26 +51,112 @@ func ignoreRejection(err error) error {
 	return err
 }
 
-// checkHiddenCap fails if the opposite of the time order of request starts with a row that follows those of pages, with which
-// the list has ended. It reads pages again, because that row may have been inserted since.
-func (c *connector) checkHiddenCap(ctx context.Context, request source.PageRequest, pages []*page) error {
-	lastTime, hasTime := c.readLastTime(pages[len(pages)-1])
-	if !hasTime {
+// findTimeOrder returns the time order that is sent to the API for order, or "" if order is none.
+func (c *connector) findTimeOrder(order source.Order) source.Order {
+	for _, candidate := range []source.Order{source.OrderOldest, source.OrderNewest} {
+		if c.isSortable() && c.Orders[order] == c.Orders[candidate] {
+			return candidate
+		}
+	}
+	return ""
+}
+
+// checkLastPage fails if a hidden result cap has ended the list of request with last, which was read by an offset or a page number.
+func (c *connector) checkLastPage(ctx context.Context, request source.PageRequest, last *page) error {
+	if !c.mayBeResultCap(last.endOffset) {
 		return nil
 	}
-	id, err := c.findRowBeyond(ctx, request, lastTime)
-	if id == "" {
-		return err
+	isCapped, err := c.probeListEnd(c.limitEndProbe(ctx), request, last)
+	if isCapped {
+		return c.newHiddenCapError()
 	}
-	if isSame, err := c.hasSameRows(ctx, pages); !isSame {
-		return err
+	return absorbProbeFailure(ctx, request, err)
+}
+
+// checkCursorEnd is checkLastPage for an opaque cursor. Such a cursor may read a snapshot, so a row beyond the end of the order oldest
+// may be an arrival, and one beyond the end of the order newest an import.
+func (c *connector) checkCursorEnd(ctx context.Context, request source.PageRequest, last *page) error {
+	if c.Preset != "" || c.isLookup || !request.Cursor.Valid && !c.mayBeResultCap(last.endOffset) {
+		return nil
 	}
-	if confirmedID, err := c.findRowBeyond(ctx, request, lastTime); confirmedID == "" {
-		return err
+	isCapped, err := c.probeListEnd(c.limitEndProbe(ctx), request, last)
+	mayBeSnapshot := c.findTimeOrder(request.Order) == source.OrderOldest || c.Response.MaxResults.isDeclared()
+	switch {
+	case isCapped && request.Cursor.Valid && mayBeSnapshot:
+		reportUnverified(request)
+	case isCapped:
+		return c.newHiddenCapError()
 	}
-	failure := newResultCapError()
+	return absorbProbeFailure(ctx, request, err)
+}
+
+func (c *connector) newHiddenCapError() error {
+	failure := c.newResultCapError()
 	failure.Transient = true
 	return failure
+}
+
+// probeListEnd reports whether the opposite time order starts with a row that follows last, the last reply for request.
+func (c *connector) probeListEnd(ctx context.Context, request source.PageRequest, last *page) (isCapped bool, _ error) {
+	request.Order = c.findTimeOrder(request.Order)
+	if request.Order == "" {
+		return false, nil
+	}
+	pages, err := c.listLastPages(ctx, last)
+	if len(pages) == 0 {
+		return false, err
+	}
+	lastRows := pages[len(pages)-1]
+	if hasRow, err := c.hasRowBeyond(ctx, request, lastRows); !hasRow {
+		return false, err
+	}
+	// That row may have arrived after the last reply.
+	if isSame, err := c.hasSameRows(ctx, pages); !isSame {
+		return false, err
+	}
+	return c.hasRowBeyond(ctx, request, lastRows)
+}
+
+// listLastPages returns last and, if that is empty, the page with the last row of its list. It returns nil if that page is unknown.
+func (c *connector) listLastPages(ctx context.Context, last *page) ([]*page, error) {
+	if len(last.items) > 0 {
+		return []*page{last}, nil
+	}
+	if c.hasOpaqueCursor() {
+		return nil, nil
+	}
+	sent := last.sent
+	sent.offset--
+	if c.Paging.Type == pagingPage {
+		sent.offset -= sent.offset % int64(sent.limit)
+	}
+	previous, err := c.readPage(ctx, sent)
+	if err != nil || previous.endOffset != last.endOffset {
+		return nil, err
+	}
+	return []*page{last, previous}, nil
+}
+
+// hasRowBeyond reports whether the first row with a time in the opposite of the order of request follows the rows of last.
+func (c *connector) hasRowBeyond(ctx context.Context, request source.PageRequest, last *page) (bool, error) {
+	lastTime, hasTime := c.readLastTime(last)
+	if !hasTime {
+		return false, nil
+	}
+	limit := 1
+	if c.Preset == "" { // Rows without a time may lead the reply.
+		limit = min(sampleRowCount, c.maxPageSize)
+	}
+	opposite, err := c.readPage(ctx, c.newReversedCall(request, limit))
+	if err != nil {
+		return false, err
+	}
+	for _, item := range opposite.items {
+		if instant, hasTime := c.readTime(item); hasTime {
+			return c.newTimeWindow(request.Order).compareTimes(instant, lastTime) > 0 && !slices.Contains(c.listIDs(last), c.readID(item)), nil
+		}
+	}
+	return false, nil
 }
 
 // readLastTime returns the time of the last row of read that has one.
@@ -121,39 +176,6 @@ func (c *connector) newReversedCall(request source.PageRequest, limit int) call 
 	return c.newCall(reversed)
 }
 
-// findRowBeyond returns the id of the last row with a time in the order of request if that follows instant, and otherwise "".
-func (c *connector) findRowBeyond(ctx context.Context, request source.PageRequest, instant time.Time) (string, error) {
-	id, lastTime, err := c.findLastTimedRow(ctx, request)
-	if c.newTimeWindow(request.Order).compareTimes(lastTime, instant) <= 0 {
-		return "", err
-	}
-	return id, err
-}
-
-// findLastTimedRow returns the id and the time of the last row with a time in the order of request. The id is "" if it finds none.
-func (c *connector) findLastTimedRow(ctx context.Context, request source.PageRequest) (string, time.Time, error) {
-	read, err := c.readPage(ctx, c.newReversedCall(request, 1))
-	for replyCount := 1; err == nil; replyCount++ {
-		for _, item := range read.items {
-			if lastTime, hasTime := c.readTime(item); hasTime {
-				return c.readID(item), lastTime, nil
-			}
-		}
-		if read.isLast || len(read.items) == 0 || replyCount == maxUntimedReplyCount {
-			break
-		}
-		sent := read.sent
-		sent.limit = c.maxPageSize
-		if !c.hasOpaqueCursor() {
-			sent.offset = read.endOffset
-		} else if !c.advanceCall(&sent, read) {
-			break
-		}
-		read, err = c.readPage(ctx, sent)
-	}
-	return "", time.Time{}, err
-}
-
 // hasSameRows reports whether the request of each of pages still gives its rows, in any order, and its end.
 func (c *connector) hasSameRows(ctx context.Context, pages []*page) (bool, error) {
 	sortIDs := func(read *page) []string { return slices.Sorted(slices.Values(c.listIDs(read))) }
@@ -164,69 +186,4 @@ func (c *connector) hasSameRows(ctx context.Context, pages []*page) (bool, error
 		}
 	}
 	return true, nil
-}
-
-// checkLastPage applies checkHiddenCap to last, which ends a list that is read by offsets or page numbers.
-func (c *connector) checkLastPage(ctx context.Context, request source.PageRequest, last *page) error {
-	isShort := last.endOffset < minResultCap
-	isOptional := isShort || request.Order == source.OrderSource
-	if !c.mayBeResultCap(last.endOffset) || isOptional && !c.mayHideResultCap() {
-		return nil
-	}
-	if isOptional {
-		return c.runOptionalCheck(ctx, request, !isShort, func(ctx context.Context) error { return c.probeLastPage(ctx, request, last) })
-	}
-	return c.probeLastPage(ctx, request, last)
-}
-
-// probeLastPage sends the requests of checkLastPage.
-func (c *connector) probeLastPage(ctx context.Context, request source.PageRequest, last *page) error {
-	isSourceOrder, isShort := request.Order == source.OrderSource, last.endOffset < minResultCap
-	if isSourceOrder { // A cap ends each order at the same offset.
-		request.Order = source.OrderOldest
-		sent := c.newCall(request)
-		sent.offset, sent.limit = last.sent.offset, last.sent.limit
-		sorted, err := c.readPage(ctx, sent)
-		if err != nil || !sorted.isLast && sorted.isFull || sorted.endOffset != last.endOffset {
-			return ignoreRejection(err)
-		}
-		last = sorted
-	}
-	pages := []*page{last}
-	if len(last.items) == 0 {
-		sent := last.sent
-		sent.offset--
-		if c.Paging.Type == pagingPage {
-			sent.offset -= sent.offset % int64(sent.limit)
-		}
-		previous, err := c.readPage(ctx, sent)
-		if err != nil || previous.endOffset != last.endOffset { // Then it does not hold the last row.
-			return err
-		}
-		pages = append(pages, previous)
-	}
-	if !c.mayHideResultCap() {
-		return c.checkHiddenCap(ctx, request, pages)
-	}
-	id, rowTime, err := c.findLastTimedRow(ctx, request)
-	if id == "" || slices.Contains(c.listIDs(pages[len(pages)-1]), id) {
-		return ignoreRejection(err)
-	}
-	if lastTime, hasTime := c.readLastTime(pages[len(pages)-1]); hasTime && c.newTimeWindow(request.Order).compareTimes(rowTime, lastTime) > 0 {
-		if isSourceOrder { // The API may ignore the order, as when it ranks the matches of a text. Both orders then start with id.
-			request.Limit = c.maxPageSize
-			if first, err := c.readPage(ctx, c.newCall(request)); err != nil || slices.Contains(c.listIDs(first), id) {
-				return ignoreRejection(err)
-			}
-		}
-		if err := c.checkHiddenCap(ctx, request, pages); err != nil {
-			return err
-		}
-	}
-	// With keyset cursors, last.endOffset counts from a time, so a short list can be the end of a long one.
-	if last.endOffset > maxSecondPassRowCount || isShort && c.capabilities.CursorType == source.CursorKeyset {
-		return nil
-	}
-	// No time shows a cap inside the last run of ties.
-	return c.runOptionalCheck(ctx, request, !isShort, func(ctx context.Context) error { return c.checkLastRowIsListed(ctx, request, id) })
 }

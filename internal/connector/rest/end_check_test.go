@@ -61,13 +61,9 @@ func TestHiddenResultCapOfASortableSourceLosesNoRow(t *testing.T) {
 }
 
 func TestHiddenResultCapOfAnUnsortableSourceLosesNoRow(t *testing.T) {
-	knownbug.Run(t, "skipped rows", func(t *testing.T) {
-		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
-			mock := &listAPI{rows: listRange(1, 170), getNext: func(offset int) int { return map[bool]int{true: 170, false: offset}[offset == 100] }}
-			node := openEngine(openConnector(t, startAPI(t, mock.serve).url, cursorPaging+plainResponse+listEntry))
-			walkEngine(t, node, api.SearchRequest{Query: "*"}, nil).requireNoSilentFault(t, formatIDs(mock.rows))
-		})
-	})
+	mock := &listAPI{rows: listRange(1, 170), getNext: func(offset int) int { return map[bool]int{true: 170, false: offset}[offset == 100] }}
+	opened := openConnector(t, startAPI(t, mock.serve).url, cursorPaging+plainResponse+listEntry+"ordered_by: id")
+	requireCapIsReported(t, opened, 100, source.OrderSource)
 }
 
 func TestRangeConditionThatMatchesNothingIsRefused(t *testing.T) {
@@ -82,9 +78,11 @@ func TestRangeConditionThatMatchesNothingIsRefused(t *testing.T) {
 		}
 		return mock.serve(writer, request)
 	})
+	assert.Contains(t, runCheckOf(t, openConnector(t, server.url, timeKeysetEntry)), "may query ranges")
 	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
 		for _, request := range []api.SearchRequest{{Query: "*"}, {Query: "time>2020-01-01"}, {Query: "*", Order: api.OrderNewest}} {
-			node := openEngine(openConnector(t, server.url, timeKeysetEntry))
+			assert.True(t, isAlwaysUnverified(t, openEngine(openConnector(t, server.url, timeKeysetEntry)), request))
+			node := openEngine(openConnector(t, server.url, strings.Replace(timeKeysetEntry, "paging: {", "null_keys: none\npaging: {may_deny_ranges: true, ", 1)))
 			assert.ErrorContains(t, walkEngine(t, node, request, nil).err, "may query ranges", request)
 		}
 	})
@@ -150,8 +148,8 @@ func TestShortRepliesAreNoHiddenResultCap(t *testing.T) {
 	}
 }
 
-// searchCaseSensitiveAPI searches rows for owner:dana through an API whose filter compares letter case.
-func searchCaseSensitiveAPI(t *testing.T, openEngine engineOpener, rows []object) walk {
+// openCaseSensitiveAPI serves rows through an API whose filter on owner compares letter case.
+func openCaseSensitiveAPI(t *testing.T, rows []object) source.Connector {
 	mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
 		isOmitted := func(row object) bool {
 			return request.URL.Query().Has("owner") && row["owner"] != request.FormValue("owner")
@@ -160,7 +158,11 @@ func searchCaseSensitiveAPI(t *testing.T, openEngine engineOpener, rows []object
 	})
 	entry := `request: {query: {cursor: "{cursor}", limit: "{limit}", owner: "{owner.eq}"}}` + "\npaging: {type: cursor, next: next}\n" + plainResponse +
 		"max_page_size: 10\nfields: {owner: {type: keyword, pushdown: inexact}}"
-	return walkEngine(t, openEngine(openConnector(t, mock.url, entry)), api.SearchRequest{Query: "owner:dana"}, nil)
+	return openConnector(t, mock.url, entry)
+}
+
+func searchCaseSensitiveAPI(t *testing.T, openEngine engineOpener, rows []object) walk {
+	return walkEngine(t, openEngine(openCaseSensitiveAPI(t, rows)), api.SearchRequest{Query: "owner:dana"}, nil)
 }
 
 // listOwnedRows returns rows whose owner is dana, except for Dana at capitalizedIndex.
@@ -171,10 +173,12 @@ func listOwnedRows(rowCount, capitalizedIndex int) (rows []object) {
 	return rows
 }
 
-func TestFalsePushdownDeclarationLosesNoRow(t *testing.T) {
+func TestFalsePushdownDeclarationIsReportedByCheck(t *testing.T) {
 	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
 		for _, rowCount := range []int{2, 35} {
-			require.ErrorContains(t, searchCaseSensitiveAPI(t, openEngine, listOwnedRows(rowCount, 1)).err, "remove pushdown")
+			opened := openCaseSensitiveAPI(t, listOwnedRows(rowCount, 1))
+			assert.True(t, isAlwaysUnverified(t, openEngine(opened), api.SearchRequest{Query: "owner:dana"}))
+			assert.Contains(t, runCheckOf(t, opened), "fault: test: a filter on field \"owner\" omits rows that match it")
 			rows := listOwnedRows(rowCount, -1)
 			assert.Equal(t, walk{ids: formatIDs(rows)}, searchCaseSensitiveAPI(t, openEngine, rows))
 		}
@@ -204,11 +208,11 @@ func TestHiddenResultCapIsRefusedInEveryOrder(t *testing.T) {
 	for _, pagingType := range []string{pagingCursor, pagingOffset} {
 		for _, lengths := range [][]int{slices.Repeat([]int{1}, 170), {170}} {
 			mock := &timeAPI{end: endNoNext, maxLimit: 100, documents: generateRuns(rand.New(rand.NewPCG(1, 1)), lengths...)}
+			for _, resultCap := range []int{100, 120} {
+				requireCapIsReported(t, openCappedAPI(t, mock, pagingType, resultCap), resultCap, append(timeOrders, source.OrderSource)...)
+			}
+			requireNoCapIsReported(t, openCappedAPI(t, mock, pagingType, 170))
 			for _, order := range append(timeOrders, source.OrderSource) {
-				for _, resultCap := range []int{100, 120} {
-					_, err := walkRows(t, openCappedAPI(t, mock, pagingType, resultCap), source.PageRequest{Order: order})
-					require.ErrorContains(t, err, "result cap", "%s, %d runs, %s, cap %d", pagingType, len(lengths), order, resultCap)
-				}
 				rows, err := walkRows(t, openCappedAPI(t, mock, pagingType, 170), source.PageRequest{Order: order})
 				require.NoError(t, err)
 				assert.Len(t, rows, 170)
@@ -239,7 +243,9 @@ func TestSnapshotCursorIsRefusedOnlyAtAHiddenResultCap(t *testing.T) {
 		documents := generateRuns(rand.New(rand.NewPCG(1, 1)), slices.Repeat([]int{1}, 131)...)
 		for _, order := range engineOrders {
 			mock, request := &timeAPI{end: endNoNext, documents: documents[:130]}, api.SearchRequest{Query: "*", Order: order}
-			require.ErrorContains(t, walkEngine(t, openEngine(startSnapshotAPI(t, mock, 100)), request, nil).err, "result cap", order)
+			capped := startSnapshotAPI(t, mock, 100)
+			requireCapIsReported(t, capped, 100)
+			require.ErrorContains(t, walkEngine(t, openEngine(reopenDeclared(t, capped, 100)), request, nil).err, "result cap", order)
 			opened := startSnapshotAPI(t, mock, 1000)
 			first, next, err := fetchRows(t, opened, source.PageRequest{Order: source.OrderOldest})
 			require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 // noteMigratedAuthors lists the author as unsearchable in each Gitea issue that is older than its repository or its author's account.
 // The API attributes a migrated issue and its comments to the importing user, and does not mark them.
 func (c *connector) noteMigratedAuthors(ctx context.Context, memory source.MemoryAccount, drafts ...*rowDraft) error {
-	if c.Preset != "gitea" || len(drafts) == 0 {
+	if !c.isGitea() || len(drafts) == 0 {
 		return nil
 	}
 	repository, err := c.fetchGiteaRepository(ctx, memory)

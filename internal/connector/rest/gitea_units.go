@@ -1,9 +1,11 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -15,43 +17,102 @@ const giteaRepositoryPath = "/api/v1/repos/{owner}/{repository}"
 
 // giteaUnit is a kind of row that Gitea enables and grants separately.
 type giteaUnit struct {
+	// listType is the value of the list's parameter type, and of the setting units.
 	name, listType, otherListType string
 	isPullRequest                 bool
-	// usagePaths are paths in the repository. A value at any of them shows that the unit is enabled or has open rows.
-	usagePaths []string
+	// enabledPath and openCountPath are paths in the repository.
+	enabledPath, openCountPath string
 }
 
 var giteaUnits = []giteaUnit{
-	{name: "issues", listType: "issues", otherListType: "pulls", usagePaths: []string{"internal_tracker", "open_issues_count"}},
-	{name: "pull requests", listType: "pulls", otherListType: "issues", isPullRequest: true, usagePaths: []string{"has_pull_requests", "open_pr_counter"}},
+	{name: "issues", listType: "issues", otherListType: "pulls", enabledPath: "internal_tracker", openCountPath: "open_issues_count"},
+	{
+		name: "pull requests", listType: "pulls", otherListType: "issues", isPullRequest: true,
+		enabledPath: "has_pull_requests", openCountPath: "open_pr_counter",
+	},
 }
 
-// checkGiteaUnits fails if items lack a unit that the repository uses and the account cannot read. Gitea omits such a unit
-// from its list without notice, but refuses a request for only that type.
-func (c *connector) checkGiteaUnits(ctx context.Context, memory source.MemoryAccount, items []gjson.Result) error {
-	if c.Preset != "gitea" || c.Request.Path != giteaRepositoryPath+"/issues" || len(c.Request.Query["type"]) > 0 || c.baseURL.Query().Has("type") {
+func (v validator) checkUnits() error {
+	err := v.requireThat(v.Units == nil || v.isGitea() && len(v.Units) > 0, "units", "expected issues, pulls or both, with preset gitea")
+	for _, name := range v.Units {
+		err = cmp.Or(err, v.requireChoice("units", name, "issues", "pulls"))
+	}
+	return err
+}
+
+func (o *options) isGitea() bool { return strings.EqualFold(o.Preset, "gitea") }
+
+// selectGiteaUnits restricts the list and the description to the unit of an entry that declares only one.
+func (o *options) selectGiteaUnits() {
+	o.Units = slices.Compact(slices.Sorted(slices.Values(o.Units)))
+	for _, unit := range giteaUnits {
+		if !o.isGitea() || !slices.Equal(o.Units, []string{unit.listType}) {
+			continue
+		}
+		o.Request.Query["type"] = alternatives{template(unit.listType)}
+		for index, text := range o.Description {
+			o.Description[index] = template(strings.Replace(string(text), "issues and pull requests", unit.name, 1))
+		}
+	}
+}
+
+// checkGiteaUnits asks for each unit that read lacks. Gitea omits a unit that is disabled or not granted from its list without
+// notice, but refuses a request for only that type.
+func (c *connector) checkGiteaUnits(ctx context.Context, request source.PageRequest, read *page) error {
+	hasType := len(c.Request.Query["type"]) > 0 || c.baseURL.Query().Has("type")
+	if !c.isGitea() || c.Request.Path != giteaRepositoryPath+"/issues" || hasType {
 		return nil
 	}
 	for _, unit := range giteaUnits {
-		if slices.ContainsFunc(items, func(item gjson.Result) bool { return item.Get("pull_request").IsObject() == unit.isPullRequest }) {
+		isOfUnit := func(item gjson.Result) bool { return item.Get("pull_request").IsObject() == unit.isPullRequest }
+		if slices.ContainsFunc(read.items, isOfUnit) {
 			continue
 		}
-		if err := httpsource.RetryRowRequest(ctx, func() error { return c.checkGiteaUnit(ctx, memory, unit) }); err != nil {
+		if err := httpsource.RetryRowRequest(ctx, func() error { return c.checkGiteaUnit(ctx, request, read, unit) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *connector) checkGiteaUnit(ctx context.Context, memory source.MemoryAccount, unit giteaUnit) error {
-	probe := resource{Path: c.Request.Path, Query: map[string]alternatives{"type": {template(unit.listType)}, "limit": {"1"}, "page": {"1"}}}
-	if received, err := c.fetchResource(ctx, probe, c.bindVariables(), memory); received == nil || received.status != http.StatusNotFound {
-		return ignoreRejection(err)
-	}
-	repository, err := c.fetchGiteaRepository(ctx, memory)
-	if err != nil || !slices.ContainsFunc(unit.usagePaths, func(path string) bool { return isTruthy(repository.Get(path)) }) {
+// checkGiteaUnit fails if unit is hidden, and is declared or has rows. A hidden unit may have closed rows that nothing shows, so any
+// other makes the source unverified.
+func (c *connector) checkGiteaUnit(ctx context.Context, request source.PageRequest, read *page, unit giteaUnit) error {
+	if isHidden, err := c.isGiteaUnitHidden(ctx, request.Memory, unit); !isHidden {
 		return err
 	}
-	return newInvalidReplyError("Gitea hides the %s of the repository; enable them and let the account read them, "+
-		"or set request.query.type to %s", unit.name, unit.otherListType)
+	repository, err := c.fetchGiteaRepository(ctx, request.Memory)
+	if err != nil {
+		return err
+	}
+	// Both units take their numbers from one sequence.
+	skipsNumbers := slices.ContainsFunc(read.items, func(item gjson.Result) bool { return item.Get("number").Int() > read.total })
+	if len(c.Units) > 0 || isTruthy(repository.Get(unit.openCountPath)) || isTruthy(repository.Get(unit.enabledPath)) && skipsNumbers {
+		return newInvalidReplyError("Gitea hides the %s of the repository; enable them and let the account read them, "+
+			"or set units: [%s]", unit.name, unit.otherListType)
+	}
+	reportUnverified(request)
+	return nil
+}
+
+func (c *connector) isGiteaUnitHidden(ctx context.Context, memory source.MemoryAccount, unit giteaUnit) (bool, error) {
+	parameters := map[string]alternatives{"type": {template(unit.listType)}, "limit": {"1"}, "page": {"1"}}
+	received, err := c.fetchResource(ctx, resource{Path: c.Request.Path, Query: parameters}, c.bindVariables(), memory)
+	return received != nil && received.status == http.StatusNotFound, ignoreRejection(err)
+}
+
+// diagnoseGiteaUnits prints the declaration for a repository that hides a unit.
+func (c *connector) diagnoseGiteaUnits(ctx context.Context) (findings []source.Finding) {
+	if !c.isGitea() || len(c.Units) > 0 || len(c.Request.Query["type"]) > 0 {
+		return nil
+	}
+	for _, unit := range giteaUnits {
+		if isHidden, _ := c.isGiteaUnitHidden(ctx, nil, unit); isHidden { // Paging shows any other failure.
+			findings = append(findings, source.Finding{
+				Message: "Gitea hides the " + unit.name + " of the repository, so searches are refused or list the source in unverified_sources",
+				Change:  "units: [" + unit.otherListType + "]",
+			})
+		}
+	}
+	return findings
 }

@@ -2,6 +2,9 @@ package rest
 
 import (
 	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -24,4 +27,13 @@ func listGraphParties(message, _ string) string {
 	}
 	encoded, _ := json.Marshal(valuesByName) // Strings always encode.
 	return string(encoded)
+}
+
+// lacksGraphAddress implements the path "@graph_lacks_address". It is true if parties, a recipient of Microsoft Graph or an array of
+// them, has one with only a name. The matcher itself recognizes an address of Exchange, such as /O=NORTH/CN=DANA.
+func lacksGraphAddress(parties, _ string) string {
+	return strconv.FormatBool(slices.ContainsFunc(gjson.Parse(parties).Array(), func(party gjson.Result) bool {
+		address, name := party.Get("emailAddress.address").Str, party.Get("emailAddress.name").Str
+		return name != "" && (address == "" || address == name && !strings.Contains(address, "@"))
+	}))
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 // encodeKeyCursor returns the position after key. The format ends with a count, which readers ignore.
@@ -55,7 +54,7 @@ func (c *connector) readByKey(ctx context.Context, request source.PageRequest) (
 		return nil, newForeignCursorError()
 	}
 	read, err := c.readNonEmptyPage(ctx, sent)
-	if err == nil && len(read.items) == 0 {
+	if err == nil && len(read.items) == 0 && c.Paging.MayDenyRanges {
 		err = c.checkRangeConditions(ctx, sent)
 	}
 	if err != nil {
@@ -69,22 +68,12 @@ func (c *connector) readByKey(ctx context.Context, request source.PageRequest) (
 		}
 		entries[index] = entry{item: item, cursor: encodeKeyCursor(key)}
 	}
-	if read.isLast && len(entries) >= minResultCap { // A hidden result cap does not apply to the next query.
-		c.bindKey(sent.values, key)
-		following, err := c.readPage(ctx, sent)
-		if err != nil && (!httpsource.HasCode(err, api.SourceInvalidResponse) || source.IsAuthenticationFailure(err)) {
+	if read.isLast && c.mayBeResultCap(int64(len(entries))) { // A hidden result cap does not apply to the next query.
+		hasMore, err := c.hasRowAfterKey(c.limitEndProbe(ctx), sent, key)
+		if err := absorbProbeFailure(ctx, request, err); err != nil {
 			return nil, err
 		}
-		read.isLast = err != nil || len(following.items) == 0 // Some APIs refuse a request beyond the end.
-	} else if read.isLast && c.mayBeResultCap(int64(len(entries))) {
-		err := c.runOptionalCheck(ctx, request, false, func(ctx context.Context) error {
-			hasMore, err := c.hasRowAfterKey(ctx, sent, key)
-			read.isLast = !hasMore
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
+		read.isLast = !hasMore
 	}
 	return newKeysetBatch(entries, read.isLast, request.Limit), nil
 }
@@ -94,7 +83,7 @@ func (c *connector) hasRowAfterKey(ctx context.Context, sent call, key string) (
 	c.bindKey(sent.values, key)
 	following, err := c.readPage(ctx, sent)
 	if err != nil || len(following.items) == 0 {
-		return false, ignoreRejection(err)
+		return false, err
 	}
 	_, keyErr := c.readKey(following.items[0], key) // Beyond the end, some APIs repeat a page.
 	return keyErr == nil, nil

@@ -52,7 +52,8 @@ func (c *connector) fetchLocatedRows(ctx context.Context, request source.PageReq
 		}
 	}
 	bound.prefetchDetails(ctx, lookups, request.Memory)
-	if err := bound.newRowFinder(request).findRows(ctx, lookups); err != nil {
+	// The rows of an unserved partition are missing, so the engine searches again and gets the row that names it.
+	if err := bound.newRowFinder(request).findRows(ctx, lookups); err != nil && !errors.As(err, new(*unservedError)) {
 		return source.Cursor{}, err
 	}
 	lookups = slices.DeleteFunc(lookups, func(sought *lookup) bool { return !sought.isFound() })

@@ -148,6 +148,11 @@ func (c *connector) mapRow(item gjson.Result) (*rowDraft, error) {
 	if c.partition != nil {
 		draft.appendTexts(c.Partitions.Field, c.partition.names...)
 	}
+	for name, path := range c.Response.UnknownAddresses {
+		if isTruthy(item.Get(path)) {
+			draft.readings.AddUnknownAddress(name)
+		}
+	}
 	draft.noteUnsearchableParts(c.Response.Unsearchable, item)
 	draft.listAttachments(c.Response.Attachments, item)
 	return draft, nil
@@ -188,6 +193,9 @@ func (d *rowDraft) collectValues(member memberMapping, parent gjson.Result) {
 
 // convertValue returns found as JSON text that the engine reads as the type of member, or "" to leave it out.
 func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string {
+	if member.fieldType == query.Text && isDocumentTree(found) {
+		return formatString(readDocumentTree(found))
+	}
 	isBlank := found.Type == gjson.String && found.Str == ""
 	switch {
 	case found.Type == gjson.Null, isBlank && (member.fieldType == query.Time || member.fieldType == query.Number):

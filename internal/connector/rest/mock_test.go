@@ -76,18 +76,29 @@ func parseSettings(t testing.TB, address, entry string) *config.Source {
 
 func openConnector(t testing.TB, address, entry string) source.Connector {
 	t.Helper()
-	opened, err := Open(parseSettings(t, address, entry), source.Environment{FleetSize: 1, Timeout: time.Minute})
+	settings := parseSettings(t, address, entry)
+	entryBySettings.Store(settings, sourceEntry{address, entry})
+	opened, err := Open(settings, source.Environment{FleetSize: 1, Timeout: time.Minute})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	t.Cleanup(func() {
+		entryBySettings.Delete(settings)
+		require.NoError(t, opened.Close())
+	})
 	return opened
 }
 
-func getClient(opened source.Connector) *http.Client {
-	if reader, isReader := opened.(recordConnector); isReader {
-		return reader.client
+// getBase returns the connector that opened, a result of Open, is or wraps.
+func getBase(opened source.Connector) *connector {
+	switch typed := opened.(type) {
+	case recordConnector:
+		return typed.connector
+	case *partitionedConnector:
+		return typed.base
 	}
-	return opened.(*connector).client
+	return opened.(*connector)
 }
+
+func getClient(opened source.Connector) *http.Client { return getBase(opened).client }
 
 func runConformance(t *testing.T, address, entry string) {
 	t.Helper()

@@ -9,6 +9,9 @@ import (
 // gjson keeps its modifiers in a map without a lock, so they must be added before any path is evaluated.
 func init() {
 	gjson.AddModifier("graph_parties", listGraphParties)
+	gjson.AddModifier("graph_lacks_address", lacksGraphAddress)
+	gjson.AddModifier("jira_custom_values", listCustomValues)
+	gjson.AddModifier("display_values", listDisplayValues)
 	gjson.AddModifier("positive_integers", selectPositiveIntegers)
 }
 

@@ -81,8 +81,8 @@ func (c *connector) readByCursor(ctx context.Context, request source.PageRequest
 	if err == nil {
 		err = c.correctClampedOffset(ctx, request, position.text, read)
 	}
-	if err == nil && !position.isRecount {
-		err = c.checkCursorEnd(ctx, request, position.text, read)
+	if err == nil && read.isLast && !position.isRecount {
+		err = c.checkCursorEnd(ctx, request, read)
 	}
 	switch {
 	case err != nil:
@@ -96,6 +96,9 @@ func (c *connector) readByCursor(ctx context.Context, request source.PageRequest
 		position.isCounted = c.Response.MaxResults > 0
 	}
 	if !position.isCounted {
+		if c.Response.MaxResults > 0 { // The walk began before the cap was declared, so its row count is unknown.
+			reportUnverified(request)
+		}
 		return read.buildBatch(read.next), nil
 	}
 	return c.countRows(position, read)
@@ -131,11 +134,11 @@ func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error)
 		return nil, source.Errorf(api.SourceOverlongPage, "a cursor of %d characters exceeds max_cursor_bytes %d", len(next.text), c.maxCursorBytes)
 	case !read.isLast:
 		result.next = next.encode()
-	case c.Response.MaxResults > 0 && next.rowCount >= c.Response.MaxResults:
-		return nil, newResultCapError()
+	case c.Response.MaxResults.isReached(next.rowCount):
+		return nil, c.newResultCapError()
 	case !isShort:
 	case position.isRecount && next.rowCount == position.expectedRowCount:
-		return nil, newResultCapError()
+		return nil, c.newResultCapError()
 	case !position.isRecount && next.rowCount < position.expectedRowCount:
 		result.next = opaqueCursor{isCounted: true, isRecount: true, expectedRowCount: next.rowCount}.encode()
 	}

@@ -60,11 +60,17 @@ type options struct {
 	Filter    filterOptions           `yaml:"filter"`
 	Orders    map[source.Order]string `yaml:"orders"`
 
+	// ScopeID replaces the address in what a position depends on. Package pinning reads it.
+	ScopeID string `yaml:"scope_id"`
+	// Units names the kinds of rows that a Gitea source covers.
+	Units []string `yaml:"units"`
+
 	OrderedBy      string `yaml:"ordered_by"`
 	MaxIDBytes     int    `yaml:"max_id_bytes"`
 	OrdersTiesByID bool   `yaml:"orders_ties_by_id"`
 
 	Details     map[string]*detailOptions `yaml:"details"`
+	Supplement  *supplementOptions        `yaml:"supplement"`
 	Attachments attachmentOptions         `yaml:"attachments"`
 	Record      *recordOptions            `yaml:"record"`
 	Content     *contentOptions           `yaml:"content"`
@@ -72,11 +78,20 @@ type options struct {
 	Checks      map[string]*checkOptions  `yaml:"checks"`
 	// Description says what the source covers, and may hold variables.
 	Description alternatives `yaml:"description"`
+	// NotSearched names what the source's own pages show, and the entry does not read.
+	NotSearched string `yaml:"not_searched"`
+	// RequiredMembers lists, with commas, what an entry's own projection must select to inherit Content and Supplement. The default
+	// is the preset's projection.
+	RequiredMembers string `yaml:"required_members"`
 
 	// These are the common keys that a preset can also set.
 	schema                      query.Schema
 	maxPageSize, maxCursorBytes int
 	presetParticipants          []string
+	nullKeys                    source.NullKeys
+	readMode                    string
+	// hasCredentials is the result of pinning.HasCredentials. isAnonymous is true if the entry has none, and declares no check itself.
+	hasCredentials, isAnonymous bool
 }
 
 type requestOptions struct {
@@ -84,7 +99,7 @@ type requestOptions struct {
 	Method   string            `yaml:"method"`
 	Headers  map[string]string `yaml:"headers"`
 	Body     requestBody       `yaml:"body"`
-	// CredentialsCheck is the path of a resource that only an authenticated user can read.
+	// CredentialsCheck is the path of a resource that only an authenticated user can read, or declaredNone.
 	CredentialsCheck template `yaml:"credentials_check"`
 	// PipelineDepth bounds the requests for details that one page has in flight.
 	PipelineDepth int `yaml:"pipeline_depth"`
@@ -97,7 +112,7 @@ type responseOptions struct {
 	TimeFormat      timeFormat           `yaml:"time_format"`
 	Total           string               `yaml:"total"`
 	TotalIsEstimate bool                 `yaml:"total_is_estimate"`
-	MaxResults      int64                `yaml:"max_results"`
+	MaxResults      resultCap            `yaml:"max_results"`
 	SkipEmptyRows   bool                 `yaml:"skip_empty_rows"`
 	// OmitsEmptyRows says whether the API leaves out an empty array of rows. If it is nil, the rest of the reply decides.
 	OmitsEmptyRows *bool           `yaml:"omits_empty_rows"`
@@ -111,6 +126,8 @@ type responseOptions struct {
 	Attachments string `yaml:"attachments"`
 	// Unsearchable maps the name of a part that is not read to the path that shows that a row has it.
 	Unsearchable map[string]string `yaml:"unsearchable"`
+	// UnknownAddresses maps a keyword field to a path that has a value if the field lacks the address of one of its parties.
+	UnknownAddresses map[string]string `yaml:"unknown_addresses"`
 }
 
 type pagingOptions struct {
@@ -129,6 +146,8 @@ type pagingOptions struct {
 	// transfer max_page_size rows. It is off because many APIs bind a cursor to its limit. Turn it on where the
 	// API documents otherwise. See journal/decisions/rest-connector.md.
 	VariableLimit bool `yaml:"variable_limit"`
+	// MayDenyRanges is true if the API can answer a condition on the key or a time with no rows, although some satisfy it.
+	MayDenyRanges bool `yaml:"may_deny_ranges"`
 }
 
 type filterOptions struct {
@@ -159,6 +178,7 @@ type errorRule struct {
 
 func (o *options) deriveDefaults() {
 	o.Request.Method = strings.ToUpper(o.Request.Method)
+	o.selectGiteaUnits()
 	paging := &o.Paging
 	paging.Type, paging.End, paging.KeyType = strings.ToLower(paging.Type), strings.ToLower(paging.End), strings.ToLower(paging.KeyType)
 	paging.Key = cmp.Or(paging.Key, o.Response.ID)

@@ -176,8 +176,7 @@ func (c *connector) detectEnd(received *reply, read *page) error {
 // checkResultCap fails if a reply that signals the end may leave matching rows unread. A result cap applies to one query, so a
 // key or a time instead continues past it with the next. countRows checks a stream of opaque cursors.
 func (c *connector) checkResultCap(read *page) error {
-	maxResults := c.Response.MaxResults
-	isAtCap := maxResults > 0 && read.endOffset >= maxResults
+	maxResults, isAtCap := c.Response.MaxResults.getRowCount(), c.Response.MaxResults.isReached(read.endOffset)
 	isShort := c.hasExactTotal() && read.endOffset < read.total
 	switch {
 	case !read.isLast:
@@ -187,13 +186,8 @@ func (c *connector) checkResultCap(read *page) error {
 		return nil
 	case isAtCap, isShort && (c.isAddressable() || read.sent.offset > 0),
 		maxResults > 0 && read.total > maxResults && c.capabilities.CursorType != source.CursorKeyset:
-		return newResultCapError()
+		return c.newResultCapError()
 	default:
 		return nil
 	}
-}
-
-func newResultCapError() *source.Error {
-	return newInvalidReplyError("the API withholds further matching rows (a result cap); narrow the query, or set " +
-		"response.total_is_estimate if the total counts rows that the API hides")
 }

@@ -38,7 +38,7 @@ func (p *partitionedConnector) checkCoverage(request source.PageRequest, stored 
 			continue
 		}
 		hasRow := stream.owner.needsUnservedRow(request)
-		if (!hasRow || lacksCoverage || isComparable || stream.isInterrupted) && p.wasServedRecently(stream.owner.partition) {
+		if (!hasRow || lacksCoverage || isComparable || stream.isInterrupted) && p.mayBeOutage(stream) {
 			return 0, p.base.newInterruptionError()
 		}
 		if hasRow && lacksCoverage && request.IsUnverified != nil {
@@ -60,7 +60,9 @@ func (p *partitionedConnector) checkRangeCoverage(request source.PageRequest, st
 	}
 	var digest uint64
 	for _, stream := range streams {
-		if stream.unserved != nil && stream.owner.needsUnservedRow(source.PageRequest{Filter: request.Filter}) {
+		// A walk that began before token format 6 covers fewer partitions.
+		isCovered := request.UsesContract || stream.owner.partition.shouldBeServed || p.base.selectsByName(request.Filter)
+		if stream.unserved != nil && isCovered && stream.owner.needsUnservedRow(source.PageRequest{Filter: request.Filter}) {
 			digest ^= stream.owner.partition.hash
 		}
 	}
@@ -72,11 +74,12 @@ func (p *partitionedConnector) checkRangeCoverage(request source.PageRequest, st
 }
 
 // MayOmitStreamFormat tells a gateway that only the replies to ranges have a format.
-func (p *partitionedConnector) MayOmitStreamFormat() bool { return p.base.isDiscovered() }
+func (p *partitionedConnector) MayOmitStreamFormat() bool { return true }
 
-func (d *partitionDirectory) wasServedRecently(sought *partition) bool {
-	servedTime, isKnown := d.servedTimes.Load(sought.hash)
-	return isKnown && time.Since(servedTime.(time.Time)) < refusalGracePeriod
+// mayBeOutage reports whether the partition of stream, which is unserved, will probably be served again soon.
+func (d *partitionDirectory) mayBeOutage(stream *partitionStream) bool {
+	servedTime, isKnown := d.servedTimes.Load(stream.owner.partition.hash)
+	return isKnown && !stream.unserved.isDenied && time.Since(servedTime.(time.Time)) < refusalGracePeriod
 }
 
 func (c *connector) newInterruptionError() error {

@@ -75,9 +75,7 @@ func TestMailboxThatIsRefusedDuringOnePageHasARow(t *testing.T) {
 					result, missingIDs := walkWithRefusal(t, openEngine, api.SearchRequest{Query: "time>2020-01-01", Order: order}, refusedIndex, user)
 					require.NoError(t, result.err)
 					result.requireNoSilentFault(t, nil)
-					// TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow has this case.
-					isNeverServed := user == "shared" && len(missingIDs) == len(generateMailbox())
-					if len(missingIDs) > 0 && !isNeverServed {
+					if len(missingIDs) > 0 {
 						assert.Contains(t, slices.Concat(result.ids, result.markedIDs), user+":unsearchable", "%s, page %d", order, refusedIndex)
 					}
 				}
@@ -104,10 +102,12 @@ func TestRefusalOfAMailboxThatWasJustServedFailsTheReply(t *testing.T) {
 		first, next, err := fetchRows(t, opened, request)
 		require.NoError(t, err)
 		tenant.messagesByUser["shared"] = nil
-		for _, request.Cursor = range []source.Cursor{{}, next} {
-			_, _, err = fetchRows(t, opened, request)
-			requireFailure(t, err, api.SourceUnreachable, "refuses a mailbox that it served")
-		}
+		restarted, err := walkRows(t, opened, request)
+		require.NoError(t, err)
+		assert.Equal(t, []string{"shared:unsearchable"}, listIDs(restarted))
+		request.Cursor = next
+		_, _, err = fetchRows(t, opened, request)
+		requireFailure(t, err, api.SourceUnreachable, "refuses a mailbox that it served")
 		tenant.messagesByUser["shared"] = generateMailbox()
 		remaining, err := walkRows(t, opened, request)
 		require.NoError(t, err)
@@ -137,15 +137,13 @@ func TestNewMailboxIsSearchedAtOnce(t *testing.T) {
 }
 
 func TestSharedMailboxThatIsRefusedWheneverItIsAskedHasARow(t *testing.T) {
-	knownbug.Run(t, `does not contain "shared:unsearchable"`, func(t *testing.T) {
-		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
-			for refusedIndex := range 7 {
-				result, missingIDs := walkWithRefusal(t, openEngine, api.SearchRequest{Query: "*"}, refusedIndex, "shared")
-				if len(missingIDs) > 0 {
-					assert.Contains(t, slices.Concat(result.ids, result.markedIDs), "shared:unsearchable")
-				}
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for refusedIndex := range 7 {
+			result, missingIDs := walkWithRefusal(t, openEngine, api.SearchRequest{Query: "*"}, refusedIndex, "shared")
+			if len(missingIDs) > 0 {
+				assert.Contains(t, slices.Concat(result.ids, result.markedIDs), "shared:unsearchable")
 			}
-		})
+		}
 	})
 }
 

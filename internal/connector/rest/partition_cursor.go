@@ -19,7 +19,7 @@ const (
 	fractionStart, fractionEnd = 5, 8
 )
 
-// coverage describes the discovered partitions from which a walk has read up to a cursor.
+// coverage describes the partitions from which a walk has read up to a cursor.
 type coverage struct {
 	// listingDigest identifies a listing that is no older than the walk.
 	listingDigest uint16

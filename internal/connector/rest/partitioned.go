@@ -30,6 +30,7 @@ const (
 type partitionedConnector struct {
 	partitionDirectory
 	capabilities source.Capabilities
+	values       source.ValueCache
 }
 
 func newPartitionedConnector(base *connector) *partitionedConnector {
@@ -37,7 +38,13 @@ func newPartitionedConnector(base *connector) *partitionedConnector {
 	// A search for several people is an OR.
 	p.capabilities.ConjunctionsOnly = false
 	p.capabilities.OrdersTiesByID = false
-	p.capabilities.ReportsStreamFormat = base.isDiscovered()
+	p.capabilities.ReportsStreamFormat = true
+	// The row for an unserved partition has no time.
+	if base.getNullKeys() == source.NullKeysNone && base.Preset != "" {
+		p.capabilities.NullKeys = source.NullKeysByConnector
+	} else if base.getNullKeys() == source.NullKeysNone {
+		p.capabilities.NullKeys = source.NullKeysFirst
+	}
 	p.capabilities.MaxCursorBytes += partitionHashBytes
 	p.capabilities.MaxTimeCursorBytes += partitionHashBytes
 	// Editing the list of partitions keeps every position.
@@ -55,27 +62,6 @@ func (p *partitionedConnector) Capabilities() source.Capabilities { return p.cap
 func (p *partitionedConnector) KeepWarm(ctx context.Context) { p.base.KeepWarm(ctx) }
 
 func (p *partitionedConnector) Close() error { return p.base.Close() }
-
-// DescribeScope adds a hash of the selection of partitions, unless the description states it. Another selection keeps every position,
-// so only the scope shows an export that it has changed.
-func (p *partitionedConnector) DescribeScope() string {
-	values, hash := p.base.bindVariables(), p.base.discoveryHash
-	description := p.base.describeRows(values)
-	if !p.base.isDiscovered() {
-		values[p.base.Partitions.Variable] = newTrustedValue("*")
-		if p.base.describeRows(values) != description {
-			return p.base.formatScope(description)
-		}
-		hash = 0
-		for _, listed := range p.base.listConfiguredPartitions() {
-			hash += listed.hash
-		}
-	}
-	if hash != 0 {
-		description += fmt.Sprintf(" (list %08x)", uint32(hash))
-	}
-	return p.base.formatScope(description)
-}
 
 // ClassifyPredicate never promises an exact result, because only the top-level operands of a filter are applied.
 func (p *partitionedConnector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {
@@ -145,9 +131,7 @@ func fillStreams(ctx context.Context, streams []*partitionStream, request source
 
 func (p *partitionedConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	var stored *coverage
-	if p.base.isDiscovered() {
-		request.Cursor, stored = cutCoverage(request.Cursor, request.Order)
-	}
+	request.Cursor, stored = cutCoverage(request.Cursor, request.Order)
 	// The engine searches for a located row that is missing.
 	listing, err := p.getListing(ctx, func(cached *partitionListing) bool {
 		return len(request.Locators) > 0 || stored != nil && stored.listingDigest == cached.digest
@@ -174,17 +158,15 @@ func (p *partitionedConnector) FetchPage(ctx context.Context, request source.Pag
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	if p.base.isDiscovered() {
-		unservedDigest, err := p.checkCoverage(request, stored, streams, listed)
-		if err == nil {
-			err = p.checkRangeCoverage(request, streams)
-		}
-		if err != nil {
-			return source.Cursor{}, err
-		}
-		if listing.hasDistinctHashPrefixes() {
-			coverage{listingDigest: listing.digest, unservedDigest: unservedDigest}.addToBatch(listed, request.Order)
-		}
+	unservedDigest, err := p.checkCoverage(request, stored, streams, listed)
+	if err == nil {
+		err = p.checkRangeCoverage(request, streams)
+	}
+	if err != nil {
+		return source.Cursor{}, err
+	}
+	if listing.hasDistinctHashPrefixes() {
+		coverage{listingDigest: listing.digest, unservedDigest: unservedDigest}.addToBatch(listed, request.Order)
 	}
 	return p.base.emitBatch(ctx, request, listed, yield)
 }

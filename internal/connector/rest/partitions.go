@@ -38,12 +38,15 @@ type partitionOptions struct {
 		ID       string   `yaml:"id"`
 		Names    []string `yaml:"names"`
 		// ServedIf lists paths that all have a value if the API should serve the partition.
-		ServedIf      []string `yaml:"served_if"`
+		ServedIf []string `yaml:"served_if"`
+		// EmptyIf lists paths, of which any has a value if the partition cannot hold rows.
+		EmptyIf       []string `yaml:"empty_if"`
 		Next          string   `yaml:"next"`
 		LinkParameter string   `yaml:"link_parameter"`
 	} `yaml:"list"`
 	// Absent recognizes the reply for a discovered partition that has no list, such as a user without a mailbox.
-	Absent []absenceRule `yaml:"absent"`
+	Absent []absenceRule   `yaml:"absent"`
+	Limits partitionLimits `yaml:"limits"`
 }
 
 type absenceRule struct {
@@ -61,6 +64,8 @@ type partition struct {
 	row record.Record
 	// shouldBeServed is true if the list shows that a refusal of this partition will end.
 	shouldBeServed bool
+	// isEmpty is true if the list shows that this partition has no rows, whatever the API answers for it.
+	isEmpty bool
 }
 
 func (o *options) isPartitioned() bool {
@@ -185,6 +190,7 @@ func (c *connector) discoverPartitions(ctx context.Context) ([]*partition, error
 			discovered := c.newPartition(strings.Clone(id), names)
 			isMissing := func(path string) bool { return !isTruthy(item.Get(path)) }
 			discovered.shouldBeServed = len(list.ServedIf) > 0 && !slices.ContainsFunc(list.ServedIf, isMissing)
+			discovered.isEmpty = slices.ContainsFunc(list.EmptyIf, func(path string) bool { return !isMissing(path) })
 			partitions = append(partitions, discovered)
 		}
 		if next == "" {

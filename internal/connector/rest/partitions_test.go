@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
@@ -24,6 +26,8 @@ const companyEntry = "preset: graph_mail\nvariables: {mailbox: '*'}\n"
 type company struct {
 	*mockAPI
 	messagesByUser map[string][]document
+	// deniedUser names the mailbox that the application may not read.
+	deniedUser string
 }
 
 func startCompany(t *testing.T, messagesByUser map[string][]document) *company {
@@ -43,6 +47,9 @@ func (c *company) serve(writer http.ResponseWriter, request *http.Request) any {
 		messages = filterDocuments(messages, func(entry document) bool { return fmt.Sprint(entry.Number) == segments[3] })
 	}
 	switch {
+	case user == c.deniedUser:
+		writer.WriteHeader(http.StatusForbidden)
+		return object{"error": object{"code": "ErrorAccessDenied"}}
 	case messages != nil && len(segments) > 3 && len(messages) == 0:
 		writer.WriteHeader(http.StatusNotFound)
 		return object{"error": object{"code": "ErrorItemNotFound"}}
@@ -70,6 +77,9 @@ func (c *company) listUsers(offset int) object {
 			user["assignedLicenses"] = []object{{"skuId": "1"}}
 			user["onPremisesSyncEnabled"] = object{"hybrid": true}[name]
 		}
+		if name == "guest" {
+			user["userType"] = "Guest"
+		}
 		users = append(users, user)
 	}
 	if offset+100 >= len(c.messagesByUser) {
@@ -93,7 +103,7 @@ func TestConformanceOfCompanyMail(t *testing.T) {
 		user := fmt.Sprint("user", index%3)
 		messagesByUser[user] = append(messagesByUser[user], entry)
 	}
-	conformance.Run(t, conformance.Subject{Settings: parseSettings(t, startCompany(t, messagesByUser).url, companyEntry), Open: Open, IsSlow: true})
+	conformance.Run(t, conformance.Subject{Settings: parseSettings(t, startCompany(t, messagesByUser).url, companyEntry+"partitions: {limits: {max_requests: 0}}"), Open: Open, IsSlow: true})
 }
 
 func TestCustodianSelectsMailboxes(t *testing.T) {
@@ -160,8 +170,9 @@ func TestListedMailboxes(t *testing.T) {
 
 	mistyped := openConnector(t, tenant.url, "preset: graph_mail\nvariables: {mailbox: 'alice@example.com, bop@example.com'}")
 	assert.Equal(t, opened.Capabilities().CursorFormat, mistyped.Capabilities().CursorFormat)
-	_, err = walkRows(t, mistyped, source.PageRequest{})
-	requireFailure(t, err, api.SourceInvalidResponse, "the mailbox bop@example.com does not exist")
+	expectedIDs := []string{"alice@example.com:1", "alice@example.com:2", "bop@example.com:unsearchable"}
+	assert.ElementsMatch(t, expectedIDs, conformance.SearchIDs(t, mistyped, "*"))
+	requireFindings(t, mistyped, "warning: Graph does not list", "fault: 1 of the 2 entries of variables.mailbox are not searched")
 }
 
 func TestGraphParticipants(t *testing.T) {
@@ -204,7 +215,7 @@ func TestMailboxesOnPremisesAreNamed(t *testing.T) {
 	opened := openConnector(t, tenant.url, companyEntry)
 	unservedIDs := []string{"dana:unsearchable", "erik:unsearchable"}
 	assert.ElementsMatch(t, unservedIDs, conformance.SearchIDs(t, opened, "unsearchable:true"))
-	assert.ElementsMatch(t, tenant.listRowIDs(), conformance.SearchIDs(t, opened, "NOT custodian:erik"))
+	assert.ElementsMatch(t, append(tenant.listRowIDs(), unservedIDs[0]), conformance.SearchIDs(t, opened, "NOT custodian:erik"))
 	node := newEngine(t, token.GenerateKey(), sourceEntry{tenant.url, companyEntry})
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
 		result := walkEngine(t, node, api.SearchRequest{Query: "unsearchable:true OR time>1900-01-01", Order: order, PageSize: new(1)}, nil)
@@ -216,7 +227,7 @@ func TestMailboxesOnPremisesAreNamed(t *testing.T) {
 	require.NoError(t, err)
 	assert.JSONEq(t, `{"id": "dana:unsearchable", "custodian": ["dana@example.com", "dana", "Dr dana"],
 		"unsearchable_parts": ["mailbox: hosted on-premises, inactive or unlicensed"],
-		"unsearched_fields": ["attachment_text", "attachments", "bcc", "bcc_name", "cc", "cc_name", "from", "from_name", "message_id", "other_parties",
+		"unsearched_fields": ["attachment_text", "attachments", "bcc", "bcc_name", "categories", "cc", "cc_name", "from", "from_name", "message_id", "other_parties",
 		"other_parties_name", "rendered_text", "reply_to", "reply_to_name", "sender", "sender_name", "subject", "text", "time", "to", "to_name"]}`, text)
 	requireNoRecord(t, opened, "alice:unsearchable")
 	assert.Contains(t, fmt.Sprint(opened.(source.Diagnoser).Diagnose(t.Context(), nil)), "dana@example.com, erik@example.com")
@@ -227,10 +238,10 @@ func TestUnservedMailboxIsARowOfEachSearch(t *testing.T) {
 	t.Parallel()
 	tenant := startCompany(t, map[string][]document{"alice": listTimedDocuments()[:3], "licensed": nil, "guest": nil, "hybrid": nil})
 	opened := openConnector(t, tenant.url, companyEntry)
-	allIDs := append(tenant.listRowIDs(), "licensed:unsearchable")
+	allIDs := append(tenant.listRowIDs(), "licensed:unsearchable", "hybrid:unsearchable")
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
 		for text, expectedIDs := range map[string][]string{
-			"kickback": {"licensed:unsearchable"}, "time>1990-01-01 time<2100-01-01": allIDs,
+			"kickback": {"licensed:unsearchable", "hybrid:unsearchable"}, "time>1990-01-01 time<2100-01-01": allIDs,
 			"custodian:alice OR custodian:guest": append(tenant.listRowIDs(), "guest:unsearchable"),
 		} {
 			conformance.CheckWalks(t, opened, api.SearchRequest{Query: text, Order: order}, expectedIDs)
@@ -261,4 +272,44 @@ func TestRecordLinkSurvivesAListThatShrinksToOneMailbox(t *testing.T) {
 		return nil
 	}))
 	assert.ErrorIs(t, reader.FetchRecord(t.Context(), "bob@example.com:a", nil), source.ErrRecordNotFound)
+}
+
+func TestGraphPartyWithoutAReadableAddressIsAPossibleMatch(t *testing.T) {
+	newParty := func(address any) object { return object{"emailAddress": object{"name": "Dana", "address": address}} }
+	mock := startAPI(t, func(http.ResponseWriter, *http.Request) any {
+		var messages []object
+		for index, address := range []any{
+			"dana@north.example", "lee@north.example", "/O=NORTH/OU=EXCHANGE/CN=RECIPIENTS/CN=1-DANA",
+			"IMCEAEX-_O=NORTH_CN=DANA@relay.example", "Dana", "", nil,
+		} {
+			messages = append(messages, object{
+				"id": fmt.Sprint(index), "receivedDateTime": "2024-03-01T08:00:00Z",
+				"from": newParty(address), "ccRecipients": []object{newParty("bob@south.example"), newParty(address)},
+			})
+		}
+		return object{"value": append(messages, object{"id": "draft", "receivedDateTime": "2024-03-01T08:00:00Z"})}
+	})
+	opened := openConnector(t, mock.url, presetEntries["graph_mail"])
+	for _, field := range []string{"from", "cc", "participants"} {
+		conformance.CheckWalks(t, opened, api.SearchRequest{Query: field + ":dana@north.example"}, []string{"0", "2", "3", "4", "5", "6"})
+	}
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "-from:dana@north.example"}, []string{"1", "2", "3", "4", "5", "6", "draft"})
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "to:dana@north.example"}, nil)
+}
+
+func TestGraphListsItsMailboxes(t *testing.T) {
+	tenant := startCompany(t, map[string][]document{"alice": {}, "bob": {}, "guest": nil})
+	for _, entry := range []string{companyEntry, "preset: graph_mail\nvariables: {mailbox: 'Bob@example.com, alice@example.com'}\n"} {
+		opened := openConnector(t, tenant.url, entry)
+		values := source.ListValues(t.Context(), opened, "custodian", time.Minute)
+		assert.True(t, values.IsClosed && values.AreMailboxes)
+		assert.Equal(t, []string{"alice@example.com", "bob@example.com"}, values.Names)
+		assert.Contains(t, values.Aliases, "alice")
+		forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+			page, err := openEngine(opened).Search(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "custodian:alcie"})
+			require.NoError(t, err)
+			defer page.Release()
+			assert.Regexp(t, `unknown_value.*alice`, string(page.AppendJSON(nil)))
+		})
+	}
 }

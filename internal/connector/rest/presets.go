@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/suggest"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -52,6 +53,8 @@ func loadOptions(settings *config.Source) (*options, error) {
 	if err := merged.applyLayer(settings); err != nil {
 		return nil, err
 	}
+	merged.hasCredentials = pinning.HasCredentials(settings)
+	merged.isAnonymous = own.Request.CredentialsCheck == "" && !merged.hasCredentials
 	merged.deriveDefaults()
 	return merged, nil
 }
@@ -69,13 +72,19 @@ func (o *options) dropOverriddenClaims(own *options, settings *config.Source) {
 		o.OrderedBy = ""
 		o.OrdersTiesByID = false
 	}
+	if changesRows || len(own.Response.Fields[source.TimeField].paths) > 0 {
+		o.nullKeys = ""
+	}
+	if own.Request.Path != "" {
+		o.Supplement = nil
+	}
 	if changesRows || changesScope {
 		o.Record = nil
 		o.Description = nil
 	}
 	o.adoptProjection(own)
 	if changesRows {
-		o.Details = nil
+		o.Details, o.Supplement = nil, nil
 		o.Content = nil
 		o.Response.Attachments = ""
 		o.Response.RequiredFields = nil
@@ -105,8 +114,12 @@ func (o *options) adoptProjection(own *options) {
 			o.Record.Query = parameters
 		}
 		isOmitted := func(member string) bool { return !slices.Contains(splitMembers(selected), member) }
-		if slices.ContainsFunc(splitMembers(o.Request.Query[name]), isOmitted) {
-			o.Content = nil
+		required := o.Request.Query[name]
+		if o.RequiredMembers != "" {
+			required = alternatives{template(o.RequiredMembers)}
+		}
+		if slices.ContainsFunc(splitMembers(required), isOmitted) && isOmitted("*all") {
+			o.Content, o.Supplement = nil, nil
 		}
 	}
 }
@@ -129,6 +142,7 @@ func listPresetNames() []string {
 
 func (o *options) applyLayer(layer *config.Source) error {
 	o.maxPageSize = cmp.Or(layer.MaxPageSize, o.maxPageSize)
+	o.nullKeys, o.readMode = cmp.Or(source.NullKeys(layer.NullKeys), o.nullKeys), layer.ReadMode
 	o.maxCursorBytes = cmp.Or(layer.MaxCursorBytes, o.maxCursorBytes)
 	// The sort is stable, so the layer's field precedes and replaces an earlier one of the same name.
 	o.schema = slices.Concat(layer.Fields, o.schema)

@@ -49,7 +49,7 @@ response: {fields: {category: category.name}}
 fields: {category: {type: keyword}, time: {type: time}}`)
 	rows, _, err := fetchRows(t, opened, source.PageRequest{Filter: buildPushedFilter(t, opened, "time>2024-03-01")})
 	require.NoError(t, err)
-	assert.Equal(t, `{"id":"1","category":"a"}`, rows[0].json)
+	assert.Equal(t, `{"id":"1","category":"a","other_text":["a"]}`, rows[0].json)
 	assert.Equal(t, "/tracker/issues.json?include=attachments&limit=32&offset=0&sort=id&status_id=closed", mock.requests[0].RequestURI)
 }
 
@@ -213,7 +213,7 @@ func startGraph(t *testing.T, documents *[]document) *mockAPI {
 func TestGraphMail(t *testing.T) {
 	t.Parallel()
 	mock := startGraph(t, new(listTimedDocuments()))
-	runConformance(t, mock.url, presetEntries["graph_mail"])
+	runConformance(t, mock.url, unmeteredGraphEntry)
 	assert.Equal(t, "/v1.0/users/alice@example.com/messages", mock.requests[0].URL.Path)
 	hits, err := openConnector(t, mock.url, presetEntries["graph_mail"]).(source.Counter).CountRows(t.Context(), query.Filter{})
 	require.NoError(t, err)
@@ -306,3 +306,6 @@ func TestServiceNow(t *testing.T) {
 		requireFailure(t, err, expectedCode, "")
 	}
 }
+
+// unmeteredGraphEntry is for a test that sends more requests to one mailbox than Graph allows in its duration.
+var unmeteredGraphEntry = presetEntries["graph_mail"] + "partitions: {limits: {max_requests: 0}}\n"

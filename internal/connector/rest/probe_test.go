@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 )
 
 // probedAPI serves the first resultCap rows of each query, and flags its last reply.
@@ -72,18 +71,19 @@ filter: {time_format: unix}
 fields: {time: {type: time, pushdown: `+pushdown+`}}`).(*connector)
 }
 
-// requireWalk walks opened in order, expects expectedCount rows, and reports whether the list was unverified.
+// requireWalk declares that opened has no result cap, walks it in order, expects expectedCount rows, and reports whether the list was unverified.
 func requireWalk(t *testing.T, opened *connector, order source.Order, expectedCount int) (isUnverified bool) {
 	t.Helper()
-	rows, err := walkRows(t, opened, source.PageRequest{Order: order, Limit: opened.capabilities.MaxPageSize, IsUnverified: &isUnverified})
+	request := source.PageRequest{Order: order, Limit: opened.capabilities.MaxPageSize, IsUnverified: &isUnverified}
+	rows, err := walkRows(t, reopenDeclared(t, opened, "none"), request)
 	require.NoError(t, err, "%s, %s", opened.Paging.Type, order)
 	require.Len(t, rows, expectedCount, "%s, %s", opened.Paging.Type, order)
 	return isUnverified
 }
 
-func failTimeOrders(status int) func(*http.Request) int {
+func failNewestOrder(status int) func(*http.Request) int {
 	return func(request *http.Request) int {
-		if request.FormValue("order") == "id" {
+		if request.FormValue("order") != "desc" {
 			return 0
 		}
 		return status
@@ -100,50 +100,34 @@ func TestRankingThatOverridesTheOrderIsNoResultCap(t *testing.T) {
 
 func TestListEndsUnverifiedIfItsProbesAreForbidden(t *testing.T) {
 	for _, paging := range []string{"offset", "cursor, next: next"} {
-		mock := &probedAPI{rowCount: 170, selectStatus: failTimeOrders(http.StatusForbidden)}
-		assert.True(t, requireWalk(t, mock.openConnector(t, paging), source.OrderSource, 170))
+		mock := &probedAPI{rowCount: 170, selectStatus: failNewestOrder(http.StatusForbidden)}
+		assert.True(t, requireWalk(t, mock.openConnector(t, paging), source.OrderOldest, 170))
 	}
 }
 
-func TestTimeOrderEndsUnverifiedIfItsSecondPassKeepsFailing(t *testing.T) {
+func TestTimeOrderEndsUnverifiedIfItsProbeFails(t *testing.T) {
 	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests} {
-		mock := &probedAPI{rowCount: 160, tieCount: 20}
-		mock.selectStatus = func(*http.Request) int {
-			if mock.requestCount.Load() > 2 { // The last reply and the first row of the opposite order are served.
-				return status
-			}
-			return 0
-		}
-		opened, isUnverified := mock.openConnector(t, "offset"), false
-		request := source.PageRequest{Order: source.OrderOldest, Cursor: source.NewCursor("155"), IsUnverified: &isUnverified}
-		_, _, err := fetchRows(t, opened, request)
-		assert.Equal(t, status == http.StatusServiceUnavailable, err != nil, err)
-		mock.requestCount.Store(0)
-		rows, _, err := fetchRows(t, opened, request)
-		require.NoError(t, err)
-		assert.Len(t, rows, 5)
-		assert.True(t, isUnverified)
+		mock := &probedAPI{rowCount: 160, tieCount: 20, selectStatus: failNewestOrder(status)}
+		assert.True(t, requireWalk(t, mock.openConnector(t, "offset"), source.OrderOldest, 160))
 	}
 }
 
-func TestRetryOmitsOnlyASlowCheckThatWasCancelled(t *testing.T) {
-	for timeout, isSlow := range map[time.Duration]bool{time.Nanosecond: true, time.Hour: false} { // Two thirds of 1 ns bound no probe.
-		ctx, cancel := context.WithCancel(t.Context())
-		mock := &probedAPI{rowCount: 160, selectStatus: func(request *http.Request) int {
-			if request.FormValue("order") != "id" {
-				cancel()
-			}
-			return 0
-		}}
-		opened, isUnverified := mock.openConnector(t, "offset"), false
-		opened.environment.Timeout = timeout
-		request := source.PageRequest{Order: source.OrderSource, Limit: 30, Cursor: source.NewCursor("155"), IsUnverified: &isUnverified}
-		_, err := opened.readBatch(ctx, request)
-		require.Error(t, err)
-		_, err = opened.readBatch(t.Context(), request)
-		require.NoError(t, err)
-		assert.Equal(t, isSlow, isUnverified)
-	}
+func TestProbeThatIsCancelledFailsItsReply(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	mock := &probedAPI{rowCount: 160, selectStatus: func(request *http.Request) int {
+		if request.FormValue("order") == "desc" && ctx.Err() == nil {
+			cancel()
+			<-request.Context().Done()
+		}
+		return 0
+	}}
+	opened, isUnverified := mock.openConnector(t, "offset"), false
+	request := source.PageRequest{Order: source.OrderOldest, Limit: 30, Cursor: source.NewCursor("155"), IsUnverified: &isUnverified}
+	_, err := opened.readBatch(ctx, request)
+	require.Error(t, err)
+	_, err = opened.readBatch(t.Context(), request)
+	require.NoError(t, err)
+	assert.False(t, isUnverified)
 }
 
 // slowAdmissionMonitor stands for a request rate whose wait exceeds every deadline.
@@ -160,46 +144,23 @@ func TestProbeTimeoutExcludesTheWaitForAdmission(t *testing.T) {
 	opened := (&probedAPI{rowCount: 170, resultCap: 100}).openConnector(t, "offset")
 	opened.environment.Timeout = time.Hour
 	ctx := source.WithMonitor(t.Context(), slowAdmissionMonitor{source.GetMonitor(t.Context())})
-	_, err := opened.readBatch(ctx, source.PageRequest{Order: source.OrderSource, Limit: 30, Cursor: source.NewCursor("90")})
+	_, err := opened.readBatch(ctx, source.PageRequest{Order: source.OrderOldest, Limit: 30, Cursor: source.NewCursor("90")})
 	require.ErrorContains(t, err, "result cap")
 }
 
-func TestPageWithoutASampleAfterARateLimitIsUnverified(t *testing.T) {
-	mock := newSearchAPI(5)
-	mock.unindexedCount = 1
-	mock.quota.Store(1)
-	opened, isUnverified := mock.openConnector(t), false
-	request := conformance.NewRequest(t, opened, "fee")
-	_, _, err := fetchRows(t, opened, request)
-	require.Error(t, err)
-	mock.quota.Store(0)
-	request.IsUnverified = &isUnverified
-	_, _, err = fetchRows(t, opened, request)
-	require.NoError(t, err)
-	assert.True(t, isUnverified)
-}
-
-func TestFailedConfirmationDoesNotAcceptAFalsePushdown(t *testing.T) {
-	mock := newSearchAPI(5)
-	mock.unindexedCount = 1
-	mock.quota.Store(3) // The sample, the list and one pass are served.
-	opened := mock.openConnector(t)
-	request := conformance.NewRequest(t, opened, "fee")
-	_, _, err := fetchRows(t, opened, request)
-	require.Error(t, err)
-	mock.quota.Store(0)
-	_, _, err = fetchRows(t, opened, request)
-	require.ErrorContains(t, err, "omits a row")
-}
-
 func TestSmallResultCapLosesNoRow(t *testing.T) {
+	t.Parallel()
 	for paging := range probedParametersByPaging {
-		for _, order := range append(timeOrders, source.OrderSource) {
-			for _, resultCap := range []int{10, 20, 25, 30, 37, 50, 99} {
-				opened := (&probedAPI{rowCount: 170, resultCap: resultCap}).openConnector(t, paging)
+		for _, resultCap := range []int{10, 20, 25, 30, 37, 50, 99} {
+			opened := (&probedAPI{rowCount: 170, resultCap: resultCap}).openConnector(t, paging)
+			if paging != "keyset" {
+				requireCapIsReported(t, opened, resultCap, append(timeOrders, source.OrderSource)...)
+				continue
+			}
+			for _, order := range append(timeOrders, source.OrderSource) {
 				rows, err := walkRows(t, opened, source.PageRequest{Order: order, Limit: opened.capabilities.MaxPageSize})
 				if err != nil || len(rows) != 170 {
-					assert.ErrorContains(t, err, "result cap", "%s, %s, cap %d", paging, order, resultCap)
+					assert.ErrorContains(t, err, "result cap", "%s, cap %d", order, resultCap)
 				}
 			}
 		}
@@ -212,7 +173,7 @@ func TestShortListIsServedWhetherOrNotItsProbesAre(t *testing.T) {
 			for _, rowCount := range []int{10, 30, 35, 64} {
 				assert.False(t, requireWalk(t, (&probedAPI{rowCount: rowCount, tieCount: 8}).openConnector(t, paging), order, rowCount))
 			}
-			for rowCount, isProbed := range map[int]bool{5: false, 13: false, 20: true} {
+			for _, rowCount := range []int{5, 13, 20} {
 				mock := &probedAPI{rowCount: rowCount}
 				mock.selectStatus = func(*http.Request) int {
 					if mock.requestCount.Load() > 1 {
@@ -220,7 +181,11 @@ func TestShortListIsServedWhetherOrNotItsProbesAre(t *testing.T) {
 					}
 					return 0
 				}
-				assert.Equal(t, isProbed, requireWalk(t, mock.openConnector(t, paging), order, rowCount))
+				rows, err := walkRows(t, mock.openConnector(t, paging), source.PageRequest{Order: order})
+				require.NoError(t, err)
+				assert.Len(t, rows, rowCount)
+				mock.requestCount.Store(0)
+				assert.False(t, requireWalk(t, mock.openConnector(t, paging), order, rowCount))
 			}
 		}
 	}

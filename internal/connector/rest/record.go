@@ -47,6 +47,9 @@ func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(
 	if err := c.noteMigratedAuthors(ctx, nil, draft); err != nil {
 		return err
 	}
+	if err := c.addSupplements(ctx, nil, draft); err != nil {
+		return err
+	}
 	var row source.Row
 	reader := c.newRowReader(source.PageRequest{})
 	reader.listsAttachments = true

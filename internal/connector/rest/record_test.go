@@ -28,7 +28,7 @@ func TestDiagnoseFindsPagesThatCountFromZero(t *testing.T) {
 	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
 		return object{"rows": sliceWindow(listRange(1, 25), readInteger(request, "page")*10, 10)}
 	})
-	entry := pagePaging + plainResponse + titleEntry + "max_page_size: 10\n"
+	entry := declareContract(pagePaging+plainResponse+titleEntry+"max_page_size: 10\n", "none")
 	requireFindings(t, openConnector(t, mock.url, entry), "fault: page 0 has rows that no search reads; set paging.first_page to 0")
 	requireFindings(t, openConnector(t, mock.url, strings.Replace(entry, "type: page", "type: page, first_page: 0", 1)))
 	requireFindings(t, openConnector(t, startGenericAPI(t, 10, 1000).url, entry))
@@ -88,7 +88,8 @@ func TestDescribeScope(t *testing.T) {
 		presetEntries["gitea"]:    "the issues and pull requests of the Gitea repository reader/records, with their comments on records.example",
 		keysetPaging + titleEntry: "the rows of the API on records.example",
 	} {
-		assert.Equal(t, expected, openConnector(t, "https://records.example", entry).(source.ScopeDescriber).DescribeScope())
+		scope := openConnector(t, "https://records.example", entry).(source.ScopeDescriber).DescribeScope()
+		assert.Regexp(t, "^"+expected+`(; not searched: .*)? \(scope [0-9a-f]{8}\)$`, scope)
 	}
 }
 

@@ -56,8 +56,8 @@ func (c *connector) readReply(response *http.Response, values bindings, memory s
 	if !received.isEnd {
 		received.body, bodyErr = readJSON(response, maxBytes, memory)
 	}
-	if rule := c.findAbsenceRule(received); rule != nil && (rule.Unsearchable != "" || c.partition.shouldBeServed) {
-		return received, c.newUnservedError(rule)
+	if rule := c.findAbsenceRule(received); rule != nil && c.mayHaveUnservedRows(rule) {
+		return received, c.newUnservedError(cmp.Or(rule.Unsearchable, "listed but not served"))
 	} else if rule != nil {
 		received.isEnd = true
 		return received, nil

@@ -88,7 +88,7 @@ func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 		}
 		received, err := c.exchangeJSON(request, values, sent.memory)
 		if !httpsource.HasCode(err, api.SourceOverlongPage) {
-			return received, err
+			return received, c.convertPartitionRefusal(received, err)
 		}
 		if !canLowerLimit || sent.limit == 1 {
 			return nil, source.Errorf(api.SourceOverlongPage, "the reply exceeds response.max_bytes %d", c.Response.MaxBytes)
@@ -98,12 +98,12 @@ func (c *connector) sendCall(ctx context.Context, sent *call) (*reply, error) {
 }
 
 func (c *connector) exchangeJSON(request *http.Request, values bindings, memory source.MemoryAccount) (*reply, error) {
-	response, err := c.admission.Send(c.client, request)
+	response, recordFailure, err := c.sendRequest(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	received, err := c.readReply(response, values, memory)
-	httpsource.RecordFailure(response, err)
+	recordFailure(err)
 	return received, err
 }

@@ -125,13 +125,13 @@ func (c *connector) openResource(ctx context.Context, target resource, values bi
 		return nil, nil, err
 	}
 	request.Header.Set("Accept", "*/*")
-	response, err := c.admission.Send(c.client, request)
+	response, recordFailure, err := c.sendRequest(request)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, nil, err
 	}
 	defer response.Body.Close()
 	received, _ := c.readReply(response, nil, nil)
 	failure := httpsource.ClassifyStatus(response.StatusCode, response.Header)
-	httpsource.RecordFailure(response, failure)
+	recordFailure(failure)
 	return nil, received, withoutExpiry(failure)
 }

@@ -91,6 +91,9 @@ func (c *connector) completeRows(ctx context.Context, request source.PageRequest
 	if err != nil {
 		return err
 	}
+	if err := c.addSupplements(ctx, request.Memory, candidates...); err != nil {
+		return err
+	}
 	reader := c.newRowReader(request)
 	if err := runConcurrently(ctx, c.admission.PipelineDepth, candidates, reader.completeRow); err != nil {
 		return err

@@ -2,12 +2,12 @@ package rest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func describePathScope(t *testing.T, variableName, text string) string {
@@ -17,19 +17,28 @@ func describePathScope(t *testing.T, variableName, text string) string {
 	return openConnector(t, "https://records.example", entry).(source.ScopeDescriber).DescribeScope()
 }
 
-func TestScopeOmitsACredentialInThePath(t *testing.T) {
-	for _, name := range []string{"token", "api_key", "webhook_secret", "password"} {
+func TestScopeOmitsASecretWithoutTheNameOfACredential(t *testing.T) {
+	for _, name := range []string{"token", "api_key", "webhook_secret", "password", "webhook", "project", "project_key", "folder_token"} {
 		scope := describePathScope(t, name, "zebra")
-		assert.Equal(t, "the rows of /{"+name+":676c}/cases on records.example", scope)
+		assert.Regexp(t, `^the rows of the API on records.example \(scope [0-9a-f]{8}\)$`, scope)
 		assert.NotEqual(t, scope, describePathScope(t, name, "heron"))
-	}
-	for _, name := range []string{"project", "project_key", "folder_token"} {
-		assert.Equal(t, "the rows of /zebra/cases on records.example", describePathScope(t, name, "zebra"))
 	}
 }
 
-func TestScopeOmitsASecretWithoutTheNameOfACredential(t *testing.T) {
-	knownbug.Run(t, `should not contain "zebra"`, func(t *testing.T) {
-		assert.NotContains(t, describePathScope(t, "webhook", "zebra"), "zebra")
-	})
+func TestDescriptionOmitsACredential(t *testing.T) {
+	entry := "request: {path: '/{token}/{project}', query: {offset: '{offset}'}}\nvariables: {token: zebra, project: legal}\n" +
+		"description: the cases of {project} for {token}\npaging: {type: offset}\nfields: {subject: {type: text}}\n"
+	scope := openConnector(t, "https://records.example/hook/heron?key=otter", entry).(source.ScopeDescriber).DescribeScope()
+	assert.Regexp(t, `^the cases of legal for \{token:676c\} on records.example \(scope [0-9a-f]{8}\)$`, scope)
+}
+
+func TestScopeIDFollowsTheRowsAndNotTheText(t *testing.T) {
+	readID := func(address, keys string) string {
+		scope := openConnector(t, address, offsetPaging+listEntry+keys).(source.ScopeDescriber).DescribeScope()
+		return scope[strings.LastIndex(scope, "("):]
+	}
+	id := readID("https://records.example/alpha?api_key=first", "")
+	assert.Equal(t, id, readID("https://records.example/alpha?api_key=second", "description: the cases"))
+	assert.NotEqual(t, id, readID("https://records.example/beta?api_key=first", ""))
+	assert.Equal(t, readID("https://records.example", "scope_id: cases"), readID("https://proxy.example/records", "scope_id: cases"))
 }

@@ -19,13 +19,11 @@ const maxRepeatedPageCount = 32
 
 // newTimeWindow returns an empty window at the start of the stream. No request can express the time of its position.
 func (c *connector) newTimeWindow(order source.Order) *timeWindow {
-	window := &timeWindow{direction: 1, maxShortRun: max(min(c.maxPageSize, maxTieSetSize), 2)}
-	year := 0
+	window := &timeWindow{direction: 1, maxShortRun: max(min(c.maxPageSize, maxTieSetSize), 2), stepRowCount: max(c.maxPageSize/2, 1)}
 	if order == source.OrderNewest {
 		window.direction = -1
-		year = 9999
 	}
-	window.position = newCursorBefore(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC).AddDate(-window.direction, 0, 0))
+	window.position = newCursorBefore(getStartTime(window.direction))
 	return window
 }
 
@@ -39,9 +37,10 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 			return nil, err
 		}
 	}
-	sent := c.newSeekCall(request, window.position)
+	c.applyNullKeys(window, request)
+	sent := c.newSeekCall(request, window)
 	read, err := c.readNonEmptyPage(ctx, sent)
-	if err == nil && len(read.items) == 0 && sent.offset == 0 && window.position.anchorHash != 0 {
+	if err == nil && len(read.items) == 0 && sent.offset == 0 && window.position.anchorHash != 0 && c.Paging.MayDenyRanges {
 		err = c.checkRangeConditions(ctx, sent)
 	}
 	for repeatedPageCount := 0; err == nil; {
@@ -66,7 +65,11 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 		switch {
 		case err != nil:
 		case len(selected.entries) > 0 || selected.isLast:
-			return newKeysetBatch(selected.entries, selected.isLast, request.Limit), nil
+			listed := newKeysetBatch(selected.entries, selected.isLast, request.Limit)
+			if !listed.next.Valid && window.omitsTrailingNulls() {
+				err = c.continueWithNulls(ctx, request, window, listed)
+			}
+			return listed, err
 		case selected.retry != nil && !mayBeLast:
 			return &batch{next: source.NewCursor(string(selected.retry.encode()))}, nil
 		case read.isFull && sent.limit < c.maxPageSize && !read.hasLoweredLimit:
@@ -81,8 +84,8 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 	return nil, err
 }
 
-func (c *connector) newSeekCall(request source.PageRequest, position timeCursor) call {
-	sent := c.newCall(request)
+func (c *connector) newSeekCall(request source.PageRequest, window *timeWindow) call {
+	sent, position := c.newCall(request), window.position
 	bound := newTimeBound(query.OpGreaterOrEqual, position.time)
 	if request.Order == source.OrderNewest {
 		bound.Operator = query.OpLessOrEqual
@@ -90,7 +93,9 @@ func (c *connector) newSeekCall(request source.PageRequest, position timeCursor)
 			bound.Time = time.Date(minPushedYear, time.January, 1, 0, 0, 0, 0, time.UTC)
 		}
 	}
-	sent.predicates = append(sent.predicates, bound)
+	if !window.readsByOffset(position.time) {
+		sent.predicates = append(sent.predicates, bound)
+	}
 	sent.offset = position.offset
 	sent.limit = min(sent.limit+seekOverhead, c.maxPageSize)
 	if position.offset > 0 || position.consumed != 0 {
@@ -127,21 +132,38 @@ func (c *connector) appendRows(window *timeWindow, read *page, order source.Orde
 			continue
 		}
 		row.time, row.hasStatedTime = c.readTime(item)
-		if !row.hasStatedTime {
-			row.time = window.inferTime()
-		} else if window.compareTimes(row.time, window.position.time) < 0 {
-			for earlierIndex := window.findStatedTime(len(window.rows)) + 1; earlierIndex < len(window.rows); earlierIndex++ {
-				window.rows[earlierIndex].time = row.time
-			}
-		}
-		if previous := window.findStatedTime(len(window.rows)); previous >= 0 && window.compareTimes(row.time, window.rows[previous].time) < 0 {
-			return newInvalidReplyError("the rows are not sorted by time; check orders.%s", order)
+		if err := window.assignTime(&row, order); err != nil {
+			return err
 		}
 		indexByHash[row.idHash] = len(window.rows)
 		window.rows = append(window.rows, row)
 	}
 	window.isLast = read.isLast
+	// A range may hold only some of the rows without a time, so they are read without one.
+	if start, end := window.findRun(window.getEndTime()); start < end && window.omitsTrailingNulls() {
+		window.rows, window.isLast = window.rows[:start], true
+	}
 	return nil
+}
+
+// assignTime gives row, which follows the rows of w, a time if it has none, and checks the order.
+func (w *timeWindow) assignTime(row *timedRow, order source.Order) (err error) {
+	previous := w.findStatedTime(len(w.rows))
+	switch {
+	case !row.hasStatedTime && w.nullKeys != "":
+		row.hasStatedTime = true
+		row.time, err = w.getNullTime()
+	case !row.hasStatedTime:
+		row.time = w.inferTime()
+	case w.compareTimes(row.time, w.position.time) < 0:
+		for index := previous + 1; index < len(w.rows); index++ {
+			w.rows[index].time = row.time
+		}
+	}
+	if err == nil && previous >= 0 && w.compareTimes(row.time, w.rows[previous].time) < 0 {
+		return w.newOrderError(w.rows[previous].time, row.time, order)
+	}
+	return err
 }
 
 // inferTime returns the time under which the next row, whose own cannot be read, keeps its rank: that of the row before it. Only the

@@ -256,7 +256,7 @@ func TestGraphMailPassesEmptyPagesAndMissingLinks(t *testing.T) {
 	t.Parallel()
 	documents := generateRuns(rand.New(rand.NewPCG(1, 1)), 1, 1, 3, 1, 14, 1, 1)
 	for _, mock := range []*mockAPI{startSparseGraph(t, documents, 45, false), startSparseGraph(t, documents, 0, true)} {
-		opened := openConnector(t, mock.url, presetEntries["graph_mail"]+"max_page_size: 10")
+		opened := openConnector(t, mock.url, unmeteredGraphEntry+"max_page_size: 10")
 		for _, order := range timeOrders {
 			rows, err := walkRows(t, opened, source.PageRequest{Order: order})
 			require.NoError(t, err)

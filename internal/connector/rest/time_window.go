@@ -43,6 +43,12 @@ type timeWindow struct {
 	isLast bool
 	// marksUnstatedTimes is true if any row without a stated time may have been consumed.
 	marksUnstatedTimes bool
+	// nullKeys is the declaration by which rows without a time get one, or empty if they keep their index by inferTime.
+	nullKeys source.NullKeys
+	// isSequential is true if no request has a bound on time.
+	isSequential bool
+	// stepRowCount is the distance by which a request without a bound goes back to find the start of a run.
+	stepRowCount int
 }
 
 func (w *timeWindow) compareTimes(left, right time.Time) int {
@@ -101,8 +107,12 @@ func (w *timeWindow) selectEntries() (selection, error) {
 	switch {
 	case needsRunStart && start < end && !w.endsRun(end) && w.findStatedTime(end) < start && hasFourDigitYear(position.time):
 		return selection{}, nil // Only a stated time shows whether these rows precede the position.
+	case !hasRunStart && w.readsByOffset(position.time) && (needsRunStart || position.isAnchorOnly() && start == end):
+		return w.retryAt(max(position.offset-int64(w.stepRowCount), 0)), nil
 	case needsRunStart && !hasRunStart:
 		return w.retryAt(0), nil
+	case needsRunStart && !isLong && !w.endsRun(end) && w.isSequential:
+		return w.skipRows(w.findStatedTime(start)), nil
 	case needsRunStart && !isLong && !w.endsRun(end):
 		return w.skipRows(start - 1), nil
 	case position.isAtRestart():
@@ -192,7 +202,11 @@ func (w *timeWindow) appendLaterRuns(entries []entry, start int) selection {
 	}
 	// A request from the next run's time could return the rows before it again if their times are not stated.
 	if len(entries) == 0 && start > 0 && start < len(w.rows) && w.rows[start-1].hasStatedTime {
-		return selection{retry: new(newCursorBefore(w.rows[start].time))}
+		retry := newCursorBefore(w.rows[start].time)
+		if w.readsByOffset(retry.time) {
+			retry.offset = w.offset + int64(start-1)
+		}
+		return selection{retry: &retry}
 	}
 	return selection{entries: entries, isLast: w.isLast}
 }
@@ -296,7 +310,7 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 	for index := next; index < end && (index+2 < end || w.endsRun(end)); index++ {
 		row := w.rows[index]
 		precedingRowCount := int64(index - start)
-		if row.time.Equal(w.position.time) { // The next request has the same bound as this one.
+		if row.time.Equal(w.position.time) || w.readsByOffset(row.time) { // The next request has the same bound as this one.
 			precedingRowCount = w.offset + int64(index)
 		}
 		cursor := timeCursor{
@@ -320,6 +334,10 @@ func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
 	cursor.time = row.time
 	cursor.anchorHash = cmp.Or(cursor.anchorHash, uint32(row.idHash))
 	cursor.restartCount = w.getRestartCount(index)
+	if w.readsByOffset(row.time) && cursor.successorHashes == [2]uint32{} { // The next reply must hold a row before the run.
+		start, _ := w.findRun(row.time)
+		cursor.offset = max(w.offset+int64(w.findStatedTime(start)-tieOverlap), 0)
+	}
 	// No row before it in its run states the time, so it may belong to an earlier run.
 	previous := w.findStatedTime(index + 1)
 	hasUnknownRun := hasFourDigitYear(row.time) && (previous < 0 && w.position.offset == 0 || previous >= 0 && !w.rows[previous].time.Equal(row.time))

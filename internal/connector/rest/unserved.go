@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -11,9 +13,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A partition is unserved if it may hold rows that the API cannot list, such as a mailbox that is hosted on-premises. One row stands
-// for it if the query names it or reads unsearchable_parts. If the API should serve it, every search gets that row, since the refusal may
-// end before anyone asks which partitions were missed.
+// A partition is unserved if it may hold rows that the API does not list, such as a mailbox that is hosted on-premises or that the
+// account may not read. One row stands for it in every search, and the other partitions are read. If the list of partitions shows
+// that it is empty, only a query that names it or reads unsearchable_parts gets that row.
 
 const unservedRowID = "unsearchable"
 
@@ -21,23 +23,24 @@ const unservedRowID = "unsearchable"
 type unservedError struct {
 	reason  string
 	failure *source.Error
+	// isDenied is true if the cause is the account's rights, and so no outage that a retry would outlast.
+	isDenied bool
 }
 
 func (e *unservedError) Error() string { return e.failure.Error() }
 
 func (e *unservedError) Unwrap() error { return e.failure }
 
-func (c *connector) newUnservedError(rule *absenceRule) error {
-	reason := cmp.Or(rule.Unsearchable, "listed but not served")
+func (c *connector) newUnservedError(reason string) *unservedError {
 	return &unservedError{
 		reason:  c.Partitions.Variable + ": " + reason,
 		failure: newInvalidReplyError("the API does not serve this %s: %s", c.Partitions.Variable, reason),
 	}
 }
 
-// findAbsenceRule returns the rule by which received says that the connector's discovered partition has no list, or nil.
+// findAbsenceRule returns the rule by which received says that the connector's partition has no list, or nil.
 func (c *connector) findAbsenceRule(received *reply) *absenceRule {
-	if c.partition == nil || !c.isDiscovered() {
+	if c.partition == nil {
 		return nil
 	}
 	index := slices.IndexFunc(c.Partitions.Absent, func(rule absenceRule) bool { return rule.matchesReply(received) })
@@ -45,6 +48,29 @@ func (c *connector) findAbsenceRule(received *reply) *absenceRule {
 		return nil
 	}
 	return &c.Partitions.Absent[index]
+}
+
+// mayHaveUnservedRows reports whether the connector's partition may hold rows although a reply matches rule.
+func (c *connector) mayHaveUnservedRows(rule *absenceRule) bool {
+	isExpected := !c.isDiscovered() || len(c.Partitions.List.EmptyIf) > 0 && !c.partition.isEmpty
+	return rule.Unsearchable != "" || c.partition.shouldBeServed || isExpected
+}
+
+// convertPartitionRefusal returns an unservedError if received, the reply to a request for the list of the connector's partition,
+// refuses that partition. Otherwise it returns err, the failure of that request.
+func (c *connector) convertPartitionRefusal(received *reply, err error) error {
+	if _, isUnserved := errors.AsType[*unservedError](err); isUnserved || c.partition == nil || !isRefusal(received, err) {
+		return err
+	}
+	switch received.status {
+	case http.StatusForbidden:
+		denied := c.newUnservedError("access denied (HTTP status 403)")
+		denied.isDenied = true
+		return denied
+	case http.StatusNotFound, http.StatusGone, http.StatusLocked:
+		return c.newUnservedError(fmt.Sprintf("not served (HTTP status %d)", received.status))
+	}
+	return err
 }
 
 // describeUnservedPartitions returns a sentence on the partitions that searches may pass over, or "" if there can be none.
@@ -59,8 +85,13 @@ func (c *connector) describeUnservedPartitions() string {
 
 // needsUnservedRow reports whether request gets a row for the connector's partition if that is unserved from the start of the walk.
 func (c *connector) needsUnservedRow(request source.PageRequest) bool {
-	return c.partition.shouldBeServed || slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) ||
-		!c.compilePartitionFilter(request.Filter).Match(&c.newPartition("", nil).row)
+	return !c.partition.isEmpty || slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) ||
+		c.selectsByName(request.Filter)
+}
+
+// selectsByName reports whether filter selects only partitions that it names.
+func (c *connector) selectsByName(filter query.Filter) bool {
+	return !c.compilePartitionFilter(filter).Match(&c.newPartition("", nil).row)
 }
 
 // replaceUnservedRows returns what request gets from the partition of s. The row that names it has no time, so it comes first

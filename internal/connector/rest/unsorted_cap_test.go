@@ -47,8 +47,7 @@ func TestExtremeTimeJustBeforeAResultCapDoesNotHideIt(t *testing.T) {
 			rows, err := walkRows(t, openAPIWithTimes(t, times, rowCount), source.PageRequest{})
 			require.NoError(t, err)
 			require.Len(t, rows, rowCount)
-			_, err = walkRows(t, openAPIWithTimes(t, times, test.resultCap), source.PageRequest{})
-			require.ErrorContains(t, err, "result cap")
+			requireCapIsReported(t, openAPIWithTimes(t, times, test.resultCap), test.resultCap, source.OrderSource)
 		})
 	}
 }
@@ -58,6 +57,5 @@ func TestBothExtremeTimesInAnOnlyReplyDoNotHideAResultCap(t *testing.T) {
 	rows, err := walkRows(t, openAPIWithTimes(t, times[:10], 10), source.PageRequest{})
 	require.NoError(t, err)
 	require.Len(t, rows, 10)
-	_, err = walkRows(t, openAPIWithTimes(t, times, 10), source.PageRequest{})
-	require.ErrorContains(t, err, "result cap")
+	requireCapIsReported(t, openAPIWithTimes(t, times, 10), 10, source.OrderSource)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/suggest"
-	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -26,14 +25,11 @@ var placeholdersByPagingType = map[string][]string{
 }
 
 // validator checks that the options of a connector are consistent.
-type validator struct {
-	*connector
-	settings *config.Source
-}
+type validator struct{ *connector }
 
 func (v validator) checkOptions() error {
 	return cmp.Or(v.checkRequest(), v.checkPlaceholders(), v.checkPaging(), v.checkResponse(), v.checkPushdown(), v.checkOrders(),
-		v.checkResources(), v.checkPartitions())
+		v.checkResources(), v.checkPartitions(), v.checkUnits())
 }
 
 // requireThat returns an error at keyPath unless condition holds.
@@ -119,7 +115,6 @@ func (v validator) checkResponse() error {
 	err := cmp.Or(
 		v.requireThat(len(v.schema) > 0, "fields", "at least one field is required"),
 		v.requireThat(response.MaxBytes > 0, "response.max_bytes", "expected a positive size"),
-		v.requireThat(response.MaxResults >= 0, "response.max_results", "expected a count that is not negative"),
 		v.requireThat(!response.SkipEmptyRows || !v.isAddressable(), "response.skip_empty_rows", "requires paging.type cursor, link or keyset"),
 	)
 	for key, names := range map[string][]string{"html_fields": response.HTMLFields, "required_fields": response.RequiredFields} {
@@ -188,6 +183,9 @@ func (v validator) listResources() map[string]resourceUse {
 			uses["details."+detail.name+".select"] = resourceUse{*detail.Select, []string{placeholderRowIDs}}
 		}
 	}
+	if v.Supplement != nil {
+		uses["supplement"] = resourceUse{v.Supplement.resource, []string{placeholderRowIDs}}
+	}
 	if v.Record != nil {
 		uses["record"] = resourceUse{v.Record.resource, []string{placeholderRowID}}
 	}
@@ -246,6 +244,9 @@ func (v validator) checkResources() error {
 }
 
 func (v validator) checkPartitions() error {
+	if limits := v.Partitions.Limits; limits.MaxConcurrency < 0 || limits.MaxRequests < 0 || limits.MaxRequests > 0 && limits.Period <= 0 {
+		return v.settings.Errorf("partitions.limits", "expected counts that are not negative, and a positive period with max_requests")
+	}
 	if !v.isPartitioned() {
 		return nil
 	}
@@ -259,6 +260,7 @@ func (v validator) checkPartitions() error {
 		v.requireThat(isDiscovered || !strings.Contains(v.Variables[v.Partitions.Variable], "*"),
 			"variables."+v.Partitions.Variable, "expected * alone, or names separated by commas"),
 		v.requireThat(isDiscovered || len(v.listConfiguredPartitions()) > 0, "variables."+v.Partitions.Variable, "expected at least one name"),
+		v.requireThat(v.Supplement == nil, "supplement", "cannot be used with partitions"),
 		v.requireThat(v.OrderedBy == "", "ordered_by", "partitions follow each other, so no field orders the source"),
 	)
 }

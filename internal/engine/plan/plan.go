@@ -297,8 +297,8 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 	case p.hashFormat(planned, capabilities) != planned.FormatHash &&
 		p.hashFormat(planned, new(p.selectConnector(index, connector).Capabilities())) != planned.FormatHash:
 		return source.Errorf(api.SourceReconfigured, "its type, the settings that define its cursors, or those of a field that the search reads changed")
-	case planned.ScopeHash != 0 && planned.ScopeHash != hashScope(capabilities):
-		return source.Errorf(api.SourceReconfigured, "the project or other scope in its url or in a parameter of its request changed")
+	case planned.checkScope(capabilities) != nil:
+		return planned.checkScope(capabilities)
 	case capabilities.CursorType != method.CursorType && method.CursorType != source.CursorOpaque:
 		return source.Errorf(api.SourceReconfigured, "its cursor_type changed")
 	case method.CursorType == source.CursorPageNumber && planned.FixedPageSize && capabilities.MaxPageSize != planned.Window:

@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -11,11 +12,23 @@ const maxScopeHash = 1<<14 - 1
 
 // hashScope returns the Source.ScopeHash of a source with capabilities.
 func hashScope(capabilities *source.Capabilities) int {
-	hashes := capabilities.SettingHashes
-	if hashes == nil || !hashes.CanHaveScope {
+	scopes := capabilities.SettingHashes.ListScopes()
+	if len(scopes) == 0 {
 		return 0
 	}
-	return int(hashes.Scope%maxScopeHash) + 1
+	return reduceScope(scopes[0])
+}
+
+func reduceScope(scope uint64) int { return int(scope%maxScopeHash) + 1 }
+
+// checkScope returns a source_reconfigured error unless a source with capabilities has the scope in which the walk began.
+func (s *Source) checkScope(capabilities *source.Capabilities) *source.Error {
+	isPinned := func(scope uint64) bool { return reduceScope(scope) == s.ScopeHash }
+	if s.ScopeHash == 0 || slices.ContainsFunc(capabilities.SettingHashes.ListScopes(), isPinned) {
+		return nil
+	}
+	return source.Errorf(api.SourceReconfigured, "its url, a constant parameter or its scope_id changed; "+
+		"if it has the same rows, set scope_id to the value that `fedsearch check` prints for the earlier entry")
 }
 
 // CloneWithoutScopes returns a copy of sources in which neither they nor their fallbacks have a ScopeHash.

@@ -58,7 +58,7 @@ func (f *Fleet) NewSource(settings *config.Source, inputs string, connector sour
 		nameDigest:    computeDigest(layout + " " + settings.Name),
 		inner:         connector, policy: sourcePolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
 	}
-	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount {
+	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount && holder.GetAccountKey() != "" {
 		s.placementKey = holder.GetAccountKey()
 		s.hasScarceConnections = true
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
@@ -147,18 +149,22 @@ func TestChangeOfTheProjectInAURLIsRefused(t *testing.T) {
 		w.readRows(t, 30)
 		w.node = newRoutedEngine(t, strings.Replace(entry, "alpha", "beta", 1), hasGateway)
 		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
-		w.node = newRoutedEngine(t, strings.Replace(entry, "/projects", "/proxy/projects", 1), hasGateway)
+		moved := strings.Replace(entry, "/projects", "/proxy/projects", 1)
+		w.node = newRoutedEngine(t, moved, hasGateway)
+		require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
+		settings, err := config.ParseSource(entry)
+		require.NoError(t, err)
+		w.node = newRoutedEngine(t, moved+fmt.Sprintf("\nscope_id: %q", pinning.GetScopeID(settings)), hasGateway)
 		assert.Equal(t, expected, w.readRows(t, 2*caseCount))
 	}
 }
 
-func TestGatewayStreamWithoutAScopeHashContinues(t *testing.T) {
-	entry := serveCases(t) // An earlier release gives this entry and the one with a project the same format.
+func TestGatewayNoticesTheFirstProjectOfASource(t *testing.T) {
+	entry := serveCases(t)
 	w := newWalk(newRoutedEngine(t, entry, true), "*", api.OrderInterleave, 30)
-	expected := newWalk(w.node, "*", api.OrderInterleave, 30).readRows(t, caseCount)
 	w.readRows(t, 30)
 	w.node = newRoutedEngine(t, strings.Replace(entry, "\nmax_page_size", "/projects/alpha\nmax_page_size", 1), true)
-	assert.Equal(t, expected, w.readRows(t, 2*caseCount))
+	require.ErrorContains(t, w.readPage(t.Context()), string(api.SourceReconfigured))
 }
 
 func TestWalkContinuesAfterTheLoopGuardIsTurnedOff(t *testing.T) {

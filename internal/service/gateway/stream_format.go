@@ -102,11 +102,15 @@ func (x *exchange) computeStreamFormat() source.StreamFormat {
 		format |= innerFormatFlag
 		description = fmt.Appendf(description, " %d", inner)
 	}
-	// A stream that began with a release without SettingHashes.Scope keeps its format.
-	if hashes := definition.Capabilities.SettingHashes; hashes != nil && hashes.Scope != 0 && pinned != format|hashDescription(description) {
-		description = fmt.Appendf(description, " scope %d", hashes.Scope)
+	scopes := definition.Capabilities.SettingHashes.ListScopes()
+	if len(scopes) == 0 || pinned == format|hashDescription(description) { // A stream that began without a scope keeps its format.
+		return format | hashDescription(description)
 	}
-	return format | hashDescription(description)
+	formats := make([]source.StreamFormat, len(scopes))
+	for index, scope := range scopes {
+		formats[index] = format | hashDescription(fmt.Appendf(slices.Clip(description), " scope %d", scope))
+	}
+	return formats[max(slices.Index(formats, pinned), 0)]
 }
 
 // hashDescription returns the bits of a source.StreamFormat from streamHashShift on.

@@ -43,6 +43,10 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 	if strings.HasPrefix(h.capabilities.CursorFormat, "rest time ") { // Such a source serves its own order as "oldest".
 		h.Common += h.TimeOrders + h.ValueByField[source.TimeField]
 	}
+	if settings.Type == "rest" {
+		h.CanHaveScope = true
+		h.Scope, h.AddressScope = xxh3.HashString(GetScopeID(settings)), xxh3.HashString(deriveScopeID(h.values))
+	}
 	if !h.CanHaveScope && cmp.Or(h.Common, h.TimeOrders) == 0 && len(h.ValueByField)+len(h.PushdownByField) == 0 {
 		return inner
 	}

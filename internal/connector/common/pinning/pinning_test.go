@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const fields = "fields: {subject: {type: text}, owner: {type: keyword}, time: {type: time}}\n"
@@ -36,11 +35,16 @@ response: {rows: rows}`,
 	"s3": "url: http://127.0.0.1:1/cases\ncredentials: {access_key_id: id, secret_access_key: first}",
 }
 
-func openEntry(t *testing.T, sourceType, entry string) source.Connector {
+func parseEntry(t *testing.T, sourceType, entry string) *config.Source {
 	t.Helper()
 	settings, err := config.ParseSource("name: a\ntype: " + sourceType + "\n" + entry)
 	require.NoError(t, err)
-	connector, err := registry.Open(settings, source.Environment{FleetSize: 1, Timeout: time.Second})
+	return settings
+}
+
+func openEntry(t *testing.T, sourceType, entry string) source.Connector {
+	t.Helper()
+	connector, err := registry.Open(parseEntry(t, sourceType, entry), source.Environment{FleetSize: 1, Timeout: time.Second})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, connector.Close()) })
 	return connector
@@ -126,6 +130,9 @@ func TestChangeVoidsOnlyThePositionsThatDependOnIt(t *testing.T) {
 
 func TestPasswordsAddressesAndLimitsVoidNoPosition(t *testing.T) {
 	for sourceType, entry := range entryByType {
+		if sourceType == "rest" {
+			entry += "\nscope_id: " + pinning.GetScopeID(parseEntry(t, sourceType, entry))
+		}
 		changed := strings.NewReplacer("first", "second", "127.0.0.1:1", "localhost:2").Replace(entry) + "\nlimits: {max_concurrency: 3}\nmax_row_bytes: 2MiB"
 		assert.Nil(t, checkChange(t, sourceType, changed, "zebra", api.OrderInterleave), sourceType)
 	}
@@ -140,13 +147,14 @@ func checkChange(t *testing.T, sourceType, changedEntry, queryText string, order
 	return built.CheckSource(0, changed, new(changed.Capabilities()))
 }
 
-func TestParameterIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
+func TestParameterOfADeclaredScopeIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
 	isRefused := func(sourceType, original, before, after string) bool {
-		require.Contains(t, entryByType[sourceType], original)
-		earlier := openEntry(t, sourceType, strings.Replace(entryByType[sourceType], original, before, 1))
+		entry := entryByType[sourceType] + map[string]string{"rest": "\nscope_id: cases"}[sourceType]
+		require.Contains(t, entry, original)
+		earlier := openEntry(t, sourceType, strings.Replace(entry, original, before, 1))
 		built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: earlier}})
 		require.NoError(t, err)
-		changed := openEntry(t, sourceType, strings.Replace(entryByType[sourceType], original, after, 1))
+		changed := openEntry(t, sourceType, strings.Replace(entry, original, after, 1))
 		return built.CheckSource(0, changed, new(changed.Capabilities())) != nil
 	}
 	for expected, names := range map[bool]string{
@@ -193,6 +201,18 @@ func isURLChangeRefused(t *testing.T, entry, before, after string) bool {
 	t.Helper()
 	built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: openEntry(t, "rest", strings.Replace(entry, ":1", ":1"+before, 1))}})
 	require.NoError(t, err)
+	changed := openEntry(t, "rest", strings.Replace(entry, ":1", ":1"+after, 1))
+	return built.CheckSource(0, changed, new(changed.Capabilities())) != nil
+}
+
+// isFormat5ChangeRefused is isURLChangeRefused for a token of format 5, and also changes the host.
+func isFormat5ChangeRefused(t *testing.T, entry, before, after string) bool {
+	t.Helper()
+	earlier := openEntry(t, "rest", strings.Replace(entry, ":1", ":1"+before, 1))
+	hashes := earlier.Capabilities().SettingHashes
+	hashes.Scope = hashes.Format5Scope
+	built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: earlier}})
+	require.NoError(t, err)
 	changed := openEntry(t, "rest", strings.Replace(entry, "127.0.0.1:1", "localhost:2"+after, 1))
 	failure := built.CheckSource(0, changed, new(changed.Capabilities()))
 	built.Sources[0].ScopeHash = 0
@@ -200,7 +220,7 @@ func isURLChangeRefused(t *testing.T, entry, before, after string) bool {
 	return failure != nil
 }
 
-func TestOnlyTheScopeInAURLIsPinned(t *testing.T) {
+func TestTokenOfFormat5PinsOnlyTheScopeInAURL(t *testing.T) {
 	for change, expected := range map[[2]string]bool{
 		{"/projects/alpha", "/projects/beta"}:                     true,
 		{"/projects/alpha", ""}:                                   true,
@@ -214,12 +234,12 @@ func TestOnlyTheScopeInAURLIsPinned(t *testing.T) {
 		{"/?project_token=first", "/?project_token=second"}:       false,
 		{"/?folder_token=a&token=1", "/x?folder_token=a&token=2"}: false,
 	} {
-		assert.Equal(t, expected, isURLChangeRefused(t, entryByType["rest"], change[0], change[1]), change)
+		assert.Equal(t, expected, isFormat5ChangeRefused(t, entryByType["rest"], change[0], change[1]), change)
 	}
-	assert.False(t, isURLChangeRefused(t, "preset: redmine\nurl: http://127.0.0.1:1", "/sites/tracker", ""))
+	assert.False(t, isFormat5ChangeRefused(t, "preset: redmine\nurl: http://127.0.0.1:1", "/sites/tracker", ""))
 }
 
-func TestScopeInAURLIgnoresSpellingAndAPIVersion(t *testing.T) {
+func TestScopeOfFormat5IgnoresSpellingAndAPIVersion(t *testing.T) {
 	for change, expected := range map[[2]string]bool{
 		{"/drive/v2beta", "/drive/v3"}:              false,
 		{"/accounts/v1p1beta1", "/accounts/v1"}:     false,
@@ -235,7 +255,7 @@ func TestScopeInAURLIgnoresSpellingAndAPIVersion(t *testing.T) {
 		{"/repositories/a/b", "/repositories/a/c"}:  true,
 		{"/companies/alpha", "/companies/beta"}:     true,
 	} {
-		assert.Equal(t, expected, isURLChangeRefused(t, entryByType["rest"], change[0], change[1]), change)
+		assert.Equal(t, expected, isFormat5ChangeRefused(t, entryByType["rest"], change[0], change[1]), change)
 	}
 }
 
@@ -244,14 +264,34 @@ func TestAddressOrCredentialInTheFormOfAScopeIsNotPinned(t *testing.T) {
 		"proxy prefix": {"", "/teams/legal"}, "version": {"/account/2.0", "/account/2.1"}, "credential": {"/?wiki_token=first", "/?wiki_token=second"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Run(t, "Should be false", func(t *testing.T) { assert.False(t, isURLChangeRefused(t, entryByType["rest"], change[0], change[1])) })
+			assert.False(t, isURLChangeRefused(t, entryByType["rest"]+"\nscope_id: cases", change[0], change[1]))
+			assert.True(t, isURLChangeRefused(t, entryByType["rest"], change[0], change[1]))
 		})
 	}
 }
 
 func TestProjectInAnUnlabelledSegmentOrAKeyIsPinned(t *testing.T) {
-	knownbug.Run(t, "Should be true", func(t *testing.T) {
-		assert.True(t, isURLChangeRefused(t, entryByType["rest"], "/alpha", "/beta"))
-		assert.True(t, isURLChangeRefused(t, entryByType["rest"], "/?key=alpha", "/?key=beta"))
-	})
+	assert.True(t, isURLChangeRefused(t, entryByType["rest"], "/alpha", "/beta"))
+	assert.True(t, isURLChangeRefused(t, entryByType["rest"], "/?key=alpha", "/?key=beta"))
+}
+
+func TestWholeAddressIsPinnedAndNoCredential(t *testing.T) {
+	entry := entryByType["rest"]
+	for change, expected := range map[[2]string]bool{
+		{"127.0.0.1", "localhost"}: true, {":1", ":2"}: true, {":1", ":1/v2"}: true, {"apiKey", "fields: title, apiKey"}: true,
+		{"X-Tenant-Secret", "X-Library: a, X-Tenant-Secret"}: true, {"paging:", "scope_id: cases\npaging:"}: false,
+		{":1", ":1/"}: false, {"first", "second"}: false, {"X-Tenant-Secret", "Authorization: a, Cookie: b, X-Tenant-Secret"}: false,
+		{"paging:", "credentials: {bearer: {token: a}}\npaging:"}: false, {":1", ":1?access_token=a"}: false,
+	} {
+		failure := checkChange(t, "rest", strings.ReplaceAll(entry, change[0], change[1]), "*", api.OrderInterleave)
+		assert.Equal(t, expected, failure != nil, change)
+	}
+}
+
+func TestAnotherScopeIDVoidsAPosition(t *testing.T) {
+	input := plan.Input{Name: "a", Connector: openEntry(t, "rest", entryByType["rest"]+"\nscope_id: north")}
+	built, err := plan.Build("*", api.OrderInterleave, []plan.Input{input})
+	require.NoError(t, err)
+	changed := openEntry(t, "rest", entryByType["rest"]+"\nscope_id: south")
+	assert.ErrorContains(t, built.CheckSource(0, changed, new(changed.Capabilities())), "scope_id")
 }

@@ -107,6 +107,16 @@ func pinDetail(h *hasher, s setting) {
 	}
 }
 
+// pinSupplement pins a setting under supplement like that of a detail.
+func pinSupplement(h *hasher, s setting) {
+	for _, value := range h.values {
+		isFieldPath := len(value.Keys) > 2 && value.Keys[0] == "supplement" && value.Keys[1] == "fields"
+		if isFieldPath && (!slices.Contains(s.subkeys, "fields") || slices.Equal(s.Keys, value.Keys)) {
+			h.ValueByField[value.Keys[2]] += s.computeHash()
+		}
+	}
+}
+
 var (
 	// predicatePlaceholderPattern matches a placeholder such as {owner.eq}, and captures the field.
 	predicatePlaceholderPattern = regexp.MustCompile(`\{([A-Za-z_][\w.-]*)\.\w+\}`)
@@ -132,7 +142,7 @@ func pinParameter(h *hasher, s setting) {
 	case !isHarmlessParameter(s, h.values):
 		pinForAllStreams(h, s)
 	case resourceTokenPattern.MatchString(normalizeName(s.subkeys...)):
-		h.Scope += s.computeHash()
+		h.Format5Scope += s.computeHash()
 	}
 }
 
@@ -142,7 +152,6 @@ func pinURLParameters(h *hasher, s setting) {
 	if err != nil { // The connector has refused such a url.
 		return
 	}
-	h.CanHaveScope = true
 	if !h.hasPreset() { // The url of a preset is the root of its server.
 		pinScopeSegments(h, address.EscapedPath())
 	}

@@ -6,7 +6,10 @@ max_page_size: 50
 description: the issues and pull requests of the Gitea repository {owner}/{repository}, with their comments
 # A migrated repository has numbers that do not follow the times.
 ordered_by: -time
+not_searched: earlier versions of edited texts, and the commits and files of pull requests
+null_keys: none
 request:
+  credentials_check: none
   path: /api/v1/repos/{owner}/{repository}/issues
   # Each issue with comments takes a request, so most pages need more than the default.
   pipeline_depth: 32
@@ -18,6 +21,7 @@ request:
     before: "{updated.to}"
 paging: {type: page}
 response:
+  max_results: none
   id: number
   total: header:X-Total-Count
   attachments: assets

@@ -5,7 +5,11 @@ url: https://graph.microsoft.com
 # Graph allows 1,000, but large pages with bodies end in HTTP status 504.
 max_page_size: 50
 description: the messages of the mailboxes {mailbox}, without archive mailboxes and Recoverable Items,
+required_members:
+  subject,body,from,sender,replyTo,toRecipients,ccRecipients,bccRecipients,internetMessageId,internetMessageHeaders,receivedDateTime,hasAttachments
+null_keys: none
 request:
+  credentials_check: none
   path: /v1.0/users/{mailbox}/messages
   # Graph serves 4 requests at once for one application and mailbox.
   pipeline_depth: 4
@@ -14,7 +18,7 @@ request:
     Prefer: outlook.body-content-type="text", IdType="ImmutableId"
   query:
     $select: &properties
-      subject,body,from,sender,replyTo,toRecipients,ccRecipients,bccRecipients,internetMessageId,internetMessageHeaders,receivedDateTime,hasAttachments
+      subject,body,from,sender,replyTo,toRecipients,ccRecipients,bccRecipients,internetMessageId,internetMessageHeaders,receivedDateTime,hasAttachments,categories
     # hasAttachments is false for a message whose attachments are all inline.
     $expand: &expansion attachments($select=id,name,contentType,size)
     $filter: "{filter}"
@@ -36,6 +40,7 @@ filter:
     - from/emailAddress/address eq {from.eq}
     - internetMessageId eq {message_id.eq}
 response:
+  max_results: none
   rows: value
   omits_empty_rows: false
   total: \@odata\.count
@@ -43,6 +48,13 @@ response:
   errors:
     - {path: error, detail: Graph reported an error}
     - {status: 404, detail: "the mailbox {mailbox} does not exist, is inactive or is hosted on-premises; check variables.mailbox"}
+  unknown_addresses:
+    from: from|@graph_lacks_address
+    to: toRecipients|@graph_lacks_address
+    cc: ccRecipients|@graph_lacks_address
+    bcc: bccRecipients|@graph_lacks_address
+    sender: sender|@graph_lacks_address
+    reply_to: replyTo|@graph_lacks_address
   fields:
     text: body.content
     from: from.emailAddress.address
@@ -60,6 +72,7 @@ response:
     other_parties: "@graph_parties.other_parties"
     other_parties_name: "@graph_parties.other_parties_name"
     message_id: internetMessageId
+    categories: [categories]
     time: receivedDateTime
 details:
   attachments:
@@ -79,12 +92,16 @@ partitions:
   field: custodian
   list:
     path: /v1.0/users
-    query: {$select: "id,mail,userPrincipalName,displayName,assignedLicenses,onPremisesSyncEnabled", $top: 999, $skiptoken: "{cursor}"}
+    query: {$select: "id,mail,userPrincipalName,displayName,userType,assignedLicenses,onPremisesSyncEnabled", $top: 999, $skiptoken: "{cursor}"}
     rows: value
     names: [mail, userPrincipalName, displayName]
     served_if: [mail, assignedLicenses, "[@this].#(onPremisesSyncEnabled==~false)"]
+    # A guest has an address in another organization. A shared mailbox has no licence, so that shows nothing.
+    empty_if: ['[@this].#(userType=="Guest")', "[@this].#(mail==~false)"]
     next: \@odata\.nextLink
     link_parameter: $skiptoken
+  # Graph applies these to each pair of an application and a mailbox.
+  limits: {max_concurrency: 4, max_requests: 10000, period: 10m}
   absent:
     # Graph gives one code for all of these causes.
     - {status: 404, path: error.code, equals: MailboxNotEnabledForRESTAPI, unsearchable: &unserved "hosted on-premises, inactive or unlicensed"}
@@ -98,6 +115,7 @@ checks:
       Graph does not list the messages of archive mailboxes (In-Place Archive) or of Recoverable Items, so they are not searched
 participants: [other_parties, other_parties_name]
 fields:
+  categories: {type: text}
   other_parties: {type: keyword}
   other_parties_name: {type: text}
   bcc: {type: keyword}

@@ -7,14 +7,18 @@ max_cursor_bytes: 256
 # Jira refuses JQL without a restriction.
 variables: {scope: project IS NOT EMPTY}
 description: the Jira issues that match {scope}, with their comments, that the account may browse
+not_searched: archived issues, the history of changes, and the text of linked items
+required_members: summary,description,project,issuetype,status,priority,reporter,assignee,labels,created,updated,comment,attachment
+null_keys: none
 request:
+  credentials_check: none
   # Version 2 returns descriptions as text; version 3 returns document trees.
   path: /rest/api/2/search/jql
   query:
     jql: "{filter} ORDER BY {order}"
     maxResults: "{limit}"
     nextPageToken: "{cursor}"
-    fields: summary,description,project,issuetype,status,priority,reporter,assignee,labels,created,updated,comment,attachment
+    fields: "*all"
     includeArchivedProjects: true
     # Without this, Jira leaves out a field that it fails to load.
     failFast: true
@@ -40,6 +44,7 @@ filter:
     - id IN ({id.in})
   patterns: {id: "[1-9][0-9]{0,17}"}
 response:
+  max_results: none
   rows: issues
   omits_empty_rows: false
   attachments: fields.attachment
@@ -57,6 +62,10 @@ response:
     - {status: 400, path: errorMessages.0, contains: "'{project.eq}' does not exist for the field 'project'", is_end: true}
     - {status: 400, path: errorMessages.0, contains: "'{status.eq}' does not exist for the field 'status'", is_end: true}
     - {status: 400, path: errorMessages, contains: token, code: cursor_expired, detail: Jira refused the page token}
+    - status: 404
+      detail: >-
+        no such endpoint; check url. This preset reads Jira Cloud: Jira Data Center and Server have /rest/api/2/search instead,
+        with paging.type offset
     - {status: 410, detail: Jira has removed this endpoint}
   fields:
     subject: fields.summary
@@ -68,6 +77,10 @@ response:
     author: fields.reporter.displayName
     assignee: fields.assignee.displayName
     label: fields.labels
+    creator: fields.creator.displayName
+    environment: fields.environment
+    custom_text: ["fields|@jira_custom_values"]
+    other_text: [fields.components.#.name, fields.versions.#.name, fields.fixVersions.#.name, fields.resolution.name, fields.security.name]
     time: fields.created
     updated: fields.updated
 details:
@@ -79,6 +92,14 @@ details:
     rows: comments
     total: total
     fields: {comment_text: comments.#.body, comment_author: comments.#.author.displayName}
+  worklog:
+    path: /rest/api/2/issue/{row.id}/worklog
+    query: {startAt: "{offset}", maxResults: 5000}
+    embedded: fields.worklog
+    if: fields.worklog.total
+    rows: worklogs
+    total: total
+    fields: {comment_text: worklogs.#.comment, comment_author: worklogs.#.author.displayName}
 attachments:
   path: /rest/api/2/attachment/content/{attachment.id}
   query: {redirect: false}
@@ -91,8 +112,12 @@ checks:
     message: >-
       Jira hides archived issues, and the issues and comments that a security level or a role restricts, without notice;
       they are not searched
-participants: [author, assignee, comment_author]
+participants: [author, assignee, comment_author, creator]
 fields:
+  creator: {type: keyword}
+  environment: {type: text}
+  custom_text: {type: text}
+  other_text: {type: text}
   comment_text: {type: text}
   comment_author: {type: keyword}
   key: {type: keyword}

@@ -8,6 +8,8 @@ description:
   - the issues of the Redmine project {project}, with their notes, that the account may view
   - the issues of all Redmine projects that are not archived, with their notes, that the account may view
 ordered_by: id
+not_searched: earlier values of changed fields, time entries, and associated revisions
+null_keys: none
 request:
   path: /issues.json
   # With a wrong key, Redmine returns the public issues unless it requires a login.
@@ -35,6 +37,7 @@ filter:
   # Redmine stores and compares local times, of which one hour occurs twice when daylight saving time ends.
   time_margin: 1h
 response:
+  max_results: none
   rows: issues
   omits_empty_rows: false
   total: total_count
@@ -54,6 +57,7 @@ response:
     updated: updated_on
     closed: closed_on
     attachment_description: [attachments.#.description]
+    other_text: [category.name, fixed_version.name]
     custom_text: [custom_fields.#.value]
   # The API gives only an id for a key/value list, a file, a user or a version, and does not give the format of a field.
   unsearchable: {custom fields that may hold ids: "custom_fields.#.value|@flatten|@positive_integers"}
@@ -84,6 +88,7 @@ checks:
       the account is not an administrator, so private projects, issues and notes are searched only where its roles show them
 participants: [author, assignee, comment_author]
 fields:
+  other_text: {type: text}
   comment_text: {type: text}
   comment_author: {type: keyword}
   attachment_description: {type: text}

@@ -7,7 +7,10 @@ variables: {table: incident, scope: ""}
 description:
   - the records of the ServiceNow table {table} that match {scope}, with their comments and work notes, that the account may read
   - the records of the ServiceNow table {table}, with their comments and work notes, that the account may read
+not_searched: attachments, archived records, related lists, and encrypted columns whose key the account lacks
+null_keys: none
 request:
+  credentials_check: none
   path: /api/now/table/{table}
   query:
     sysparm_query: "{filter}"
@@ -18,7 +21,8 @@ request:
     sysparm_display_value: all
     sysparm_exclude_reference_link: true
 # The limit applies before access control, so only the absence of a next link is the end.
-paging: {type: keyset, key_type: string, next: "header:Link", link_parameter: sysparm_offset, max_empty_page_size: 10000}
+# An account without query_range access gets no rows for a range, and no error.
+paging: {type: keyset, key_type: string, next: "header:Link", link_parameter: sysparm_offset, max_empty_page_size: 10000, may_deny_ranges: true}
 filter:
   syntax: servicenow
   separator: ^
@@ -37,6 +41,7 @@ filter:
     - sys_idIN{id.in}
     - ORDERBYsys_id
 response:
+  max_results: none
   rows: result
   omits_empty_rows: false
   id: sys_id
@@ -61,6 +66,12 @@ response:
     assignee: assigned_to\.user_name
     time: sys_created_on
     updated: sys_updated_on
+# A list has either all columns or those of sysparm_fields, and only the latter can name a user_name.
+supplement:
+  path: /api/now/table/{table}
+  query: {sysparm_query: "sys_idIN{row.ids}", sysparm_limit: 50, sysparm_display_value: all, sysparm_exclude_reference_link: true}
+  fields:
+    other_text: ["@display_values:sys_id,short_description,description,comments,work_notes,comments_and_work_notes,sys_created_on,sys_updated_on"]
 content:
   path: /api/now/table/{table}/{row.id}
   query: {sysparm_display_value: all}
@@ -68,6 +79,17 @@ content:
 checks:
   attachments:
     message: the attachments of ServiceNow records are not searched
+  archive:
+    request: {path: "/api/now/table/ar_{table}", query: {sysparm_fields: sys_id, sysparm_limit: 1}}
+    when: {path: result}
+    message: "the table ar_{table} has records that an archive rule has moved; add a source with variables.table: ar_{table}"
+  encryption:
+    message: a column that is encrypted with a key which the account lacks is not searched, and no reply shows that
+  scope:
+    if: scope
+    message: >-
+      ServiceNow ignores a condition of {scope} that names no column, so the source may have more records than its scope says;
+      compare the hit count with that of a list in ServiceNow
   blanked_description:
     request:
       path: /api/now/table/{table}
@@ -77,6 +99,7 @@ checks:
     is_fault: true
 participants: [author, assignee]
 fields:
+  other_text: {type: text}
   comment_text: {type: text}
   work_notes: {type: text}
   number: {type: keyword}

@@ -57,29 +57,22 @@ func TestArrivalsAreNoResultCapOrFalsePushdown(t *testing.T) {
 		require.NoError(t, err, order)
 		assert.Greater(t, len(rows), growingAPIInitialRowCount, order)
 	}
+	assert.NotContains(t, runCheckOf(t, growingAPI{requestsPerArrival: 10}.openConnector(t)), "a result cap")
 }
 
 func TestResultCapIsRefusedWhileRowsArriveBeyondIt(t *testing.T) {
-	for _, order := range []source.Order{source.OrderOldest, source.OrderSource} {
-		_, err := walkRows(t, growingAPI{resultCap: 100, requestsPerArrival: 2}.openConnector(t), source.PageRequest{Order: order})
-		assert.ErrorContains(t, err, "result cap", order)
-	}
+	opened := growingAPI{resultCap: 100, requestsPerArrival: 2}.openConnector(t)
+	requireCapIsReported(t, opened, 100, source.OrderOldest, source.OrderSource)
 }
 
 func TestResultCapIsRefusedAfterAFullReplyOfArrivals(t *testing.T) {
-	_, err := walkRows(t, growingAPI{resultCap: 100}.openConnector(t), source.PageRequest{Order: source.OrderOldest})
-	require.ErrorContains(t, err, "result cap")
+	requireCapIsReported(t, growingAPI{resultCap: 100}.openConnector(t), 100, source.OrderOldest)
 }
 
 func TestResultCapIsRefusedWhileItsListShifts(t *testing.T) {
-	_, err := walkRows(t, growingAPI{resultCap: 100}.openConnector(t), source.PageRequest{Order: source.OrderNewest})
-	require.ErrorContains(t, err, "result cap")
+	requireCapIsReported(t, growingAPI{resultCap: 100}.openConnector(t), 100, source.OrderNewest)
 }
 
-func TestFalsePushdownIsRefusedWhileItsListShifts(t *testing.T) {
-	opened := growingAPI{hasFalsePushdown: true}.openConnector(t)
-	request := conformance.NewRequest(t, opened, "fee")
-	request.Order = source.OrderNewest
-	_, err := walkRows(t, opened, request)
-	require.ErrorContains(t, err, "omits a row")
+func TestFalsePushdownIsReportedWhileItsListGrows(t *testing.T) {
+	assert.Contains(t, runCheckOf(t, growingAPI{hasFalsePushdown: true}.openConnector(t)), "change fields.text.pushdown: none")
 }

@@ -1,7 +1,6 @@
 package rest
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const searchAPIEntry = `request: {query: {cursor: "{cursor}", order: "{order}", q: "{text.match}"}}
@@ -73,19 +71,6 @@ func TestQuotaBelowASecondPassDoesNotRefuseTheLastPage(t *testing.T) {
 	assert.False(t, next.Valid)
 }
 
-// imminentDeadlineContext reports a deadline that is always about to pass.
-type imminentDeadlineContext struct{ context.Context }
-
-func (imminentDeadlineContext) Deadline() (time.Time, bool) { return time.Now(), true }
-
-func TestSecondPassEndsBeforeTheDeadline(t *testing.T) {
-	mock := newSearchAPI(600)
-	rowCount, err := mock.openConnector(t).(*connector).countRowsWithout(imminentDeadlineContext{t.Context()}, source.PageRequest{}, maxSecondPassReplyCount, "600")
-	require.NoError(t, err)
-	assert.Equal(t, -1, rowCount)
-	assert.Zero(t, mock.requestCount.Load())
-}
-
 func TestFirstPageOfARankedSearchDoesNotReadTheWholeList(t *testing.T) {
 	mock := newSearchAPI(600)
 	mock.quota.Store(10)
@@ -95,25 +80,28 @@ func TestFirstPageOfARankedSearchDoesNotReadTheWholeList(t *testing.T) {
 	assert.Len(t, rows, 10)
 }
 
-func TestIndexingDelayIsNoFalsePushdown(t *testing.T) {
-	for age, isRefused := range map[time.Duration]bool{time.Second: false, time.Hour: true, -time.Hour: true} {
+func TestRowThatAFilterOmitsIsReportedByCheck(t *testing.T) {
+	for _, age := range []time.Duration{time.Second, time.Hour, -time.Hour} {
 		mock := newSearchAPI(5)
 		mock.unindexedCount, mock.rows[0]["time"] = 1, time.Now().Add(-age)
-		opened := mock.openConnector(t)
-		_, _, err := fetchRows(t, opened, conformance.NewRequest(t, opened, "fee"))
-		assert.Equal(t, isRefused, err != nil, "age %v: %v", age, err)
+		opened := openConnector(t, getEntry(mock.openConnector(t)).address, strings.Replace(searchAPIEntry, ", oldest: asc, newest: desc", "", 1))
+		rows, _, err := fetchRows(t, opened, conformance.NewRequest(t, opened, "fee"))
+		require.NoError(t, err)
+		assert.Len(t, rows, 4)
+		assert.Contains(t, runCheckOf(t, opened), "change fields.text.pushdown: none", age)
 	}
 }
 
-func TestCursorEndCheckAdvancesAcrossRowsWithoutATime(t *testing.T) {
+func TestRowsWithoutATimeAreNoResultCap(t *testing.T) {
 	mock := newSearchAPI(125)
 	for _, row := range mock.rows[:15] {
 		delete(row, "time")
 	}
-	id, err := mock.openConnector(t).(*connector).findLastRow(t.Context(), source.PageRequest{Order: source.OrderNewest})
+	rows, err := walkRows(t, mock.openConnector(t), source.PageRequest{Order: source.OrderNewest})
 	require.NoError(t, err)
-	assert.Equal(t, "16", id)
-	assert.EqualValues(t, 2, mock.requestCount.Load())
+	assert.Len(t, rows, 125)
+	assert.LessOrEqual(t, mock.requestCount.Load(), int64(13+1))
+	requireNoCapIsReported(t, mock.openConnector(t))
 }
 
 func TestEmptyLastReplyNeedsNoSecondPass(t *testing.T) {
@@ -122,17 +110,23 @@ func TestEmptyLastReplyNeedsNoSecondPass(t *testing.T) {
 		rows, err := walkRows(t, mock.openConnector(t), source.PageRequest{Order: order})
 		require.NoError(t, err)
 		assert.Len(t, rows, 600)
-		assert.LessOrEqual(t, mock.requestCount.Load(), int64(61+2), order)
+		assert.LessOrEqual(t, mock.requestCount.Load(), int64(61+1), order)
 	}
 }
 
-func TestRepeatedLastPageMakesOneSecondPass(t *testing.T) {
-	mock := newSearchAPI(600)
-	opened := mock.openConnector(t)
-	for _, expectedCount := range []int64{3 + 60, 3} {
-		_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("600")})
-		require.NoError(t, err)
-		assert.Equal(t, expectedCount, mock.requestCount.Swap(0))
+func TestLastPageTakesAtMostTwoRequests(t *testing.T) {
+	for _, quota := range []int64{0, 30} {
+		mock := newSearchAPI(600)
+		mock.quota.Store(quota)
+		opened := mock.openConnector(t)
+		for _, order := range append(timeOrders, source.OrderSource) {
+			for _, cursorText := range []string{"600", "0600", "595"} {
+				_, next, err := fetchRows(t, opened, source.PageRequest{Order: order, Cursor: source.NewCursor(cursorText)})
+				require.NoError(t, err)
+				assert.False(t, next.Valid)
+				assert.LessOrEqual(t, mock.requestCount.Swap(0), int64(2))
+			}
+		}
 	}
 }
 
@@ -192,37 +186,13 @@ func TestRankedListWithOffsetCursorsNeedsNoSecondPass(t *testing.T) {
 		rows, err := walkRows(t, openRankedAPI(t, rowCount, rowCount, false, &requestCount), source.PageRequest{})
 		require.NoError(t, err)
 		assert.Len(t, rows, rowCount)
-		assert.LessOrEqual(t, requestCount.Load(), int64(31+3))
+		assert.LessOrEqual(t, requestCount.Load(), int64(31+1))
 
-		_, err = walkRows(t, openRankedAPI(t, rowCount+1, rowCount, false, &requestCount), source.PageRequest{})
-		assert.ErrorContains(t, err, "result cap")
+		requireCapIsReported(t, openRankedAPI(t, rowCount+1, rowCount, false, &requestCount), rowCount, source.OrderSource)
 	}
 }
 
-func TestRetryAfterARateLimitMakesNoSecondPass(t *testing.T) {
-	mock := newSearchAPI(600)
-	mock.quota.Store(30)
-	opened := mock.openConnector(t)
-	for _, expectedCount := range []int64{31, 3} {
-		isUnverified := false
-		_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor("600"), IsUnverified: &isUnverified})
-		require.NoError(t, err)
-		assert.True(t, isUnverified)
-		assert.Equal(t, expectedCount, mock.requestCount.Swap(0))
-	}
-}
-
-func TestSecondPassIsSharedByTheLastCursorsOfAList(t *testing.T) {
-	mock := newSearchAPI(600)
-	opened := mock.openConnector(t)
-	for _, cursorText := range []string{"600", "0600"} {
-		_, _, err := fetchRows(t, opened, source.PageRequest{Cursor: source.NewCursor(cursorText)})
-		require.NoError(t, err)
-	}
-	assert.EqualValues(t, 2*3+60, mock.requestCount.Load())
-}
-
-func TestSlowSampleDoesNotFailAFilteredSearch(t *testing.T) {
+func TestFilteredSearchSendsNoRequestWithoutItsFilter(t *testing.T) {
 	server := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
 		if request.FormValue("q") == "" {
 			<-request.Context().Done()
@@ -236,21 +206,9 @@ func TestSlowSampleDoesNotFailAFilteredSearch(t *testing.T) {
 	assert.Len(t, rows, 5)
 }
 
-func TestRepeatedFirstPageIsNotSampledAfterAPass(t *testing.T) {
-	mock := newSearchAPI(600)
-	opened := mock.openConnector(t)
-	for _, expectedCount := range []int64{2 + maxRankedReplyCount, 1} {
-		_, _, err := fetchRows(t, opened, conformance.NewRequest(t, opened, "fee"))
-		require.NoError(t, err)
-		assert.Equal(t, expectedCount, mock.requestCount.Swap(0))
-	}
-}
-
 func TestRankedListWithOpaqueCursorsNeedsNoSecondPass(t *testing.T) {
-	knownbug.Run(t, `is not less than or equal to "34"`, func(t *testing.T) {
-		var requestCount atomic.Int64
-		_, err := walkRows(t, openRankedAPI(t, 305, 305, true, &requestCount), source.PageRequest{})
-		require.NoError(t, err)
-		assert.LessOrEqual(t, requestCount.Load(), int64(31+3))
-	})
+	var requestCount atomic.Int64
+	_, err := walkRows(t, openRankedAPI(t, 305, 305, true, &requestCount), source.PageRequest{})
+	require.NoError(t, err)
+	assert.LessOrEqual(t, requestCount.Load(), int64(31+1))
 }

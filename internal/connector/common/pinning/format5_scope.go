@@ -18,8 +18,7 @@ var (
 	resourceTokenPattern = regexp.MustCompile(`(^|_)(folder|parent|file|doc|document|(spread)?sheet|table|board|wiki)_?token$`)
 )
 
-// pinScopeSegments adds the names in path, such as alpha in /projects/alpha, to the scope. Any other segment may be a secret or the
-// prefix of a reverse proxy.
+// pinScopeSegments adds the names in path, such as alpha in /projects/alpha, to the scope that tokens of format 5 store.
 func pinScopeSegments(h *hasher, path string) {
 	segments := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
 	for index, segment := range segments {
@@ -34,6 +33,6 @@ func pinScopeSegments(h *hasher, path string) {
 		if strings.HasPrefix(singularNoun, "repo") && index+2 < len(segments) && !apiVersionPattern.MatchString(segments[index+2]) {
 			name += "/" + segments[index+2] // An owner and a name follow.
 		}
-		h.Scope += xxh3.HashString(singularNoun + "/" + name)
+		h.Format5Scope += xxh3.HashString(singularNoun + "/" + name)
 	}
 }

@@ -1,0 +1,94 @@
+package rest
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A time bound omits the rows without a time, and no reply shows that. So time paging sends a bound only if null_keys says where
+// those rows are. They are then one run of ties, before or after all times. Without the setting it reads the whole list by offsets.
+// A cursor is valid under every setting, because its offset is only a hint.
+
+// getNullKeys returns what the entry declares.
+func (o *options) getNullKeys() source.NullKeys {
+	if o.nullKeys == "" {
+		return source.NullKeysUndeclared
+	}
+	return o.nullKeys
+}
+
+// applyNullKeys sets how window treats the rows without a time. A walk without request.UsesContract infers their times.
+func (c *connector) applyNullKeys(window *timeWindow, request source.PageRequest) {
+	switch nullKeys := c.getNullKeys(); {
+	case c.readMode == config.ReadModeSequential, request.UsesContract && !nullKeys.IsDeclared():
+		window.isSequential = true
+	case request.UsesContract:
+		window.nullKeys = nullKeys
+	}
+}
+
+// getStartTime returns the time that precedes every row in an order with this direction. No request can express it.
+func getStartTime(direction int) time.Time {
+	if direction < 0 {
+		return time.Date(10_000, time.January, 1, 0, 0, 0, 0, time.UTC)
+	}
+	return time.Date(-1, time.January, 1, 0, 0, 0, 0, time.UTC)
+}
+
+func (w *timeWindow) getEndTime() time.Time { return getStartTime(-w.direction) }
+
+// hasTrailingNulls reports whether the entry declares that the rows without a time end the order of w.
+func (w *timeWindow) hasTrailingNulls() bool {
+	return w.nullKeys == source.NullKeysLast && w.direction > 0 || w.nullKeys == source.NullKeysFirst && w.direction < 0
+}
+
+// readsByOffset reports whether the request for a position at instant has no bound, so that its offset counts from the first row.
+func (w *timeWindow) readsByOffset(instant time.Time) bool {
+	return w.isSequential || w.compareTimes(instant, w.getEndTime()) >= 0
+}
+
+// omitsTrailingNulls reports whether the list of w ends before the rows without a time.
+func (w *timeWindow) omitsTrailingNulls() bool {
+	return w.hasTrailingNulls() && !w.readsByOffset(w.position.time) && hasFourDigitYear(w.position.time)
+}
+
+// getNullTime returns the time of a row that has no readable one, by the declaration.
+func (w *timeWindow) getNullTime() (time.Time, error) {
+	switch {
+	case w.nullKeys == source.NullKeysNone:
+		return time.Time{}, w.newContradiction("a row has no readable time")
+	case w.hasTrailingNulls():
+		return w.getEndTime(), nil
+	}
+	return getStartTime(w.direction), nil
+}
+
+func (w *timeWindow) newContradiction(observation string) error {
+	return newInvalidReplyError("%s, which contradicts null_keys: %s; set read_mode: sequential, "+
+		"or the null_keys that `fedsearch check` prints", observation, w.nullKeys)
+}
+
+// newOrderError returns the failure of a reply in which a row with the time later precedes one with the time earlier.
+func (w *timeWindow) newOrderError(later, earlier time.Time, order source.Order) error {
+	if w.nullKeys != "" && (later.Equal(w.getEndTime()) || earlier.Equal(getStartTime(w.direction))) {
+		return w.newContradiction("a row without a readable time is not at the declared end of the order")
+	}
+	return newInvalidReplyError("the rows are not sorted by time; check orders.%s", order)
+}
+
+// continueWithNulls makes listed, which ends the rows with a time, lead to those without one if the opposite order starts with such a row.
+func (c *connector) continueWithNulls(ctx context.Context, request source.PageRequest, window *timeWindow, listed *batch) error {
+	opposite, err := c.readNonEmptyPage(ctx, c.newReversedCall(request, 1))
+	if err != nil || len(opposite.items) == 0 {
+		return err
+	}
+	if _, hasTime := c.readTime(opposite.items[0]); !hasTime {
+		start := newCursorBefore(window.getEndTime())
+		start.offset = max(opposite.total-int64(c.maxPageSize), 0)
+		listed.next = source.NewCursor(string(start.encode()))
+	}
+	return nil
+}

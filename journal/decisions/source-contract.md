@@ -1,0 +1,33 @@
+# A source declares where its rows without a time sort
+
+## The problem
+
+A seekable source is resumed with `time >= K`. That range omits the rows without a time, and the reply does not show it. The engine inferred where
+such rows sort from first rows, last rows and probes at high offsets, in about 1,700 lines. Every rule had a source that misled it, and each fix added
+a rule: the known issues of this one kind grew faster than they were closed.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More inference | Rejected. Two sources can give equal replies to every affordable probe and differ in the omitted rows. |
+| Delete the inference, and keep the ranges | Rejected. In a trial, 79 stored walks ended early with no error. |
+| Never use ranges on `native` and `rest` | Loses no row, but takes start times, previous pages and half the token's capacity from well-behaved sources. |
+| **Ranges only with `null_keys`; cursors otherwise** | Chosen. The default loses no row, and the fast path rests on a statement that `fedsearch check` tests. |
+
+With `null_keys: none`, a walk of 60 rows in pages of 25 takes 3 requests in every order, and none is a probe (`TestDeclarationSavesTheProbes`).
+
+## Details that tests decided
+
+- **The token does not hold the declaration.** A contradiction fails the page and leaves the position as it was, so the same bookmark continues once the
+  setting is corrected. For the same reason a position does not record that `none` or `first` excludes a trailing segment.
+- **A `native` source with an exact `time` counts as `first`,** because its protocol says so, and those entries must work unchanged. Since nobody has
+  declared it, one request at the end of the stream looks for rows without a time that do not lead it, and refuses the source if it finds any.
+- **A setting can change in the middle of a walk.** A position that was reached without the declaration can hold a key that the declaration would not
+  assign: a source with no time at all counts as the oldest until it says `last`. Such a position keeps the earlier key rules. Without that,
+  2 of 200 random cases failed, one of them with unmarked repeats. `TestDeclaredSources` compares them with a sort of all rows.
+- **Walks of token formats 1 to 5 keep the inference,** since their positions hold inferred keys. One bit of format 6 tells them apart.
+
+## What remains
+
+A declaration that is false only for rows which the ranges omit is invisible to a walk. Only `fedsearch check` and a catch-up's second access path find it.

@@ -89,6 +89,20 @@ linters:
             - pkg: net
             - pkg: os
             - pkg: sync
+        # An iterator plans reads and accepts replies. Its driver performs the I/O.
+        iterator:
+          list-mode: lax
+          files: ["**/internal/engine/iterator/**", "!$test"]
+          deny:
+            - pkg: github.com/fedsearch/fedsearch/internal/engine/scan
+            - pkg: github.com/fedsearch/fedsearch/internal/scheduler
+            - pkg: context
+            - pkg: io
+            - pkg: math/rand
+            - pkg: net
+            - pkg: os
+            - pkg: sync
+            - pkg: time
         # The row order must not depend on a clock.
         merge-clock:
           list-mode: lax

@@ -30,7 +30,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
-				"NullKeys ReadsSequentially IsUnverified MarkerPageSize MaxFileMemoryBytes FileLimit",
+				"NullKeys ReadsSequentially IsUnverified MarkerPageSize MaxFileMemoryBytes FileLimit ClosedFields",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat HasTimeInEveryRow",
 		},
@@ -40,7 +40,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 			local: "Memory RetainedFields",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
-		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount", local: "IsRequestInFlight Resume"},
+		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount UIDValidity", local: "IsRequestInFlight Resume"},
 		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},
 		reflect.TypeFor[query.Field]():    {carried: "Name Type Pushdown Traits"},
@@ -71,7 +71,7 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 		}
 	}
 	coverage{
-		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber ScopeFetcher",
+		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber ScopeFetcher ValueLister",
 		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor DatasetNamer CursorShortener PushdownExplainer",
 	}.check(t, "package source", names)
 }

@@ -24,15 +24,20 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [gateway-parity](gateway-parity.md) | A gateway that changes nothing but speed |
 | [gateway](gateway.md) | Gateway: reporting progress without breaking the order |
 | [hedging](hedging.md) | Hedging |
+| [imap-download-budget](imap-download-budget.md) | A daily download budget for Gmail |
 | [imap-folders](imap-folders.md) | IMAP: whole accounts, large folders, and servers that answer differently |
+| [imap-refused-folders](imap-refused-folders.md) | A refused folder or mailbox is a row |
 | [imap-round-trips](imap-round-trips.md) | IMAP: one round trip for a bookmark, two for the next page |
 | [intermittent-tests](intermittent-tests.md) | Tests that fail now and then, and the time of the checks |
+| [iterator-interfaces](iterator-interfaces.md) | The interfaces of the iterators and of the site request |
+| [ledger](ledger.md) | A ledger in the clients |
 | [load-generator](load-generator.md) | A load generator that does not distort the p99 |
 | [loop-guards](loop-guards.md) | Loop guards |
 | [navigation](navigation.md) | Counts, start times and the previous page |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
 | [positions](positions.md) | A position is a key |
+| [progress-counter](progress-counter.md) | One counter makes every walk end |
 | [promise-check](promise-check.md) | Checking the promises on live sources |
 | [pushdown-and-compensation](pushdown-and-compensation.md) | Pushdown and compensation |
 | [query-language](query-language.md) | Queries that found nothing |
@@ -42,16 +47,19 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [release-comparison](release-comparison.md) | This version beside the releases |
 | [request-path](request-path.md) | The request path of a node |
 | [rest-connector](rest-connector.md) | The REST connector |
+| [rest-contract](rest-contract.md) | A declared contract for REST sources |
 | [rest-details](rest-details.md) | Comments and attachments of REST rows |
 | [rest-positions](rest-positions.md) | Positions in REST sources |
 | [roofline](roofline.md) | The roofline |
 | [row-list](row-list.md) | A bookmark is a list of rows |
 | [row-parsing](row-parsing.md) | Row parsing and matching |
 | [run-ahead-cursor](run-ahead-cursor.md) | The run-ahead cursor |
+| [s3-document-dates](s3-document-dates.md) | A file matches a date range by its own dates |
 | [s3-positions](s3-positions.md) | Positions in a bucket |
 | [scheduler](scheduler.md) | One scheduler for each source |
 | [sign-in](sign-in.md) | Groups, signing keys and the sign-in of the command line |
 | [simulator](simulator.md) | Simulator |
+| [source-contract](source-contract.md) | A source declares where its rows without a time sort |
 | [source-health](source-health.md) | Source health |
 | [source-owners](source-owners.md) | Source owners |
 | [source-transport](source-transport.md) | Transport to native sources |
@@ -61,5 +69,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [time-orders](time-orders.md) | Time orders |
 | [token-layout](token-layout.md) | Token layout |
 | [turn-rule](turn-rule.md) | The turn rule |
+| [uncertain-text](uncertain-text.md) | Uncertain text |
+| [unread-rows](unread-rows.md) | Unread rows are counted in the scan that finds the matches |
 | [verifier](verifier.md) | One verifier decides which rows are new |
 | [web-page](web-page.md) | The web page |

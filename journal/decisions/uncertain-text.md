@@ -45,10 +45,31 @@ These were weighed on paper and not built.
 | Finding encodings in the matcher, for every source | No filter of PostgreSQL or OpenSearch is a superset of that, short of reading every row. |
 
 ## What it costs
-MEASUREMENTS
+Each figure is the median of five alternating runs of d9fd47e2 and the new code on one core of a shared AMD EPYC, at a load average of
+20 to 70. The runs of one version differ by up to 50%, so only the large changes are significant.
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| `match.BenchmarkScan`, 19 queries on rows without alternatives | 1 | 0.83 to 1.06 |
+| `extract.BenchmarkReadFile`, 10 formats of 100,000 lines | 1 | 0.56 to 0.96 |
+| `extract.BenchmarkSearchMessage`: a plain body of 4 kB | 68 µs | 68 µs |
+| a plain attachment of 1 MiB | 45 ms | 42 ms |
+| an HTML body of 20 kB with footnote marks | 5.7 ms | 3.2 ms |
+| a body of 4 kB with an escape in every tenth word | 0.89 ms | 0.43 ms |
+| an attachment of 1 MiB with as many | 125 ms | 217 ms |
+
+The first version made the plain body 54% slower, because it split the lines three times and tested every byte for a delimiter. A row
+buffer of the right size pays for the rest of the scan. An attachment with alternatives is matched twice, once for
+`matched_attachments`.
+
+The first version also had no bound on the alternatives. A file of 15 MiB in which every line may continue the previous one took 32 s
+and 2 GB, since no window could end. Such a field is now a possible match for every term.
+
+To find lost matches, d9fd47e2 extracted 646 files from the machine's documentation and Go modules (26 PDF, 120 each of HTML, XML, JSON,
+YAML and Markdown). Its copies held 802 words and pairs of words that the new displayed text lacks, counting up to 151 a file. 800 are
+possible matches. The other two are pairs in one PDF.
 
 A wrong guess now costs a marked row and no longer a lost one, so the guards against guesses are gone: `C:\temp` is a possible match for
 `emp`. A party with only a name is a possible match for every address, so such mail appears, marked, in every search for one.
 
-The lattice of a window and the alternatives of HTML during its conversion are not charged to the memory account. A window grows beyond
-128 KiB only as far as one alternative or one proximity reaches.
+The lattice of a window is not charged to the memory account. It takes up to about 60 MB at the bound on its alternatives.

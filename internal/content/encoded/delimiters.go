@@ -40,6 +40,11 @@ func (s *scanner) scanLetterDelimiters(lines []string) {
 		if start > 0 && strings.IndexByte(",;|\t", s.text[start-1]) >= 0 {
 			s.noteLetterDelimiter(s.text[:start-1], s.text[start:])
 		}
+		// Exports also delimit with these letters alone, which touch no number in a word.
+		letter := s.text[start:min(len(s.text), start+len("Ç"))]
+		if strings.Contains("ÇÞýÿ", letter) && (isDigitAt(s.text, start-1) || isDigitAt(s.text, start+len(letter))) {
+			s.noteLetterDelimiter(letter, letter)
+		}
 		return 0
 	})
 	for _, line := range lines {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
@@ -14,7 +15,21 @@ import (
 const maxDepth = 6
 
 // FindAlternatives returns the alternatives of text, which may be any part of a longer one. They are sorted.
-func FindAlternatives(text string) []reading.Alternative { return findAlternatives(text, 0) }
+func FindAlternatives(text string) []reading.Alternative {
+	if !strings.Contains(text, "\n") {
+		text = strings.ReplaceAll(text, "\r", "\n") // These are the line ends of classic Mac OS.
+	}
+	// Most escapes of JSON inside JSON only replace one separator with another.
+	return slices.DeleteFunc(findAlternatives(text, 0), func(a reading.Alternative) bool {
+		return isSeparator(text[a.Start:a.End]) && isSeparator(a.Text)
+	})
+}
+
+func isSeparator(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(character rune) bool {
+		return character >= utf8.RuneSelf || character == '\n' || reading.IsWordCharacter(character)
+	})
+}
 
 // NewText returns text with its alternatives.
 func NewText(text string) reading.Text {

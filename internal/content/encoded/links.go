@@ -12,8 +12,8 @@ import (
 const base64URLAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
 
 var (
-	// hyphenLinkPattern matches the rest of a link in which a hyphen stands for the percent sign, as in version 2 of URL Defense.
-	hyphenLinkPattern = regexp.MustCompile(`^[\w.~-]+`)
+	// escapedLinkPattern matches the rest of a link in which a hyphen or a star stands for the percent sign, as in URL Defense 2 and 3.
+	escapedLinkPattern = regexp.MustCompile(`^[\w.~*-]+`)
 	// starLinkPattern matches version 3, which replaces some characters with a star, and lists them in base64 after the link.
 	starLinkPattern   = regexp.MustCompile(`^/v3/__(\S+?)__;([\w-]*)=*!`)
 	base64LinkPattern = regexp.MustCompile(`^[\w+/-]+`)
@@ -24,7 +24,15 @@ var (
 )
 
 func (s *scanner) scanLinks() {
-	s.scanOccurrences("-3A", s.scanHyphenLink)
+	// These are the colon after the scheme, and the start of a link that may have no scheme.
+	s.scanOccurrences("-3", s.scanEscapedScheme)
+	s.scanOccurrences("*3", s.scanEscapedScheme)
+	s.scanOccurrences("?u=", func(start int) int {
+		if !strings.HasSuffix(s.text[:start], "/v2/url") {
+			return 0
+		}
+		return s.scanEscapedLink(start+len("?u="), '-')
+	})
 	s.scanOccurrences("/v3/__", s.scanStarLink)
 	// This is "http" in base64.
 	s.scanOccurrences("aHR0c", func(start int) int {
@@ -66,14 +74,19 @@ func (s *scanner) addBase64(start int, encoded string) {
 	}
 }
 
-// scanHyphenLink starts at the colon after the scheme. The underscore, which stands for a slash, separates words as that does.
-func (s *scanner) scanHyphenLink(start int) int {
-	if start == 0 || s.text[start-1] < 'a' || s.text[start-1] > 'z' {
+func (s *scanner) scanEscapedScheme(start int) int {
+	isColon := strings.HasPrefix(s.text[start+2:], "A") || strings.HasPrefix(s.text[start+2:], "a_")
+	if !isColon || start == 0 || s.text[start-1] < 'a' || s.text[start-1] > 'z' {
 		return 0
 	}
-	end := start + len(hyphenLinkPattern.FindString(s.text[start:]))
+	return s.scanEscapedLink(start, s.text[start])
+}
+
+// scanEscapedLink adds the escapes that start with escape. The underscore, which stands for a slash, separates words as that does.
+func (s *scanner) scanEscapedLink(start int, escape byte) int {
+	end := start + len(escapedLinkPattern.FindString(s.text[start:]))
 	for index := start; index < end; index++ {
-		if s.text[index] == '-' {
+		if s.text[index] == escape {
 			index += max(0, s.scanHexEscape(index)-1)
 		}
 	}

@@ -14,6 +14,10 @@ import (
 var (
 	// swiftTagPattern matches the tag of a field of a SWIFT message, such as MT940, at the start of a line.
 	swiftTagPattern = regexp.MustCompile(`^:\d\d[A-Z]?:`)
+	// continuationPattern matches the code of a record that continues the last value of the previous one, in BAI2 and GEDCOM.
+	// swiftContinuationPattern does the same for the narrative and the numbered lines of a SWIFT field.
+	continuationPattern      = regexp.MustCompile(`^(88,|\d\d? CONC )`)
+	swiftContinuationPattern = regexp.MustCompile(`^(//|\d/)`)
 	// segmentPattern matches the start of a segment of EDIFACT or X12, after the end of another.
 	segmentPattern = regexp.MustCompile(`^('\r?\n?[A-Z]{3}\+|~\r?\n?[A-Z][A-Z\d]{1,2}\*)`)
 
@@ -43,8 +47,14 @@ func (s *scanner) scanRecords() {
 		case len(next) > 1 && (next[0] == ' ' || next[0] == '\t') && next[1] > ' ':
 			// vCard, iCalendar and LDIF fold a line anywhere, and indent its rest by one character.
 			s.addDecoding(end, start+len(line)+1, "")
+		case endsInLongLink(content):
+			s.addDecoding(end, start+len(line)+len(next)-len(strings.TrimLeft(next, "> ")), "")
 		case isFull && !strings.ContainsAny(content[len(content)-1:], " .,:;!") || syntax.isEDI || syntax.isSWIFT && !hasSWIFTTag(next):
 			s.addDecoding(end, start+len(line), "")
+		}
+		if length := measureContinuationCode(next, syntax); length > 0 {
+			s.addVariant(end, start+len(line)+length, "")
+			s.addVariant(end, start+len(line)+length, " ")
 		}
 		// The fields of a record of fixed width are padded, and touch where a value fills its field.
 		if isFull && strings.Contains(content, "  ") || syntax.isSWIFT {
@@ -54,6 +64,25 @@ func (s *scanner) scanRecords() {
 	}
 	s.scanSubfields(syntax)
 	s.scanLetterDelimiters(lines)
+}
+
+// endsInLongLink reports whether a mail program may have wrapped line inside its last word.
+func endsInLongLink(line string) bool {
+	const minLinkBytes = 60
+	word := line[strings.LastIndexByte(line, ' ')+1:]
+	return len(word) >= minLinkBytes && strings.Contains(word, "://")
+}
+
+func measureContinuationCode(line string, syntax recordSyntax) int {
+	line = line[:min(len(line), len("00 CONC "))]
+	switch {
+	case syntax.isSWIFT:
+		return len(swiftContinuationPattern.FindString(line))
+	case isDigitAt(line, 0):
+		return len(continuationPattern.FindString(line))
+	default:
+		return 0
+	}
 }
 
 func trimLineBreak(line string) string {

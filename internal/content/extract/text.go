@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/htmltext"
 )
 
 // The media types that select a reader of text.
@@ -212,6 +213,9 @@ func (x *extraction) fitText(source *email.Part) (workingBytes int) {
 		maxBytes = maxTextBytes
 	}
 	workingBytes = copyCount * len(source.Body)
+	if source.MediaType == typeHTML {
+		workingBytes += htmltext.EstimateAlternativeMemory(source.Body)
+	}
 	if !utf8.Valid(source.Body) {
 		// A byte outside ASCII becomes up to three.
 		workingBytes += copyCount * 2 * countHighBytes(source.Body)

@@ -106,3 +106,15 @@ func readAttribute(element atom.Atom, key, value []byte) string {
 }
 
 var escapesPattern = regexp.MustCompile(`(%[[:xdigit:]]{2})+`)
+
+// EstimateAlternativeMemory returns the bytes that Read may need for the alternatives of document.
+func EstimateAlternativeMemory(document []byte) (byteCount int) {
+	// Each run of text that directly follows a tag has at most two alternatives.
+	const runBytes = 64
+	for index := 1; index < len(document); index++ {
+		if document[index-1] == '>' && document[index] > ' ' && document[index] != '<' {
+			byteCount += runBytes
+		}
+	}
+	return byteCount
+}

@@ -39,7 +39,6 @@ func (l *layout) writePageJoins(columns [][]textLine) {
 		starts, ends := listOuterBlockBounds(lines, maxJoinedCellCount, func(glyph, float64) bool { return true })
 		// A cell need not start a block: the rules of a table, and not its spacing, may separate it from the header row.
 		starts = appendNewLines(starts, lines[:min(len(lines), maxJoinedCellCount)])
-		ends = ends[:min(len(ends), maxJoinedBlockCount)]
 		for _, previous := range l.previousColumnEnds {
 			if isAligned(previous[0].first, lines[0].first) {
 				joinLines(previous, starts)

@@ -19,6 +19,9 @@ const (
 	PassageBytes = 2 << 10
 	// possiblePassageBytes is the same for a possible match, whose alternatives take up to ten times as much JSON.
 	possiblePassageBytes = 256
+	// maxWindowAlternativeCount bounds the memory of a lattice, and maxAlternativeCount the time for one field, to about two seconds.
+	// Beyond either, every predicate is a possible match.
+	maxWindowAlternativeCount, maxAlternativeCount = 100_000, 1_500_000
 )
 
 // PassageFinder finds, in texts of any length, short passages that satisfy the predicates of a filter on one field.
@@ -31,6 +34,9 @@ type PassageFinder struct {
 	// isFound is indexed like predicates.
 	isFound  []bool
 	passages []reading.Text
+	// alternativeCount counts those of all windows so far. exceedsLimit is true once a window was skipped because of their number.
+	alternativeCount int
+	exceedsLimit     bool
 }
 
 // NewPassageFinder seeks the predicates under NOT only with includesNegated.
@@ -53,12 +59,13 @@ func appendPredicates(predicates []query.Filter, filter query.Filter, field stri
 
 // HasMatch reports whether any reading of text satisfies a predicate. findAlternatives is that of Readings.AddTexts.
 func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string) []reading.Alternative) bool {
+	f.alternativeCount, f.exceedsLimit = 0, false
 	for window := range f.splitWindows(text, findAlternatives) {
 		if slices.Max(f.evaluatePredicates(window)) != truthFalse {
 			return true
 		}
 	}
-	return false
+	return f.exceedsLimit
 }
 
 // ListPassages returns, for each predicate that one of values satisfies, the first passage that does. Unless mayCut is true, a
@@ -158,11 +165,16 @@ func (f *PassageFinder) evaluatePredicates(text reading.Text) []truthValue {
 // splitWindows yields parts of text that overlap so far that one of them holds any match, until each predicate has a passage.
 func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(string) []reading.Alternative) iter.Seq[reading.Text] {
 	return func(yield func(reading.Text) bool) {
-		for start, end := 0, -1; end < len(text.Value) && slices.Contains(f.isFound, false); {
+		for start, end := 0, -1; end < len(text.Value) && !f.exceedsLimit && slices.Contains(f.isFound, false); {
 			end = FindWordBoundary(text.Value, end+max(WindowBytes, end-start))
 			window := text.Slice(start, end)
 			if findAlternatives != nil {
 				window.Alternatives = mergeAlternatives(window.Alternatives, findAlternatives(window.Value))
+			}
+			f.alternativeCount += len(window.Alternatives)
+			if len(window.Alternatives) > maxWindowAlternativeCount || f.alternativeCount > maxAlternativeCount {
+				f.exceedsLimit = true
+				return
 			}
 			if !yield(window) || end == len(text.Value) {
 				return

@@ -62,6 +62,10 @@ func (r *Readings) AddTexts(field string, texts []reading.Text, findAlternatives
 	for _, text := range texts {
 		finder.addPossiblePassages(text, findAlternatives)
 	}
+	if finder.exceedsLimit {
+		r.Add(Readings{field: {IsUnknown: true}})
+		return
+	}
 	for _, passage := range finder.passages {
 		// The copy does not keep the whole text alive.
 		passage.Value = strings.Clone(passage.Value)

@@ -189,6 +189,20 @@ func TestPassagesOfALongTextKeepItsPossibleMatches(t *testing.T) {
 	}
 }
 
+func TestTextWithTooManyAlternativesIsAPossibleMatchForEveryTerm(t *testing.T) {
+	// Each word may continue the previous one, so no window can end.
+	text := reading.Text{Value: strings.Repeat("a ", 2*maxWindowAlternativeCount)}
+	for offset := 1; offset < len(text.Value); offset += 2 {
+		text.Alternatives = append(text.Alternatives, reading.Alternative{Start: offset, End: offset + 1})
+	}
+	for source, expected := range map[string]Result{"zebra": Possible, "NOT zebra": Possible, "subject:zebra": No} {
+		var readings Readings
+		matcher := compileQuery(t, source)
+		readings.AddText("text", text, matcher.filter)
+		assert.Equal(t, expected, matcher.Evaluate(buildRow(t, "a", readings)), source)
+	}
+}
+
 func TestMarksOnlyTheFieldsThatDecideAPossibleMatch(t *testing.T) {
 	const mark = `["field text: the text has several readings, so it may not match the query"]`
 	for source, expected := range map[string]string{"smith": mark, "corp NOT smith": mark, "corp OR smith": "", "corp": ""} {

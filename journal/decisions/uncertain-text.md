@@ -66,8 +66,8 @@ The first version also had no bound on the alternatives. A file of 15 MiB in whi
 and 2 GB, since no window could end. Such a field is now a possible match for every term.
 
 To find lost matches, d9fd47e2 extracted 646 files from the machine's documentation and Go modules (26 PDF, 120 each of HTML, XML, JSON,
-YAML and Markdown). Its copies held 802 words and pairs of words that the new displayed text lacks, counting up to 151 a file. 800 are
-possible matches. The other two are pairs in one PDF.
+YAML and Markdown). Its copies held 802 words and pairs of words that the new displayed text lacks, counting up to 151 a file. All are
+possible matches. A first limit of four blocks before a page break had lost two of them.
 
 A wrong guess now costs a marked row and no longer a lost one, so the guards against guesses are gone: `C:\temp` is a possible match for
 `emp`. A party with only a name is a possible match for every address, so such mail appears, marked, in every search for one.

@@ -42,7 +42,7 @@ func (s *scanner) scanLetterDelimiters(lines []string) {
 		}
 		// Exports also delimit with these letters alone, which touch no number in a word.
 		letter := s.text[start:min(len(s.text), start+len("Ç"))]
-		if strings.Contains("ÇÞýÿ", letter) && (isDigitAt(s.text, start-1) || isDigitAt(s.text, start+len(letter))) {
+		if strings.ContainsAny(letter, "ÇÞýÿ") && (isDigitAt(s.text, start-1) || isDigitAt(s.text, start+len(letter))) {
 			s.noteLetterDelimiter(letter, letter)
 		}
 		return 0

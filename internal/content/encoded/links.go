@@ -13,7 +13,7 @@ const base64URLAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0
 
 var (
 	// escapedLinkPattern matches the rest of a link in which a hyphen or a star stands for the percent sign, as in URL Defense 2 and 3.
-	escapedLinkPattern = regexp.MustCompile(`^[\w.~*-]+`)
+	escapedLinkPattern = regexp.MustCompile(`^[\w.~*:-]+`)
 	// starLinkPattern matches version 3, which replaces some characters with a star, and lists them in base64 after the link.
 	starLinkPattern   = regexp.MustCompile(`^/v3/__(\S+?)__;([\w-]*)=*!`)
 	base64LinkPattern = regexp.MustCompile(`^[\w+/-]+`)

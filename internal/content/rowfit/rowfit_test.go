@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -48,6 +49,21 @@ func TestShortenedRowMatchesLikeTheDocument(t *testing.T) {
 			matcher := match.Compile(filter)
 			require.Equal(t, matcher.Match(&whole), matcher.Match(&shortened), text)
 		}
+	}
+}
+
+func TestShortenedRowKeepsItsPossibleMatches(t *testing.T) {
+	filler := strings.Repeat("filler ", 5000)
+	content := NewContent("files", reading.Text{Value: filler + `CORP\tsmith`})
+	recipients := Member{Name: "to", Values: append(strings.Fields(filler), "/O=NORTH/OU=GROUP/CN=DANA")}
+	document := Document{ID: "1", Members: []Member{content, recipients, NewText("text", filler+`<a href="zebra">fee</a>`)}}
+	withMarkup := query.NewFilter(query.Predicate{Field: "text", Type: query.Text, Operator: query.OpMatch, Value: "zebra", ReadsMarkup: true})
+	for _, filter := range []query.Filter{
+		conformance.BindQuery(t, "smith", schema), conformance.BindQuery(t, "to:dana@north.example", schema), withMarkup,
+	} {
+		var row record.Record
+		require.NoError(t, document.BuildRow(&row, 16<<10, filter))
+		assert.Equal(t, match.Possible, match.Compile(filter).Evaluate(&row), filter.ListFields())
 	}
 }
 

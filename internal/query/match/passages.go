@@ -71,17 +71,20 @@ func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string
 // ListPassages returns, for each predicate that one of values satisfies, the first passage that does. Unless mayCut is true, a
 // passage is a whole value.
 func (f *PassageFinder) ListPassages(values []string, mayCut bool) (passages []string) {
-	for _, value := range values {
-		if !mayCut {
-			f.addPassages(reading.Text{Value: value}, truthTrue, len(value))
-			continue
+	// A value alone is a possible match if it has markup, or an address that cannot be read.
+	for _, expected := range []truthValue{truthTrue, truthUnknown} {
+		for _, value := range values {
+			if !mayCut {
+				f.addPassages(reading.Text{Value: value}, expected, len(value))
+				continue
+			}
+			for window := range f.splitWindows(reading.Text{Value: value}, nil) {
+				f.addPassages(window, expected, PassageBytes)
+			}
 		}
-		for window := range f.splitWindows(reading.Text{Value: value}, nil) {
-			f.addPassages(window, truthTrue, PassageBytes)
+		if f.matcher == nil || f.matcher.markupFields == nil && !f.matcher.hasAddressCondition {
+			break
 		}
-	}
-	for index := 0; !mayCut && index < len(values); index++ {
-		f.addPassages(reading.Text{Value: values[index]}, truthUnknown, len(values[index])) // An address that cannot be read.
 	}
 	for _, passage := range f.passages {
 		passages = append(passages, passage.Value)
@@ -92,6 +95,8 @@ func (f *PassageFinder) ListPassages(values []string, mayCut bool) (passages []s
 func (f *PassageFinder) addPossiblePassages(text reading.Text, findAlternatives func(string) []reading.Alternative) {
 	for window := range f.splitWindows(text, findAlternatives) {
 		if len(window.Alternatives) > 0 {
+			// No markup is rendered in a passage of Readings, so it must have its match without that.
+			f.getMatcher().markupFields = nil
 			f.addPassages(window, truthUnknown, possiblePassageBytes)
 		}
 	}
@@ -140,18 +145,22 @@ func findNextBoundary(text string, start, byteCount int) int {
 	return offset
 }
 
-// evaluatePredicates returns the value of each predicate for a row whose field is text.
-func (f *PassageFinder) evaluatePredicates(text reading.Text) []truthValue {
+func (f *PassageFinder) getMatcher() *Matcher {
 	if f.matcher == nil {
 		f.matcher = compileEach(f.predicates)
 	}
+	return f.matcher
+}
+
+// evaluatePredicates returns the value of each predicate for a row whose field is text.
+func (f *PassageFinder) evaluatePredicates(text reading.Text) []truthValue {
 	value := record.AppendString(make([]byte, 0, len(text.Value)+len(text.Value)/16+2), text.Value)
 	row := record.Record{Members: []record.Member{{Name: []byte(f.field), Value: value}}}
 	var readings Readings
 	if len(text.Alternatives) > 0 {
 		readings = Readings{f.field: {Passages: []reading.Text{text}}}
 	}
-	state := f.matcher.startEvaluation(&row, readings)
+	state := f.getMatcher().startEvaluation(&row, readings)
 	defer state.release()
 	f.matcher.startExactPass(state)
 	operands, _ := f.matcher.root.(orNode)

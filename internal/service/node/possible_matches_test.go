@@ -145,4 +145,7 @@ func TestPossibleMatchesAreDeliveredAndMarkedOnEveryRoute(t *testing.T) {
 			}
 		}
 	}
+	for index, node := range nodes {
+		assert.Regexp(t, `row_lists_total\{result="used"\} [1-9]`, string(node.mustSend("/metrics", nil).body), "node %d", index)
+	}
 }

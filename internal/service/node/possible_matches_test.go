@@ -146,6 +146,7 @@ func TestPossibleMatchesAreDeliveredAndMarkedOnEveryRoute(t *testing.T) {
 		}
 	}
 	for index, node := range nodes {
-		assert.Regexp(t, `row_lists_total\{result="used"\} [1-9]`, string(node.mustSend("/metrics", nil).body), "node %d", index)
+		reopened := fmt.Sprintf(`row_lists_total{result="reopened"} %d`, 2*len(resultsByUncertainQuery))
+		assert.Contains(t, string(node.mustSend("/metrics", nil).body), reopened, "bookmarks that node %d read by their row lists", index)
 	}
 }

@@ -45,7 +45,7 @@ func TestClosedIssuesOfADisabledGiteaTrackerAreNotOmitted(t *testing.T) {
 			return openEngine(openConnector(t, address, presetEntries["gitea"]+units))
 		}
 		assert.Equal(t, []bool{true}, listUnverifiedFlags(t, openNode(""), request))
-		assert.ErrorContains(t, walkEngine(t, openNode("units: [issues, pulls]"), request, nil).err, "hides the issues")
+		require.ErrorContains(t, walkEngine(t, openNode("units: [issues, pulls]"), request, nil).err, "hides the issues")
 		assert.Equal(t, []bool{false}, listUnverifiedFlags(t, openNode("units: [pulls]"), request))
 		assert.Equal(t, walk{ids: []string{"2"}}, walkEngine(t, openNode("units: [pulls]"), request, nil))
 	})

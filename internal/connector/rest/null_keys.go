@@ -79,16 +79,21 @@ func (w *timeWindow) newOrderError(later, earlier time.Time, order source.Order)
 	return newInvalidReplyError("the rows are not sorted by time; check orders.%s", order)
 }
 
-// continueWithNulls makes listed, which ends the rows with a time, lead to those without one if the opposite order starts with such a row.
-func (c *connector) continueWithNulls(ctx context.Context, request source.PageRequest, window *timeWindow, listed *batch) error {
+// buildTimeBatch returns the rows of selected. If they end the rows with a time, and the opposite order starts with a row without one,
+// its cursor leads to those rows.
+func (c *connector) buildTimeBatch(ctx context.Context, request source.PageRequest, window *timeWindow, selected selection) (*batch, error) {
+	listed := newKeysetBatch(selected.entries, selected.isLast, request.Limit)
+	if listed.next.Valid || !window.omitsTrailingNulls() {
+		return listed, nil
+	}
 	opposite, err := c.readNonEmptyPage(ctx, c.newReversedCall(request, 1))
 	if err != nil || len(opposite.items) == 0 {
-		return err
+		return listed, err
 	}
 	if _, hasTime := c.readTime(opposite.items[0]); !hasTime {
 		start := newCursorBefore(window.getEndTime())
 		start.offset = max(opposite.total-int64(c.maxPageSize), 0)
 		listed.next = source.NewCursor(string(start.encode()))
 	}
-	return nil
+	return listed, nil
 }

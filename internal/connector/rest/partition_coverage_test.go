@@ -171,9 +171,14 @@ func TestWithheldMailboxEndsNewestWithATimeBoundAndAStartTime(t *testing.T) {
 
 func TestMailboxThatIsRefusedDuringOneRangeLosesNoMessage(t *testing.T) {
 	t.Parallel()
+	checkRefusalDuringOneRange(t, "licensed")
+	checkRefusalDuringOneRange(t, "shared")
+}
+
+func checkRefusalDuringOneRange(t *testing.T, user string) {
 	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
 		for order, startTime := range map[api.Order]string{api.OrderOldest: "2020-01-01T00:00:00Z", api.OrderNewest: "2100-01-01T00:00:00Z"} {
-			tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "licensed": generateMailbox()})
+			tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), user: generateMailbox()})
 			opened := openRestartingConnector(t, tenant.url)
 			node := openEngine(opened)
 			first, err := node.Search(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "*", Order: order, StartTime: startTime, PageSize: new(5)})
@@ -185,7 +190,7 @@ func TestMailboxThatIsRefusedDuringOneRangeLosesNoMessage(t *testing.T) {
 			request := api.SearchRequest{PageToken: first.NextPageToken}
 			first.Release()
 			resumeWith := func(messages []document) walk {
-				tenant.applyChange(func() { tenant.messagesByUser["licensed"], tenant.messagesByUser["guest"] = messages, nil })
+				tenant.applyChange(func() { tenant.messagesByUser[user], tenant.messagesByUser["guest"] = messages, nil })
 				opened.restart()
 				return walkEngine(t, node, request, nil)
 			}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
@@ -39,6 +41,20 @@ func TestGiteaListWithAHiddenUnitIsRefused(t *testing.T) {
 	conformance.RequireFailure(t, openConnector(t, address, auditorEntry), source.PageRequest{}, api.SourceInvalidResponse, "hides the pull requests")
 	issuesOnly := openConnector(t, address, auditorEntry+"request: {query: {type: issues}}")
 	checkQueries(t, issuesOnly, map[string]string{"*": "1"})
+	assert.Contains(t, runCheckOf(t, openConnector(t, address, auditorEntry)), "change units: [issues]")
+	checkQueries(t, openConnector(t, address, auditorEntry+"units: [issues]"), map[string]string{"*": "1"})
+	checkQueries(t, openConnector(t, address, ownerEntry+"units: [pulls]"), map[string]string{"*": "2"})
+
+	server.sendJSON(http.MethodPatch, repositoryPath+"/issues/1", object{"state": "closed"})
+	server.sendJSON(http.MethodPatch, repositoryPath, object{"has_issues": false})
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		request := api.SearchRequest{Query: "*"}
+		assert.Equal(t, []bool{true}, listUnverifiedFlags(t, openEngine(owner), request), "a closed issue is hidden")
+		declared := openEngine(openConnector(t, address, ownerEntry+"units: [issues, pulls]"))
+		assert.ErrorContains(t, walkEngine(t, declared, request, nil).err, "hides the issues")
+	})
+	server.sendJSON(http.MethodPatch, repositoryPath, object{"has_issues": true})
+	server.sendJSON(http.MethodPatch, repositoryPath+"/issues/1", object{"state": "open"})
 
 	server.sendJSON(http.MethodPatch, repositoryPath, object{"has_issues": false})
 	conformance.RequireFailure(t, owner, source.PageRequest{}, api.SourceInvalidResponse, "hides the issues")

@@ -27,17 +27,22 @@ func (c *connector) newTimeWindow(order source.Order) *timeWindow {
 	return window
 }
 
+// openTimeWindow returns an empty window at the cursor of request.
+func (c *connector) openTimeWindow(request source.PageRequest) (window *timeWindow, err error) {
+	window = c.newTimeWindow(request.Order)
+	c.applyNullKeys(window, request)
+	if request.Cursor.Valid {
+		window.position, err = decodeTimeCursor(request.Cursor.Value)
+	}
+	return window, err
+}
+
 // readByTime reads the rows that follow the cursor in a time order.
 func (c *connector) readByTime(ctx context.Context, request source.PageRequest) (*batch, error) {
-	window := c.newTimeWindow(request.Order)
-	if request.Cursor.Valid {
-		var err error
-		window.position, err = decodeTimeCursor(request.Cursor.Value)
-		if err != nil {
-			return nil, err
-		}
+	window, err := c.openTimeWindow(request)
+	if err != nil {
+		return nil, err
 	}
-	c.applyNullKeys(window, request)
 	sent := c.newSeekCall(request, window)
 	read, err := c.readNonEmptyPage(ctx, sent)
 	if err == nil && len(read.items) == 0 && sent.offset == 0 && window.position.anchorHash != 0 && c.Paging.MayDenyRanges {
@@ -65,11 +70,7 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 		switch {
 		case err != nil:
 		case len(selected.entries) > 0 || selected.isLast:
-			listed := newKeysetBatch(selected.entries, selected.isLast, request.Limit)
-			if !listed.next.Valid && window.omitsTrailingNulls() {
-				err = c.continueWithNulls(ctx, request, window, listed)
-			}
-			return listed, err
+			return c.buildTimeBatch(ctx, request, window, selected)
 		case selected.retry != nil && !mayBeLast:
 			return &batch{next: source.NewCursor(string(selected.retry.encode()))}, nil
 		case read.isFull && sent.limit < c.maxPageSize && !read.hasLoweredLimit:

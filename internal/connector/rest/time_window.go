@@ -102,19 +102,11 @@ func (w *timeWindow) selectEntries() (selection, error) {
 	// Only an earlier row proves that deletions have not moved rows of the run to before the offset.
 	hasRunStart := start > 0 || position.offset == 0
 	isLong := end-start > w.maxShortRun
-	needsRunStart := position.hasTieSet || position.isAtRestart()
+	if moved, isNeeded := w.seekRunStart(position, start, end); isNeeded {
+		return moved, nil
+	}
 	var entries []entry
 	switch {
-	case needsRunStart && start < end && !w.endsRun(end) && w.findStatedTime(end) < start && hasFourDigitYear(position.time):
-		return selection{}, nil // Only a stated time shows whether these rows precede the position.
-	case !hasRunStart && w.readsByOffset(position.time) && (needsRunStart || position.isAnchorOnly() && start == end):
-		return w.retryAt(max(position.offset-int64(w.stepRowCount), 0)), nil
-	case needsRunStart && !hasRunStart:
-		return w.retryAt(0), nil
-	case needsRunStart && !isLong && !w.endsRun(end) && w.isSequential:
-		return w.skipRows(w.findStatedTime(start)), nil
-	case needsRunStart && !isLong && !w.endsRun(end):
-		return w.skipRows(start - 1), nil
 	case position.isAtRestart():
 		entries = w.buildLongRunEntries(start, start, end)
 	case position.hasTieSet && isLong && w.hasAmbiguousStart(start, end): // Only a restart marks the rows of later replies too.
@@ -126,6 +118,27 @@ func (w *timeWindow) selectEntries() (selection, error) {
 		return w.selectAfterAnchor(start, end, hasRunStart)
 	}
 	return w.appendLaterRuns(entries, end), nil
+}
+
+// seekRunStart returns the selection that leads to a window with the whole run of position, which is from start to end in w, if
+// position needs that and w lacks it.
+func (w *timeWindow) seekRunStart(position timeCursor, start, end int) (_ selection, isNeeded bool) {
+	hasRunStart, needsRunStart := start > 0 || position.offset == 0, position.hasTieSet || position.isAtRestart()
+	switch {
+	case needsRunStart && start < end && !w.endsRun(end) && w.findStatedTime(end) < start && hasFourDigitYear(position.time):
+		return selection{}, true // Only a stated time shows whether these rows precede the position.
+	case !hasRunStart && w.readsByOffset(position.time) && (needsRunStart || position.isAnchorOnly() && start == end):
+		return w.retryAt(max(position.offset-int64(w.stepRowCount), 0)), true
+	case !needsRunStart:
+		return selection{}, false
+	case !hasRunStart:
+		return w.retryAt(0), true
+	case end-start > w.maxShortRun || w.endsRun(end):
+		return selection{}, false
+	case w.isSequential:
+		return w.skipRows(w.findStatedTime(start)), true
+	}
+	return w.skipRows(start - 1), true
 }
 
 // hasMemberAfterAnchor reports whether a consumed row without a stated time follows the anchor of the run from start to end. If the anchor is

@@ -189,6 +189,7 @@ func TestGenerateRESTSamples(t *testing.T) {
 		r.sampleFullTokens(t, "full opaque", entry), r.sampleFullTokens(t, "full keyset", useKeysets.Replace(entry)),
 		r.sampleRandomSources(t, markerWindowSeed),
 	}
+	samples = append(samples, r.sampleScopes(t)...)
 	for index := range *restSeedCount {
 		samples = append(samples, r.sampleRandomSources(t, *firstRESTSeed+index))
 	}

@@ -44,6 +44,29 @@ func TestJiraSearchesWhatAnIssueShows(t *testing.T) {
 	})
 }
 
+func TestJiraWikiMarkupIsSearchedAsItIsShown(t *testing.T) {
+	t.Parallel()
+	for _, markup := range []string{
+		"kick{color:red}back{color} plan", "{*}kick{*}back plan", "*kickback* _plan_", "[kickback|https://north.example] plan", "h1. {{kickback}} plan",
+	} {
+		mock := startAPI(t, func(http.ResponseWriter, *http.Request) any {
+			var issues []object
+			for index, fields := range []object{
+				{"description": markup}, {"environment": markup}, {"customfield_1": markup},
+				{"comment": object{"total": 1, "comments": []object{{"body": markup}}}}, {"description": "other"},
+			} {
+				fields["created"] = "2024-03-01T08:00:00.000+0000"
+				if fields["comment"] == nil {
+					fields["comment"] = object{"total": 0, "comments": []object{}}
+				}
+				issues = append(issues, object{"id": index + 1, "fields": fields})
+			}
+			return object{"isLast": true, "issues": issues}
+		})
+		assert.Equal(t, []string{"1", "2", "3", "4"}, conformance.SearchIDs(t, openConnector(t, mock.url, presetEntries["jira"]), `"kickback plan"`), markup)
+	}
+}
+
 func TestJiraDataCenterGetsAHint(t *testing.T) {
 	opened := openConnector(t, startConstantAPI(t, http.StatusNotFound, "").url, presetEntries["jira"])
 	conformance.RequireFailure(t, opened, source.PageRequest{}, api.SourceInvalidResponse, "Data Center")

@@ -52,6 +52,7 @@ func (n *node) buildGeneration(settings *config.Config, previous *generation, fi
 		config: *settings, sourceByName: map[string]*openSource{},
 		backend: &server.Backend{CompressResponses: settings.CompressResponses, SlowPageThreshold: settings.SlowPageThreshold},
 	}
+	g.backend.Gate = n.gate
 	g.backend.GetSourceHealth = g.getSourceHealth
 	for _, step := range []func() error{
 		func() error { return g.loadKeys(files) },

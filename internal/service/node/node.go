@@ -19,6 +19,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
@@ -49,6 +50,7 @@ type node struct {
 	listenAddress *net.TCPAddr
 
 	limiter       *limiter.Limiter
+	gate          *admission.Gate
 	fleet         *fleet.Fleet
 	policyMetrics *scheduler.Metrics
 	reloadStatus  prometheus.Gauge
@@ -107,6 +109,10 @@ func (n *node) initialize(files fileSet) (err error) {
 	daemon.TuneGarbageCollector(n.initialConfig.MemoryLimit)
 	registry := n.buildRegistry()
 	n.limiter = limiter.New(n.initialConfig.MemoryLimit, registry)
+	n.gate, err = admission.New(registry)
+	if err != nil {
+		return err
+	}
 	n.policyMetrics = scheduler.NewMetrics(registry)
 	n.fleet = fleet.New(fleet.Options{
 		MemoryLimit: n.initialConfig.MemoryLimit, Version: n.options.Version, Logger: n.logger, Registerer: registry,

@@ -2,14 +2,16 @@ package server
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"os"
-	"regexp"
 	"slices"
 	"time"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -132,17 +134,36 @@ func decodeRequest(body []byte, members []member) (*api.ExplainRequest, error) {
 	return request, nil
 }
 
-// escapePattern matches the escapes of JSON, and captures one of a surrogate that is not part of a pair.
-var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
-
 func hasUnpairedSurrogate(body []byte) bool {
+	const escapeLength = len(`\uD800`)
 	for {
-		bounds := escapePattern.FindSubmatchIndex(body)
-		if bounds == nil || bounds[2] >= 0 {
-			return bounds != nil
+		start := bytes.IndexByte(body, '\\')
+		if start < 0 {
+			return false
 		}
-		body = body[bounds[1]:]
+		body = body[start:]
+		switch first := parseUnicodeEscape(body); {
+		case !utf16.IsSurrogate(first):
+			body = body[min(2, len(body)):]
+		case utf16.DecodeRune(first, parseUnicodeEscape(body[escapeLength:])) == utf8.RuneError:
+			return true
+		default:
+			body = body[2*escapeLength:]
+		}
 	}
+}
+
+// parseUnicodeEscape returns the code unit of the \uXXXX that starts text, or -1 if there is none.
+func parseUnicodeEscape(text []byte) rune {
+	var unit [2]byte
+	digits, hasPrefix := bytes.CutPrefix(text, []byte(`\u`))
+	if !hasPrefix || len(digits) < 4 {
+		return -1
+	}
+	if _, err := hex.Decode(unit[:], digits[:4]); err != nil {
+		return -1
+	}
+	return rune(binary.BigEndian.Uint16(unit[:]))
 }
 
 func checkObject(body []byte) error {

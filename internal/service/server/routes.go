@@ -26,6 +26,8 @@ const (
 	accessPublic
 	// accessUser authenticates the caller and applies user_limits.
 	accessUser
+	// accessAdmitted waits for the node's CPU, or refuses the request.
+	accessAdmitted
 )
 
 type route struct {
@@ -39,12 +41,12 @@ type route struct {
 
 func (s *Server) buildRoutes(gatherer prometheus.Gatherer) {
 	s.routes = map[string]*route{
-		"/v1/search":          {"search", http.MethodPost, accessUser, handleSearch},
-		"/v1/export":          {"export", http.MethodPost, accessUser, handleExport},
-		"/v1/count":           {"count", http.MethodPost, accessUser, handleCount},
-		"/v1/explain":         {"explain", http.MethodPost, accessUser, handleExplain},
-		"/v1/records":         {"record", http.MethodGet, accessUser, handleRecord},
-		"/v1/records/content": {"content", http.MethodGet, accessUser, handleContent},
+		"/v1/search":          {"search", http.MethodPost, accessAdmitted, handleSearch},
+		"/v1/export":          {"export", http.MethodPost, accessAdmitted, handleExport},
+		"/v1/count":           {"count", http.MethodPost, accessAdmitted, handleCount},
+		"/v1/explain":         {"explain", http.MethodPost, accessAdmitted, handleExplain},
+		"/v1/records":         {"record", http.MethodGet, accessAdmitted, handleRecord},
+		"/v1/records/content": {"content", http.MethodGet, accessAdmitted, handleContent},
 		"/v1/sources":         {"sources", http.MethodGet, accessUser, handleSources},
 		"/v1/sources/health":  {"source_health", http.MethodGet, accessUser, handleSourceHealth},
 		"/v1/session":         {"session", http.MethodGet, accessUser, handleSession},
@@ -80,6 +82,9 @@ func (r *route) serve(x *exchange) error {
 			return problem
 		}
 		defer limiter.Release(x.identity.ID)
+	}
+	if r.access >= accessAdmitted {
+		return x.serveAdmitted()
 	}
 	return r.handle(x)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -44,6 +45,8 @@ type Backend struct {
 	Engine        Engine
 	Authenticator auth.Authenticator
 	UserLimiter   *auth.UserLimiter
+	// Gate lasts for the life of the process. Nil admits every request.
+	Gate *admission.Gate
 	// GetSourceHealth takes the name of a source of Engine, and performs no I/O.
 	GetSourceHealth func(sourceName string) api.SourceHealth
 	// AuditLog may be nil.

@@ -85,6 +85,9 @@ func (s *lineStream) passCheckpoint(checkpoint string) error {
 	case s.server.backend.Load() != s.backend:
 		return errBackendReplaced
 	default:
+		if gate := s.backend.Gate; gate != nil {
+			gate.PauseStream(s.request.Context())
+		}
 		// The credentials may have expired since the previous checkpoint.
 		return s.authenticate()
 	}

@@ -1,0 +1,126 @@
+package admission
+
+import (
+	"time"
+)
+
+const (
+	controlInterval = 50 * time.Millisecond
+	// The rate falls after a controlInterval in which the lag never was below standingLag.
+	standingLag = 10 * time.Millisecond
+	// Above maxLag, requests start only at the minimum rate. Most of a page's work follows a round trip after its
+	// start, so the rate alone would react too late.
+	maxLag = 50 * time.Millisecond
+
+	// The rate falls by at least minDecrease, and by the share of decreaseLag that the lag has, up to maxDecrease.
+	minDecrease, maxDecrease = 0.03, 0.2
+	decreaseLag              = 400 * time.Millisecond
+	// The rate rises by increaseStep for each interval since the last decrease, and by idleGain times the idle share of the CPU.
+	increaseStep, idleGain = 0.003, 0.15
+	// headroom times the rate at which the CPU would be full bounds the rate after a decrease.
+	headroom = 1.2
+	// minRateShare of the CPU that the process uses is always open to requests, whatever else causes the lag.
+	minRateShare = 0.15
+	// openRate is more than any machine serves.
+	openRate = 1e5
+	// burstDuration bounds the credit that a pause in the arrivals leaves.
+	burstDuration = 20 * time.Millisecond
+	// smoothingCount is the number of intervals over which the averages follow a change.
+	smoothingCount = 4
+)
+
+// sample is one reading of the probe.
+type sample struct {
+	// delay is the time that the probe waited for a processor.
+	delay time.Duration
+	// cpuTime is the total of the process, which may use processorCount cores.
+	cpuTime        time.Duration
+	processorCount int
+}
+
+// controller is a token bucket whose rate follows the lag. Rates are in seconds of estimated cost per second.
+type controller struct {
+	rate       float64
+	credit     float64
+	creditTime time.Time
+
+	// lastSample arrived at lastSampleTime. Its processorCount is zero after reset.
+	lastSample     sample
+	lastSampleTime time.Time
+	// busyCores and startedRate are averages.
+	busyCores, startedRate float64
+	increaseCount          int
+
+	// The current interval began at intervalTime, with the process at intervalCPUTime.
+	intervalTime            time.Time
+	intervalCPUTime, minLag time.Duration
+	startedCost             time.Duration
+}
+
+func (c *controller) reset(now time.Time) {
+	*c = controller{rate: openRate, credit: openRate * burstDuration.Seconds(), creditTime: now, lastSampleTime: now}
+}
+
+func (c *controller) getUtilization() float64 {
+	return min(c.busyCores/float64(max(c.lastSample.processorCount, 1)), 1)
+}
+
+func (c *controller) getMinRate() float64 { return minRateShare * max(c.busyCores, 0.1) }
+
+// hasCredit reports whether a request may start. One of any cost may, and leaves a debt.
+func (c *controller) hasCredit(now time.Time) bool {
+	rate := c.rate
+	// A sample that is overdue counts before it arrives.
+	if c.getLag(max(c.lastSample.delay, now.Sub(c.lastSampleTime)-probeInterval)) > maxLag {
+		rate = c.getMinRate()
+	}
+	c.credit = min(c.credit+rate*now.Sub(c.creditTime).Seconds(), rate*burstDuration.Seconds())
+	c.creditTime = now
+	return c.credit > 0
+}
+
+func (c *controller) getLag(delay time.Duration) time.Duration {
+	return time.Duration(float64(delay) * c.getUtilization())
+}
+
+func (c *controller) charge(cost time.Duration) {
+	c.credit -= cost.Seconds()
+	c.startedCost += cost
+}
+
+// recordSample returns the lag: the part of the delay in which the process itself ran. A delay in which it used no CPU
+// comes from a pause or from other processes, and refusing requests would not shorten it.
+func (c *controller) recordSample(measured sample, now time.Time) (lag time.Duration) {
+	if c.lastSample.processorCount == 0 {
+		c.startInterval(measured, now)
+	} else {
+		measured.delay = min(measured.delay, now.Sub(c.lastSampleTime))
+	}
+	c.lastSample, c.lastSampleTime = measured, now
+	c.minLag = min(c.minLag, measured.delay)
+	if elapsed := now.Sub(c.intervalTime); elapsed >= controlInterval {
+		// A long interval, such as a pause of the process, replaces the averages.
+		weight := min(float64(elapsed)/float64(smoothingCount*controlInterval), 1)
+		c.busyCores += weight * (float64(measured.cpuTime-c.intervalCPUTime)/float64(elapsed) - c.busyCores)
+		c.startedRate += weight * (float64(c.startedCost)/float64(elapsed) - c.startedRate)
+		c.adjustRate(c.getLag(c.minLag))
+		c.startInterval(measured, now)
+	}
+	return c.getLag(measured.delay)
+}
+
+func (c *controller) startInterval(measured sample, now time.Time) {
+	c.intervalTime, c.intervalCPUTime, c.minLag, c.startedCost = now, measured.cpuTime, time.Hour, 0
+}
+
+func (c *controller) adjustRate(lag time.Duration) {
+	if lag <= standingLag {
+		c.increaseCount++
+		increase := increaseStep*float64(c.increaseCount) + idleGain*(1-c.getUtilization())
+		c.rate = min(c.rate*(1+increase), openRate)
+		return
+	}
+	c.increaseCount = 0
+	decrease := min(max(float64(lag)/float64(decreaseLag), minDecrease), maxDecrease)
+	c.rate = max(min(c.rate, headroom*c.startedRate/c.getUtilization())*(1-decrease), c.getMinRate())
+}

@@ -1,0 +1,186 @@
+// Package admission starts requests at the rate for which the node has CPU, and refuses the excess before it costs any.
+//
+// A probe measures the node's lag (probe.go), from which a controller derives the rate (controller.go). Requests above
+// that rate wait in a queue that is fair among callers (queue.go). The gate refuses only while it is shedding, which
+// takes a long queue that has lasted. See journal/decisions/admission.md.
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
+)
+
+const (
+	// Shedding starts with more than minShedCount waiters of which one has waited maxBurstWait, or with more than
+	// maxWaiterCount. A few clients therefore wait and are never refused, however slow the node is.
+	minShedCount   = 64
+	maxBurstWait   = 500 * time.Millisecond
+	maxWaiterCount = 1024
+	// While shedding, the queue holds what starts within shedWait, and at least minQueueLength requests.
+	shedWait       = 25 * time.Millisecond
+	minQueueLength = 2
+	// Shedding ends after a shedInterval in which less than one in shedEndDivisor requests was refused.
+	shedInterval   = 500 * time.Millisecond
+	shedEndDivisor = 16
+	// A refusal is delayed by about the duration of a page, unless maxDelayedCount others are. An immediate one frees
+	// its client to send the next request, and makes the node look the least busy to a balancer.
+	refusalDelay    = 250 * time.Millisecond
+	maxDelayedCount = 512
+
+	// probeIdleTimeout ends the probe after the last request, so that an idle node does not wake.
+	probeIdleTimeout = time.Second
+	// streamPause is the most that an export or a count gives way at one checkpoint.
+	streamPause = 250 * time.Millisecond
+)
+
+// ErrOverloaded means that the node has no CPU for a request.
+var ErrOverloaded = errors.New("the node's CPU is saturated")
+
+// Gate is safe for concurrent use.
+type Gate struct {
+	metrics metrics
+	// startProbe makes another goroutine call recordSample until that returns false.
+	startProbe func()
+	delaySlots *semaphore.Weighted
+
+	mutex           sync.Mutex
+	controller      controller
+	queue           queue
+	isProbing       bool
+	lastRequestTime time.Time
+
+	isShedding bool
+	// requestCount and refusalCount count from shedStartTime.
+	shedStartTime              time.Time
+	requestCount, refusalCount int
+}
+
+// New returns the gate of this process.
+func New(registerer prometheus.Registerer) (*Gate, error) {
+	lagProbe, err := newProbe()
+	if err != nil {
+		return nil, err
+	}
+	g := newGate(registerer)
+	g.startProbe = func() { go lagProbe.run(g.recordSample) }
+	return g, nil
+}
+
+func newGate(registerer prometheus.Registerer) *Gate {
+	g := &Gate{queue: newQueue(), delaySlots: semaphore.NewWeighted(maxDelayedCount)}
+	g.registerMetrics(registerer)
+	return g
+}
+
+// Admit returns nil when a request of callerID may start. Otherwise the error is ErrOverloaded or that of ctx.
+func (g *Gate) Admit(ctx context.Context, callerID string) error {
+	err := g.waitForDecision(ctx, callerID)
+	if errors.Is(err, ErrOverloaded) && g.delaySlots.TryAcquire(1) {
+		defer g.delaySlots.Release(1)
+		time.Sleep(refusalDelay)
+	}
+	return err
+}
+
+func (g *Gate) waitForDecision(ctx context.Context, callerID string) error {
+	pending, err := g.enqueue(callerID)
+	if pending == nil {
+		return err
+	}
+	select {
+	case <-pending.done:
+		return pending.err
+	case <-ctx.Done():
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.queue.remove(pending, ctx.Err())
+		return ctx.Err()
+	}
+}
+
+// enqueue returns a nil waiter if the request is admitted or refused at once.
+func (g *Gate) enqueue(callerID string) (*waiter, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	if !g.isProbing {
+		g.isProbing, g.isShedding = true, false
+		g.controller.reset(now)
+		g.startProbe()
+	}
+	g.lastRequestTime = now
+	g.requestCount++
+	pending := g.queue.push(callerID, now)
+	g.dispatch(now)
+	if pending.isFinished {
+		return nil, pending.err
+	}
+	pending.done = make(chan struct{})
+	return pending, nil
+}
+
+// RecordCost reports the CPU time of a request that has ended. The next requests of callerID are charged about as much.
+func (g *Gate) RecordCost(callerID string, cost time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.queue.recordCost(callerID, cost, time.Now())
+}
+
+// PauseStream delays an export or a count while requests wait, because its work would otherwise displace them.
+func (g *Gate) PauseStream(ctx context.Context) {
+	for range streamPause / shedWait {
+		if !g.isContended() || sleep.For(ctx, shedWait) != nil {
+			return
+		}
+	}
+}
+
+func (g *Gate) isContended() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.queue.waiters.Len() > 0
+}
+
+// recordSample reports whether the probe is to go on.
+func (g *Gate) recordSample(measured sample) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	g.metrics.lag.Observe(g.controller.recordSample(measured, now).Seconds())
+	g.dispatch(now)
+	g.isProbing = g.queue.waiters.Len() > 0 || now.Sub(g.lastRequestTime) < probeIdleTimeout
+	return g.isProbing
+}
+
+// dispatch admits the waiters that the rate allows, and refuses those that exceed the queue.
+func (g *Gate) dispatch(now time.Time) {
+	for g.queue.waiters.Len() > 0 && g.controller.hasCredit(now) {
+		g.controller.charge(g.queue.admitNext(now))
+	}
+	g.updateShedding(now)
+	for g.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > g.controller.rate*shedWait.Seconds() {
+		g.queue.remove(g.queue.selectWaiterToRefuse(now), ErrOverloaded)
+		g.refusalCount++
+		g.metrics.refusals.Inc()
+	}
+}
+
+func (g *Gate) updateShedding(now time.Time) {
+	switch waiterCount := g.queue.waiters.Len(); {
+	case !g.isShedding:
+		g.isShedding = waiterCount > maxWaiterCount ||
+			waiterCount > minShedCount && now.Sub(g.queue.getOldestTime()) > maxBurstWait
+	case now.Sub(g.shedStartTime) >= shedInterval:
+		g.isShedding = g.refusalCount*shedEndDivisor > g.requestCount
+	default:
+		return
+	}
+	g.shedStartTime, g.requestCount, g.refusalCount = now, 0, 0
+}

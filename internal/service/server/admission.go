@@ -1,0 +1,66 @@
+package server
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/service/admission"
+)
+
+// saturationProblem is shared and never modified. Its response is encoded once, because a saturated node sends many
+// more of them than pages.
+var (
+	saturationProblem    = newRetryableProblem(admission.ErrOverloaded.Error())
+	saturationBody       = encodeSaturationProblem()
+	saturationLength     = []string{strconv.Itoa(len(saturationBody))}
+	saturationRetryAfter = []string{strconv.Itoa(saturationProblem.RetryAfterSeconds)}
+)
+
+func encodeSaturationProblem() []byte {
+	var body buffer
+	_ = encodeLine(&body, saturationProblem) // A problem has only members that can be encoded.
+	return body.bytes
+}
+
+// serveAdmitted calls the route's handler once the node has CPU for it. The body of a refused request is never decoded.
+func (x *exchange) serveAdmitted() error {
+	gate := x.backend.Gate
+	if gate == nil {
+		return x.route.handle(x)
+	}
+	err := gate.Admit(x.request.Context(), x.identity.ID)
+	if errors.Is(err, admission.ErrOverloaded) {
+		x.refuseSaturated()
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	err = x.route.handle(x)
+	if x.profile != nil {
+		gate.RecordCost(x.identity.ID, admission.EstimateCost(x.sourceRequestCount, countRowsRead(x.profile)))
+	}
+	return err
+}
+
+func countRowsRead(described *api.Profile) (rowCount int64) {
+	for index := range described.Sources {
+		rowCount += described.Sources[index].Rows
+	}
+	return rowCount
+}
+
+func (x *exchange) refuseSaturated() {
+	x.problem = saturationProblem
+	if x.backend.AuditLog != nil {
+		x.searchRequest = new(api.SearchRequest) // The refusal is audited, without a query.
+		x.auditRefusal()
+	}
+	header := x.Header()
+	header["Content-Type"], header["Content-Length"] = contentTypeProblem, saturationLength
+	header["Retry-After"] = saturationRetryAfter
+	x.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = x.Write(saturationBody) // There is no other way to reach the client.
+}

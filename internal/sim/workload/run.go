@@ -42,6 +42,8 @@ type driver struct {
 	recorder *history.Recorder
 	window   window
 	oracle   *oracle.Oracle
+	// arrivalProcesses has an element for each group with a rate.
+	arrivalProcesses []*arrivalProcess
 
 	// changeMutex orders the changes, and appliedVersion counts those that the sources have confirmed.
 	changeMutex    sync.Mutex
@@ -111,8 +113,10 @@ func (d *driver) buildWalks() (walks []*walk, groups []*report.Group, err error)
 		}
 		samples := report.NewGroup(group.Name, 0, pool.computeFloor())
 		groups = append(groups, samples)
+		arrivals := d.addArrivalProcess(groupIndex, samples)
 		for range group.WalkCount {
 			w := &walk{driver: d, group: group, pool: pool, samples: samples, random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))}
+			w.arrivals = arrivals
 			if walkIndex%d.schedule.countShards() == d.schedule.Shard {
 				w.start = newPosition(pool.drawSearch(w.random))
 				walks = append(walks, w)
@@ -145,6 +149,12 @@ func (d *driver) runWalks(ctx context.Context, walks []*walk) error {
 	for index := range d.spec.Changes {
 		random := rand.New(rand.NewPCG(d.spec.Seed, uint64(index)+1))
 		tasks.Go(func() error { return d.runChange(taskContext, &d.spec.Changes[index], random) })
+	}
+	for _, process := range d.arrivalProcesses {
+		tasks.Go(func() error {
+			process.run(taskContext, d.window)
+			return nil
+		})
 	}
 	for _, w := range walks {
 		tasks.Go(func() error {

@@ -25,6 +25,8 @@ type walk struct {
 	pool    *searchPool
 	samples *report.Group
 	random  *rand.Rand
+	// arrivals is nil unless the group has a rate.
+	arrivals <-chan struct{}
 
 	start, current position
 	// replayed, if not nil, is the reply that the next request must reproduce.
@@ -44,7 +46,7 @@ func (w *walk) run(ctx context.Context) {
 	// The walks begin in the middle of a think time, or else over the first half of the warm-up.
 	rampDuration := max(w.group.ThinkTime.draw(w.random), w.spec.WarmUp/2)
 	requestTime := w.window.warmUpStart.Add(Range[time.Duration]{Max: rampDuration}.draw(w.random))
-	for w.isRunning(requestTime) && sleep.Until(ctx, requestTime) == nil && w.isRunning(time.Now()) {
+	for w.waitForRequest(ctx, requestTime) {
 		request := w.current.search.BuildRequest(w.current.token)
 		request.PageSize, request.AllowIncomplete = new(w.current.search.pageSize), w.group.AllowIncomplete
 		request.RestartSources = w.lostSources
@@ -60,6 +62,15 @@ func (w *walk) run(ctx context.Context) {
 			request = &api.SearchRequest{PageToken: w.current.token, PageSize: request.PageSize}
 		}
 	}
+}
+
+// waitForRequest waits until requestTime, or in an open loop for an arrival. It returns false at the end of the run.
+func (w *walk) waitForRequest(ctx context.Context, requestTime time.Time) bool {
+	if w.arrivals != nil {
+		_, isOpen := <-w.arrivals
+		return isOpen
+	}
+	return w.isRunning(requestTime) && sleep.Until(ctx, requestTime) == nil && w.isRunning(time.Now())
 }
 
 // isRunning reports whether the walk may send a request at requestTime. It gives up on min_ends after page_timeout without a page.

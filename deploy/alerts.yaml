@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: Node {{ $labels.instance }} refuses requests for lack of memory.
 
+      - alert: FedsearchNodeSaturated
+        expr: rate(fedsearch_admission_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} refuses requests for lack of CPU.
+
       - alert: FedsearchReloadFailed
         expr: fedsearch_config_last_reload_successful == 0
         for: 5m

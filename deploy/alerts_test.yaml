@@ -76,6 +76,8 @@ tests:
       - {series: 'up{job="other", instance="c"}', values: "0+0x20"}
       - {series: 'fedsearch_limiter_refusals_total{job="fedsearch", instance="a", class="scan"}', values: 0+3x20}
       - {series: 'fedsearch_limiter_refusals_total{job="fedsearch", instance="b", class="scan"}', values: 0+0x16 9x3}
+      - {series: 'fedsearch_admission_refusals_total{job="fedsearch", instance="a"}', values: 0+3x20}
+      - {series: 'fedsearch_admission_refusals_total{job="fedsearch", instance="b"}', values: 0+0x16 9x3}
       - {series: 'fedsearch_config_last_reload_successful{job="fedsearch", instance="a"}', values: "0+0x20"}
       - {series: 'fedsearch_config_last_reload_successful{job="fedsearch", instance="b"}', values: 1x20}
     alert_rule_test:
@@ -89,6 +91,11 @@ tests:
         exp_alerts:
           - exp_labels: *node_a
             exp_annotations: {summary: Node a refuses requests for lack of memory.}
+      - alertname: FedsearchNodeSaturated
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: *node_a
+            exp_annotations: {summary: Node a refuses requests for lack of CPU.}
       - alertname: FedsearchReloadFailed
         eval_time: 20m
         exp_alerts:

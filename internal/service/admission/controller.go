@@ -1,8 +1,6 @@
 package admission
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	controlInterval = 50 * time.Millisecond
@@ -10,23 +8,23 @@ const (
 	standingLag = 10 * time.Millisecond
 	// Above maxLag, requests start only at the minimum rate. Most of a page's work follows a round trip after its
 	// start, so the rate alone would react too late.
-	maxLag = 50 * time.Millisecond
+	maxLag = 30 * time.Millisecond
 
-	// The rate falls by at least minDecrease, and by the share of decreaseLag that the lag has, up to maxDecrease.
-	minDecrease, maxDecrease = 0.03, 0.2
-	decreaseLag              = 400 * time.Millisecond
-	// The rate rises by increaseStep for each interval since the last decrease, and by idleGain times the idle share of the CPU.
-	increaseStep, idleGain = 0.003, 0.15
-	// headroom times the rate at which the CPU would be full bounds the rate after a decrease.
-	headroom = 1.2
+	// Each such interval lowers the rate by decreaseStep, and keeps it within these multiples of the estimated capacity.
+	// Without the lower bound, one scan or garbage collection would leave the CPU idle for a second.
+	decreaseStep                       = 0.03
+	minCapacityRatio, maxCapacityRatio = 0.85, 1.1
+	// Any other interval raises it by increaseStep times the number of intervals since the last decrease, and by
+	// idleGain times the idle share of the CPU.
+	increaseStep, idleGain = 0.002, 0.05
 	// minRateShare of the CPU that the process uses is always open to requests, whatever else causes the lag.
 	minRateShare = 0.15
 	// openRate is more than any machine serves.
 	openRate = 1e5
 	// burstDuration bounds the credit that a pause in the arrivals leaves.
 	burstDuration = 20 * time.Millisecond
-	// smoothingCount is the number of intervals over which the averages follow a change.
-	smoothingCount = 4
+	// The time constants of the averages.
+	utilizationWindow, capacityWindow = 200 * time.Millisecond, time.Second
 )
 
 // sample is one reading of the probe.
@@ -47,9 +45,10 @@ type controller struct {
 	// lastSample arrived at lastSampleTime. Its processorCount is zero after reset.
 	lastSample     sample
 	lastSampleTime time.Time
-	// busyCores and startedRate are averages.
-	busyCores, startedRate float64
-	increaseCount          int
+	// busyCores is an average over utilizationWindow, and the next two are averages over capacityWindow.
+	busyCores                      float64
+	meanBusyCores, meanStartedRate float64
+	increaseCount                  int
 
 	// The current interval began at intervalTime, with the process at intervalCPUTime.
 	intervalTime            time.Time
@@ -93,17 +92,15 @@ func (c *controller) charge(cost time.Duration) {
 func (c *controller) recordSample(measured sample, now time.Time) (lag time.Duration) {
 	if c.lastSample.processorCount == 0 {
 		c.startInterval(measured, now)
-	} else {
-		measured.delay = min(measured.delay, now.Sub(c.lastSampleTime))
 	}
 	c.lastSample, c.lastSampleTime = measured, now
 	c.minLag = min(c.minLag, measured.delay)
 	if elapsed := now.Sub(c.intervalTime); elapsed >= controlInterval {
-		// A long interval, such as a pause of the process, replaces the averages.
-		weight := min(float64(elapsed)/float64(smoothingCount*controlInterval), 1)
-		c.busyCores += weight * (float64(measured.cpuTime-c.intervalCPUTime)/float64(elapsed) - c.busyCores)
-		c.startedRate += weight * (float64(c.startedCost)/float64(elapsed) - c.startedRate)
-		c.adjustRate(c.getLag(c.minLag))
+		usedCores := float64(measured.cpuTime-c.intervalCPUTime) / float64(elapsed)
+		updateAverage(&c.busyCores, usedCores, elapsed, utilizationWindow)
+		updateAverage(&c.meanBusyCores, usedCores, elapsed, capacityWindow)
+		updateAverage(&c.meanStartedRate, float64(c.startedCost)/float64(elapsed), elapsed, capacityWindow)
+		c.adjustRate(max(usedCores, c.busyCores))
 		c.startInterval(measured, now)
 	}
 	return c.getLag(measured.delay)
@@ -113,14 +110,21 @@ func (c *controller) startInterval(measured sample, now time.Time) {
 	c.intervalTime, c.intervalCPUTime, c.minLag, c.startedCost = now, measured.cpuTime, time.Hour, 0
 }
 
-func (c *controller) adjustRate(lag time.Duration) {
-	if lag <= standingLag {
+// updateAverage lets a long interval, such as a pause of the process, replace the average.
+func updateAverage(average *float64, value float64, elapsed, window time.Duration) {
+	*average += min(float64(elapsed)/float64(window), 1) * (value - *average)
+}
+
+// adjustRate ends an interval in which the process used usedCores.
+func (c *controller) adjustRate(usedCores float64) {
+	if c.getLag(c.minLag) <= standingLag {
 		c.increaseCount++
 		increase := increaseStep*float64(c.increaseCount) + idleGain*(1-c.getUtilization())
 		c.rate = min(c.rate*(1+increase), openRate)
 		return
 	}
 	c.increaseCount = 0
-	decrease := min(max(float64(lag)/float64(decreaseLag), minDecrease), maxDecrease)
-	c.rate = max(min(c.rate, headroom*c.startedRate/c.getUtilization())*(1-decrease), c.getMinRate())
+	// With a standing lag, usedCores is all that the process can get, whatever limits it.
+	capacity := c.meanStartedRate * usedCores / c.meanBusyCores
+	c.rate = max(min(c.rate*(1-decreaseStep), maxCapacityRatio*capacity), minCapacityRatio*capacity, c.getMinRate())
 }

@@ -1,13 +1,22 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/service/admission"
 )
+
+// Gate is the part of *admission.Gate that the handlers call.
+type Gate interface {
+	Admit(ctx context.Context, callerID string) error
+	RecordCost(callerID string, cost time.Duration)
+	PauseStream(ctx context.Context)
+}
 
 // saturationProblem is shared and never modified. Its response is encoded once, because a saturated node sends many
 // more of them than pages.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
-	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -46,7 +45,7 @@ type Backend struct {
 	Authenticator auth.Authenticator
 	UserLimiter   *auth.UserLimiter
 	// Gate lasts for the life of the process. Nil admits every request.
-	Gate *admission.Gate
+	Gate Gate
 	// GetSourceHealth takes the name of a source of Engine, and performs no I/O.
 	GetSourceHealth func(sourceName string) api.SourceHealth
 	// AuditLog may be nil.

@@ -173,11 +173,14 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 		return []source.Finding{{IsFault: true, Message: fmt.Sprintf("the gateway does not describe its source: %v", err)}}
 	}
 	configured, _ := json.Marshal(NewGatewayDescribeReply(c.description, c.capabilities.Schema)) // It holds only plain data.
-	switch {
-	case slices.Equal(configured, current):
+	if slices.Equal(configured, current) {
 		return nil
-	case slices.Equal(removeLaterAdditions(configured), removeLaterAdditions(current)),
-		slices.Equal(removeLaterAdditions(configured), removeOptionalMembers(current, c.description.Scope)):
+	}
+	if c.description.NullKeys == "" && !c.description.IsUnverified {
+		current = removeContract(current)
+	}
+	if slices.Equal(removeLaterAdditions(configured), removeLaterAdditions(current)) ||
+		slices.Equal(removeLaterAdditions(configured), removeOptionalMembers(current, c.description.Scope)) {
 		return []source.Finding{{Message: "the entry lacks matches and settings that the gateway's release adds; once all nodes are upgraded, " + reprintAdvice}}
 	}
 	return []source.Finding{{IsFault: true, Message: "`fields` or `upstream` differs from the source behind the gateway; " + reprintAdvice}}

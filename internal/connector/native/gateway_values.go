@@ -64,13 +64,22 @@ func (d *GatewayDescription) removeLaterAdditions() {
 	}
 }
 
+// removeContract returns an encoded GatewayDescribeReply without the declarations that an entry of d9fd47e2 lacks, or nil.
+func removeContract(encoded []byte) []byte {
+	return editDescription(encoded, func(d *GatewayDescription) { d.NullKeys, d.IsUnverified = "", false })
+}
+
 // removeLaterAdditions applies that method to an encoded GatewayDescribeReply. It returns nil if that is malformed.
 func removeLaterAdditions(encoded []byte) []byte {
+	return editDescription(encoded, (*GatewayDescription).removeLaterAdditions)
+}
+
+func editDescription(encoded []byte, edit func(*GatewayDescription)) []byte {
 	var reply GatewayDescribeReply
 	if json.Unmarshal(encoded, &reply) != nil {
 		return nil
 	}
-	reply.Upstream.removeLaterAdditions()
+	edit(&reply.Upstream)
 	encoded, _ = json.Marshal(reply) // It holds only plain data.
 	return encoded
 }

@@ -20,9 +20,10 @@ that ranked list now takes at most 2 requests (`TestLastPageTakesAtMostTwoReques
 
 | Option for an opaque cursor with a row beyond its end | Result |
 | --- | --- |
-| Read the list again | Exact up to 10,000 rows, but it needs the cache, and fails under a quota. Removed. |
+| Read the list again at every end that the times do not explain | Exact up to 10,000 rows, but it needs a cache, and costs healthy ranked lists a pass. Removed. |
 | Refuse | A cursor that reads a snapshot looks the same after any arrival, so a healthy walk in `oldest` would never end. |
-| List the source as unverified, and refuse only in `newest` | Chosen. An arrival cannot follow the oldest row. |
+| List the source as unverified | Tried first. An undeclared source has that flag on every page anyway, so a walk that had seen the cap ended with 100 of 170 rows and no sign. Kept for a declared source. |
+| Read the list again only after that contradiction | Chosen for an undeclared source. |
 
 The test of a denied range stays at run time only under `paging.may_deny_ranges`, which the ServiceNow preset sets. An account can lose
 that right after `check` has run, and the preset would then end silently after one reply.
@@ -31,7 +32,8 @@ that right after `check` has run, and the preset would then end silently after o
 
 With a declaration, they are one run of ties before or after all times, so the existing cursor for ties serves them. Without one, time
 paging sends no bound, and the cursor's offset counts from the first row. The offset was always only a hint, so one cursor is valid
-under every setting, and no migration exists. 2,000 rows in shuffled ties take at most 42 requests for 40 pages in that mode.
+under every setting, and no migration exists. One bit says that the last row had no time: such a cursor stays with offsets, because
+a declaration added later ranks that row elsewhere, and the rows before it came again. 2,000 rows in shuffled ties take at most 42 requests for 40 pages in that mode.
 
 Treating the whole undeclared list as one run, without any time, would have been simpler. It was not built, because it loses rows of
 an API that reorders ties, which the times and the tie set prevent. So an undeclared row without a time still takes its rank from the row

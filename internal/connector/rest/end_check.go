@@ -16,6 +16,9 @@ import (
 // minResultCap is the least number of rows after which the end of every list is tested for a hidden result cap.
 const minResultCap = 100
 
+// maxConfirmedRowCount is the greatest result cap that is confirmed for opaque cursors.
+const maxConfirmedRowCount = 10_000
+
 // minSmallResultCap is the least result cap that is noticed, and smallResultCapStep divides the usual caps below minResultCap.
 const minSmallResultCap, smallResultCapStep = 10, 5
 
@@ -66,28 +69,53 @@ func (c *connector) checkLastPage(ctx context.Context, request source.PageReques
 	if !c.mayBeResultCap(last.endOffset) {
 		return nil
 	}
-	isCapped, err := c.probeListEnd(c.limitEndProbe(ctx), request, last)
+	hiddenID, err := c.probeListEnd(c.limitEndProbe(ctx), request, last)
+	if hiddenID != "" {
+		return c.newHiddenCapError()
+	}
+	return absorbProbeFailure(ctx, request, err)
+}
+
+// checkCursorEnd is checkLastPage for an opaque cursor. Such a cursor may read a snapshot, so a row beyond its end may be an arrival.
+func (c *connector) checkCursorEnd(ctx context.Context, request source.PageRequest, last *page) error {
+	if c.Preset != "" || c.isLookup || !request.Cursor.Valid && !c.mayBeResultCap(last.endOffset) {
+		return nil
+	}
+	hiddenID, err := c.probeListEnd(c.limitEndProbe(ctx), request, last)
+	isCapped := hiddenID != ""
+	switch {
+	case !isCapped || !request.Cursor.Valid:
+	case c.Response.MaxResults.isDeclared():
+		isCapped = false
+		reportUnverified(request)
+	default:
+		isCapped, err = c.endsWithoutRow(c.limitEndProbe(ctx), request, hiddenID)
+	}
 	if isCapped {
 		return c.newHiddenCapError()
 	}
 	return absorbProbeFailure(ctx, request, err)
 }
 
-// checkCursorEnd is checkLastPage for an opaque cursor. Such a cursor may read a snapshot, so a row beyond the end of the order oldest
-// may be an arrival, and one beyond the end of the order newest an import.
-func (c *connector) checkCursorEnd(ctx context.Context, request source.PageRequest, last *page) error {
-	if c.Preset != "" || c.isLookup || !request.Cursor.Valid && !c.mayBeResultCap(last.endOffset) {
-		return nil
+// endsWithoutRow reports whether a new walk over the list of request, which has opaque cursors, ends without the row id. It is false
+// if the list exceeds maxConfirmedRowCount.
+func (c *connector) endsWithoutRow(ctx context.Context, request source.PageRequest, id string) (bool, error) {
+	request.Limit, request.Memory = c.maxPageSize, nil // No reply is kept.
+	cursorText := ""
+	for rowCount := 0; rowCount < maxConfirmedRowCount; {
+		read, err := c.readAtCursor(ctx, request, cursorText)
+		if err == nil {
+			err = c.correctClampedOffset(ctx, request, cursorText, read)
+		}
+		if err != nil || slices.Contains(c.listIDs(read), id) || !read.isLast && read.next == cursorText {
+			return false, err
+		}
+		if read.isLast {
+			return true, nil
+		}
+		cursorText, rowCount = read.next, rowCount+max(len(read.items), minSmallResultCap)
 	}
-	isCapped, err := c.probeListEnd(c.limitEndProbe(ctx), request, last)
-	mayBeSnapshot := c.findTimeOrder(request.Order) == source.OrderOldest || c.Response.MaxResults.isDeclared()
-	switch {
-	case isCapped && request.Cursor.Valid && mayBeSnapshot:
-		reportUnverified(request)
-	case isCapped:
-		return c.newHiddenCapError()
-	}
-	return absorbProbeFailure(ctx, request, err)
+	return false, nil
 }
 
 func (c *connector) newHiddenCapError() error {
@@ -96,25 +124,25 @@ func (c *connector) newHiddenCapError() error {
 	return failure
 }
 
-// probeListEnd reports whether the opposite time order starts with a row that follows last, the last reply for request.
-func (c *connector) probeListEnd(ctx context.Context, request source.PageRequest, last *page) (isCapped bool, _ error) {
+// probeListEnd returns the id of the row with which the opposite time order starts, if that row follows last, the last reply for request.
+func (c *connector) probeListEnd(ctx context.Context, request source.PageRequest, last *page) (hiddenID string, _ error) {
 	request.Order = c.findTimeOrder(request.Order)
 	if request.Order == "" {
-		return false, nil
+		return "", nil
 	}
 	pages, err := c.listLastPages(ctx, last)
 	if len(pages) == 0 {
-		return false, err
+		return "", err
 	}
 	lastRows := pages[len(pages)-1]
-	if hasRow, err := c.hasRowBeyond(ctx, request, lastRows); !hasRow {
-		return false, err
+	if id, err := c.findRowBeyond(ctx, request, lastRows); id == "" {
+		return "", err
 	}
 	// That row may have arrived after the last reply.
 	if isSame, err := c.hasSameRows(ctx, pages); !isSame {
-		return false, err
+		return "", err
 	}
-	return c.hasRowBeyond(ctx, request, lastRows)
+	return c.findRowBeyond(ctx, request, lastRows)
 }
 
 // listLastPages returns last and, if that is empty, the page with the last row of its list. It returns nil if that page is unknown.
@@ -137,11 +165,11 @@ func (c *connector) listLastPages(ctx context.Context, last *page) ([]*page, err
 	return []*page{last, previous}, nil
 }
 
-// hasRowBeyond reports whether the first row with a time in the opposite of the order of request follows the rows of last.
-func (c *connector) hasRowBeyond(ctx context.Context, request source.PageRequest, last *page) (bool, error) {
+// findRowBeyond returns the id of the first row with a time in the opposite of the order of request, if that row follows last.
+func (c *connector) findRowBeyond(ctx context.Context, request source.PageRequest, last *page) (string, error) {
 	lastTime, hasTime := c.readLastTime(last)
 	if !hasTime {
-		return false, nil
+		return "", nil
 	}
 	limit := 1
 	if c.Preset == "" { // Rows without a time may lead the reply.
@@ -149,14 +177,17 @@ func (c *connector) hasRowBeyond(ctx context.Context, request source.PageRequest
 	}
 	opposite, err := c.readPage(ctx, c.newReversedCall(request, limit))
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	for _, item := range opposite.items {
 		if instant, hasTime := c.readTime(item); hasTime {
-			return c.newTimeWindow(request.Order).compareTimes(instant, lastTime) > 0 && !slices.Contains(c.listIDs(last), c.readID(item)), nil
+			if c.newTimeWindow(request.Order).compareTimes(instant, lastTime) <= 0 || slices.Contains(c.listIDs(last), c.readID(item)) {
+				break
+			}
+			return c.readID(item), nil
 		}
 	}
-	return false, nil
+	return "", nil
 }
 
 // readLastTime returns the time of the last row of read that has one.

@@ -256,3 +256,29 @@ func TestSnapshotCursorIsRefusedOnlyAtAHiddenResultCap(t *testing.T) {
 		}
 	})
 }
+
+func TestArrivalAfterASnapshotWithoutAnEmptyLastReplyIsNoResultCap(t *testing.T) {
+	t.Parallel()
+	documents := generateRuns(rand.New(rand.NewPCG(1, 1)), slices.Repeat([]int{1}, 131)...)
+	mock := &timeAPI{end: endNoNext, documents: documents[:130]}
+	entry := getEntry(startSnapshotAPI(t, mock, 1000))
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		offset, documentCount := 0, len(mock.documents)
+		_, _ = fmt.Sscanf(request.FormValue("cursor"), "%d.%d", &offset, &documentCount) // The first request has no cursor.
+		request.Form.Set("offset", fmt.Sprint(offset))
+		reply := (&timeAPI{maxLimit: 50, documents: mock.documents[:documentCount]}).serve(writer, request).(object)
+		if reply["next"] != nil {
+			reply["next"] = fmt.Sprintf("%d.%d", reply["next"], documentCount)
+		}
+		return reply
+	})
+	opened := openConnector(t, server.url, entry.yaml)
+	first, next, err := fetchRows(t, opened, source.PageRequest{Order: source.OrderOldest})
+	require.NoError(t, err)
+	server.applyChange(func() { mock.documents = documents })
+	for _, reader := range []source.Connector{opened, reopenDeclared(t, opened, "none")} {
+		remaining, err := walkRows(t, reader, source.PageRequest{Order: source.OrderOldest, Cursor: next})
+		require.NoError(t, err)
+		assert.Len(t, append(first, remaining...), 130)
+	}
+}

@@ -17,6 +17,8 @@ func TestHiddenResultCapBelowAHundredRowsIsRefused(t *testing.T) {
 	for _, resultCap := range []int{10, 37, 50, 99} {
 		opened := growingAPI{resultCap: resultCap, requestsPerArrival: math.MaxInt}.openConnector(t)
 		requireCapIsReported(t, opened, resultCap, source.OrderOldest)
+		_, err := walkRows(t, opened, source.PageRequest{Order: source.OrderOldest})
+		assert.ErrorContains(t, err, "result cap", resultCap)
 	}
 }
 

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -81,6 +82,34 @@ func TestTimePagingGivesEachRowOnceUnderEveryTrueDeclaration(t *testing.T) {
 				require.True(t, row.mayRepeat || !slices.Contains(listIDs(rows[:rowCount]), row.id), "case %d repeats row %s", index, row.id)
 			}
 			require.NoError(t, opened.Close())
+		}
+	})
+}
+
+func TestAddingOrRemovingATrueDeclarationKeepsEveryPosition(t *testing.T) {
+	forEachEndRule(t, func(t *testing.T, mock *timeAPI, random *rand.Rand) {
+		address := startOmittingAPI(t, mock).url
+		for index := range 96 {
+			nullKeys, order := []string{"first", "last"}[index%2], timeOrders[index/2%2]
+			mock.documents = generateSegments(random, nullKeys)
+			entry := mock.formatEntry(4 + random.IntN(16))
+			earlier, later := openConnector(t, address, entry), openConnector(t, address, entry+formatNullKeys(nullKeys))
+			isRemoved := index/4%2 == 1
+			if isRemoved {
+				earlier, later = later, earlier
+			}
+			request := source.PageRequest{Order: order, UsesContract: true}
+			rows, err := walkRows(t, earlier, request)
+			require.NoError(t, err, "case %d", index)
+			for _, rowCount := range []int{1, 1 + random.IntN(len(rows)), max(len(rows)-1, 1), len(rows)} {
+				request.Cursor = rows[rowCount-1].cursor
+				remaining, err := walkRows(t, later, request)
+				require.NoError(t, err, "case %d", index)
+				// Without the declaration, leading rows look like unread ones whose predecessors have been deleted.
+				isExact := requireUnreadRows(t, listIDs(rows[rowCount:]), remaining)
+				require.True(t, isExact || isRemoved, "case %d after %d rows", index, rowCount)
+			}
+			require.NoError(t, errors.Join(earlier.Close(), later.Close()))
 		}
 	})
 }

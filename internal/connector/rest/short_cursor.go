@@ -23,7 +23,7 @@ func (c *connector) ShortenCursor(order source.Order, cursor string) string {
 	if err != nil || len(cursor) != maxTimeCursorBytes || !c.hasTimeCursors(order) {
 		return cursor
 	}
-	if !decoded.hasTieSet || decoded.consumed >= 1<<shortTieSetWidth {
+	if !decoded.hasTieSet || decoded.followsUntimedRow || decoded.consumed >= 1<<shortTieSetWidth {
 		return cursor[:minTimeCursorBytes]
 	}
 	var writer bitstream.Writer

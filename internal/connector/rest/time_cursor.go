@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// The highest bit of offsetWidth holds timeCursor.followsUntimedRow.
 	secondsWidth, nanosecondsWidth, idHashWidth, offsetWidth = 39, 30, 32, 27
 	tieSetWidth, successorWidth                              = 63, 31
 	// A cursor has minTimeCursorBytes unless other rows share its time.
@@ -37,6 +38,8 @@ type timeCursor struct {
 	offset int64
 	// anchorHash identifies the last row that was consumed.
 	anchorHash uint32
+	// followsUntimedRow is true if that row has no time and was read by offsets. A declaration would rank it elsewhere.
+	followsUntimedRow bool
 
 	hasTieSet bool
 	consumed  tieSet
@@ -84,7 +87,8 @@ func (t timeCursor) encode() []byte {
 	writer.WriteBits(uint64(t.time.Unix()+secondsBias), secondsWidth)
 	writer.WriteBits(uint64(t.time.Nanosecond()), nanosecondsWidth)
 	writer.WriteBits(uint64(t.anchorHash), idHashWidth)
-	writer.WriteBits(uint64(min(t.offset, 1<<offsetWidth-1)), offsetWidth)
+	writer.WriteBool(t.followsUntimedRow)
+	writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-1)-1)), offsetWidth-1)
 	if t.isAnchorOnly() {
 		return writer.Finish()
 	}
@@ -114,9 +118,10 @@ func decodeTimeCursor(text string) (timeCursor, error) {
 	}
 	reader := bitstream.NewReader([]byte(text))
 	decoded := timeCursor{
-		time:       time.Unix(int64(reader.ReadBits(secondsWidth))-secondsBias, int64(reader.ReadBits(nanosecondsWidth))).UTC(),
-		anchorHash: uint32(reader.ReadBits(idHashWidth)),
-		offset:     int64(reader.ReadBits(offsetWidth)),
+		time:              time.Unix(int64(reader.ReadBits(secondsWidth))-secondsBias, int64(reader.ReadBits(nanosecondsWidth))).UTC(),
+		anchorHash:        uint32(reader.ReadBits(idHashWidth)),
+		followsUntimedRow: reader.ReadBool(),
+		offset:            int64(reader.ReadBits(offsetWidth - 1)),
 	}
 	if len(text) == minTimeCursorBytes {
 		return decoded, nil

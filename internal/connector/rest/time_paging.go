@@ -30,10 +30,10 @@ func (c *connector) newTimeWindow(order source.Order) *timeWindow {
 // openTimeWindow returns an empty window at the cursor of request.
 func (c *connector) openTimeWindow(request source.PageRequest) (window *timeWindow, err error) {
 	window = c.newTimeWindow(request.Order)
-	c.applyNullKeys(window, request)
 	if request.Cursor.Valid {
 		window.position, err = decodeTimeCursor(request.Cursor.Value)
 	}
+	c.applyNullKeys(window, request)
 	return window, err
 }
 
@@ -72,6 +72,7 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 		case len(selected.entries) > 0 || selected.isLast:
 			return c.buildTimeBatch(ctx, request, window, selected)
 		case selected.retry != nil && !mayBeLast:
+			selected.retry.followsUntimedRow = window.position.followsUntimedRow
 			return &batch{next: source.NewCursor(string(selected.retry.encode()))}, nil
 		case read.isFull && sent.limit < c.maxPageSize && !read.hasLoweredLimit:
 			// Ties in no order can be enumerated only within one reply.

@@ -331,7 +331,7 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 			successorHashes: [2]uint32{w.getSuccessorHash(index+1, end), w.getSuccessorHash(index+2, end)},
 		}
 		added := w.buildEntry(index, cursor)
-		if index == end-1 && row.hasStatedTime {
+		if index == end-1 && row.hasStatedTime && hasFourDigitYear(row.time) {
 			afterRun := newCursorAfter(row.time, w.direction)
 			afterRun.offset = cursor.offset
 			added.cursor = afterRun.encode()
@@ -347,6 +347,7 @@ func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
 	cursor.time = row.time
 	cursor.anchorHash = cmp.Or(cursor.anchorHash, uint32(row.idHash))
 	cursor.restartCount = w.getRestartCount(index)
+	cursor.followsUntimedRow = w.isSequential && !row.hasStatedTime
 	if w.readsByOffset(row.time) && cursor.successorHashes == [2]uint32{} { // The next reply must hold a row before the run.
 		start, _ := w.findRun(row.time)
 		cursor.offset = max(w.offset+int64(w.findStatedTime(start)-tieOverlap), 0)

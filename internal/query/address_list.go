@@ -28,6 +28,8 @@ type rewrittenText struct {
 	text string
 	// lists is in the order of the text.
 	lists []rewrittenList
+	// notes holds the elements of Query.ListNotes.
+	notes []string
 }
 
 // rewrittenList locates a list in the rewritten text. Each value counts code points.
@@ -64,6 +66,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 	}
 	var builder strings.Builder
 	var lists []rewrittenList
+	var notes []string
 	var copiedOffset, builtLength int
 	listBounds := listPattern.FindAllIndex(classes, -1)
 	err := checkLists(text, tokens, classes, listBounds)
@@ -78,6 +81,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 			err = newError(text, list[0].start,
 				"%q is either a search term or the start of a display name; write AND after a term, or write participants:(...) around the addresses", list[0].value)
 		}
+		notes = appendNameNote(notes, text, before, list[:entries[0][1]])
 		start, end := findListStart(before, list[0]), list[len(list)-1].end
 		values := strings.Join(listValues(text, list, entries), ", ")
 		if after := (lexer{text, end}); !isDelimiter(after.peekCharacter()) {
@@ -93,7 +97,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 		builtLength = located.start + located.length
 		copiedOffset = end
 	}
-	return rewrittenText{text: builder.String() + text[copiedOffset:], lists: lists}, err
+	return rewrittenText{text: builder.String() + text[copiedOffset:], lists: lists, notes: notes}, err
 }
 
 // isInterruptedList reports whether the lists at the bounds first and second are parts of one pasted list, which has numbers, bullets

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,10 @@ const innerWildcardMessage = "* is allowed only after the last word of a phrase"
 // which the schemas declare its field.
 func (q *Query) Check(schemas []Schema) error {
 	for _, term := range q.terms {
+		if term.mayBeFieldName && isFieldName(term.text, schemas) {
+			return q.relocateError(newError(q.text, term.valueOffset, "%s names a field as in another query language; %s "+
+				"(or quote it to search for it as text)", term.text, fieldHint))
+		}
 		if term.field == "" || term.isKeywordOnly {
 			continue
 		}
@@ -56,7 +61,8 @@ func (q *Query) checkTerm(term *term, schemas []Schema) error {
 	if equivalent := suggestPeopleField(term.field, schemas); equivalent != "" {
 		return newError(q.text, term.fieldOffset, "unknown field %q (did you mean %q?)", term.field, equivalent)
 	}
-	return newError(q.text, term.fieldOffset, "unknown field %q%s", term.field, suggestField(term.field, append(slices.Clip(schemas), builtinFields)))
+	hint := cmp.Or(suggestEquivalentField(term.field, schemas), suggestField(term.field, append(slices.Clip(schemas), builtinFields)))
+	return newError(q.text, term.fieldOffset, "unknown field %q%s", term.field, hint)
 }
 
 // resolveField returns the declared or built-in field that the term names, and why the term does not suit it.

@@ -10,6 +10,7 @@ const (
 	proximityHint = "write a NEAR/5 b for at most 5 words between a and b"
 	eitherHint    = "write (a OR b) for either term"
 
+	foreignSyntaxMessage  = "%s is the syntax of another query language; %s (or quote it to search for it as text)"
 	detachedDigitsMessage = "a space ends the number; write it as digits without a separator, or quote the term after it"
 )
 
@@ -42,7 +43,7 @@ var foreignForms = []struct {
 	{regexp.MustCompile(`\pL\pM*!+,?$|\pL{2}[%$#]$|^\pL*%\pL{2,}%?$`), true, "write * for the rest of a word, as in trans*"},
 	{regexp.MustCompile(`\pL\pM*~[0-9.]*$`), true, "there is no fuzzy search; write ? for one character, * for several, or ~ before a word to ignore accents"},
 	{regexp.MustCompile(`(^|\pL)\^[0-9.]+$`), true, "results are not ranked, so remove the boost"},
-	{regexp.MustCompile(`\pL\[\^?[\pL-]+\]\pL|^/.*[\[\\|^$+].*/$`), true, "there are no regular expressions; write ? for one character, * for several, or (a OR b)"},
+	{regexp.MustCompile(`\pL\[\^?[\pL-]+\]\pL|^/.*[\[\\|^$+].*/$`), true, regexpHint},
 	{regexp.MustCompile(`^/[^/]+/$|^[^@]*\pL\.[*+]\pL[^@]*$`), false, "there are no regular expressions; write ? for one character, * for several, or a NEAR/5 b"},
 	{regexp.MustCompile(`[^|]\|+[^|]|^[^@]*\pL[,;]\pL[^@]*$`), false, eitherHint},
 	{regexp.MustCompile(`^\{[^}]*$|^[\[{][^\]}]*[,;]`), true, eitherHint},
@@ -85,7 +86,7 @@ func (p *parser) rejectForeignOperator(current *scope, isValue bool) error {
 	if hint == "" {
 		return nil
 	}
-	return p.fail(p.offset, "%s is the syntax of another query language; %s (or quote it to search for it as text)", word, hint)
+	return p.fail(p.offset, foreignSyntaxMessage, word, hint)
 }
 
 func findForeignForm(word string, isValue bool) (hint string) {

@@ -26,6 +26,8 @@ type parser struct {
 	terms                     []*term
 	// termCount also counts the operands of proximity operators, which leave terms.
 	termCount int
+	// notes holds the elements of Query.ListNotes.
+	notes []string
 }
 
 const (
@@ -74,6 +76,7 @@ func Parse(text string) (*Query, error) {
 		parsed.grammar = Grammar3
 	}
 	parsed.rewrittenText = rewritten
+	parsed.notes = append(parsed.notes, p.notes...)
 	return parsed, nil
 }
 
@@ -225,6 +228,11 @@ func (p *parser) enterScope(current *scope) error {
 
 func (p *parser) parsePrimary(current scope) (node, error) {
 	p.acceptTilde(&current)
+	if p.isNewQuery && current.selector.field == "" {
+		if err := p.rejectForeignConstruct(); err != nil {
+			return node{}, err
+		}
+	}
 	start := p.offset
 	parsed, hasSelector, err := p.readSelector()
 	switch {

@@ -4,16 +4,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
-func TestCapitalizedTermBeforeANameOfOneWordIsKeptOrRefused(t *testing.T) {
-	knownbug.Run(t, `does not contain "Kickback"`, func(t *testing.T) {
-		if parsed, err := Parse("Kickback Dana <dana@x.example>"); err == nil {
-			assert.Contains(t, parsed.GetText(), "Kickback")
-		}
-	})
+func TestCapitalizedTermBeforeANameOfOneWordIsListedInANote(t *testing.T) {
+	for _, text := range []string{"Kickback Dana <dana@x.example>", "(Kickback Dana <dana@x.example>; Bob <bob@y.example>) wire"} {
+		assert.Equal(t, []string{`"Kickback Dana" is read as the name of dana@x.example, and is not searched for; write AND after a search term`},
+			mustParse(t, text).ListNotes())
+	}
+	for _, text := range []string{"Dana Weiss <dana@x.example>", `"Weiss Dana" <dana@x.example>`, "from:Weiss Dana <dana@x.example>"} {
+		assert.Empty(t, mustParse(t, text).ListNotes(), text)
+	}
 }
 
 func TestPastedMailboxWithANameOfTwoWordsIsAccepted(t *testing.T) {

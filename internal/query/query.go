@@ -50,6 +50,9 @@ func (q *Query) GetText() string { return q.text }
 // GetGrammar returns the grammar in which GetText must be parsed.
 func (q *Query) GetGrammar() Grammar { return q.grammar }
 
+// ListNotes describes each part of a new query that was read in one of two ways. The query of a token has none.
+func (q *Query) ListNotes() []string { return q.notes }
+
 // IsStoredAs reports whether a token whose query is storedText can belong to a search for typedText.
 func IsStoredAs(typedText, storedText string) bool {
 	rewritten, _ := rewriteAddressLists(typedText)

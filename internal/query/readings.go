@@ -22,6 +22,8 @@ type readings struct {
 	ambiguousType FieldType
 	// isSignAmbiguous is true if the term is an error unless a source declares its field as a number.
 	isSignAmbiguous bool
+	// mayBeFieldName is true if the term is an error of a new query where it is the name of a field.
+	mayBeFieldName bool
 	// hasGrammar4Spelling is true if texts has an element that Grammar3 lacks.
 	hasGrammar4Spelling bool
 	// keywords and texts list the spellings of the value for a field of that type. They are nil in Grammar1.

@@ -99,6 +99,9 @@ func (p *parser) parseValue(current scope, allowsList bool) (node, error) {
 		}
 	}
 	parsed, err := p.addTerm(current, read)
+	if err == nil && p.isNewQuery {
+		err = p.checkForeignValue(parsed, read.isQuoted)
+	}
 	switch {
 	case err != nil:
 		return node{}, err

@@ -1,0 +1,135 @@
+package query
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The syntax of other products that only a new query refuses. A token that holds such a query keeps its meaning, so these rules
+// need no grammar of their own.
+
+const (
+	regexpHint    = "there are no regular expressions; write ? for one character, * for several, or (a OR b)"
+	wildcardHint  = "write ? for one character and * for several"
+	caseHint      = "letter case is always ignored, so write the word alone"
+	dateRangeHint = "write time>=2002-09-01 time<2002-10-01 for the time of a row, or a phrase for a date in its text"
+	fieldHint     = "write field:value, field:(a OR b), field:* for any value, or field>=low field<=high"
+
+	// wordEndSyntax ends a word of the query, and argumentSyntax starts the argument of a function, unlike the (s) of a plural.
+	wordEndSyntax  = `($|[\s\p{Zs}()])`
+	argumentSyntax = `\(([^)]{3}|[^)sS]\)|[^)][^)sS]\))`
+)
+
+// foreignConstructs lists what may stand where a term starts. The first group of a pattern is the operator.
+var foreignConstructs = []struct {
+	pattern *regexp.Regexp
+	hint    string
+}{
+	// dtSearch, which Relativity has too
+	{compileConstruct(`(?i:(date))` + argumentSyntax), dateRangeHint},
+	{compileConstruct(`(?i:(mail))\([^)]*[@*]`), "write the address alone, participants:a@b.example, or participants:*@b.example"},
+	{compileConstruct(`(?i:(creditcard))\(|(<(?i:ssn|ein|iban|phone|email|credit-card)[=>])`), "there is no search for a kind of number; " + wildcardHint},
+	{compileConstruct(`(?i:(xfilter))\(`), fieldHint},
+	{compileConstruct(`(?i:(xfirstword|xlastword))` + wordEndSyntax), "there is no search by the position in a text; " + proximityHint},
+	{compileConstruct(`(?i:(andany))` + wordEndSyntax), "results are not ranked, so leave out the optional terms"},
+	{compileConstruct(`(\p{Sc}?[\d.,]*\d(?:~~|\.\.)\p{Sc}?\d[\d.,]*)` + wordEndSyntax), "write amount>=low amount<=high for a number field, or (a OR b)"},
+	{compileConstruct(`(\pL{2,}&)` + wordEndSyntax), "there is no thesaurus; " + eitherHint},
+	{compileConstruct(`(\pL*%%+\pL+|\pL{2,}#\pL{1,2}|\pL{2,}\$\d|[\d-]*\d-?==[=\d-]*|==[=-]*\d[=\d-]*)` + wordEndSyntax), wildcardHint},
+	// Lexis and Westlaw
+	{compileConstruct(`(?i:(atleast\d+))\(`), "there is no search by frequency; write the word alone, or a NEAR/100 a"},
+	{compileConstruct(`(?i:(allcaps|nocaps|caps))` + argumentSyntax), caseHint},
+	{compileConstruct(`(?i:(plural|singular|formsof))` + argumentSyntax), "a word matches only as it is written; write word* or (a OR b)"},
+	{compileConstruct(`(TI|DA|JU|AU|CI|SY|DI|TE|WP|(?i:hlead|headline|byline|writtenby|judges|counsel))` + argumentSyntax), fieldHint},
+	{compileConstruct(`(%)\s+\S`), "write a NOT b"},
+	{compileConstruct(`(?i:((?:notnear|before|after)/\d+|w\\\d+|w/n|within\d+))` + wordEndSyntax), proximityHint},
+	{compileConstruct(`(?i:(within\s+\d+\s+words?\s+of))\s`), proximityHint},
+	// KQL
+	{compileConstruct(`(ALL)` + argumentSyntax), "write a b for both terms"},
+	{compileConstruct(`(ANY|WORDS)` + argumentSyntax), eitherHint},
+	{compileConstruct(`(NONE)` + argumentSyntax), "write NOT (a OR b)"},
+	{compileConstruct(`(XRANK)\(`), "results are not ranked, so leave out the boost"},
+	{compileConstruct(`(\(c[:：][cs]\))`), "write AND or OR"},
+	// Lucene and SQL
+	{compileConstruct(`(?i:(regexp?))\(`), regexpHint},
+	{compileConstruct(`(\pL+\\)\s+\pL`), `write "a b" for a phrase`},
+	{compileConstruct(`(CONTAINS|FREETEXT)\(|\[[^\]]+\]\s+(IS|IN|LIKE|CONTAINS|BETWEEN)\s`), fieldHint},
+}
+
+func compileConstruct(syntax string) *regexp.Regexp { return regexp.MustCompile(`^(?:` + syntax + `)`) }
+
+var (
+	// orderedDistancePattern accepts the +5 of Westlaw before a word, unlike the start of a telephone number.
+	orderedDistancePattern = regexp.MustCompile(`^\+[1-9]\d?\s+[\pL"(]`)
+	// regexpPattern finds the "##" of dtSearch before an operator, a class of characters, or an expression between slashes.
+	regexpPattern = regexp.MustCompile(`^##\S*[\\\[{|+*?(]|\\[dws](\{\d|\+)|\\d\\d($|\\d|\W)|\[\^?(0-9|a-z|A-Z)+\]|^/.*\.[*+].*/$`)
+	// fieldOperatorPattern accepts what makes the word before it the name of a field in dtSearch, Relativity, Lexis or SQL.
+	fieldOperatorPattern = regexp.MustCompile(`^(` + argumentSyntax + `|\s+((?i:contains)\s|IS\s+(NOT\s+)?(SET|NULL|LIKE)\b|` +
+		`(NOT\s+)?(IN\s*\(|LIKE\s|BETWEEN\s)))`)
+	phonicPattern = regexp.MustCompile(`^#\pL+$`)
+)
+
+// maxConstructBytes bounds the text that a pattern reads for each term.
+const maxConstructBytes = 256
+
+// rejectForeignConstruct refuses one of the foreignConstructs at the current offset.
+func (p *parser) rejectForeignConstruct() error {
+	rest, word := p.getRest(), p.peekWord()
+	rest = rest[:min(len(rest), maxConstructBytes)]
+	if isPlainWord(word) && !strings.HasPrefix(rest[min(len(word), len(rest)):], "(") && !isForeignWord(word) {
+		return nil
+	}
+	if len(p.terms) > 0 && orderedDistancePattern.MatchString(rest) {
+		return p.failForeign(word, "write a PRE/5 b for a before b, with at most 5 words between them")
+	}
+	for _, construct := range foreignConstructs {
+		if groups := construct.pattern.FindStringSubmatch(rest); groups != nil {
+			return p.failForeign(groups[1], construct.hint)
+		}
+	}
+	return nil
+}
+
+// isPlainWord spares most terms the patterns.
+func isPlainWord(word string) bool {
+	return word != "" && !strings.ContainsAny(word, `<~.&%#$=\/+[`)
+}
+
+func isForeignWord(word string) bool {
+	word = strings.ToLower(word)
+	return strings.HasPrefix(word, "within") || slices.Contains([]string{"xfirstword", "xlastword", "andany"}, word)
+}
+
+func (p *parser) failForeign(operator, hint string) error {
+	if operator == "" {
+		operator = p.peekWord()
+	}
+	return p.fail(p.offset, foreignSyntaxMessage, operator, hint)
+}
+
+// checkForeignValue refuses parsed, which ends at the current offset, if it is a regular expression. It leaves to Check what depends
+// on the fields.
+func (p *parser) checkForeignValue(parsed *term, isQuoted bool) error {
+	rest := p.getRest()
+	switch {
+	case strings.ContainsAny(parsed.typed, `#\[/`) && regexpPattern.MatchString(parsed.typed):
+		const message = "the term is a regular expression; " + regexpHint + " (to search for its words, leave out the punctuation)"
+		if parsed.field == "" || !isQuoted || strings.HasPrefix(parsed.typed, "##") {
+			return p.fail(parsed.valueOffset, message)
+		}
+		parsed.ambiguousType, parsed.ambiguity = Text, message
+	case parsed.field != "" || isQuoted:
+	case strings.HasPrefix(parsed.typed, "#") && phonicPattern.MatchString(parsed.typed):
+		p.notes = append(p.notes, parsed.typed+" is searched for as the word "+parsed.typed[1:]+
+			"; there is no phonic search, so write ? or * for the letters that may differ")
+	default:
+		parsed.mayBeFieldName = fieldOperatorPattern.MatchString(rest[:min(len(rest), maxConstructBytes)])
+	}
+	return nil
+}
+
+// isFieldName reports whether one of schemas, or another product, has a field with this name.
+func isFieldName(name string, schemas []Schema) bool {
+	_, isForeign := equivalentsByForeignField[normalizeFieldName(name)]
+	return isForeign || slices.ContainsFunc(schemas, func(schema Schema) bool { return schema.resolveName(name) >= 0 })
+}

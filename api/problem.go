@@ -70,6 +70,10 @@ const (
 	SourceUnknownValue SourceCode = "unknown_value"
 	// SourcePartlyServed is the notice that a source's API may not serve all of its partitions, such as mailboxes.
 	SourcePartlyServed SourceCode = "partly_served"
+	// SourceMatching is the notice that a source applied terms of the query by its own rules, which fedsearch cannot widen.
+	SourceMatching SourceCode = "source_matching"
+	// SourceQueryReading is the notice, without a source, of how an ambiguous part of the query was read.
+	SourceQueryReading SourceCode = "query_reading"
 )
 
 // IsPositionLost reports whether a source with this code could not continue from its position, so that
@@ -83,6 +87,16 @@ type SourceFailure struct {
 	Source string     `json:"source"`
 	Code   SourceCode `json:"code"`
 	Detail string     `json:"detail"`
+	// Sources is set if several sources share a notice. It lists all of them, starting with Source.
+	Sources []string `json:"sources,omitempty"`
+}
+
+// ListSources returns the sources to which f applies.
+func (f SourceFailure) ListSources() []string {
+	if f.Sources == nil && f.Source != "" {
+		return []string{f.Source}
+	}
+	return f.Sources
 }
 
 // Problem is an RFC 9457 error body.

@@ -14,10 +14,14 @@ func (w *openedWalk) listNotices() (notices []api.SourceFailure) {
 			continue
 		}
 		for _, notice := range bound.capabilities.Notices {
+			if notice.Code == api.SourceMatching {
+				continue
+			}
 			if _, isRead := planned.Schema.Find(notice.Field); isRead || notice.Field == "" {
 				notices = append(notices, api.SourceFailure{Source: planned.Name, Code: notice.Code, Detail: notice.Detail})
 			}
 		}
 	}
-	return slices.Compact(append(notices, w.listUnknownValueNotices()...))
+	notices = slices.Concat(listQueryNotices(w.token.Plan.Query), notices, w.listUnknownValueNotices(), w.listMatchingNotices())
+	return slices.CompactFunc(notices, func(a, b api.SourceFailure) bool { return a.Source == b.Source && a.Detail == b.Detail })
 }

@@ -162,5 +162,8 @@ func appendFailure(buffer []byte, failure api.SourceFailure) []byte {
 	buffer = record.AppendString(append(buffer, `{"source":`...), failure.Source)
 	buffer = record.AppendString(append(buffer, `,"code":`...), string(failure.Code))
 	buffer = record.AppendString(append(buffer, `,"detail":`...), failure.Detail)
+	if failure.Sources != nil {
+		buffer = appendArray(append(buffer, `,"sources":`...), failure.Sources, record.AppendString)
+	}
 	return append(buffer, '}')
 }

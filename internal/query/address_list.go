@@ -28,8 +28,8 @@ type rewrittenText struct {
 	text string
 	// lists is in the order of the text.
 	lists []rewrittenList
-	// notes holds the elements of Query.ListNotes.
-	notes []string
+	// namedText is text in Grammar5, with the display names that may start with a search term.
+	namedText string
 }
 
 // rewrittenList locates a list in the rewritten text. Each value counts code points.
@@ -57,16 +57,15 @@ func (r *rewrittenText) relocateError(err error) error {
 // a stored token may hold a list that is refused in a new query.
 func rewriteAddressLists(text string) (rewrittenText, error) {
 	if !strings.Contains(text, "@") {
-		return rewrittenText{text: text}, nil
+		return rewrittenText{text: text, namedText: text}, nil
 	}
 	tokens := splitListTokens(text)
 	classes := make([]byte, len(tokens))
 	for index, token := range tokens {
 		classes[index] = token.class
 	}
-	var builder strings.Builder
+	var builder, namedBuilder strings.Builder
 	var lists []rewrittenList
-	var notes []string
 	var copiedOffset, builtLength int
 	listBounds := listPattern.FindAllIndex(classes, -1)
 	err := checkLists(text, tokens, classes, listBounds)
@@ -81,13 +80,13 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 			err = newError(text, list[0].start,
 				"%q is either a search term or the start of a display name; write AND after a term, or write participants:(...) around the addresses", list[0].value)
 		}
-		notes = appendNameNote(notes, text, before, list[:entries[0][1]])
 		start, end := findListStart(before, list[0]), list[len(list)-1].end
 		values := strings.Join(listValues(text, list, entries), ", ")
 		if after := (lexer{text, end}); !isDelimiter(after.peekCharacter()) {
 			values += " "
 		}
 		builder.WriteString(text[copiedOffset:start] + values)
+		namedBuilder.WriteString(text[copiedOffset:start] + addDisplayName(values, findUncertainName(text, before, list[:entries[0][1]])))
 		located := rewrittenList{
 			start:       builtLength + utf8.RuneCountInString(text[copiedOffset:start]),
 			length:      utf8.RuneCountInString(values),
@@ -97,7 +96,8 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 		builtLength = located.start + located.length
 		copiedOffset = end
 	}
-	return rewrittenText{text: builder.String() + text[copiedOffset:], lists: lists, notes: notes}, err
+	rest := text[copiedOffset:]
+	return rewrittenText{text: builder.String() + rest, namedText: namedBuilder.String() + rest, lists: lists}, err
 }
 
 // isInterruptedList reports whether the lists at the bounds first and second are parts of one pasted list, which has numbers, bullets

@@ -42,7 +42,7 @@ var storedTextByTypedText = map[string]string{
 func TestPastedAddressesAreAList(t *testing.T) {
 	for typed, expected := range storedTextByTypedText {
 		parsed := mustParse(t, typed)
-		assert.Equal(t, expected, parsed.GetText())
+		assert.Equal(t, expected, parsed.text)
 		assert.True(t, IsStoredAs(typed, expected))
 		assert.Equal(t, mustParse(t, expected).Bind(mailSchema).String(), parsed.Bind(mailSchema).String(), typed)
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -45,24 +44,4 @@ func precedesFullName(entry []listToken) bool {
 func getInitial(word string) string {
 	_, length := utf8.DecodeRuneInString(word)
 	return word[:length]
-}
-
-// appendNameNote lists the display name of entry, the first of a list, unless something shows that its first word is no search term.
-// Nothing tells Kickback Dana <dana@example.com> from Weiss Dana <dana@example.com>.
-func appendNameNote(notes []string, text string, before, entry []listToken) []string {
-	first, address := entry[0], entry[len(entry)-1]
-	words := splitWords(first.value)
-	if address.class != classAngleAddress || !isAnyClass(first.class, "UW") || len(words) == 0 {
-		return notes
-	}
-	if len(before) > 0 && before[len(before)-1].class == '(' {
-		before = before[:len(before)-1]
-	}
-	followsField := len(before) > 0 && isAnyClass(before[len(before)-1].class, "FO")
-	localPart, _, _ := strings.Cut(fold.RemoveAccents(strings.ToLower(address.value)), "@")
-	if followsField || slices.Contains(splitWords(localPart), fold.RemoveAccents(words[0])) {
-		return notes
-	}
-	return append(notes, fmt.Sprintf("%q is read as the name of %s, and is not searched for; write AND after a search term",
-		strings.TrimSpace(text[first.start:address.start]), address.value))
 }

@@ -143,7 +143,7 @@ func TestCapitalizedTermBeforeAFullNameIsRefused(t *testing.T) {
 func TestNameOfThreeWordsIsAccepted(t *testing.T) {
 	for _, word := range []string{"Mary", "José", "Dr", "J", "EXT", "Acme"} {
 		for _, address := range []string{"ann.smith@acme.example", "asmith@acme.example"} {
-			assert.Equal(t, address, mustParse(t, word+" Ann Smith <"+address+">").GetText())
+			assert.Equal(t, address, mustParse(t, word+" Ann Smith <"+address+">").text)
 		}
 	}
 }

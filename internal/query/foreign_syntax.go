@@ -119,13 +119,18 @@ func (p *parser) checkForeignValue(parsed *term, isQuoted bool) error {
 		}
 		parsed.ambiguousType, parsed.ambiguity = Text, message
 	case parsed.field != "" || isQuoted:
-	case strings.HasPrefix(parsed.typed, "#") && phonicPattern.MatchString(parsed.typed):
-		p.notes = append(p.notes, parsed.typed+" is searched for as the word "+parsed.typed[1:]+
-			"; there is no phonic search, so write ? or * for the letters that may differ")
 	default:
 		parsed.mayBeFieldName = fieldOperatorPattern.MatchString(rest[:min(len(rest), maxConstructBytes)])
 	}
 	return nil
+}
+
+// notePhonicSearch adds a note for a term such as #smith, which is a phonic search in dtSearch, and a hashtag elsewhere.
+func (p *parser) notePhonicSearch(current scope, read value) {
+	if current.selector.field == "" && !read.isQuoted && strings.HasPrefix(read.text, "#") && phonicPattern.MatchString(read.text) {
+		p.notes = append(p.notes, read.text+" is searched for as the word "+read.text[1:]+
+			"; there is no phonic search, so write ? or * for the letters that may differ")
+	}
 }
 
 // isFieldName reports whether one of schemas, or another product, has a field with this name.

@@ -56,6 +56,11 @@ const (
 	// Grammar4 differs from Grammar3 for a phrase with more amounts than maxRegroupedCount covers, and for an amount with an affix.
 	// It also adds the angle brackets of a Message-ID.
 	Grammar4
+	// Grammar5 adds a quoted display name before an address in angle brackets, which is ignored.
+	Grammar5
+
+	// LatestGrammar is the greatest Grammar.
+	LatestGrammar = Grammar5
 )
 
 // Parse parses a new query: text in the current grammar, which may also hold pasted lists of addresses. Its error is an *Error.
@@ -76,14 +81,24 @@ func Parse(text string) (*Query, error) {
 		parsed.grammar = Grammar3
 	}
 	parsed.rewrittenText = rewritten
-	parsed.notes = append(parsed.notes, p.notes...)
+	if rewritten.namedText != rewritten.text {
+		_, nameNotes := removeDisplayNames(rewritten.namedText)
+		parsed.grammar, parsed.notes = Grammar5, append(nameNotes, parsed.notes...)
+	}
 	return parsed, nil
 }
 
 // Parse parses the query of a token. Its error is an *Error.
 func (g Grammar) Parse(text string) (*Query, error) {
 	p := parser{lexer: lexer{text: text}, grammar: g}
-	return p.parseQuery()
+	if g >= Grammar5 {
+		p.text, p.notes = removeDisplayNames(text)
+	}
+	parsed, err := p.parseQuery()
+	if err == nil {
+		parsed.namedText = text
+	}
+	return parsed, err
 }
 
 func (p *parser) parseQuery() (*Query, error) {
@@ -101,7 +116,7 @@ func (p *parser) parseQuery() (*Query, error) {
 	if !p.isAtEnd() {
 		return nil, p.fail(p.offset, "unmatched closing parenthesis")
 	}
-	return &Query{rewrittenText: rewrittenText{text: p.text}, grammar: p.grammar, root: root, terms: p.terms}, nil
+	return &Query{rewrittenText: rewrittenText{text: p.text}, grammar: p.grammar, root: root, terms: p.terms, notes: p.notes}, nil
 }
 
 func checkCharacters(text string) error {

@@ -42,21 +42,22 @@ type Query struct {
 	root    node
 	// terms lists the leaves of root from left to right.
 	terms []*term
+	notes []string
 }
 
 // GetText returns the text that a token must hold for q. Parsing it in the grammar of q gives the same query.
-func (q *Query) GetText() string { return q.text }
+func (q *Query) GetText() string { return q.namedText }
 
 // GetGrammar returns the grammar in which GetText must be parsed.
 func (q *Query) GetGrammar() Grammar { return q.grammar }
 
-// ListNotes describes each part of a new query that was read in one of two ways. The query of a token has none.
+// ListNotes describes each part of q that was read in one of two ways.
 func (q *Query) ListNotes() []string { return q.notes }
 
 // IsStoredAs reports whether a token whose query is storedText can belong to a search for typedText.
 func IsStoredAs(typedText, storedText string) bool {
 	rewritten, _ := rewriteAddressLists(typedText)
-	return typedText == storedText || rewritten.text == storedText
+	return typedText == storedText || rewritten.text == storedText || rewritten.namedText == storedText
 }
 
 // node is a node of the syntax tree. Its kind is never KindFalse.

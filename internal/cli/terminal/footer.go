@@ -92,14 +92,14 @@ func formatReasons(label string, failures []api.SourceFailure, formatNames func(
 	namesByReason := map[string][]string{}
 	for _, failure := range failures {
 		reason := strings.TrimSuffix(string(failure.Code)+": "+failure.Detail, ": ")
-		if namesByReason[reason] == nil {
+		if _, isListed := namesByReason[reason]; !isListed {
 			reasons = append(reasons, reason)
 		}
-		namesByReason[reason] = append(namesByReason[reason], failure.Source)
+		namesByReason[reason] = append(namesByReason[reason], failure.ListSources()...)
 	}
 	var builder strings.Builder
 	for _, reason := range reasons {
-		builder.WriteString("\n" + Sanitize(fmt.Sprintf("%s (%s): %s", label, reason, formatNames(namesByReason[reason]))))
+		builder.WriteString("\n" + Sanitize(strings.TrimSuffix(fmt.Sprintf("%s (%s): %s", label, reason, formatNames(namesByReason[reason])), ": ")))
 	}
 	return builder.String()
 }

@@ -57,7 +57,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if o.Upstream != nil {
 		return nil, settings.Errorf("upstream", "it applies only to type gateway")
 	}
-	opened, err := openConnector(settings, environment, o, o.buildCapabilities(settings))
+	capabilities := o.buildCapabilities(settings)
+	capabilities.Notices = source.ListMatchingNotices(settings.Fields)
+	opened, err := openConnector(settings, environment, o, capabilities)
 	if err != nil {
 		return nil, err
 	}

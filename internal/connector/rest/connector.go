@@ -78,6 +78,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, settings.Errorf("ordered_by", "%v", err)
 	}
 	c.capabilities.Schema = c.extendSchema(settings)
+	c.capabilities.Notices = source.ListMatchingNotices(c.schema)
 	c.Pool.WarmCount = minWarmConnectionCount
 	if len(c.details) > 0 {
 		c.Pool.WarmCount += c.admission.PipelineDepth

@@ -52,7 +52,7 @@ func newPartitionedConnector(base *connector) *partitionedConnector {
 	variables[base.Partitions.Variable] = fmt.Sprint("partitions, discovered: ", base.isDiscovered())
 	p.capabilities.CursorFormat = base.formatCursorSettings(variables)
 	if detail := base.describeUnservedPartitions(); detail != "" {
-		p.capabilities.Notices = []source.Notice{{Code: api.SourcePartlyServed, Detail: detail}}
+		p.capabilities.Notices = append(p.capabilities.Notices, source.Notice{Code: api.SourcePartlyServed, Detail: detail})
 	}
 	return p
 }

@@ -24,7 +24,7 @@ func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjuncti
 	isShared := !hasClassifier || connector.Capabilities().ProgressMarkers // A gateway classifies only range bounds.
 	boundQuery := p.Query
 	// The gateway of an entry without marker_page_size may not know query.PatternSequence.
-	if boundQuery.GetGrammar() > query.Grammar3 && planned.PushesWholeFilter && planned.MarkerPageSize == 0 {
+	if boundQuery.GetGrammar() == query.Grammar4 && planned.PushesWholeFilter && planned.MarkerPageSize == 0 {
 		if earlier, err := query.Grammar3.Parse(boundQuery.GetText()); err == nil {
 			boundQuery, isShared = earlier, false
 		}

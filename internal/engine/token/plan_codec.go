@@ -217,7 +217,7 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	}
 	reader := textReader{text: text}
 	walkPlan := &plan.Plan{QueryText: reader.readSection(), IsFormat1: isFormat1}
-	flags := reader.readInteger(int(query.Grammar4-query.Grammar1) * len(orders) << 1)
+	flags := reader.readInteger(int(query.LatestGrammar-query.Grammar1) * len(orders) << 1)
 	walkPlan.Order = orders[flags>>1%len(orders)]
 	walkPlan.HasAllSources = flags&1 != 0
 	schemas := reader.readSchemas()

@@ -2,11 +2,9 @@ package federation
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/sim/recordfile"
@@ -49,9 +47,7 @@ func BuildRecordsSpec(recordsPath string) (*Spec, error) {
 		})
 	}
 	for index, names := range fieldNames {
-		fields := maps.Clone(types)
-		maps.DeleteFunc(fields, func(name, _ string) bool { return !slices.Contains(names, name) })
-		spec.Sources[index]["fields"] = fields
+		spec.Sources[index]["fields"] = types.InferTypes(names)
 	}
 	return spec, nil
 }

@@ -19,15 +19,24 @@ const (
 
 var (
 	fieldNamePattern = regexp.MustCompile(`^[\pL_][\pL\pM\p{Nd}_]*$`)
+	// numberPattern accepts a quoted amount. A leading zero or plus sign marks a code, such as a postal code or a telephone number.
+	numberPattern = regexp.MustCompile(`^ *-?\p{Sc}?(0|[1-9]\d*|[1-9]\d{0,2}(,\d{3})+)(\.\d+)? *$`)
+	// placeholderPattern accepts the ways in which exports write a missing value.
+	placeholderPattern = regexp.MustCompile(`^(?i) *(#?n/?a|n\.a\.|nan|null|nil|none|unknown|tbd|[-–—?]*|0000-00-00.*) *$`)
 	// proseFields are text even if every value is one word.
 	proseFields = []string{"body", "content", "description", "subject", "text", "title"}
 )
 
-// FieldTypes maps the name of a member to the field type that suits all its values: number, time, keyword, or text
-// if a string contains a space.
-type FieldTypes map[string]string
+// FieldTypes holds, by the name of a member, what its values look like.
+type FieldTypes map[string]*valueCounts
 
-// AddRows widens the types to suit rows, and returns the sorted names of the searchable members of rows.
+// valueCounts counts the scalars of one member. Placeholders of a missing value, such as n/a, count as nothing.
+type valueCounts struct {
+	numberCount, timeCount, otherCount int
+	hasSpace                           bool
+}
+
+// AddRows counts the values of rows, and returns the sorted names of their searchable members.
 // A member is searchable if a query can name it and it has a scalar value.
 func (t FieldTypes) AddRows(rows []Row) []string {
 	isSearchable := map[string]bool{}
@@ -39,37 +48,49 @@ func (t FieldTypes) AddRows(rows []Row) []string {
 			}
 			for value := range record.IterateScalars(member.Value) {
 				isSearchable[name] = true
-				t[name] = widenType(t[name], inferType(name, value))
+				if t[name] == nil {
+					t[name] = &valueCounts{}
+				}
+				t[name].addValue(value)
 			}
 		}
 	}
 	return slices.Sorted(maps.Keys(isSearchable))
 }
 
-func inferType(name string, value []byte) string {
+func (c *valueCounts) addValue(value []byte) {
+	text := bytes.Trim(value, `"`)
+	_, isTime := record.ParseTime(text)
 	switch {
-	case slices.Contains(proseFields, name):
-		return typeText
 	case value[0] == 't' || value[0] == 'f':
-		return typeKeyword
-	case value[0] != '"':
-		return typeNumber
+		c.otherCount++
+	case value[0] != '"' || numberPattern.Match(text):
+		c.numberCount++
+	case isTime:
+		c.timeCount++
+	case !placeholderPattern.Match(text):
+		c.otherCount++
 	}
-	if _, ok := record.ParseTime(value[1 : len(value)-1]); ok {
-		return typeTime
-	}
-	if bytes.IndexByte(value, ' ') >= 0 {
-		return typeText
-	}
-	return typeKeyword
+	c.hasSpace = c.hasSpace || bytes.IndexByte(text, ' ') >= 0
 }
 
-func widenType(current, next string) string {
-	switch {
-	case current == "" || current == next:
-		return next
-	case current == typeText || next == typeText:
-		return typeText
+// InferTypes returns the field type of each of names: number or time if most of its values are one, else text if a value contains a
+// space, else keyword. The engine lists a value that does not suit its field, and keeps the row in the results of a comparison.
+func (t FieldTypes) InferTypes(names []string) map[string]string {
+	typeByName := map[string]string{}
+	for _, name := range names {
+		switch counts := t[name]; {
+		case slices.Contains(proseFields, name):
+			typeByName[name] = typeText
+		case counts.timeCount > counts.numberCount+counts.otherCount:
+			typeByName[name] = typeTime
+		case counts.numberCount > counts.timeCount+counts.otherCount:
+			typeByName[name] = typeNumber
+		case counts.hasSpace:
+			typeByName[name] = typeText
+		default:
+			typeByName[name] = typeKeyword
+		}
 	}
-	return typeKeyword
+	return typeByName
 }

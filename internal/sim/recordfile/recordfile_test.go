@@ -49,10 +49,20 @@ func TestFieldTypesSuitAllValues(t *testing.T) {
 {"n":2.5,"code":"x1","note":"two words","flag":true}`)
 	require.NoError(t, err)
 	types := FieldTypes{}
-	assert.Len(t, types.AddRows(rows), 7)
-	assert.Equal(t, FieldTypes{
+	assert.Equal(t, map[string]string{
 		"time": "time", "n": "number", "code": "keyword", "note": "text", "to": "keyword", "title": "text", "flag": "keyword",
-	}, types)
+	}, types.InferTypes(types.AddRows(rows)))
+}
+
+func TestPlaceholdersAndQuotesKeepTheTypeOfAField(t *testing.T) {
+	rows, err := readText(t, `{"id":"1","amount":1500,"price":"12.50","paid":"2024-03-01","zip":"01067","fee":1,"state":"n/a"}
+{"id":"2","amount":"n/a","price":"$1,250.00","paid":"","zip":"10115","fee":2}
+{"id":"3","amount":"","price":"7","paid":"TBD","fee":"on request"}`)
+	require.NoError(t, err)
+	types := FieldTypes{}
+	assert.Equal(t, map[string]string{
+		"amount": "number", "price": "number", "paid": "time", "zip": "keyword", "fee": "number", "state": "keyword",
+	}, types.InferTypes(types.AddRows(rows)))
 }
 
 func TestMemberNameWithAnAccentIsSearchable(t *testing.T) {

@@ -33,7 +33,8 @@ func TestIrregularDocuments(t *testing.T) {
 	t.Run("NestedTimeOrder", f.testNestedTimeOrder)
 	t.Run("ArrayOfNulls", f.testArrayOfNulls)
 	t.Run("SourceFiltering", f.testSourceFiltering)
-	t.Run("OverlongRowWithoutMatch", f.testOverlongRowWithoutMatch)
+	t.Run("OverlongRow", f.testOverlongRow)
+	t.Run("DottedNames", f.testDottedNames)
 }
 
 func (f fixture) testMalformedTimes(t *testing.T) {
@@ -134,15 +135,14 @@ func (f fixture) testSourceFiltering(t *testing.T) {
 	conformance.CheckSearches(t, connector, map[string]string{"-invoice:1.50": "1 2 3 4", "unsearchable:true": "4"})
 }
 
-func (f fixture) testOverlongRowWithoutMatch(t *testing.T) {
+func (f fixture) testOverlongRow(t *testing.T) {
 	f.Send(t, http.MethodPut, "/strict", `{"mappings": {"dynamic": "strict",
 		"properties": {"id": {"type": "long"}, "body": {"type": "text"}, "note": {"type": "text"}}}}`)
 	f.IndexDocuments(t, "strict", []string{`{"id": 1, "body": "` + strings.Repeat("long ", 500) + `"}`, `{"id": 2, "body": "zebra"}`})
 	opened := f.newSubject(t, "index: strict\nid_field: id\nmax_row_bytes: 1KiB\nfields: {body: {type: text}, note: {type: text}}").OpenConnector(t)
 	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "zebra"}, []string{"2"})
-	request := conformance.NewRequest(t, opened, "long")
-	request.Residual = request.Filter
-	conformance.RequireFailure(t, opened, request, api.SourceOverlongPage, "max_row_bytes")
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "long OR zebra"}, []string{"1", "2"})
+	assert.Equal(t, map[string][]string{"1": {"body: the row exceeds max_row_bytes"}}, conformance.ListUnsearchableParts(t, opened))
 	assert.Contains(t, fmt.Sprint(opened.(*connector).Diagnose(t.Context(), nil)), `every document that lacks "note"`)
 }
 

@@ -274,10 +274,23 @@ func (d indexDescription) isEmpty() bool {
 
 func isFalse(flag *bool) bool { return flag != nil && !*flag }
 
+// splitPath returns the name of each property on the way to path. Under disable_objects or subobjects, a name can have dots.
+func (p property) splitPath(path string) []string {
+	if _, isMapped := p.Properties[path]; isMapped {
+		return []string{path}
+	}
+	for index := strings.LastIndexByte(path, '.'); index >= 0; index = strings.LastIndexByte(path[:index], '.') {
+		if child, isMapped := p.Properties[path[:index]]; isMapped {
+			return append([]string{path[:index]}, child.splitPath(path[index+1:])...)
+		}
+	}
+	return strings.Split(path, ".")
+}
+
 // findProperty returns the mapping of path, and the path of the innermost nested object that holds it, or "".
 func (d indexDescription) findProperty(path string) (found property, nestedPath string) {
 	found = d.Mappings
-	names := strings.Split(path, ".")
+	names := found.splitPath(path)
 	for depth, name := range names {
 		if found.Type == "nested" {
 			nestedPath = strings.Join(names[:depth], ".")

@@ -56,7 +56,8 @@ type options struct {
 	// RegexpQueries must be false for a cluster that sets search.allow_expensive_queries to false.
 	RegexpQueries bool `yaml:"regexp_queries"`
 	// SourceFiltering has the cluster send only the members of a row, which saves bytes where documents hold much else. See filteringMode.
-	SourceFiltering bool `yaml:"source_filtering"`
+	SourceFiltering bool        `yaml:"source_filtering"`
+	AWS             *awsOptions `yaml:"aws"`
 }
 
 // member is one member of a row, other than its id.
@@ -74,6 +75,8 @@ type connector struct {
 	clusterURL   *url.URL
 	indexURL     *url.URL
 	client       *http.Client
+	// signer is nil unless the entry has the key aws.
+	signer *httpsource.AWSSigner
 
 	mapping      atomic.Pointer[mapping]
 	mappingLoads singleflight.Group
@@ -113,6 +116,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c.capabilities.HasLocators = true
 	c.capabilities.ReportsStreamFormat = true
+	if c.signer, err = c.options.buildSigner(settings); err != nil {
+		return nil, err
+	}
 	c.options.Pool.WarmCount = warmConnectionCount
 	c.client, err = c.options.BuildClient(settings, environment)
 	if err != nil {
@@ -255,9 +261,9 @@ func (c *connector) send(ctx context.Context, endpoint, parameters string, body 
 		return nil, httpsource.ClassifyTransportError(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := c.client.Do(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
-		return nil, httpsource.ClassifyTransportError(err)
+		return nil, err
 	}
 	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
 		defer response.Body.Close()
@@ -273,16 +279,24 @@ func (c *connector) send(ctx context.Context, endpoint, parameters string, body 
 	return response, nil
 }
 
-var errorTypePattern = regexp.MustCompile(`"type" ?: ?"([a-z_]{1,60}_exception)"`)
+var (
+	errorTypePattern  = regexp.MustCompile(`"type" ?: ?"([a-z_]{1,60}_exception)"`)
+	errorIndexPattern = regexp.MustCompile(`[{,] ?"index" ?: ?"([\w.+-]{1,255})"`)
+)
 
-// describeErrorType names the exception of an error reply. Its reason is left out, because it may quote a value.
+// describeErrorType names the exception of an error reply, and its index. Its reason is left out, because it may quote a value.
 func describeErrorType(response *http.Response) string {
 	const maxBytes = 4 << 10
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxBytes)) // The status alone is enough.
-	if found := errorTypePattern.FindSubmatch(body); found != nil {
-		return fmt.Sprintf(" (%s)", found[1])
+	exception, index := errorTypePattern.FindSubmatch(body), errorIndexPattern.FindSubmatch(body)
+	switch {
+	case exception == nil:
+		return ""
+	case index == nil:
+		return fmt.Sprintf(" (%s)", exception[1])
+	default:
+		return fmt.Sprintf(" (%s in the index %s)", exception[1], index[1])
 	}
-	return ""
 }
 
 func (c *connector) fetchDocument(ctx context.Context, endpoint, parameters string, body object, target any) error {

@@ -219,20 +219,30 @@ func (r *hitReader) readHit() error {
 	if r.row.Cursor == nil {
 		return err
 	}
-	for _, member := range r.members {
-		r.addMember(member, &current)
-	}
-	if r.builder.BuildRow(key.ID, &r.row.Record) != nil {
-		return errMalformedReply
-	}
-	if len(r.row.JSON) > r.connector.capabilities.MaxRowBytes {
+	err = r.buildRow(key.ID, &current, 0)
+	if maxRowBytes := r.connector.capabilities.MaxRowBytes; err == nil && len(r.row.JSON) > maxRowBytes {
 		if !match.Compile(r.residual).Match(&r.row.Record) {
 			return nil // Only the wider query of the cluster has selected it.
 		}
-		return source.Errorf(api.SourceOverlongPage, "a row exceeds max_row_bytes")
+		err = r.buildRow(key.ID, &current, maxRowBytes)
+	}
+	if err != nil {
+		return err
 	}
 	r.row.Locator = keyset.AppendLocator(r.row.Locator[:0], key.ID)
 	return r.yield(&r.row)
+}
+
+// buildRow sets row. maxRowBytes is that of store.RowBuilder.
+func (r *hitReader) buildRow(id string, current *hit, maxRowBytes int) error {
+	for _, member := range r.members {
+		r.addMember(member, current)
+	}
+	r.builder.MaxRowBytes = maxRowBytes
+	if r.builder.BuildRow(id, &r.row.Record) != nil {
+		return errMalformedReply
+	}
+	return nil
 }
 
 // parseKey reads the sort values as text, because they have more digits than a float64.

@@ -103,7 +103,7 @@ func (f fixture) testFailures(t *testing.T) {
 	}{
 		{"index: absent\nid_field: id", api.SourceInvalidResponse, "index_not_found_exception"},
 		{"index: absent-*\nid_field: id", api.SourceInvalidResponse, "no index matches"},
-		{"index: archive-*\nid_field: _id", api.SourceInvalidResponse, "index_closed_exception"},
+		{"index: archive-*\nid_field: _id", api.SourceInvalidResponse, "index_closed_exception in the index archive-1"},
 		{derived + "content.text", api.SourceInvalidResponse, "left out by the mapping"},
 		{derived + "title.raw", api.SourceInvalidResponse, "a multi-field"},
 		{derived + "name", api.SourceInvalidResponse, "an alias"},
@@ -113,7 +113,6 @@ func (f fixture) testFailures(t *testing.T) {
 		{"index: faulty\nid_field: same", api.SourceCursorLoop, "must be unique"},
 		{"index: faulty\nid_field: name", api.SourceInvalidResponse, "lacks id_field"},
 		{"index: faulty\nid_field: number", api.SourceInvalidResponse, "lacks id_field"},
-		{"index: faulty\nid_field: _id\nmax_row_bytes: 1KiB\nfields: {body: {type: text}}", api.SourceOverlongPage, "max_row_bytes"},
 	} {
 		t.Run(test.detail, func(t *testing.T) {
 			conformance.RequireFailure(t, f.newSubject(t, test.keys).OpenConnector(t), source.PageRequest{}, test.code, test.detail)

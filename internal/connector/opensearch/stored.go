@@ -23,7 +23,7 @@ func (d indexDescription) explainAbsence(fieldPath string) string {
 		return "left out by the mapping"
 	}
 	current := d.Mappings
-	for name := range strings.SplitSeq(fieldPath, ".") {
+	for _, name := range current.splitPath(fieldPath) {
 		if _, isMultiField := current.Fields[name]; isMultiField {
 			return "a multi-field; name its parent in paths"
 		}

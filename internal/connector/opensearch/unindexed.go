@@ -94,7 +94,7 @@ func appendMissingClause(clauses []object, path, indexedPath string, mayBeUninde
 // hasDynamicSetting reports whether an object that holds path sets "dynamic". Whatever its value, it may once have been false.
 func (d indexDescription) hasDynamicSetting(path string) bool {
 	current := d.Mappings
-	for name := range strings.SplitSeq(path, ".") {
+	for _, name := range current.splitPath(path) {
 		if current.Dynamic != nil {
 			return true
 		}
@@ -156,9 +156,9 @@ func (c *connector) verifyUnchangedMappings(ctx context.Context, m *mapping) (bo
 	if err != nil {
 		return false, httpsource.ClassifyTransportError(err)
 	}
-	response, err := c.client.Do(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
-		return false, httpsource.ClassifyTransportError(err)
+		return false, err
 	}
 	defer response.Body.Close()
 	// A temporary failure must not give two nodes different hits.

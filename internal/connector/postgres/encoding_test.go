@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -119,8 +119,20 @@ func TestIDsWithUndefinedCharactersKeepTheOrderOfTheirColumn(t *testing.T) {
 }
 
 func TestUndefinedCharacterInAnIDOfAnotherTypeBlocksNoRow(t *testing.T) {
-	knownbug.Run(t, "SQLSTATE 22P05", func(t *testing.T) {
-		connector := fixture{testserver.StartPostgres(t)}.openEncodedTable(t, "WIN1252", `VALUES (ARRAY[E'a\x81'], 'zebra')`)
-		assert.Len(t, conformance.SearchIDs(t, connector, "zebra"), 1)
-	})
+	f := fixture{testserver.StartPostgres(t)}
+	f.openEncodedTable(t, "WIN1252", "VALUES (1, 'zebra')")
+	connection := f.Connect(t, "win1252")
+	_, err := connection.Exec(t.Context(), `CREATE EXTENSION citext; CREATE TYPE pair AS (a text, b int);
+		CREATE TYPE label AS ENUM ('b', E'a\x81', E'a\x8d', 'a')`)
+	require.NoError(t, err)
+	for index, format := range []string{"ARRAY[%s]", "%s::name", "%s::citext", "%s::char(9)", "(%s, 1)::pair", "%s::label", "to_jsonb(%s)"} {
+		table := fmt.Sprint("notes", index)
+		_, err := connection.Exec(t.Context(), fmt.Sprintf("CREATE TABLE "+table+" (id, body) AS SELECT "+format+
+			`, 'zebra' FROM unnest(ARRAY['a', E'a\x81', E'a\x8d', 'b']) AS name`, "name"))
+		require.NoError(t, err, format)
+		connector := f.newSubjectAs(t, "postgres", "win1252", "table: "+table+"\nfields: {body: {type: text}}").OpenConnector(t)
+		ids := conformance.SearchIDs(t, connector, "zebra")
+		require.Len(t, ids, 4, format)
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "zebra"}, ids)
+	}
 }

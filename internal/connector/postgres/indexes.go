@@ -50,10 +50,11 @@ func (i *indexSet) servesComparison(predicate *query.Predicate) bool {
 
 // planNode is a node of the output of EXPLAIN.
 type planNode struct {
-	Type     string     `json:"Node Type"`
-	Filter   string     `json:"Filter"`
-	RowCount float64    `json:"Plan Rows"`
-	Children []planNode `json:"Plans"`
+	Type           string     `json:"Node Type"`
+	Filter         string     `json:"Filter"`
+	IndexCondition string     `json:"Index Cond"`
+	RowCount       float64    `json:"Plan Rows"`
+	Children       []planNode `json:"Plans"`
 }
 
 func parsePlan(text []byte) (planNode, error) {
@@ -67,11 +68,11 @@ func parsePlan(text []byte) (planNode, error) {
 // isServedByIndex is false if the plan of a probe sorts rows, or tests the probe's condition on each.
 func (n planNode) isServedByIndex() bool {
 	// The server doubles the backslashes of a constant under some settings.
-	filter := strings.ReplaceAll(n.Filter, `\\`, `\`)
-	constants := []string{
-		probeConstant, irregularCharacters, ligatureCharacters, repairableExpression, mailboxExpression, markup.SplitWordExpression,
-	}
-	isFiltered := slices.ContainsFunc(constants, func(constant string) bool { return strings.Contains(filter, constant) })
+	tested := strings.ReplaceAll(n.Filter+n.IndexCondition, `\\`, `\`)
+	// A trigram index accepts the expression of a partial index too, but then returns every row.
+	expressions := []string{irregularCharacters, ligatureCharacters, repairableExpression, mailboxExpression, markup.SplitWordExpression}
+	isFiltered := strings.Contains(n.Filter, probeConstant) ||
+		slices.ContainsFunc(expressions, func(expression string) bool { return strings.Contains(tested, expression) })
 	return n.Type != "Sort" && !isFiltered && !slices.ContainsFunc(n.Children, func(child planNode) bool { return !child.isServedByIndex() })
 }
 

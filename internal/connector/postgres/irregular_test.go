@@ -133,11 +133,14 @@ func TestWeekdayBeforeANumericDateBlocksNoRow(t *testing.T) {
 	conformance.CheckSearches(t, connector, map[string]string{"due:2024-03-01": "1 2 3 4 5", "unsearchable:true": "1 2 3"})
 }
 
-func TestXMLWithReferencesIsListedAsUnsearchable(t *testing.T) {
+func TestXMLWithReferencesIsDecodedOrListedAsUnsearchable(t *testing.T) {
 	f := fixture{testserver.StartPostgres(t)}
 	f.Execute(t, `CREATE TABLE files (id int, body xml, notes xml[]);
 		INSERT INTO files VALUES (1, '<a>Z&#252;rich</a>', NULL), (2, '<a>Bern</a>', NULL), (3, NULL, '{<a>AT&amp;T</a>}')`)
-	connector := f.newSubject(t, "table: files\nid_column: id\nfields: {body: {type: text}, notes: {type: text}}").OpenConnector(t)
+	const keys = "table: files\nid_column: id\nfields: {body: {type: text, markup: %t}, notes: {type: text, markup: %[1]t}}"
+	conformance.CheckSearches(t, f.newSubject(t, fmt.Sprintf(keys, true)).OpenConnector(t),
+		map[string]string{"unsearchable:true": "", "Zürich": "1", `"AT&T"`: "3"})
+	connector := f.newSubject(t, fmt.Sprintf(keys, false)).OpenConnector(t)
 	conformance.CheckSearches(t, connector, map[string]string{"unsearchable:true": "1 3", "body:Zürich OR unsearchable:true": "1 3", "body:Bern": "2"})
 }
 
@@ -227,4 +230,16 @@ func TestRequestThatWaitsForATableRewriteKeepsItsRows(t *testing.T) {
 	}()
 	assert.Len(t, conformance.ReadRows(t, connector, source.PageRequest{}), 3)
 	require.NoError(t, <-commitErr)
+}
+
+func TestOverlongRowBlocksNoOther(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE notes (id int PRIMARY KEY, owner text, body text);
+		INSERT INTO notes VALUES (1, 'ann', repeat('zebra ', 100000)), (2, 'bob', 'zebra'), (3, 'ann', repeat('zebra ', 168)), (4, 'ann', 'wire')`)
+	connector := f.newSubject(t, "table: notes\nid_column: id\nmax_row_bytes: 1KiB\nfields: {owner: {type: keyword}, body: {type: text}}").OpenConnector(t)
+	for text, expected := range map[string]string{"zebra": "1 2 3", "wire": "4", "owner:bob": "2", "owner:ann -wire": "1 3"} {
+		conformance.CheckWalks(t, connector, api.SearchRequest{Query: text}, strings.Fields(expected))
+	}
+	parts := []string{"body: the row exceeds max_row_bytes"}
+	assert.Equal(t, map[string][]string{"1": parts, "3": parts}, conformance.ListUnsearchableParts(t, connector))
 }

@@ -210,6 +210,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 			selection = t.buildPageStatement(indexes, request, after)
 		}
 		reader := rowReader{table: t, fields: t.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, t.compareIDs), emit: emit}
+		reader.builder.MaxRowBytes = t.maxRowBytes
 		if len(t.listUnparsedFields(request.Filter)) > 0 {
 			reader.matcher = match.Compile(request.Filter)
 		}

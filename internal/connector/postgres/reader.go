@@ -63,6 +63,9 @@ func (r *rowReader) addField(field field, value, unreadableValue []byte) {
 	switch {
 	case value == nil:
 		value = []byte("null")
+	case len(value) == 0:
+		r.builder.AddOverlongMember(field.name)
+		return
 	case field.fieldType == query.Text && field.column.hasType("bytea"):
 		r.builder.AddUnsearchablePart(field.name, "binary data is not decoded; convert it to text in a view")
 	case field.fieldType != 0 && field.column.hasType("xml") && bytes.ContainsRune(value, '&') && !r.table.hasMarkup(field):

@@ -135,13 +135,32 @@ func (q *pageQuery) buildStatement(request source.PageRequest, rows, order strin
 	if request.Order != source.OrderSource && q.findField(keyset.TimeField).column.hasType("date") {
 		timeType = "date"
 	}
-	outputs := []string{q.formatIDOutput(), q.timeValue + "::" + timeType, isMatchColumn, isLastColumn}
-	for _, field := range q.selectFields(request) {
-		outputs = append(outputs, "CASE WHEN "+isMatchColumn+" THEN "+q.locale.maskUndefinedBytes(field.formatJSON())+" END",
-			q.locale.maskUndefinedBytes(field.formatUnreadableValue()))
+	outputs := []string{q.formatIDOutput() + " AS id", q.timeValue + "::" + timeType + " AS time_key", isMatchColumn, isLastColumn}
+	fields := q.selectFields(request)
+	for index, field := range fields {
+		outputs = append(outputs,
+			fmt.Sprintf("CASE WHEN %s THEN (%s)::text END AS value%d", isMatchColumn, q.locale.maskUndefinedBytes(field.formatJSON()), index),
+			fmt.Sprintf("%s AS unreadable%d", q.locale.maskUndefinedBytes(field.formatUnreadableValue()), index))
 	}
-	q.statement.text = fmt.Sprintf("SELECT %s FROM (%s) AS t ORDER BY %s LIMIT %d", strings.Join(outputs, ", "), rows, order, q.limit)
+	// A subquery with a limit is not merged into the outer one, which therefore keeps its order and computes no value twice.
+	q.statement.text = fmt.Sprintf("SELECT %s FROM (SELECT %s FROM (%s) AS t ORDER BY %s LIMIT %d) AS t",
+		q.formatBoundedOutputs(len(fields)), strings.Join(outputs, ", "), rows, order, q.limit)
 	return q.statement
+}
+
+// formatBoundedOutputs selects the columns of buildStatement. In a row that exceeds maxRowBytes, it selects an empty text for each value
+// that exceeds its share, since the driver would refuse the whole reply.
+func (t *table) formatBoundedOutputs(fieldCount int) string {
+	lengths := make([]string, fieldCount)
+	for index := range lengths {
+		lengths[index] = fmt.Sprintf("coalesce(octet_length(value%d), 0)::int8", index)
+	}
+	outputs := []string{"id", "time_key", isMatchColumn, isLastColumn}
+	for index, length := range lengths {
+		outputs = append(outputs, fmt.Sprintf("CASE WHEN CASE WHEN %s > %d THEN %s > %d END THEN '' ELSE value%d END, unreadable%[5]d",
+			length, t.maxRowBytes/fieldCount, strings.Join(lengths, " + "), t.maxRowBytes, index))
+	}
+	return strings.Join(outputs, ", ")
 }
 
 func (t *table) selectFields(request source.PageRequest) []field {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
@@ -172,6 +173,8 @@ func (f fixture) testLargeTable(t *testing.T) {
 		CREATE INDEX ON large USING gin (body gin_trgm_ops);
 		CREATE INDEX ON large (id) WHERE body ~ '[\u0345\u180b-\u180f\ufe00-\ufe0f\U000e0100-\U000e01ef]';
 		CREATE INDEX ON large (id) WHERE body ~ '[\u017f\u1e9e\u212a\ufb00-\ufb06]';
+		CREATE INDEX ON large (id) WHERE body ~ '`+repairableExpression+`';
+		CREATE INDEX ON large (id) WHERE body ~ '`+markup.SplitWordExpression+`';
 		ANALYZE large`)
 	c := f.newSubject(t, "table: large\nid_column: id\nfields: {owner: {type: keyword}, body: {type: text}, time: {type: time}}").
 		OpenConnector(t).(*connector)

@@ -25,6 +25,7 @@ SELECT json_build_object(
   'IsNullable', NOT a.attnotnull,
   'IsArray', base.is_array,
   'TypeName', base.typname,
+  'DeclaredType', format_type(a.atttypid, a.atttypmod),
   'Collation', ` + describeCollation + `,
   'DateStyle', current_setting('DateStyle'),
   'IsDeterministic', coalesce(c.collisdeterministic, true),
@@ -52,7 +53,9 @@ type column struct {
 	Table string
 	Name  string
 	// TypeName is the type of the column, or of its elements.
-	TypeName                             string
+	TypeName string
+	// DeclaredType is the type of the column as SQL writes it.
+	DeclaredType                         string
 	IsNullable, IsArray, IsDeterministic bool
 	// Collation is the result of describeCollation.
 	Collation string
@@ -79,8 +82,9 @@ type table struct {
 	fields []field
 	schema query.Schema
 	// compareIDs is nil unless the ids have a known order.
-	compareIDs func(left, right string) int
-	locale     locale
+	compareIDs  func(left, right string) int
+	locale      locale
+	maxRowBytes int
 	// verification follows each statement that relies on this description, whose locks keep the table from changing meanwhile.
 	verification statement
 	// changeCount is that of the connector before the table was described.
@@ -178,7 +182,7 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 		isDayFirst:  strings.Contains(s.connection.ParameterStatus("DateStyle"), "DMY"),
 		isYearFirst: strings.Contains(s.connection.ParameterStatus("DateStyle"), "YMD"),
 	}}
-	t.changeCount = changeCount
+	t.changeCount, t.maxRowBytes = changeCount, s.connector.capabilities.MaxRowBytes
 	t.verification = statement{text: verifyColumns, parameters: describe.parameters}
 	t.verification.bindArray(descriptions)
 	t.id, err = columns.findColumn(options.IDColumn)

@@ -9,9 +9,10 @@ import (
 // undefined characters has U+FFFD, so such an id equals no other.
 const undefinedIDPrefix = "\ufffd"
 
-// mayHaveUndefinedIDs is true only for the types that bindID can compare in the order of the column.
+// mayHaveUndefinedIDs is false for the usual types whose text is ASCII.
 func (t *table) mayHaveUndefinedIDs() bool {
-	return undefinedBytesByEncoding[t.locale.serverEncoding] != "" && (t.id.isText() || t.id.hasType("bpchar")) && !t.id.IsArray
+	hasASCIIText := t.id.isInteger() || t.id.isTemporal() || t.id.hasType("uuid", "numeric")
+	return undefinedBytesByEncoding[t.locale.serverEncoding] != "" && !hasASCIIText
 }
 
 // formatIDHex returns the expression for the UTF-8 of a row's id, in hexadecimal.
@@ -40,6 +41,10 @@ func (t *table) bindID(s *statement, id string) string {
 	if !isUndefined || !t.mayHaveUndefinedIDs() {
 		return s.bind(id)
 	}
+	value := fmt.Sprintf(`convert_from(decode(%s, 'hex'), '%s')::%s`, s.bind(digits), t.locale.serverEncoding, t.id.DeclaredType)
+	if t.id.Collation == "" {
+		return value
+	}
 	// convert_from has the collation "C". The subquery makes the default collation implicit, so that the column's applies.
-	return fmt.Sprintf(`(SELECT convert_from(decode(%s, 'hex'), '%s')::%s COLLATE "default")`, s.bind(digits), t.locale.serverEncoding, t.id.TypeName)
+	return `(SELECT ` + value + ` COLLATE "default")`
 }

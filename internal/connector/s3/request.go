@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/xml"
 	"io"
 	"net/http"
@@ -11,9 +10,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-
-	"github.com/aws/smithy-go/aws-http-auth/sigv4"
-	v4 "github.com/aws/smithy-go/aws-http-auth/v4"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -23,12 +19,7 @@ import (
 const maxErrorBytes = 16 << 10
 
 var (
-	signer = sigv4.New(func(options *v4.SignerOptions) {
-		options.DisableDoublePathEscape = true
-		options.AddPayloadHashHeader = true
-	})
-	emptyPayloadHash = sha256.Sum256(nil)
-	regionPattern    = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)
+	regionPattern = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)
 	// These error codes pass by themselves, although several come with HTTP status 400.
 	throttlingPattern = regexp.MustCompile(`SlowDown|Throttl|LimitExceeded|TooManyRequests|Busy`)
 	transientPattern  = regexp.MustCompile(`Timeout|TimedOut|Internal|Unavailable|Aborted|Incomplete|ConnectionClosed|NotInitialized`)
@@ -118,10 +109,8 @@ func (c *connector) buildGetRequest(ctx context.Context, key string, parameters 
 	if c.RequesterPays {
 		request.Header.Set("X-Amz-Request-Payer", "requester")
 	}
-	if c.identity.AccessKeyID != "" && signer.SignRequest(&sigv4.SignRequestInput{
-		Request: request, PayloadHash: emptyPayloadHash[:], Credentials: c.identity, Service: "s3", Region: c.Region,
-	}) != nil {
-		return nil, source.Errorf(api.SourceInvalidResponse, "a request cannot be signed")
+	if c.signer != nil {
+		return request, c.signer.SignRequest(request)
 	}
 	return request, nil
 }

@@ -4,15 +4,12 @@ package s3
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
 	"unicode/utf8"
-
-	"github.com/aws/smithy-go/aws-http-auth/credentials"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -92,27 +89,9 @@ type options struct {
 
 // accessKey is the zero value for a public bucket.
 type accessKey struct {
-	ID               string `yaml:"access_key_id"`
-	Secret           string `yaml:"secret_access_key"`
-	SecretFile       string `yaml:"secret_access_key_file"`
-	SessionToken     string `yaml:"session_token"`
-	SessionTokenFile string `yaml:"session_token_file"`
-	AllowPlaintext   bool   `yaml:"allow_plaintext"`
-}
+	httpsource.AWSAccessKey `yaml:",inline"`
 
-func (k accessKey) load(settings *config.Source) (loaded credentials.Credentials, err error) {
-	if k == (accessKey{AllowPlaintext: k.AllowPlaintext}) {
-		return loaded, nil
-	}
-	loaded.AccessKeyID = k.ID
-	if k.ID == "" {
-		return loaded, errors.New("access_key_id is required")
-	}
-	loaded.SecretAccessKey, err = network.ReadSecret(settings, "secret_access_key", k.Secret, k.SecretFile)
-	if err == nil && k.SessionToken+k.SessionTokenFile != "" {
-		loaded.SessionToken, err = network.ReadSecret(settings, "session_token", k.SessionToken, k.SessionTokenFile)
-	}
-	return loaded, err
+	AllowPlaintext bool `yaml:"allow_plaintext"`
 }
 
 type connector struct {
@@ -120,7 +99,7 @@ type connector struct {
 	environment  source.Environment
 	capabilities source.Capabilities
 	bucketURL    *url.URL
-	identity     credentials.Credentials
+	signer       *httpsource.AWSSigner
 	client       *http.Client
 	admission    *httpsource.Admission
 	scans        *scanQueue
@@ -140,9 +119,10 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		Notices: []source.Notice{{Field: source.TimeField, Code: api.SourceUploadTime, Detail: c.getTimeNotice()}},
 	}
 	var err error
-	c.identity, err = c.Credentials.load(settings)
-	if err != nil {
-		return nil, settings.Errorf("credentials", "%v", err)
+	if c.Credentials.AWSAccessKey != (httpsource.AWSAccessKey{}) {
+		if c.signer, err = c.Credentials.BuildSigner(settings, "s3", c.Region); err != nil {
+			return nil, settings.Errorf("credentials", "%v", err)
+		}
 	}
 	if err := c.validate(settings); err != nil {
 		return nil, err
@@ -166,7 +146,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 }
 
 func (c *connector) validate(settings *config.Source) (err error) {
-	c.bucketURL, err = network.ParseHTTPURL(c.URL, c.identity.AccessKeyID != "" && !c.Credentials.AllowPlaintext)
+	c.bucketURL, err = network.ParseHTTPURL(c.URL, c.signer != nil && !c.Credentials.AllowPlaintext)
 	switch {
 	case err != nil && strings.HasPrefix(strings.ToLower(c.URL), "s3:"):
 		return settings.Errorf("url", "expected the HTTP address of the bucket, such as https://BUCKET.s3.REGION.amazonaws.com")
@@ -180,7 +160,7 @@ func (c *connector) validate(settings *config.Source) (err error) {
 		return settings.Errorf("max_file_bytes", "expected 1 to %d, got %d", extract.MaxFileBytes, c.MaxFileBytes)
 	case c.capabilities.MaxCursorBytes < minCursorBytes:
 		return settings.Errorf("max_cursor_bytes", "expected at least %d, got %d", minCursorBytes, c.capabilities.MaxCursorBytes)
-	case c.RequesterPays && c.identity.AccessKeyID == "":
+	case c.RequesterPays && c.signer == nil:
 		return settings.Errorf("requester_pays", "credentials are required, since their account is charged")
 	case settings.Sortable:
 		return settings.Errorf("sortable", "a bucket is listed only in the order of its keys")

@@ -47,7 +47,16 @@ func BuildRecordsSpec(recordsPath string) (*Spec, error) {
 		})
 	}
 	for index, names := range fieldNames {
+		pushdownByField := map[string]string{}
+		for _, name := range names {
+			if types.HasMarkup(name) { // Only the engine reads markup.
+				pushdownByField[name] = PushdownNone
+			}
+		}
 		spec.Sources[index]["fields"] = types.InferTypes(names)
+		if len(pushdownByField) > 0 {
+			spec.Sources[index]["field_pushdown"] = pushdownByField
+		}
 	}
 	return spec, nil
 }

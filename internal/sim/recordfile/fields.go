@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -33,7 +34,7 @@ type FieldTypes map[string]*valueCounts
 // valueCounts counts the scalars of one member. Placeholders of a missing value, such as n/a, count as nothing.
 type valueCounts struct {
 	numberCount, timeCount, otherCount int
-	hasSpace                           bool
+	hasSpace, hasMarkup                bool
 }
 
 // AddRows counts the values of rows, and returns the sorted names of their searchable members.
@@ -71,8 +72,14 @@ func (c *valueCounts) addValue(value []byte) {
 	case !placeholderPattern.Match(text):
 		c.otherCount++
 	}
+	if !c.hasMarkup && markup.MayOccurInJSON(value) {
+		_, _, c.hasMarkup = markup.Read(record.FormatValue(value))
+	}
 	c.hasSpace = c.hasSpace || bytes.IndexByte(text, ' ') >= 0
 }
+
+// HasMarkup reports whether a value of the member name, which AddRows has returned, has HTML or wiki markup.
+func (t FieldTypes) HasMarkup(name string) bool { return t[name].hasMarkup }
 
 // InferTypes returns the field type of each of names: number or time if most of its values are one, else text if a value contains a
 // space, else keyword. The engine lists a value that does not suit its field, and keeps the row in the results of a comparison.

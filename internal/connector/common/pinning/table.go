@@ -81,6 +81,7 @@ var ruleByPathByType = map[string]map[string]rule{
 		"proxy":            ignoreHarmless,
 		"url":              ignoreHarmless,
 		"credentials":      ignoreHarmless,
+		"aws":              ignoreHarmless,
 		"regexp_queries":   ignoreHarmless,
 		"source_filtering": ignoreHarmless,
 	},

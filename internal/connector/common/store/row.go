@@ -24,7 +24,11 @@ type member struct {
 
 // RowBuilder builds rows in which a value that cannot be read is listed, and fails nothing. The zero value is ready for use.
 type RowBuilder struct {
+	// MaxRowBytes, if positive, is the length beyond which a row loses its longest members.
+	MaxRowBytes int
+
 	builder           record.Builder
+	withheldNames     []string
 	members           []member
 	unsearchableParts []string
 	unparsedValues    map[string]json.RawMessage
@@ -61,8 +65,16 @@ func (b *RowBuilder) BuildRow(id string, target *record.Record) error {
 	defer func() {
 		b.members = b.members[:0]
 		b.unsearchableParts = b.unsearchableParts[:0]
+		b.withheldNames = b.withheldNames[:0]
 		clear(b.unparsedValues)
 	}()
+	if err := b.joinValidMembers(id, target); err != nil || b.MaxRowBytes == 0 {
+		return err
+	}
+	return b.withholdLongMembers(id, target)
+}
+
+func (b *RowBuilder) joinValidMembers(id string, target *record.Record) error {
 	if b.joinMembers(id, b.members, target) == nil {
 		return nil
 	}
@@ -83,6 +95,10 @@ func (b *RowBuilder) joinMembers(id string, members []member, target *record.Rec
 	}
 	if len(b.unsearchableParts) > 0 {
 		b.builder.AddStrings(query.UnsearchablePartsField, b.unsearchableParts)
+	}
+	if len(b.withheldNames) > 0 {
+		slices.Sort(b.withheldNames)
+		b.builder.AddStrings(query.UnsearchedFieldsMember, b.withheldNames)
 	}
 	if len(b.unparsedValues) > 0 {
 		value, err := json.Marshal(b.unparsedValues)

@@ -26,7 +26,7 @@ func formatMarkupFragment(fragmentRegexp string, word spelling.Word, segment []s
 	if hasDigit(word) {
 		start = "(_|" + afterReferenceRegexp + ")?"
 	}
-	return formatAlternation([]string{start + fragmentRegexp, formatReferenceTerms(segment) + "(;.*)?"})
+	return formatAlternation([]string{start + fragmentRegexp + "_?", formatReferenceTerms(segment) + "(;.*)?"})
 }
 
 // formatReferenceTerms returns an expression for the terms of the references to the characters of segment.
@@ -57,7 +57,8 @@ func buildMarkupEvidence(word spelling.Word, isPrefix bool, headCount int, headR
 		return hasLongFragment
 	})
 	references := formatReferenceTerms(slices.Concat(word.Pattern...))
-	evidence.rareRegexp = formatAlternation([]string{evidence.rareRegexp, references, markup.TermExpression, "_.*"})
+	besideUnderscore := "_.*|[" + word.Canonical + "]+_"
+	evidence.rareRegexp = formatAlternation([]string{evidence.rareRegexp + "_?", references, markup.TermExpression, besideUnderscore})
 	if len(evidence.rareRegexp) > maxRegexpLength {
 		return nil
 	}

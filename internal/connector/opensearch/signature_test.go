@@ -59,7 +59,7 @@ func TestRequestsAreSignedForAmazon(t *testing.T) {
 }
 
 func TestFaultySignatureSettingsAreRejected(t *testing.T) {
-	const entry = "type: opensearch, index: a, id_field: id, aws: {access_key_id: id, secret_access_key: test"
+	const entry = "index: a, id_field: id, aws: {access_key_id: id, secret_access_key: test"
 	conformance.CheckRejections(t, Open, map[string]string{
 		entry + "}, url: 'https://search.example'":                                               "aws.region",
 		entry + ", region: a}, url: 'http://search.example'":                                     "allow_plaintext",

@@ -102,4 +102,21 @@ func CompareWithUnpushed(t *testing.T, connector source.Connector, queries []str
 	}
 	require.Greater(t, matchedQueryCount, len(queries)/4, "queries with a match")
 	CheckSearches(t, connector, idsByQuery)
+	if t.Failed() {
+		logMissedRows(t, connector, rows, idsByQuery)
+	}
+}
+
+// logMissedRows shows the first rows that the pushed filter of each query loses.
+func logMissedRows(t *testing.T, connector source.Connector, rows []Row, idsByQuery map[string]string) {
+	const maxLoggedCount = 8
+	for text, expected := range idsByQuery {
+		foundIDs, expectedIDs := SearchIDs(t, connector, text), strings.Fields(expected)
+		missed := slices.DeleteFunc(slices.Clone(rows), func(row Row) bool {
+			return !slices.Contains(expectedIDs, string(row.ID)) || slices.Contains(foundIDs, string(row.ID))
+		})
+		for _, row := range missed[:min(len(missed), maxLoggedCount)] {
+			t.Logf("%.60s misses %s", text, row.JSON)
+		}
+	}
 }

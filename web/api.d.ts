@@ -28,6 +28,13 @@ declare namespace Api {
     source: string;
     code: string;
     detail: string;
+    /** Set if a notice covers several sources. */
+    sources?: string[];
+  }
+
+  interface UnreadRows {
+    counts_by_reason: Record<string, number>;
+    unknown_sources: string[];
   }
 
   interface SourceProfile {
@@ -96,9 +103,12 @@ declare namespace Api {
     scope?: string;
     scope_stale?: boolean;
     has_content?: boolean;
+    mailboxes?: string[];
   }
 
   interface ExportSummary {
+    unread_rows?: UnreadRows;
+    notices?: SourceFailure[];
     sources?: ExportedSource[];
     unverified_sources: string[];
     rows_scanned: number;
@@ -109,6 +119,7 @@ declare namespace Api {
     page_token?: string;
     end?: boolean;
     unverified_sources?: string[];
+    unread_rows?: UnreadRows;
     scopes?: Record<string, string>;
     summary?: ExportSummary;
     error?: Problem;
@@ -123,6 +134,7 @@ declare namespace Api {
     complete: boolean;
     unverified_sources?: string[];
     source_count: number;
+    unread_rows?: UnreadRows;
   }
 
   type CountLine = (Counts & { page_token?: string; end?: boolean }) | { error: Problem };

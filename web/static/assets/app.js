@@ -1,10 +1,12 @@
 import { Address } from "./model/address.js";
-import { ArrivalCheck } from "./model/arrival-check.js";
 import { BookmarkStore } from "./model/bookmarks.js";
 import { fetchExplanation, fetchPage, fetchSession, fetchSources, getProblem, streamLines } from "./model/client.js";
 import { CopyIndex } from "./model/copies.js";
 import { getRowNumber } from "./model/format.js";
 import { Highlighter } from "./model/highlight.js";
+import { CheckSession } from "./model/ledger/check-session.js";
+import { describeCheck, describeRepeats } from "./model/ledger/notices.js";
+import { ReviewSession } from "./model/ledger/review-session.js";
 import { describeProblem, listNotices } from "./model/notices.js";
 import { Pager } from "./model/pager.js";
 import { PreviousTokenStore } from "./model/previous-token-store.js";
@@ -12,18 +14,21 @@ import { ReadPageStore } from "./model/read-page-store.js";
 import { computeRowKey } from "./model/row-digest.js";
 import { detectRecoveredSources, ScanProgress } from "./model/scan-progress.js";
 import { SearchCount } from "./model/search-count.js";
+import { listHints } from "./model/search-hints.js";
 import { SignIn } from "./model/sign-in.js";
 import { buildStartRequest, convertStartToRange } from "./model/timeline.js";
 import { WalkDescription } from "./model/walk-description.js";
 import { BookmarkMenu } from "./view/bookmark-menu.js";
-import { openStorage, openTokenDatabase } from "./view/browser-storage.js";
+import { openLogStore, openStorage, openTokenDatabase } from "./view/browser-storage.js";
 import { bindControls } from "./view/controls.js";
 import { getElement } from "./view/dom.js";
 import { ExportMenu } from "./view/export-menu.js";
+import { LedgerMenu } from "./view/ledger-menu.js";
 import { NoticeList } from "./view/notice-list.js";
 import { renderCatalog, renderPageStatus } from "./view/page-status.js";
 import { ResultList } from "./view/result-list.js";
 import { SearchForm } from "./view/search-form.js";
+import { SearchHints } from "./view/search-hints.js";
 import { SourcePanel } from "./view/source-panel.js";
 import { TimelineView } from "./view/timeline-view.js";
 
@@ -51,7 +56,11 @@ class App {
   #walk = new WalkDescription(fetchExplanation, () => this.#handleWalkDescription());
   #scanProgress = new ScanProgress(fetchExplanation, () => this.#render());
   #count = new SearchCount(streamLines, () => this.#renderCount());
-  #arrivalCheck = new ArrivalCheck(fetchPage, () => this.#renderCount());
+  #reviewSession = new ReviewSession(this.#pager, openLogStore(), { fetchSession }, () => this.#render());
+  #checks = new CheckSession({ fetchPage, fetchExplanation, fetchSources, fetchSession }, () => this.#render());
+  #ledgerMenu = new LedgerMenu(this.#reviewSession, this.#checks);
+  #hints = new SearchHints("hints", (query) => this.#repeatSearch({ query }));
+  #remarks = new SearchHints("remarks", (query) => this.#repeatSearch({ query }));
   #timeline = new TimelineView({
     onGoTo: (days) => this.#goTo(days),
     onToggleCount: () => void this.#count.toggle().then(() => this.#signIn.handleProblem(this.#count.problem)),
@@ -95,6 +104,7 @@ class App {
   start() {
     bindControls({
       pager: this.#pager,
+      checks: this.#checks,
       form: this.#form,
       resultList: this.#resultList,
       sourcePanel: this.#sourcePanel,
@@ -127,6 +137,7 @@ class App {
       this.#catalogProblem = getProblem(error);
       this.#signIn.handleProblem(this.#catalogProblem);
     }
+    this.#openReview();
     this.#updateHighlighter();
   }
 
@@ -195,6 +206,7 @@ class App {
 
   #handlePagerChange() {
     const { screen, walkId } = this.#pager;
+    this.#reviewSession.followPager();
     if (walkId !== this.#walkId) {
       this.#walkId = walkId;
       this.#startWalk(screen?.initialRequest ?? {});
@@ -230,6 +242,8 @@ class App {
   /** @param {Screen} screen The current screen, which has all its rows. */
   #finishScreen(screen) {
     this.#finishedScreen = screen;
+    // An earlier request for the session may have failed.
+    if (!this.#reviewSession.review) this.#openReview();
     if (screen.initialRequest.record) this.#pager.setOpenRow(computeRowKey(screen.rows[0]));
     if (screen.nextToken && screen.earlierOutages.length > 0) void detectRecoveredSources(screen, fetchExplanation);
   }
@@ -239,9 +253,16 @@ class App {
     const { request = {} } = this.#walk;
     if (!this.#form.isEdited && request.query !== this.#pager.screen?.initialRequest.query)
       this.#form.setRequest(request);
+    else if (this.#pager.screen?.problem?.code !== "invalid_query") this.#form.setSearchedQuery(request.query);
+    this.#openReview();
     // Going to a date selects the sources anew, and the configuration or the user's grants may have changed.
     if (this.#hasInheritedCount && !this.#count.coversSources(this.#walk.searchedNames)) this.#count.reset();
     this.#updateHighlighter();
+  }
+
+  #openReview() {
+    const { isLoaded, request } = this.#walk;
+    if (isLoaded && request?.query) void this.#reviewSession.open(request.query, this.#sources);
   }
 
   #updateHighlighter() {
@@ -251,26 +272,54 @@ class App {
 
   #render() {
     const { screen, openRow } = this.#pager;
-    const rows = screen?.rows ?? [];
-    const groups = this.#copyIndex.groupRows(rows, screen?.rowOffset ?? 0);
-    for (const group of groups) group.isDisplaced = group.rows.some((row) => this.#pager.isDisplacedRow(row));
-    renderPageStatus(this.#pager, this.#walk.request?.order);
+    this.#checks.followPager(this.#pager, this.#reviewSession.review, this.#walk.request);
+    const { listedRows } = this.#checks;
+    const groups = listedRows ? listedRows.map((row) => ({ rows: [row], isNew: true })) : this.#groupScreenRows();
+    renderPageStatus(this.#pager, this.#walk.request?.order, this.#scanProgress.listSources(), this.#checks);
     this.#count.update(screen, this.#walk.request);
     this.#renderCount();
     this.#exportMenu.render();
-    this.#resultList.render({ rows, groups, highlighter: this.#highlighter, openRow });
+    this.#ledgerMenu.render(screen?.isSearch === true && screen.problem?.code !== "invalid_query");
+    this.#resultList.render({
+      rows: listedRows ?? screen?.rows ?? [],
+      groups,
+      highlighter: this.#highlighter,
+      openRow,
+    });
   }
 
-  /** Renders the parts that depend on the count: the timeline and the notices. */
+  /** Records the rows of the current screen in the ledger, and returns those to show. */
+  #groupScreenRows() {
+    const [session, { rows = [], rowOffset = 0 } = {}] = [this.#reviewSession, this.#pager.screen];
+    session.recordScreen();
+    const newRows = session.listNewRows();
+    return this.#copyIndex
+      .groupRows(rows, rowOffset, (row) => session.isDroppedRow(row))
+      .map((group) => ({
+        ...group,
+        isDisplaced: group.rows.some((row) => this.#pager.isDisplacedRow(row)),
+        isNew: group.rows.some((row) => newRows.includes(row)),
+      }));
+  }
+
+  /** Renders the parts that depend on the count: the timeline, the notices and the hints. */
   #renderCount() {
-    const { screen } = this.#pager;
-    this.#arrivalCheck.update(this.#pager, this.#walk.request, this.#count);
-    document.body.classList.toggle("checking-arrivals", this.#arrivalCheck.isRunning);
+    const [{ screen }, checks, sources] = [this.#pager, this.#checks, this.#sources];
+    checks.followCount(screen, this.#count);
+    document.body.classList.toggle("checking-arrivals", checks.isBusy || this.#reviewSession.isOpening);
     const progress = this.#scanProgress.listSources();
-    const notices = listNotices(this.#pager, this.#sources, progress, this.#count.rowSurplus, this.#arrivalCheck);
+    const notices = checks.listedRows
+      ? []
+      : [
+          ...listNotices(this.#pager, sources, progress, this.#count.rowSurplus, this.#walk.request?.order),
+          ...describeRepeats(this.#reviewSession),
+        ];
     if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
-    this.#noticeList.render(notices);
+    this.#noticeList.render([...notices, ...describeCheck(checks, sources)]);
     this.#timeline.render(screen, this.#count);
+    const { above, below } = listHints(screen, this.#walk, sources, this.#count);
+    this.#hints.render(above);
+    this.#remarks.render(below);
   }
 
   /** @param {import("./model/notices.js").Action} action */
@@ -285,7 +334,15 @@ class App {
         this.#count.pause();
       },
       revalidate: () => this.#pager.revalidation?.start(),
-      toggle_check: () => this.#arrivalCheck.toggle(),
+      mixed_order: () => this.#repeatSearch({ order: "interleave" }),
+      show_repeats: () => this.#reviewSession.revealRepeats(),
+      resume_check: () => this.#checks.resume(),
+      pause_check: () => this.#checks.pause(),
+      close_check: () => this.#checks.discard(),
+      restart_in_check: () => this.#checks.resume({ restart_sources: sourceNames }),
+      drop_in_check: () => this.#checks.resume({ drop_sources: sourceNames }),
+      show_found: () => this.#checks.move(1),
+      hide_found: () => this.#checks.closeList(),
       go_back: () => history.back(),
       pass_over: () => this.#passOverFailures(),
       drop: () => screen?.dropSources(sourceNames),

@@ -1,4 +1,4 @@
-// Rows that change behind the position, and the page's open bug.
+// Rows that change behind the position.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -15,16 +15,6 @@ const { demo, openPage } = setUpSuite({
   ],
 });
 const UNREAD_TITLE = "Some matching rows were not on these pages";
-
-/**
- * Marks the assertion in checkBehavior as expected to fail with message. It fails the test once that assertion holds.
- * @param {string} message
- * @param {(message: string) => Promise<void>} checkBehavior
- */
-function expectKnownBug(message, checkBehavior) {
-  const expectedError = { code: "ERR_ASSERTION", message };
-  return assert.rejects(checkBehavior(message), expectedError, "the known bug is fixed; remove expectKnownBug");
-}
 
 test("an unread page marks the rows that a recovery has displaced from an earlier page", async (context) => {
   const request = /** @type {Api.SearchRequest} */ ({ query: "*", sources: ["mail", "tickets"], order: "newest" });
@@ -112,17 +102,20 @@ for (const isReloaded of [true, false]) {
   });
 }
 
-test("known bug: a bookmark reports arrivals although as many rows were deleted", async (context) => {
+test("a bookmark reports arrivals although as many rows were deleted", async (context) => {
   const user = await openPage(context);
   await user.submitRequest({ sources: ["bookmarked"], order: "newest" });
+  await user.waitUntilRecorded();
   await user.movePages(2);
+  await user.waitUntilRecorded();
   await demo.applyChange("bookmarked", "deletion", "--offset", "100", "--count", "10");
   await demo.applyChange("bookmarked", "arrival", "--count", "10");
   const colleague = await openPage(context, user.page.url());
   await colleague.waitForText("120 rows in total");
   await colleague.waitUntilChecked();
   assert.ok(await colleague.page.locator("#arrival-reminder").isVisible());
-  await expectKnownBug("no notice reports the arrivals", async (message) =>
-    assert.ok((await colleague.listNoticeTitles()).length > 0, message),
-  );
+  assert.deepEqual(await colleague.listNoticeTitles(), [UNREAD_TITLE]);
+  await colleague.waitForText(/^The search has 100 rows that this review had not shown\./);
+  const tab = await user.openTab(user.page.url());
+  await tab.waitForText(/^The search has 10 rows that this review had not shown\. .* gone .*: 10 of bookmarked\./);
 });

@@ -87,11 +87,13 @@ export function defineLiveTests(label, openPage, createSource) {
   for (const order of /** @type {const} */ (["oldest", "interleave"])) {
     test(`${label}: after retention in ${order}, no unread row moves before the row to review from`, async (context) => {
       const { source, user } = await startReview(context, order);
+      await user.waitUntilRecorded();
       await source.deleteOldestRows(130);
       await user.page.evaluate(() => sessionStorage.clear());
       await user.page.reload();
       await user.waitForText(/^Review from row 101 on/);
       await user.waitForText("Rows 101 to 150");
+      await user.waitUntilRecorded();
       const remainingRows = await user.rows.allTextContents();
       const url = user.page.url();
       await user.clickButton("Previous page");
@@ -107,6 +109,7 @@ export function defineLiveTests(label, openPage, createSource) {
 
   test(`${label}: rows that arrived behind the position are mentioned and can be reached`, async (context) => {
     const { source, user } = await startReview(context, "newest");
+    await user.waitUntilRecorded();
     await source.addRows(20);
     await user.page.reload();
     await user.waitForText(/Rows that have arrived since this search began may lie before this page/);
@@ -114,9 +117,10 @@ export function defineLiveTests(label, openPage, createSource) {
     await user.waitForText("The count has 20 more rows than these pages");
     await user.pressKeys("p", "p", "p");
     await user.waitForText("Rows 1 to 50");
-    await user.waitForText("Rows have arrived before row 1");
+    assert.equal(await user.rows.getByText("New", { exact: true }).count(), 0);
     await user.pressKeys("p");
     await user.waitForText("Rows -20 to -1");
+    await user.rows.getByText("New", { exact: true }).nth(19).waitFor();
     await readScreens(user, "Rows 1 to 50");
   });
 

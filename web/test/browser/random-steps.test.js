@@ -54,7 +54,8 @@ function readSnapshot(user) {
       coverage: getText("#coverage"),
       bars: selectAll("#periods > button").map((bar) => bar.ariaLabel ?? ""),
       unavailableNames: selectAll("#notice-incomplete li strong").map((name) => name.textContent),
-      noticeIds: selectAll("#notices > *").map(({ id }) => id.replace("notice-", "")),
+      // checkEnd checks this notice, which is due at the end of a walk from the bookmark of another profile.
+      noticeIds: selectAll("#notices > :not(#notice-unread)").map(({ id }) => id.replace("notice-", "")),
       reviewRow: Number(/Review from row (-?\d+)/.exec(getText("#notice-changed"))?.[1] ?? Infinity),
       isEnd: selectAll("#end:not([hidden]), #empty:not([hidden])").length > 0,
       fragment: location.hash.slice(1),
@@ -94,6 +95,8 @@ class RandomReview {
   rowsByOffset = new Map();
   /** @type {Set<string>} */
   seenRows = new Set();
+  /** @type {Set<string>} The rows that the present browser profile has shown, in any walk. */
+  profileRows = new Set();
   hasPassedOver = false;
 
   /**
@@ -154,6 +157,7 @@ class RandomReview {
     this.user = await openPage(this.context, "about:blank");
     await this.openAddress(page.url());
     this.rowsByOffset = new Map([...this.rowsByOffset].slice(rows.length > 0 ? -rows.length : Infinity));
+    this.profileRows.clear();
     await page.close();
   }
 
@@ -227,6 +231,7 @@ class RandomReview {
       this.rowsByOffset.delete(rowOffset + index);
       this.rowsByOffset.set(rowOffset + index, row);
       this.seenRows.add(row);
+      this.profileRows.add(row);
     });
   }
 
@@ -240,13 +245,15 @@ class RandomReview {
     );
     if (unavailableNames.length === 0) assert.ok(!noticeIds.includes("count"), "the count differs from the pages");
     await this.user.waitUntilChecked();
-    const continueButton = this.user.page.locator("#notice-check button");
+    const continueButton = this.user.page.getByRole("button", { name: "Continue the check" });
     if (!this.isSourceFailing && (await continueButton.isVisible())) {
       assert.ok(this.hasHadOutage, "the check for arrivals was interrupted without an outage");
       await continueButton.press("Enter");
       await continueButton.waitFor({ state: "detached" });
     }
-    assert.equal(await this.user.page.locator("#notice-unread").count(), 0, "rows that were shown count as unread");
+    const [text = "0"] = await this.user.page.locator("#notice-unread .notice-text").allTextContents();
+    const unseenRows = this.allRows.filter((row) => !this.profileRows.has(formatRow(row)));
+    assert.ok(Number(/\d+/.exec(text)) <= unseenRows.length, "rows that were shown count as unread");
   }
 
   /** @param {Snapshot} snapshot */
@@ -285,6 +292,7 @@ class RandomReview {
 
   /** @param {boolean} isFresh True if the sources have not changed since the page read its rows. */
   async checkPage(isFresh) {
+    await this.user.waitUntilRecorded();
     const snapshot = await readSnapshot(this.user);
     const firstNumber = Number(/-?\d+/.exec(snapshot.range));
     if (snapshot.rows.length > 0) this.checkRows(snapshot, firstNumber < 0 ? firstNumber : firstNumber - 1);

@@ -22,6 +22,35 @@ export function launchBrowser(launchOptions) {
   return chromium.launch({ executablePath: getProgramPath("CHROMIUM"), ...launchOptions, args });
 }
 
+/**
+ * Starts a browser whose storage outlasts it.
+ * @param {string} profileDirectory
+ */
+export async function launchProfile(profileDirectory) {
+  const options = { executablePath: getProgramPath("CHROMIUM"), args: [FEATURES_SWITCH] };
+  const profile = await chromium.launchPersistentContext(profileDirectory, options);
+  profile.setDefaultTimeout(TIMEOUT_MILLISECONDS);
+  await profile.addInitScript(trackPendingSearches);
+  await profile.addInitScript(trackPendingTransactions);
+  return profile;
+}
+
+/** Runs in the page. It counts the transactions of IndexedDB that have not ended in window.pendingTransactionCount. */
+function trackPendingTransactions() {
+  const { transaction } = IDBDatabase.prototype;
+  const addCount = (/** @type {number} */ count) =>
+    Reflect.set(window, "pendingTransactionCount", (Reflect.get(window, "pendingTransactionCount") ?? 0) + count);
+  IDBDatabase.prototype.transaction = function (/** @type {Parameters<typeof transaction>} */ ...parameters) {
+    const started = transaction.apply(this, parameters);
+    addCount(1);
+    // The page starts its next queued transaction before this task runs.
+    const removeCount = () => void scheduleTask(() => addCount(-1));
+    for (const type of ["complete", "abort"]) started.addEventListener(type, removeCount);
+    return started;
+  };
+  const scheduleTask = window.setTimeout.bind(window);
+}
+
 /** Runs in the page. It keeps the searches whose response the page has yet to read in window.pendingSearches. */
 function trackPendingSearches() {
   const { fetch } = window;
@@ -73,11 +102,12 @@ export function setUpBrowser(getDefaultUrl, launchOptions) {
     const profile = await browser.newContext({ viewport, permissions: ["clipboard-read", "clipboard-write"] });
     if (RANDOM_DELAY_MILLISECONDS > 0) await profile.addInitScript(injectRandomDelays, RANDOM_DELAY_MILLISECONDS);
     await profile.addInitScript(trackPendingSearches);
+    await profile.addInitScript(trackPendingTransactions);
+    profile.setDefaultTimeout(TIMEOUT_MILLISECONDS);
     const page = await profile.newPage();
-    page.setDefaultTimeout(TIMEOUT_MILLISECONDS);
     /** @type {string[]} */
     const errors = [];
-    page.on("pageerror", (error) => errors.push(String(error)));
+    profile.on("weberror", (error) => errors.push(String(error.error())));
     page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && errors.push(message.text()));
     context.after(async () => {
       await profile.close();
@@ -161,6 +191,23 @@ export class SearchPage {
   async waitUntilPrefetched() {
     await this.waitUntilLoaded();
     await this.page.waitForFunction(() => Reflect.get(window, "pendingSearches").size === 0);
+  }
+
+  /** Waits until IndexedDB has the rows that were shown. */
+  async waitUntilRecorded() {
+    await this.waitUntilLoaded();
+    await this.page.locator("#check-rows:enabled").waitFor();
+    await this.page.waitForFunction(() => !Reflect.get(window, "pendingTransactionCount"));
+  }
+
+  /**
+   * Opens url in another tab of the same browser profile.
+   * @param {string} url
+   */
+  async openTab(url) {
+    const page = await this.page.context().newPage();
+    await page.goto(url);
+    return new SearchPage(page);
   }
 
   /** Waits until neither a count nor the check for arrivals that follows it is running. */

@@ -14,6 +14,8 @@ for (const { earlier: earlierScope, later, is_complete: isComplete } of [
   { earlier: "all folders, except Trash, of the account dana on a.example", later: FINAL_SCOPE, is_complete: false },
   { earlier: "all folders of the account dana on b.example", later: FINAL_SCOPE, is_complete: true },
   ...SCOPE_CHANGES,
+  { earlier: "a (scope 0a1b2c3d)", later: "b (scope 0a1b2c3d)", is_complete: true },
+  { earlier: "a (scope 0a1b2c3d)", later: "a (scope 1a1b2c3d)", is_complete: false },
 ]) {
   test(`an export whose scope changes from "${earlierScope}" to "${later}" has complete: ${isComplete}`, async () => {
     const sources = [{ source: "mail", searched: true, status: "exhausted", type: "imap", scope: later }];
@@ -33,43 +35,6 @@ for (const { earlier: earlierScope, later, is_complete: isComplete } of [
     await job.start();
     assert.equal(job.result?.manifest.complete, isComplete);
     assert.deepEqual(job.result?.manifest.sources_searched[0]?.earlier_scopes, [earlierScope]);
-  });
-}
-
-/** @type {{earlier: string, later: string, redacted: string, is_complete: boolean}[]} The command's tests read the same file. */
-const SCOPE_REDACTIONS = JSON.parse(
-  readFileSync(new URL("../../../internal/cli/export/testdata/scope_redactions.json", import.meta.url), "utf8"),
-);
-
-for (const { earlier, later, redacted, is_complete: isComplete } of SCOPE_REDACTIONS) {
-  test(`a manifest with the scope "${later}" states "${earlier}" as "${redacted}"`, async () => {
-    for (const isRestarted of [false, true]) {
-      const sources = [{ source: "mail", searched: true, status: "exhausted", type: "rest", scope: later }];
-      let scope = earlier;
-      /** @type {object[]} */
-      let lines = [{ page_token: "a", scopes: { mail: earlier } }, { error: { code: "source_failed", detail: "" } }];
-      /** @type {any} */
-      const client = {
-        fetchSources: async () => [{ name: "mail", scope }],
-        fetchSession: async () => ({}),
-        fetchExplanation: async () => ({ sources }),
-        streamLines: async (/** @type {any[]} */ ...parameters) => {
-          for (const line of lines) parameters.at(-1)(JSON.stringify(line));
-        },
-      };
-      const job = new ExportJob(
-        { request: { query: "*" }, format: "jsonl", sources: [], operator: { server: "" } },
-        client,
-        () => {},
-      );
-      await job.start();
-      [scope, lines] = [later, [{ end: true, summary: { sources } }]];
-      await job.resume({ restart_sources: isRestarted ? ["mail"] : [] });
-      assert.equal(job.result?.manifest.complete, isComplete || isRestarted);
-      const searched = job.result?.manifest.sources_searched[0];
-      assert.deepEqual(searched?.earlier_scopes, isRestarted || redacted === later ? undefined : [redacted]);
-      assert.deepEqual(searched?.scopes_before_restart, isRestarted ? [redacted] : undefined);
-    }
   });
 }
 

@@ -1,5 +1,5 @@
 /**
- * @typedef {{source: string, id: string}} RecordReference
+ * @typedef {{source: string, id: string, uid_validity?: number}} RecordReference
  *
  * @typedef {object} ViewState
  * @property {string} [digest] Identifies the rows that the screen showed when it was last read.
@@ -22,6 +22,25 @@ const UNTERMINATED_PARAMETER = /&(?:outage|drop|changed)=[^&]*$/;
 /** Sentence punctuation and brackets that a mail client or a chat takes for the end of a link. */
 const TRAILING_PUNCTUATION = /[^\w-]+$/;
 
+/** @param {RecordReference} record */
+export function formatReferenceParameters({ source, id, uid_validity }) {
+  return String(new URLSearchParams({ source, id, ...(uid_validity && { uid_validity: String(uid_validity) }) }));
+}
+
+/**
+ * Returns the record of a link, unless its UIDVALIDITY is damaged: without that, the id may name another message.
+ * @param {string} source
+ * @param {string} id
+ * @param {string | undefined} validityText
+ * @returns {Position}
+ */
+function parseRecord(source, id, validityText) {
+  if (validityText === undefined) return { record: { source, id } };
+  return /^[1-9]\d*$/.test(validityText)
+    ? { record: { source, id, uid_validity: Number(validityText) } }
+    : { isDamaged: true };
+}
+
 /**
  * Returns the URL fragment that opens position, or "" for a query. A query stays out of the URL, where
  * it would be readable in the browser's history; a token is encrypted.
@@ -39,7 +58,7 @@ export function formatFragment(position) {
     record,
   } = position;
   // The last parameter proves that the id before it is whole.
-  if (record) return `#${new URLSearchParams({ source: record.source, id: record.id, view: "record" })}`;
+  if (record) return `#${formatReferenceParameters(record)}&view=record`;
   if (!page_token) return "";
   const parameters = new URLSearchParams({ page_token });
   if (allow_incomplete) parameters.set("allow_incomplete", "true");
@@ -65,7 +84,8 @@ export function parseFragment(fragment) {
   /** @param {string} name */
   const readParameter = (name) => (parameters.get(name) ?? "").replace(/\s/g, "").replace(TRAILING_PUNCTUATION, "");
   const [source, id] = [parameters.get("source"), parameters.get("id")];
-  if (source && id !== null && readParameter("view") === "record") return { record: { source, id } };
+  if (source && id !== null && readParameter("view") === "record")
+    return parseRecord(source, id, parameters.get("uid_validity")?.replace(/\s/g, ""));
   if (!readParameter("page_token")) return { isDamaged: true };
   /** @param {string} name */
   const readSourceNames = (name) => parameters.getAll(name).map((value) => value.replace(/\s/g, ""));

@@ -17,22 +17,14 @@ export function needsArrivalReminder({ screen, isFirstScreen }) {
 }
 
 /**
- * Describes the evidence that rows before screen were added or deleted after the walk had passed them.
+ * Explains why the results no longer start at row 1.
  * @param {Screen} screen
  * @returns {Notice | undefined}
  */
-export function describeArrivals(screen) {
-  const { rowOffset, previousToken, lastPage } = screen;
-  if (!lastPage || lastPage.start_time) return undefined;
-  if (rowOffset < 0 || (rowOffset === 0 && previousToken)) {
-    const text = "They were not there when the search began. Their numbers count down from -1.";
-    return { id: "arrivals", severity: "warning", title: "Rows have arrived before row 1", text, actions: [] };
-  }
-  if (screen.isAtStart && rowOffset > 0) {
-    const text = `The results now start at row ${formatNumber(rowOffset + 1)}. Earlier rows were deleted or no longer match.`;
-    return { id: "arrivals", severity: "info", title: "This is the first page", text, actions: [] };
-  }
-  return undefined;
+export function describeMovedStart({ rowOffset, isAtStart, lastPage }) {
+  if (!isAtStart || rowOffset <= 0 || lastPage?.start_time) return undefined;
+  const text = `The results now start at row ${formatNumber(rowOffset + 1)}. Earlier rows were deleted or no longer match.`;
+  return { id: "start", severity: "info", title: "This is the first page", text, actions: [] };
 }
 
 /**
@@ -49,40 +41,14 @@ export function describeCountMismatch(screen, rowSurplus) {
     droppedNames.length > 0
       ? `The count leaves out ${formatNames(droppedNames)}, whose rows before the drop have row numbers.`
       : "Rows have arrived since the count, or the row numbers include rows that were deleted or came twice.";
-  const deficitText = "Rows have arrived behind your position, or were deleted after they were counted.";
+  const deficitText =
+    "Rows have arrived behind your position, or were deleted after they were counted. “Check for new rows” lists the arrivals.";
   return {
     id: "count",
     severity: "warning",
     title:
       rowSurplus > 0 ? `These pages have ${difference} than the count` : `The count has ${difference} than these pages`,
     text: rowSurplus > 0 ? surplusText : deficitText,
-    actions: [{ kind: "first_page", label: "Search again" }],
-  };
-}
-
-/**
- * @param {import("./arrival-check.js").ArrivalCheck} arrivalCheck
- * @returns {Notice | undefined}
- */
-export function describeArrivalCheck({ hasUnreadRow, isInterrupted, isRunning }) {
-  if (hasUnreadRow) return describeUnreadRows();
-  if (!isInterrupted) return undefined;
-  return {
-    id: "check",
-    severity: "info",
-    title: "The check for new rows has not finished",
-    text: "It reads the search again to find rows that were not on these pages. It was slow, or a request failed.",
-    actions: [{ kind: "toggle_check", label: isRunning ? "Pause the check" : "Continue the check" }],
-  };
-}
-
-/** @returns {Notice} */
-function describeUnreadRows() {
-  return {
-    id: "unread",
-    severity: "warning",
-    title: "Some matching rows were not on these pages",
-    text: "They have arrived or changed since this search began.",
     actions: [{ kind: "first_page", label: "Search again" }],
   };
 }

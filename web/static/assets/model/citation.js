@@ -1,4 +1,5 @@
 import { formatFragment } from "./address.js";
+import { getReference } from "./row-marks.js";
 
 const URL_FIELDS = ["url", "web_url", "html_url", "weblink", "web_link", "permalink", "link"];
 
@@ -7,8 +8,8 @@ const URL_FIELDS = ["url", "web_url", "html_url", "weblink", "web_link", "permal
  * @param {Api.Row} row
  * @param {string} pageUrl The page's URL without a fragment.
  */
-export function formatReference({ source, id }, pageUrl) {
-  return `Source: ${source}\nID: ${id}\n${pageUrl}${formatFragment({ record: { source, id } })}`;
+export function formatReference(row, pageUrl) {
+  return `Source: ${row.source}\nID: ${row.id}\n${pageUrl}${formatFragment({ record: getReference(row) })}`;
 }
 
 /**

@@ -1,5 +1,7 @@
+import { formatReferenceParameters } from "./address.js";
 import { translateProblem } from "./api-names.js";
 import { parseLosslessJson } from "./json.js";
+import { RetryBudget } from "./retry-budget.js";
 
 const PROBE_INTERVAL_MILLISECONDS = 5000;
 /** A stream has a line at least every 15 s, so one that is silent for this long has lost its connection. */
@@ -8,6 +10,11 @@ const FIRST_BACKOFF_MILLISECONDS = 100;
 const MAX_ATTEMPT_COUNT = 5;
 /** The refusals that another node, or the same one a moment later, may not repeat. */
 const NODE_SPECIFIC_CODES = new Set(["token_too_new", "overloaded"]);
+/** A balancer or a proxy refuses a request with these statuses while it sheds load. */
+const OVERLOAD_STATUSES = new Set([429, 503]);
+/** The user is told of a longer Retry-After instead of waiting for it unawares. */
+const MAX_RETRY_AFTER_SECONDS = 60;
+const retryBudget = new RetryBudget();
 
 /** A request that the server refused, or that got no usable response (code "network_error"). */
 export class ProblemError extends Error {
@@ -64,9 +71,13 @@ async function sendRequest(path, { body, signal }, readBody) {
     const response = await fetch(path, { ...options, signal: AbortSignal.any([liveness.signal, signal ?? []].flat()) });
     // A balancer or a proxy may answer with a body that is not JSON.
     detail = `The response has HTTP status ${response.status} and no usable body.`;
-    if (response.ok) return await readBody(response);
-    const problem = await response.json();
-    if (typeof problem.code === "string") throw new ProblemError(problem);
+    if (response.ok) {
+      const result = await readBody(response);
+      retryBudget.recordSuccess();
+      return result;
+    }
+    const problem = await readProblem(response);
+    if (problem) throw new ProblemError(problem);
   } catch (error) {
     if (error instanceof ProblemError) throw error;
   } finally {
@@ -77,15 +88,39 @@ async function sendRequest(path, { body, signal }, readBody) {
 }
 
 /**
- * Resolves after the backoff that precedes the next attempt, or as soon as signal aborts.
+ * Returns the problem that a refusal states, or that its status and its Retry-After header imply.
+ * @param {Response} response
+ * @returns {Promise<Api.Problem | undefined>}
+ */
+async function readProblem(response) {
+  const body = await response.json().catch(() => undefined);
+  const header = response.headers.get("Retry-After") ?? "";
+  const seconds = /^\d+$/.test(header) ? Number(header) : (Date.parse(header) - Date.now()) / 1000;
+  const delay = seconds > 0 ? { retry_after_seconds: seconds } : {};
+  if (typeof body?.code === "string") return { ...delay, ...body };
+  if (!header || !OVERLOAD_STATUSES.has(response.status)) return undefined;
+  return { ...delay, code: "overloaded", detail: `The response has HTTP status ${response.status}.` };
+}
+
+/**
+ * Reports whether a retry may follow problem. After an overload, it takes that retry from the budget of the tab.
+ * @param {Api.Problem} problem
+ */
+export function reserveRetry({ code, retry_after_seconds = 0 }) {
+  return retry_after_seconds <= MAX_RETRY_AFTER_SECONDS && (code !== "overloaded" || retryBudget.takeRetry());
+}
+
+/**
+ * Resolves after the backoff that precedes the next attempt, or as soon as signal aborts. The jitter also stretches
+ * Retry-After, which would otherwise bring all refused clients back at once.
  * @param {Api.Problem} problem
  * @param {number} attemptCount The number of attempts that have failed.
  * @param {AbortSignal} [signal]
  */
 export function waitBeforeRetry(problem, attemptCount, signal) {
-  const backoff = FIRST_BACKOFF_MILLISECONDS * 2 ** (attemptCount - 1) * (1 + Math.random());
+  const backoff = FIRST_BACKOFF_MILLISECONDS * 2 ** (attemptCount - 1) + 1000 * (problem.retry_after_seconds ?? 0);
   return new Promise((resolve) => {
-    setTimeout(resolve, Math.max(backoff, 1000 * (problem.retry_after_seconds ?? 0)));
+    setTimeout(resolve, backoff * (1 + Math.random()));
     signal?.addEventListener("abort", resolve, { once: true });
   });
 }
@@ -112,7 +147,8 @@ async function fetchJson(path, body, signal) {
       return await sendRequest(path, { body, signal }, readJson);
     } catch (error) {
       const problem = getProblem(error);
-      if (!NODE_SPECIFIC_CODES.has(problem.code) || attemptCount === MAX_ATTEMPT_COUNT) throw error;
+      if (!NODE_SPECIFIC_CODES.has(problem.code) || attemptCount === MAX_ATTEMPT_COUNT || !reserveRetry(problem))
+        throw error;
       await waitBeforeRetry(problem, attemptCount, signal);
     }
   }
@@ -129,7 +165,7 @@ export async function fetchPage({ record, isDamaged, ...request }, signal) {
       throw error;
     });
   }
-  const row = await fetchJson(`/v1/records?${new URLSearchParams(record)}`, undefined, signal);
+  const row = await fetchJson(`/v1/records?${formatReferenceParameters(record)}`, undefined, signal);
   const page = { page_token: "", row_offset: 0, rows_scanned: 1, unavailable_sources: [], deferred_sources: [] };
   return { ...page, rows: [row], stop_reason: "end", complete: true };
 }
@@ -159,8 +195,8 @@ export async function fetchOriginal(record) {
 }
 
 /** @param {import("./address.js").RecordReference} record */
-function fetchContent({ source, id }) {
-  return sendRequest(`/v1/records/content?${new URLSearchParams({ source, id })}`, {}, async (response) => ({
+function fetchContent(record) {
+  return sendRequest(`/v1/records/content?${formatReferenceParameters(record)}`, {}, async (response) => ({
     content: await response.blob(),
     hasLength: response.headers.has("Content-Length") && !response.headers.has("Content-Encoding"),
     fileName: parseFileName(response.headers.get("Content-Disposition") ?? ""),

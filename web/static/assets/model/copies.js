@@ -43,6 +43,7 @@ function getCopyKey(row) {
  * @typedef {object} RowGroup One entry of the list: a row, or the copies of one message on a screen.
  * @property {Api.Row[]} rows
  * @property {number} [earlierRowNumber] The 1-based number of a copy on an earlier screen.
+ * @property {boolean} [isNew] The review had not shown one of rows.
  * @property {boolean} [isDisplaced] An earlier screen had one of rows before it changed.
  */
 
@@ -54,12 +55,14 @@ export class CopyIndex {
   /**
    * @param {Api.Row[]} rows
    * @param {number} rowOffset The number of rows of the walk before rows.
+   * @param {(row: Api.Row) => boolean} isDropped
    * @returns {RowGroup[]} In the order of their first rows.
    */
-  groupRows(rows, rowOffset) {
+  groupRows(rows, rowOffset, isDropped = () => false) {
     /** @type {Map<string | number, RowGroup>} */
     const groups = new Map();
     rows.forEach((row, index) => {
+      if (isDropped(row)) return;
       const key = getCopyKey(row);
       const first = this.#firstCopies.get(key);
       const isEarlier = first && first.rowOffset < rowOffset && (first.source !== row.source || first.id !== row.id);

@@ -1,3 +1,5 @@
+import { formatTime } from "./format.js";
+
 /**
  * Returns the least and the greatest number of counted rows that lie at the offsets from 0 on. They differ only after a
  * start time, because a count does not divide a month, and each source decides where its rows without a time go.
@@ -36,4 +38,34 @@ export function computeRowSurplus({ lastPage, rowOffset, rows, isLast, isAtStart
   const [earlierMinimum, earlierMaximum] = [counts.count - maximum, counts.count - minimum];
   if (-rowOffset > earlierMaximum) return -rowOffset - earlierMaximum;
   return isAtStart ? Math.min(0, Math.max(0, -rowOffset) - earlierMinimum) : 0;
+}
+
+/**
+ * Returns the month of the instant just before a walk's start time. The months after it lie wholly within the walk.
+ * @param {string} startTime
+ * @param {Api.Order} order
+ */
+function getMonthBeforeStart(startTime, order) {
+  return new Date(Date.parse(startTime) + (order === "newest" ? 1 : -1)).toISOString().slice(0, 7);
+}
+
+/**
+ * Reports whether screen spans a whole month, and has another number of rows in it than was counted.
+ * @param {import("./screen.js").Screen} screen
+ * @param {Api.Counts} counts
+ * @param {Api.Order | undefined} order
+ */
+export function contradictsMonthCounts(screen, { counts_by_month }, order = "interleave") {
+  const { lastPage, rows, rowOffset, isLast } = screen;
+  const months = rows.map(({ fields }) => /^\d{4}-\d\d(?=-\d\d \d)/.exec(formatTime(fields.time))?.[0] ?? "");
+  const isExact = lastPage?.complete && screen.listUnavailableSources().length === 0 && !months.includes("");
+  if (order === "interleave" || !isExact || rows.some((row) => row.late || row.may_repeat)) return false;
+  const first = lastPage.start_time && rowOffset === 0 ? getMonthBeforeStart(lastPage.start_time, order) : months[0];
+  const last = isLast ? { newest: "0", oldest: "a" }[order] : months.at(-1);
+  if (!first || !last) return false;
+  const [low, high] = [first, last].sort();
+  const countRows = (/** @type {string} */ month) => months.filter((other) => other === month).length;
+  return [...Object.keys(counts_by_month), ...months].some(
+    (month) => month > low && month < high && countRows(month) !== (counts_by_month[month] ?? 0),
+  );
 }

@@ -1,3 +1,4 @@
+import { listDecodedReadings } from "./readings.js";
 import { foldText, matchWildcards, removeAccents, splitCharacters, splitWords } from "./words.js";
 
 /** The fields that name people. Each may have a text field NAME_name with the display names. */
@@ -69,17 +70,29 @@ function compilePhrase(term) {
  * @returns {Range[]}
  */
 function findPhraseRanges(text, allPhrases) {
+  if (allPhrases.length === 0) return [];
+  const decodedMatches = listDecodedReadings(text).flatMap(({ text: decoded, starts, ends }) =>
+    findMatches(decoded, allPhrases).map(([start, end]) => /** @type {Range} */ ([starts[start], ends[end - 1]])),
+  );
+  /** @type {Range[]} */
+  const ranges = [];
+  const matches = [...findMatches(text, allPhrases), ...decodedMatches];
+  for (const match of matches.sort(([left], [right]) => left - right)) appendRange(ranges, match);
+  return ranges;
+}
+
+/**
+ * @param {string} text
+ * @param {Phrase[]} allPhrases
+ */
+function findMatches(text, allPhrases) {
   // Folding a text as a whole is several times faster than splitting it, and most of a long text has no match.
-  const folded = allPhrases.length > 0 ? foldText(text) : "";
+  const folded = foldText(text);
   const phrases = allPhrases.filter(({ matchers, mayOccurIn }) => matchers.length > 0 && mayOccurIn(folded));
   if (phrases.length === 0) return [];
   // An invisible character may stand inside a word or between two.
   const readings = new Set([text, text.replace(/\p{Cf}/gu, (character) => " ".repeat(character.length))]);
-  const matches = [...readings].flatMap((reading) => matchPhrases(splitWords(reading), phrases));
-  /** @type {Range[]} */
-  const ranges = [];
-  for (const match of matches.sort(([left], [right]) => left - right)) appendRange(ranges, match);
-  return ranges;
+  return [...readings].flatMap((reading) => matchPhrases(splitWords(reading), phrases));
 }
 
 /**

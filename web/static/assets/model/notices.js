@@ -1,4 +1,4 @@
-import { describeArrivalCheck, describeArrivals, describeCountMismatch, describeOverlap } from "./arrivals.js";
+import { describeCountMismatch, describeMovedStart, describeOverlap } from "./arrivals.js";
 import { formatCount, formatNames, formatNumber } from "./format.js";
 import {
   buildSourceActions,
@@ -12,7 +12,10 @@ import {
  * @typedef {import("./screen.js").Screen} Screen
  *
  * @typedef {"retry" | "stop" | "pass_over" | "drop" | "restart" | "search_without" | "search_only" | "first_page"
- *   | "search_from" | "sign_in" | "go_back" | "revalidate" | "toggle_check"} ActionKind
+ *   | "search_from" | "sign_in" | "go_back" | "revalidate" | "mixed_order" | "show_repeats" | CheckActionKind} ActionKind
+ *
+ * @typedef {"resume_check" | "pause_check" | "close_check" | "restart_in_check" | "drop_in_check" | "show_found"
+ *   | "hide_found"} CheckActionKind
  *
  * @typedef {object} Action
  * @property {ActionKind} kind
@@ -21,7 +24,7 @@ import {
  *
  * @typedef {object} Notice
  * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred" | "changed" | "previous" | "export"
- *   | "arrivals" | "limits" | "count" | "overlap" | "stale" | "unread" | "check"} id
+ *   | "start" | "repeats" | "value" | "limits" | "count" | "overlap" | "stale" | "unread" | "check"} id
  * @property {"error" | "warning" | "info"} severity
  * @property {string} title
  * @property {string} text
@@ -58,6 +61,8 @@ const RETRY = { kind: "retry", label: "Retry" };
 /** @type {Action} */
 const STOP = { kind: "stop", label: "Stop" };
 /** @type {Action} */
+const MIXED_ORDER = { kind: "mixed_order", label: "Use the mixed order" };
+/** @type {Action} */
 const CONTINUE = { kind: "retry", label: "Continue" };
 
 /**
@@ -67,20 +72,20 @@ const CONTINUE = { kind: "retry", label: "Continue" };
  * @param {{name: string}[]} sources The sources that the user may read.
  * @param {import("./scan-progress.js").SourceProgress[]} [progress]
  * @param {number} [rowSurplus] By how many rows the row numbers exceed the search's count.
- * @param {import("./arrival-check.js").ArrivalCheck} [arrivalCheck]
+ * @param {Api.Order} [order] That of the walk, once it is known.
  * @returns {Notice[]}
  */
-export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, arrivalCheck = undefined) {
+export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, order = undefined) {
   const { screen, reviewRow, isPreviousUnknown, isFirstScreen = false, revalidation, overlapRowCount = 0 } = pager;
   if (!screen) return [];
   return [
-    describeUnseekable(screen) ?? describeBackwardRefusal(screen, isFirstScreen) ?? describeRefusal(screen, sources),
+    describeScreenProblem(screen, isFirstScreen, sources, order),
+    describeUnknownValues(screen),
     describeBlock(screen, sources),
     reviewRow ? describeChange(reviewRow) : undefined,
     describeOverlap(screen, overlapRowCount),
-    describeArrivals(screen),
+    describeMovedStart(screen),
     describeCountMismatch(screen, rowSurplus),
-    arrivalCheck && describeArrivalCheck(arrivalCheck),
     revalidation?.buildNotice(),
     describeProgress(screen, progress),
     describeIncompleteness(screen, sources),
@@ -90,12 +95,50 @@ export function listNotices(pager, sources = [], progress = [], rowSurplus = 0, 
   ].flatMap((notice) => notice ?? []);
 }
 
+/**
+ * @param {Screen} screen
+ * @param {boolean} isFirstScreen
+ * @param {{name: string}[]} sources
+ * @param {Api.Order | undefined} order
+ */
+function describeScreenProblem(screen, isFirstScreen, sources, order) {
+  return (
+    describeUnseekable(screen) ??
+    describeOrderRefusal(screen, order) ??
+    describeBackwardRefusal(screen, isFirstScreen) ??
+    describeRefusal(screen, sources)
+  );
+}
+
+/**
+ * Describes a refusal that a time order has caused, and that no retry can lift.
+ * @param {Screen} screen
+ * @param {Api.Order | undefined} order
+ * @returns {Notice | undefined}
+ */
+function describeOrderRefusal(screen, order = "interleave") {
+  const { problem } = screen;
+  if (!problem || order === "interleave") return undefined;
+  if (problem.code === "token_budget_exceeded") return { ...describeProblem(problem), actions: [MIXED_ORDER] };
+  const failures = problem.sources?.filter(({ code }) => code === "unsupported_order") ?? [];
+  if (failures.length === 0) return undefined;
+  return {
+    id: "problem",
+    severity: "error",
+    title: `${formatNames(listSourceNames(failures))} could not be searched`,
+    text: "A time order needs sources that sort by time. The mixed order searches every source.",
+    failures,
+    actions: [MIXED_ORDER, ...listContinueActions(screen, failures)],
+  };
+}
+
 /** @type {Record<string, string>} The server gives no reason in the mixed order. */
 const NO_PREVIOUS_TEXTS = {
   interleave: "In the mixed order a bookmark only leads forward. Newest first and oldest first also lead back.",
   undeclared_null_keys:
     "One of the sources cannot be read backward until an operator adds the setting null_keys to its entry.",
-  unseekable_source: "One of the sources cannot be read backward, because it does not filter by time.",
+  unseekable_source:
+    "One of the sources cannot be read backward, because it does not filter by time or its entry has no null_keys.",
   unordered_ties: "One of the sources lists rows with the same time in an order that cannot be reversed.",
   incomplete: "A source was passed over, dropped or read again, so the earlier pages cannot be computed from here.",
   token_size: "The bookmark has no room to lead back through this many sources with this query.",
@@ -232,6 +275,7 @@ function describeUnseekable({ problem, initialRequest: { start_time, sources } }
     severity: "error",
     title: `${formatNames(listSourceNames(failures))} cannot start at a date`,
     text: "Going to a date needs sources that sort and filter by time. A date range works with every source.",
+    failures,
     actions: [
       { kind: "search_from", label: "Use a date range" },
       ...(failures.length === sources?.length ? [] : buildSourceActions("search_without", failures)),
@@ -320,8 +364,18 @@ function describeDeferral({ lastPage }) {
  * @returns {Notice | undefined}
  */
 function describeLimits({ lastPage }) {
-  const failures = lastPage?.notices;
-  return (
-    failures && { id: "limits", severity: "info", title: "Limits of this search", text: "", failures, actions: [] }
-  );
+  const failures = lastPage?.notices?.filter(({ code }) => code !== "unknown_value" && code !== "source_matching");
+  if (!failures?.length) return undefined;
+  return { id: "limits", severity: "info", title: "Limits of this search", text: "", failures, actions: [] };
+}
+
+/**
+ * @param {Screen} screen
+ * @returns {Notice | undefined}
+ */
+function describeUnknownValues({ lastPage }) {
+  const failures = lastPage?.notices?.filter(({ code }) => code === "unknown_value");
+  if (!failures?.length) return undefined;
+  const text = "Check its spelling. Otherwise, this source does not cover that person.";
+  return { id: "value", severity: "warning", title: "A name in the query is unknown", text, failures, actions: [] };
 }

@@ -8,6 +8,12 @@ import { ScreenCache } from "./screen-cache.js";
  * @typedef {import("./screen.js").Screen} Screen
  * @typedef {import("./address.js").Position} Position
  *
+ * @typedef {object} Move How a screen was reached from an adjacent one.
+ * @property {Api.Row[]} [laterRows] The rows of the screen that Previous has left.
+ * @property {boolean} [isReachedForward]
+ * @property {boolean} [isFirstVisit]
+ * @property {boolean} [replacesEntry]
+ *
  * @typedef {object} PagerOptions
  * @property {import("./screen.js").FetchPage} fetchPage
  * @property {Pick<import("./address.js").Address, "readPosition" | "pushPosition" | "replacePosition">} address
@@ -31,6 +37,14 @@ export class Pager {
   walkId = 0;
   /** True while screen is the one with which the walk was opened. */
   isFirstScreen = false;
+  /** Changes whenever the user moves to another screen. A revalidation keeps it. */
+  visitId = 0;
+  /** True if Next has led to screen. */
+  isReachedForward = false;
+  /** True if Next or a restart has led to rows that the walk had not reached. Only such a screen may drop repeats. */
+  isFirstVisit = false;
+  /** True if the walk was opened from a bookmark or by a reload. */
+  continuesEarlierWalk = false;
   /** @type {Set<string>} The sources that any page of the walk has listed as unverified since it was opened. */
   unverifiedNames = new Set();
   /** @type {string | undefined} The key of the row in the detail pane. */
@@ -88,13 +102,6 @@ export class Pager {
     return this.#options.readPages.getDisplacedOffset(this.walkId, computeRowKey(row)) < (this.screen?.rowOffset ?? 0);
   }
 
-  /** Returns the keys of the rows that this tab has shown of the walk, if it has shown every row up to screen. */
-  collectReadKeys() {
-    const { readPages } = this.#options;
-    const hasGap = readPages.findUnreadOffset(this.walkId, 0) < (this.screen?.rowOffset ?? 0);
-    return hasGap ? undefined : readPages.collectRowKeys(this.walkId);
-  }
-
   /** Shows the screen that the address names: on page load, Back and Forward, and after a link or a pasted address. */
   restoreFromAddress() {
     const position = this.#options.address.readPosition();
@@ -126,6 +133,11 @@ export class Pager {
     this.#publish();
   }
 
+  /** Moves to the next screen in place of the current history entry. */
+  skipScreen() {
+    if (this.screen?.nextToken) this.#showNext(this.screen, this.screen.nextToken, undefined, true);
+  }
+
   /**
    * Opens or closes the detail pane, each as a history entry. A move between rows replaces the entry.
    * @param {string | undefined} rowKey
@@ -143,6 +155,7 @@ export class Pager {
    * @param {string[]} sourceNames
    */
   restartSources(sourceNames) {
+    this.isFirstVisit = true;
     if (!this.screen?.nextToken) return this.screen?.restartSources(sourceNames);
     this.#cache.deleteScreen(this.#cache.findScreen(this.screen.nextToken));
     this.#showNext(this.screen, this.screen.nextToken, { restart_sources: sourceNames });
@@ -185,19 +198,22 @@ export class Pager {
    * @param {string} nextToken
    * @param {Api.SearchRequest} [overrides]
    */
-  #showNext(screen, nextToken, overrides) {
+  #showNext(screen, nextToken, overrides, replacesEntry = false) {
     if (screen.bookmark) {
       const previous = { page_token: screen.bookmark, digest: this.position?.digest };
       this.#options.previousTokens.setPrevious(nextToken, previous);
     }
     const outages = screen.listOutages().map(({ source }) => source);
-    this.#showAdjacentScreen({ ...this.#buildNextPosition(screen, nextToken), outages, ...overrides });
+    const endOffset = screen.rowOffset + screen.rows.length;
+    const isUnread = this.#options.readPages.findUnreadOffset(this.walkId, endOffset) === endOffset;
+    const move = { isReachedForward: true, isFirstVisit: isUnread || Boolean(overrides), replacesEntry };
+    this.#showAdjacentScreen({ ...this.#buildNextPosition(screen, nextToken), outages, ...overrides }, undefined, move);
   }
 
   /** @param {string} previousToken */
   #showPrevious(previousToken) {
     const target = { page_token: previousToken, ...(this.screen?.followsFirstPage && { isFirstPage: true }) };
-    this.#showAdjacentScreen(target, this.#storedPrevious?.digest, this.screen?.rows);
+    this.#showAdjacentScreen(target, this.#storedPrevious?.digest, { laterRows: this.screen?.rows });
   }
 
   /**
@@ -221,22 +237,22 @@ export class Pager {
   /**
    * @param {Position & {page_token: string}} target
    * @param {string} [digest] The rows that were read there, unless this tab has read the token since.
-   * @param {Api.Row[]} [laterRows]
+   * @param {Move} [move]
    */
-  #showAdjacentScreen(target, digest, laterRows) {
+  #showAdjacentScreen(target, digest, move) {
     const { address, readPages } = this.#options;
     const readPage = target.restart_sources ? {} : readPages.getPage(target.page_token);
     const position = { digest, ...readPage, allow_incomplete: this.screen?.allowIncomplete, ...target };
-    address.pushPosition({ ...position, walkId: this.walkId });
-    this.#showScreen(position, this.walkId, laterRows);
+    address[move?.replacesEntry ? "replacePosition" : "pushPosition"]({ ...position, walkId: this.walkId });
+    this.#showScreen(position, this.walkId, move);
   }
 
   /**
    * @param {Position | undefined} position
    * @param {number} walkId
-   * @param {Api.Row[]} laterRows The rows of the current screen, if position is that of the screen before it.
+   * @param {Move} [move]
    */
-  #showScreen(position, walkId, laterRows = []) {
+  #showScreen(position, walkId, move) {
     const shownScreen = this.screen;
     const isNewWalk = walkId !== this.walkId;
     // Nothing is current while screens stop and start, so that they do not write to the new address.
@@ -244,10 +260,11 @@ export class Pager {
     if (isNewWalk) {
       this.#cache.clear();
       this.unverifiedNames.clear();
+      this.continuesEarlierWalk = Boolean(position?.page_token);
     }
     const screen = position && this.#cache.activateScreen(position, shownScreen);
     if (screen !== shownScreen) {
-      this.#laterRows = laterRows;
+      this.#startVisit(move);
       this.#resetRevalidation(screen, position?.page_token);
     }
     if (screen) {
@@ -265,6 +282,12 @@ export class Pager {
     this.#changeTracker.startScreen(this.walkId, position);
     void this.#findPreviousToken(position?.page_token);
     this.#publish();
+  }
+
+  /** @param {Move} move */
+  #startVisit({ laterRows = [], isReachedForward = false, isFirstVisit = false } = {}) {
+    this.visitId++;
+    [this.#laterRows, this.isReachedForward, this.isFirstVisit] = [laterRows, isReachedForward, isFirstVisit];
   }
 
   /**

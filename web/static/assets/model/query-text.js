@@ -90,14 +90,20 @@ function isCalendarDate(date) {
  * is in the date range. The range is empty for a fault at the end of the text.
  * @param {string} query
  * @param {number} position 1-based, in code points of query.
+ * @param {boolean} isLineFault True if the fault is a line of a pasted list, which the range then covers whole.
  * @returns {{start: number, end: number} | undefined}
  */
-export function locateError(query, position) {
+export function locateError(query, position, isLineFault = false) {
   const { text } = splitQuery(query);
   const characters = [...text];
   const index = position - (text === query || !isBalanced(text) ? 1 : 2);
   if (index < 0 || index > characters.length) return undefined;
   const start = characters.slice(0, index).join("").length;
+  if (isLineFault && text.includes("\t")) {
+    const lineStart = text.lastIndexOf("\t", start) + 1;
+    const line = text.slice(lineStart).split("\t", 1)[0];
+    if (!line.includes("@")) return { start: lineStart, end: lineStart + line.length };
+  }
   const token = /^(?:[^\s():<>=]+|\S)/u.exec(text.slice(start))?.[0] ?? "";
   return { start, end: start + token.length };
 }

@@ -95,22 +95,6 @@ export class ReadPageStore {
   }
 
   /**
-   * Returns the keys of the consecutive rows around the offset 0, and of the displaced rows.
-   * @param {number} walkId
-   */
-  collectRowKeys(walkId) {
-    const rowKeys = new Set(Object.keys(this.#getEntry(formatWalkKey(walkId, "displaced")) ?? {}));
-    for (const step of [1, -1]) {
-      for (let offset = Math.min(step, 0); ; offset += step) {
-        const { block, index } = this.#locateRow(walkId, offset);
-        if (!block[index]) break;
-        rowKeys.add(block[index]);
-      }
-    }
-    return rowKeys;
-  }
-
-  /**
    * Lists the sources that were dropped on the screens up to the one at rowOffset.
    * @param {number} walkId
    * @param {number} rowOffset

@@ -1,5 +1,5 @@
-import { getProblem, ProblemError, waitBeforeRetry } from "./client.js";
-import { computeRowSurplus } from "./count-comparison.js";
+import { getProblem, ProblemError, reserveRetry, waitBeforeRetry } from "./client.js";
+import { computeRowSurplus, contradictsMonthCounts } from "./count-comparison.js";
 import { formatCount, formatNames, formatNumber, formatTime } from "./format.js";
 import { isOutage, listSourceNames } from "./source-failures.js";
 
@@ -191,6 +191,8 @@ export class SearchCount {
     if (formatExtent(screen) === this.#extentAtStart) return;
     // Row numbers include the rows that a source delivered before it was dropped.
     this.isOutdated ||= this.#droppedNames.length > 0 ? this.rowSurplus < 0 : this.rowSurplus !== 0;
+    if (this.status === "done" && this.counts)
+      this.isOutdated ||= contradictsMonthCounts(screen, this.counts, this.#request?.order);
   }
 
   /** @param {number} maxMilliseconds */
@@ -206,7 +208,7 @@ export class SearchCount {
     for (let attemptCount = 1; this.status === "running" && !signal.aborted; attemptCount++) {
       const problem = await this.#readStream(signal);
       if (signal.aborted || !problem) break;
-      if (TRANSIENT_CODES.has(problem.code) && attemptCount < MAX_ATTEMPT_COUNT)
+      if (TRANSIENT_CODES.has(problem.code) && attemptCount < MAX_ATTEMPT_COUNT && reserveRetry(problem))
         await waitBeforeRetry(problem, attemptCount, signal);
       else [this.status, this.problem, this.failures] = ["failed", problem, problem.sources ?? []];
     }

@@ -77,12 +77,17 @@ export class Sha256 {
 }
 
 /**
+ * Returns the SHA-256 of text in hexadecimal.
+ * @param {string} text
+ */
+export function hashText(text) {
+  return new Sha256().update(ENCODER.encode(text)).finish();
+}
+
+/**
  * Returns 16 hexadecimal digits that identify a JSON value.
  * @param {unknown} value
  */
 export function hashValue(value) {
-  return new Sha256()
-    .update(ENCODER.encode(JSON.stringify(value)))
-    .finish()
-    .slice(0, 16);
+  return hashText(JSON.stringify(value)).slice(0, 16);
 }

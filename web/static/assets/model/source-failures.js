@@ -18,6 +18,9 @@ const FAILURE_LABELS = {
   no_such_field: "No such field",
   lookup_limit: "Too large to look up",
   upload_time: "Time of upload",
+  unknown_value: "Unknown name",
+  source_matching: "Matched by its own rules",
+  display_name: "Read as a name",
   partly_served: "Partly covered",
   authentication_failed: "Login rejected",
 };
@@ -38,6 +41,8 @@ const SOURCE_ACTION_LABELS = {
   drop: "Drop PRONOUN permanently",
   search_without: "Search without PRONOUN",
   restart: "Read PRONOUN again from the start",
+  restart_in_check: "Check PRONOUN again from the start",
+  drop_in_check: "Check without PRONOUN",
 };
 
 /**

@@ -113,12 +113,16 @@ function buildReport(explanation, failure, { isLast, rows }) {
 /**
  * Returns, for example, "57 sources searched, 1 failed, 2 left out".
  * @param {SourceReport[]} reports
+ * @param {boolean} isUnfinished True during a scan, and after it was stopped.
  */
-export function summarizeReports(reports) {
+export function summarizeReports(reports, isUnfinished = false) {
   const searchedCount = reports.filter(({ group }) => group === "Searched").length;
   const failedCount = reports.filter(({ group }) => group === "Failed").length;
   const failedText = failedCount > 0 ? `${failedCount} failed, ` : "";
-  return `${formatCount(searchedCount, "source")} searched, ${failedText}${reports.length - searchedCount - failedCount} left out`;
+  const finishedCount = reports.filter(({ explanation }) => explanation.status === "exhausted").length;
+  const total = formatCount(searchedCount, "source");
+  const searchedText = isUnfinished ? `${finishedCount} of ${total} finished` : `${total} searched`;
+  return `${searchedText}, ${failedText}${reports.length - searchedCount - failedCount} left out`;
 }
 
 /**
@@ -134,14 +138,32 @@ function formatHits({ source, hits, engine_filter }, rows) {
 }
 
 /**
- * Says how many of the selected sources screen covers, for example "20 of 60 sources searched".
- * @param {Pick<import("./screen.js").Screen, "lastPage" | "problem" | "listUnavailableSources">} screen
+ * Reports whether screen has read a part of its rows, and has neither finished nor met a source that fails.
+ * @param {Pick<import("./screen.js").Screen, "lastPage" | "problem" | "status">} screen
  */
-export function describeCoverage(screen) {
+export function isScanUnfinished({ status, problem, lastPage }) {
+  return (
+    Boolean(lastPage) && (status === "loading" || status === "paused" || (status === "refused" && !problem?.sources))
+  );
+}
+
+/**
+ * Says how many of the selected sources screen covers, for example "20 of 60 sources searched".
+ * While a scan is under way or stopped, it says how many have finished.
+ * @param {Pick<import("./screen.js").Screen, "lastPage" | "problem" | "listUnavailableSources" | "status">} screen
+ * @param {import("./scan-progress.js").SourceProgress[]} progress
+ */
+export function describeCoverage(screen, progress = []) {
   const { source_count: sourceCount, skipped_sources: skipped } = screen.lastPage ?? {};
   if (!sourceCount) return undefined;
   const missing = [...(skipped ?? []), ...(screen.problem?.sources ?? []), ...screen.listUnavailableSources()];
   const missingNames = new Set(missing.map(({ source }) => source));
+  if (isScanUnfinished(screen)) {
+    const finishedCount = progress.filter(({ status }) => status === "exhausted").length;
+    const total = formatCount(sourceCount, "source");
+    const text = progress.length > 0 ? `${formatNumber(finishedCount)} of ${total} finished` : `${total}, not finished`;
+    return { text, isPartial: screen.status !== "loading" || missingNames.size > 0 };
+  }
   const searched = missingNames.size > 0 ? `${formatNumber(sourceCount - missingNames.size)} of ` : "";
   return { text: `${searched}${formatCount(sourceCount, "source")} searched`, isPartial: missingNames.size > 0 };
 }

@@ -11,6 +11,8 @@ export class WalkDescription {
   searchedNames = [];
   /** True if the last request failed. */
   hasFailed = false;
+  /** True once request has the query as the server has understood it. */
+  isLoaded = false;
 
   #abortController = new AbortController();
   #fetchExplanation;
@@ -35,6 +37,7 @@ export class WalkDescription {
     const { start_time, ...wholeSearch } = request;
     this.request = request.query ? wholeSearch : undefined;
     this.terms = [];
+    this.isLoaded = false;
     this.hasFailed = false;
     if (request.query || request.page_token) void this.load(request);
   }
@@ -50,6 +53,7 @@ export class WalkDescription {
     const recovered = recoverRequest(result);
     this.request = { ...(this.request ?? recovered), query: recovered.query };
     this.terms = result.terms;
+    this.isLoaded = true;
     this.searchedNames = result.sources.filter(({ searched }) => searched).map(({ source }) => source);
     this.#onLoad();
   }

@@ -1,6 +1,8 @@
 // The browser's stores. A privacy setting can block each of them, and the page then works without it.
 
 const DATABASE_NAME = "fedsearch";
+const LEDGER_DATABASE_NAME = "fedsearch.ledger";
+const LOG_STORE_NAME = "logs";
 const STORE_NAME = "previous_tokens";
 const PENDING_WRITES_KEY = "fedsearch.pending_previous_tokens";
 const RETENTION_MILLISECONDS = 30 * 24 * 3600 * 1000;
@@ -85,4 +87,52 @@ export function openTokenDatabase(sessionStore) {
   for (const [key, value] of JSON.parse(sessionStore?.getItem(PENDING_WRITES_KEY) ?? "[]")) void writeEntry(key, value);
   sessionStore?.removeItem(PENDING_WRITES_KEY);
   return { get: async (key) => (await runRequest("readonly", (store) => store.get(key)))?.value, set: writeEntry };
+}
+
+/**
+ * The ledger has a database of its own, because a new store would need an upgrade, which every open tab blocks.
+ * @returns {import("../model/ledger/review.js").LogStore}
+ */
+export function openLogStore() {
+  /** @type {Promise<IDBDatabase> | undefined} */
+  let connection;
+  const connect = async () => {
+    const request = indexedDB.open(LEDGER_DATABASE_NAME);
+    request.onupgradeneeded = () =>
+      request.result
+        .createObjectStore(LOG_STORE_NAME, { keyPath: "id", autoIncrement: true })
+        .createIndex("name", "name");
+    return awaitRequest(request);
+  };
+  /**
+   * @param {IDBTransactionMode} mode
+   * @param {(store: IDBObjectStore) => Promise<any>} runRequests
+   */
+  const runTransaction = (mode, runRequests) =>
+    (connection ??= connect())
+      .then((database) => runRequests(database.transaction(LOG_STORE_NAME, mode).objectStore(LOG_STORE_NAME)))
+      .catch(() => undefined);
+  /**
+   * @param {IDBObjectStore} store
+   * @param {string} name
+   * @returns {Promise<number[]>}
+   */
+  const listIds = (store, name) =>
+    /** @type {Promise<number[]>} */ (awaitRequest(store.index("name").getAllKeys(name)));
+  return {
+    append: (name, value) =>
+      runTransaction("readwrite", (store) => {
+        const commit = awaitCommit(store.add({ name, value }));
+        // An unload aborts a transaction that still waits for its automatic commit.
+        store.transaction.commit();
+        return commit;
+      }),
+    read: async (name, afterId) =>
+      (await runTransaction("readonly", async (store) => {
+        const ids = (await listIds(store, name)).filter((id) => id > afterId);
+        return Promise.all(ids.map((id) => awaitRequest(store.get(id))));
+      })) ?? [],
+    clear: (name) =>
+      runTransaction("readwrite", async (store) => (await listIds(store, name)).forEach((id) => store.delete(id))),
+  };
 }

@@ -1,16 +1,29 @@
-import { discardDisplacedClicks, getElement } from "./dom.js";
+import { discardDisplacedClicks, getElement, ignoreDoubleClick } from "./dom.js";
 import { bindShortcuts } from "./shortcuts.js";
+
+/** Gives the style sheet the sizes that keep the paging controls and the notices in view in a low window. */
+function trackStickyOffsets() {
+  const [toolbar, paging, notices] = ["toolbar", "paging", "notices"].map((id) => getElement(id, HTMLElement));
+  const observer = new ResizeObserver(() => {
+    const chipsHeight = Math.max(0, paging.offsetTop - 4);
+    const sizes = { chips: chipsHeight, paging: toolbar.offsetHeight - chipsHeight, notices: notices.offsetHeight };
+    for (const [name, size] of Object.entries(sizes))
+      document.documentElement.style.setProperty(`--${name}-height`, `${size}px`);
+  });
+  for (const element of [toolbar, paging, notices]) observer.observe(element);
+}
 
 /**
  * Binds the toolbar's buttons, the keys and the browser's Back and Forward.
  * @param {object} parts
  * @param {import("../model/pager.js").Pager} parts.pager
+ * @param {import("../model/ledger/check-session.js").CheckSession} parts.checks
  * @param {import("./search-form.js").SearchForm} parts.form
  * @param {import("./result-list.js").ResultList} parts.resultList
  * @param {import("./source-panel.js").SourcePanel} parts.sourcePanel
  * @param {import("./bookmark-menu.js").BookmarkMenu} parts.bookmarkMenu
  */
-export function bindControls({ pager, form, resultList, sourcePanel, bookmarkMenu }) {
+export function bindControls({ pager, checks, form, resultList, sourcePanel, bookmarkMenu }) {
   /**
    * Every press counts, but a key that is held down queues no moves that would outlast it.
    * @param {1 | -1} step
@@ -18,7 +31,8 @@ export function bindControls({ pager, form, resultList, sourcePanel, bookmarkMen
    */
   const bindMove = (step) => (event) => {
     const isHeld = event instanceof KeyboardEvent && event.repeat;
-    if (!isHeld || (step > 0 ? pager.screen?.nextToken : pager.previousToken)) pager.move(step);
+    if (checks.listedRows) checks.move(step);
+    else if (!isHeld || (step > 0 ? pager.screen?.nextToken : pager.previousToken)) pager.move(step);
   };
   const [showNext, showPrevious] = [bindMove(1), bindMove(-1)];
   const openSourcePanel = () => pager.screen?.isSearch && void sourcePanel.open(pager.screen, pager.unverifiedNames);
@@ -33,11 +47,13 @@ export function bindControls({ pager, form, resultList, sourcePanel, bookmarkMen
     previous: showPrevious,
     "open-source-panel": openSourcePanel,
     coverage: openSourcePanel,
+    "check-rows": ignoreDoubleClick(() => checks.start()),
     "open-help": openHelp,
     "open-welcome-help": openHelp,
   };
   for (const [id, handler] of Object.entries(clickHandlers)) getElement(id, HTMLElement).onclick = handler;
   discardDisplacedClicks();
+  trackStickyOffsets();
   window.addEventListener("popstate", () => {
     sourcePanel.close();
     pager.restoreFromAddress();
@@ -53,6 +69,7 @@ export function bindControls({ pager, form, resultList, sourcePanel, bookmarkMen
       n: showNext,
       p: showPrevious,
       g: () => getElement("start-date", HTMLElement).focus(),
+      c: () => checks.isBusy || checks.listedRows || checks.start(),
       s: openSourcePanel,
       b: () => bookmarkMenu.open(),
       Escape: () => resultList.closeDetail(),

@@ -9,6 +9,12 @@ import { NoticeList } from "./notice-list.js";
 
 const SAVE_LABELS = ["Save the rows", "Save the manifest", "Save the list of copies"];
 
+/** @param {Api.SearchRequest} request */
+function describeSearch({ query = "", sources, order = "interleave" } = {}) {
+  const scope = [sources?.toSorted().join(", "), order !== "interleave" && `${order} first`].filter(Boolean).join("; ");
+  return scope ? `${query} (${scope})` : query;
+}
+
 /** The popover that starts an export, shows its progress and saves its files. Paging continues meanwhile. */
 export class ExportMenu {
   #form = getElement("export-form", HTMLFormElement);
@@ -59,20 +65,47 @@ export class ExportMenu {
     return this.#job?.result?.files.every((file) => this.#savedFiles.has(file)) === true;
   }
 
+  /** @returns {void} */
   render() {
     if (this.#restoredManifest) return this.#renderRestoredManifest(this.#restoredManifest);
+    const settings = this.#getSettings();
+    if (this.#isSaved && this.#isOutdated(settings)) return this.#setJob(undefined);
     const job = this.#job;
-    const settings = job?.settings ?? this.#getSettings();
-    const labels = { running: "Exporting…", failed: "Export stopped", done: "Export ready" };
-    getElement("open-export", HTMLElement).hidden = !settings;
-    getElement("export-summary", HTMLElement).textContent = job ? labels[job.status] : "Export";
-    this.#query.textContent = settings?.request.query ?? "";
-    this.#form.hidden = job !== undefined;
+    this.#renderForm(job, settings);
     this.#discardButton.hidden = !job;
     this.#discardButton.textContent = this.#isSaved ? "New export" : "Discard the export";
     this.#noticeList.render(job ? [describeExport(job)] : []);
     this.#progress.hidden = job?.status !== "running";
     if (job) this.#renderJob(job);
+  }
+
+  /**
+   * Reports whether the job exports another search than the one on screen.
+   * @param {{request: Api.SearchRequest} | undefined} settings
+   */
+  #isOutdated(settings) {
+    return (
+      Boolean(this.#job && settings) &&
+      describeSearch(settings?.request) !== describeSearch(this.#job?.settings.request)
+    );
+  }
+
+  /**
+   * @param {ExportJob | undefined} job
+   * @param {{request: Api.SearchRequest} | undefined} settings
+   */
+  #renderForm(job, settings) {
+    const isOutdated = this.#isOutdated(settings);
+    const labels = { running: "Exporting…", failed: "Export stopped", done: isOutdated ? "Export" : "Export ready" };
+    getElement("open-export", HTMLElement).hidden = !job && !settings;
+    getElement("export-summary", HTMLElement).textContent = job ? labels[job.status] : "Export";
+    this.#query.textContent = describeSearch((settings ?? job?.settings)?.request);
+    this.#form.hidden = job !== undefined && !isOutdated;
+    getElement("start-export", HTMLElement).textContent = isOutdated
+      ? "Replace the earlier export"
+      : "Start the export";
+    getElement("earlier-export", HTMLElement).hidden = !isOutdated;
+    getElement("earlier-export-query", HTMLElement).textContent = describeSearch(job?.settings.request);
   }
 
   /** @param {ExportJob} job */

@@ -1,10 +1,14 @@
 import { needsArrivalReminder } from "../model/arrivals.js";
 import { listExamples, listFields } from "../model/catalog.js";
 import { formatCount, formatRowRange, formatStartTime } from "../model/format.js";
+import { formatListedRange } from "../model/ledger/notices.js";
 import { describeCoverage } from "../model/source-report.js";
 import { createElement, getElement } from "./dom.js";
 
-/** @typedef {import("../model/screen.js").Screen} Screen */
+/**
+ * @typedef {import("../model/screen.js").Screen} Screen
+ * @typedef {import("../model/ledger/check-session.js").CheckSession} CheckSession
+ */
 
 /**
  * @param {string} id
@@ -23,8 +27,12 @@ function setEnabled(id, isEnabled) {
   getElement(id, HTMLElement).ariaDisabled = String(!isEnabled);
 }
 
-/** @param {import("../model/pager.js").Pager} pager */
-function describeRows({ screen, pendingStepCount }) {
+/**
+ * @param {import("../model/pager.js").Pager} pager
+ * @param {CheckSession} checks
+ */
+function describeRows({ screen, pendingStepCount }, checks) {
+  if (checks.listedRows) return formatListedRange(checks);
   if (!screen?.isSearch) return "";
   const { rows, rowOffset, status, isLast } = screen;
   const startTime = screen.lastPage?.start_time;
@@ -39,9 +47,12 @@ function describeRows({ screen, pendingStepCount }) {
   return status === "done" ? "No rows" : "";
 }
 
-/** @param {import("../model/pager.js").Pager} pager */
-function renderCoverage({ screen, isFirstScreen }) {
-  const coverage = screen && describeCoverage(screen);
+/**
+ * @param {import("../model/pager.js").Pager} pager
+ * @param {import("../model/scan-progress.js").SourceProgress[]} progress
+ */
+function renderCoverage({ screen, isFirstScreen }, progress) {
+  const coverage = screen && describeCoverage(screen, progress);
   const button = getElement("coverage", HTMLElement);
   // The last text stays while the next screen of the walk loads, so that the toolbar does not shift.
   if (!coverage && screen?.status === "loading" && !isFirstScreen) return;
@@ -62,7 +73,10 @@ function describeEmptyScreen({ rowOffset, lastPage }, order) {
     return [title, "The previous page has the rows before this point, if there are any."];
   }
   if (rowOffset > 0) return ["No more rows", `The search ends after ${formatCount(rowOffset, "row")}.`];
-  return ["No rows match", "Try fewer words, a prefix such as trans*, a wider date range or more sources."];
+  return [
+    "No rows match",
+    "Try fewer words, a prefix such as trans*, a wider date range or more sources. For a person's rows, use a field such as custodian:NAME.",
+  ];
 }
 
 /**
@@ -77,11 +91,14 @@ function renderEmptyState(screen, order) {
   getElement("empty-hint", HTMLElement).textContent = coverage?.isPartial ? `${coverage.text}. ${hint}` : hint;
 }
 
-/** @param {import("../model/pager.js").Pager} pager */
-function renderPagingButtons({ screen, previousToken }) {
+/**
+ * @param {import("../model/pager.js").Pager} pager
+ * @param {CheckSession} checks
+ */
+function renderPagingButtons({ screen, previousToken }, checks) {
   // After the first row, Previous without a token says why it cannot move.
-  setEnabled("previous", previousToken || screen?.hasEarlierRows);
-  setEnabled("next", screen?.nextToken);
+  setEnabled("previous", checks.listedRows ? checks.canMove(-1) : previousToken || screen?.hasEarlierRows);
+  setEnabled("next", checks.listedRows ? checks.canMove(1) : screen?.nextToken);
   setVisible("paging", screen?.isSearch === true);
 }
 
@@ -97,21 +114,24 @@ function isWaitingForRows({ screen, revalidation, pendingStepCount }) {
  * Renders the row range, the paging buttons, and what replaces the rows or follows them.
  * @param {import("../model/pager.js").Pager} pager
  * @param {Api.Order | undefined} order It is unknown until the server has described a bookmark's search.
+ * @param {import("../model/scan-progress.js").SourceProgress[]} progress
+ * @param {CheckSession} checks
  */
-export function renderPageStatus(pager, order) {
+export function renderPageStatus(pager, order, progress, checks) {
   const { screen } = pager;
   const hasRows = Boolean(screen?.rows.length);
   const isLoading = screen?.status === "loading";
   const isLast = screen?.isLast === true && screen.isSearch;
-  const description = describeRows(pager);
+  const description = describeRows(pager, checks);
   const range = getElement("row-range", HTMLElement);
   // A screen reader announces every write to a live region.
   if (range.textContent !== description) range.textContent = description;
   document.title = hasRows && description ? `${description} · fedsearch` : "fedsearch";
   document.body.classList.toggle("loading", isWaitingForRows(pager));
+  document.body.classList.toggle("listing-new-rows", Boolean(checks.listedRows));
 
-  renderCoverage(pager);
-  renderPagingButtons(pager);
+  renderCoverage(pager, progress);
+  renderPagingButtons(pager, checks);
   setVisible("welcome", !screen || screen.problem?.code === "invalid_query");
   setVisible("arrival-reminder", needsArrivalReminder(pager));
   setVisible("skeleton", isLoading);

@@ -13,7 +13,7 @@ import { createBadge, listBadges } from "./row-badges.js";
  */
 function isSameGroup(left, right) {
   const hasSameRows = left.rows[0] === right.rows[0] && left.rows.length === right.rows.length;
-  return hasSameRows && left.earlierRowNumber === right.earlierRowNumber;
+  return hasSameRows && left.isNew === right.isNew && left.earlierRowNumber === right.earlierRowNumber;
 }
 
 /** The rows of the current screen, the selection among them and its detail pane. */
@@ -54,17 +54,20 @@ export class ResultList {
       else if (!isSameGroup(group, previousGroups[index])) option.replaceWith(this.#createOption(index));
       else if (hasNewHighlighter) this.#renderMarks(option, group);
     });
+    while (this.#listbox.children.length > groups.length) this.#listbox.lastElementChild?.remove();
     // A screen that fills backward moves its rows to higher indexes.
     const selectedRow = previousGroups[this.#selectedIndex]?.rows[0];
     this.#selectedIndex = groups.findIndex((group) => group.rows.includes(selectedRow));
-    this.#listbox.hidden = rows.length === 0;
+    this.#listbox.hidden = groups.length === 0;
     if (isNewList) {
       this.#selectedIndex = -1;
       this.#listbox.parentElement?.scrollTo(0, 0);
       // In a low window the whole page scrolls.
       window.scrollTo(0, 0);
     }
-    this.#renderDetail(openRow ? rows.find((row) => computeRowKey(row) === openRow) : undefined);
+    this.#renderDetail(
+      openRow ? groups.flatMap((group) => group.rows).find((row) => computeRowKey(row) === openRow) : undefined,
+    );
   }
 
   /** @param {number} step The number of rows to move down. The selection stops at either end. */

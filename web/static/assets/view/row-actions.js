@@ -1,5 +1,6 @@
 import { findRecordUrl, formatReference } from "../model/citation.js";
 import { fetchOriginal, getProblem } from "../model/client.js";
+import { getReference } from "../model/row-marks.js";
 import { createElement, saveFile } from "./dom.js";
 
 /**
@@ -32,7 +33,7 @@ async function copyReference(row, status) {
  */
 async function downloadOriginal(row, status, onProblem) {
   status.textContent = "Downloading…";
-  const result = await fetchOriginal(row).catch(getProblem);
+  const result = await fetchOriginal(getReference(row)).catch(getProblem);
   if ("code" in result) {
     status.textContent = `The original could not be downloaded: ${result.sources?.[0]?.detail ?? result.detail}`;
     return onProblem(result);

@@ -1,5 +1,5 @@
 import { formatNumber } from "../model/format.js";
-import { flattenValue } from "../model/row-summary.js";
+import { isPossibleMatchReason, listUnsearchableParts } from "../model/row-marks.js";
 import { createElement } from "./dom.js";
 
 /**
@@ -12,16 +12,18 @@ import { createElement } from "./dom.js";
  * @param {RowGroup} group
  * @returns {Badge[]}
  */
-export function listBadges({ rows, earlierRowNumber, isDisplaced }) {
-  const unsearchableParts = flattenValue(rows[0].fields.unsearchable_parts);
+export function listBadges({ rows, earlierRowNumber, isDisplaced, isNew }) {
+  const parts = listUnsearchableParts(rows[0]);
+  const unsearchableParts = parts.filter((part) => !isPossibleMatchReason(part)).join(", ");
+  const uncertainties = [
+    ...(rows[0].fields.unsearched_fields ? ["Its source withheld content that could match. Search again later."] : []),
+    ...parts.filter(isPossibleMatchReason).map((part) => `In ${part}.`),
+  ].join(" ");
   /** @type {[isShown: unknown, label: string, severity: Badge["severity"], description: string][]} */
   const candidates = [
-    [
-      rows[0].fields.unsearched_fields,
-      "May not match",
-      "warning",
-      "Its source withheld content that could match. Search again later.",
-    ],
+    [isNew, "New", "info", "This review had not shown this row."],
+    [uncertainties, "May not match", "warning", uncertainties],
+    [rows[0].fields.truncated === true, "Text cut", "info", "The row is too large to be shown whole."],
     [unsearchableParts, "Partly searched", "warning", `These parts could not be read: ${unsearchableParts}`],
     [
       rows.some((row) => row.late),

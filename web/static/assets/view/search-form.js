@@ -1,5 +1,5 @@
 import { listFields } from "../model/catalog.js";
-import { locateError, unwrapQuotedText } from "../model/query-text.js";
+import { locateError, splitQuery, unwrapQuotedText } from "../model/query-text.js";
 import { buildFormValues, buildRequest } from "../model/search-request.js";
 import { DateRange } from "./date-range.js";
 import { getElement } from "./dom.js";
@@ -15,6 +15,8 @@ export class SearchForm {
   #sources = [];
   #queryBox = new QueryBox(() => listFields(this.#listSelectedSources()));
   #orderSelect = getElement("order", HTMLSelectElement);
+  /** @type {string | undefined} The text of the query that the rows on screen belong to. */
+  #searchedText;
   #sourcePicker;
   #dateRange;
 
@@ -28,7 +30,10 @@ export class SearchForm {
     this.#dateRange = new DateRange(onFilterChange);
     this.#orderSelect.addEventListener("change", onFilterChange);
     const form = getElement("search-form", HTMLFormElement);
-    form.addEventListener("input", () => (this.isEdited = true));
+    form.addEventListener("input", () => {
+      this.isEdited = true;
+      this.#renderSearchedText();
+    });
     form.addEventListener("submit", (event) => {
       event.preventDefault();
       this.#queryBox.closeSuggestions();
@@ -69,6 +74,21 @@ export class SearchForm {
     this.#sourcePicker.selection = values.sources;
     this.#orderSelect.value = values.order;
     this.isEdited = false;
+    this.setSearchedQuery(request.query);
+  }
+
+  /** @param {string | undefined} query That of the rows on screen, once it is known. */
+  setSearchedQuery(query) {
+    this.#searchedText = query && splitQuery(query).text;
+    this.#renderSearchedText();
+  }
+
+  #renderSearchedText() {
+    const [searched, typed] = [this.#searchedText, this.#queryBox.text].map(
+      (text) => text?.replace(/\s+/g, " ").trim() || "*",
+    );
+    getElement("searched-query", HTMLElement).hidden = !this.#searchedText || searched === typed;
+    getElement("searched-text", HTMLElement).textContent = searched;
   }
 
   /**
@@ -76,7 +96,8 @@ export class SearchForm {
    * @param {Api.Problem} problem
    */
   showError(query, { detail, position }) {
-    const range = position && !this.isEdited ? locateError(query, position) : undefined;
+    this.setSearchedQuery(undefined);
+    const range = position && !this.isEdited ? locateError(query, position, detail.includes('" in line ')) : undefined;
     // The position in the message counts the parenthesis that a date range adds. The mark replaces it.
     const message = range ? detail.replace(/ at position \d+$/, "") : detail;
     // The box holds pasted line breaks as tabs, so the server counts only one line.

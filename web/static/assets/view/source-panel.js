@@ -1,7 +1,7 @@
 import { fetchExplanation, getProblem } from "../model/client.js";
 import { formatNumber } from "../model/format.js";
 import { describeSourceTime, describeSourceTraffic } from "../model/profile.js";
-import { buildSourceReports, removeStaleHits, summarizeReports } from "../model/source-report.js";
+import { buildSourceReports, isScanUnfinished, removeStaleHits, summarizeReports } from "../model/source-report.js";
 import { createDefinition, createElement, createSourceLabel, getElement } from "./dom.js";
 import { createProfileSection } from "./profile-view.js";
 
@@ -129,7 +129,7 @@ export class SourcePanel {
    * @param {Screen} screen
    */
   #render(reports, isCounting, screen) {
-    this.#summary.textContent = summarizeReports(reports);
+    this.#summary.textContent = summarizeReports(reports, isScanUnfinished(screen));
     this.#content.ariaBusy = String(isCounting);
     /** @param {SourceReport["group"]} title */
     const createGroup = (title) => {

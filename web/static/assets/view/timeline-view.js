@@ -37,7 +37,7 @@ export class TimelineView {
     getElement("total", HTMLElement).textContent = total;
     getElement("count-status", HTMLElement).textContent = remark;
     [this.#toggle.textContent, this.#toggle.hidden] = [action, !action];
-    this.#renderBars(listPeriods((count.isCurrent && count.counts?.counts_by_month) || {}), count.status === "done");
+    this.#renderBars(listPeriods((count.isCurrent && count.counts?.counts_by_month) || {}), count);
     const times = (screen?.rows ?? []).map(({ fields }) => formatTime(fields.time));
     this.#periods.forEach(({ key }, index) => {
       this.#bars.children[index].ariaCurrent = String(times.some((time) => time.startsWith(key)));
@@ -47,9 +47,9 @@ export class TimelineView {
   /**
    * A bar keeps its element while its count grows, so that a click is not lost. The date input serves the keyboard.
    * @param {import("../model/timeline.js").Period[]} periods
-   * @param {boolean} isExact
+   * @param {import("../model/search-count.js").SearchCount} count
    */
-  #renderBars(periods, isExact) {
+  #renderBars(periods, { status, isOutdated }) {
     const existing = new Map(
       this.#periods.map(({ key }, index) => [key, /** @type {HTMLElement} */ (this.#bars.children[index])]),
     );
@@ -57,7 +57,8 @@ export class TimelineView {
     const bars = periods.map((period) => {
       const bar =
         existing.get(period.key) ?? createElement("button", { tabIndex: -1, onclick: () => this.#onGoTo(period) });
-      bar.title = bar.ariaLabel = `${period.label}: ${isExact ? "" : "at least "}${formatCount(period.count, "row")}`;
+      const amount = `${status === "done" ? "" : "at least "}${formatCount(period.count, "row")}`;
+      bar.title = bar.ariaLabel = `${period.label}: ${amount}${isOutdated ? " when counted" : ""}`;
       bar.style.setProperty("--height", period.count > 0 ? `max(2px, ${(100 * period.count) / maxCount}%)` : "0px");
       return bar;
     });

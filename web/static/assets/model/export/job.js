@@ -1,7 +1,9 @@
-import { getProblem, ProblemError, waitBeforeRetry } from "../client.js";
+import { getProblem, ProblemError, reserveRetry, waitBeforeRetry } from "../client.js";
+import { addUnreadRows } from "../unread-rows.js";
 import { CsvEncoder } from "./csv.js";
 import { buildManifest } from "./manifest.js";
 import { OutputFile } from "./output-file.js";
+import { RepeatFilter } from "./repeat-filter.js";
 import { RowStatistics } from "./row-statistics.js";
 
 /** The browser holds the file until it is saved, so a larger export needs the command line. */
@@ -42,6 +44,7 @@ export class ExportJob {
   /** @type {ReturnType<typeof buildManifest> | undefined} Set once status is "done". */
   result;
   statistics = new RowStatistics();
+  repeats = new RepeatFilter();
 
   #startTime = new Date();
   /** @type {string | undefined} */
@@ -54,6 +57,9 @@ export class ExportJob {
   #changes = { drop_sources: [], restart_sources: [] };
   /** @type {string[]} */
   #restartedNames = [];
+  /** @type {Set<string>} The sources whose position a change of their settings has voided. */
+  #reconfiguredNames = new Set();
+  #unreadRows = addUnreadRows();
   /** @type {Set<string>} The sources that were unverified at any checkpoint or at the end. */
   #unverifiedNames = new Set();
   /** @type {Api.SourceInfo[]} The sources before the first stream, or at their last restart. settings.sources may be older. */
@@ -106,6 +112,7 @@ export class ExportJob {
     if (this.#token) {
       this.#changes.restart_sources.push(...restart_sources);
       this.#restartedNames.push(...restart_sources);
+      this.#recordReconfiguredSources();
     }
     this.#changes.restart_sources = this.#changes.restart_sources.filter((name) => !drop_sources.includes(name));
     [this.status, this.problem] = ["running", undefined];
@@ -115,11 +122,19 @@ export class ExportJob {
       const problem = await this.#runAttempt(signal).catch(getProblem);
       if (this.#token !== token) attemptCount = 1;
       if (!problem) this.status = "done";
-      else if (isTransient(problem) && attemptCount < MAX_ATTEMPT_COUNT)
+      else if (isTransient(problem) && attemptCount < MAX_ATTEMPT_COUNT && reserveRetry(problem))
         await waitBeforeRetry(problem, attemptCount, signal);
       else [this.status, this.problem] = ["failed", problem];
     }
     this.#onChange();
+  }
+
+  /** An id of a reconfigured source may name another record than it did. */
+  #recordReconfiguredSources() {
+    for (const { source } of this.problem?.sources?.filter(({ code }) => code === "source_reconfigured") ?? []) {
+      this.#reconfiguredNames.add(source);
+      this.repeats.ledger.markRescoped(source);
+    }
   }
 
   #buildRequest() {
@@ -155,6 +170,7 @@ export class ExportJob {
     const { restart_sources } = this.#changes;
     if (!this.#token) this.#initialSources = await this.#client.fetchSources();
     if (restart_sources.length === 0) return;
+    this.repeats.ledger.recordScopes(this.#initialSources);
     const restarted = (await this.#client.fetchSources()).filter(({ name }) => restart_sources.includes(name));
     this.#initialSources = this.#initialSources.map((initial) => {
       const present = restarted.find(({ name }) => name === initial.name);
@@ -178,6 +194,7 @@ export class ExportJob {
     if (!this.#endLine) {
       await this.#recordOperator();
       await this.#recordSources();
+      if (this.#token) this.repeats.ledger.recordScopes(this.#initialSources);
       if (!this.#token) this.#omitUnreadableSources();
       await this.#client.streamLines("/v1/export?summary=true", this.#buildRequest(), signal, (line) =>
         this.#readLine(line),
@@ -206,6 +223,9 @@ export class ExportJob {
       summary: this.#endLine.summary,
       restartedNames: this.#restartedNames,
       unverifiedNames: this.#unverifiedNames,
+      reconfiguredNames: this.#reconfiguredNames,
+      unmarkedRepeatCounts: this.repeats.unmarkedCounts,
+      unreadRows: this.#unreadRows,
     });
     return undefined;
   }
@@ -215,13 +235,14 @@ export class ExportJob {
     /** @type {Api.ExportLine} */
     const line = JSON.parse(text);
     if (line.error) throw new ProblemError(line.error);
-    for (const name of (line.summary ?? line).unverified_sources ?? []) this.#unverifiedNames.add(name);
+    this.#recordRemarks(line.summary ?? line);
     if (line.row) {
       this.#pendingRows.push({ row: line.row, json: text.slice(ROW_PREFIX.length, -1) });
     } else if (line.end) {
       this.#writePendingRows(true);
       this.#endLine = line;
     } else if (line.page_token) {
+      this.repeats.ledger.recordScopes(Object.entries(line.scopes ?? {}).map(([name, scope]) => ({ name, scope })));
       this.#writePendingRows(false);
       this.#token = line.page_token;
       for (const [name, scope] of Object.entries(line.scopes ?? {}))
@@ -236,9 +257,15 @@ export class ExportJob {
     }
   }
 
+  /** @param {Pick<Api.ExportLine, "unverified_sources" | "unread_rows">} remarks Those of a checkpoint or of the end. */
+  #recordRemarks({ unverified_sources = [], unread_rows }) {
+    for (const name of unverified_sources) this.#unverifiedNames.add(name);
+    if (unread_rows) this.#unreadRows = addUnreadRows(this.#unreadRows, unread_rows);
+  }
+
   /** @param {boolean} isEnd */
   #writePendingRows(isEnd) {
-    const rows = this.#pendingRows.splice(0);
+    const rows = this.repeats.selectNewRows(this.#pendingRows.splice(0));
     const { format, request, sources } = this.settings;
     if (format === "csv" && !this.#csvEncoder && (rows.length > 0 || isEnd)) {
       const selected = sources.filter(({ name }) => request.sources?.includes(name) ?? true);

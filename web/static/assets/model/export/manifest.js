@@ -1,6 +1,7 @@
 // Builds the same manifest as the Go package internal/cli/export. A browser test compares the two.
 
-import { Sha256 } from "../sha256.js";
+import { normalizeScope } from "../scopes.js";
+import { addUnreadRows, sumUnreadRows } from "../unread-rows.js";
 import { OutputFile } from "./output-file.js";
 
 /**
@@ -17,67 +18,10 @@ import { OutputFile } from "./output-file.js";
  * @property {Api.ExportSummary} [summary]
  * @property {string[]} restartedNames
  * @property {Set<string>} unverifiedNames
+ * @property {Set<string>} reconfiguredNames
+ * @property {Map<string, number>} unmarkedRepeatCounts By source name.
+ * @property {Api.UnreadRows} unreadRows
  */
-
-/**
- * Matches a scope up to the server's address, which is the last text of that form. A bucket without a path is named by
- * its host, which is not matched.
- */
-const SCOPE_ADDRESS_PATTERN = /^(.*)(?: on [^ ;]+(?:;|$|, without the rows )| the bucket [^ /;]+\/)/s;
-/** Matches exclude_folders of an IMAP source, which dfc307c and earlier releases did not sort. */
-const EXCLUDED_FOLDERS_PATTERN = /(, except )(.+?)(?=, of )/;
-/** Matches variables.mailbox in the description of the preset graph_mail. */
-const GRAPH_MAILBOXES_PATTERN = /^(the messages of the mailboxes )(.+)(?=, without archive mailboxes )/s;
-/** Matches a credential as a REST scope states it, its hash, and the next character. */
-const CREDENTIAL_PLACEHOLDER_PATTERN = /(\{[\w.-]+:([0-9a-f]{4})\})(.)/gu;
-
-/**
- * Replaces each credential in earlierScope by the placeholder of finalScope that has its offset and its hash. The
- * scopes of 7bad3e9 and earlier releases hold credentials.
- * @param {string} earlierScope
- * @param {string} [finalScope]
- */
-function redactScope(earlierScope, finalScope = "") {
-  for (const match of finalScope.matchAll(CREDENTIAL_PLACEHOLDER_PATTERN)) {
-    const [, placeholder, hash, delimiter] = match;
-    const prefix = finalScope.slice(0, match.index);
-    const remainder = earlierScope.slice(prefix.length);
-    if (!earlierScope.startsWith(prefix) || remainder.startsWith("{")) continue;
-    // A credential can contain delimiter.
-    for (let length = 1; length < remainder.length; length++) {
-      if (!remainder.startsWith(delimiter, length)) continue;
-      if (
-        new Sha256()
-          .update(new TextEncoder().encode(remainder.slice(0, length)))
-          .finish()
-          .startsWith(hash)
-      ) {
-        earlierScope = prefix + placeholder + remainder.slice(length);
-        break;
-      }
-    }
-  }
-  return earlierScope;
-}
-
-/**
- * Returns the distinct results of redactScope.
- * @param {string[]} scopes
- * @param {string | undefined} finalScope
- */
-function redactScopes(scopes, finalScope) {
-  return [...new Set(scopes.map((scope) => redactScope(scope, finalScope)))];
-}
-
-/**
- * @param {ExportRecord} record
- * @param {string} sourceName
- * @param {string | undefined} finalScope
- */
-function listScopesBeforeRestart({ scopesBeforeRestart }, sourceName, finalScope) {
-  const scopes = scopesBeforeRestart.get(sourceName);
-  return scopes && redactScopes(scopes, finalScope).sort();
-}
 
 /**
  * @param {ExportRecord} record
@@ -86,36 +30,9 @@ function listScopesBeforeRestart({ scopesBeforeRestart }, sourceName, finalScope
  */
 function listEarlierScopes({ initialSources, streamedScopes }, sourceName, finalScope) {
   const scope = initialSources.find(({ name, scope_stale }) => name === sourceName && !scope_stale)?.scope;
-  const scopes = redactScopes([scope ?? "", ...(streamedScopes.get(sourceName) ?? [])], finalScope);
-  const earlierScopes = scopes.filter((earlier) => earlier && earlier !== finalScope);
+  const scopes = new Set([scope ?? "", ...(streamedScopes.get(sourceName) ?? [])]);
+  const earlierScopes = [...scopes].filter((earlier) => earlier && earlier !== finalScope);
   return finalScope && earlierScopes.length > 0 ? earlierScopes : undefined;
-}
-
-/** @param {string[]} names */
-function formatSortedNames(names) {
-  return [...new Set(names)].sort().join(", ");
-}
-
-/**
- * Returns the names of the partitions that list selects.
- * @param {string} list
- */
-function splitMailboxes(list) {
-  return list
-    .split(",")
-    .map((name) => name.trim().toLowerCase())
-    .filter(Boolean);
-}
-
-/**
- * Removes the address, whose change keeps every position, and sorts the lists whose order has no effect.
- * @param {string} [scope]
- */
-function normalizeScope(scope) {
-  return scope
-    ?.replace(SCOPE_ADDRESS_PATTERN, "$1")
-    .replace(EXCLUDED_FOLDERS_PATTERN, (_, prefix, list) => prefix + formatSortedNames(list.split(", ")))
-    .replace(GRAPH_MAILBOXES_PATTERN, (_, prefix, list) => prefix + formatSortedNames(splitMailboxes(list)));
 }
 
 /** @param {Date} time */
@@ -156,12 +73,12 @@ function describeSources(record) {
       const lastScope = [...(record.streamedScopes.get(entry.source) ?? [])].at(-1);
       return entry.scope_stale && lastScope ? { ...entry, scope: lastScope } : entry;
     })
-    .map(({ source, type, scope, has_content, pushed_filter, engine_filter }) => ({
+    .map(({ source, type, scope, has_content, pushed_filter, engine_filter, mailboxes }) => ({
       source,
       type,
       scope,
       earlier_scopes: listEarlierScopes(record, source, scope),
-      scopes_before_restart: listScopesBeforeRestart(record, source, scope),
+      scopes_before_restart: record.scopesBeforeRestart.get(source),
       has_content,
       rows_only: (Boolean(type) && !has_content) || undefined,
       row_count: statistics.rowCounts.get(source) ?? 0,
@@ -169,6 +86,9 @@ function describeSources(record) {
       engine_filter,
       unverified: unverifiedNames.has(source) || undefined,
       restarted: restartedNames.includes(source) || undefined,
+      mailboxes,
+      repeated_row_count: record.unmarkedRepeatCounts.get(source),
+      reconfigured: (restartedNames.includes(source) && record.reconfiguredNames.has(source)) || undefined,
     }));
   const leftOut = described
     .filter((entry) => !entry.searched && entry.status !== "no_access")
@@ -191,7 +111,7 @@ function describeSources(record) {
     if (row_count) incompleteReasons.push(`source ${source} is only partly exported: row count ${row_count}`);
   }
   for (const { source, scope, earlier_scopes } of searched) {
-    if (earlier_scopes?.some((earlier) => normalizeScope(earlier) !== normalizeScope(scope)))
+    if (earlier_scopes?.some((earlier) => normalizeScope(earlier) !== normalizeScope(scope ?? "")))
       incompleteReasons.push(`the scope of source ${source} changed during the export`);
   }
   const { unsearched_row_count } = statistics.counts;
@@ -204,6 +124,15 @@ function describeSources(record) {
     sources_left_out: leftOut,
     no_access_source_count: noAccessCount || undefined,
   };
+}
+
+/**
+ * A source that was restarted has counted some of its unread rows twice.
+ * @param {ExportRecord} record
+ */
+function describeUnreadCounts({ unreadRows, restartedNames }) {
+  const total = addUnreadRows(unreadRows, { unknown_sources: sumUnreadRows(unreadRows) > 0 ? restartedNames : [] });
+  return { unread_row_count: total.unknown_sources.length > 0 ? null : sumUnreadRows(total), unread_rows: total };
 }
 
 /**
@@ -233,6 +162,8 @@ export function buildManifest(record) {
     ...statistics.counts,
     rows_scanned: record.summary?.rows_scanned,
     ...describeSources(record),
+    ...describeUnreadCounts(record),
+    notices: record.summary?.notices,
     copies: copies.length > 0 ? { ...copyFile.describe(), ...copyCounts } : undefined,
   };
   const manifestText = `${JSON.stringify(manifest, null, 2)}\n`;

@@ -1,7 +1,11 @@
 import { formatBytes, formatCount, formatNames, formatNumber } from "../format.js";
 import { describeProblem } from "../notices.js";
+import { describeSourceMatching } from "../search-hints.js";
 import { buildSourceActions, listRestartable } from "../source-failures.js";
 import { getStatusLabel } from "../source-report.js";
+import { describeUnreadRows } from "../unread-rows.js";
+
+const MAX_DESCRIBED_SOURCE_COUNT = 2;
 
 /** @param {{source: string, reason: string, row_count?: number}[]} omissions The manifest's sources_left_out. */
 function describeOmissions(omissions) {
@@ -25,13 +29,45 @@ export function describeUnsavedManifest(fileName) {
 }
 
 /**
+ * Lists a sentence, or "", for each thing that a reader of the export must know.
+ * @param {ReturnType<typeof import("./manifest.js").buildManifest>["manifest"]} manifest
+ */
+function listRemarks(manifest) {
+  /** @type {[count: number | undefined, noun: string, template: string][]} */
+  const counts = [
+    [manifest.no_access_source_count, "source", "It lacks AMOUNT that you may not read."],
+    [manifest.may_repeat_row_count, "row", "AMOUNT marked may_repeat may be in it under another id too."],
+    [manifest.unsearchable_row_count, "row", "Parts of AMOUNT could not be searched."],
+    [manifest.possible_match_row_count, "row", "AMOUNT may not match."],
+    [manifest.truncated_row_count, "row", "The text of AMOUNT is cut."],
+    [
+      manifest.unsearched_row_count,
+      "row",
+      "A source withheld the content of AMOUNT, which may not match. Export again later.",
+    ],
+  ];
+  const coverage = manifest.sources_searched.flatMap(({ source, mailboxes }) =>
+    mailboxes ? `The mailboxes of ${source} are ${formatNames(mailboxes)}.` : [],
+  );
+  return [
+    ...describeOmissions(manifest.sources_left_out),
+    ...counts.map(([count, noun, template]) => (count ? template.replace("AMOUNT", formatCount(count, noun)) : "")),
+    describeUnreadRows(manifest.unread_rows),
+    ...(coverage.length > MAX_DESCRIBED_SOURCE_COUNT ? ["The manifest names the mailboxes."] : coverage),
+    describeSourceMatching(manifest.notices ?? [], "The manifest names them."),
+  ];
+}
+
+/**
  * Says how far job is, and what the user can do next.
  * @param {import("./job.js").ExportJob} job
  * @returns {import("../notices.js").Notice}
  */
-export function describeExport({ problem, result, statistics, output, totalCount, settings }) {
+export function describeExport({ problem, result, statistics, output, totalCount, settings, repeats }) {
   const total = totalCount !== undefined && !result ? ` of ${formatNumber(totalCount)}` : "";
-  const amount = `${formatCount(statistics.counts.row_count, "row")}${total}, ${formatBytes(output.byteCount)}.`;
+  const dropped =
+    repeats.droppedCount > 0 ? ` It leaves out ${formatCount(repeats.droppedCount, "repeated row")}.` : "";
+  const amount = `${formatCount(statistics.counts.row_count, "row")}${total}, ${formatBytes(output.byteCount)}.${dropped}`;
   if (problem) {
     const { actions, text } = describeProblem(problem);
     const failures = problem.sources ?? [];
@@ -49,22 +85,13 @@ export function describeExport({ problem, result, statistics, output, totalCount
     };
   }
   if (!result) return { id: "export", severity: "info", title: "Exporting", text: amount, actions: [] };
-  const { complete, sources_left_out, unsearchable_row_count, unsearched_row_count } = result.manifest;
-  const { no_access_source_count } = result.manifest;
-  const notes = [
-    amount,
-    ...describeOmissions(sources_left_out),
-    no_access_source_count ? `It lacks ${formatCount(no_access_source_count, "source")} that you may not read.` : "",
-    unsearchable_row_count > 0 ? `Parts of ${formatCount(unsearchable_row_count, "row")} could not be searched.` : "",
-    unsearched_row_count > 0
-      ? `A source withheld the content of ${formatCount(unsearched_row_count, "row")}, which may not match. Export again later.`
-      : "",
-  ];
+  const { complete, notices } = result.manifest;
   return {
     id: "export",
     severity: complete ? "info" : "warning",
     title: complete ? "The export is ready" : "The export is ready, but incomplete",
-    text: notes.join(" ").trim(),
+    text: [amount, ...listRemarks(result.manifest)].filter(Boolean).join(" "),
+    failures: notices?.filter(({ code }) => code !== "source_matching"),
     actions: [],
   };
 }

@@ -1,0 +1,275 @@
+import { getProblem, ProblemError } from "../client.js";
+import { isPermanentFailure, listSourceNames } from "../source-failures.js";
+import { CheckLog } from "./check-log.js";
+import { Pass } from "./pass.js";
+
+const PAGE_SIZE = 1000;
+/** The check holds the content of the rows that it has found, so it pauses until the user has seen some of them. */
+export const MAX_FOUND_ROW_COUNT = 1000;
+/** The refusals that say that sources cannot serve the second walk, unless one of them has an outage. */
+const REFUSAL_CODES = new Set(["invalid_request", "invalid_query", "token_budget_exceeded", "source_failed"]);
+const OUTAGE_CODES = new Set(["timeout", "unreachable", "rate_limited"]);
+
+/**
+ * @typedef {Pick<typeof import("../client.js"), "fetchPage" | "fetchExplanation" | "fetchSources" | "fetchSession">} CheckClient
+ *
+ * @typedef {object} CheckPosition Everything but the rows that a check needs to continue. It holds no query.
+ * @property {string} startTime
+ * @property {number} rowCount The rows that were read.
+ * @property {string[]} selectedNames
+ * @property {string[]} unreadNames The selected sources that the first walk does not read to their end.
+ * @property {string[]} secondWalkNames
+ * @property {"first" | "second" | "end"} walk
+ * @property {string} [token] Continues that walk.
+ */
+
+/**
+ * Reads a search again, and finds the rows that its review has not shown and those that have gone.
+ *
+ * The first walk is an interleave, which uses no range of times: a second access path for a review in a time order. A
+ * review that is itself an interleave gets one from a second walk, oldest first, over the sources whose own order is
+ * only declared or is unverified.
+ */
+export class Check {
+  /** @type {"paused" | "running" | "full" | "failed" | "done"} full: it holds MAX_FOUND_ROW_COUNT rows. */
+  status = "paused";
+  /** @type {Api.Problem | undefined} Set while status is "failed". */
+  problem;
+  /** @type {import("./pass.js").PassResult | undefined} Set once status is "done". */
+  result;
+  /** @type {CheckPosition | undefined} */
+  position;
+  /** @type {Pass | undefined} */
+  #pass;
+  /** @type {Api.SourceInfo[]} */
+  #sources = [];
+  /** @type {Pick<Api.SearchRequest, "drop_sources" | "restart_sources">} What the next request changes in the token. */
+  #changes = {};
+  #abortController = new AbortController();
+  #review;
+  #ledger;
+  #request;
+  #log;
+  #client;
+  #onChange;
+
+  /**
+   * @param {object} options
+   * @param {import("./review.js").Review} options.review
+   * @param {Api.SearchRequest} options.request
+   * @param {boolean} options.isResumable True if a later page load may continue the check.
+   * @param {CheckClient} options.client
+   * @param {() => void} options.onChange
+   */
+  constructor({ review, request, isResumable, client, onChange }) {
+    this.#review = review;
+    this.#request = request;
+    this.#client = client;
+    this.#onChange = onChange;
+    this.#ledger = review.ledger;
+    this.#log = new CheckLog(review, request, isResumable);
+  }
+
+  /** Returns the rows that were found, and that the review has still not shown. */
+  listFoundRows() {
+    if (!this.#pass) return [];
+    return (this.#pass.foundRows = this.#pass.foundRows.filter((found) => !this.#review.ledger.hasRow(found)));
+  }
+
+  /** Adopts the check that an earlier page load has left unfinished, and reports whether there is one. */
+  async restore() {
+    const { signal } = this.#abortController;
+    const stored = await this.#log.loadCheck();
+    if (!stored || signal.aborted) return false;
+    [this.#pass, this.position] = [new Pass(this.#review), stored.position];
+    stored.restorePass(this.#pass);
+    return true;
+  }
+
+  pause() {
+    this.#abortController.abort();
+    if (this.status !== "running") return;
+    this.status = "paused";
+    this.#onChange();
+  }
+
+  /** Ends the check, so that no later page load offers to continue it. */
+  discard() {
+    this.pause();
+    this.#log.clear();
+  }
+
+  /**
+   * Continues until the check is done, is full or fails.
+   * @param {Pick<Api.SearchRequest, "drop_sources" | "restart_sources">} changes
+   */
+  async run(changes = {}) {
+    if (this.status === "running" || this.status === "done") return;
+    const { signal } = (this.#abortController = new AbortController());
+    const failures = this.problem?.sources ?? [];
+    [this.status, this.problem, this.#changes] = ["running", undefined, changes];
+    this.#onChange();
+    const outcome = await this.#readSearch(signal, failures).catch(getProblem);
+    if (signal.aborted) return;
+    if (typeof outcome === "string") this.status = outcome;
+    else [this.status, this.problem] = ["failed", outcome];
+    this.#onChange();
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @param {Api.SourceFailure[]} failures Those that ended the last run.
+   * @returns {Promise<"paused" | "full" | "done">}
+   */
+  async #readSearch(signal, failures) {
+    await this.#loadContext();
+    const position = this.position ?? (await this.#buildFirstPosition(signal));
+    if (signal.aborted) return "paused";
+    const pass = (this.#pass ??= this.#startPass());
+    for (const { source, code } of failures)
+      if (code === "source_reconfigured") this.#review.ledger.markRescoped(source);
+    for (this.position = position; this.position.walk !== "end"; this.#onChange()) {
+      if (this.listFoundRows().length >= MAX_FOUND_ROW_COUNT) return "full";
+      await this.#readPage(pass, this.position, signal);
+      if (signal.aborted) return "paused";
+    }
+    await this.#review.synchronize();
+    if (signal.aborted) return "paused";
+    this.result = pass.finish(this.position.selectedNames, this.position.unreadNames);
+    this.#log.clear();
+    return "done";
+  }
+
+  /** The user, the sources and the ledger may all have changed, since the page was loaded or since the last run. */
+  async #loadContext() {
+    const review = this.#review;
+    const [session, sources] = await Promise.all([this.#client.fetchSession(), this.#client.fetchSources()]);
+    if (session.user_id !== review.userId) {
+      throw new ProblemError({ code: "invalid_request", detail: "Another user has signed in. Reload the page." });
+    }
+    review.setSources((this.#sources = sources));
+    await review.synchronize();
+    if (review.ledger !== this.#ledger)
+      [this.#ledger, this.#pass, this.position] = [review.ledger, undefined, undefined];
+  }
+
+  #startPass() {
+    this.#log.start();
+    return new Pass(this.#review);
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @returns {Promise<CheckPosition>}
+   */
+  async #buildFirstPosition(signal) {
+    const { query, order = "interleave" } = this.#request;
+    const readableNames = this.#sources.map(({ name }) => name);
+    const selectedNames = this.#request.sources ?? readableNames;
+    const sources = selectedNames.filter((name) => readableNames.includes(name));
+    // The API reads an empty list of sources as all of them.
+    const explanation =
+      sources.length > 0 ? await this.#client.fetchExplanation({ query, sources }, signal) : undefined;
+    const statuses = new Map(explanation?.sources.map((entry) => [entry.source, entry.searched || entry.status]));
+    const searchedNames = selectedNames.filter((name) => statuses.get(name) === true);
+    const hasDeclaredOrder = (/** @type {Api.SourceInfo} */ { name, type }) =>
+      searchedNames.includes(name) && (type === "native" || type === "rest");
+    const unreadNames = selectedNames.filter((name) => ![true, "no_such_field"].includes(statuses.get(name) ?? ""));
+    return {
+      startTime: new Date().toISOString(),
+      rowCount: 0,
+      selectedNames: [...searchedNames, ...unreadNames],
+      unreadNames,
+      secondWalkNames: order === "interleave" ? this.#sources.filter(hasDeclaredOrder).map(({ name }) => name) : [],
+      walk: searchedNames.length > 0 ? "first" : "end",
+    };
+  }
+
+  /** @param {CheckPosition} position */
+  #listWalkSources({ walk, selectedNames, unreadNames, secondWalkNames }) {
+    const isSecondWalkSource = (/** @type {string} */ name) =>
+      secondWalkNames.includes(name) && this.#sources.some((info) => info.name === name && info.sortable);
+    return selectedNames.filter(
+      (name) => !unreadNames.includes(name) && (walk === "first" || isSecondWalkSource(name)),
+    );
+  }
+
+  /**
+   * Returns the next page of a walk, or undefined if that walk has no source or its sources cannot serve it.
+   * @param {CheckPosition} position
+   * @param {AbortSignal} signal
+   */
+  async #fetchPage(position, signal) {
+    const { token, walk } = position;
+    const sources = this.#listWalkSources(position);
+    if (sources.length === 0) return undefined;
+    /** @type {Api.SearchRequest} */
+    const start = { query: this.#request.query, sources, order: walk === "first" ? "interleave" : "oldest" };
+    const request = { ...(token ? { page_token: token, ...this.#changes } : start), allow_incomplete: true };
+    const result = await this.#client.fetchPage({ ...request, page_size: PAGE_SIZE }, signal).catch(getProblem);
+    if ("rows" in result) return result;
+    if (walk === "second" && REFUSAL_CODES.has(result.code) && !hasOutage(result.sources)) return undefined;
+    throw new ProblemError(result);
+  }
+
+  /**
+   * @param {Pass} pass
+   * @param {CheckPosition} position
+   * @param {AbortSignal} signal
+   */
+  async #readPage(pass, position, signal) {
+    const { drop_sources = [] } = this.#changes;
+    const next = { ...position, unreadNames: [...new Set([...position.unreadNames, ...drop_sources])] };
+    const page = await this.#fetchPage(next, signal);
+    if (signal.aborted) return;
+    const { token, failures } = findContinuation(position, page);
+    this.#changes = {};
+    this.position = { ...next, ...(page && this.#describeProgress(next, page, !token)), token };
+    if (!token) this.position.walk = position.walk === "first" ? "second" : "end";
+    const knownRows = pass.compareRows(page?.rows ?? [], this.#log.responseCount);
+    const firstIndex = Math.min(
+      ...[this.listFoundRows(), pass.heldRows].map(([row]) => row?.responseIndex ?? Infinity),
+    );
+    this.#log.appendResponse({ before: position, after: this.position, knownRows, pass, firstIndex });
+    if (failures.length > 0) throw new ProblemError({ code: "source_failed", detail: "", sources: failures });
+  }
+
+  /**
+   * @param {CheckPosition} position
+   * @param {Api.Page} page
+   * @param {boolean} isLast
+   * @returns {Partial<CheckPosition>}
+   */
+  #describeProgress({ walk, rowCount, unreadNames, secondWalkNames }, page, isLast) {
+    if (walk !== "first") return { rowCount: rowCount + page.rows.length };
+    const failures = isLast ? [...page.unavailable_sources, ...(page.skipped_sources ?? [])] : [];
+    const isInterleave = (this.#request.order ?? "interleave") === "interleave";
+    return {
+      rowCount: rowCount + page.rows.length,
+      unreadNames: [...new Set([...unreadNames, ...listSourceNames(failures)])],
+      secondWalkNames: [...new Set([...secondWalkNames, ...((isInterleave && page.unverified_sources) || [])])],
+    };
+  }
+}
+
+/**
+ * Returns the token that continues the walk after page, if any does, and the failures that keep it from going on.
+ * @param {CheckPosition} position
+ * @param {Api.Page | undefined} page
+ */
+function findContinuation({ walk }, page) {
+  if (page?.stop_reason !== "unavailable") return { token: page?.next_page_token, failures: [] };
+  const failures = page.unavailable_sources.filter(isBlocking);
+  const isBlocked = walk === "first" ? failures.length > 0 : hasOutage(failures);
+  return isBlocked ? { token: page.next_page_token, failures } : { token: undefined, failures: [] };
+}
+
+/** @param {Api.SourceFailure} failure */
+function isBlocking(failure) {
+  return failure.code !== "dropped" && (failure.code === "source_reconfigured" || !isPermanentFailure(failure));
+}
+
+/** @param {Api.SourceFailure[]} failures */
+function hasOutage(failures = []) {
+  return failures.some(({ code }) => OUTAGE_CODES.has(code));
+}

@@ -1,0 +1,89 @@
+// The Go package internal/ledger has the same rules, and both are tested on its file testdata/passes.json.
+
+import { listUnsearchableParts } from "../row-marks.js";
+import { hashText } from "../sha256.js";
+import { CONTENT_WORD, FLAG_BIT_COUNT, FLAGS_WORD, HEADER_WORD, UID_VALIDITY_WORD } from "./entry-table.js";
+
+export const FLAG_HAS_MESSAGE_ID = 1;
+/** The former id of a moved mail. It is never reported as gone. */
+export const FLAG_MOVED_AWAY = 2;
+/** The row was first shown with may_repeat, so a page with that mark may be the only one that has it. */
+export const FLAG_FIRST_SHOWN_MARKED = 4;
+export const FLAG_SEEN_IN_PASS = 8;
+export const FLAG_SEEN_IN_WALK = 16;
+/** The other flags describe the present page load. */
+export const STORED_FLAGS = FLAG_HAS_MESSAGE_ID | FLAG_MOVED_AWAY | FLAG_FIRST_SHOWN_MARKED;
+
+/** With the mailbox, these identify a message. They are few, since releases differ in how they decode others. */
+const HEADER_FIELDS = ["message_id", "time"];
+const FALLBACK_HEADER_FIELDS = ["time", "from", "subject"];
+/** These distinguish messages with equal headers. A move changes none of them. */
+const MESSAGE_CONTENT_FIELDS = ["from", "subject", "to", "cc", "text", "attachments"];
+
+/**
+ * Returns a hash of 32 bits. It is compared only between rows with one id, or together with a second hash.
+ * @param {number} seed
+ * @param {unknown[]} values
+ */
+function hashValues(seed, values) {
+  const text = JSON.stringify(values);
+  let hash = seed;
+  for (let index = 0; index < text.length; index++) {
+    hash = Math.imul(hash ^ text.charCodeAt(index), 0x9e3779b1);
+    hash ^= hash >>> 15;
+  }
+  return hash;
+}
+
+/**
+ * Returns the ledger's entry for row.
+ * @param {string} salt Hexadecimal, and unknown to the sources.
+ * @param {Api.Row} row
+ */
+export function buildEntry(salt, { id, fields }) {
+  const digest = hashText(salt + id);
+  const [first, second, third] = [0, 8, 16].map((start) => Number.parseInt(digest.slice(start, start + 8), 16));
+  const seed = Number.parseInt(salt.slice(0, 8), 16);
+  const uidValidity = typeof fields.uid_validity === "number" ? fields.uid_validity : 0;
+  const listValues = (/** @type {string[]} */ names) => names.map((name) => fields[name] ?? "");
+  const mailbox = [fields.custodian].flat()[0] ?? "";
+  const header = [mailbox, ...listValues(fields.message_id ? HEADER_FIELDS : FALLBACK_HEADER_FIELDS)];
+  const names = uidValidity || fields.message_id ? MESSAGE_CONTENT_FIELDS : Object.keys(fields).sort();
+  return Uint32Array.of(
+    first,
+    second,
+    (third << FLAG_BIT_COUNT) | (fields.message_id ? FLAG_HAS_MESSAGE_ID : 0),
+    uidValidity,
+    hashValues(seed, header),
+    hashValues(seed, [names, listValues(names)]),
+  );
+}
+
+/**
+ * Reports whether two entries with one source and id describe the same row. A wrong match loses evidence, and a missed
+ * one only repeats a row.
+ * @param {Uint32Array} left
+ * @param {Uint32Array} right
+ * @param {boolean} isRescoped True if the source was reconfigured, so that an id may name another record than it did.
+ */
+export function isSameRow(left, right, isRescoped) {
+  const [leftValidity, rightValidity] = [left[UID_VALIDITY_WORD], right[UID_VALIDITY_WORD]];
+  const haveValidity = leftValidity !== 0 && rightValidity !== 0;
+  const haveMessageId = (left[FLAGS_WORD] & right[FLAGS_WORD] & FLAG_HAS_MESSAGE_ID) !== 0;
+  const isSameHeader = left[HEADER_WORD] === right[HEADER_WORD];
+  if (haveValidity && leftValidity !== rightValidity) return false;
+  if (isRescoped) return isSameHeader && (haveMessageId || left[CONTENT_WORD] === right[CONTENT_WORD]);
+  if (leftValidity === 0 && rightValidity === 0) return true;
+  // A server can withhold a header for a while, and a folder that is restored from a backup reuses its UIDs.
+  return (haveValidity && !haveMessageId) || isSameHeader;
+}
+
+/**
+ * Reports whether row stands for a folder, a mailbox or a partition whose rows the server has refused.
+ * @param {Api.Row} row
+ */
+export function isRefusedContainer(row) {
+  return listUnsearchableParts(row).some(
+    (part) => row.id.endsWith("unsearchable") || /^(?:folder|mailbox): refused/.test(part),
+  );
+}

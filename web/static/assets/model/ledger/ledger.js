@@ -1,0 +1,220 @@
+import { normalizeScope } from "../scopes.js";
+import { hashValue } from "../sha256.js";
+import {
+  CONTENT_WORD,
+  ENTRY_WORD_COUNT,
+  EntryTable,
+  FLAG_BIT_COUNT,
+  FLAGS_WORD,
+  HEADER_WORD,
+  MAX_SOURCE_COUNT,
+  UID_VALIDITY_WORD,
+} from "./entry-table.js";
+import { buildEntry, FLAG_MOVED_AWAY, FLAG_SEEN_IN_PASS, isSameRow, STORED_FLAGS } from "./identity.js";
+
+/**
+ * @typedef {{source: string, entry: Uint32Array}} Identity
+ * @typedef {{source: string, scopes: string[], words: Uint32Array}} Batch Entries of one source, as they are stored.
+ * @typedef {{name: string, index: number, scopes: Set<string>}} LedgerSource scopes holds hashes.
+ */
+
+const UNSTORED_FLAGS = (2 ** FLAG_BIT_COUNT - 1) & ~STORED_FLAGS;
+
+/** @param {Identity} identity */
+export function isMail({ entry }) {
+  return entry[UID_VALIDITY_WORD] !== 0;
+}
+
+/** @param {Identity} identity */
+function formatFingerprint({ source, entry }) {
+  return `${entry[HEADER_WORD]} ${entry[CONTENT_WORD]} ${source}`;
+}
+
+/**
+ * A set of rows that holds hashes and no content. It only grows, and so do the stored flags of an entry. So batches can
+ * be merged more than once, whichever tab or file they come from.
+ */
+export class Ledger {
+  /** The number of entries with FLAG_MOVED_AWAY. */
+  movedCount = 0;
+  #table = new EntryTable();
+  /** @type {Map<string, LedgerSource>} */
+  #sources = new Map();
+  #salt;
+
+  /** @param {string} salt Hexadecimal. */
+  constructor(salt) {
+    this.#salt = salt;
+  }
+
+  get entryCount() {
+    return this.#table.entryCount;
+  }
+
+  /**
+   * @param {Api.Row} row
+   * @returns {Identity}
+   */
+  identifyRow(row) {
+    return { source: row.source, entry: buildEntry(this.#salt, row) };
+  }
+
+  /**
+   * Records the present scopes. Once a source has had two, its rows match only if their content does too.
+   * @param {Pick<Api.SourceInfo, "name" | "scope" | "scope_stale">[]} sources
+   */
+  recordScopes(sources) {
+    for (const { name, scope, scope_stale } of sources) {
+      if (scope && !scope_stale) this.#getSource(name).scopes.add(hashValue([this.#salt, normalizeScope(scope)]));
+    }
+  }
+
+  /** @param {string} sourceName A source that was reconfigured, although its scope may not show it. */
+  markRescoped(sourceName) {
+    this.#getSource(sourceName).scopes.add("before").add("after");
+  }
+
+  /** @param {string} sourceName */
+  isRescoped(sourceName) {
+    return this.#getSource(sourceName).scopes.size > 1;
+  }
+
+  /**
+   * Returns the flags of a row, or undefined if the ledger lacks it.
+   * @param {Identity} identity
+   */
+  getFlags(identity) {
+    return this.#findEntries(identity)[0]?.[FLAGS_WORD];
+  }
+
+  /** @param {Identity} identity */
+  hasRow(identity) {
+    return this.#findEntries(identity).length > 0;
+  }
+
+  /**
+   * Sets flags on a row, and reports whether the ledger has it.
+   * @param {Identity} identity
+   * @param {number} flags
+   */
+  markRow(identity, flags) {
+    const entries = this.#findEntries(identity);
+    for (const entry of entries) entry[FLAGS_WORD] |= flags;
+    return entries.length > 0;
+  }
+
+  /**
+   * Adds a row unless the ledger has it, sets flags on it, and reports whether it was added. A pass that is under way
+   * may already be past an added row, so the row counts as seen.
+   * @param {Identity} identity
+   */
+  addRow(identity, flags = 0) {
+    const moveFlag = (identity.entry[FLAGS_WORD] | flags) & FLAG_MOVED_AWAY;
+    if (moveFlag && !((this.getFlags(identity) ?? 0) & moveFlag)) this.movedCount++;
+    if (this.markRow(identity, flags | moveFlag)) return false;
+    const stored = this.#table.appendEntry(this.#getSource(identity.source).index, identity.entry);
+    stored[FLAGS_WORD] |= flags | FLAG_SEEN_IN_PASS;
+    return true;
+  }
+
+  /** @param {number} flags */
+  clearFlags(flags) {
+    this.#table.clearFlags(flags);
+  }
+
+  /** @param {Batch[]} batches */
+  mergeBatches(batches, flags = 0) {
+    for (const { source, scopes, words } of batches) {
+      for (const scope of scopes) this.#getSource(source).scopes.add(scope);
+      for (let start = 0; start < words.length; start += ENTRY_WORD_COUNT) {
+        this.addRow({ source, entry: words.subarray(start, start + ENTRY_WORD_COUNT) }, flags);
+      }
+    }
+  }
+
+  /**
+   * @param {Iterable<Identity>} identities
+   * @returns {Batch[]}
+   */
+  buildBatches(identities = this.#iterateEntries(() => true)) {
+    /** @type {Map<string, number[]>} */
+    const wordsBySource = new Map();
+    for (const { source, entry } of identities) {
+      const words = wordsBySource.get(source) ?? [];
+      for (const [index, word] of entry.entries()) words.push(index === FLAGS_WORD ? word & ~UNSTORED_FLAGS : word);
+      wordsBySource.set(source, words);
+    }
+    return [...wordsBySource].map(([source, words]) => ({
+      source,
+      scopes: [...this.#getSource(source).scopes],
+      words: Uint32Array.from(words),
+    }));
+  }
+
+  /**
+   * Pairs each of mails with a row that the pass has not seen, and that has its source, its header and its content.
+   * @template {Identity} Mail
+   * @param {Mail[]} mails Mails that the ledger lacks.
+   * @returns {Map<Mail, Identity>} One to one, each in order.
+   */
+  pairWithUnseenRows(mails) {
+    /** @type {Map<string, Mail[]>} */
+    const waiting = new Map();
+    for (const mail of mails)
+      waiting.set(formatFingerprint(mail), [...(waiting.get(formatFingerprint(mail)) ?? []), mail]);
+    const headers = new Set(mails.map(({ entry }) => entry[HEADER_WORD]));
+    const pairs = new Map();
+    if (mails.length === 0) return pairs;
+    const isCandidate = (/** @type {number} */ index) =>
+      this.#isUnseen(index) && headers.has(this.#table.getWord(index, HEADER_WORD));
+    for (const unseen of this.#iterateEntries(isCandidate)) {
+      const mail = waiting.get(formatFingerprint(unseen))?.shift();
+      if (mail) pairs.set(mail, unseen);
+    }
+    return pairs;
+  }
+
+  /** Returns, by source, the number of rows that the pass has not seen. */
+  countUnseenRows() {
+    /** @type {Map<string, number>} */
+    const counts = new Map();
+    for (const { source } of this.#iterateEntries((index) => this.#isUnseen(index))) {
+      counts.set(source, (counts.get(source) ?? 0) + 1);
+    }
+    return counts;
+  }
+
+  /** @param {number} index */
+  #isUnseen(index) {
+    return (this.#table.getWord(index, FLAGS_WORD) & (FLAG_SEEN_IN_PASS | FLAG_MOVED_AWAY)) === 0;
+  }
+
+  /**
+   * @param {(index: number) => boolean} isSelected
+   * @returns {Generator<Identity>}
+   */
+  *#iterateEntries(isSelected) {
+    const names = [...this.#sources.keys()];
+    for (let index = 0; index < this.entryCount; index++) {
+      if (isSelected(index))
+        yield { source: names[this.#table.getSourceIndex(index)], entry: this.#table.getEntry(index) };
+    }
+  }
+
+  /** @param {Identity} identity */
+  #findEntries({ source, entry }) {
+    const { index, scopes } = this.#getSource(source);
+    return this.#table.findEntries(index, entry).filter((stored) => isSameRow(stored, entry, scopes.size > 1));
+  }
+
+  /** @param {string} name */
+  #getSource(name) {
+    let source = this.#sources.get(name);
+    if (!source) {
+      if (this.#sources.size === MAX_SOURCE_COUNT) throw new RangeError(`source count exceeds ${MAX_SOURCE_COUNT}`);
+      source = { name, index: this.#sources.size, scopes: new Set() };
+      this.#sources.set(name, source);
+    }
+    return source;
+  }
+}

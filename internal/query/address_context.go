@@ -53,8 +53,11 @@ func isAnyClass(class byte, candidates string) bool { return strings.IndexByte(c
 func checkLists(text string, tokens []listToken, classes []byte, listBounds [][]int) error {
 	for index, bounds := range listBounds {
 		if index > 0 && isInterruptedList(tokens, classes, listBounds[index-1], bounds) {
-			return newError(text, tokens[bounds[0]].start, "other text interrupts this list of addresses; "+
-				"paste only the addresses to find any of them, or write AND between them to require all")
+			start := tokens[bounds[0]-len(bytes.TrimLeft(classes[listBounds[index-1][1]:bounds[0]], ",;n"))].start
+			other := text[start:max(start, tokens[bounds[0]].start)]
+			return newError(text, start, "%.40q in line %d interrupts this list of addresses; "+
+				"paste only the addresses to find any of them, or write AND between them to require all",
+				strings.TrimRight(other, ",; \t\r\n"), 1+strings.Count(text[:start], "\n"))
 		}
 	}
 	for _, bounds := range listBounds {

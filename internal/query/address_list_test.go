@@ -136,5 +136,7 @@ func TestInterruptedListIsRefused(t *testing.T) {
 		_, err := Parse(text)
 		require.ErrorContains(t, err, "interrupts this list", text)
 	}
+	_, err := Parse("a@host.example\nb@host.example\n#N/A\nc@host.example")
+	require.ErrorContains(t, err, `"#N/A" in line 3 interrupts`)
 	assert.Equal(t, "(a@host, b@host)\nkickback\n(c@host)", mustParse(t, "(a@host\nb@host)\nkickback\n(c@host)").GetText())
 }

@@ -3,6 +3,7 @@
 package web_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -79,5 +80,23 @@ func createLiveMailbox(t *testing.T, server testserver.MailServer) *liveSource {
 			require.NoError(t, client.Expunge().Close())
 			assert.NoError(t, client.Logout().Wait())
 		},
+	}
+}
+
+// createFiledMailbox returns the entry of a source with two messages, and the handler that moves the first of them to
+// another folder and copies the second.
+func createFiledMailbox(t *testing.T, server testserver.MailServer) (string, http.HandlerFunc) {
+	t.Helper()
+	server.CreateMailbox(t, "Filed", nil)
+	server.CreateMailbox(t, "Cases", []string{
+		"From: dana@north.example\r\nSubject: moved\r\nMessage-ID: <1@north.example>\r\n\r\ntext\r\n",
+		"From: dana@north.example\r\nSubject: copied\r\nMessage-ID: <2@north.example>\r\n\r\ntext\r\n",
+	})
+	return strings.Replace(server.FormatEntry("*"), "name: imap", "name: filed", 1), func(http.ResponseWriter, *http.Request) {
+		client := server.Connect(t)
+		_, selectErr := client.Select("Cases", nil).Wait()
+		_, moveErr := client.Move(imap.UIDSetNum(1), "Filed").Wait()
+		_, copyErr := client.Copy(imap.UIDSetNum(2), "Filed").Wait()
+		assert.NoError(t, errors.Join(selectErr, moveErr, copyErr, client.Logout().Wait()))
 	}
 }

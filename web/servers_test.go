@@ -27,7 +27,8 @@ auth:
   client_id: %s
   client_secret: %s
   public_url: http://%s
-  grants: {investigator: [imap, memos, postgres], colleague: [postgres], reviewer: [live-mail, live-table]}
+  grants: {investigator: [imap, memos, postgres], colleague: [postgres], reviewer: [live-mail, live-table],
+    clerk: [filed], deputy: [filed]}
 sources:
 `
 
@@ -41,7 +42,9 @@ func TestPageOnRealServers(t *testing.T) {
 	provider := authtest.StartProvider(t)
 	dovecot, postgres := testserver.StartDovecot(t), testserver.StartPostgres(t)
 	liveMail, liveTable := createLiveMailbox(t, dovecot.SelectUser("reviewed")), createLiveTable(t, postgres)
+	filedEntry, fileMessages := createFiledMailbox(t, dovecot.SelectUser("clerk"))
 	routes := http.NewServeMux()
+	routes.Handle("POST /filed", fileMessages)
 	routes.Handle("POST /live-mail", liveMail)
 	routes.Handle("POST /live-table", liveTable)
 	// This request names the user, and the group, that the provider signs in next.
@@ -57,6 +60,7 @@ func TestPageOnRealServers(t *testing.T) {
 	memos := dovecot.CreateMailbox(t, "Memos", []string{memoMessage, memoMessage})
 	for _, entry := range []string{
 		dovecot.LoadDocuments(t), strings.Replace(memos, "name: imap", "name: memos", 1), postgres.LoadDocuments(t), liveMail.entry, liveTable.entry,
+		filedEntry,
 	} {
 		configuration += "- " + strings.ReplaceAll(strings.TrimSpace(entry), "\n", "\n  ") + "\n"
 	}

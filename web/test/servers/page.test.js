@@ -10,7 +10,7 @@ const openPage = setUpBrowser(() => NODE_URL);
 
 /**
  * @param {import("node:test").TestContext} context
- * @param {"investigator" | "colleague" | "reviewer"} userName
+ * @param {"investigator" | "colleague" | "reviewer" | "clerk"} userName
  * @param {string} [url]
  */
 async function signIn(context, userName, url = NODE_URL) {
@@ -175,6 +175,30 @@ test("a colleague with fewer grants sees no row of a bookmark until the other so
   await colleague.rows.locator("mark").first().waitFor();
   assert.deepEqual(new Set(await colleague.rows.locator(".source-label").allTextContents()), new Set(["postgres"]));
   assert.equal(await colleague.queryBox.inputValue(), "doc0*");
+});
+
+test("a check tells a moved message from a copy, and another user of the browser has another ledger", async (context) => {
+  const user = await signIn(context, "clerk");
+  await user.search("*");
+  await user.waitForText("Rows 1 to 2 of 2");
+  await user.waitUntilRecorded();
+  await fetch(`${CONTROL_URL}/filed`, { method: "POST" });
+  await user.clickButton("Check for new rows");
+  await user.waitForText(/No row is gone\. 1 mail moved within a mailbox\./);
+  assert.deepEqual(await user.rows.locator(".row-title").allTextContents(), ["copied"]);
+  await user.rows.click();
+  const link = await copyLink(user);
+  await user.page.goto(link.replace(/uid_validity=\d+/, "uid_validity=1"));
+  await user.waitForText("This row cannot be opened");
+
+  await fetch(`${CONTROL_URL}/users/deputy`);
+  await expireSession(user);
+  await user.page.goto(NODE_URL, { waitUntil: "commit" });
+  await user.page.locator("#user", { hasText: "deputy" }).waitFor();
+  await user.page.route("**/v1/search*", () => {});
+  await user.search("*");
+  await user.clickButton("Ledger");
+  await user.waitForText("This review has shown 0 rows.");
 });
 
 for (const name of ["live-mail", "live-table"]) {

@@ -4,6 +4,8 @@ import { hasOpenQuote } from "./query-text.js";
 import { foldText } from "./words.js";
 
 const OWNER_FIELDS = ["custodian", "owner", "author", "assignee", "reporter", "user"];
+/** Every render compares this many terms with the rows. */
+const MAX_TERM_COUNT = 8;
 const SENDER_FIELDS = ["from", "sender"];
 
 /**
@@ -65,7 +67,10 @@ function findPersonFilter(name, rows, fieldNames) {
 export function findPersonHint(query, terms, rows, sources) {
   const fieldNames = OWNER_FIELDS.filter((name) => sources.some(({ fields }) => fields[name]?.type === "keyword"));
   if (fieldNames.length === 0 || terms.some(({ field }) => field && fieldNames.includes(field))) return undefined;
-  for (const { text: name } of terms.filter(({ field, prefix, wildcard }) => !field && !prefix && !wildcard)) {
+  const words = terms.filter(
+    ({ text, field, prefix, wildcard }) => !field && !prefix && !wildcard && !text.includes("@"),
+  );
+  for (const { text: name } of words.slice(0, MAX_TERM_COUNT)) {
     const filter = findPersonFilter(name, rows, fieldNames);
     const replaced = filter && replaceTerm(query, name, `${filter.field}:${filter.value}`);
     if (replaced) return { name, field: filter.field, query: replaced };

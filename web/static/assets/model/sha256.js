@@ -6,6 +6,9 @@ const PRIMES = Array.from({ length: 310 }, (_, index) => index + 2).filter((cand
 );
 const ROUND_CONSTANTS = Int32Array.from(PRIMES, (prime) => (Math.cbrt(prime) % 1) * 2 ** 32);
 const INITIAL_STATE = Int32Array.from(PRIMES.slice(0, 8), (prime) => (Math.sqrt(prime) % 1) * 2 ** 32);
+/** Scratch space of one compression. Allocating it costs more than hashing an id. */
+const SCHEDULE = new Int32Array(64);
+const HEX_BYTES = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 const ENCODER = new TextEncoder();
 
 /**
@@ -21,8 +24,6 @@ export class Sha256 {
   byteCount = 0;
   #state = INITIAL_STATE.slice();
   #block = new Uint8Array(BLOCK_BYTES);
-  #view = new DataView(this.#block.buffer);
-  #schedule = new Int32Array(64);
 
   /** @param {Uint8Array} bytes */
   update(bytes) {
@@ -39,16 +40,32 @@ export class Sha256 {
 
   /** Returns the digest in hexadecimal. The hash must not be used afterwards. */
   finish() {
-    const padding = new Uint8Array(BLOCK_BYTES - ((this.byteCount + 8) % BLOCK_BYTES) + 8);
-    padding[0] = 0x80;
-    new DataView(padding.buffer).setBigUint64(padding.length - 8, BigInt(this.byteCount) * 8n);
-    this.update(padding);
-    return Array.from(this.#state, (word) => (word >>> 0).toString(16).padStart(8, "0")).join("");
+    const [block, offset] = [this.#block, this.byteCount % BLOCK_BYTES];
+    block.fill(0, offset)[offset] = 0x80;
+    if (offset >= BLOCK_BYTES - 8) {
+      this.#compressBlock();
+      block.fill(0);
+    }
+    for (
+      let index = BLOCK_BYTES - 1, bitCount = 8 * this.byteCount;
+      bitCount > 0;
+      bitCount = Math.floor(bitCount / 256)
+    ) {
+      block[index--] = bitCount % 256;
+    }
+    this.#compressBlock();
+    let digest = "";
+    for (const word of this.#state)
+      for (let shift = 24; shift >= 0; shift -= 8) digest += HEX_BYTES[(word >>> shift) & 255];
+    return digest;
   }
 
   #compressBlock() {
-    const [schedule, state] = [this.#schedule, this.#state];
-    for (let index = 0; index < 16; index++) schedule[index] = this.#view.getInt32(4 * index);
+    const [schedule, state, block] = [SCHEDULE, this.#state, this.#block];
+    for (let index = 0; index < BLOCK_BYTES; index += 4) {
+      schedule[index / 4] =
+        (block[index] << 24) | (block[index + 1] << 16) | (block[index + 2] << 8) | block[index + 3];
+    }
     for (let index = 16; index < 64; index++) {
       const early = schedule[index - 15];
       const late = schedule[index - 2];

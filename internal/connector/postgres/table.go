@@ -24,6 +24,7 @@ SELECT json_build_object(
   'Name', a.attname,
   'IsNullable', NOT a.attnotnull,
   'IsArray', base.is_array,
+  'IsComposite', base.typtype = 'c',
   'TypeName', base.typname,
   'DeclaredType', format_type(a.atttypid, a.atttypmod),
   'Collation', ` + describeCollation + `,
@@ -33,9 +34,9 @@ SELECT json_build_object(
 FROM pg_attribute a
 CROSS JOIN LATERAL (
   WITH RECURSIVE chain AS (
-    SELECT NULL::name AS typname, FALSE AS is_array, a.atttypid AS next_type
+    SELECT NULL::name AS typname, NULL::"char" AS typtype, FALSE AS is_array, a.atttypid AS next_type
     UNION ALL
-    SELECT t.typname, is_array OR t.typcategory = 'A', CASE WHEN t.typtype = 'd' THEN t.typbasetype WHEN t.typcategory = 'A' THEN t.typelem END
+    SELECT t.typname, t.typtype, is_array OR t.typcategory = 'A', CASE WHEN t.typtype = 'd' THEN t.typbasetype WHEN t.typcategory = 'A' THEN t.typelem END
     FROM chain JOIN pg_type t ON t.oid = next_type)
   SELECT * FROM chain WHERE next_type IS NULL) AS base
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
@@ -55,8 +56,8 @@ type column struct {
 	// TypeName is the type of the column, or of its elements.
 	TypeName string
 	// DeclaredType is the type of the column as SQL writes it.
-	DeclaredType                         string
-	IsNullable, IsArray, IsDeterministic bool
+	DeclaredType                                      string
+	IsNullable, IsArray, IsComposite, IsDeterministic bool
 	// Collation is the result of describeCollation.
 	Collation string
 	// HasUnicodeTrigrams is false if pg_trgm takes only ASCII for letters.

@@ -39,6 +39,9 @@ func (t *table) formatIDOutput() string {
 func (t *table) bindID(s *statement, id string) string {
 	digits, isUndefined := strings.CutPrefix(id, undefinedIDPrefix)
 	if !isUndefined || !t.mayHaveUndefinedIDs() {
+		if t.id.IsComposite { // The server would infer the type record, which has no input function.
+			return s.bind(id) + "::" + t.id.DeclaredType
+		}
 		return s.bind(id)
 	}
 	value := fmt.Sprintf(`convert_from(decode(%s, 'hex'), '%s')::%s`, s.bind(digits), t.locale.serverEncoding, t.id.DeclaredType)

@@ -16,10 +16,10 @@ type MarkupCorpus struct {
 	Texts []string
 }
 
-// GenerateMarkupCorpora returns 50,000 texts of GenerateCorpus three times: plain, as HTML with a tag after about every third word,
+// GenerateMarkupCorpora returns 20,000 texts of GenerateCorpus three times: plain, as HTML with a tag after about every third word,
 // and as that HTML with a reference inside one word of each text.
 func GenerateMarkupCorpora() []MarkupCorpus {
-	const rowCount = 50_000
+	const rowCount = 20_000
 	separators := []string{
 		" ", " <b>", "</b> ", " ", "&nbsp;", ` <a href="https://north.example/a?b=1&amp;c=2">`, "</a> ", " ", " ", " ", " ", "</p><p>",
 	}

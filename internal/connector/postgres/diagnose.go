@@ -91,7 +91,10 @@ func (i *indexSet) listMissingIndexes(t *table, isSortable bool, participantFiel
 		addPartialIndex(i.irregularFields, irregularCharacters)
 		addPartialIndex(i.ligatureFields, ligatureCharacters)
 		addPartialIndex(i.repairableFields, repairableExpression)
-		addPartialIndex(i.splitWordFields, markup.SplitWordExpression)
+		if isIndexed, isProbed := i.splitWordFields[field.name]; isProbed && !isIndexed {
+			condition := formatSplitWordTest(name, "'"+markup.SplitWordExpression+"'")
+			missing = append(missing, missingIndex{effect, "(" + id + ") WHERE " + condition})
+		}
 		if slices.Contains(participantFields, field.name) && field.column.isText() {
 			addPartialIndex(i.mailboxFields, mailboxExpression)
 		}

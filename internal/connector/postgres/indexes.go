@@ -130,7 +130,7 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 			addConditionProbe(indexes.repairableFields, func(probe *statement) string { return name + " ~ " + probe.bind(repairableExpression) })
 			if t.hasMarkup(field) {
 				addConditionProbe(indexes.splitWordFields, func(probe *statement) string {
-					return name + " ~ " + probe.bind(markup.SplitWordExpression)
+					return formatSplitWordTest(name, probe.bind(markup.SplitWordExpression))
 				})
 			}
 		}

@@ -126,7 +126,8 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 			continue
 		}
 		name := "t." + field.column.quoteName()
-		selectIDs := fmt.Sprintf("SELECT t.%s FROM %s AS t WHERE %s ~ ", t.id.quoteName(), t.id.Table, name)
+		selectWhere := fmt.Sprintf("SELECT t.%s FROM %s AS t WHERE ", t.id.quoteName(), t.id.Table)
+		selectIDs := selectWhere + name + " ~ "
 		selections = append(selections, selectIDs+s.bind(irregularCharacters), fmt.Sprintf(
 			"SELECT found.* FROM unnest(%s::text[], %s::text[]) AS terms(a, b), LATERAL (%sterms.a AND %s ~ terms.b OFFSET 0) AS found",
 			s.bindArray(first), s.bindArray(second), selectIDs, name))
@@ -137,7 +138,7 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 			selections = append(selections, selectIDs+s.bind(repairableExpression))
 		}
 		if readsMarkup {
-			selections = append(selections, selectIDs+s.bind(markup.SplitWordExpression))
+			selections = append(selections, selectWhere+formatSplitWordTest(name, s.bind(markup.SplitWordExpression)))
 		}
 	}
 	return strings.Join(selections, " UNION ALL ")

@@ -39,6 +39,12 @@ func selectPhraseGap(predicate *query.Predicate) string {
 	return ""
 }
 
+// formatSplitWordTest returns the condition of the partial index for markup.SplitWordExpression. With the operator ~, the planner would
+// look for the trigrams of that expression in every statement.
+func formatSplitWordTest(column, expression string) string {
+	return "textregexeq(" + column + ", " + expression + ")"
+}
+
 // formatSplitWordSearch accepts a value that has markup inside a word, and may satisfy one of predicates.
 func (f *filterFormatter) formatSplitWordSearch(field field, value string, predicates []*query.Predicate) string {
 	f.markupCostByField[field.name] += splitWordByteCost

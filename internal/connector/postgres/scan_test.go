@@ -23,7 +23,7 @@ func (f fixture) createWordIndexes(t testing.TB, table, column string) {
 	f.Execute(t, fmt.Sprintf(`CREATE EXTENSION IF NOT EXISTS pg_trgm; SET maintenance_work_mem = '256MB';
 		CREATE INDEX ON %s USING gin (%s gin_trgm_ops); CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[3]s';
 		CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[4]s'; CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[5]s';
-		CREATE INDEX ON %[1]s (id) WHERE %[2]s ~ '%[6]s'; ANALYZE %[1]s`,
+		CREATE INDEX ON %[1]s (id) WHERE textregexeq(%[2]s, '%[6]s'); ANALYZE %[1]s`,
 		table, column, irregularCharacters, ligatureCharacters, repairableExpression, markup.SplitWordExpression))
 }
 

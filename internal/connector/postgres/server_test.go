@@ -174,7 +174,7 @@ func (f fixture) testLargeTable(t *testing.T) {
 		CREATE INDEX ON large (id) WHERE body ~ '[\u0345\u180b-\u180f\ufe00-\ufe0f\U000e0100-\U000e01ef]';
 		CREATE INDEX ON large (id) WHERE body ~ '[\u017f\u1e9e\u212a\ufb00-\ufb06]';
 		CREATE INDEX ON large (id) WHERE body ~ '`+repairableExpression+`';
-		CREATE INDEX ON large (id) WHERE body ~ '`+markup.SplitWordExpression+`';
+		CREATE INDEX ON large (id) WHERE textregexeq(body, '`+markup.SplitWordExpression+`');
 		ANALYZE large`)
 	c := f.newSubject(t, "table: large\nid_column: id\nfields: {owner: {type: keyword}, body: {type: text}, time: {type: time}}").
 		OpenConnector(t).(*connector)

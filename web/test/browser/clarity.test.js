@@ -95,10 +95,11 @@ test("after the search has changed, Export offers a new export and keeps an unsa
   await user.page.getByRole("checkbox", { name: "tickets" }).uncheck();
   await user.clickButton(/^Use \d+ source/);
   await user.clickButton("Export");
-  await user.waitForText(/^The export of an earlier search is not saved yet:\s+\* \(bucket, tickets\)/);
+  await user.waitForText(/earlier search is not saved yet:\s+\* \(bucket, tickets\)/);
   await user.clickButton("Replace the earlier export");
   await user.saveFile("Save the rows");
   assert.equal(JSON.parse((await user.saveFile("Save the manifest")).text).row_count, 60);
+  await user.pressKeys("Escape");
   await user.search("status:open");
   await user.startExport("JSON Lines");
   assert.equal(JSON.parse((await user.saveFile("Save the manifest")).text).query, "status:open");

@@ -121,13 +121,14 @@ export class ReviewSession {
     this.#onChange();
   }
 
-  /** Lists the rows that the review had not shown, unless that is so of the whole screen because it is the next one. */
+  /** Lists the rows that the review had not shown, unless that is so of the whole screen because Next or a date has led there. */
   listNewRows() {
     const { screen, isReachedForward } = this.#pager;
     if (!screen) return [];
-    const precedesFirstRow = screen.rowOffset < 0 && !screen.lastPage?.start_time;
+    const isRevisit =
+      !isReachedForward && !screen.lastPage?.start_time && (this.#hasEarlierRows || screen.rowOffset < 0);
     const hasKnownRow = screen.rows.some((row) => this.#visit.getStatus(row) === "known");
-    const isMarked = hasKnownRow || (!isReachedForward && (this.#hasEarlierRows || precedesFirstRow));
+    const isMarked = hasKnownRow || isRevisit;
     for (const row of isMarked ? screen.rows : []) {
       if (this.#visit.getStatus(row) === "unknown") this.#newRowKeys.add(formatVisitKey(row));
     }

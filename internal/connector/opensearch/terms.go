@@ -51,7 +51,7 @@ func (b *queryBuilder) buildKeywordClause(field indexedField, predicates []*quer
 		}
 	}
 	if store.AcceptsUnreadableAddresses(predicates) {
-		expressions = append(expressions, unreadableAddressRegexp)
+		expressions = slices.Concat(expressions, []string{unreadableAddressRegexp})
 	}
 	return buildOr(buildRegexpClauses(field.keywordPath, mergeRegexps(expressions)...)...)
 }
@@ -74,7 +74,7 @@ func (b *queryBuilder) buildKeywordWordsClause(textPath string, keywords []*quer
 		}
 	}
 	if store.AcceptsUnreadableAddresses(keywords) {
-		terms = append(terms, []string{unreadableAddressTermRegexp})
+		terms = slices.Concat(terms, [][]string{{unreadableAddressTermRegexp}})
 	}
 	return b.buildTermsClause(textPath, terms, false)
 }

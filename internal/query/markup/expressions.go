@@ -26,9 +26,10 @@ const (
 	// SplitWordGuardExpression is found in every text that has SplitWordExpression, and is much faster.
 	SplitWordGuardExpression = "[][<&{}*~`]|\\u0027\\u0027"
 
-	// PieceStartExpression and PieceEndExpression match the first and the last character of whatever stands inside a word.
+	// PieceStartExpression matches the first character of whatever stands inside a word.
 	PieceStartExpression = "[][<&{}*~`_\\u0027]"
-	PieceEndExpression   = "[][>;{})*~`_\\u0027]"
+	// PieceEndExpression matches its last character.
+	PieceEndExpression = "[][>;{})*~`_\\u0027]"
 
 	// SkippedStartExpression matches the start of whatever has a letter or a digit, and can stand between the words of a phrase.
 	// It ends with neither.

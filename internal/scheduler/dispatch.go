@@ -47,6 +47,8 @@ func (q *queue) getDelay(class Class, level urgency, now time.Time) time.Duratio
 func (q *queue) hasFreeSlot(class Class, now time.Time) bool {
 	bulkSlotCount := max(q.slotCount-(q.slotCount-1)/4-1, 1)
 	switch {
+	case q.connectionLimit > 0 && q.activeCountByClass[class] >= q.connectionLimit:
+		return false
 	case q.share != nil && class != ClassDownload && q.activeCount == q.activeDownloadCount && q.activeCount < q.share.UnclaimedSlotCount:
 		return true
 	case q.activeCount >= q.slotCount || class == ClassDownload && q.activeDownloadCount >= bulkSlotCount:
@@ -79,6 +81,7 @@ func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
 		return admitted
 	}
 	q.activeCount++
+	q.activeCountByClass[call.Class]++
 	if call.Class == ClassDownload {
 		q.activeDownloadCount++
 	} else if call.IsBulk() {

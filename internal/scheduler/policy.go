@@ -33,7 +33,9 @@ type Policy struct {
 	hedging   config.Hedging
 	limits    config.Limits
 	fleetSize int
-	metrics   *sourceMetrics
+	// connectionLimit is that of the queue.
+	connectionLimit int
+	metrics         *sourceMetrics
 
 	queue   *queue
 	breaker breaker
@@ -91,6 +93,16 @@ func (p *Policy) Acquire(ctx context.Context, call Call) (release func(), err er
 	return p.queue.acquirePermit(ctx, call)
 }
 
+// AdoptConnectionLimit makes the reads that exceed the pool of connector wait in the queue, which is fair and has a
+// timeout, and not in the pool. Each class may fill the pool, so that no page waits for the slot of a long scan. It
+// precedes the first call and InheritQueue, and does nothing under max_concurrency or without a pool.
+func (p *Policy) AdoptConnectionLimit(connector source.Connector) {
+	if pooled, hasPool := source.As[source.ConnectionLimiter](connector); hasPool && p.limits.MaxConcurrency == 0 {
+		p.connectionLimit = pooled.GetConnectionLimit()
+		p.ApplyLimits()
+	}
+}
+
 // InheritQueue makes p share the queue of the policy that it replaces at a reload, so that the reads of both stay within one set of
 // limits. It precedes the first call. The limits of previous apply until ApplyLimits.
 func (p *Policy) InheritQueue(previous *Policy) { p.queue = previous.queue }
@@ -99,6 +111,7 @@ func (p *Policy) InheritQueue(previous *Policy) { p.queue = previous.queue }
 func (p *Policy) ApplyLimits() {
 	p.queue.mutex.Lock()
 	defer p.queue.mutex.Unlock()
+	p.queue.connectionLimit = p.connectionLimit
 	p.queue.setLimits(p.limits, source.Environment{FleetSize: p.fleetSize, Timeout: p.timeout})
 }
 

@@ -59,7 +59,10 @@ type queue struct {
 	// idleFactor realizes a share below one slot as a duty cycle: after a request, the slot stays idle for
 	// idleFactor times its duration. The fleet then keeps the limit on average only.
 	idleFactor float64
-	timeout    time.Duration
+	// connectionLimit bounds the requests of each class if max_concurrency is not set. Zero means no bound.
+	connectionLimit    int
+	activeCountByClass [classCount]int
+	timeout            time.Duration
 	// suspendable is the download that may give up its slot, or nil. No download starts while suspendedCount is positive.
 	suspendable        *suspendableDownload
 	suspendedCount     int
@@ -303,6 +306,7 @@ func (q *queue) release(admitted grant, observed observation) {
 	defer q.mutex.Unlock()
 	now := time.Now()
 	q.activeCount--
+	q.activeCountByClass[admitted.class]--
 	duration := now.Sub(admitted.time)
 	if admitted.class == ClassDownload {
 		q.activeDownloadCount--

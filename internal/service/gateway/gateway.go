@@ -73,6 +73,7 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 		g.upstreamByName[entry.Name] = &upstream{
 			name: entry.Name, connector: connector, capabilities: connector.Capabilities(), policy: scheduler.New(entry, environment, policyMetrics),
 		}
+		g.upstreamByName[entry.Name].policy.AdoptConnectionLimit(connector)
 	}
 	return g, nil
 }

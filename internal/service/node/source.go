@@ -47,6 +47,7 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 	}
 	opened.Source = engine.Source{Name: settings.Name, Type: settings.Type, Connector: connector, Policy: scheduler.New(settings, environment, n.policyMetrics)}
 	opened.MaxEmptyReplies = settings.MaxEmptyReplies
+	opened.Policy.AdoptConnectionLimit(connector)
 	if previous != nil {
 		opened.Policy.InheritQueue(previous.Policy)
 	}

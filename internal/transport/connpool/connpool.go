@@ -80,6 +80,9 @@ func (p *Pool[C]) KeepWarm(ctx context.Context) {
 	p.keepWarm(ctx, func(context.Context) []string { return []string{p.login} })
 }
 
+// GetMaxSize returns the number of connections that may be open at once.
+func (p *Pool[C]) GetMaxSize() int { return p.size.Max }
+
 // Close closes the connections once the operations in flight have ended.
 func (p *Pool[C]) Close() { p.close() }
 

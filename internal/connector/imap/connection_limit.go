@@ -1,0 +1,4 @@
+package imap
+
+// GetConnectionLimit implements source.ConnectionLimiter.
+func (c *connector) GetConnectionLimit() int { return c.maxConnectionCount }

@@ -22,6 +22,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fedsearch/fedsearch/api"
 )
 
@@ -58,6 +60,8 @@ type Options struct {
 type Client struct {
 	serverURL *url.URL
 	options   Options
+	// retryBudget is shared with the copies of the client.
+	retryBudget *rate.Limiter
 	// shouldRetry is nil unless WithRetryFilter has set it.
 	shouldRetry func(error) bool
 	// ledger and keepsRepeats are zero unless WithLedger has set them.
@@ -80,7 +84,7 @@ func New(serverURL string, options Options) (*Client, error) {
 	}
 	options.MaxAttempts = cmp.Or(options.MaxAttempts, DefaultMaxAttempts)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, DefaultIdleTimeout)
-	return &Client{serverURL: parsed, options: options}, nil
+	return &Client{serverURL: parsed, options: options, retryBudget: newRetryBudget()}, nil
 }
 
 // Search returns one page.

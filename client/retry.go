@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 )
@@ -19,8 +21,12 @@ import (
 const (
 	initialBackoff = 250 * time.Millisecond
 	maxBackoff     = 30 * time.Second
+	overloadJitter = time.Second
 	// maxRetryAfterSeconds is the longest Retry-After that the client waits for. A longer one is returned as the error.
 	maxRetryAfterSeconds = 300
+	// All calls of a client together repeat at most retryBudgetRate requests a second that were refused as overloaded,
+	// after the first retryBudgetBurst. Otherwise their retries would multiply the load that caused the refusals.
+	retryBudgetRate, retryBudgetBurst = 5, 20
 )
 
 // CodeHTTPError is the code of a Problem made from a response that has no problem body, such as a balancer's.
@@ -59,13 +65,34 @@ func (c *Client) waitForRetry(ctx context.Context, err error, attemptCount int) 
 	// The jitter keeps the clients of a failed node from returning at the same time.
 	backoff := min(initialBackoff<<min(attemptCount-1, 10), maxBackoff)
 	delay := backoff/2 + rand.N(backoff/2)
-	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.RetryAfterSeconds > 0 {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	if isProblem && problem.RetryAfterSeconds > 0 {
 		delay += time.Duration(problem.RetryAfterSeconds) * time.Second
+	}
+	if isProblem && problem.Code == api.CodeOverloaded {
+		// A node refuses many clients in the same instant, and the first backoff spreads them over only 125 ms.
+		budgetDelay, isReserved := c.reserveRetry()
+		if !isReserved {
+			return err
+		}
+		delay = max(delay, budgetDelay) + rand.N(overloadJitter)
 	}
 	if c.options.OnRetry != nil {
 		c.options.OnRetry(err, delay)
 	}
 	return sleep.For(ctx, delay)
+}
+
+func newRetryBudget() *rate.Limiter { return rate.NewLimiter(retryBudgetRate, retryBudgetBurst) }
+
+// reserveRetry returns the delay until the budget allows a retry, or false if that would exceed maxBackoff.
+func (c *Client) reserveRetry() (delay time.Duration, isReserved bool) {
+	reservation := c.retryBudget.Reserve()
+	if delay = reservation.Delay(); delay > maxBackoff {
+		reservation.Cancel()
+		return 0, false
+	}
+	return delay, true
 }
 
 func isTransient(err error) bool {

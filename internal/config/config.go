@@ -24,7 +24,7 @@ const AuditLogStdout = "stdout"
 const (
 	maxSourceCount = 1000
 	maxFleetSize   = 100_000
-	minMemoryLimit = 32 << 20
+	minMemoryLimit = 64 << 20
 	maxMemoryLimit = 1 << 42
 )
 
@@ -157,7 +157,7 @@ func (c *Config) validateProcess(root element) error {
 		return root.find("tls").errorf("cert_file and key_file must be set together")
 	}
 	if c.MemoryLimit < minMemoryLimit || c.MemoryLimit > maxMemoryLimit {
-		return root.find("memory_limit").errorf("%d bytes is out of range; expected 32MiB to 4TiB", c.MemoryLimit)
+		return root.find("memory_limit").errorf("%d bytes is out of range; expected 64MiB to 4TiB", c.MemoryLimit)
 	}
 	return cmp.Or(
 		checkRequired(root.find("listen"), c.Listen),

@@ -15,6 +15,8 @@ const (
 	memoryPerConnection = 64 << 10
 	// memoryPerBusyConnection is what a connection takes with a request that has no lease: stacks, buffers and a small body.
 	memoryPerBusyConnection = 56 << 10
+	// reservedBytes is the part of the memory limit that the process needs without any client.
+	reservedBytes = 24 << 20
 	// minIdleAge spares a connection whose client is probably about to send a request.
 	minIdleAge = time.Second
 )
@@ -43,9 +45,10 @@ type idleConnection struct {
 // newConnectionTable derives the limits from those of the process. TuneGarbageCollector must have run.
 func newConnectionTable() *connectionTable {
 	descriptorLimit, memoryLimit := int64(getDescriptorLimit()), debug.SetMemoryLimit(-1)
+	connectionBytes := max(memoryLimit-reservedBytes, memoryLimit/4)
 	return &connectionTable{
-		softLimit:           int(min(descriptorLimit/2, memoryLimit/memoryPerConnection)),
-		hardLimit:           int(min(descriptorLimit/4*3, memoryLimit/memoryPerBusyConnection)),
+		softLimit:           int(min(descriptorLimit/2, connectionBytes/memoryPerConnection)),
+		hardLimit:           int(min(descriptorLimit/4*3, connectionBytes/memoryPerBusyConnection)),
 		elementByConnection: map[net.Conn]*list.Element{},
 	}
 }

@@ -72,4 +72,5 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [uncertain-text](uncertain-text.md) | Uncertain text |
 | [unread-rows](unread-rows.md) | Unread rows are counted in the scan that finds the matches |
 | [verifier](verifier.md) | One verifier decides which rows are new |
+| [web-ledger](web-ledger.md) | The web page's ledger |
 | [web-page](web-page.md) | The web page |

@@ -1,13 +1,11 @@
 package docs
 
 import (
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,12 +37,14 @@ func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
 }
 
 func TestEveryKnownIssueNamesAnOpenBug(t *testing.T) {
-	expectedFailures := slices.Collect(maps.Keys(findExpectedFailures(t)))
+	fileByName := findExpectedFailures(t)
 	for _, page := range issuePages {
 		namedTests := listTestsInTables(t, page)
 		require.NotEmpty(t, namedTests, page)
 		for _, name := range namedTests {
-			assert.Contains(t, expectedFailures, name, "%s names a test that is not expected to fail", page)
+			if _, isExpectedFailure := fileByName[name]; !isExpectedFailure {
+				t.Errorf("%s: a table row names %s, which is not expected to fail", page, name)
+			}
 		}
 	}
 }

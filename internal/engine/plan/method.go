@@ -179,6 +179,11 @@ func define(connector source.Connector, method scan.Method) scan.Definition {
 			definition.RangePushdown = max(definition.RangePushdown, query.PushdownInexact)
 		}
 	}
+	isUndeclared := definition.Capabilities.NullKeys == source.NullKeysUndeclared && !definition.Capabilities.AppliesWholeFilter
+	if isUndeclared && method.Class == position.Ordered && method.Ordering.Field == source.TimeField {
+		pushdown, _ := DescribeRange(connector, method.Ordering)
+		definition.HasUnusedRanges = pushdown != query.PushdownNone
+	}
 	return definition
 }
 

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -64,7 +65,28 @@ func (r *reader) hasDeclaredKeyRules() bool {
 		isInOtherSegment = current.Key == position.FirstKey && current.TieCount > 0
 	}
 	isInferred := current.Inference != position.Inference{} || isInOtherSegment
-	return s.HasDeclaredSegments() && !isInferred && !s.Capabilities.ProgressMarkers // A gateway validates its source itself.
+	return s.HasDeclaredSegments() && !isInferred
+}
+
+// applyDeclaredKeys runs assignDeclaredKeys if it applies to reply. A gateway validates its source itself, whose
+// declaration may have been corrected since the entry was printed. A reply of one that contradicts the entry is left as it was.
+func (r *reader) applyDeclaredKeys(ctx context.Context, reply *Reply) (isApplied bool, err error) {
+	if !r.hasDeclaredKeyRules() {
+		return false, nil
+	}
+	if !r.stream.Capabilities.ProgressMarkers {
+		return true, r.assignDeclaredKeys(ctx, reply)
+	}
+	rawKeys := slices.Clone(reply.Keys)
+	err = r.assignDeclaredKeys(ctx, reply)
+	switch failure, isFailure := errors.AsType[*source.Error](err); {
+	case !isFailure || failure.Code != api.SourceInvalidResponse:
+		return true, err
+	case r.stream.rules.CanSeekTail: // A row without a time could come from a range and again from the filter of its segment.
+		return true, source.Errorf(api.SourceInvalidResponse, "%s; then print the gateway's entry again", failure.Detail)
+	}
+	reply.Keys, reply.IsKeyInferred = rawKeys, nil
+	return false, nil
 }
 
 // excludesTail reports whether the declaration alone shows that the ranges reach the end of the stream. The position does
@@ -90,17 +112,31 @@ func (s *Stream) readSegmentStart(ctx context.Context) (position.Tail, error) {
 	return position.TailPresent, err
 }
 
-// checkImpliedLead refuses a source that has rows without a time which do not lead the stream. Its entry has not
-// declared where they are, and its ranges would omit them.
+// checkImpliedLead refuses a source whose last row without a time follows one with a time. Its entry has not declared
+// where such rows are, and its ranges would omit them.
 func (s *Stream) checkImpliedLead(ctx context.Context) error {
 	if !s.rules.CanSeekTail || !s.PushesRangeEnd {
 		return nil
 	}
-	omitted, err := s.findOmittedRow(ctx)
-	if omitted.isFound {
-		return s.newContradiction("it has rows without a readable time that are not its oldest")
+	const maxAttemptCount = 4
+	var previous probeResult
+	for range maxAttemptCount { // A row that the start of the stream lacks may have been deleted, so it must come twice.
+		last, err := s.readFirstRow(ctx, request{origin: position.LastKey, isTailProbe: true, isReversed: true})
+		if !last.isFound || verify.IsReadableValue(last.key) {
+			return err
+		}
+		if last == previous {
+			break
+		}
+		leadEnd, err := s.findRow(ctx, request{}, maxProbeRows, func(key position.Key, hash uint64) bool {
+			return hash == last.hash || verify.IsReadableValue(key)
+		})
+		if !leadEnd.isFound || leadEnd.hash == last.hash {
+			return err
+		}
+		previous = last
 	}
-	return err
+	return s.newContradiction("it has rows without a readable time that are not its oldest")
 }
 
 // assignDeclaredKeys is prepareKeys for a stream that HasDeclaredSegments.

@@ -71,6 +71,8 @@ type Definition struct {
 	KeyRules         source.KeyRules
 	// UsesContract is that of source.PageRequest. SetContract sets it.
 	UsesContract bool
+	// HasUnusedRanges is true if the stream is ordered, and its source applies ranges but does not declare null_keys.
+	HasUnusedRanges bool
 	// OmitsContent gives a match no ID, and as its Fields only the JSON value of its time.
 	OmitsContent bool
 	// StartsAtFirstRow is true if the walk has not started at a time or turned around.

@@ -55,8 +55,8 @@ func (r *reader) prepareKeys(ctx context.Context, reply *Reply) error {
 	if len(reply.Keys) == 0 || !s.hasDeclaredKeys() {
 		return nil
 	}
-	if r.hasDeclaredKeyRules() {
-		return r.assignDeclaredKeys(ctx, reply)
+	if isApplied, err := r.applyDeclaredKeys(ctx, reply); isApplied {
+		return err
 	}
 	if s.hasSharedLead.Load() && r.position.Key == position.LastKey {
 		keepSharedLead(reply)

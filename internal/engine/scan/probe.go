@@ -38,7 +38,11 @@ func (r *reader) isValueAhead(ctx context.Context, reply *Reply, lastValue posit
 	if s.Class == position.Ordered && (origin.Compare(current.GetUnreadKey()) < 0 || current.Inference.HasLeadingTies) {
 		rowCount = position.MaxCount
 	}
-	next, err := r.findKeyAfter(ctx, reply, lastValue, rowCount, hasAnyValue)
+	isValue := hasAnyValue
+	if r.hasDeclaredKeyRules() { // The declared segment also holds the rows whose time is unreadable.
+		isValue = verify.IsReadableValue
+	}
+	next, err := r.findKeyAfter(ctx, reply, lastValue, rowCount, isValue)
 	if next.isFound || next.isEnded || err != nil {
 		return next.isFound, err
 	}

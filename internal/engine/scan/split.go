@@ -145,7 +145,7 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 	if len(s.ranges) == 1 && (splitRows <= 0 || !s.canSplit(head)) {
 		// Only a consumed batch stores the result of the probe, so a speculative read would repeat it on every page.
 		if head.position.Hint.Origin.HasValue() && demand.ConsumedRows > 0 && !demand.IsEndUnlikely && !s.HasTightQuota {
-			s.probeTailAhead(ctx)
+			s.probeTailEarly(ctx)
 		}
 		head.isDue = true
 		head.needed = need{missingRows: missingRows, consumedRows: demand.ConsumedRows - s.rowCount}
@@ -156,7 +156,7 @@ func (s *Stream) planRound(ctx context.Context, demand position.Demand) error {
 		head.needed.canReadAhead = s.CursorType == source.CursorOffset || !s.rules.CanReopen(&head.position)
 		return nil
 	}
-	s.probeTailAhead(ctx)
+	s.probeTailEarly(ctx)
 	planned := round{stream: s, debt: s.splitter.debt}
 	planned.missingRows = float64(missingRows) + float64(demandMargin*math.Sqrt(float64(max(splitRows, 0))))
 	planned.demandedRows = planned.missingRows

@@ -241,10 +241,13 @@ func (s *Stream) detachRangeEnd(head *keyRange, batch *position.Batch) {
 	}
 }
 
-// checkRangeEnd runs compareRanges and probeUndeclaredTail side by side, if batch ends head and needs them.
+// checkRangeEnd runs checkResultCap, or compareRanges and probeUndeclaredTail side by side, if batch ends head and needs them.
 func (s *Stream) checkRangeEnd(ctx context.Context, head *keyRange, batch *position.Batch) (hasUndeclaredTail bool, err error) {
 	if !head.isAtLastBatch() {
 		return false, nil
+	}
+	if s.needsResultCapCheck() {
+		return false, retryAfterExpiry(func() error { return s.checkResultCap(ctx, batch) })
 	}
 	getEndCheck := func() (checkResult, error) { return checkPassed, nil }
 	if consumedCount := s.position.RowCount; s.needsEndProbe(batch, head.bound) {
@@ -311,6 +314,14 @@ func (s *Stream) needsTailProbe() bool {
 func (s *Stream) probeTailAhead(ctx context.Context) {
 	if s.needsTailProbe() {
 		s.getTail = startFuture(func() (position.Tail, error) { return s.probeTail(ctx) })
+	}
+}
+
+// probeTailEarly is probeTailAhead before the end of the ranges. The position stores the result, so a source that declares
+// a trailing segment is asked only at that end: the segment may have gained its first row by then.
+func (s *Stream) probeTailEarly(ctx context.Context) {
+	if !s.HasDeclaredSegments() || !s.hasTrailingSegment() || s.Capabilities.NullKeys == source.NullKeysImplied {
+		s.probeTailAhead(ctx)
 	}
 }
 

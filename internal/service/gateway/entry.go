@@ -125,6 +125,9 @@ func (u *upstream) listRanges() map[string]native.GatewayRange {
 	rangeByOrdering := map[string]native.GatewayRange{}
 	for _, ordering := range orderings {
 		if startPushdown, hasEnd := plan.DescribeRange(u.connector, ordering); startPushdown != query.PushdownNone {
+			if u.capabilities.ReadsSequentially { // The scan to a range keeps the rows without a key.
+				startPushdown, hasEnd = query.PushdownInexact, false
+			}
 			rangeByOrdering[ordering.String()] = native.GatewayRange{StartPushdown: startPushdown.String(), HasEnd: hasEnd}
 		}
 	}

@@ -48,7 +48,7 @@ func (w *openedWalk) hidesUnreadRows(index int) bool {
 }
 
 // dependsOnUnreadParts reports whether the source behind capabilities rejects rows by a text that may lack an unreadable
-// part. A source that extracts no file keeps the rows with an unreadable value if it has a lenient filter.
+// part. A source that extracts no file keeps the rows with an unreadable value if its connector builds a lenient filter.
 func dependsOnUnreadParts(capabilities *source.Capabilities, pushed query.Filter) bool {
 	if capabilities.AppliesWholeFilter { // The gateway sends its source only this much.
 		pushed, _ = query.Split(pushed, func(predicate *query.Predicate) query.Pushdown {
@@ -62,6 +62,7 @@ func dependsOnUnreadParts(capabilities *source.Capabilities, pushed query.Filter
 			return slices.Contains(limit.FieldNames, name) || slices.Contains(limit.TextFieldNames, name)
 		}
 		field, _ := capabilities.Schema.Find(name)
-		return field.Type == query.Text && field.Traits&query.TraitLenientFilter == 0
+		hasOwnRules := slices.Contains(capabilities.Notices, source.Notice{Field: name, Code: api.SourceMatching})
+		return field.Type == query.Text && (hasOwnRules || field.Traits&query.TraitLenientFilter == 0)
 	})
 }

@@ -26,6 +26,8 @@ With `null_keys: none`, a walk of 60 rows in pages of 25 takes 3 requests in eve
 - **A setting can change in the middle of a walk.** A position that was reached without the declaration can hold a key that the declaration would not
   assign: a source with no time at all counts as the oldest until it says `last`. Such a position keeps the earlier key rules. Without that,
   2 of 200 random cases failed, one of them with unmarked repeats. `TestDeclaredSources` compares them with a sort of all rows.
+- **Cursors do not pass a result cap, and ranges did.** An undeclared source that ends each result after 100 rows gave 170 of 170 rows before, and 100 without
+  ranges, with no error. One range from the last key now follows the end. A row in it that the cursors still do not reach refuses the source.
 - **Walks of token formats 1 to 5 keep the inference,** since their positions hold inferred keys. One bit of format 6 tells them apart.
 
 ## What remains

@@ -85,3 +85,20 @@ func checkNavigationAmongNullTimes(t *testing.T, random *rand.Rand) {
 	_, err := f.node.Search(t.Context(), engine.Caller{}, &request)
 	require.ErrorContains(t, err, "null_keys")
 }
+
+func TestDeclaredSourceWithoutAnyTimeKeepsItsRankBehindAGateway(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	serve := func(nullRunLength, rowCount int) string {
+		drawn := drawStaticAPI(random, "offset")
+		drawn.nullOrder, drawn.nullRunLength, drawn.rowCount, drawn.hasNullTimes = "largest", nullRunLength, rowCount, false
+		return drawn.serve(t) + "orders_ties_by_id: true\nnull_keys: last\n"
+	}
+	timed, timeless := serve(0, 4), serve(1, 1)
+	request := api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(2)}
+	direct := &restFederation{node: newEngine(t, timed, timeless), random: random}
+	expected, _ := direct.readBothDirections(t, request)
+	require.Len(t, expected, 5)
+	routed := &restFederation{node: newEngine(t, timed, startGateway(t, "source_timeout: 1m", timeless).entry), random: random}
+	actual, _ := routed.readBothDirections(t, api.SearchRequest{PageToken: routed.readPage(t, request).NextPageToken})
+	require.Equal(t, expected, actual)
+}

@@ -204,8 +204,12 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 				root: email.NewPart(email.Header{}, nil), time: parsed.time, unsearchableParts: parsed.unsearchableParts, unsearchedFields: parsed.unsearchedFields,
 			})
 		}
+		reason := row.FindUnreadReason(o.residual)
 		row = source.Row{Excluded: true}
 		err := rowfit.Document{ID: document.ID, Time: document.Time}.Encode(&row.Record)
+		if err == nil && reason != 0 {
+			row.SetMember([]byte(source.UnreadReasonMember), reason.AppendJSON(nil))
+		}
 		return row, err
 	}
 	switch {

@@ -113,10 +113,7 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.OrdersTiesByID = d.OrdersTiesByID
 	capabilities.ReversesTies = d.ReversesTies
 	capabilities.MaySortNullsLast = d.MaySortNullsLast
-	capabilities.NullKeys, capabilities.IsUnverified = d.NullKeys, d.IsUnverified
-	if d.MaySortNullsLast && d.NullKeys == source.NullKeysByConnector { // An earlier release printed the entry.
-		capabilities.NullKeys = source.NullKeysUndeclared
-	}
+	capabilities.NullKeys, capabilities.IsUnverified = d.getNullKeys(), d.IsUnverified
 	capabilities.HasLocators = d.HasLocators
 	capabilities.HasContent = d.HasContent
 	capabilities.MarkerPageSize = d.MarkerPageSize
@@ -215,4 +212,20 @@ func (c *gatewayConnector) fetchDescription(ctx context.Context, requestBody str
 	defer response.Body.Close()
 	body, err := httpsource.BufferBody(response, maxDescriptionBytes, nil)
 	return bytes.TrimSpace(body), err
+}
+
+// getNullKeys returns the declaration, or for an entry that a release without it printed, the default of its source.
+func (d *GatewayDescription) getNullKeys() source.NullKeys {
+	isNative := !d.ReversesTies && d.Scope == ""
+	switch {
+	case d.NullKeys != source.NullKeysByConnector:
+		return d.NullKeys
+	case d.MaySortNullsLast:
+		return source.NullKeysUndeclared
+	case isNative && d.RangeByOrdering[source.TimeField].StartPushdown == query.PushdownExact.String():
+		return source.NullKeysImplied
+	case isNative:
+		return source.NullKeysUndeclared
+	}
+	return source.NullKeysByConnector
 }

@@ -47,11 +47,16 @@ type SearchRequest struct {
 	DropSources     []string `json:"drop_sources,omitempty"`
 	// StartTime is where a time order starts: an RFC 3339 timestamp, or a date, which is a whole UTC day.
 	StartTime string `json:"start_time,omitempty"`
+	// ReadMode is ReadModeSequential or empty. It requires Query.
+	ReadMode string `json:"read_mode,omitempty"`
 	// RestartSources names sources that are read again from their start. Their later rows have MayRepeat.
 	RestartSources []string `json:"restart_sources,omitempty"`
 	// Profile adds a Profile to the page, or to its refusal. Only /v1/search returns one.
 	Profile bool `json:"profile,omitempty"`
 }
+
+// ReadModeSequential makes a search read every source by its cursors, and never by ranges.
+const ReadModeSequential = "sequential"
 
 // Row is one result. Fields is a JSON object that holds the source's values unchanged.
 type Row struct {
@@ -144,6 +149,8 @@ type ExportedSource struct {
 	Type       string `json:"type,omitempty"`
 	Scope      string `json:"scope,omitempty"`
 	HasContent bool   `json:"has_content,omitempty"`
+	// ReadsByRanges is true if the walk relies on the source's ranges, which ReadModeSequential avoids.
+	ReadsByRanges bool `json:"reads_by_ranges,omitempty"`
 	// Mailboxes lists, sorted, all mailboxes that a searched source covers, if it has several and can list them.
 	Mailboxes []string `json:"mailboxes,omitempty"`
 	// IsScopeStale is set only for a source that had no rows left when the stream began.

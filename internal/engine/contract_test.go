@@ -339,3 +339,21 @@ func TestDeclarationSavesTheProbes(t *testing.T) {
 		require.Equal(t, 3, requestCount, order)
 	}
 }
+
+func TestSequentialSearchDeliversTheRowsThatAFalseDeclarationHides(t *testing.T) {
+	listed := newOmittingSource(query.PushdownInexact, 58, 59)
+	listed.capabilities.MaxPageSize, listed.capabilities.OrdersTiesByID = 7, true
+	node := redeclare(t, newListEngine(t, listed), 0, source.NullKeysNone, false)
+	for _, order := range allOrders {
+		request := api.SearchRequest{Query: "*", Order: order, PageSize: new(5), ReadMode: api.ReadModeSequential}
+		requireUnmarkedRowsOnce(t, requireRows(t, node, request), 60)
+		require.Empty(t, requirePage(t, node, api.SearchRequest{PageToken: requirePage(t, node, request).NextPageToken}).PreviousPageToken)
+	}
+	for _, request := range []api.SearchRequest{
+		{Query: "*", ReadMode: "auto"},
+		{Query: "*", ReadMode: api.ReadModeSequential, Order: api.OrderOldest, StartTime: formatSecond(1)},
+	} {
+		_, err := search(t, node, request)
+		require.ErrorContains(t, err, "read_mode")
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -242,6 +243,9 @@ func (r *walkRun) describeExportedSources(ctx context.Context) []api.ExportedSou
 			}
 		}
 		described[index] = api.ExportedSource{SourceExplanation: explanation, Type: info.Type, Scope: info.Scope, HasContent: info.HasContent}
+		if walkIndex := slices.Index(r.sourceNames, explanation.Source); walkIndex >= 0 {
+			described[index].ReadsByRanges = r.readsByRanges(walkIndex)
+		}
 	}
 	r.addMailboxes(ctx, described)
 	isStale := r.engine.fetchScopes(ctx, scopeByName)
@@ -259,4 +263,14 @@ func (r *walkRun) describeExportedSources(ctx context.Context) []api.ExportedSou
 		described[index].IsScopeStale = isStale[described[index].Source]
 	}
 	return described
+}
+
+// readsByRanges reports whether a row that the ranges of the source at index omit can be missing from the walk. A REST
+// source that pages by time sends ranges in any class, and a connector that reverses ties sorts its rows itself.
+func (w *openedWalk) readsByRanges(index int) bool {
+	bound := w.sources[index]
+	if bound == nil || w.token.Plan.ReadsSequentially || bound.capabilities.ReadsSequentially || bound.capabilities.ReversesTies {
+		return false
+	}
+	return w.token.Plan.Sources[index].Method.Class == position.Seekable || bound.capabilities.NullKeys.IsDeclared()
 }

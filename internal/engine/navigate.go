@@ -139,6 +139,8 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 		case planned.IsEmpty || state.Sources[index].Status == merge.Dropped:
 		case bound == nil:
 			return api.NoPreviousIncomplete
+		case w.token.Plan.ReadsSequentially:
+			return api.NoPreviousUnseekable
 		case bound.lacksNullKeys() && w.token.Plan.UsesContract:
 			return api.NoPreviousNullKeys
 		case !bound.canSeekTime(w.token.Plan.UsesContract) || class != position.Seekable && class != position.Keyset || w.token.Plan.IsFormat1:

@@ -106,6 +106,10 @@ func validateRequest(request *api.SearchRequest) error {
 		return api.NewProblem(api.CodeInvalidRequest, "page_token holds the query, the sources and the order, so these cannot be given with it")
 	case hasToken && request.StartTime != "":
 		return api.NewProblem(api.CodeInvalidRequest, "start_time requires query; page_token holds its own position")
+	case request.ReadMode != "" && request.ReadMode != api.ReadModeSequential:
+		return api.NewProblem(api.CodeInvalidRequest, `read_mode is %.64q, expected "sequential"`, request.ReadMode)
+	case request.ReadMode != "" && (hasToken || request.StartTime != ""):
+		return api.NewProblem(api.CodeInvalidRequest, "read_mode requires query, and cannot be given with start_time, which needs ranges")
 	case token.IsCheckpoint(request.PageToken):
 		return newCheckpointProblem()
 	case !hasToken && len(request.DropSources) > 0:
@@ -125,7 +129,11 @@ func (e *Engine) createToken(caller Caller, request *api.SearchRequest) (*token.
 	if err != nil {
 		return nil, err
 	}
-	walkPlan, err := plan.Build(request.Query, cmp.Or(request.Order, api.OrderInterleave), inputs)
+	build := plan.Build
+	if request.ReadMode == api.ReadModeSequential {
+		build = plan.BuildSequential
+	}
+	walkPlan, err := build(request.Query, cmp.Or(request.Order, api.OrderInterleave), inputs)
 	if err != nil {
 		problem := api.NewProblem(api.CodeInvalidQuery, "%v", err)
 		if queryError, ok := errors.AsType[*query.Error](err); ok {

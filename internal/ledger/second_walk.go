@@ -7,22 +7,21 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-// A pass reads every source in the order interleave, which needs no time and no range of times. That is a second
-// access path for a search in a time order. A search that was itself an interleave gets one from a second walk.
+// A pass reads every source in the order interleave. A second walk, by time and without ranges, covers the sources for
+// which that is no second access path.
 
 // SecondWalkOrder is the order of the second walk of a pass.
 const SecondWalkOrder = api.OrderOldest
 
 // ListSecondWalkSources returns the sources that a pass reads again in SecondWalkOrder, given the order of the search
-// and the summary of the pass's first walk. These can sort, and their own order is unverified or only declared.
+// and the summary of the pass's first walk. These can sort. Either the first walk has read them by ranges, or the
+// search was an interleave too and their own order is unverified or only declared.
 func ListSecondWalkSources(order api.Order, summary *api.ExportSummary, isSortable func(name string) bool) (names []string) {
-	if order != api.OrderInterleave {
-		return nil
-	}
 	for _, source := range summary.Sources {
 		hasDeclaredOrder := source.Type == "native" || source.Type == "rest"
 		isUnverified := slices.Contains(summary.UnverifiedSources, source.Source)
-		if source.Searched && isSortable(source.Source) && (hasDeclaredOrder || isUnverified) {
+		lacksSecondPath := source.ReadsByRanges || order == api.OrderInterleave && (hasDeclaredOrder || isUnverified)
+		if source.Searched && isSortable(source.Source) && lacksSecondPath {
 			names = append(names, source.Source)
 		}
 	}
@@ -49,6 +48,7 @@ func BuildSecondWalkRequest(query string, sourceNames []string, pageToken string
 	request := api.SearchRequest{PageToken: pageToken, AllowIncomplete: true}
 	if pageToken == "" {
 		request.Query, request.Sources, request.Order = query, sourceNames, SecondWalkOrder
+		request.ReadMode = api.ReadModeSequential
 	}
 	for _, name := range sourceNames {
 		if slices.Contains(dropSources, name) {

@@ -98,6 +98,8 @@ type PageRequest struct {
 	// UsesContract is true if the walk began with token format 6. A gateway then reads its source by Capabilities.NullKeys,
 	// and sends a progress marker for every row that has an UnreadReason.
 	UsesContract bool
+	// ReadsSequentially forbids a connector or a gateway to add ranges of its own.
+	ReadsSequentially bool
 	// HashesMarkerIDs makes a gateway send the hash of the id in every progress marker, as it does for an entry that does not
 	// describe its source.
 	HashesMarkerIDs bool

@@ -36,8 +36,8 @@ Identity under one id uses only the header, since releases extract text differen
 
 **An unmarked repeat is a warning.** An edited time and a cursor that leads back look alike at their first repeat, so a refusal would stop healthy sources. The engine still refuses the loop later.
 
-**The second access path.** A pass is an interleave, which uses no range of times. After an interleave, it also reads in the order `oldest` those sortable sources whose order is
-declared or unverified. Doing that for every source would double the downloads from IMAP and S3, whose own order is exact. Replacing the interleave by the time order would let a false
+**The second access path.** A pass is an interleave. That reads a seekable source by the same ranges as a time order, so it missed the same rows as the export. A second walk therefore
+reads those sources in the order `oldest` with `read_mode: sequential`, and after an interleave also the sortable ones whose order is declared or unverified. Doing that for every source would double the downloads from IMAP and S3, whose own order is exact. Replacing the interleave by the time order would let a false
 declaration hide rows from every pass.
 
 ## Measurements

@@ -321,6 +321,6 @@ func TestCatchUpOfAnInterleaveAlsoReadsADeclaredSourceByTime(t *testing.T) {
 		manifest := f.runExport()
 		assert.Equal(t, [][3]int64{expectedCounts}, listPassCounts(manifest))
 		assert.Equal(t, expectedSources, manifest.CatchUps[0].SecondWalkSources)
-		assert.Equal(t, api.SearchRequest{Query: apitest.Query, Sources: []string{"mail"}, Order: api.OrderOldest, AllowIncomplete: true}, f.getLastRequest())
+		assert.Equal(t, api.SearchRequest{Query: apitest.Query, Sources: []string{"mail"}, Order: api.OrderOldest, ReadMode: api.ReadModeSequential, AllowIncomplete: true}, f.getLastRequest())
 	}
 }

@@ -107,6 +107,9 @@ func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds que
 	if request.ReplyScopes != nil && c.capabilities.AppliesWholeFilter {
 		members = append(members, `,"current_scope":true`...)
 	}
+	if request.ReadsSequentially {
+		members = append(members, `,"sequential":true`...)
+	}
 	if request.UsesContract {
 		members = append(members, `,"uses_contract":true`...)
 	}

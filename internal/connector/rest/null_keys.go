@@ -23,7 +23,7 @@ func (o *options) getNullKeys() source.NullKeys {
 // applyNullKeys sets how window treats the rows without a time. A walk without request.UsesContract infers their times.
 func (c *connector) applyNullKeys(window *timeWindow, request source.PageRequest) {
 	switch nullKeys := c.getNullKeys(); {
-	case c.readMode == config.ReadModeSequential, window.position.followsUntimedRow, request.UsesContract && !nullKeys.IsDeclared():
+	case c.readMode == config.ReadModeSequential, request.ReadsSequentially, window.position.followsUntimedRow, request.UsesContract && !nullKeys.IsDeclared():
 		window.isSequential = true
 	case request.UsesContract:
 		window.nullKeys = nullKeys

@@ -33,12 +33,13 @@ func GetTimeOrdering(order source.Order) source.Ordering {
 // ListMethods returns the ways in which connector can serve order in a new walk, best first. Any order of the source
 // serves OrderSource.
 func ListMethods(connector source.Connector, order source.Order) []scan.Method {
-	return ListWalkMethods(connector, order, true)
+	return ListWalkMethods(connector, order, true, false)
 }
 
-// ListWalkMethods is ListMethods for a walk with this Plan.UsesContract.
-func ListWalkMethods(connector source.Connector, order source.Order, usesContract bool) []scan.Method {
-	return listMethods(connector, order, new(connector.Capabilities()).AllowsRanges(usesContract))
+// ListWalkMethods is ListMethods for a walk with this Plan.UsesContract and Plan.ReadsSequentially.
+func ListWalkMethods(connector source.Connector, order source.Order, usesContract, readsSequentially bool) []scan.Method {
+	methods := listMethods(connector, order, !readsSequentially && new(connector.Capabilities()).AllowsRanges(usesContract))
+	return slices.DeleteFunc(methods, func(method scan.Method) bool { return readsSequentially && method.Class == position.Seekable })
 }
 
 // ListStoredMethods returns every method that a stored position may have, first those of a source that allows ranges.

@@ -36,6 +36,8 @@ type Plan struct {
 	IsFormat2 bool
 	// UsesContract is true if the walk began with token format 6 or later, and so relies on source.Capabilities.NullKeys.
 	UsesContract bool
+	// ReadsSequentially is true if the walk reads every source as with source.Capabilities.ReadsSequentially.
+	ReadsSequentially bool
 	// Sources is sorted by name.
 	Sources []Source
 	// SlotBudget is the number of token bits that the sources' cursors share, or zero if all of them fit.
@@ -87,6 +89,15 @@ type Input struct {
 
 // Build plans a walk over inputs, which are sorted by name. It returns a *query.Error for an invalid query.
 func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
+	return build(queryText, order, inputs, false)
+}
+
+// BuildSequential is Build for a walk that uses no ranges.
+func BuildSequential(queryText string, order api.Order, inputs []Input) (*Plan, error) {
+	return build(queryText, order, inputs, true)
+}
+
+func build(queryText string, order api.Order, inputs []Input, readsSequentially bool) (*Plan, error) {
 	parsed, err := query.Parse(queryText)
 	if err != nil {
 		return nil, err
@@ -99,6 +110,7 @@ func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
 		return nil, err
 	}
 	built := &Plan{QueryText: parsed.GetText(), Query: parsed, Order: order, UsesContract: true, Sources: make([]Source, len(inputs))}
+	built.ReadsSequentially = readsSequentially
 	for index, input := range inputs {
 		built.Sources[index] = built.buildSource(input)
 	}
@@ -135,7 +147,7 @@ func (p *Plan) buildSource(input Input) Source {
 	})
 
 	var candidates []Source
-	for _, method := range ListWalkMethods(input.Connector, p.GetSourceOrder(), p.UsesContract) {
+	for _, method := range ListWalkMethods(input.Connector, p.GetSourceOrder(), p.UsesContract, p.ReadsSequentially) {
 		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
 		candidate.Method, candidate.Window = method, selectWindow(&used, method)
 		candidate.FormatHash = p.hashFormat(&candidate, &used)
@@ -209,7 +221,7 @@ func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
 	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
 	definition.Connector = planned.PinRequestSettings(definition.Connector)
-	definition.SetContract(p.UsesContract)
+	definition.SetContract(p.UsesContract, p.ReadsSequentially)
 	definition.HasTail, definition.HadNoTime = planned.HasTail, planned.HadNoTime
 	definition.Pushed = filters.pushed
 	definition.Residual = filters.residual

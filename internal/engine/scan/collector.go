@@ -95,7 +95,7 @@ func (c *collector) buildRequest() source.PageRequest {
 		Filter: s.BuildFilter(sent.origin, sent.bound), Residual: s.Residual, Order: s.Order, Cursor: sent.cursor, Limit: sent.limit,
 		OmitsContent: s.OmitsContent, KeepsSourceOrder: s.KeepsSourceOrder, KeyRules: s.KeyRules, UsesContract: s.UsesContract,
 		Memory: c, IsRecovering: &c.reply.isRecovering,
-		IsUnverified: &c.reply.isUnverified,
+		IsUnverified: &c.reply.isUnverified, ReadsSequentially: s.Capabilities.ReadsSequentially,
 	}
 	if sent.isTailProbe && s.keyType == query.Time && s.PushesRangeEnd {
 		asked.Filter = s.buildTailProbeFilter()

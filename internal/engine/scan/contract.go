@@ -17,9 +17,11 @@ import (
 
 const sequentialAdvice = "read_mode: sequential"
 
-// SetContract sets UsesContract, and removes the ranges that the source's contract does not allow.
-func (d *Definition) SetContract(usesContract bool) {
+// SetContract sets UsesContract, and removes the ranges that the source's contract does not allow. readsSequentially
+// belongs to the walk, and removes them all.
+func (d *Definition) SetContract(usesContract, readsSequentially bool) {
 	d.UsesContract = usesContract
+	d.Capabilities.ReadsSequentially = d.Capabilities.ReadsSequentially || readsSequentially
 	switch capabilities := &d.Capabilities; {
 	case capabilities.AllowsRanges(usesContract):
 	case capabilities.AppliesWholeFilter && !capabilities.ReadsSequentially: // The gateway scans its source up to the range.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// globalWidth bounds the section lengths, the fields that are not per source, and the progress of one search.
-	globalWidth = 32 + 2 + levelWidth + pageSizeWidth + 31 + 101 + 21 + rowCountWidthWidth + 170 + 7 + 320 + 2
+	globalWidth = 32 + 2 + levelWidth + pageSizeWidth + 31 + 101 + 21 + rowCountWidthWidth + 170 + 7 + 320 + 3
 	// usualGlobalBytes is what these take without a search, before the billionth row.
 	usualGlobalBytes = 24
 	// sourceFlagWidth counts the flags of a source that is neither restarted nor recovering.

@@ -106,6 +106,9 @@ func (c *stateCodec) codeState(state *merge.State, details []position.Detail) {
 		if usesContract := c.CodeFlag(c.plan.UsesContract); c.Reader != nil {
 			c.plan.UsesContract = usesContract
 		}
+		if readsSequentially := c.CodeFlag(c.plan.ReadsSequentially); c.Reader != nil {
+			c.plan.ReadsSequentially = readsSequentially
+		}
 		if c.CodeFlag(state.StallCost > 0) {
 			c.CodeCount(&state.StallCost, merge.MaxStallCost)
 		}

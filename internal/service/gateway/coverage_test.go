@@ -36,7 +36,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
-				"UsesContract StreamFormat MethodRule ReplyStreamFormat ReplyScopes MarkerPageSize MaxFileMemoryBytes MaxFileBytes MaxTextBytes",
+				"UsesContract ReadsSequentially StreamFormat MethodRule ReplyStreamFormat ReplyScopes MarkerPageSize MaxFileMemoryBytes MaxFileBytes MaxTextBytes",
 			local: "Memory RetainedFields",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},

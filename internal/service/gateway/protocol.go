@@ -56,6 +56,8 @@ type request struct {
 	Range json.RawMessage `json:"range"`
 	// UsesContract is that of source.PageRequest.
 	UsesContract bool `json:"uses_contract"`
+	// Sequential is source.PageRequest.ReadsSequentially.
+	Sequential bool `json:"sequential"`
 	// MarkerIDs asks for the true id and key in each marker of a stream that has keys.
 	MarkerIDs   bool `json:"marker_ids"`
 	RowLocators bool `json:"row_locators"`

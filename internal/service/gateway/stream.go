@@ -49,7 +49,7 @@ func (x *exchange) defineStream() error {
 	}
 	x.definition = x.codec.definition
 	x.definition.KeyRules = asked.KeyRules
-	x.definition.SetContract(asked.UsesContract)
+	x.definition.SetContract(asked.UsesContract, asked.Sequential)
 	if x.usesEarlierKeys() {
 		x.definition.KeyRules = source.KeyRulesFormat3
 	}

@@ -27,7 +27,7 @@ const streamHashShift = 4
 
 // selectMethod returns how a request without a cursor is read, and reports whether the source still has that method.
 func (u *upstream) selectMethod(asked *request) (_ scan.Method, hasFormat1Markers, exists bool) {
-	methods, pinned := plan.ListWalkMethods(u.connector, asked.Order, asked.UsesContract), asked.getStreamFormat()
+	methods, pinned := plan.ListWalkMethods(u.connector, asked.Order, asked.UsesContract, asked.Sequential), asked.getStreamFormat()
 	isSelected := func(scan.Method) bool { return true }
 	switch {
 	case pinned != 0:

@@ -46,6 +46,7 @@ var searchMembers = []member{
 	{"sources", "an array of strings", func(r *api.ExplainRequest) any { return &r.Sources }},
 	{"order", "a string", func(r *api.ExplainRequest) any { return &r.Order }},
 	{"start_time", "a string", func(r *api.ExplainRequest) any { return &r.StartTime }},
+	{"read_mode", "a string", func(r *api.ExplainRequest) any { return &r.ReadMode }},
 	{"allow_incomplete", "true or false", func(r *api.ExplainRequest) any { return &r.AllowIncomplete }},
 	{"drop_sources", "an array of strings", func(r *api.ExplainRequest) any { return &r.DropSources }},
 	{"restart_sources", "an array of strings", func(r *api.ExplainRequest) any { return &r.RestartSources }},

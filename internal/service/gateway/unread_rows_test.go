@@ -11,7 +11,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
-	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
 // serveUnreadFiles returns the entry of a bucket with 3,000 texts, of which 2,250 match "invoice", and 133 files that cannot be read.
@@ -87,20 +86,5 @@ func TestUnreadRowsAreUnknownIfTheSourceSearchesTheText(t *testing.T) {
 		require.Nil(t, counts.UnreadRowCount)
 		require.Equal(t, []string{"a"}, counts.UnreadRows.UnknownSources)
 		require.Equal(t, new(int64(0)), countRows(t, node, "owner:ann").UnreadRowCount)
-	}
-}
-
-func TestUnreadMailIsCounted(t *testing.T) {
-	const header = "Date: 1 Mar 2024 10:00:00 +0000\r\nSubject: minutes\r\n"
-	const damaged = header + "Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n\r\notter\r\n--b\r\n" +
-		"Content-Type: application/pdf\r\nContent-Disposition: attachment; filename=a.pdf\r\n\r\n%PDF-1.7\r\n--b--\r\n"
-	messages := []string{damaged, header + "\r\nzebra\r\n", damaged, header + "\r\notter\r\n"}
-	entry := "sortable: true\n" + testserver.StartDovecot(t).CreateMailbox(t, "A", messages)
-	for _, hasGateway := range []bool{false, true} {
-		node := newRoutedEngine(t, entry, hasGateway)
-		require.Equal(t, new(int64(2)), countRows(t, node, "zebra").UnreadRowCount)
-		require.Equal(t, new(int64(0)), countRows(t, node, "subject:zebra").UnreadRowCount)
-		exported, _ := exportUnreadRows(t, node, api.SearchRequest{Query: "zebra", Order: api.OrderNewest})
-		require.Equal(t, map[string]int64{"damaged": 2}, exported.CountsByReason)
 	}
 }

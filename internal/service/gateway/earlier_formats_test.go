@@ -52,8 +52,10 @@ func TestEarlierNodeWithAnOlderEntryGetsTheOrderOfAFormat3Gateway(t *testing.T) 
 
 // Such a position is the same for the old and the new settings, so a change cannot be refused.
 func TestPositionWithoutAStreamFormatIsUnverified(t *testing.T) {
-	entry := serveCases(t)
-	entry = strings.Replace(entry, "max_page_size: 20", "max_page_size: 200", 1)
+	// With these settings, nothing else makes the source unverified.
+	entry := strings.NewReplacer(
+		"max_page_size: 20", "max_page_size: 200", "path: /rows,", "path: /rows, credentials_check: none,", "rows: rows,", "rows: rows, max_results: none,",
+	).Replace(serveCases(t))
 	w := newWalk(newRoutedEngine(t, entry, true), "*", api.OrderOldest, 30)
 	w.readRows(t, 30)
 	require.NotContains(t, fetchPage(t, w.node, w.request).UnverifiedSources, "a")

@@ -8,6 +8,7 @@ declare namespace Api {
     sources?: string[];
     order?: Order;
     start_time?: string;
+    read_mode?: "sequential";
     page_token?: string;
     page_size?: number;
     allow_incomplete?: boolean;

@@ -18,6 +18,15 @@ const UNREAD_TITLE = "Some matching rows were not on these pages";
 const INTERRUPTED_TITLE = "The check for new rows has not finished";
 
 /**
+ * Reports whether the request of route starts the first walk of a check.
+ * @param {import("playwright-core").Route} route
+ */
+function isStartOfCheck(route) {
+  const { query, read_mode } = route.request().postDataJSON();
+  return Boolean(query) && !read_mode;
+}
+
+/**
  * Reads the first two of the three pages of sourceName, with a finished count.
  * @param {import("node:test").TestContext} context
  * @param {string} sourceName
@@ -36,7 +45,7 @@ test("the search is read again once for each count, however often its last page 
   const user = await openSecondPage(context, "unchanged");
   let checkCount = 0;
   await user.page.route("**/v1/search*", (route) => {
-    if (route.request().postDataJSON().query) checkCount++;
+    if (isStartOfCheck(route)) checkCount++;
     return route.continue();
   });
   for (const pageCount of [1, -1, 1]) {
@@ -91,7 +100,7 @@ test("a check whose source fails is reported as unfinished", async (context) => 
   const user = await openSecondPage(context, "failing");
   await demo.applyChange("failing", "arrival", "--count", "1");
   await user.page.route("**/v1/search*", async (route) => {
-    if (route.request().postDataJSON().query) {
+    if (isStartOfCheck(route)) {
       // The revalidation of the last page runs beside the check, and must not fail.
       await user.waitUntilLoaded();
       await demo.startOutage(context, "failing");

@@ -221,7 +221,7 @@ test("a check can be stopped, and continues after a reload without losing a row 
   [isHeld, requests.length] = [false, 0];
   await user.clickButton("Continue the check");
   await user.waitForText(/^No row is gone\./);
-  assert.deepEqual([requests.length, requests.some(({ query }) => query)], [8, false]);
+  assert.deepEqual([requests.findIndex(({ query }) => query), requests[8].read_mode], [8, "sequential"]);
 });
 
 test("a check with an unavailable source calls none of its rows gone", async (context) => {
@@ -250,19 +250,20 @@ test("a check of many unseen rows holds only some, and goes on as they are read"
   await checkWithoutNewRows(user);
 });
 
-test("a check of the mixed order also reads a time order", async (context) => {
-  const user = await openPage(context);
-  await user.page.route("**/v1/search*", async (route) => {
-    const page = await (await route.fetch()).json();
-    const { query, order } = route.request().postDataJSON();
-    // The source's own order skips its first row every time.
-    const hiddenRowCount = query && order !== "oldest" ? 1 : 0;
-    await route.fulfill({ json: { ...page, rows: page.rows.slice(hiddenRowCount) } });
+for (const order of /** @type {const} */ (["interleave", "oldest"])) {
+  test(`a check of the order ${order} also reads without ranges`, async (context) => {
+    const user = await openPage(context);
+    await user.page.route("**/v1/search*", async (route) => {
+      const page = await (await route.fetch()).json();
+      const { query, read_mode } = route.request().postDataJSON();
+      // Every walk by ranges skips the first row.
+      await route.fulfill({ json: { ...page, rows: page.rows.slice(query && !read_mode ? 1 : 0) } });
+    });
+    const rows = await readPages(user, { sources: ["stable"], order });
+    await user.clickButton("Check for new rows");
+    await assertNewRows(user, rows.slice(0, 1));
   });
-  const rows = await readPages(user, { sources: ["stable"] });
-  await user.clickButton("Check for new rows");
-  await assertNewRows(user, rows.slice(0, 1));
-});
+}
 
 test("a moved mail is neither new nor gone, but a copy is new, and links carry the UIDVALIDITY", async (context) => {
   const user = await openPage(context);

@@ -26,9 +26,8 @@ const OUTAGE_CODES = new Set(["timeout", "unreachable", "rate_limited"]);
 /**
  * Reads a search again, and finds the rows that its review has not shown and those that have gone.
  *
- * The first walk is an interleave, which uses no range of times: a second access path for a review in a time order. A
- * review that is itself an interleave gets one from a second walk, oldest first, over the sources whose own order is
- * only declared or is unverified.
+ * The first walk is an interleave. A second one, oldest first and without ranges of times, covers the sources for which
+ * that is no second access path: those whose order is only declared, and after an interleave the unverified ones.
  */
 export class Check {
   /** @type {"paused" | "running" | "full" | "failed" | "done"} full: it holds MAX_FOUND_ROW_COUNT rows. */
@@ -163,7 +162,7 @@ export class Check {
    * @returns {Promise<CheckPosition>}
    */
   async #buildFirstPosition(signal) {
-    const { query, order = "interleave" } = this.#request;
+    const { query } = this.#request;
     const readableNames = this.#sources.map(({ name }) => name);
     const selectedNames = this.#request.sources ?? readableNames;
     const sources = selectedNames.filter((name) => readableNames.includes(name));
@@ -172,7 +171,7 @@ export class Check {
       sources.length > 0 ? await this.#client.fetchExplanation({ query, sources }, signal) : undefined;
     const statuses = new Map(explanation?.sources.map((entry) => [entry.source, entry.searched || entry.status]));
     const searchedNames = selectedNames.filter((name) => statuses.get(name) === true);
-    const hasDeclaredOrder = (/** @type {Api.SourceInfo} */ { name, type }) =>
+    const needsSecondWalk = (/** @type {Api.SourceInfo} */ { name, type }) =>
       searchedNames.includes(name) && (type === "native" || type === "rest");
     const unreadNames = selectedNames.filter((name) => ![true, "no_such_field"].includes(statuses.get(name) ?? ""));
     return {
@@ -180,7 +179,7 @@ export class Check {
       rowCount: 0,
       selectedNames: [...searchedNames, ...unreadNames],
       unreadNames,
-      secondWalkNames: order === "interleave" ? this.#sources.filter(hasDeclaredOrder).map(({ name }) => name) : [],
+      secondWalkNames: this.#sources.filter(needsSecondWalk).map(({ name }) => name),
       walk: searchedNames.length > 0 ? "first" : "end",
     };
   }
@@ -204,7 +203,11 @@ export class Check {
     const sources = this.#listWalkSources(position);
     if (sources.length === 0) return undefined;
     /** @type {Api.SearchRequest} */
-    const start = { query: this.#request.query, sources, order: walk === "first" ? "interleave" : "oldest" };
+    const start = {
+      query: this.#request.query,
+      sources,
+      ...(walk === "second" && { order: "oldest", read_mode: "sequential" }),
+    };
     const request = { ...(token ? { page_token: token, ...this.#changes } : start), allow_incomplete: true };
     const result = await this.#client.fetchPage({ ...request, page_size: PAGE_SIZE }, signal).catch(getProblem);
     if ("rows" in result) return result;

@@ -20,7 +20,7 @@ const FAILURE_LABELS = {
   upload_time: "Time of upload",
   unknown_value: "Unknown name",
   source_matching: "Matched by its own rules",
-  display_name: "Read as a name",
+  query_reading: "How the query was read",
   partly_served: "Partly covered",
   authentication_failed: "Login rejected",
 };

@@ -67,7 +67,7 @@ func (r *walkRun) sealBookmark(page *Page) error {
 		if err := r.recorder.SetRows(list, r.token, &r.lastMerged, scope, r.defineSource); err != nil {
 			return err
 		}
-		text, err := r.engine.keys.SealBookmark(r.token, start, list.Encode(start))
+		text, err := r.engine.keys.SealBookmark(start, list.Encode(start))
 		if !errors.Is(err, token.ErrTooLarge) {
 			page.PageToken = text
 			return err
@@ -90,7 +90,7 @@ func (r *walkRun) describePage(page *Page) (_ *bookmark.List, err error) {
 }
 
 func (r *walkRun) buildReversePatch(reverseText string) (bookmark.Patch, error) {
-	actual := r.engine.keys.OpenPayload(r.token, reverseText)
+	actual := r.engine.keys.OpenPayload(reverseText)
 	if !r.startsInsideRun() {
 		return bookmark.NewPatch(actual, actual), nil
 	}
@@ -108,7 +108,7 @@ func (w *openedWalk) selectTokens(page *Page) (end, reverse *string) {
 
 // getPayload returns the payload of state. text is its token, which may be empty or have an earlier format.
 func (w *openedWalk) getPayload(text string, state *merge.State) (token.Payload, error) {
-	if payload := w.engine.keys.OpenPayload(w.token, text); payload != nil {
+	if payload := w.engine.keys.OpenPayload(text); payload != nil {
 		return payload, nil
 	}
 	return w.token.Encode(state)

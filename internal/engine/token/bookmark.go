@@ -58,8 +58,8 @@ func (r *KeyRing) SealPayload(bookmark *Bookmark, payload Payload) (string, erro
 	return r.encrypt(bookmark.version, payload)
 }
 
-// OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has another format than t.
-func (r *KeyRing) OpenPayload(t *Token, text string) Payload {
+// OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has an earlier format.
+func (r *KeyRing) OpenPayload(text string) Payload {
 	sealed, err := r.decrypt(text)
 	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
 		return nil
@@ -67,8 +67,8 @@ func (r *KeyRing) OpenPayload(t *Token, text string) Payload {
 	return sealed.payload
 }
 
-// SealBookmark returns the token of the walk of t that holds start and rowList, or ErrTooLarge.
-func (r *KeyRing) SealBookmark(t *Token, start Payload, rowList []byte) (string, error) {
+// SealBookmark returns the token that holds start and rowList, or ErrTooLarge.
+func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
 	scratch := getScratch()
 	defer scratchPool.Put(scratch)
 	payload := appendSection(append(scratch[:0], rowListPrefix...), start)

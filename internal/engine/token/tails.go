@@ -9,7 +9,7 @@ import (
 // RecordTails returns text, a token of the walk of t, with plan.Source.HasTail set for the sources at indexes, or HadNoTime in the order
 // "newest". It returns text itself if that has an earlier format, and ErrTooLarge if some later token might not fit.
 func (r *KeyRing) RecordTails(t *Token, text string, indexes []int) (string, error) {
-	payload := r.OpenPayload(t, text)
+	payload := r.OpenPayload(text)
 	if payload == nil {
 		return text, nil
 	}

@@ -52,9 +52,9 @@ func TestReferenceToReplacedFolderOpensNoOtherMessage(t *testing.T) {
 	server.CreateMailbox(t, "A", []string{newMessage})
 	for path, node := range nodeByPath {
 		reference := referenceByPath[path]
-		assert.ErrorContains(t, node.FetchRecord(t.Context(), engine.Caller{}, reference, acceptRow), "UIDVALIDITY", path)
+		require.ErrorContains(t, node.FetchRecord(t.Context(), engine.Caller{}, reference, acceptRow), "UIDVALIDITY", path)
 		_, err := downloadReference(t, node, reference)
-		assert.ErrorContains(t, err, "UIDVALIDITY", path)
+		require.ErrorContains(t, err, "UIDVALIDITY", path)
 		reference.UIDValidity = 0
 		original, err := downloadReference(t, node, reference)
 		require.NoError(t, err)

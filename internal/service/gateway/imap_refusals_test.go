@@ -205,8 +205,8 @@ func TestScanBeyondTheDownloadBudgetIsRefused(t *testing.T) {
 		require.NoError(t, err, path)
 		node := openBothPaths(t, entry)[path] // A reload keeps the count.
 		_, err = readMail(t, node, &api.SearchRequest{Query: "gnu"})
-		assert.ErrorContains(t, err, "max_daily_download_bytes", path)
-		assert.ErrorContains(t, err, "Gmail suspends", path)
+		require.ErrorContains(t, err, "max_daily_download_bytes", path)
+		require.ErrorContains(t, err, "Gmail suspends", path)
 		rows, err := readMail(t, node, &api.SearchRequest{Query: "zebra subject:large3 time:2024-03-04"})
 		require.NoError(t, err, path)
 		assert.Equal(t, []string{"large3"}, rows)

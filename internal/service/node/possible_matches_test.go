@@ -48,8 +48,8 @@ var uncertainFiles = map[string]string{
 
 // resultsByUncertainQuery holds the subjects of the matches. That of a possible match ends in a question mark.
 var resultsByUncertainQuery = map[string][]string{
-	"smith":                                    {"account?", "plain"},
-	"audit NOT smith":                          {"account?"},
+	"smith":           {"account?", "plain"},
+	"audit NOT smith": {"account?"},
 	"audit NOT (NOT (smith OR zebra) OR lion)": {"account?", "plain"},
 	"audit NOT sm?th NOT unsearchable:true":    {"account?"},
 	"audit NOT (corp NEAR/0 smith)":            {"account?", "plain"},

@@ -79,6 +79,19 @@ func (o *operation) findRefusal() *refusal {
 	return &refusal{owner: o.mailbox, folderNames: names}
 }
 
+// hasOnlyMissingFolder reports whether s holds the last UIDs of folders and one further term, so that none of folders has
+// grown. The sums of one term are a geometric sequence. At consecutive points, those of several terms can be one too.
+func (s powerSums) hasOnlyMissingFolder(folders []folder) bool {
+	points := s.detectPointMapping(folders)
+	s = points.removeOffset(s)
+	for index := range folders {
+		s = s.addTerm(points.computePoint(folders[index].key), modulus-uint64(folders[index].lastUID)%modulus)
+	}
+	isGeometric := s[0]*s[2]%modulus == s[1]*s[1]%modulus && s[1]*s[3]%modulus == s[2]*s[2]%modulus
+	// A term above half of the modulus is negative, which is the growth of a folder.
+	return points.isScrambled && isGeometric && s[0] > 0 && s[0] < modulus/2 && s[1] != 0
+}
+
 // isMailboxRefusal reports whether err concerns only one mailbox of a list. If no other can be opened either, the fault lies in the
 // credentials, and a walk through the list could lock the account.
 func (r *request) isMailboxRefusal(ctx context.Context, err error) bool {

@@ -8,6 +8,10 @@ import (
 // it therefore holds getWideDigest as an XOR with a value that the next request knows: the UIDVALIDITY of the only folder, the UID
 // that follows all copies, or a copyProgress.
 
+// refusalFolderKey is the folder key of a cursor among copies that was made during a refusal. Without it, the end of the
+// refusal would pass for the move of a delivered copy, since both leave the copyProgress without a match.
+const refusalFolderKey = math.MaxUint32 - 1
+
 // getWideDigest returns 0 if no date is withheld.
 func (r keyRange) getWideDigest() uint32 { return uint32(r.undatedDigest >> 32) }
 
@@ -22,16 +26,21 @@ func (w *timeWalk) encodeCursor(key timeKey, found keyRange) []byte {
 	return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))
 }
 
-// encodeCopyCursor returns the cursor between the copies key and next. It is the location of key in a walk with earlier key rules,
-// and after a stored location among these copies, since found then lacks the delivered ones.
+// encodeCopyCursor returns the cursor between the copies key and next. It is the location of key after a stored location
+// among these copies, since found then lacks the delivered ones, and in a walk with earlier key rules that meets no refusal.
 //
 // Earlier releases read it as a location. Where that would not lie between the two, it lacks its first byte, so that they refuse it.
 func (w *timeWalk) encodeCopyCursor(key, next timeKey, delivered copyProgress, found keyRange) []byte {
-	if !w.KeyRules.HasCurrentTieOrder() || w.Cursor.Valid && !w.isAmongCopies && countCopies([]timeKey{key}, w.after) > 0 {
+	followsLocation := w.Cursor.Valid && !w.isAmongCopies && countCopies([]timeKey{key}, w.after) > 0
+	if followsLocation || !w.KeyRules.HasCurrentTieOrder() && len(found.refusals) == 0 {
 		return w.layout.encodeTimeCursor(key, w.estimateSpacing(found))
 	}
 	stored := key
 	stored.uid = delivered.encodeUID(found.getWideDigest())
+	if len(found.refusals) > 0 {
+		stored.folderKey = refusalFolderKey
+		return w.layout.encodeTimeCursor(stored, w.estimateSpacing(found))
+	}
 	if w.direction < 0 {
 		stored.folderKey = next.folderKey
 	}
@@ -54,7 +63,7 @@ func (w *timeWalk) readCursor(cursor string) (err error) {
 	case !w.layout.hasFolders:
 	case !isShortened && w.after.folderKey == last.folderKey:
 		w.after.uid = last.uid
-	case w.after.uid&copyProgressFlag != 0 && w.KeyRules.HasCurrentTieOrder():
+	case w.after.uid&copyProgressFlag != 0 && (w.KeyRules.HasCurrentTieOrder() || w.after.folderKey == refusalFolderKey):
 		w.isAmongCopies = true
 		w.after.folderKey, w.after.uid = ^last.folderKey, ^last.uid
 	case isShortened:
@@ -68,6 +77,12 @@ func (w *timeWalk) selectRemainingCopies(found keyRange) (_ []timeKey, _ copyPro
 	return decodeCopyProgress(w.storedLocation.uid, found.getWideDigest()).selectRemaining(found.keys[:countCopies(found.keys, w.after)])
 }
 
+// hasSameDigestAmongCopies requires isAmongCopies. While a digest is in use, it is also false if a delivered copy has moved.
+func (w *timeWalk) hasSameDigestAmongCopies(found keyRange) bool {
+	_, _, isExact := w.selectRemainingCopies(found)
+	return isExact || found.getWideDigest() == 0 && w.storedLocation.folderKey != refusalFolderKey
+}
+
 // hasSameUndatedDigest reports whether the server withholds the dates that it did for the cursor. found must be exhaustive.
 // A cursor of an earlier release has a wide digest of 0.
 func (w *timeWalk) hasSameUndatedDigest(found keyRange) bool {
@@ -75,7 +90,7 @@ func (w *timeWalk) hasSameUndatedDigest(found keyRange) bool {
 	switch last := w.getLastKey(0, 0); {
 	case !w.Cursor.Valid:
 	case w.isAmongCopies:
-		if _, _, isExact := w.selectRemainingCopies(found); !isExact && actual != 0 {
+		if !w.hasSameDigestAmongCopies(found) {
 			return false
 		}
 	case !w.layout.hasFolders && w.spacing > encodeUndatedDigest(0):
@@ -94,8 +109,7 @@ func (w *timeWalk) hasSameRefusals(found keyRange) bool {
 	case !w.Cursor.Valid || !w.layout.hasFolders:
 		return true
 	case w.isAmongCopies:
-		_, _, isExact := w.selectRemainingCopies(found)
-		return isExact || actual == 0
+		return w.hasSameDigestAmongCopies(found)
 	case w.storedLocation.folderKey == last.folderKey:
 		return w.storedLocation.uid^last.uid == actual
 	default:

@@ -216,6 +216,9 @@ func (w *folderWalk) leaveFolder(plan *searchPlan, finished *folder, folders []f
 // findNextOpenedFolder is findNextFolder for a mailbox that may have refused folders. One that is refused at the start
 // and opened later must not pass for a new folder, which the second pass may omit. So it counts as a removal, unless it
 // is still refused at the end, where the refusal row names it.
+//
+// If the folder of position is missing, it may be a refused one, so it is recorded as read up to position.uid. The second
+// pass then continues there if it has opened again.
 func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder, folders []folder) (uidPosition, *folder, error) {
 	var hash uint32
 	if refused := w.findRefusal(); refused != nil {
@@ -224,12 +227,23 @@ func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder
 	if position.folderKey == 0 {
 		position.progress.removals += hash
 	}
-	next, following, err := findNextFolder(position, finished, folders)
-	if errors.Is(err, errMessagesMoved) && hash != 0 {
-		position.progress.removals -= hash
-		return findNextFolder(position, finished, folders)
+	sums := position.progress.sums
+	point := sums.detectPointMapping(folders).computePoint(position.folderKey)
+	if finished != nil {
+		sums = sums.addTerm(point, uint64(finished.lastUID))
+	} else if hash != 0 && !hasChangedKey(folders, position.folderKey) {
+		sums = sums.addTerm(point, uint64(position.uid))
+		position.progress.sums = sums
 	}
-	return next, following, err
+	next, following, err := findNextFolder(position, finished, folders)
+	if !errors.Is(err, errMessagesMoved) || hash == 0 {
+		return next, following, err
+	}
+	if sums.hasOnlyMissingFolder(folders) {
+		return next, nil, nil
+	}
+	position.progress.removals -= hash
+	return findNextFolder(position, finished, folders)
 }
 
 // guessMessages returns the messages that the first segment of guess is likely to match: those that the cursor lists,

@@ -155,6 +155,19 @@ func (f Filter) AssumeValues(isPartial func(fieldName string) bool, isBestCase b
 	return combine(f.Kind, operands...)
 }
 
+// AssumeAnyValue returns f with each predicate on an unknown field replaced by outcome, and under NOT by its opposite. Unlike
+// with AssumeValues, the value that a row has in such a field does not count.
+func (f Filter) AssumeAnyValue(isUnknown func(fieldName string) bool, outcome bool) Filter {
+	if f.Kind == KindPredicate && isUnknown(f.Predicate.Field) {
+		return NewConstant(outcome)
+	}
+	f.Children = slices.Clone(f.Children)
+	for index, child := range f.Children {
+		f.Children[index] = child.AssumeAnyValue(isUnknown, outcome != (f.Kind == KindNot))
+	}
+	return f.MapPredicates(func(leaf Filter) Filter { return leaf }) // This folds the constants.
+}
+
 // ReadsUnparsedValues reports whether p compares the values in UnparsedValuesMember too.
 func (p *Predicate) ReadsUnparsedValues() bool {
 	return (p.Type == Number || p.Type == Time) && p.IsLenient && !p.IsRangeBound

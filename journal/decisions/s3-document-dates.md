@@ -15,6 +15,9 @@ A bucket of mail files that was uploaded years after the mail was sent gave no r
 
 Under NOT a file is excluded only if all its times are in the range, which loses no row.
 
+A file with an unreadable part that could hold a date counts as unread for a range, as it does for a word. Its rejected row names `time` in
+`unsearchable_parts`. A possible match, as for a withheld file, would have put every archived file into every range.
+
 ## Cost
 
 A date range used to save downloads. Now each object whose upload time fails is downloaded, since a file's type follows from its content. In

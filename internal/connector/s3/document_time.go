@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
@@ -34,7 +35,7 @@ func newTimeSelector(residual query.Filter) *timeSelector {
 		return nil
 	}
 	possible := residual.AssumeValues(isContentField, true)
-	s := &timeSelector{residual: match.Compile(residual), possible: match.Compile(possible), anyTime: match.Compile(assumeAnyTime(possible, true))}
+	s := &timeSelector{residual: match.Compile(residual), possible: match.Compile(possible), anyTime: match.Compile(possible.AssumeAnyValue(isTimeField, true))}
 	residual.MapPredicates(func(leaf query.Filter) query.Filter {
 		if isTimeField(leaf.Predicate.Field) {
 			s.timePredicates = append(s.timePredicates, match.Compile(leaf))
@@ -42,18 +43,6 @@ func newTimeSelector(residual query.Filter) *timeSelector {
 		return leaf
 	})
 	return s
-}
-
-// assumeAnyTime returns filter with each predicate on the time replaced by value, and under NOT by its opposite.
-func assumeAnyTime(filter query.Filter, value bool) query.Filter {
-	if filter.Kind == query.KindPredicate && isTimeField(filter.Predicate.Field) {
-		return query.NewConstant(value)
-	}
-	filter.Children = slices.Clone(filter.Children)
-	for index, child := range filter.Children {
-		filter.Children[index] = assumeAnyTime(child, value != (filter.Kind == query.KindNot))
-	}
-	return filter.MapPredicates(func(leaf query.Filter) query.Filter { return leaf }) // This folds the constants.
 }
 
 // listCandidates returns the first of dates for each distinct outcome of the predicates on the time, other than that of uploadTime.
@@ -77,20 +66,26 @@ func (s *timeSelector) listCandidates(uploadTime time.Time, dates []time.Time) (
 }
 
 // buildTimedRow builds the row of document, whose time is that of the upload. If the query fails for that time, the row has the
-// first of dates for which it holds.
-func (o *operation) buildTimedRow(document rowfit.Document, dates []time.Time, row *record.Record) error {
+// first date of result for which it holds. If there is none and a date may be missing, the row names its time as unsearchable, so
+// that it counts as unread.
+func (o *operation) buildTimedRow(document rowfit.Document, result *extract.Result, row *record.Record) error {
 	if err := document.BuildRow(row, o.capabilities.MaxRowBytes, o.Residual); err != nil || o.times == nil || o.times.residual.Match(row) {
 		return err
 	}
 	uploadTime := document.Time
 	document.Members = append(slices.Clip(document.Members),
 		rowfit.Member{Name: memberUploadTime, Values: []string{uploadTime.UTC().Format(time.RFC3339Nano)}, IsScalar: true})
-	for _, document.Time = range o.times.listCandidates(uploadTime, dates) {
+	for _, document.Time = range o.times.listCandidates(uploadTime, result.Dates) {
 		if err := document.BuildRow(row, o.capabilities.MaxRowBytes, o.Residual); err != nil || o.times.residual.Match(row) {
 			return err
 		}
 	}
-	return nil
+	if result.MissingDateReason == "" {
+		return nil
+	}
+	index := slices.IndexFunc(document.Members, func(member rowfit.Member) bool { return member.Name == query.UnsearchablePartsField })
+	document.Members[index].Values = slices.Concat([]string{result.MissingDateReason.FormatPart(source.TimeField)}, result.UnsearchableParts)
+	return document.BuildRow(row, o.capabilities.MaxRowBytes, o.Residual)
 }
 
 // listDownloadedFields returns the fields that are unknown if the store withholds the content of e.

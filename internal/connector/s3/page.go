@@ -81,7 +81,7 @@ func (c *connector) newOperation(request source.PageRequest) *operation {
 		o.times = newTimeSelector(request.Residual)
 	}
 	if o.times != nil {
-		o.pushed = match.Compile(assumeAnyTime(request.Filter, true))
+		o.pushed = match.Compile(request.Filter.AssumeAnyValue(isTimeField, true))
 	}
 	if slices.ContainsFunc(request.Residual.ListFields(), isContentField) {
 		o.possible = match.Compile(request.Residual.AssumeValues(isContentField, true))

@@ -87,6 +87,8 @@ func (o *operation) extractText(ctx context.Context, current *entry, received *d
 	}
 	if received.reason != "" {
 		result.UnsearchableParts = []string{received.reason.FormatPart(file.Name)}
+		result.MissingDateReason = "" // That of the absent content.
+		result.AddMissingDateReason(received.reason)
 	}
 	return o.buildRow(current, file.Name, result, received.isWithheld)
 }
@@ -125,7 +127,7 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 	if o.possible == nil { // The file was read only for its dates.
 		document.Members = slices.DeleteFunc(document.Members, func(member rowfit.Member) bool { return slices.Contains(downloadedFields, member.Name) })
 	}
-	if err := o.buildTimedRow(document, result.Dates, &current.row.Record); err != nil {
+	if err := o.buildTimedRow(document, &result, &current.row.Record); err != nil {
 		return err
 	}
 	if err := o.extractor.Memory.Reserve(len(current.row.JSON)); err != nil {

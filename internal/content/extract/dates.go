@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/pdf"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -24,13 +25,28 @@ var (
 func (x *extraction) addDate(date time.Time) {
 	if len(x.result.Dates) < maxDateCount {
 		x.result.Dates = append(x.result.Dates, date.UTC())
+	} else {
+		x.result.AddMissingDateReason(ReasonTooManyParts)
+	}
+}
+
+// datelessReasons are those of a part whose dates have been read, or whose format gives none.
+var datelessReasons = []Reason{
+	ReasonPicture, ReasonScanned, ReasonUnknownCharset, Reason(pdf.FaultUnmapped), "image", "audio", "video",
+}
+
+// AddMissingDateReason sets MissingDateReason, unless that is set or a part that is unsearchable for reason hides no date.
+func (r *Result) AddMissingDateReason(reason Reason) {
+	if r.MissingDateReason == "" && !slices.Contains(datelessReasons, reason) {
+		r.MissingDateReason = reason
 	}
 }
 
 // setMessageDate replaces the dates from firstIndex on, which are those of the attachments of message, by its Date header.
-func (x *extraction) setMessageDate(firstIndex int, message *email.Part) {
+// previousReason is the MissingDateReason before message.
+func (x *extraction) setMessageDate(firstIndex int, previousReason Reason, message *email.Part) {
 	if date, hasDate := email.ParseDate(message.Header); hasDate {
-		x.result.Dates = x.result.Dates[:firstIndex]
+		x.result.Dates, x.result.MissingDateReason = x.result.Dates[:firstIndex], previousReason
 		x.addDate(date)
 	}
 }

@@ -74,6 +74,8 @@ type Result struct {
 	Parties email.People
 	// Dates holds the Date headers of the messages in the file, and the creation and modification times of its documents.
 	Dates []time.Time
+	// MissingDateReason says why Dates may be incomplete, or is "".
+	MissingDateReason Reason
 }
 
 // Extractor reads the files of one request. It is safe for concurrent use.

@@ -94,6 +94,7 @@ func (x *extraction) recordFailure(err error) error {
 func (x *extraction) addReason(reason Reason) {
 	if !slices.Contains(x.part.reasons, reason) {
 		x.part.reasons = append(x.part.reasons, reason)
+		x.result.AddMissingDateReason(reason)
 		x.result.UnsearchableParts = append(x.result.UnsearchableParts, reason.FormatPart(x.part.name))
 	}
 }

@@ -148,7 +148,7 @@ func (x *extraction) readMessage(raw []byte) error {
 	}
 	prefix := x.part.name + "/"
 	message := email.Parse(raw)
-	defer x.setMessageDate(len(x.result.Dates), message)
+	defer x.setMessageDate(len(x.result.Dates), x.result.MissingDateReason, message)
 	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
 		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
 	})

@@ -34,7 +34,12 @@ func (m *Matcher) ListUnreadReasons(row *record.Record) (reasons []string) {
 	cached, isCached := m.bestCaseMatchers.Load(key)
 	if !isCached {
 		isUnread := func(name string) bool { return slices.Contains(unreadFields, name) }
-		cached, _ = m.bestCaseMatchers.LoadOrStore(key, Compile(m.filter.AssumeValues(isUnread, true)))
+		// An unread time replaces that of the row, where unread text only adds to a field.
+		isUnreadTime := func(name string) bool {
+			return isUnread(name) && slices.Contains(m.listFields(), query.Field{Name: name, Type: query.Time})
+		}
+		bestCase := m.filter.AssumeAnyValue(isUnreadTime, true).AssumeValues(isUnread, true)
+		cached, _ = m.bestCaseMatchers.LoadOrStore(key, Compile(bestCase))
 	}
 	if bestCase, _ := cached.(*Matcher); !bestCase.Match(row) {
 		return nil

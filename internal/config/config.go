@@ -24,8 +24,10 @@ const AuditLogStdout = "stdout"
 const (
 	maxSourceCount = 1000
 	maxFleetSize   = 100_000
-	minMemoryLimit = 64 << 20
-	maxMemoryLimit = 1 << 42
+	// A memory_limit from minAcceptedMemoryLimit up to minMemoryLimit is raised: an idle process exceeds the former.
+	minAcceptedMemoryLimit = 32 << 20
+	minMemoryLimit         = 64 << 20
+	maxMemoryLimit         = 1 << 42
 )
 
 // Config is a validated configuration, with defaults applied and paths made absolute.
@@ -50,6 +52,8 @@ type Config struct {
 	DrainDelay time.Duration `yaml:"drain_delay"`
 	// MemoryLimit bounds the whole process, in bytes.
 	MemoryLimit int64 `yaml:"-"`
+	// MemoryLimitWarning is empty unless the file's memory_limit was raised to the minimum.
+	MemoryLimitWarning string `yaml:"-"`
 	// SourceTimeout bounds one source request, retries included.
 	SourceTimeout time.Duration `yaml:"source_timeout"`
 	// SlowPageThreshold is the duration above which a page logs its profile. Zero logs none.
@@ -156,8 +160,13 @@ func (c *Config) validateProcess(root element) error {
 	if (c.TLS.CertFile == "") != (c.TLS.KeyFile == "") {
 		return root.find("tls").errorf("cert_file and key_file must be set together")
 	}
-	if c.MemoryLimit < minMemoryLimit || c.MemoryLimit > maxMemoryLimit {
+	if c.MemoryLimit < minAcceptedMemoryLimit || c.MemoryLimit > maxMemoryLimit {
 		return root.find("memory_limit").errorf("%d bytes is out of range; expected 64MiB to 4TiB", c.MemoryLimit)
+	}
+	if c.MemoryLimit < minMemoryLimit {
+		c.MemoryLimitWarning = fmt.Sprintf("memory_limit %dMiB is less than the process needs, and is read as %dMiB",
+			c.MemoryLimit>>20, minMemoryLimit>>20)
+		c.MemoryLimit = minMemoryLimit
 	}
 	return cmp.Or(
 		checkRequired(root.find("listen"), c.Listen),

@@ -21,6 +21,8 @@ type Gateway struct {
 	// DrainDelay is how long the gateway keeps accepting requests after SIGTERM while /readyz fails.
 	DrainDelay  time.Duration `yaml:"drain_delay"`
 	MemoryLimit ByteSize      `yaml:"memory_limit"`
+	// MemoryLimitWarning is as in Config.
+	MemoryLimitWarning string `yaml:"-"`
 	// SourceTimeout bounds all the source requests of one reply.
 	SourceTimeout time.Duration `yaml:"source_timeout"`
 	// MaxScanRequests is the number of source requests after which a reply ends, however few rows it holds.
@@ -66,6 +68,7 @@ func LoadGateway(path string) (*Gateway, error) {
 		return nil, err
 	}
 	g.LogLevel = shared.LogLevel
+	g.MemoryLimit, g.MemoryLimitWarning = ByteSize(shared.MemoryLimit), shared.MemoryLimitWarning
 	g.Sources = shared.Sources
 	for _, field := range []*string{&g.TLS.CertFile, &g.TLS.KeyFile, &g.Auth.TokenFile, &g.Auth.ClientCAFile} {
 		*field = resolvePath(path, *field)

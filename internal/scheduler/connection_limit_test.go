@@ -46,7 +46,9 @@ func TestScansThatFillThePoolLeavePagesTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPooledPolicy(config.Limits{}, 2)
 		var calls sync.WaitGroup
-		calls.Go(func() { executeConcurrently(t, p, Call{Class: ClassScan}, newFakeSource(reply{latency: time.Second}), 4) })
+		calls.Go(func() {
+			executeConcurrently(t, p, Call{Class: ClassScan}, newFakeSource(reply{latency: time.Second}), 4)
+		})
 		synctest.Wait()
 		assert.Equal(t, outcome{elapsed: roundTrip}, execute(t, p, Call{}, newFakeSource(reply{latency: roundTrip})))
 		calls.Wait()

@@ -23,6 +23,7 @@ func ProbeEngine(ctx context.Context, path string) *Report {
 		return report
 	}
 	report.checkNode(settings)
+	report.checkMemoryLimit(settings.MemoryLimitWarning)
 	probers := probeSources(ctx, settings.Sources, source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout})
 	for _, p := range probers {
 		p.checkLimits(settings.FleetSize)
@@ -41,6 +42,7 @@ func ProbeGateway(ctx context.Context, path string) *Report {
 		report.Findings.addFault("", "", "%v", err)
 		return report
 	}
+	report.checkMemoryLimit(settings.MemoryLimitWarning)
 	opened, err := gateway.New(settings, registry.Open, "", io.Discard)
 	if err != nil {
 		report.Findings.addFault("", "", "%v", err)

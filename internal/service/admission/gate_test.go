@@ -27,7 +27,7 @@ type simulatedNode struct {
 	gate *Gate
 	// processorCount is what the runtime reports. slowdown multiplies each cost, unknown to the gate.
 	processorCount int
-	slowdown       time.Duration
+	slowdown       int
 	// stall delays each sample of the probe while the process uses no CPU.
 	stall time.Duration
 	tasks sync.WaitGroup
@@ -72,12 +72,13 @@ func (n *simulatedNode) servePage(callerID string, cost time.Duration) error {
 	if err := n.gate.Admit(context.Background(), callerID); err != nil {
 		return err
 	}
-	n.runWork(n.slowdown * cost / 4)
+	stepCost := time.Duration(n.slowdown) * cost / 4
+	n.runWork(stepCost)
 	var replies sync.WaitGroup
-	for index := range time.Duration(3) {
+	for index := range 3 {
 		replies.Go(func() {
-			time.Sleep(roundTrip - index*roundTrip/4)
-			n.runWork(n.slowdown * cost / 4)
+			time.Sleep(roundTrip - time.Duration(index)*roundTrip/4)
+			n.runWork(stepCost)
 		})
 	}
 	replies.Wait()
@@ -120,7 +121,7 @@ func TestOverloadedNodeKeepsItsThroughputAndRecovers(t *testing.T) {
 	cases := []struct {
 		name           string
 		factor         float64
-		slowdown       time.Duration
+		slowdown       int
 		processorCount int
 		maxP99         time.Duration
 	}{

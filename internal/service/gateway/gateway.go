@@ -101,6 +101,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 			g.logger.Warn("SIGHUP has no effect; restart the gateway to load changed files")
 		}
 	}()
+	if warning := g.settings.MemoryLimitWarning; warning != "" {
+		g.logger.Warn(warning)
+	}
 	daemon.TuneGarbageCollector(int64(g.settings.MemoryLimit))
 	listener, err := net.Listen("tcp", g.settings.Listen)
 	if err != nil {

@@ -106,6 +106,9 @@ func (n *node) initialize(files fileSet) (err error) {
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
+	if warning := n.initialConfig.MemoryLimitWarning; warning != "" {
+		n.logger.Warn(warning)
+	}
 	daemon.TuneGarbageCollector(n.initialConfig.MemoryLimit)
 	registry := n.buildRegistry()
 	n.limiter = limiter.New(n.initialConfig.MemoryLimit, registry)

@@ -15,12 +15,15 @@ import (
 )
 
 func TestSmallNodeWithManyClientsStaysWithinMemoryLimit(t *testing.T) {
-	for _, limitMiB := range []uint64{64, 128} {
-		t.Run(fmt.Sprint(limitMiB, "MiB"), func(t *testing.T) {
+	for configuredMiB, limitMiB := range map[int]uint64{32: 64, 128: 128} {
+		t.Run(fmt.Sprint(configuredMiB, "MiB"), func(t *testing.T) {
 			node := newProcess(t, "")
-			node.writeFile("fedsearch.yaml", fmt.Sprintf("token_key_file: token.keys\nmemory_limit: %dMiB\n", limitMiB)+
+			node.writeFile("fedsearch.yaml", fmt.Sprintf("token_key_file: token.keys\nmemory_limit: %dMiB\n", configuredMiB)+
 				authNone+"sources:\n"+startMockSource(t, 3).formatEntry("mail"))
 			node.start()
+			if configuredMiB == 32 {
+				node.waitForLog("memory_limit 32MiB is less than the process needs, and is read as 64MiB", 1)
+			}
 			for range 15 * limitMiB {
 				connection, err := net.Dial("tcp", strings.TrimPrefix(node.url, "http://"))
 				require.NoError(t, err)

@@ -18,18 +18,18 @@ type Gate interface {
 	PauseStream(ctx context.Context)
 }
 
-// saturationProblem is shared and never modified. Its response is encoded once, because a saturated node sends many
+// errSaturated is shared and never modified. Its response is encoded once, because a saturated node sends many
 // more of them than pages.
 var (
-	saturationProblem    = newRetryableProblem(admission.ErrOverloaded.Error())
-	saturationBody       = encodeSaturationProblem()
+	errSaturated         = newRetryableProblem(admission.ErrOverloaded.Error())
+	saturationBody       = encodeSaturationBody()
 	saturationLength     = []string{strconv.Itoa(len(saturationBody))}
-	saturationRetryAfter = []string{strconv.Itoa(saturationProblem.RetryAfterSeconds)}
+	saturationRetryAfter = []string{strconv.Itoa(errSaturated.RetryAfterSeconds)}
 )
 
-func encodeSaturationProblem() []byte {
+func encodeSaturationBody() []byte {
 	var body buffer
-	_ = encodeLine(&body, saturationProblem) // A problem has only members that can be encoded.
+	_ = encodeLine(&body, errSaturated) // A problem has only members that can be encoded.
 	return body.bytes
 }
 
@@ -62,7 +62,7 @@ func countRowsRead(described *api.Profile) (rowCount int64) {
 }
 
 func (x *exchange) refuseSaturated() {
-	x.problem = saturationProblem
+	x.problem = errSaturated
 	if x.backend.AuditLog != nil {
 		x.searchRequest = new(api.SearchRequest) // The refusal is audited, without a query.
 		x.auditRefusal()

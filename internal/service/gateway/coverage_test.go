@@ -72,6 +72,6 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 	}
 	coverage{
 		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber ScopeFetcher ValueLister",
-		local:   "Warmer AccountHolder Diagnoser MemoryAccount Monitor DatasetNamer CursorShortener PushdownExplainer",
+		local:   "Warmer AccountHolder ConnectionLimiter Diagnoser MemoryAccount Monitor DatasetNamer CursorShortener PushdownExplainer",
 	}.check(t, "package source", names)
 }

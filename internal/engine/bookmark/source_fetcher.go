@@ -69,7 +69,7 @@ func (s *sourceFetcher) fetchReply(ctx context.Context, request source.PageReque
 	request.Order = s.Definition.Order
 	request.Residual = s.Definition.Residual
 	request.KeepsSourceOrder = s.Definition.KeepsSourceOrder
-	request.KeyRules = s.Definition.KeyRules
+	request.KeyRules, request.UsesContract = s.Definition.KeyRules, s.Definition.UsesContract
 	call := s.Call
 	call.ExpectedBytes = rowCount * s.meanRowBytes
 	return scheduler.Execute(ctx, s.Policy, call, func(ctx context.Context) (*reply, error) { return s.collectReply(ctx, request, selector) })

@@ -44,7 +44,8 @@ func (x *exchange) fetchLocatedRows(ctx context.Context) (*reply, error) {
 	definition := &x.definition
 	request := source.PageRequest{
 		Filter: definition.Pushed, Residual: definition.Residual, Order: definition.Order, KeepsSourceOrder: definition.KeepsSourceOrder,
-		KeyRules: definition.KeyRules, Limit: definition.Capabilities.MaxPageSize, Memory: x,
+		KeyRules: definition.KeyRules, UsesContract: definition.UsesContract,
+		Limit: definition.Capabilities.MaxPageSize, Memory: x,
 	}
 	for _, text := range x.request.Locators {
 		locator, err := base64.RawURLEncoding.DecodeString(text)

@@ -191,6 +191,7 @@ func (c *connector) searchRows(ctx context.Context, m *mapping, request source.P
 	reader := hitReader{
 		connector: c, members: c.selectMembers(request), mapping: m, order: request.Order, yield: yield, body: hitBody{memory: request.Memory},
 		page: keyset.NewPage(request, after, c.capabilities, m.compareIDs), residual: request.Residual, lastKey: after,
+		suppliesSortKey: request.UsesContract && request.Order != source.OrderSource,
 	}
 	err = reader.readPage(ctx, request, clause)
 	if err == nil && reader.hasExtremeID {

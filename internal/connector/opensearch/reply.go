@@ -99,6 +99,8 @@ type hitReader struct {
 	residual  query.Filter
 	page      *keyset.Page
 	yield     func(*source.Row) error
+	// suppliesSortKey is true if the earliest time of each row must be that of its key.
+	suppliesSortKey bool
 
 	body    hitBody
 	decoder *json.Decoder

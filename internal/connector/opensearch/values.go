@@ -21,12 +21,16 @@ func (r *hitReader) addMember(member member, current *hit) {
 		values = []json.RawMessage{constant}
 	}
 	stored := joinValues(values)
-	if r.mapping.getDate(member) != nil {
+	if date := r.mapping.getDate(member); date != nil {
 		values = current.listTimes(member.path)
 		isUnparsed := slices.Contains(current.Ignored, member.path) || current.Fields[member.path] == nil
 		// The cluster indexes a null as the mapping's null_value. Only the time by which it sorts must show that.
 		if member.name != source.TimeField {
 			values = removeNullValues(values, stored, r.mapping.nullValues[[2]string{current.Index, member.path}])
+		} else if r.suppliesSortKey && date.nestedPath != "" {
+			var hasRemovedTime bool
+			values, hasRemovedTime = date.alignTimes(values, r.lastKey.Time)
+			isUnparsed = isUnparsed || hasRemovedTime
 		}
 		// The cluster has not parsed a value that ignore_malformed dropped, or one in an index that does not map the path.
 		if (len(values) == 0 || isUnparsed) && !isBlank(stored) {

@@ -43,6 +43,9 @@ func (r *rowReader) readRow(values [][]byte) error {
 	}
 	for index, field := range r.fields {
 		r.addField(field, fieldValues[2*index], fieldValues[2*index+1])
+		if field.name == source.TimeField && len(fieldValues[2*index]) == 0 && key.Time != nullTimeKey {
+			r.builder.AddMember(field.name, formatSortTime(key.Time))
+		}
 	}
 	if err := r.builder.BuildRow(key.ID, &r.row.Record); err != nil {
 		return source.Errorf(api.SourceInvalidResponse, "a row cannot be written as JSON: %v", err)

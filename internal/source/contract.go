@@ -6,7 +6,7 @@ type NullKeys string
 
 // The values of NullKeys. First and last refer to OrderOldest, and OrderNewest is its reverse.
 const (
-	// NullKeysByConnector belongs to a connector that sorts the rows itself, including those with an unreadable time.
+	// NullKeysByConnector belongs to a connector that sorts the rows itself, and does not state where those without a time are.
 	NullKeysByConnector NullKeys = ""
 	NullKeysUndeclared  NullKeys = "undeclared"
 	NullKeysNone        NullKeys = "none"

@@ -30,6 +30,28 @@ With `null_keys: none`, a walk of 60 rows in pages of 25 takes 3 requests in eve
   ranges, with no error. One range from the last key now follows the end. A row in it that the cursors still do not reach refuses the source.
 - **Walks of token formats 1 to 5 keep the inference,** since their positions hold inferred keys. One bit of format 6 tells them apart.
 
+## The sort key of the built-in connectors
+
+PostgreSQL, OpenSearch and IMAP sort their rows themselves, and still went through the inference and its probes.
+
+| Option | Result |
+| --- | --- |
+| A key beside each row | Not built. The overlay, the owner's messages, the gateway's replies and row lists would each carry a second time, and the merge would order rows by a value that nobody sees. |
+| **The earliest value of `time` is the key** | Chosen. That member already travels everywhere, and an iterator reads it as it reads a declared source's. |
+
+Multiple, malformed and infinite times needed no change: the connectors show what the server has parsed, and limit it to the years of RFC 3339, which
+keeps the order. Three cases differed, and the connector now corrects each:
+
+- OpenSearch returns a `nested` time from `_source`, also one that was written before its mapping and never indexed. The hit's sort value now decides.
+- PostgreSQL leaves out an array of times that exceeds `max_row_bytes`. The row now shows the time of its key.
+- The offset of an IMAP arrival can move it past the year 9999. Both the rank and the row now have that year's last second.
+
+A node recognizes these sources behind a gateway by `reverses_ties`, which entries of earlier releases have too. `conformance.CheckSortKeys` counts no
+probe in a walk from the first row. After a start time it counts at most one, which asks whether rows without a time end `newest`.
+
+An undeclared source still looks ahead when a reply ends with rows without a time. Giving them the key of the row before, with no such check, is not safe
+while the position is a key: once that row is deleted, the unread ones among them fall behind the position. It needs a position that is only a cursor and an anchor.
+
 ## What remains
 
 A declaration that is false only for rows which the ranges omit is invisible to a walk. Only `fedsearch check` and a catch-up's second access path find it.

@@ -45,7 +45,7 @@ func (w *walker) checkTimeOrders(ctx context.Context, oldest, newest walk) {
 	field, _ := w.capabilities.Schema.Find(source.TimeField)
 	seeksByTime := field.Pushdown != query.PushdownNone || w.settings.Type == "rest" && w.capabilities.CursorType == source.CursorKeyset
 	declared := w.capabilities.NullKeys
-	if w.capabilities.ReadsSequentially || !seeksByTime && !declared.IsDeclared() {
+	if w.capabilities.ReadsSequentially || w.capabilities.SuppliesSortKeys() || !seeksByTime && !declared.IsDeclared() {
 		return
 	}
 	if declared == source.NullKeysImplied {

@@ -112,6 +112,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		MaxTimeCursorBytes: len(c.layout.encodeTimeCursor(timeKey{}, 0)),
 		CursorFormat:       fmt.Sprintf("imap %q %s", c.endpoint.folderName, c.options.TimeSource),
 		OrdersTiesByID:     !c.layout.hasFolders,
+		NullKeys:           source.NullKeysNone,
 		ReversesTies:       true, ReversesCursors: !c.layout.hasFolders,
 		FileLimit: &source.FileLimit{
 			SettingName: "max_attachment_bytes", MaxBytes: int(c.options.MaxAttachmentBytes),

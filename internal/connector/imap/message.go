@@ -99,7 +99,18 @@ func (r *request) getUnixTime(header email.Header, arrival time.Time) int64 {
 			return date.Unix()
 		}
 	}
-	return max(0, arrival.Unix())
+	return r.limitUnixTime(max(0, arrival.Unix()))
+}
+
+// maxUnixTime is the last second that RFC 3339 can express in UTC. The offset of an INTERNALDATE can exceed it.
+const maxUnixTime = 253_402_300_799
+
+// limitUnixTime keeps the rank of a message within the times that its row can show, unless the walk began without that rule.
+func (r *request) limitUnixTime(unixTime int64) int64 {
+	if r.UsesContract {
+		return min(unixTime, maxUnixTime)
+	}
+	return unixTime
 }
 
 // parseDraft reads the first FETCH of a message. It returns nil if the server has left out what any row needs.

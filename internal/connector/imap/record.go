@@ -32,7 +32,7 @@ func (r *request) findMailbox(ctx context.Context, target location) (mailbox, er
 }
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
-	r := c.newRequest(source.PageRequest{})
+	r := c.newRequest(source.PageRequest{UsesContract: true})
 	r.readsRecord = true
 	r.readsBody, r.KeyRules = true, source.KeyRulesTruncatedTime
 	r.readsAttachments = true

@@ -176,7 +176,7 @@ func (k *keySearch) formatKeyItems() string {
 
 // clampTime returns the rank of a message whose Date header is withheld. That header may be in the range of the query, so the rank is.
 func (w *timeWalk) clampTime(unixTime int64) int64 {
-	return max(min(unixTime, w.queryTimes.latest), w.queryTimes.earliest)
+	return w.limitUnixTime(max(min(unixTime, w.queryTimes.latest), w.queryTimes.earliest))
 }
 
 // newKeyStep returns a step that adds to keyByLocation. With acceptsArrival a message needs no header for that.

@@ -216,10 +216,12 @@ func (c *gatewayConnector) fetchDescription(ctx context.Context, requestBody str
 
 // getNullKeys returns the declaration, or for an entry that a release without it printed, the default of its source.
 func (d *GatewayDescription) getNullKeys() source.NullKeys {
-	isNative := !d.ReversesTies && d.Scope == ""
+	isNative := d.Scope == ""
 	switch {
 	case d.NullKeys != source.NullKeysByConnector:
 		return d.NullKeys
+	case d.ReversesTies: // PostgreSQL, OpenSearch or IMAP.
+		return source.NullKeysFirst
 	case d.MaySortNullsLast:
 		return source.NullKeysUndeclared
 	case isNative && d.RangeByOrdering[source.TimeField].StartPushdown == query.PushdownExact.String():

@@ -62,6 +62,9 @@ func (s *Stream) applyContract() {
 // entry had its declaration may hold keys that this would not assign.
 func (r *reader) hasDeclaredKeyRules() bool {
 	s, current := r.stream, &r.position
+	if s.Capabilities.SuppliesSortKeys() { // No setting changes its keys, and a gateway passes them on.
+		return s.HasDeclaredSegments()
+	}
 	isInOtherSegment := current.Key == position.LastKey
 	if s.hasTrailingSegment() {
 		isInOtherSegment = current.Key == position.FirstKey && current.TieCount > 0
@@ -183,6 +186,9 @@ func (r *reader) newOrderError(reply *Reply, index int) error {
 // checkSegmentBoundary validates the order of the segments between reply, whose keys are assigned, and its neighbors.
 func (r *reader) checkSegmentBoundary(ctx context.Context, reply *Reply) error {
 	s, first, previous := r.stream, reply.Keys[0], r.position.Key
+	if s.Capabilities.SuppliesSortKeys() { // The connector has checked that its keys advance from the cursor.
+		return nil
+	}
 	if rowCount := r.window.CountRows(); rowCount > 0 {
 		previous = r.window.Keys[rowCount-1]
 		isInOtherSegment := first.HasValue() != previous.HasValue() && first.Compare(previous) < 0
@@ -228,6 +234,9 @@ func (s *Stream) newMisplacedRowError() error {
 }
 
 func (s *Stream) newContradiction(observation string) error {
+	if s.Capabilities.SuppliesSortKeys() { // Its entry has no setting null_keys.
+		return source.Errorf(api.SourceInvalidResponse, "%s; set %s", observation, sequentialAdvice)
+	}
 	declared := s.Capabilities.NullKeys
 	if declared == source.NullKeysImplied {
 		declared = source.NullKeysFirst

@@ -318,9 +318,11 @@ func (s *Stream) probeTailAhead(ctx context.Context) {
 }
 
 // probeTailEarly is probeTailAhead before the end of the ranges. The position stores the result, so a source that declares
-// a trailing segment is asked only at that end: the segment may have gained its first row by then.
+// a trailing segment is asked only at that end: the segment may have gained its first row by then. For a source that
+// supplies its sort keys, the early request saves a round trip at the end, which more than one page may reach.
 func (s *Stream) probeTailEarly(ctx context.Context) {
-	if !s.HasDeclaredSegments() || !s.hasTrailingSegment() || s.Capabilities.NullKeys == source.NullKeysImplied {
+	isAskedEarly := s.Capabilities.NullKeys == source.NullKeysImplied || s.Capabilities.SuppliesSortKeys()
+	if isAskedEarly || !s.HasDeclaredSegments() || !s.hasTrailingSegment() {
 		s.probeTailAhead(ctx)
 	}
 }

@@ -27,6 +27,7 @@ func (o *Options) BuildCapabilities(settings *config.Source, pushdown query.Push
 	}
 	capabilities.Schema = addImplicitFields(capabilities.Schema)
 	capabilities.OrdersTiesByID = o.OrderedBy != ""
+	capabilities.NullKeys = source.NullKeysFirst
 	capabilities.ReversesTies = true
 	capabilities.ReversesCursors = true
 	return capabilities, err

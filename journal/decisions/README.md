@@ -33,6 +33,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [ledger](ledger.md) | A ledger in the clients |
 | [load-generator](load-generator.md) | A load generator that does not distort the p99 |
 | [loop-guards](loop-guards.md) | Loop guards |
+| [markup-in-fields](markup-in-fields.md) | Markup in the fields of a source |
 | [navigation](navigation.md) | Counts, start times and the previous page |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |

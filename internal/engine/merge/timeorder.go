@@ -162,7 +162,9 @@ func (m *timeMerge) seekMatch(index int) {
 func (m *timeMerge) hasArrivedBehind(index int) bool {
 	current := &m.inputs[index]
 	head := Head{Key: current.batch.Keys[current.offset], SourceRank: m.heads[index].SourceRank}
-	return m.start.Sources[index].Position.RowCount == 0 && head.Key.HasValue() &&
+	// An inferred key is that of the row before, which may be the only one that has arrived.
+	hasOwnKey := head.Key.HasValue() && !current.batch.HasInferredKey(current.offset, current.offset+1)
+	return m.start.Sources[index].Position.RowCount == 0 && hasOwnKey &&
 		head.Key.Compare(m.state.Sources[index].Bound) < 0 && head.compare(m.state.getIdleHead()) < 0
 }
 

@@ -23,7 +23,7 @@ func exportAcrossScopeChange(t *testing.T, earlierScope, laterScope string) *Man
 }
 
 func TestScopeComparisonIgnoresOnlyTheAddressAndTheOrderOfLists(t *testing.T) {
-	content, err := os.ReadFile("testdata/scope_changes.json") // The web page's tests read it too.
+	content, err := os.ReadFile("testdata/scope_changes.json")
 	require.NoError(t, err)
 	var changes []struct {
 		Earlier    string `json:"earlier"`

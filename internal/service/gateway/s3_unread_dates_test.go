@@ -56,7 +56,7 @@ func TestFileWithUnknownDatesIsUnreadForADateRange(t *testing.T) {
 				"time>=2020-01-01":           {9, 0},
 			} {
 				counts := countRows(t, node, text)
-				assert.EqualValues(t, expected.matchCount, counts.Count, text)
+				assert.Equal(t, expected.matchCount, counts.Count, text)
 				if assert.NotNil(t, counts.UnreadRowCount, text) {
 					assert.Equal(t, expected.unreadCount, *counts.UnreadRowCount, text)
 				}

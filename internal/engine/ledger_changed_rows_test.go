@@ -142,3 +142,15 @@ func TestRestartEndsAWalkUnderArrivalsAfterRetentionOfItsAnchor(t *testing.T) {
 	changing.update(func() { changing.beforeRequest = nil })
 	walk.requireEachRowOnce(changing.listRowNames())
 }
+
+func TestCatchUpDeliversAnUnreadableTieThatPassesAnotherOne(t *testing.T) {
+	model := newUnreadableTimeSource(5, func(id int) bool { return id == 2 || id == 4 })
+	ties := model.rows[1:4]
+	model.capabilities.OrdersTiesByID, ties[1].second, ties[2].second = false, 2, 2
+	node := redeclare(t, newModelFederation(t, []*modelSource{model}).node, 0, source.NullKeysUndeclared, false)
+	walk := newLedgerWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest})
+	walk.readPage(3)
+	model.update(func() { ties[0], ties[1], ties[2] = ties[2], ties[0], ties[1]; ties[0].rank = 0 })
+	walk.readToEnd(3)
+	walk.requireEachRowOnce(formatRowNames("000", 1, 2, 3, 4, 5))
+}

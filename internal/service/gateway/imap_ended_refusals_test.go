@@ -19,6 +19,7 @@ import (
 
 // refusalWalk pages through a mailbox in which the server can refuse the folder B.
 type refusalWalk struct {
+	server                        testserver.MailServer
 	entry, path, refusedDirectory string
 	// request is nil after the last page.
 	request *api.SearchRequest
@@ -29,6 +30,7 @@ type refusalWalk struct {
 func newRefusalWalk(t *testing.T, path string, messagesByFolder [3][]string, request api.SearchRequest) *refusalWalk {
 	server := testserver.StartDovecot(t)
 	w := &refusalWalk{entry: server.FormatEntry("*") + "sortable: true\n", path: path, request: &request}
+	w.server = server.MailServer
 	for index, name := range []string{"A", "B", "C"} {
 		server.CreateMailbox(t, name, messagesByFolder[index])
 	}
@@ -97,5 +99,20 @@ func TestFolderThatIsRefusedAtTheCursorRepeatsNoMessage(t *testing.T) {
 				assert.Equal(t, expected, strings.Join(w.rows, " "))
 			})
 		}
+	}
+}
+
+func TestMessageThatArrivesBehindARefusedFolderIsNotLost(t *testing.T) {
+	for _, path := range []string{"direct", "gateway"} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			w := newRefusalWalk(t, path, [3][]string{generateMail("A", 1), generateMail("B", 4), generateMail("C", 4)},
+				api.SearchRequest{Query: "*", Order: api.OrderInterleave, PageSize: new(3)})
+			require.NoError(t, w.readPages(t, 1, false))
+			w.server.CreateMailbox(t, "A", generateMail("new", 1))
+			require.ErrorContains(t, w.readPages(t, 10, true), "restart this source", w.rows)
+			require.NoError(t, w.readPages(t, 10, false))
+			assert.ElementsMatch(t, strings.Fields("A0 B0 B1 B2 B3 C0 C1 C2 C3 new0"), w.rows)
+		})
 	}
 }

@@ -63,6 +63,9 @@ func (s scriptedServer) serveConnection(connection net.Conn) {
 		}
 		tag, command, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), " ")
 		words, code := strings.Fields(command), ""
+		if len(words) == 0 { // A client of another test has reached a reused port.
+			return
+		}
 		status := ""
 		if s.getStatus != nil {
 			status = s.getStatus(command)

@@ -9,11 +9,6 @@ const (
 	// Above maxLag, requests start only at the minimum rate. Most of a page's work follows a round trip after its
 	// start, so the rate alone would react too late.
 	maxLag = 30 * time.Millisecond
-	// While nothing is refused, both bounds are toleranceFactor times higher. A request would only wait at the gate
-	// and not in the run queue, and each pause of the gate leaves the CPU idle a round trip later.
-	toleranceFactor = 5
-	// That ends in a surge: when the cost that was started is surgeRatio times the CPU time that was used.
-	surgeRatio = 2
 
 	// Each such interval lowers the rate by decreaseStep, and keeps it within these multiples of the estimated capacity.
 	// Without the lower bound, one scan or garbage collection would leave the CPU idle for a second.
@@ -46,8 +41,6 @@ type controller struct {
 	rate       float64
 	credit     float64
 	creditTime time.Time
-	// isShedding is true while the gate refuses requests.
-	isShedding bool
 
 	// lastSample arrived at lastSampleTime. Its processorCount is zero after reset.
 	lastSample     sample
@@ -77,7 +70,7 @@ func (c *controller) getMinRate() float64 { return minRateShare * max(c.busyCore
 func (c *controller) hasCredit(now time.Time) bool {
 	rate := c.rate
 	// A sample that is overdue counts before it arrives.
-	if c.exceedsLag(max(c.lastSample.delay, now.Sub(c.lastSampleTime)-probeInterval), maxLag) {
+	if c.getLag(max(c.lastSample.delay, now.Sub(c.lastSampleTime)-probeInterval)) > maxLag {
 		rate = c.getMinRate()
 	}
 	c.credit = min(c.credit+rate*now.Sub(c.creditTime).Seconds(), rate*burstDuration.Seconds())
@@ -87,13 +80,6 @@ func (c *controller) hasCredit(now time.Time) bool {
 
 func (c *controller) getLag(delay time.Duration) time.Duration {
 	return time.Duration(float64(delay) * c.getUtilization())
-}
-
-func (c *controller) exceedsLag(delay, bound time.Duration) bool {
-	if isSurge := c.meanStartedRate > surgeRatio*c.meanBusyCores; !c.isShedding && !isSurge {
-		bound *= toleranceFactor
-	}
-	return c.getLag(delay) > bound
 }
 
 func (c *controller) charge(cost time.Duration) {
@@ -131,7 +117,7 @@ func updateAverage(average *float64, value float64, elapsed, window time.Duratio
 
 // adjustRate ends an interval in which the process used usedCores.
 func (c *controller) adjustRate(usedCores float64) {
-	if !c.exceedsLag(c.minLag, standingLag) {
+	if c.getLag(c.minLag) <= standingLag {
 		c.increaseCount++
 		increase := increaseStep*float64(c.increaseCount) + idleGain*(1-c.getUtilization())
 		c.rate = min(c.rate*(1+increase), openRate)

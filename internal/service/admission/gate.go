@@ -28,7 +28,7 @@ const (
 	minQueueLength = 2
 	// Shedding ends after a shedInterval in which less than one in shedEndDivisor requests was refused.
 	shedInterval   = 500 * time.Millisecond
-	shedEndDivisor = 8
+	shedEndDivisor = 16
 	// A refusal is delayed by about the duration of a page, unless maxDelayedCount others are. An immediate one frees
 	// its client to send the next request, and makes the node look the least busy to a balancer.
 	refusalDelay    = 250 * time.Millisecond
@@ -56,6 +56,7 @@ type Gate struct {
 	isProbing       bool
 	lastRequestTime time.Time
 
+	isShedding bool
 	// requestCount and refusalCount count from shedStartTime.
 	shedStartTime              time.Time
 	requestCount, refusalCount int
@@ -110,7 +111,7 @@ func (g *Gate) enqueue(callerID string) (*waiter, error) {
 	defer g.mutex.Unlock()
 	now := time.Now()
 	if !g.isProbing {
-		g.isProbing = true
+		g.isProbing, g.isShedding = true, false
 		g.controller.reset(now)
 		g.startProbe()
 	}
@@ -164,8 +165,7 @@ func (g *Gate) dispatch(now time.Time) {
 		g.controller.charge(g.queue.admitNext(now))
 	}
 	g.updateShedding(now)
-	maxQueuedSeconds := g.controller.rate * shedWait.Seconds()
-	for g.controller.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > maxQueuedSeconds {
+	for g.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > g.controller.rate*shedWait.Seconds() {
 		g.queue.remove(g.queue.selectWaiterToRefuse(now), ErrOverloaded)
 		g.refusalCount++
 		g.metrics.refusals.Inc()
@@ -174,11 +174,11 @@ func (g *Gate) dispatch(now time.Time) {
 
 func (g *Gate) updateShedding(now time.Time) {
 	switch waiterCount := g.queue.waiters.Len(); {
-	case !g.controller.isShedding:
-		g.controller.isShedding = waiterCount > maxWaiterCount ||
+	case !g.isShedding:
+		g.isShedding = waiterCount > maxWaiterCount ||
 			waiterCount > minShedCount && now.Sub(g.queue.getOldestTime()) > maxBurstWait
 	case now.Sub(g.shedStartTime) >= shedInterval:
-		g.controller.isShedding = g.refusalCount*shedEndDivisor > g.requestCount
+		g.isShedding = g.refusalCount*shedEndDivisor > g.requestCount
 	default:
 		return
 	}

@@ -1,0 +1,59 @@
+# Admission by CPU lag
+
+## Problem
+
+A node admitted pages by memory alone, after it had read the body and decoded the token. Memory admits about three times the pages
+that a core can finish in one round trip, so the rest waited in the run queue. Their state fed the garbage collector, the limiter's
+capacity fell, and each refusal cost a large part of a page. At three times its peak a node served 14 to 32% of its pushed pages, each
+after about 10 s. Retries kept it in that state after the burst, and its health checks timed out.
+
+## Choice
+
+A gate (`internal/service/admission`) stands between authentication and the handler.
+
+- **The signal** is the time of a byte through a pipe, times the process's CPU utilization. The pipe waits in the poller like a source's
+  reply. The factor makes a pause or a busy neighbour count for nothing, so an idle node refuses nothing on a noisy machine.
+- **A rate is controlled, not a number of pages in flight.** A source that hangs holds many pages and no CPU.
+- **The rate is in estimated CPU time,** from the requests and rows of a caller's last pages. A caller of scans then does not get the
+  number of turns of a caller of pushed pages.
+- **Refusals need a long queue that has lasted.** Up to 64 clients wait and are never refused. While the gate sheds, its queue holds 25 ms of
+  work, and the oldest waiter is the one refused, so an admitted page has hardly waited.
+
+[Performance](../../docs/performance.md#overload) has the results of 77cc4370 against d9fd47e2.
+
+## Options tried
+
+The first two ran once each on a shared machine whose speed varied by a factor of two. The others are runs of `BenchmarkOverload` on a
+separate machine, one each unless noted. Equal runs differ by 20 points, so only large differences mean something. A pair of figures is the share of the
+peak that was served at three times the peak, and the p99 over the floor.
+
+| Option | Result | Verdict |
+| --- | --- | --- |
+| Refuse at once, with bounds on the lag of 3 and 20 ms | 400 clients that retry at once sent 5,000 requests/s and got 140 to 150 pages/s. Without a gate they got 580. | Refusals took the CPU. |
+| Delay up to 512 refusals by 250 ms, with bounds of 10 and 50 ms | 300 such clients got 229 pages/s, with 820 refusals/s. | The delay was kept. Its gain was not measured apart from the bounds. |
+| Lower the rate in proportion to the lag; bounds of 10 and 50 ms | pushed 78%, 1.80; mix 69%, 1.81 | The p99 is too high. |
+| The same with 4 and 25 ms | pushed 87%, 1.56; mix 65%, 1.42, but 10% of the mix refused at 75% load | Too cautious. |
+| 10 and 30 ms with smaller steps | pushed 101%, 1.34; mix 47%, 2.14 | These bounds were kept. Each scan cut the rate of a mix. |
+| Keep the rate within 0.85 to 1.1 times the capacity of the last second | pushed 81 to 89%, 1.45 to 1.58; mix 55 to 65%, 1.86 to 2.23, in three runs | **Chosen.** |
+| The same, but without the lower bound above 30 ms | Up to 36% refused at 75% load, while the host was busy | Dropped. |
+| The same with 5 and 25 ms, and 0.9 to 1.0 times | pushed 67%, 1.47; mix 54%, 1.84 | Dropped. |
+| Five times the bounds while nothing is refused (cb09e678), three runs | No peak rose beyond the noise. At ten times the peak, the p99 of the mix reached 4.7. | Reverted. |
+
+The last option tested the guess that pacing explains the lower peak of scans, 15 to 17 pages/s against 22 to 29. They stayed at 14 to 18, so
+the guess was probably wrong. The cause was not isolated; the builds also differ in their matcher.
+
+## What limits it
+
+- In a profile of one core under 5,000 requests/s, a refusal took about 0.1 ms, of which the handler had a fifth. The rest is net/http and
+  the kernel. Nine refusals then cost about half of a pushed page, so 85% at ten times the peak is out of reach on this HTTP server.
+- The cost of a page is unknown before its token is decoded. One caller that mixes scans with pushed pages is charged the mean for each,
+  and the lag of each scan then stops all starts. A charge after planning should help.
+
+## Connection pools
+
+Reads of PostgreSQL and IMAP without `limits` waited in the pool, in order of arrival, for up to 30 s. The scheduler now admits as many
+requests of each priority as the pool has connections. Beside 30 requests a connection from one caller, the median of a second caller fell from 3.4 to
+0.13 s on PostgreSQL, and from 3.8 to 0.16 s on Dovecot, in one run each on a shared machine.
+
+Two options were rejected without a run. A default `max_concurrency` would change the plans of scans and the fleet's permits, and let long
+scans take every slot. A fair order in the pool would repeat the scheduler's queue and its timeouts.

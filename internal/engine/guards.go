@@ -19,7 +19,8 @@ func (w *openedWalk) lacksGuard(index int, bound *boundSource) bool {
 	walkPlan, state, capabilities := w.token.Plan, &w.token.State.Sources[index], &bound.capabilities
 	planned := &walkPlan.Sources[index]
 	lacksScope := planned.ScopeHash == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
-	lacksFormat := capabilities.ReportsStreamFormat && state.StreamFormat == 0 && state.Position.RowCount > 0
+	lacksFormat := capabilities.ReportsStreamFormat && !capabilities.MayOmitStreamFormat &&
+		state.StreamFormat == 0 && state.Position.RowCount > 0
 	return !planned.PinsSettings || lacksScope || lacksFormat ||
 		walkPlan.FindMissingLimits(index, bound.Connector, capabilities.FileLimit) != plan.ContentLimits{}
 }

@@ -269,6 +269,9 @@ func (s *testSource) decodeCursor(stream testStream, cursor source.Cursor) (inde
 }
 
 func (s *testSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if s.capabilities.ReportsStreamFormat && request.ReplyStreamFormat != nil {
+		*request.ReplyStreamFormat = source.NewStreamFormat("numeric")
+	}
 	s.mutex.Lock()
 	s.requestCount++
 	if s.beforeRequest != nil {

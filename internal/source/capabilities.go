@@ -56,6 +56,8 @@ type Capabilities struct {
 	SettingHashes *SettingHashes
 	// ReportsStreamFormat is true if FetchPage may set PageRequest.ReplyStreamFormat.
 	ReportsStreamFormat bool
+	// MayOmitStreamFormat is true if a reply that has no format is valid in every format.
+	MayOmitStreamFormat bool
 
 	// OrderedBy is the order of OrderSource, if the configuration declares one.
 	OrderedBy Ordering

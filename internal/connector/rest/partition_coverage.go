@@ -73,9 +73,6 @@ func (p *partitionedConnector) checkRangeCoverage(request source.PageRequest, st
 	return nil
 }
 
-// MayOmitStreamFormat tells a gateway that only the replies to ranges have a format.
-func (p *partitionedConnector) MayOmitStreamFormat() bool { return true }
-
 // mayBeOutage reports whether the partition of stream, which is unserved, will probably be served again soon.
 func (d *partitionDirectory) mayBeOutage(stream *partitionStream) bool {
 	servedTime, isKnown := d.servedTimes.Load(stream.owner.partition.hash)

@@ -104,7 +104,10 @@ func (r *reader) readStep(ctx context.Context, needed need) (*position.Batch, er
 		batch, err = next.recoverFrom(ctx, err)
 	}
 	if err == nil && startsRepeats(&r.position, batch) {
-		err = next.checkStableOrder(ctx, &batch.Start)
+		if err = next.checkStableOrder(ctx, &batch.Start); err != nil {
+			r.stream.transport.Release(batch.ByteCount)
+			next.discardReadAhead()
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
 				"NullKeys ReadsSequentially IsUnverified MarkerPageSize MaxFileMemoryBytes FileLimit ClosedFields",
 			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes CursorFormat MaxIDBytes ReversesCursors " +
-				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat HasTimeInEveryRow",
+				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat HasTimeInEveryRow",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +

@@ -49,12 +49,6 @@ func (u *upstream) selectMethod(asked *request) (_ scan.Method, hasFormat1Marker
 	return methods[index], hasFormat1Markers, true
 }
 
-// mayOmitStreamFormat reports whether a reply of the source that has no format is valid in every format.
-func (u *upstream) mayOmitStreamFormat() bool {
-	omitter, isFound := source.As[interface{ MayOmitStreamFormat() bool }](u.connector)
-	return isFound && omitter.MayOmitStreamFormat()
-}
-
 // hashSettings returns the hash of the settings that the rows of definition depend on, and with includesCursors also its cursors.
 func hashSettings(definition *scan.Definition, includesCursors bool) uint64 {
 	hashes := definition.Capabilities.SettingHashes
@@ -96,7 +90,7 @@ func (x *exchange) computeStreamFormat() source.StreamFormat {
 	}
 	description := fmt.Appendf(nil, "%q %d %q %d", plan.GetPositionFormat(&x.upstream.capabilities, definition.Method),
 		definition.CursorType, orderName, hashSettings(definition, false))
-	ignoresInner := x.upstream.mayOmitStreamFormat() && x.request.MethodRule == source.MethodRuleRelayed
+	ignoresInner := x.upstream.capabilities.MayOmitStreamFormat && x.request.MethodRule == source.MethodRuleRelayed
 	// The source may be a gateway that has been upgraded since the stream began.
 	if inner := x.connector.formatPin.Load(); inner != 0 && !ignoresInner && (pinned == 0 || pinned&innerFormatFlag != 0) {
 		format |= innerFormatFlag
@@ -122,7 +116,7 @@ func hashDescription(description []byte) source.StreamFormat {
 // checkStreamFormat returns the format of the reply, or an error. readErr is the result of the scan, which a changed format explains.
 func (x *exchange) checkStreamFormat(readErr error) (source.StreamFormat, error) {
 	pinned := x.request.getStreamFormat()
-	if pinned&innerFormatFlag != 0 && x.connector.formatPin.Load() == 0 && (readErr != nil || x.start.AtEnd || x.upstream.mayOmitStreamFormat()) {
+	if pinned&innerFormatFlag != 0 && x.connector.formatPin.Load() == 0 && (readErr != nil || x.start.AtEnd || x.upstream.capabilities.MayOmitStreamFormat) {
 		return pinned, readErr
 	}
 	actual := x.computeStreamFormat()

@@ -43,7 +43,7 @@ func listPlantedFiles(t *testing.T) (files []plantedFile) {
 			plantedFile{name: "miss." + extension, content: filesample.Build(extension, "The wire transfer never reached Zürich")})
 	}
 	for name := range strings.FieldsSeq("writer.docx writer.odt calc.xlsx calc.ods impress.pptx impress.odp chromium.pdf latex.pdf password.pdf scanned.pdf") {
-		content, err := os.ReadFile(filepath.Join("../../source/extract/testdata", name))
+		content, err := os.ReadFile(filepath.Join("../../content/extract/testdata", name))
 		require.NoError(t, err)
 		isUnsearchable := name == "password.pdf" || name == "scanned.pdf"
 		files = append(files, plantedFile{name, content, !isUnsearchable, isUnsearchable})

@@ -225,3 +225,12 @@ func TestCompanyWalkAlternatesCursorsAndRangesThroughGateways(t *testing.T) {
 		opened = conformance.StartGateway(t, opened).OpenConnector(t)
 	}
 }
+
+func TestListOfMailboxesIsVerified(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		tenant := startCompany(t, map[string][]document{"alice": generateMailbox(), "bob": generateMailbox()})
+		flags := listUnverifiedFlags(t, openEngine(openConnector(t, tenant.url, companyEntry)), api.SearchRequest{Query: "*", PageSize: new(5)})
+		assert.Greater(t, len(flags), 2)
+		assert.NotContains(t, flags, true)
+	})
+}

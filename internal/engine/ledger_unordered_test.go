@@ -165,7 +165,9 @@ func TestRestartRepeatsNoRowAfterArrivalsAndALostAnchorOrCursor(t *testing.T) {
 func (f *modelFederation) checkLedgerUnderRandomChanges(t *testing.T, random *rand.Rand, request api.SearchRequest) {
 	walk := newLedgerWalk(t, f.node, request)
 	for !walk.isAtEnd() {
-		f.applyRandomChanges(random, &Page{Page: *walk.readPage(pick(random, 1, 2, 7, 10) * len(f.sources))})
+		page := walk.readPage(pick(random, 1, 2, 7, 10) * len(f.sources))
+		synctest.Wait() // Reads can outlive the page.
+		f.applyRandomChanges(random, &Page{Page: *page})
 	}
 	var names []string
 	for index, each := range f.sources {

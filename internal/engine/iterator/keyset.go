@@ -14,18 +14,18 @@ type KeysetIterator struct {
 	startKey Key
 	// cursor follows the last reply.
 	cursor   source.Cursor
-	progress progress
+	progress Progress
 	// pending holds the read that was planned and has no reply yet, if any.
 	pending []*Read
 }
 
 // NewKeysetIterator returns an iterator whose reads ask for at most maxLimit rows. A cursor must be valid with any
-// Read.StartKey, and in the opposite order if start.IsReversed.
+// Read.StartKey.
 func NewKeysetIterator(start Start, maxLimit int) (*KeysetIterator, error) {
 	created := &KeysetIterator{maxLimit: maxLimit}
 	switch stored := start.Continuation.Position; {
 	case stored == "":
-		created.startKey, created.progress.lowerBound = start.Key, start.Key
+		created.startKey, created.progress.LowerBound = start.Continuation.Key, start.Continuation.Key
 	case Kind(stored[0]) == KindKeyset:
 		created.cursor = source.NewCursor(stored[1:])
 	default:
@@ -36,7 +36,7 @@ func NewKeysetIterator(start Start, maxLimit int) (*KeysetIterator, error) {
 
 // PlanReads returns at most one read, since each needs the cursor of the one before it.
 func (k *KeysetIterator) PlanReads(demand Demand) []*Read {
-	if missingCount := k.progress.countMissingRows(&demand); missingCount > 0 && len(k.pending) == 0 {
+	if missingCount := k.progress.CountMissingRows(&demand); missingCount > 0 && len(k.pending) == 0 {
 		limit := int(min(missingCount, int64(k.maxLimit)))
 		k.pending = append(k.pending, &Read{StartKey: k.startKey, Cursor: k.cursor, Limit: limit})
 	}
@@ -57,13 +57,13 @@ func (k *KeysetIterator) AcceptReply(reply *Reply) (*Batch, error) {
 		LowerBound: lowerBound, IsLast: !reply.NextCursor.Valid, Resumer: (*keysetResumer)(reply),
 	}
 	k.cursor = reply.NextCursor
-	k.progress.addBatch(batch)
+	k.progress.AddBatch(batch)
 	return batch, nil
 }
 
 // validateReply returns the key of the last row so far, or an error if reply does not follow the cursor.
 func (k *KeysetIterator) validateReply(reply *Reply) (lastKey Key, _ error) {
-	lastKey = k.progress.lowerBound
+	lastKey = k.progress.LowerBound
 	leadsBack := k.cursor.Valid && reply.NextCursor == k.cursor
 	for index := range reply.Rows {
 		row := &reply.Rows[index]

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -21,7 +20,7 @@ type keysetSource struct {
 	random        *rand.Rand
 }
 
-func getKey(id int) Key { return position.NewKey(int64(id / 3)) }
+func getKey(id int) Key { return NewKey(int64(id / 3)) }
 
 // serveRead also sends short and empty replies.
 func (s *keysetSource) serveRead(read *Read) *Reply {

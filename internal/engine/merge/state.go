@@ -90,9 +90,20 @@ type State struct {
 
 // SourceState is the position of one source.
 type SourceState struct {
-	Status   Status
-	Position position.Position
-	// StreamFormat is that of the replies that led to Position. The merge's caller sets it.
+	Status Status
+	// RowCount counts the rows consumed, whether or not they matched. Changes in the source never alter it.
+	RowCount int64
+	// AtEnd is true if no row follows.
+	AtEnd bool
+	// Continuation precedes the last RescanCount consumed rows, none of which matched. Only a batch from a gateway lacks
+	// a checkpoint after every row.
+	Continuation iterator.Continuation
+	RescanCount  int
+	// IsStalled is iterator.Batch.IsStalled for Continuation.
+	IsStalled bool
+	// Spacing is the last iterator.Batch.Spacing. It is only an estimate.
+	Spacing float64
+	// StreamFormat is that of the replies that led to Continuation. The merge's caller sets it.
 	StreamFormat source.StreamFormat
 	// HasTimedOut is true if the source's last request in this walk timed out.
 	HasTimedOut bool

@@ -1,25 +1,11 @@
 package site
 
 import (
-	"sort"
-
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // maxRescannedRows is the number of rows before a match that a resume may scan again, to save a checkpoint.
 const maxRescannedRows = 16
-
-// Checkpoints is the iterator.Resumer of a batch from a gateway, where the node cannot compute a continuation. It is in
-// ascending order of RowCount.
-type Checkpoints []iterator.Checkpoint
-
-func (c Checkpoints) GetContinuation(rowCount int) (_ iterator.Checkpoint, isFound bool) {
-	end := sort.Search(len(c), func(index int) bool { return c[index].RowCount > rowCount })
-	if end == 0 {
-		return iterator.Checkpoint{}, false
-	}
-	return c[end-1], true
-}
 
 // NewBatchFrame returns the frame of batch. It has a checkpoint after each match, before a match that follows many other
 // rows, and at the end.

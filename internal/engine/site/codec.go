@@ -80,7 +80,7 @@ func ReadFrame(reader *bufio.Reader, streamCount, maxBytes int) (*Frame, error) 
 }
 
 // validateBatch checks what the merge relies on: indexes that ascend, keys in order, and a checkpoint after each match.
-func validateBatch(batch *iterator.Batch, checkpoints Checkpoints) error {
+func validateBatch(batch *iterator.Batch, checkpoints iterator.Checkpoints) error {
 	rowCount := batch.RowCount
 	isValid := rowCount >= 0 &&
 		hasAscendingIndexes(batch.Matches, rowCount, func(match *iterator.Match) int { return match.Index }) &&

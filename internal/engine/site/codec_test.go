@@ -14,7 +14,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -30,7 +29,7 @@ func newTestRequest() *Request {
 func newTestBatch(t testing.TB, matchIndexes ...int) *iterator.Batch {
 	reply := &iterator.Reply{NextCursor: source.NewCursor("end"), UnreadRows: []iterator.UnreadRow{{Index: 50, Reason: 1}}}
 	for index := range 100 {
-		reply.Rows = append(reply.Rows, iterator.ScannedRow{Key: position.NewKey(int64(index)), Cursor: strconv.Itoa(index)})
+		reply.Rows = append(reply.Rows, iterator.ScannedRow{Key: NewKey(int64(index)), Cursor: strconv.Itoa(index)})
 	}
 	for _, index := range matchIndexes {
 		reply.Matches = append(reply.Matches, iterator.Match{Index: index, Key: reply.Rows[index].Key, Fields: []byte(`{"text":"Zürich"}`)})

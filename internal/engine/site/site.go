@@ -72,7 +72,7 @@ type Frame struct {
 	StreamIndex int
 	// Batch has no Resumer on the wire. Checkpoints stands for it.
 	Batch       *iterator.Batch
-	Checkpoints Checkpoints
+	Checkpoints iterator.Checkpoints
 	// End makes this the last frame of its stream. A reply that lacks it was cut off.
 	End *StreamEnd
 }

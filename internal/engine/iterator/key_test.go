@@ -1,4 +1,4 @@
-package position
+package iterator
 
 import (
 	"math/big"

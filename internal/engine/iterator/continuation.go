@@ -1,0 +1,75 @@
+package iterator
+
+// Continuation is a point between two rows of a stream. The zero value is its start. Only this package reads the bytes
+// of Position and Hint, so a token and the site protocol copy them, and a page decodes only those that it reads.
+type Continuation struct {
+	// Key is that of the last consumed row if Position depends on it, and otherwise FirstKey. A token stores it as a
+	// difference, which is why it is not part of Position.
+	Key Key
+	// Position says which rows were consumed, and its first byte holds a Kind. If it is empty, the point precedes the
+	// first row with at least Key. That is how a start time and a frontier address any stream in a time order.
+	Position string
+	// Hint says how to get there cheaply. Anyone may drop it, which costs requests and never a row.
+	Hint string
+}
+
+// Kind identifies the layout of a Continuation. Tokens store these values.
+type Kind byte
+
+// The kinds.
+const (
+	// KindKeyset is the cursor of a row.
+	KindKeyset Kind = iota + 1
+	// KindKeyed is a key and the consumed rows that tie with it. A stream continues from it by ranges or by cursors.
+	KindKeyed
+	// KindKeyless is an anchor row in a stream without keys.
+	KindKeyless
+	// KindGatewayCursor is a cursor of a gateway of an earlier release, which only that source's gateway can convert.
+	KindGatewayCursor
+)
+
+// kindMask selects the Kind in the first byte of a Position. The other bits belong to that kind.
+const kindMask = 0x07
+
+// GetKind returns the kind of c, or zero if c has only a key.
+func (c *Continuation) GetKind() Kind {
+	if c.Position == "" {
+		return 0
+	}
+	return Kind(c.Position[0] & kindMask)
+}
+
+// Detail says how much of a Continuation a token has space for. Less detail costs requests or marks, and never a row.
+type Detail uint8
+
+// The details, in descending order of size.
+const (
+	DetailFull Detail = iota
+	// DetailHinted keeps the cursor and the progress of a search, and drops what only improves estimates and detectors.
+	DetailHinted
+	// DetailGuarded has no cursor that the stream can do without, and keeps what rejects a loop.
+	DetailGuarded
+	// DetailMinimal has the shortest hashes.
+	DetailMinimal
+)
+
+// Shorten returns c with at most detail.
+func (c Continuation) Shorten(detail Detail) Continuation {
+	if detail >= DetailGuarded {
+		c.Hint = ""
+	}
+	return c
+}
+
+// GetMaxBytes returns a bound on the length of the Position and the Hint together of a stream's continuations at detail.
+// It holds for 4 billion rows. maxCursorBytes and maxIDBytes are those that the source declares.
+func GetMaxBytes(method Method, detail Detail, maxCursorBytes, maxIDBytes int) int {
+	const minimalBytes = 8
+	if method.Class == ClassKeyset {
+		return 1 + maxCursorBytes
+	}
+	if detail >= DetailGuarded || method.Class == ClassSeekable {
+		return minimalBytes
+	}
+	return minimalBytes + 2 + maxCursorBytes + maxIDBytes
+}

@@ -1,0 +1,101 @@
+package iterator
+
+import (
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// Class says what proves that a row was consumed. Tokens store these values.
+type Class uint8
+
+// The classes of a stream.
+const (
+	// ClassUnordered streams have no key. The last row consumed, the anchor, is read again.
+	ClassUnordered Class = iota
+	// ClassOrdered streams have a key or ordered ids, and are reached by a cursor.
+	ClassOrdered
+	// ClassSeekable streams have a key and apply a range on it.
+	ClassSeekable
+	// ClassKeyset streams have a connector that pages by key and checks it.
+	ClassKeyset
+)
+
+// String returns the name that users see, to whom a keyset is one way to seek.
+func (c Class) String() string { return [...]string{"unordered", "ordered", "seekable", "seekable"}[c] }
+
+// Method says how a walk reads a source. The first page fixes it.
+type Method struct {
+	Class Class
+	// HasKey is true if positions hold a Key. Otherwise the whole stream is one run of ties.
+	HasKey     bool
+	CursorType source.CursorType
+	Order      source.Order
+	// Ordering is the declared order of the rows in Order.
+	Ordering source.Ordering
+}
+
+// IsAddressable reports whether a cursor can be computed from a row index.
+func (m *Method) IsAddressable() bool {
+	return m.CursorType == source.CursorOffset || m.CursorType == source.CursorPageNumber
+}
+
+// HasStableCursors reports whether a cursor stays between the same rows when others are inserted or deleted.
+func (m *Method) HasStableCursors() bool { return m.CursorType == source.CursorKeyset }
+
+// IsOrderedByID reports whether the ids alone order the stream. A keyword that orders it is prefixed to them.
+func (m *Method) IsOrderedByID() bool { return m.Class == ClassOrdered && !m.HasKey }
+
+// Contract is all that an Iterator knows about its stream.
+type Contract struct {
+	Method
+	// Capabilities is that of the source now. ReadsSequentially also holds the request's read_mode.
+	Capabilities source.Capabilities
+	// KeyType is the type of the field of Ordering, or zero if there is none but the id.
+	KeyType query.FieldType
+	// RangePushdown is how the source applies the start of a range on that field, whether or not its declaration allows
+	// the stream to rely on ranges. PushesRangeEnd is true if it also applies the end.
+	RangePushdown  query.Pushdown
+	PushesRangeEnd bool
+	// IsFiltered is true if the stream can hold rows that do not match.
+	IsFiltered bool
+	// Window is the number of rows at whose multiples the turns of a filtered stream end.
+	Window int
+	// HasTightQuota and MaxConcurrency come from the source's declared limits. Under a tight quota the stream reads full
+	// replies, one after another. MaxConcurrency is zero if there is none.
+	HasTightQuota  bool
+	MaxConcurrency int
+}
+
+// maxParallelReads bounds the result of Iterator.PlanReads.
+const maxParallelReads = 128
+
+// GetMaxParallelReads returns the number of reads that the stream may have in flight.
+func (c *Contract) GetMaxParallelReads() int {
+	switch {
+	case c.HasTightQuota:
+		return 1
+	case c.MaxConcurrency > 0:
+		return min(c.MaxConcurrency, maxParallelReads)
+	}
+	return maxParallelReads
+}
+
+// AllowsRanges reports whether the stream may seek by ranges.
+func (c *Contract) AllowsRanges() bool {
+	return c.RangePushdown != query.PushdownNone && c.Capabilities.AllowsRanges(true)
+}
+
+// CanSelectNullKeys reports whether a filter can select the rows without a key.
+func (c *Contract) CanSelectNullKeys() bool {
+	return c.RangePushdown == query.PushdownExact && !c.Capabilities.ConjunctionsOnly
+}
+
+// New returns the iterator that continues the stream of contract from start. Its error is a *source.Error.
+// The iterator keeps contract, and does not change it.
+func New(contract *Contract, start Start) (Iterator, error) {
+	if contract.Class == ClassKeyset {
+		return NewKeysetIterator(start, contract.Capabilities.GetMaxLimit())
+	}
+	return nil, source.Errorf(api.SourceReconfigured, "no iterator reads a stream of class %v", contract.Class)
+}

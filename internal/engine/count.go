@@ -176,7 +176,7 @@ func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 			counts.CountsBySource[name] = tally.Counts[index]
 		}
 		if state.HasRemainingRows() {
-			counts.PendingSources = append(counts.PendingSources, api.CountProgress{Source: name, RowsScanned: state.Position.RowCount, RowsToScan: tally.RowsToScan[index]})
+			counts.PendingSources = append(counts.PendingSources, api.CountProgress{Source: name, RowsScanned: state.RowCount, RowsToScan: tally.RowsToScan[index]})
 		}
 	}
 	return counts

@@ -12,7 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -44,7 +44,7 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	if err != nil {
 		return nil, err
 	}
-	addHits := func(index int, definition *scan.Definition, entry *api.SourceExplanation) {
+	addHits := func(index int, definition *stream.Definition, entry *api.SourceExplanation) {
 		removeUnpushedPredicates(ctx, definition, entry)
 		if request.Count {
 			current.countHits(ctx, index, definition, entry)
@@ -82,7 +82,7 @@ func (w *openedWalk) admitExplanation(ctx context.Context) (*limiter.Lease, erro
 
 // explainSources describes the walk's sources and the other configured ones, sorted by name. If addHits is not nil, it is
 // called concurrently for each source that is searched.
-func (w *openedWalk) explainSources(addHits func(int, *scan.Definition, *api.SourceExplanation)) []api.SourceExplanation {
+func (w *openedWalk) explainSources(addHits func(int, *stream.Definition, *api.SourceExplanation)) []api.SourceExplanation {
 	walkPlan := w.token.Plan
 	entries := append(make([]api.SourceExplanation, len(walkPlan.Sources)), w.explainOtherSources()...)
 	deferred := merge.ListDeferred(walkPlan.GetMergePlan(), w.token.State)
@@ -106,7 +106,7 @@ func (w *openedWalk) explainSources(addHits func(int, *scan.Definition, *api.Sou
 
 func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplanation {
 	planned, state := &w.token.Plan.Sources[index], &w.token.State.Sources[index]
-	entry := api.SourceExplanation{Source: planned.Name, RowsScanned: state.Position.RowCount, PositionClass: w.getClass(index).String()}
+	entry := api.SourceExplanation{Source: planned.Name, RowsScanned: state.RowCount, PositionClass: w.getClass(index).String()}
 	switch failure := w.checkSource(index); {
 	case state.Status == merge.Dropped:
 		entry.Status, entry.Detail = api.StatusDropped, w.describeDropped(index).Detail
@@ -157,7 +157,7 @@ func (w *openedWalk) explainOtherSources() []api.SourceExplanation {
 }
 
 // removeUnpushedPredicates removes from entry what the connector does not send. If the source does not answer, the planned filter remains.
-func removeUnpushedPredicates(ctx context.Context, definition *scan.Definition, entry *api.SourceExplanation) {
+func removeUnpushedPredicates(ctx context.Context, definition *stream.Definition, entry *api.SourceExplanation) {
 	const timeout = 2 * time.Second
 	explainer, canExplain := source.As[source.PushdownExplainer](definition.Connector)
 	if !canExplain || entry.PushedFilter == "" {
@@ -177,10 +177,10 @@ func removeUnpushedPredicates(ctx context.Context, definition *scan.Definition, 
 
 // countHits sets the hit count of entry, if the source can count the matches or the walk has. It is never extrapolated from
 // rows that did not match.
-func (w *openedWalk) countHits(ctx context.Context, index int, definition *scan.Definition, entry *api.SourceExplanation) {
+func (w *openedWalk) countHits(ctx context.Context, index int, definition *stream.Definition, entry *api.SourceExplanation) {
 	state := &w.token.State.Sources[index]
 	if !state.HasRemainingRows() && !definition.IsFiltered() && !w.token.State.IsRepositioned {
-		entry.Hits = &api.HitCount{Count: state.Position.RowCount} // The source may have changed since, or have been read twice.
+		entry.Hits = &api.HitCount{Count: state.RowCount} // The source may have changed since, or have been read twice.
 	}
 	counter, canCount := source.As[source.Counter](definition.Connector)
 	hasResidual := entry.EngineFilter != ""

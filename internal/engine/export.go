@@ -10,9 +10,9 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/heartbeat"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -272,5 +272,5 @@ func (w *openedWalk) readsByRanges(index int) bool {
 	if bound == nil || w.token.Plan.ReadsSequentially || bound.capabilities.ReadsSequentially || bound.capabilities.ReversesTies {
 		return false
 	}
-	return w.token.Plan.Sources[index].Method.Class == position.Seekable || bound.capabilities.NullKeys.IsDeclared()
+	return w.token.Plan.Sources[index].Method.Class == iterator.ClassSeekable || bound.capabilities.NullKeys.IsDeclared()
 }

@@ -20,7 +20,7 @@ func (w *openedWalk) lacksGuard(index int, bound *boundSource) bool {
 	planned := &walkPlan.Sources[index]
 	lacksScope := planned.ScopeHash == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
 	lacksFormat := capabilities.ReportsStreamFormat && !capabilities.MayOmitStreamFormat &&
-		state.StreamFormat == 0 && state.Position.RowCount > 0
+		state.StreamFormat == 0 && state.RowCount > 0
 	return !planned.PinsSettings || lacksScope || lacksFormat ||
 		walkPlan.FindMissingLimits(index, bound.Connector, capabilities.FileLimit) != plan.ContentLimits{}
 }

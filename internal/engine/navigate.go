@@ -7,19 +7,19 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 // parseStartTime returns the key at which a walk in order starts. A bare date includes its whole UTC day.
-func parseStartTime(text string, order api.Order) (position.Key, error) {
+func parseStartTime(text string, order api.Order) (iterator.Key, error) {
 	text, isDescending := strings.ToUpper(strings.TrimSpace(text)), order == api.OrderNewest
 	if order != api.OrderOldest && !isDescending {
-		return position.Key{}, api.NewProblem(api.CodeInvalidRequest, `start_time requires the order "newest" or "oldest"`)
+		return iterator.Key{}, api.NewProblem(api.CodeInvalidRequest, `start_time requires the order "newest" or "oldest"`)
 	}
 	start, isTime := record.ParseRFC3339([]byte(text))
 	if day, err := time.Parse(time.DateOnly, text); err == nil {
@@ -29,7 +29,7 @@ func parseStartTime(text string, order api.Order) (position.Key, error) {
 			start = day.AddDate(0, 0, 1).Add(-time.Nanosecond)
 		}
 	}
-	key := position.NewTimeKey(start, isDescending)
+	key := iterator.NewTimeKey(start, isDescending)
 	if _, hasTime := key.GetTime(isDescending); !isTime || !hasTime {
 		return key, api.NewProblem(api.CodeInvalidRequest, "start_time is %.64q, expected a date such as 2024-03-01 or a time such as 2024-03-01T08:00:00Z", text)
 	}
@@ -59,7 +59,7 @@ func (w *openedWalk) moveToStartTime(request *api.SearchRequest) error {
 	}
 	for index := range w.token.Plan.Sources {
 		// A source has another class only if the token has no space for its key.
-		if planned := &w.token.Plan.Sources[index]; w.token.State.Sources[index].Status == merge.Active && planned.Method.Class != position.Seekable {
+		if planned := &w.token.Plan.Sources[index]; w.token.State.Sources[index].Status == merge.Active && planned.Method.Class != iterator.ClassSeekable {
 			return api.NewProblem(api.CodeTokenBudgetExceeded,
 				"a page token cannot hold the query and the time of each of %d sources, which start_time requires: shorten the query, select fewer sources, or bound time in the query",
 				len(w.token.Plan.Sources))
@@ -108,13 +108,13 @@ type turnReader struct {
 	walk *openedWalk
 	// watermarkIndex is the source of the token's watermark, and firstBatch holds its first match.
 	watermarkIndex int
-	firstBatch     *position.Batch
+	firstBatch     *iterator.Batch
 	// hasUnorderedTies is true once a source has broken its declared order of ties.
 	hasUnorderedTies bool
 }
 
 // Next implements merge.Reader.
-func (r *turnReader) Next(index int) (*position.Batch, error) {
+func (r *turnReader) Next(index int) (*iterator.Batch, error) {
 	batch, err := r.Reader.Next(index)
 	if batch == nil {
 		return nil, err
@@ -143,7 +143,7 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 			return api.NoPreviousUnseekable
 		case bound.lacksNullKeys() && w.token.Plan.UsesContract:
 			return api.NoPreviousNullKeys
-		case !bound.canSeekTime(w.token.Plan.UsesContract) || class != position.Seekable && class != position.Keyset || w.token.Plan.IsFormat1:
+		case !bound.canSeekTime(w.token.Plan.UsesContract) || class != iterator.ClassSeekable && class != iterator.ClassKeyset || w.token.Plan.IsFormat1:
 			return api.NoPreviousUnseekable
 		case !bound.capabilities.OrdersTiesByID && !bound.capabilities.ReversesTies:
 			obstacle = api.NoPreviousUnorderedTies
@@ -164,10 +164,10 @@ func (r *walkRun) startsInsideRun() bool {
 // buildReverseToken returns the token of the opposite order at the start of the run's only page, or the reason for none.
 func (r *walkRun) buildReverseToken() (*token.Token, api.NoPreviousReason) {
 	start, next, order, index := r.token.State, r.state, r.token.Plan.Order, r.turn.watermarkIndex
-	var inRun *position.Position
+	var inRun *iterator.Position
 	switch batch, state := r.turn.firstBatch, &next.Sources[index]; {
 	case r.startsInsideRun():
-		inRun = new(scan.ReversePosition(batch, &r.sources[index].capabilities, order == api.OrderNewest))
+		inRun = new(stream.ReversePosition(batch, &r.sources[index].capabilities, order == api.OrderNewest))
 	case batch == nil && state.HasRemainingRows() && state.Bound.Compare(start.Watermark.Key) <= 0:
 		return nil, api.NoPreviousScanning
 	}
@@ -245,22 +245,22 @@ func (w *openedWalk) hasDeclaredNullKeys(index int) bool {
 // hasNoTime reports whether the token shows plan.Source.HadNoTime for the source at index.
 func (w *openedWalk) hasNoTime(index int) bool {
 	state, current := &w.token.State.Sources[index], &w.token.State.Sources[index].Position
-	if w.token.Plan.Order != api.OrderNewest || w.token.State.IsRepositioned || state.Bound != position.LastKey || !state.HasRemainingRows() {
+	if w.token.Plan.Order != api.OrderNewest || w.token.State.IsRepositioned || state.Bound != iterator.LastKey || !state.HasRemainingRows() {
 		return false
 	}
-	hasOnlyTail := current.RowCount == 0 || current.Key == position.LastKey && current.TieCount == current.RowCount
+	hasOnlyTail := current.RowCount == 0 || current.Key == iterator.LastKey && current.TieCount == current.RowCount
 	return hasOnlyTail && w.sources[index] != nil && w.sources[index].capabilities.MaySortNullsLast && w.token.Plan.Sources[index].Method.HasKey
 }
 
-// showsTail reports whether state has plan.Source.HasTail for the source at index. Leading rows would have set position.TailAbsent.
+// showsTail reports whether state has plan.Source.HasTail for the source at index. Leading rows would have set iterator.TailAbsent.
 func (w *openedWalk) showsTail(state *merge.State, index int) bool {
 	if !state.Sources[index].HasRemainingRows() || w.sources[index] == nil || !w.token.Plan.Sources[index].Method.HasKey {
 		return false // A token stores no key and no tail for these.
 	}
 	current := &state.Sources[index].Position
 	hasTime := current.Key.HasValue() && (!state.IsRepositioned || current.RowCount > 0) || state.Sources[index].HasTimedHead()
-	isAmbiguousTail := current.Tail == position.TailAmbiguous && state.Sources[index].Bound == position.LastKey
-	return current.Tail == position.TailPresent || isAmbiguousTail || current.Tail == position.TailUnknown && hasTime
+	isAmbiguousTail := current.Tail == iterator.TailAmbiguous && state.Sources[index].Bound == iterator.LastKey
+	return current.Tail == iterator.TailPresent || isAmbiguousTail || current.Tail == iterator.TailUnknown && hasTime
 }
 
 // readBackwardPage returns the page that ends where the run starts, in the user's order.

@@ -26,7 +26,7 @@ type openedWalk struct {
 	text string
 	// knownFailure, if not nil, is a failure that this request has already waited for.
 	knownFailure *merge.SourceError
-	// isReopened is scan.Definition.IsReopened.
+	// isReopened is stream.Definition.IsReopened.
 	isReopened bool
 	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
 	sources []*boundSource

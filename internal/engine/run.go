@@ -7,10 +7,10 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -69,7 +69,7 @@ type profiledReader struct {
 }
 
 // Next implements merge.Reader.
-func (r *profiledReader) Next(index int) (batch *position.Batch, err error) {
+func (r *profiledReader) Next(index int) (batch *iterator.Batch, err error) {
 	r.recorder.RecordBlocked(r.sources[index].Name, func() { batch, err = r.Reader.Next(index) })
 	return batch, err
 }
@@ -130,12 +130,12 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	definition.IsBackward, definition.HasStartTime = w.token.State.IsBackward, w.token.State.HasStartTime()
 	definition.StartKey = w.token.State.StartKey
 	definition.CanTurn = w.token.Plan.Order != api.OrderInterleave && !w.token.State.HasUnorderedTies && !w.token.State.IsIncomplete
-	if w.token.State.IsRepositioned && !definition.IsBackward && state.Position.RowCount == 0 && state.HasTimedHead() {
+	if w.token.State.IsRepositioned && !definition.IsBackward && state.RowCount == 0 && state.HasTimedHead() {
 		definition.HasTail, definition.MaxHeadKey = true, state.GetMaxHeadKey()
 	}
 	start := state.Position
-	if definition.Class == position.Keyset { // Token format 1 stores detectors for a keyset, which its stream does not update.
-		start.Detectors = position.Detectors{}
+	if definition.Class == iterator.ClassKeyset { // Token format 1 stores detectors for a keyset, which its stream does not update.
+		start.Detectors = iterator.Detectors{}
 	}
 	return prefetch.Source{
 		Definition: definition, Position: definition.SkipTo(start, w.token.State.GetResumeKey(index)), Earliest: state.Bound,
@@ -263,7 +263,7 @@ func (w *openedWalk) listUnverified(indexes ...int) []string {
 		planned := &w.token.Plan.Sources[index]
 		isRead := !planned.IsEmpty && w.token.State.Sources[index].Status != merge.Dropped
 		lacksDeclaration := w.sources[index] != nil && w.sources[index].capabilities.IsUnverified
-		isUnproven := isRead && (lacksDeclaration || w.getClass(index) == position.Unordered || slices.Contains(w.unguardedIndexes, index))
+		isUnproven := isRead && (lacksDeclaration || w.getClass(index) == iterator.ClassUnordered || slices.Contains(w.unguardedIndexes, index))
 		if isUnproven || slices.Contains(indexes, index) {
 			names = append(names, planned.Name)
 		}
@@ -271,7 +271,7 @@ func (w *openedWalk) listUnverified(indexes ...int) []string {
 	return names
 }
 
-func (w *openedWalk) getClass(index int) position.Class {
+func (w *openedWalk) getClass(index int) iterator.Class {
 	if bound := w.sources[index]; bound != nil {
 		return w.token.Plan.GetMethod(index, &bound.capabilities).Class
 	}

@@ -1,9 +1,9 @@
 package engine
 
 import (
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
 // resetFormatPins gives each source the stream format of its position in the token.
@@ -23,7 +23,7 @@ type formatRecorder struct {
 }
 
 // Next implements merge.Reader.
-func (r *formatRecorder) Next(index int) (*position.Batch, error) {
+func (r *formatRecorder) Next(index int) (*iterator.Batch, error) {
 	batch, err := r.Reader.Next(index)
 	r.isRead[index] = r.isRead[index] || batch != nil
 	return batch, err

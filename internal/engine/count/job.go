@@ -10,7 +10,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -28,7 +28,7 @@ var ErrCheckpointVoid = errors.New("a source changed too much since the checkpoi
 
 // Source is one source of a count.
 type Source struct {
-	Definition scan.Definition
+	Definition *stream.Definition
 	Policy     *scheduler.Policy
 	RowSize    *prefetch.RowSize
 	// MaxEmptyReplies and CanExpire mean the same as in package merge.
@@ -128,7 +128,7 @@ func (j *job) openSources() (counters []*sourceCounter) {
 		}
 		opened.Definition.OmitsContent = true
 		counters = append(counters, &sourceCounter{
-			Source: opened, job: j, index: index, position: state.Position, months: Histogram{}, ownsTally: !j.progress.Tally.HasShare(index, state),
+			Source: opened, job: j, index: index, state: *state, months: Histogram{}, ownsTally: !j.progress.Tally.HasShare(index, state),
 		})
 	}
 	j.runningCount = len(counters)

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -40,13 +40,13 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 		return
 	}
 	c.job.update(func(progress *Progress) {
-		progress.Tally.RowsToScan[c.index] = min(max(total.Count, 0), position.MaxCount)
+		progress.Tally.RowsToScan[c.index] = min(max(total.Count, 0), iterator.MaxCount)
 	})
 	if !total.Exact || c.Definition.Residual.Kind != query.KindTrue || !c.ownsTally || total.Count < int64(minCountedReplies*c.getReplyRowCount()) {
 		return
 	}
 	if months, err := c.countMonths(ctx, total.Count); err == nil {
-		c.replaceTally(months, position.Position{RowCount: c.position.RowCount, AtEnd: true})
+		c.replaceTally(months, iterator.Position{RowCount: c.iterator.RowCount, AtEnd: true})
 	}
 }
 
@@ -63,8 +63,8 @@ func (c *sourceCounter) countRows(ctx context.Context, filter query.Filter) (api
 	if !canCount {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
-	return execute(ctx, c, scan.Read{}, func(ctx context.Context) (_ api.HitCount, err error) {
-		defer scan.RecoverPanic(&err)
+	return execute(ctx, c, stream.Request{}, func(ctx context.Context) (_ api.HitCount, err error) {
+		defer stream.RecoverPanic(&err)
 		return counter.CountRows(ctx, filter)
 	})
 }

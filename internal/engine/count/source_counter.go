@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -21,9 +20,6 @@ import (
 const (
 	// maxPasses bounds how often a source is counted from its start because it changed under the count.
 	maxPasses = 3
-	// cycleRowFactor times the rows before the first marked one are read to tell a cycle from a change. A stream refuses a cycle
-	// within the next two epochs of position.Detectors.Extreme.
-	cycleRowFactor = 4
 	// A source waits about memoryBackoff for memory, up to maxMemoryWaits times in a row.
 	memoryBackoff  = 200 * time.Millisecond
 	maxMemoryWaits = 150
@@ -32,9 +28,9 @@ const (
 // sourceCounter counts one source.
 type sourceCounter struct {
 	Source
-	job      *job
-	index    int
-	position position.Position
+	job   *job
+	index int
+	state merge.SourceState
 	// months and unreadCounts hold what this counter has added to the tally. ownsTally is true if that is all of the
 	// source's count.
 	months       Histogram
@@ -42,19 +38,14 @@ type sourceCounter struct {
 	ownsTally    bool
 	// hasAskedTotal is true once the source's own count was tried.
 	hasAskedTotal bool
-	// marksAllRows is true if the last batch has marked all remaining rows of an unordered stream.
-	marksAllRows bool
 }
 
 // run counts the source to its end.
 func (c *sourceCounter) run(ctx context.Context) (err error) {
-	defer scan.RecoverPanic(&err)
+	defer stream.RecoverPanic(&err)
 	for passCount := 1; ; passCount++ {
-		err = c.readStream(ctx, math.MaxInt64, c.addBatch)
-		if hasSourceCode(err, api.SourceChanged) && passCount == maxPasses {
-			err = cmp.Or(c.checkNoCycle(ctx), err)
-		}
-		if hasSourceCode(err, api.SourceCursorLoop) && c.Definition.Class == position.Unordered && !c.position.HasIDTrend() {
+		err = c.readStream(ctx)
+		if hasSourceCode(err, api.SourceCursorLoop) && c.Definition.Class == iterator.ClassUnordered {
 			return cmp.Or(c.resetTally(), err) // The tally may hold several laps of the cycle.
 		}
 		if !hasSourceCode(err, api.SourceChanged) || passCount == maxPasses {
@@ -71,7 +62,7 @@ func (c *sourceCounter) resetTally() error {
 	if !c.ownsTally {
 		return ErrCheckpointVoid
 	}
-	c.replaceTally(Histogram{}, position.Position{})
+	c.replaceTally(Histogram{}, merge.SourceState{})
 	return nil
 }
 
@@ -80,33 +71,23 @@ func hasSourceCode(err error, code api.SourceCode) bool {
 	return isFailure && failure.Code == code
 }
 
-// checkNoCycle reads on without counting, and returns the cursor_loop error if a cycle has caused the marks of the last batch. A
-// stream marks the rows of a long cycle before it refuses them.
-func (c *sourceCounter) checkNoCycle(ctx context.Context) error {
-	if !c.marksAllRows {
-		return nil
-	}
-	err := c.readStream(ctx, cycleRowFactor*c.position.RowCount, func(*position.Batch) error { return nil })
-	if !hasSourceCode(err, api.SourceCursorLoop) {
-		return nil
-	}
-	return err
-}
-
-// readStream passes the batches after the position to useBatch, up to the end or to maxRows rows. The first reply ends most sources,
-// so it is requested alone.
-func (c *sourceCounter) readStream(ctx context.Context, maxRows int64, useBatch func(*position.Batch) error) error {
+// readStream counts the batches after the position. The first reply ends most sources, so it is requested alone.
+func (c *sourceCounter) readStream(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	memory := &transport{counter: c}
 	defer memory.close()
-	stream, replyRows := scan.NewStream(c.Definition, memory, c.position, position.FirstKey), c.getReplyRowCount()
+	reader, err := stream.NewReader(c.Definition, memory, c.state.GetStart())
+	if err != nil {
+		return err
+	}
+	replyRows := c.getReplyRowCount()
 	var rowCount int64
 	var stall merge.Stall
-	for depth, waitCount := 1, 0; !c.position.AtEnd && rowCount < maxRows; {
+	for depth, waitCount := 1, 0; !c.iterator.AtEnd && rowCount < maxRows; {
 		depth = min(depth, c.job.getPipelineDepth(replyRows, int(c.Definition.EstimateFilterBytes())))
-		demand := position.Demand{MinRows: rowCount + int64(depth*replyRows)}
-		demand.ConsumedRows = demand.MinRows
+		demand := iterator.Demand{MinRowCount: rowCount + int64(depth*replyRows)}
+		demand.ExpectedRowCount = demand.MinRowCount
 		batch, err := stream.Next(ctx, demand)
 		switch {
 		case errors.Is(err, limiter.ErrOverloaded) && waitCount < maxMemoryWaits:
@@ -116,14 +97,14 @@ func (c *sourceCounter) readStream(ctx context.Context, maxRows int64, useBatch 
 		case err == nil:
 			depth *= 2
 			waitCount = 0
-			rowCount += int64(batch.CountRows())
+			rowCount += int64(batch.RowCount)
 			err = cmp.Or(useBatch(batch), c.checkProgress(&stall, batch))
 			memory.Release(batch.ByteCount)
 		}
 		if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !errors.As(err, new(requestError)) {
 			c.Policy.RecordFailure(failure.Code)
 		}
-		if err != nil || batch != nil && batch.End.AtEnd {
+		if err != nil || batch != nil && batch.IsLast {
 			return err
 		}
 		if batch != nil && !c.hasAskedTotal {
@@ -135,17 +116,17 @@ func (c *sourceCounter) readStream(ctx context.Context, maxRows int64, useBatch 
 }
 
 // checkProgress adds batch to stall, and returns an error if that exceeds the bound of a walk.
-func (c *sourceCounter) checkProgress(stall *merge.Stall, batch *position.Batch) error {
+func (c *sourceCounter) checkProgress(stall *merge.Stall, batch *iterator.Batch) error {
 	stall.AddBatch(batch)
-	maxCost := stall.ComputeMaxCost(c.MaxEmptyReplies, c.position.RowCount, c.Definition.Window)
+	maxCost := stall.ComputeMaxCost(c.MaxEmptyReplies, c.iterator.RowCount, c.Definition.Window)
 	if stall.ComputeCost(maxCost) > maxCost {
 		return stall.NewError(c.CanExpire)
 	}
 	return nil
 }
 
-func (c *sourceCounter) addBatch(batch *position.Batch) error {
-	c.marksAllRows = c.Definition.Class == position.Unordered && batch.Start.Repeats.MarksAllRows()
+func (c *sourceCounter) addBatch(batch *iterator.Batch) error {
+	c.marksAllRows = c.Definition.Class == iterator.ClassUnordered && batch.Start.Repeats.MarksAllRows()
 	added := Histogram{}
 	row := record.Record{Members: []record.Member{{Name: []byte(source.TimeField)}}}
 	for index := range batch.Matches {
@@ -160,12 +141,12 @@ func (c *sourceCounter) addBatch(batch *position.Batch) error {
 		added[month]++
 	}
 	var addedUnread source.UnreadCounts
-	if !batch.CountUnreadRows(&addedUnread, 0, batch.CountRows()) {
+	if !batch.CountUnreadRows(&addedUnread, 0, batch.RowCount) {
 		return source.Errorf(api.SourceChanged, "its rows moved during the count, so that some may have been counted before")
 	}
 	c.unreadCounts.Add(&addedUnread, 1)
 	c.months.add(added, 1)
-	c.position = batch.GetPosition(batch.CountRows())
+	c.position = batch.GetPosition(batch.RowCount)
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(added, 1)
 		progress.Tally.UnreadCounts.Add(&addedUnread, 1)
@@ -177,7 +158,7 @@ func (c *sourceCounter) addBatch(batch *position.Batch) error {
 }
 
 // replaceTally makes months the count of the source up to end. It requires ownsTally.
-func (c *sourceCounter) replaceTally(months Histogram, end position.Position) {
+func (c *sourceCounter) replaceTally(months Histogram, end iterator.Position) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(c.months, -1)
 		progress.Tally.Months.add(months, 1)

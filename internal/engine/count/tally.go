@@ -79,7 +79,7 @@ type Tally struct {
 
 // HasShare reports whether the sums may hold rows of the source at index, whose state is state.
 func (t *Tally) HasShare(index int, state *merge.SourceState) bool {
-	return t.Counts[index] > 0 || state.Position.RowCount > 0 && t.UnreadCounts != source.UnreadCounts{}
+	return t.Counts[index] > 0 || state.RowCount > 0 && t.UnreadCounts != source.UnreadCounts{}
 }
 
 // NewTally returns the tally at the start of sourceCount sources.

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 )
 
@@ -13,12 +13,12 @@ const (
 	// requestOverheadBytes is a goroutine's stack and the buffers of a large reply.
 	requestOverheadBytes = 76 << 10
 	// rowBytes estimates what a reply keeps of a match: its keys, its id and its time.
-	rowBytes = scan.RowOverheadBytes + scan.MatchOverheadBytes + 48
+	rowBytes = stream.RowOverheadBytes + stream.MatchOverheadBytes + 48
 	// maxPipelineDepth bounds the replies that a count requests from one source at once.
 	maxPipelineDepth = 32
 )
 
-// transport implements scan.Transport for one stream.
+// transport implements stream.Transport for one stream.
 type transport struct {
 	counter *sourceCounter
 	// job.mutex guards heldBytes and isClosed.
@@ -32,7 +32,7 @@ type requestError struct{ error }
 func (e requestError) Unwrap() error { return e.error }
 
 // execute sends a request as background work, which waits behind pages and scans.
-func execute[T any](ctx context.Context, counter *sourceCounter, read scan.Read, attempt func(context.Context) (T, error)) (T, error) {
+func execute[T any](ctx context.Context, counter *sourceCounter, read stream.Request, attempt func(context.Context) (T, error)) (T, error) {
 	j := counter.job
 	j.mutex.Lock()
 	j.progress.RequestCount++
@@ -47,8 +47,8 @@ func execute[T any](ctx context.Context, counter *sourceCounter, read scan.Read,
 	return result, err
 }
 
-// Execute implements scan.Transport.
-func (t *transport) Execute(ctx context.Context, read scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+// Execute implements stream.Transport.
+func (t *transport) Execute(ctx context.Context, read stream.Request, attempt func(context.Context) (*stream.Reply, error)) (*stream.Reply, error) {
 	requestBytes := requestOverheadBytes + int(t.counter.Definition.EstimateFilterBytes())
 	if err := t.Reserve(requestBytes); err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (t *transport) Execute(ctx context.Context, read scan.Read, attempt func(co
 
 var errStreamClosed = errors.New("the stream of the request is closed")
 
-// Reserve implements scan.Transport.
+// Reserve implements stream.Transport.
 func (t *transport) Reserve(byteCount int) error {
 	limiter.WaitForCollector(byteCount)
 	j := t.counter.job
@@ -75,7 +75,7 @@ func (t *transport) Reserve(byteCount int) error {
 	return err
 }
 
-// Release implements scan.Transport.
+// Release implements stream.Transport.
 func (t *transport) Release(byteCount int) {
 	j := t.counter.job
 	j.mutex.Lock()
@@ -93,7 +93,7 @@ func (t *transport) release(byteCount int64) {
 	j.usage.ShrinkLease(admissionBytes)
 }
 
-// LimitRetainedBytes implements scan.Transport. A count retains no content.
+// LimitRetainedBytes implements stream.Transport. A count retains no content.
 func (*transport) LimitRetainedBytes(byteCount int) int { return byteCount }
 
 // close releases the replies that the stream has not consumed.

@@ -3,7 +3,7 @@ package merge
 import (
 	"math"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // Forecasts reach the token through the limits of requests, so they must be equal on every architecture. They use
@@ -41,7 +41,7 @@ func (s *Source) countScannableRows(scannedRows int) int64 {
 
 // EstimateRowsPerMatch returns the expected number of rows for each match of the source.
 func (s *SourceState) EstimateRowsPerMatch(planned *Source) float64 {
-	if planned.IsFiltered && s.Position.RowCount == 0 {
+	if planned.IsFiltered && s.RowCount == 0 {
 		return guessRowsPerMatch(planned)
 	}
 	return s.RowsPerMatch.GetRows()
@@ -70,29 +70,29 @@ func (w *Walk) getWalkRowsPerMatch() float64 {
 
 // roundUpToWindow returns the rows from the position of the source at index to the end of the window that holds rowCount of them.
 func (w *Walk) roundUpToWindow(index int, rowCount int64) int64 {
-	window, end := int64(w.plan.Sources[index].Window), w.state.Sources[index].Position.RowCount+rowCount
+	window, end := int64(w.plan.Sources[index].Window), w.state.Sources[index].RowCount+rowCount
 	return rowCount + (window-end%window)%window
 }
 
 // startWithSample returns demand so that the source at index tests the guess that it is sparse before it reads on.
-func (w *Walk) startWithSample(index int, demand position.Demand) position.Demand {
+func (w *Walk) startWithSample(index int, demand iterator.Demand) iterator.Demand {
 	planned, rowCount := w.plan.Sources[index], max(sampleRows, (denseRowsPerMatch+1)*w.pageSize/len(w.inputs))
 	switch {
-	case !planned.IsSparse || w.state.Sources[index].Position.RowCount > 0:
+	case !planned.IsSparse || w.state.Sources[index].RowCount > 0:
 		return demand
 	case planned.ExtraRowCost > 0:
 		rowCount = min(rowCount, max(w.pageSize, sampleRows/2))
-		demand.MinRows = min(demand.MinRows, int64(costlyRowGrowth*rowCount))
+		demand.MinRowCount = min(demand.MinRowCount, int64(costlyRowGrowth*rowCount))
 	case planned.getReplyRows() <= int64(rowCount): // The next forecast knows the samples of all sources.
-		return position.Demand{MinRows: planned.getReplyRows()}
+		return iterator.Demand{MinRowCount: planned.getReplyRows()}
 	}
-	return position.Demand{MinRows: int64(rowCount), MinMatches: sampleMatches, MaxRows: demand.MinRows}
+	return iterator.Demand{MinRowCount: int64(rowCount), MinMatchCount: sampleMatches, MaxRowCount: demand.MinRowCount}
 }
 
 // countConsumedReplies returns the full replies that hold the rows consumed since the first page.
 func (w *Walk) countConsumedReplies() (total float64) {
 	for index, planned := range w.plan.Sources {
-		total += float64(w.state.Sources[index].Position.RowCount) / float64(planned.getReplyRows())
+		total += float64(w.state.Sources[index].RowCount) / float64(planned.getReplyRows())
 	}
 	return total
 }

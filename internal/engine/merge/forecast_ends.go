@@ -32,7 +32,7 @@ func (w *Walk) getEndChance(index int, rowCount int64) float64 {
 	if rowCount <= knownRows {
 		return 0
 	}
-	return w.endRate * float64(2*(rowCount-knownRows)) / float64(2*w.state.Sources[index].Position.RowCount+rowCount+knownRows)
+	return w.endRate * float64(2*(rowCount-knownRows)) / float64(2*w.state.Sources[index].RowCount+rowCount+knownRows)
 }
 
 // countLikelyEnds returns a number of sources that end within the turns of f, which is exceeded with maxEndRisk. It is zero
@@ -50,7 +50,7 @@ func (f *turnForecast) countLikelyEnds() (likelyCount int) {
 		openCount++
 		chance := walk.getEndChance(index, forecast.rowCount)
 		needsRequest = needsRequest || chance > 0 && current.rowCount+forecast.rowCount > current.requestedRows
-		if state.Position.RowCount > 0 { // A first turn allows for an empty source.
+		if state.RowCount > 0 { // A first turn allows for an empty source.
 			mean += chance
 		}
 	}

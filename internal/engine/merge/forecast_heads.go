@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // In a time order, a source with r heads before its own supplies at most page size - r rows. That bound needs no model, and a
@@ -113,7 +113,7 @@ func (m *timeMerge) listOpenHeads(indexes []int, rowCount int) (forecasts []head
 // appendRoundedTies adds the first sources at indexes whose stored bounds equal last, the bound of the last open source.
 // A token rounds bounds down, so the merge must read them to order them after that source's head. Whole seconds are likely
 // to be exact, and then need no reading.
-func (m *timeMerge) appendRoundedTies(forecasts []headForecast, last position.Key, indexes []int) []headForecast {
+func (m *timeMerge) appendRoundedTies(forecasts []headForecast, last iterator.Key, indexes []int) []headForecast {
 	const maxTieCount, microsecondsPerSecond = 3, 1_000_000
 	if !last.HasValue() || m.state.Watermark.Key.GetValue()%microsecondsPerSecond == 0 {
 		return forecasts
@@ -168,19 +168,19 @@ func (f *headForecast) multiplyCount(factor int) int64 {
 func (m *timeMerge) requestMatches(forecast headForecast) {
 	state, planned := &m.state.Sources[forecast.index], m.plan.Sources[forecast.index]
 	rowsPerMatch, window := state.EstimateRowsPerMatch(planned), int64(planned.Window)
-	demand := position.Demand{MinRows: int64(float64(forecast.matchCount) * rowsPerMatch)}
+	demand := iterator.Demand{MinRowCount: int64(float64(forecast.matchCount) * rowsPerMatch)}
 	switch {
 	case m.options.ReadAhead > 0:
-		demand.MinRows = min(demand.MinRows, max(planned.countScannableRows(MaxScannedRows)/int64(len(m.heads)), 4*forecast.matchCount))
+		demand.MinRowCount = min(demand.MinRowCount, max(planned.countScannableRows(MaxScannedRows)/int64(len(m.heads)), 4*forecast.matchCount))
 	case !forecast.isNear || planned.HasTightQuota:
-		demand.MinRows = min(demand.MinRows, window)
+		demand.MinRowCount = min(demand.MinRowCount, window)
 	case planned.IsFiltered: // Its margin would cost requests, and so would an estimate that rests on few rows.
 		expectedRows := int64((1 + spareReplyShare) * forecast.repeats * rowsPerMatch)
-		replyCount := max(min(expectedRows, state.Position.RowCount)/planned.getReplyRows(), 1)
-		demand.MinRows = min(demand.MinRows, replyCount*planned.getReplyRows(), planned.countScannableRows(MaxScannedRows))
+		replyCount := max(min(expectedRows, state.RowCount)/planned.getReplyRows(), 1)
+		demand.MinRowCount = min(demand.MinRowCount, replyCount*planned.getReplyRows(), planned.countScannableRows(MaxScannedRows))
 	}
 	if forecast.isLikely {
-		demand.ConsumedRows = 1 + int64(max(forecast.repeats-math.Sqrt(forecast.repeats), 0)*rowsPerMatch)
+		demand.ExpectedRowCount = 1 + int64(max(forecast.repeats-math.Sqrt(forecast.repeats), 0)*rowsPerMatch)
 	}
 	m.request(forecast.index, m.startWithSample(forecast.index, demand))
 }

@@ -3,7 +3,7 @@ package merge
 import (
 	"math"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // This file holds what a time order learns from its pages.
@@ -46,12 +46,12 @@ func (p Pace) getDifference() float64 {
 }
 
 // countRows returns the number of rows that are delivered between two keys at this pace, or zero if that is unknown.
-func (p Pace) countRows(start, end position.Key) float64 {
+func (p Pace) countRows(start, end iterator.Key) float64 {
 	return measureSpan(start, end) / p.getDifference()
 }
 
 // measureSpan returns the difference in Key.Major from start to end, or zero unless start has a value and end follows it.
-func measureSpan(start, end position.Key) float64 {
+func measureSpan(start, end iterator.Key) float64 {
 	if !start.HasValue() || end.Major < start.Major {
 		return 0
 	}
@@ -90,7 +90,7 @@ func (m *timeMerge) updateRates(rowCount int) {
 		state, current, learned := &m.state.Sources[index], &m.inputs[index], &m.learned[index]
 		newRows := current.rowCount - learned.rowCount
 		if newRows > 0 && planned.IsFiltered && m.isAvailable(index) {
-			weight := state.RowsPerMatch.getWeight(max(state.Position.RowCount-newRows, 0))
+			weight := state.RowsPerMatch.getWeight(max(state.RowCount-newRows, 0))
 			state.RowsPerMatch = state.RowsPerMatch.update(weight, newRows, current.matchCount-learned.matchCount)
 		}
 		*learned = consumption{current.rowCount, current.matchCount}
@@ -143,7 +143,7 @@ func (m *timeMerge) updateIsBursty(index int, matchCount int64, share float64) {
 	state := &m.state.Sources[index]
 	if isImprobable(matchCount-1, float64(share*float64(len(m.page.Rows)))) || m.isDenseAhead(index, share) {
 		state.IsBursty = true
-	} else if matchCount > 0 && uint64(state.Position.RowCount)*goldenRatio < math.MaxUint64/calmPageCount {
+	} else if matchCount > 0 && uint64(state.RowCount)*goldenRatio < math.MaxUint64/calmPageCount {
 		state.IsBursty = false
 	}
 }
@@ -154,12 +154,12 @@ func (m *timeMerge) isDenseAhead(index int, share float64) bool {
 	if current.batch == nil || m.state.Pace == 0 {
 		return false
 	}
-	matches, keys := current.batch.Matches[current.matchIndex:], current.batch.Keys
+	matches := current.batch.Matches[current.matchIndex:]
 	gapCount := min(len(matches)-1, maxLookaheadGaps)
 	if gapCount < 2 {
 		return false
 	}
-	return isImprobable(int64(gapCount), float64(share*m.state.Pace.countRows(keys[matches[0].Index], keys[matches[gapCount].Index])))
+	return isImprobable(int64(gapCount), float64(share*m.state.Pace.countRows(matches[0].Key, matches[gapCount].Key)))
 }
 
 // isImprobable reports whether count events are far more than a Poisson process with this mean yields.

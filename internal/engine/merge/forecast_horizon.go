@@ -1,10 +1,11 @@
 package merge
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // A scan in a time order need not find the next match of each source, only show that it has none before the page ends. So
@@ -23,9 +24,9 @@ const (
 
 // getSpacing returns the estimated difference between the keys of consecutive rows of the source at index, or zero.
 func (m *timeMerge) getSpacing(index int) float64 {
-	spacing := m.state.Sources[index].Position.Estimates.Spacing
-	if batch := m.inputs[index].batch; batch != nil && !batch.End.AtEnd {
-		spacing = batch.End.Estimates.Spacing
+	spacing := m.state.Sources[index].Spacing
+	if batch := m.inputs[index].batch; batch != nil && !batch.IsLast {
+		spacing = cmp.Or(batch.Spacing, spacing)
 	}
 	if !m.heads[index].Key.HasValue() {
 		return 0
@@ -126,7 +127,7 @@ func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
 	}
 	if m.missCount > 0 && model.indexes[0] == indexes[0] {
 		if m.inputs[indexes[0]].hasRecentMatches() { // Its spacing has failed, not its rate of matches.
-			m.request(indexes[0], position.Demand{MinRows: int64(m.plan.Sources[indexes[0]].Window)})
+			m.request(indexes[0], iterator.Demand{MinRowCount: int64(m.plan.Sources[indexes[0]].Window)})
 		} else {
 			horizon = max(horizon, m.findSearchOffset(&model, needed))
 		}
@@ -151,7 +152,7 @@ func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
 
 // hasRecentMatches reports whether the last batch has several matches, of which one is in its second half.
 func (i *input) hasRecentMatches() bool {
-	return i.batch != nil && len(i.batch.Matches) > 1 && 2*i.batch.Matches[len(i.batch.Matches)-1].Index >= i.batch.CountRows()
+	return i.batch != nil && len(i.batch.Matches) > 1 && 2*i.batch.Matches[len(i.batch.Matches)-1].Index >= i.batch.RowCount
 }
 
 // findSearchOffset returns the horizon for matchCount matches once the sources' estimates have failed. The walk's average is
@@ -184,11 +185,11 @@ func (m *timeMerge) requestRows(index int, expected, share float64) {
 	margin := float64(spacingError*expected) + float64(rowMargin*math.Sqrt(expected))
 	rowCount := expected + float64(margin*math.Sqrt(1-share)) + 2
 	rowCount = max(rowCount, min(float64(planned.Window), m.state.Sources[index].EstimateRowsPerMatch(planned)/2))
-	demand := position.Demand{MinRows: int64(min(rowCount, MaxScannedRows)), ConsumedRows: int64(min(expected, MaxScannedRows) / 2)}
+	demand := iterator.Demand{MinRowCount: int64(min(rowCount, MaxScannedRows)), ExpectedRowCount: int64(min(expected, MaxScannedRows) / 2)}
 	// Where the rows are further apart than estimated, most of them lie beyond the horizon.
 	head := m.heads[index].Key
-	if end := (position.Key{Major: head.Major + uint64(min(rowCount*m.getSpacing(index), 1<<62))}); end.Compare(head) > 0 && len(m.heads) > 1 {
-		demand.EndKey = end
+	if end := (iterator.Key{Major: head.Major + uint64(min(rowCount*m.getSpacing(index), 1<<62))}); end.Compare(head) > 0 && len(m.heads) > 1 {
+		demand.Horizon = end
 	}
 	m.request(index, demand)
 }

@@ -3,7 +3,7 @@ package merge
 import (
 	"math"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 const (
@@ -56,7 +56,7 @@ func (w *Walk) forecastTurns() {
 	for offset := range w.inputs {
 		if index := (w.state.Turn + offset) % len(w.inputs); withSpares.sources[index].rowCount > 0 && !w.isLastBatch(index) {
 			demand := withSpares.buildDemand(index)
-			demand.ConsumedRows = max(likely.buildDemand(index).ConsumedRows, 1)
+			demand.ExpectedRowCount = max(likely.buildDemand(index).ExpectedRowCount, 1)
 			w.request(index, demand)
 		}
 	}
@@ -91,7 +91,7 @@ func (f *turnForecast) isSufficient() bool {
 func (f *turnForecast) addTurn(index, turnRows, turnMatches int) bool {
 	walk, forecast := f.walk, &f.sources[index]
 	state, planned := &walk.state.Sources[index], walk.plan.Sources[index]
-	rowCount := state.Position.RowCount + forecast.rowCount
+	rowCount := state.RowCount + forecast.rowCount
 	maxRows := int64(f.rowCount)
 	if planned.IsFiltered {
 		maxRows = max(planned.countScannableRows(MaxScannedRows), int64(4*f.rowCount))
@@ -133,7 +133,7 @@ func (f *turnForecast) addUnfilteredTurn(index int, length int64) {
 	walk, forecast := f.walk, &f.sources[index]
 	chance := 1.0
 	isBuffered := forecast.rowCount+length <= int64(walk.inputs[index].countBufferedRows())
-	if !isBuffered && walk.state.Sources[index].Position.RowCount == 0 {
+	if !isBuffered && walk.state.Sources[index].RowCount == 0 {
 		chance = openingChance
 	} else if f.variance == 0 && f.spareCount == 0 {
 		// The page ends at a known row, and a request that ends there too moves the cursor with it.
@@ -184,43 +184,43 @@ func (f *turnForecast) estimateRowsPerMatch(index int) (rowsPerMatch, weight flo
 	if index == turn.Turn && isImprobable(int64(turn.TurnMatches), float64(turn.TurnRows)/state.RowsPerMatch.GetRows()) {
 		return max(float64(turn.TurnRows)/float64(turn.TurnMatches), 1), float64(turn.TurnMatches)
 	}
-	return state.RowsPerMatch.GetRows(), float64(state.RowsPerMatch.getWeight(state.Position.RowCount)) / estimateScale
+	return state.RowsPerMatch.GetRows(), float64(state.RowsPerMatch.getWeight(state.RowCount)) / estimateScale
 }
 
 // isOpening reports whether the source at index has yet to finish its first turn.
 func (w *Walk) isOpening(index int) bool {
-	rowCount := w.state.Sources[index].Position.RowCount
+	rowCount := w.state.Sources[index].RowCount
 	return rowCount == 0 || index == w.state.Turn && rowCount <= int64(w.state.TurnRows)
 }
 
-func (f *turnForecast) buildDemand(index int) position.Demand {
-	rowCount, planned, forecast := f.walk.state.Sources[index].Position.RowCount, f.walk.plan.Sources[index], &f.sources[index]
-	demand := position.Demand{MinRows: forecast.rowCount, ConsumedRows: forecast.rowCount}
+func (f *turnForecast) buildDemand(index int) iterator.Demand {
+	rowCount, planned, forecast := f.walk.state.Sources[index].RowCount, f.walk.plan.Sources[index], &f.sources[index]
+	demand := iterator.Demand{MinRowCount: forecast.rowCount, ExpectedRowCount: forecast.rowCount}
 	if forecast.turnCount > 1 && f.variance > 0 { // The page is likely to end before the last of these turns.
-		demand.ConsumedRows = demand.MinRows * (forecast.turnCount - 1) / forecast.turnCount / 2
+		demand.ExpectedRowCount = demand.MinRowCount * (forecast.turnCount - 1) / forecast.turnCount / 2
 	}
 	if !planned.IsFiltered {
 		return demand
 	}
 	window := int64(planned.Window)
-	if demand.MinRows > window { // The next reply starts at the cursor of ConsumedRows, so it would repeat the rest of that window.
-		demand.ConsumedRows = f.walk.roundUpToWindow(index, demand.ConsumedRows)
+	if demand.MinRowCount > window { // The next reply starts at the cursor of ExpectedRowCount, so it would repeat the rest of that window.
+		demand.ExpectedRowCount = f.walk.roundUpToWindow(index, demand.ExpectedRowCount)
 	}
 	if f.walk.isOpening(index) { // A first turn ends at a match that may be anywhere in the first window.
 		rowsPerMatch, _ := f.estimateRowsPerMatch(index)
-		demand.MinMatches = 1
-		demand.MaxRows = window - rowCount
-		demand.ConsumedRows = 0
-		demand.MinRows = max(demand.MinRows, min(int64(rowsPerMatch*openingRows/denseRowsPerMatch), demand.MaxRows))
+		demand.MinMatchCount = 1
+		demand.MaxRowCount = window - rowCount
+		demand.ExpectedRowCount = 0
+		demand.MinRowCount = max(demand.MinRowCount, min(int64(rowsPerMatch*openingRows/denseRowsPerMatch), demand.MaxRowCount))
 	}
-	if forecast.turnCount > 1 && (rowCount+demand.MinRows)%window != 0 {
-		demand.MinRows += min(demand.MinRows, window) / 8 // The windows after the first depend on what that one holds.
+	if forecast.turnCount > 1 && (rowCount+demand.MinRowCount)%window != 0 {
+		demand.MinRowCount += min(demand.MinRowCount, window) / 8 // The windows after the first depend on what that one holds.
 	}
 	if planned.IsSparse && rowCount == 0 { // A first turn without a match takes its whole window.
-		demand.MinRows = forecast.turnCount * window
+		demand.MinRowCount = forecast.turnCount * window
 	}
 	if f.walk.options.ReadAhead == 0 { // The page ends at the scan limit, even within a turn.
-		demand.MinRows = min(demand.MinRows, planned.countScannableRows(MaxScannedRows-f.walk.scannedRows)+1)
+		demand.MinRowCount = min(demand.MinRowCount, planned.countScannableRows(MaxScannedRows-f.walk.scannedRows)+1)
 	}
 	return f.walk.startWithSample(index, demand)
 }

@@ -24,16 +24,16 @@ func getMatchLimit(startRowCount int64) int {
 
 // getTurnLength returns the number of rows that ends a turn of the source at index that starts after startRowCount rows.
 func (w *Walk) getTurnLength(index int, startRowCount int64, rowsPerMatch RowsPerEvent) int {
-	planned := w.plan.Sources[index]
+	planned, isFiltered := w.plan.Sources[index], w.isFiltered(index)
 	sourcePage := int64(planned.Window)
 	// A window that crossed a multiple of the source's page size would take two consecutive requests.
 	window := sourcePage - startRowCount%sourcePage
 	switch adaptive := rowsPerMatch.getScaled() * turnMatches / estimateScale; {
-	case !planned.IsFiltered && planned.FixedPageSize:
+	case !isFiltered && planned.FixedPageSize:
 		window = min(window, turnMatches-startRowCount%sourcePage%turnMatches)
-	case !planned.IsFiltered && w.plan.HasFixedTurns:
+	case !isFiltered && w.plan.HasFixedTurns:
 		window = turnMatches
-	case !planned.IsFiltered:
+	case !isFiltered:
 		window = min(turnMatches, sourcePage)
 	case startRowCount > 0 && adaptive*3/2 < window:
 		window = adaptive
@@ -42,6 +42,13 @@ func (w *Walk) getTurnLength(index int, startRowCount int64, rowsPerMatch RowsPe
 		window = min(window, getOpeningRows(planned)-startRowCount)
 	}
 	return int(window)
+}
+
+// isFiltered reports whether the stream of the source at index can hold rows that do not match. The plan assumes that of
+// a source behind a gateway, and its first batch decides before any row is consumed.
+func (w *Walk) isFiltered(index int) bool {
+	batch := w.inputs[index].batch
+	return w.plan.Sources[index].IsFiltered && (batch == nil || !batch.IsUnfiltered)
 }
 
 // takesTurns reports whether the source at index gets a turn once it has consumed rowCount rows.
@@ -88,7 +95,7 @@ func (w *Walk) assignExtraSlot() bool {
 // selectTurn moves the turn to the next source that takes turns, and reports whether there is one.
 func (w *Walk) selectTurn() bool {
 	for range w.state.Sources {
-		if w.takesTurns(w.state.Turn, w.state.Sources[w.state.Turn].Position.RowCount) {
+		if w.takesTurns(w.state.Turn, w.state.Sources[w.state.Turn].RowCount) {
 			return true
 		}
 		w.passTurn()
@@ -106,7 +113,7 @@ func (w *Walk) passTurn() {
 func (w *Walk) continueTurn() error {
 	state, index := w.state, w.state.Turn
 	current, sourceState := &w.inputs[index], &state.Sources[index]
-	startRowCount := max(sourceState.Position.RowCount-int64(state.TurnRows), 0)
+	startRowCount := max(sourceState.RowCount-int64(state.TurnRows), 0)
 	if current.countBufferedRows() == 0 {
 		return w.refillTurn(startRowCount)
 	}
@@ -122,7 +129,7 @@ func (w *Walk) continueTurn() error {
 	state.TurnRows += rowCount
 	// A turn ends with the row that completes it, never later, so that a page boundary there changes nothing.
 	if rowCount >= windowRows || state.TurnMatches >= getMatchLimit(startRowCount) {
-		if w.plan.Sources[index].IsFiltered {
+		if w.isFiltered(index) {
 			sourceState.RowsPerMatch = sourceState.RowsPerMatch.update(sourceState.RowsPerMatch.getWeight(startRowCount), int64(state.TurnRows), int64(state.TurnMatches))
 		}
 		if startRowCount < getOpeningRows(w.plan.Sources[index]) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // In a time order the watermark divides the rows: those with a lower head are delivered, and those with a greater one are
@@ -17,8 +17,8 @@ type Navigation struct {
 	IsRepositioned bool
 	// IsBackward is true if the walk runs against the user's order.
 	IsBackward bool
-	// StartKey is the key in the user's order at which the walk started, or position.FirstKey.
-	StartKey position.Key
+	// StartKey is the key in the user's order at which the walk started, or iterator.FirstKey.
+	StartKey iterator.Key
 	// OffsetBase is the user's row offset at a State.RowOffset of zero.
 	OffsetBase int64
 	// IsIncomplete and HasUnorderedTies each say that the opposite order is not the reverse of what the walk has delivered.
@@ -26,7 +26,7 @@ type Navigation struct {
 }
 
 // HasStartTime reports whether rows may precede row offset zero.
-func (n *Navigation) HasStartTime() bool { return n.StartKey != position.FirstKey }
+func (n *Navigation) HasStartTime() bool { return n.StartKey != iterator.FirstKey }
 
 // GetUserOffset returns the row offset of the user's walk at s.
 func (s *State) GetUserOffset() int64 {
@@ -50,36 +50,38 @@ func getSourceRank(order api.Order, index, sourceCount int) int {
 }
 
 // StartAt moves a state that has delivered nothing before the rows with key.
-func (s *State) StartAt(key position.Key, order api.Order) {
+func (s *State) StartAt(key iterator.Key) {
 	s.Watermark = Head{Key: key}
 	s.IsRepositioned = true
 	s.StartKey = key
 	for index := range s.Sources {
 		if current := &s.Sources[index]; current.Status == Active {
-			current.Position, current.Bound = position.StartAt(key, order == api.OrderNewest), key
+			current.startAt(key)
 		}
 	}
 }
 
+// startAt moves s before the rows with key.
+func (s *SourceState) startAt(key iterator.Key) {
+	s.Continuation, s.Bound = iterator.Continuation{Key: key}, key
+}
+
 // RestartAtStartTime is Restart for a walk with a start time. It starts earlier only if the walk stands before that time.
-func (s *State) RestartAtStartTime(index int, order api.Order) {
+func (s *State) RestartAtStartTime(index int) {
 	current := &s.Sources[index]
-	keys := []position.Key{s.StartKey, s.Watermark.Key}
+	keys := []iterator.Key{s.StartKey, s.Watermark.Key}
 	if current.HasRemainingRows() {
-		keys = append(keys, current.Position.Key)
+		keys = append(keys, current.Continuation.Key)
 	}
 	s.Restart(index)
-	if key := slices.MinFunc(keys, position.Key.Compare); key.HasValue() {
-		rowCount := current.Position.RowCount
-		current.Position = position.StartAt(key, order == api.OrderNewest)
-		current.Position.RowCount = rowCount
-		current.Bound = key
+	if key := slices.MinFunc(keys, iterator.Key.Compare); key.HasValue() {
+		current.startAt(key)
 	}
 }
 
 // Reverse returns the state in reversedPlan, the opposite order, whose next rows are those before s. inRun is the position of
 // the watermark's source if it has further matches at the watermark, and otherwise nil. estimates is a later state of s.
-func (s *State) Reverse(reversedPlan *Plan, inRun *position.Position, estimates *State) *State {
+func (s *State) Reverse(reversedPlan *Plan, inRun *iterator.Continuation, estimates *State) *State {
 	reversed, sourceCount, isDescending := NewState(reversedPlan), len(s.Sources), reversedPlan.Order == api.OrderNewest
 	key, watermarkRank := s.Watermark.Key.Reverse(), sourceCount-1-s.Watermark.SourceRank
 	reversed.Watermark = Head{Key: key, SourceRank: watermarkRank}
@@ -100,17 +102,18 @@ func (s *State) Reverse(reversedPlan *Plan, inRun *position.Position, estimates 
 		}
 		switch rank := getSourceRank(reversedPlan.Order, index, sourceCount); {
 		case rank < watermarkRank:
-			current.Position = position.StartAfter(key, isDescending)
+			keyAfter, exists := iterator.GetKeyAfter(key, isDescending)
+			current.startAt(keyAfter)
+			current.AtEnd = !exists
 		case rank == watermarkRank && inRun != nil:
-			current.Position = *inRun
+			current.Continuation, current.Bound = *inRun, key
 		default:
-			current.Position = position.StartAt(key, isDescending)
+			current.startAt(key)
 		}
-		current.Bound = current.Position.Key
 		current.StreamFormat = s.Sources[index].StreamFormat
 		if estimate.HasRemainingRows() {
 			current.StreamFormat = estimate.StreamFormat
-			current.RowsPerMatch = estimate.RowsPerMatch
+			current.RowsPerMatch, current.Spacing = estimate.RowsPerMatch, estimate.Spacing
 			current.RowsPerDelivery = estimate.RowsPerDelivery
 		}
 	}

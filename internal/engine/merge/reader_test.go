@@ -4,12 +4,12 @@ import (
 	"fmt"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 type testRow struct {
-	key position.Key
+	key iterator.Key
 	// id is empty for a row that does not match.
 	id        string
 	byteCount int
@@ -45,12 +45,12 @@ func newTestReader(rowsBySource [][]testRow, state *State, split batching) *test
 	return reader
 }
 
-func (r *testReader) Request(index int, demand position.Demand) {
+func (r *testReader) Request(index int, demand iterator.Demand) {
 	stream := &r.streams[index]
-	stream.demandedIndex = max(stream.demandedIndex, stream.startIndex+int(demand.MinRows))
+	stream.demandedIndex = max(stream.demandedIndex, stream.startIndex+int(demand.MinRowCount))
 }
 
-func (r *testReader) Next(index int) (*position.Batch, error) {
+func (r *testReader) Next(index int) (*iterator.Batch, error) {
 	stream := &r.streams[index]
 	switch {
 	case stream.isAtEnd:
@@ -61,20 +61,20 @@ func (r *testReader) Next(index int) (*position.Batch, error) {
 		return nil, source.Errorf(api.SourceUnreachable, "connection refused")
 	}
 	rows := stream.rows[stream.nextIndex:min(stream.nextIndex+r.batchSize, len(stream.rows))]
-	batch := &position.Batch{
-		Start:       position.Position{RowCount: int64(stream.nextIndex)},
-		Rules:       &position.Rules{Layout: position.Layout{Class: position.Ordered, HasKey: true}},
-		Checkpoints: position.Checkpoints{List: []position.Checkpoint{{}}},
+	batch := &iterator.Batch{
+		Start:       iterator.Position{RowCount: int64(stream.nextIndex)},
+		Rules:       &iterator.Rules{Layout: iterator.Layout{Class: iterator.ClassOrdered, HasKey: true}},
+		Checkpoints: iterator.Checkpoints{List: []iterator.Checkpoint{{}}},
 	}
 	for offset, row := range rows {
 		batch.Hashes, batch.Keys = append(batch.Hashes, uint64(stream.nextIndex+offset)), append(batch.Keys, row.key)
 		if row.id != "" {
-			batch.Matches = append(batch.Matches, position.Match{Index: offset, ID: row.id, Fields: make([]byte, row.byteCount)})
+			batch.Matches = append(batch.Matches, iterator.Match{Index: offset, ID: row.id, Fields: make([]byte, row.byteCount)})
 		}
 	}
 	stream.nextIndex += len(rows)
 	stream.isAtEnd = stream.nextIndex == len(stream.rows) && (len(rows) == 0 || !r.endsWithEmptyBatch)
 	batch.End = batch.ConsumeRows(batch.Start, len(rows))
-	batch.End.AtEnd = stream.isAtEnd
+	batch.IsLast = stream.isAtEnd
 	return batch, nil
 }

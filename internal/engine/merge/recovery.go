@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -16,8 +16,11 @@ const MaxSearchReplies = 10
 // recovery follows the search of one source.
 type recovery struct {
 	replyCount int
-	// position is the Walk's start position with the newest cursor of the search.
-	position position.Position
+	// continuation is the Walk's start position with the newest cursor of the search. isStalled is that of its batch.
+	continuation iterator.Continuation
+	isStalled    bool
+	// remainingRowCount is iterator.Batch.SearchRowCount.
+	remainingRowCount int64
 	// isNew is true if this Walk started the search.
 	isNew bool
 }
@@ -29,7 +32,7 @@ func (i *input) countSearchReplies() int {
 	return i.recovery.replyCount
 }
 
-func (w *Walk) trackRecovery(index int, batch *position.Batch) {
+func (w *Walk) trackRecovery(index int, batch *iterator.Batch) {
 	current, state := &w.inputs[index], &w.state.Sources[index]
 	if !batch.IsSearching && !state.IsRecovering {
 		return
@@ -37,8 +40,12 @@ func (w *Walk) trackRecovery(index int, batch *position.Batch) {
 	isNew := !state.IsRecovering
 	state.IsRecovering = batch.IsSearching
 	if current.rowCount == 0 {
-		current.recovery = cmp.Or(current.recovery, &recovery{})
-		current.recovery.position = batch.Advance(batch.Start, 0)
+		current.recovery = cmp.Or(current.recovery, &recovery{continuation: w.start.Sources[index].Continuation})
+		if checkpoint, isFound := batch.Resumer.GetContinuation(0); isFound {
+			current.recovery.continuation = checkpoint.Continuation
+		}
+		current.recovery.isStalled = batch.IsStalled && batch.RowCount == 0
+		current.recovery.remainingRowCount = batch.SearchRowCount
 		current.recovery.isNew = current.recovery.isNew || isNew
 		if !batch.IsPipelined {
 			current.recovery.replyCount++
@@ -57,7 +64,7 @@ func (w *Walk) needsRecoveringPage(index int) bool {
 // anticipateRecovery starts the other searches as soon as that of the source at index turns out to be long.
 func (w *Walk) anticipateRecovery(index int) {
 	search := w.inputs[index].recovery
-	if search != nil && search.replyCount == 1 && search.position.Hint.Skip >= int64((MaxSearchReplies-1)*w.plan.Sources[index].Window) {
+	if search != nil && search.replyCount == 1 && search.remainingRowCount >= int64((MaxSearchReplies-1)*w.plan.Sources[index].Window) {
 		w.requestSearches()
 	}
 }
@@ -71,10 +78,10 @@ func (w *Walk) requestSearches() (indexes []int) {
 	}
 	for index := range w.inputs {
 		current, state := &w.inputs[index], &w.state.Sources[index]
-		isUntried := triesAllCursors && current.batch == nil && state.Position.Hint.Cursor.Valid && w.plan.Sources[index].CanExpire
+		isUntried := triesAllCursors && current.batch == nil && state.Continuation.Hint != "" && w.plan.Sources[index].CanExpire
 		if state.HasRemainingRows() && !current.hasFailed && current.rowCount == 0 && current.countBufferedRows() == 0 && (state.IsRecovering || isUntried) {
 			indexes = append(indexes, index)
-			w.request(index, position.Demand{MinRows: 1})
+			w.request(index, iterator.Demand{MinRowCount: 1})
 		}
 	}
 	return indexes
@@ -100,7 +107,7 @@ func (w *Walk) interruptPage() error {
 	var indexes []int
 	for index := range w.inputs {
 		if search := w.inputs[index].recovery; search != nil {
-			next.Sources[index].Position = search.position
+			next.Sources[index].Continuation, next.Sources[index].IsStalled = search.continuation, search.isStalled
 			next.Sources[index].IsRecovering = w.state.Sources[index].IsRecovering
 			indexes = append(indexes, index)
 		}
@@ -116,7 +123,7 @@ func (w *Walk) interruptPage() error {
 // continueSearch loads batches of the source at index until its search ends or has used its replies.
 func (w *Walk) continueSearch(index int) error {
 	for w.inputs[index].countSearchReplies() < MaxSearchReplies {
-		batch, err := w.reader.Next(index)
+		batch, err := w.reader.ReadBatch(index)
 		if batch == nil {
 			return err
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // maxPageCount ends a walk that does not advance.
@@ -103,9 +103,9 @@ func parseRows(t *testing.T, sourceName, text string, byteCount int) (rows []tes
 	matchCount := 0
 	for word := range strings.FieldsSeq(text) {
 		word, timeText, hasTime := strings.Cut(word, "@")
-		key := position.FirstKey
+		key := iterator.FirstKey
 		if hasTime && timeText != "none" {
-			key = position.NewTimeKey(time.Unix(0, int64(parseNumber(timeText))), false)
+			key = iterator.NewTimeKey(time.Unix(0, int64(parseNumber(timeText))), false)
 		}
 		pattern, countText, hasCount := strings.Cut(word, "*")
 		if hasCount {
@@ -140,7 +140,7 @@ func (s *scenario) start(order api.Order) {
 // restartSource repeats the rows of the source at index after those consumed, since a restart keeps the row count.
 func (s *scenario) restartSource(index int) {
 	rows := s.streamRows[index]
-	s.streamRows[index] = slices.Concat(rows[:s.state.Sources[index].Position.RowCount], rows)
+	s.streamRows[index] = slices.Concat(rows[:s.state.Sources[index].RowCount], rows)
 	s.state.Restart(index)
 }
 

@@ -36,7 +36,7 @@ func ListSlotless(walkPlan *Plan, state *State) []bool {
 		}
 		candidates = append(candidates, index)
 		isSlotless[index] = true
-		if planned := walkPlan.Sources[index]; state.Sources[index].Position.RowCount < getOpeningRows(planned) {
+		if planned := walkPlan.Sources[index]; state.Sources[index].RowCount < getOpeningRows(planned) {
 			spareWidth = max(spareWidth, planned.SlotWidth)
 		}
 	}
@@ -63,7 +63,7 @@ func ListDeferred(walkPlan *Plan, state *State) []int {
 	var deferred []int
 	for index, isSlotless := range ListSlotless(walkPlan, state) {
 		current := &state.Sources[index]
-		if isSlotless && current.HasRemainingRows() && current.Position.RowCount >= getOpeningRows(walkPlan.Sources[index]) {
+		if isSlotless && current.HasRemainingRows() && current.RowCount >= getOpeningRows(walkPlan.Sources[index]) {
 			deferred = append(deferred, index)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -30,14 +30,14 @@ type Stall struct {
 }
 
 // AddBatch extends s, or resets it if batch has a row.
-func (s *Stall) AddBatch(batch *position.Batch) {
-	if batch.CountRows() > 0 {
+func (s *Stall) AddBatch(batch *iterator.Batch) {
+	if batch.RowCount > 0 {
 		*s = Stall{}
 		return
 	}
 	s.batchCount++
 	s.hasSearched = s.hasSearched || batch.IsSearching
-	if batch.IsSearching && batch.End.Hint.Stall.Length == 0 {
+	if batch.StartsSearch {
 		s.searchCount++
 	}
 }
@@ -71,7 +71,7 @@ func (s *Stall) NewError(canExpire bool) *source.Error {
 }
 
 func (s *SourceState) isStalled() bool {
-	return s.HasRemainingRows() && (s.IsRecovering || s.Position.IsStalled())
+	return s.HasRemainingRows() && (s.IsRecovering || s.IsStalled)
 }
 
 // checkProgress returns an error if the source at index has exceeded the bound. A source that the stall of earlier
@@ -100,7 +100,7 @@ func (w *Walk) computeMaxStallCost(index int) int64 {
 		maxEmptyReplies = w.options.GetMaxEmptyReplies(index)
 	}
 	stall.hasSearched = stall.hasSearched || state.IsRecovering
-	return stall.ComputeMaxCost(maxEmptyReplies, state.Position.RowCount, w.plan.Sources[index].Window)
+	return stall.ComputeMaxCost(maxEmptyReplies, state.RowCount, w.plan.Sources[index].Window)
 }
 
 // storeStallCost sets the cost in next, the state after the page in progress.

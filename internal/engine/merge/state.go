@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -55,7 +55,7 @@ type Status uint8
 const (
 	Active Status = iota
 	// Exhausted means that the merge tried to read past the source's last row. That happens at the same point of
-	// the walk for every page size, whereas Position.AtEnd depends on the limit of a request.
+	// the walk for every page size, whereas SourceState.AtEnd depends on the limit of a request.
 	Exhausted
 	// Dropped means that the walk continues without the source's remaining rows.
 	Dropped
@@ -72,7 +72,7 @@ type State struct {
 	// Watermark is the greatest key that a time order delivered.
 	Watermark Head
 	// FirstWatermark is the key of the Watermark after the first page, if HasFirstWatermark.
-	FirstWatermark    position.Key
+	FirstWatermark    iterator.Key
 	HasFirstWatermark bool
 	Navigation
 	// Burstiness is how often a time order takes several rows of a page from one source, relative to sources
@@ -115,7 +115,7 @@ type SourceState struct {
 	RowsPerMatch RowsPerEvent
 
 	// Bound does not come after the time of the source's next row, in a time order.
-	Bound position.Key
+	Bound iterator.Key
 	// HasHead is true if that row was seen and matches.
 	HasHead bool
 	// RowsPerDelivery estimates the rows that a time order delivers for each row of this source.
@@ -156,7 +156,7 @@ func (s *State) Restart(index int) {
 	s.StallCost = 0
 	current := &s.Sources[index]
 	*current = SourceState{
-		Position: position.Position{RowCount: current.Position.RowCount}, IsRestarted: true,
+		RowCount: current.RowCount, IsRestarted: true,
 		RowsPerMatch: current.RowsPerMatch, RowsPerDelivery: GuessRowsPerDelivery(len(s.Sources)),
 	}
 }
@@ -164,11 +164,11 @@ func (s *State) Restart(index int) {
 // Drop removes the remaining rows of the source at index from the walk.
 func (s *State) Drop(index int) {
 	s.StallCost = 0
-	s.Sources[index] = SourceState{Status: Dropped, Position: position.Position{RowCount: s.Sources[index].Position.RowCount}}
+	s.Sources[index] = SourceState{Status: Dropped, RowCount: s.Sources[index].RowCount}
 }
 
 // HasRemainingRows reports whether the source may have rows that the walk has yet to deliver.
-func (s *SourceState) HasRemainingRows() bool { return s.Status == Active && !s.Position.AtEnd }
+func (s *SourceState) HasRemainingRows() bool { return s.Status == Active && !s.AtEnd }
 
 // HasTimedHead reports whether the source's next row was seen, matches and has a time.
 func (s *SourceState) HasTimedHead() bool { return s.HasHead && s.Bound.HasValue() }
@@ -186,7 +186,7 @@ func (s *State) IsAtEnd() bool {
 // CountRowsScanned returns the number of source rows consumed, whether or not they matched.
 func (s *State) CountRowsScanned() (rowCount int64) {
 	for index := range s.Sources {
-		rowCount += s.Sources[index].Position.RowCount
+		rowCount += s.Sources[index].RowCount
 	}
 	return rowCount
 }

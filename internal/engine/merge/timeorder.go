@@ -2,14 +2,15 @@ package merge
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // Head orders the rows of different sources in a time order. Rows of one source keep that source's order.
 type Head struct {
-	Key position.Key
+	Key iterator.Key
 	// SourceRank is the source's index in the order "oldest" and counts from the other end in "newest", so that
 	// one order is the reverse of the other.
 	SourceRank int
@@ -26,7 +27,7 @@ type timeMerge struct {
 	// A source is read only when its head is the least, so a source that cannot reach the page is never asked.
 	heads []Head
 	// startKey is the first of the page's least heads that has a value, and middleKey that at half of its rows.
-	startKey, middleKey position.Key
+	startKey, middleKey iterator.Key
 	// learned holds the inputs' counts that the estimates include.
 	learned []consumption
 }
@@ -43,9 +44,6 @@ func (w *Walk) mergeByTime() error {
 		merge.seekMatch(index)
 	}
 	merge.forecastHeads()
-	if err := merge.loadFirstBatches(); err != nil {
-		return err
-	}
 	for !w.isPageFinished() {
 		index := merge.findLeastHead()
 		if index < 0 {
@@ -70,22 +68,6 @@ func (w *Walk) mergeByTime() error {
 	return nil
 }
 
-// loadFirstBatches reads every source before the first row after a start time in "oldest". Only a source that has a time then can
-// end with rows without one, and it may lose that time before its head is the least.
-func (m *timeMerge) loadFirstBatches() error {
-	if m.plan.Order != api.OrderOldest || !m.state.HasStartTime() || m.state.IsBackward || m.state.RowOffset > 0 {
-		return nil
-	}
-	for index := range m.inputs {
-		for state := &m.state.Sources[index]; m.isAvailable(index) && !state.HasHead && state.Position.RowCount == 0 && !m.isPageFinished(); {
-			if err := m.advance(index); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 func (m *timeMerge) isAvailable(index int) bool {
 	return m.state.Sources[index].Status == Active && !m.inputs[index].hasFailed
 }
@@ -106,8 +88,7 @@ func (m *timeMerge) findLeastHead() int {
 func (m *timeMerge) advance(index int) error {
 	m.state.Turn = index
 	if m.inputs[index].countBufferedRows() > 0 {
-		countsAsOldest := m.heads[index].Key == position.LastKey && m.inputs[index].batch.Start.Tail == position.TailAmbiguous
-		isLate := countsAsOldest || m.heads[index].compare(m.state.Watermark) < 0
+		isLate := m.heads[index].compare(m.state.Watermark) < 0
 		m.deliverRow(index, isLate)
 		if !isLate {
 			m.state.Watermark = m.heads[index]
@@ -146,10 +127,10 @@ func (m *timeMerge) seekMatch(index int) {
 	}
 	switch batch := current.batch; {
 	case hasMatch:
-		m.heads[index].Key = batch.Keys[current.offset]
-	case batch != nil && batch.CountRows() > 0 && batch.End.Key == m.heads[index].Key:
-	case batch != nil && (batch.CountRows() > 0 || batch.Rules.HasKey) && batch.End.Key.Compare(m.heads[index].Key) > 0:
-		m.heads[index].Key = batch.End.Key
+		m.heads[index].Key = current.getNextMatch().Key
+	case batch != nil && batch.RowCount > 0 && batch.LowerBound == m.heads[index].Key:
+	case batch != nil && batch.LowerBound.Compare(m.heads[index].Key) > 0:
+		m.heads[index].Key = batch.LowerBound
 	default:
 		return
 	}
@@ -160,11 +141,9 @@ func (m *timeMerge) seekMatch(index int) {
 // hasArrivedBehind reports whether the next buffered row of the source at index has arrived behind the position. A source that
 // has consumed no row stands at getIdleHead, and had no row before its bound when it was last read.
 func (m *timeMerge) hasArrivedBehind(index int) bool {
-	current := &m.inputs[index]
-	head := Head{Key: current.batch.Keys[current.offset], SourceRank: m.heads[index].SourceRank}
-	// An inferred key is that of the row before, which may be the only one that has arrived.
-	hasOwnKey := head.Key.HasValue() && !current.batch.HasInferredKey(current.offset, current.offset+1)
-	return m.start.Sources[index].Position.RowCount == 0 && hasOwnKey &&
+	match := m.inputs[index].getNextMatch()
+	head := Head{Key: match.Key, SourceRank: m.heads[index].SourceRank}
+	return m.start.Sources[index].RowCount == 0 && !match.LacksKey &&
 		head.Key.Compare(m.state.Sources[index].Bound) < 0 && head.compare(m.state.getIdleHead()) < 0
 }
 
@@ -177,24 +156,20 @@ func (s *State) getIdleHead() Head {
 	return s.Watermark
 }
 
-// GetResumeKey returns a key before which the source at index has only rows that are consumed or have arrived behind the position.
-// It is position.FirstKey in the interleave.
-func (s *State) GetResumeKey(index int) position.Key {
-	switch current := &s.Sources[index]; {
-	case current.Position.RowCount > 0:
-		return position.FirstKey
-	case current.Bound == position.LastKey: // Its rows have no time, and may lead the source once it has others.
-		return position.FirstKey
-	case current.Bound.Compare(s.getIdleHead().Key) < 0:
-		return current.Bound
+// GetStart returns where the stream of the source at index starts. If canSeek, a source that has consumed no row skips
+// those that have arrived behind the position.
+func (s *State) GetStart(index int, canSeek bool) iterator.Start {
+	current := &s.Sources[index]
+	start := iterator.Start{
+		Continuation: current.Continuation, RowCount: current.RowCount - int64(current.RescanCount), Spacing: current.Spacing,
 	}
-	return s.getIdleHead().Key
-}
-
-// GetMaxHeadKey returns an upper bound on the key of the source's next row when it was last seen, if HasTimedHead. A token rounds
-// Bound down by a fraction of its distance from the watermark, which does not precede the position.
-func (s *SourceState) GetMaxHeadKey() position.Key {
-	const roundingDivisor = 64
-	bound := s.Bound.GetValue()
-	return position.NewKey(bound + max(bound-s.Position.Key.GetValue(), 0)/roundingDivisor + 1)
+	// Rows without a time may lead the source once it has others.
+	if !canSeek || current.RowCount > 0 || current.IsStalled || current.Bound == iterator.LastKey {
+		return start
+	}
+	key := slices.MinFunc([]iterator.Key{current.Bound, s.getIdleHead().Key}, iterator.Key.Compare)
+	if key.HasValue() && key.Compare(current.Continuation.Key) > 0 {
+		start.Continuation = iterator.Continuation{Key: key}
+	}
+	return start
 }

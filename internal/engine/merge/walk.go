@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -21,16 +21,6 @@ const (
 	// MaxReplies is the number of one source's replies that does the same, unless its Source.MaxReplies is set.
 	MaxReplies = 1024
 )
-
-// Reader supplies the batches of each source, starting at the positions with which the Walk was created.
-// What it returns must not depend on when it sends its requests.
-type Reader interface {
-	// Request adds a demand to those of the source at index. Demands are served in order.
-	Request(index int, demand position.Demand)
-	// Next returns the source's next batch, or nil if every demand is served. A *source.Error is the source's
-	// failure, and any other error is the page's.
-	Next(index int) (*position.Batch, error)
-}
 
 // Options configures a Walk.
 type Options struct {
@@ -51,7 +41,7 @@ type Options struct {
 // Row is one delivered row.
 type Row struct {
 	SourceIndex int
-	*position.Match
+	*iterator.Match
 	IsLate, MayRepeat bool
 }
 
@@ -84,7 +74,7 @@ type Walk struct {
 	plan *Plan
 	// start is never changed.
 	start, state *State
-	reader       Reader
+	reader       iterator.BatchReader
 	options      Options
 	inputs       []input
 	// isSlotless is the result of ListSlotless for state.
@@ -104,10 +94,14 @@ type Walk struct {
 }
 
 // NewWalk returns a Walk that starts at state.
-func NewWalk(walkPlan *Plan, state *State, reader Reader, options Options) *Walk {
+func NewWalk(walkPlan *Plan, state *State, reader iterator.BatchReader, options Options) *Walk {
+	inputs := make([]input, len(state.Sources))
+	for index := range inputs {
+		inputs[index].rescanCount = state.Sources[index].RescanCount
+	}
 	return &Walk{
 		plan: walkPlan, start: state, state: state.Clone(), reader: reader, options: options,
-		inputs: make([]input, len(state.Sources)), isSlotless: ListSlotless(walkPlan, state),
+		inputs: inputs, isSlotless: ListSlotless(walkPlan, state),
 	}
 }
 
@@ -160,9 +154,7 @@ func (w *Walk) IsAtEnd() (bool, error) {
 // storePositions brings the positions of the state up to the rows consumed.
 func (w *Walk) storePositions() {
 	for index := range w.inputs {
-		if current, state := &w.inputs[index], &w.state.Sources[index]; current.batch != nil && state.Status == Active {
-			state.Position = current.batch.GetPosition(current.offset)
-		}
+		w.inputs[index].storeContinuation(&w.state.Sources[index])
 	}
 }
 
@@ -188,15 +180,15 @@ func (w *Walk) isPageFinished() bool {
 // isLastBatch reports whether no row follows the buffered rows of the source at index.
 func (w *Walk) isLastBatch(index int) bool {
 	if batch := w.inputs[index].batch; batch != nil {
-		return batch.End.AtEnd
+		return batch.IsLast
 	}
-	return w.state.Sources[index].Position.AtEnd
+	return w.state.Sources[index].AtEnd
 }
 
 func (w *Walk) markExhausted(index int) {
 	w.inputs[index].setBatch(nil)
 	current := &w.state.Sources[index]
-	*current = SourceState{Status: Exhausted, Position: position.Position{RowCount: current.Position.RowCount}}
+	*current = SourceState{Status: Exhausted, RowCount: current.RowCount}
 }
 
 // skipRows consumes rowCount buffered rows of the source at index.
@@ -204,14 +196,14 @@ func (w *Walk) skipRows(index, rowCount int) {
 	w.countUnreadRows(index, rowCount)
 	w.inputs[index].offset += rowCount
 	w.inputs[index].rowCount += int64(rowCount)
-	w.state.Sources[index].Position.RowCount += int64(rowCount)
+	w.state.Sources[index].RowCount += int64(rowCount)
 	w.scannedRows += rowCount * (1 + w.plan.Sources[index].ExtraRowCost)
 }
 
 // countUnreadRows adds the next rowCount buffered rows of the source at index to the page.
 func (w *Walk) countUnreadRows(index, rowCount int) {
 	current := &w.inputs[index]
-	if current.batch == nil || current.batch.UnreadReasons == nil {
+	if current.batch == nil || len(current.batch.UnreadRows) == 0 {
 		return
 	}
 	isExact := !w.state.Sources[index].IsRestarted &&
@@ -232,7 +224,6 @@ func (w *Walk) deliverRow(index int, isLate bool) {
 	w.page.Rows = append(w.page.Rows, row)
 	w.byteCount += len(match.ID) + len(match.Fields)
 	w.state.RowOffset++
-	w.state.HasUnorderedTies = w.state.HasUnorderedTies || match.IsIrreversible
 }
 
 // loadBatch replaces the consumed batch of the source at index. Instead it may end the page or pass the source
@@ -249,17 +240,17 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 	isCheckpointDue := w.options.IsCheckpointDue != nil && w.options.IsCheckpointDue()
 	if (hasUsedReplies || isCheckpointDue) && !w.isUninterruptible {
 		w.storePositions()
-		if !w.state.Sources[index].Position.IsStalled() || w.canStore(w.state, index) {
+		if !w.state.Sources[index].IsStalled || w.canStore(w.state, index) {
 			w.page.StopReason = api.StopScanLimit
 			return nil
 		}
 	}
-	batch, err := w.reader.Next(index)
+	batch, err := w.reader.ReadBatch(index)
 	if batch == nil && err == nil {
 		w.missCount++
 		forecast()
-		w.request(index, position.Demand{MinRows: 1})
-		batch, err = w.reader.Next(index)
+		w.request(index, iterator.Demand{MinRowCount: 1})
+		batch, err = w.reader.ReadBatch(index)
 	}
 	if err != nil {
 		return w.skipFailedSource(index, err)
@@ -269,12 +260,14 @@ func (w *Walk) loadBatch(index int, forecast func()) error {
 	return nil
 }
 
-func (w *Walk) acceptBatch(index int, batch *position.Batch) {
+func (w *Walk) acceptBatch(index int, batch *iterator.Batch) {
 	current := &w.inputs[index]
+	current.storeContinuation(&w.state.Sources[index]) // The next checkpoint may lie beyond the page.
 	current.setBatch(batch)
+	current.skipRescannedRows()
 	current.replyCount++
 	current.stall.AddBatch(batch)
-	current.continuesStall = current.continuesStall && batch.CountRows() == 0
+	current.continuesStall = current.continuesStall && batch.RowCount == 0
 	if batch.IsMatchlessRoundTrip() {
 		current.matchlessReplies++
 	}
@@ -302,21 +295,22 @@ func (w *Walk) skipFailedSource(index int, err error) error {
 }
 
 // request asks for the rows of demand, whose counts start at the source's next row, unless that was done already.
-func (w *Walk) request(index int, demand position.Demand) {
+func (w *Walk) request(index int, demand iterator.Demand) {
 	current := &w.inputs[index]
 	if w.options.ReadAhead > 0 {
-		demand = position.Demand{MinRows: w.roundUpToWindow(index, demand.MinRows)}
-		demand.ConsumedRows = demand.MinRows
+		demand = iterator.Demand{MinRowCount: w.roundUpToWindow(index, demand.MinRowCount)}
+		demand.ExpectedRowCount = demand.MinRowCount
 	}
-	demand.IsEndUnlikely = w.getEndChance(index, demand.MinRows) < maxSourceEndRisk
-	demand.MinRows += current.rowCount
-	demand.MaxRows += current.rowCount
-	demand.ConsumedRows += current.rowCount
-	demand.MinMatches += current.matchCount
-	passesEndKey := current.requestedKey.HasValue() && (!demand.EndKey.HasValue() || demand.EndKey.Compare(current.requestedKey) > 0)
-	if demand.MinRows > current.requestedRows || passesEndKey {
-		current.requestedRows = demand.MinRows
-		current.requestedKey = demand.EndKey
-		w.reader.Request(index, demand)
+	demand.IsEndUnlikely = w.getEndChance(index, demand.MinRowCount) < maxSourceEndRisk
+	passedRowCount := current.rowCount + int64(current.rescanCount)
+	demand.MinRowCount += passedRowCount
+	demand.MaxRowCount += passedRowCount
+	demand.ExpectedRowCount += passedRowCount
+	demand.MinMatchCount += current.matchCount
+	passesEndKey := current.requestedKey.HasValue() && (!demand.Horizon.HasValue() || demand.Horizon.Compare(current.requestedKey) > 0)
+	if demand.MinRowCount > current.requestedRows || passesEndKey {
+		current.requestedRows = demand.MinRowCount
+		current.requestedKey = demand.Horizon
+		w.reader.AddDemand(index, demand)
 	}
 }

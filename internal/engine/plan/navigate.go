@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -34,8 +34,8 @@ func (p *Plan) Reposition(order api.Order) *Plan {
 	for index := range repositioned.Sources {
 		method := &repositioned.Sources[index].Method
 		method.Order, method.Ordering = source.Order(order), GetTimeOrdering(source.Order(order))
-		if method.Class == position.Keyset {
-			method.Class = position.Seekable
+		if method.Class == iterator.ClassKeyset {
+			method.Class = iterator.ClassSeekable
 			method.HasKey = true
 		}
 	}

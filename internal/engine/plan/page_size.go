@@ -4,15 +4,14 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // GetPositionFormat returns the part of capabilities.CursorFormat that a position of method depends on if it has no cursor. A key does
 // not depend on the size of fixed pages, which ends the format.
-func GetPositionFormat(capabilities *source.Capabilities, method scan.Method) string {
-	if method.Class != position.Seekable || !capabilities.FixedPageSize {
+func GetPositionFormat(capabilities *source.Capabilities, method iterator.Method) string {
+	if method.Class != iterator.ClassSeekable || !capabilities.FixedPageSize {
 		return capabilities.CursorFormat
 	}
 	return strings.TrimSuffix(capabilities.CursorFormat, " "+strconv.Itoa(capabilities.MaxPageSize))

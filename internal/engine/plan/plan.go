@@ -10,12 +10,15 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
+
+// MaxFileMemoryBytes bounds Source.MaxFileMemoryBytes, and MaxMarkerPageSize bounds Source.MarkerPageSize.
+const MaxFileMemoryBytes, MaxMarkerPageSize = 1<<31 - 2, 1 << 20
 
 // The widths of Source.FormatHash.
 const (
@@ -51,7 +54,7 @@ type Plan struct {
 type Source struct {
 	merge.Source
 	Name   string
-	Method scan.Method
+	Method iterator.Method
 	// Schema holds the fields that the query reads.
 	Schema query.Schema
 	// MaxCursorBytes is zero unless the token reserves space for a cursor, and MaxIDBytes unless it does for an id.
@@ -69,10 +72,6 @@ type Source struct {
 	// MarkerPageSize is source.Capabilities.MarkerPageSize as it was on the first page, or zero if the gateway has no filter to apply.
 	MarkerPageSize int
 	ContentLimits
-	// HasTail is true if the walk knew, before it turned around, that rows without a time may end the order "oldest".
-	HasTail bool
-	// HadNoTime is true if all rows lacked a time, and so ended the order "newest", before the walk turned around.
-	HadNoTime bool
 	// HasPreciseTimes selects source.KeyRulesTruncatedTime. It requires token format 5.
 	HasPreciseTimes bool
 	// MaxConcurrency is set by SetLimits.
@@ -151,13 +150,13 @@ func (p *Plan) buildSource(input Input) Source {
 		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
 		candidate.Method, candidate.Window = method, selectWindow(&used, method)
 		candidate.FormatHash = p.hashFormat(&candidate, &used)
-		if method.Class != position.Seekable {
+		if method.Class != iterator.ClassSeekable {
 			candidate.FixedPageSize = used.FixedPageSize
 			if !method.IsAddressable() {
 				candidate.MaxCursorBytes = used.GetMaxCursorBytes(method.Order)
 			}
 		}
-		if method.Class == position.Ordered && !method.HasKey {
+		if method.Class == iterator.ClassOrdered && !method.HasKey {
 			candidate.MaxIDBytes = getMaxIDBytes(&used)
 		}
 		candidates = append(candidates, candidate)
@@ -216,23 +215,20 @@ func (p *Plan) GetMergePlan() *merge.Plan {
 
 // Define returns the stream of the source at index. It uses the capabilities that the plan pinned, so that the
 // pushed filter, and with it the meaning of each cursor, stays the same when the source gains others.
-func (p *Plan) Define(index int, connector source.Connector) scan.Definition {
+func (p *Plan) Define(index int, connector source.Connector) *stream.Definition {
 	planned := &p.Sources[index]
-	definition := define(pinGateway(planned, p.selectConnector(index, connector)), p.GetMethod(index, new(connector.Capabilities())))
+	definition := define(p.selectConnector(index, connector), p.GetMethod(index, new(connector.Capabilities())))
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
-	definition.Connector = planned.PinRequestSettings(definition.Connector)
-	definition.SetContract(p.UsesContract, p.ReadsSequentially)
-	definition.HasTail, definition.HadNoTime = planned.HasTail, planned.HadNoTime
-	definition.Pushed = filters.pushed
-	definition.Residual = filters.residual
-	definition.GetMatcher = filters.getMatcher
+	definition.SetFilters(filters.pushed, filters.residual, filters.getMatcher)
+	definition.Capabilities.ReadsSequentially = definition.Capabilities.ReadsSequentially || p.ReadsSequentially
 	definition.Window = planned.Window
 	definition.SourceCount = len(p.Sources)
 	definition.HasTightQuota = planned.HasTightQuota
 	definition.MaxConcurrency = planned.MaxConcurrency
-	definition.MaxHistoryLength = position.MaxHistoryLength
-	definition.KeepsSourceOrder = p.IsFormat1
-	definition.KeyRules = p.getKeyRules(planned)
+	definition.Rules = stream.Rules{
+		KeepsSourceOrder: p.IsFormat1, UsesContract: p.UsesContract, KeyRules: p.getKeyRules(planned),
+		MaxFileMemoryBytes: planned.MaxFileMemoryBytes, MaxFileBytes: planned.MaxFileBytes, MaxTextBytes: planned.MaxTextBytes,
+	}
 	if definition.KeyRules == source.KeyRulesCurrent && planned.lacksKeywordTrait(definition.Capabilities.Schema) {
 		definition.KeyRules = source.KeyRulesIndexedKeywords
 	}
@@ -270,13 +266,13 @@ func supportsPreciseTimes(capabilities *source.Capabilities) bool {
 }
 
 // GetMethod returns how the source at index, which now has capabilities, is read.
-func (p *Plan) GetMethod(index int, capabilities *source.Capabilities) scan.Method {
+func (p *Plan) GetMethod(index int, capabilities *source.Capabilities) iterator.Method {
 	method := p.Sources[index].Method
 	switch {
 	case p.IsFormat1 && method.CursorType == source.CursorKeyset && !capabilities.OpaqueRowCursors: // That format has no class.
-		method.Class = position.Keyset
+		method.Class = iterator.ClassKeyset
 	case method.Ordering.Field == source.IDField && method.Ordering != capabilities.OrderedBy:
-		method.Class = position.Unordered
+		method.Class = iterator.ClassUnordered
 		method.Ordering = source.Ordering{} // The anchor stands in for the id.
 	}
 	return method

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -92,7 +92,7 @@ func buildPlan(t *testing.T, queryText string, order api.Order, connector source
 
 // formatMethods returns the class, the order requested and the key of planned and of each of its fallbacks.
 func formatMethods(planned Source) (methods []string) {
-	classNames := map[position.Class]string{position.Unordered: "unordered", position.Ordered: "ordered", position.Seekable: "seekable", position.Keyset: "keyset"}
+	classNames := map[iterator.Class]string{iterator.ClassUnordered: "unordered", iterator.ClassOrdered: "ordered", iterator.ClassSeekable: "seekable", iterator.ClassKeyset: "keyset"}
 	for _, candidate := range append([]Source{planned}, planned.Fallbacks...) {
 		method := fmt.Sprintf("%s %s", classNames[candidate.Method.Class], candidate.Method.Order)
 		if candidate.Method.HasKey {
@@ -189,7 +189,7 @@ func TestDefineIgnoresGainedCapabilities(t *testing.T) {
 	definition := built.Define(0, gained)
 	assert.Equal(t, query.KindTrue, definition.Pushed.Kind)
 	assert.NotNil(t, definition.GetMatcher())
-	assert.Equal(t, position.Unordered, definition.Class)
+	assert.Equal(t, iterator.ClassUnordered, definition.Class)
 	assert.Equal(t, 99, definition.Window)
 }
 

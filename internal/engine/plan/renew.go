@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -28,7 +28,7 @@ func (p *Plan) ListRenewals(index int, connector source.Connector, isRepositione
 	}
 	renewals := slices.DeleteFunc(append([]Source{best}, best.Fallbacks...), func(candidate Source) bool {
 		class := candidate.Method.Class
-		return class != position.Keyset && (p.IsFormat1 && class != position.Unordered || isRepositioned && class != position.Seekable)
+		return class != iterator.ClassKeyset && (p.IsFormat1 && class != iterator.ClassUnordered || isRepositioned && class != iterator.ClassSeekable)
 	})
 	if len(renewals) == 0 || isRepositioned && (!CanSeekTime(connector) || !capabilities.AllowsRanges(p.UsesContract)) {
 		return nil, errors.New("it no longer applies a range on time")

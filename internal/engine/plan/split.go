@@ -46,7 +46,7 @@ func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjuncti
 	return created
 }
 
-// CompileOnce returns the scan.Definition.GetMatcher of residual.
+// CompileOnce returns the stream.Definition.GetMatcher of residual.
 func CompileOnce(residual query.Filter) func() *match.Matcher {
 	if residual.Kind == query.KindTrue {
 		return func() *match.Matcher { return nil }

@@ -1,6 +1,6 @@
 package prefetch
 
-import "github.com/fedsearch/fedsearch/internal/engine/scan"
+import "github.com/fedsearch/fedsearch/internal/engine/stream"
 
 const (
 	// requestOverheadBytes is two stacks of 8 KiB and the state of a stream and its request.
@@ -36,7 +36,7 @@ func (c cost) isScan() bool {
 func (f Footprint) estimateCost(rowCount int64) cost {
 	rowBytes := f.RowSize.GetBytes()
 	matchCount := min(int64(float64(rowCount)/f.RowsPerMatch)+1, rowCount)
-	heldBytes := requestOverheadBytes + rowCount*scan.RowOverheadBytes + matchCount*(rowBytes+scan.MatchOverheadBytes)
+	heldBytes := requestOverheadBytes + rowCount*stream.RowOverheadBytes + matchCount*(rowBytes+stream.MatchOverheadBytes)
 	if rowCount*rowBytes >= largeReplyBytes {
 		heldBytes += largeReplyOverheadBytes
 	}

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -22,11 +22,9 @@ const waitingSourceBytes = 1 << 10
 
 // Source is one source of a page.
 type Source struct {
-	Definition scan.Definition
-	Position   position.Position
-	// Earliest bounds the time of the first row, in a time order.
-	Earliest position.Key
-	Policy   *scheduler.Policy
+	Definition *stream.Definition
+	Start      iterator.Start
+	Policy     *scheduler.Policy
 	Footprint
 	HasTimedOut bool
 }
@@ -45,10 +43,10 @@ type Options struct {
 	IsExport bool
 }
 
-// Prefetcher implements merge.Reader. Its methods are called from one goroutine.
+// Prefetcher implements iterator.BatchReader. Its methods are called from one goroutine.
 type Prefetcher struct {
 	options Options
-	ctx     context.Context //nolint:containedctx // The Prefetcher lives for one request, and merge.Reader has no context.
+	ctx     context.Context //nolint:containedctx // The Prefetcher lives for one request, and iterator.BatchReader has no context.
 	cancel  context.CancelFunc
 	// firstDemands holds the demands until the page is admitted, so that a queued page holds little.
 	firstDemands []indexedDemand
@@ -75,7 +73,7 @@ type Prefetcher struct {
 
 type indexedDemand struct {
 	index  int
-	demand position.Demand
+	demand iterator.Demand
 }
 
 // New returns a Prefetcher whose requests end with ctx or with Stop.
@@ -84,8 +82,8 @@ func New(ctx context.Context, options Options) *Prefetcher {
 	return &Prefetcher{options: options, ctx: ctx, cancel: cancel, workers: make([]*worker, options.SourceCount)}
 }
 
-// Request implements merge.Reader. The first demands are held back until Next, and then admitted together.
-func (p *Prefetcher) Request(index int, demand position.Demand) {
+// AddDemand implements iterator.BatchReader. The first demands are held back until ReadBatch, and then admitted together.
+func (p *Prefetcher) AddDemand(index int, demand iterator.Demand) {
 	if p.lease == nil {
 		p.firstDemands = append(p.firstDemands, indexedDemand{index, demand})
 		return
@@ -102,15 +100,18 @@ func (p *Prefetcher) Request(index int, demand position.Demand) {
 	current.start()
 }
 
-// Next implements merge.Reader. It returns limiter.ErrOverloaded if the node has no memory for the page.
-func (p *Prefetcher) Next(index int) (*position.Batch, error) {
+// FlushDemands implements iterator.BatchReader.
+func (p *Prefetcher) FlushDemands() {}
+
+// ReadBatch implements iterator.BatchReader. It returns limiter.ErrOverloaded if the node has no memory for the page.
+func (p *Prefetcher) ReadBatch(index int) (*iterator.Batch, error) {
 	if p.lease == nil {
 		if _, err := p.Admit(0); err != nil {
 			return nil, err
 		}
 	}
 	if p.workers[index] == nil {
-		return nil, nil //nolint:nilnil // merge.Reader defines this result.
+		return nil, nil //nolint:nilnil // iterator.BatchReader defines this result.
 	}
 	// Otherwise the merge would wait for the paused streams one after another, a round trip each.
 	p.mutex.Lock()
@@ -134,7 +135,7 @@ func (p *Prefetcher) resumeWorkers() {
 }
 
 // Admit leases the memory that the demands so far are expected to take, and starts to serve them. The lease has extraBytes more,
-// which the caller reserves in the result. The first call of Next calls Admit unless that was done.
+// which the caller reserves in the result. The first call of ReadBatch calls Admit unless that was done.
 func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	total, filterBytes, unmeasured := p.estimateFirstDemands()
 	accountID := limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames)
@@ -164,7 +165,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	p.lease = lease
 	p.usage = limiter.NewUsage(lease, limiter.PageOverheadBytes)
 	for _, first := range p.firstDemands {
-		p.Request(first.index, first.demand)
+		p.AddDemand(first.index, first.demand)
 	}
 	return p.usage, nil
 }
@@ -176,7 +177,7 @@ func (p *Prefetcher) estimateFirstDemands() (total cost, filterBytes int64, unme
 			if !opened.RowSize.isMeasured() {
 				unmeasured = append(unmeasured, opened.RowSize)
 			}
-			total = total.add(opened.estimateCost(opened.Definition.EstimateRows(&opened.Position, first.demand.MinRows)))
+			total = total.add(opened.estimateCost(opened.Definition.EstimateRows(first.demand.MinRowCount)))
 			filterBytes += opened.Definition.EstimateFilterBytes()
 			p.slowestLatency = max(p.slowestLatency, opened.Policy.GetLatency())
 		}

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 const (
@@ -49,7 +49,7 @@ func (r *RowSize) raiseGuess(rowBytes int) {
 }
 
 // addBatch may lose an update to a concurrent one, which an average tolerates.
-func (r *RowSize) addBatch(batch *position.Batch) {
+func (r *RowSize) addBatch(batch *iterator.Batch) {
 	if !r.isMeasured() {
 		defer r.finishProbe()
 	}

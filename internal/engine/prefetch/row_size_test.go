@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -32,7 +32,7 @@ func TestBurstWaitsForTheFirstReplyOfEachSource(t *testing.T) {
 		startPages(maxProbeCount+1, &answering, &hanging)
 		assert.EqualValues(t, 2*maxProbeCount, startedCount.Load())
 
-		answering.addBatch(&position.Batch{Matches: []position.Match{{Fields: make([]byte, 1<<20)}}})
+		answering.addBatch(&iterator.Batch{Matches: []iterator.Match{{Fields: make([]byte, 1<<20)}}})
 		synctest.Wait()
 		assert.EqualValues(t, 1<<20, answering.GetBytes())
 		assert.EqualValues(t, 2*maxProbeCount+5, startedCount.Load())
@@ -50,7 +50,7 @@ func TestScanWithoutAMatchLearnsThatRowsAreLarge(t *testing.T) {
 			opened, _ := prefetcher.options.OpenSource(0)
 			opened.Definition.Connector = excludingConnector{opened.Definition.Connector}
 			prefetcher.options.OpenSource = func(int) (Source, *source.Error) { return opened, nil }
-			prefetcher.Request(0, position.Demand{MinRows: 10})
+			prefetcher.Request(0, iterator.Demand{MinRowCount: 10})
 			prefetcher.requireRows(t, 0, 1, 0)
 			assert.InEpsilon(t, expectedBytes, opened.RowSize.GetBytes(), 0.01)
 		})

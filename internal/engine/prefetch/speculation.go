@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 )
 
 const (
@@ -70,16 +70,16 @@ func (w *worker) getExportReplyBytes() int64 { return max(w.exportReplyBytes, mi
 
 // fitExportDemand limits demand to the rows that the export has memory for. An export consumes every row in the end, so within that
 // limit it asks for a full reply, also where the merge has asked for less so far.
-func (w *worker) fitExportDemand(demand position.Demand) position.Demand {
-	rowBytes := w.footprint.RowSize.GetBytes() + scan.RowOverheadBytes + scan.MatchOverheadBytes
+func (w *worker) fitExportDemand(demand iterator.Demand) iterator.Demand {
+	rowBytes := w.footprint.RowSize.GetBytes() + stream.RowOverheadBytes + stream.MatchOverheadBytes
 	if w.lastBatch.rowCount > 0 {
 		rowBytes = w.lastBatch.heldBytes/w.lastBatch.rowCount + 1
-		demand.MinRows = max(demand.MinRows, w.finished.rowCount+int64(w.maxPageSize))
+		demand.MinRowCount = max(demand.MinRowCount, w.finished.rowCount+int64(w.maxPageSize))
 	}
 	maxRows := w.finished.rowCount + max(w.getExportReplyBytes()/rowBytes, 1)
-	demand.MinRows = min(demand.MinRows, maxRows)
-	demand.MaxRows = min(demand.MaxRows, maxRows)
-	demand.ConsumedRows = demand.MinRows
+	demand.MinRowCount = min(demand.MinRowCount, maxRows)
+	demand.MaxRowCount = min(demand.MaxRowCount, maxRows)
+	demand.ExpectedRowCount = demand.MinRowCount
 	return demand
 }
 

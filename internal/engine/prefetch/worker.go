@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -29,13 +29,13 @@ type worker struct {
 	footprint   Footprint
 	hasTimedOut bool
 	maxPageSize int
-	stream      *scan.Stream
+	stream      *stream.Reader
 	// needed is closed when the merge first waits for this source. updated signals a change of the fields below.
 	needed, updated chan struct{}
 
 	// Prefetcher.mutex guards the remaining fields.
-	demands []position.Demand
-	batches []*position.Batch
+	demands []iterator.Demand
+	batches []*iterator.Batch
 	// failure follows batches and is final.
 	failure                error
 	isRunning, isWaitedFor bool
@@ -53,7 +53,7 @@ type worker struct {
 	finished, lastBatch cost
 	// currentBytes is the memory of the batch that the merge is consuming, and currentMatches its matches that still hold their fields.
 	// undeliveredCount counts the matches that the merge has received and that no page has delivered.
-	currentMatches   []position.Match
+	currentMatches   []iterator.Match
 	undeliveredCount int
 	currentBytes     int
 	// stepBytes is the memory that was reserved for the step in progress, and creditBytes the part that its replies have yet to use.
@@ -70,12 +70,13 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 	}
 	// Each request encodes the filter, so its memory stays reserved.
 	created.failure = prefetcher.usage.Reserve(opened.Definition.EstimateFilterBytes())
-	opened.Definition.IsOptional = prefetcher.options.AllowIncomplete
 	created.maxPageSize = opened.Definition.Capabilities.MaxPageSize
 	created.policy = opened.Policy
 	created.footprint = opened.Footprint
 	created.hasTimedOut = opened.HasTimedOut
-	created.stream = scan.NewStream(opened.Definition, created, opened.Position, opened.Earliest)
+	if created.failure == nil {
+		created.stream, created.failure = stream.NewReader(opened.Definition, created, opened.Start)
+	}
 	return created
 }
 
@@ -91,7 +92,7 @@ func (w *worker) start() {
 }
 
 // selectDemand returns the demand of the next step.
-func (w *worker) selectDemand() (demand position.Demand, hasMissingRows bool) {
+func (w *worker) selectDemand() (demand iterator.Demand, hasMissingRows bool) {
 	for len(w.demands) > 0 && w.stream.CountMissingRows(w.demands[0]) == 0 {
 		w.demands = w.demands[1:]
 	}
@@ -105,13 +106,13 @@ func (w *worker) selectDemand() (demand position.Demand, hasMissingRows bool) {
 }
 
 // beginStep reserves the memory of the stream's next step, if it has one and may take it now.
-func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
+func (w *worker) beginStep() (demand iterator.Demand, hasStep bool) {
 	if w.failure != nil {
-		return position.Demand{}, false
+		return iterator.Demand{}, false
 	}
 	demand, hasStep = w.selectDemand()
 	if !hasStep || len(w.batches) >= maxQueuedBatches || w.hasReachedScanLimit() || w.isFarEnoughAhead() {
-		return position.Demand{}, false
+		return iterator.Demand{}, false
 	}
 	step := w.footprint.estimateCost(w.stream.EstimateNextRows(demand))
 	held := w.limitStepBytes(step.heldBytes)
@@ -119,7 +120,7 @@ func (w *worker) beginStep() (demand position.Demand, hasStep bool) {
 		if w.isNeeded() {
 			w.failure = limiter.ErrOverloaded
 		}
-		return position.Demand{}, false
+		return iterator.Demand{}, false
 	}
 	w.stepBytes = held
 	w.creditBytes = held - requestOverheadBytes
@@ -144,7 +145,7 @@ func (w *worker) selectClass(step cost) scheduler.Class {
 
 func (w *worker) isNeeded() bool { return w.isWaitedFor && len(w.batches) == 0 }
 
-func (w *worker) run(demand position.Demand) {
+func (w *worker) run(demand iterator.Demand) {
 	for hasStep := true; hasStep; {
 		batch, err := w.readBatch(demand)
 		w.prefetcher.mutex.Lock()
@@ -153,7 +154,7 @@ func (w *worker) run(demand position.Demand) {
 		w.creditBytes = 0
 		if err == nil {
 			w.batches = append(w.batches, batch)
-			w.lastBatch = cost{rowCount: int64(batch.CountRows()), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
+			w.lastBatch = cost{rowCount: int64(batch.RowCount), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
 			w.finished = w.finished.add(w.lastBatch)
 			if batch.IsMatchlessRoundTrip() {
 				w.matchlessReplies++
@@ -174,15 +175,15 @@ func (w *worker) run(demand position.Demand) {
 	}
 }
 
-func (w *worker) readBatch(demand position.Demand) (batch *position.Batch, err error) {
-	defer scan.RecoverPanic(&err)
+func (w *worker) readBatch(demand iterator.Demand) (batch *iterator.Batch, err error) {
+	defer stream.RecoverPanic(&err)
 	ctx := w.prefetcher.ctx
 	if names := w.prefetcher.options.SourceNames; names != nil {
 		ctx = profile.WithSource(ctx, names[w.index])
 	}
 	batch, err = w.stream.Next(ctx, demand)
 	if err == nil {
-		profile.FromContext(ctx).AddRows(batch.CountRows())
+		profile.FromContext(ctx).AddRows(batch.RowCount)
 		w.footprint.RowSize.addBatch(batch)
 	} else if failure, ok := errors.AsType[*source.Error](err); ok && !errors.As(err, new(executeError)) {
 		w.policy.RecordFailure(failure.Code)
@@ -214,7 +215,7 @@ func (w *worker) checkWaitDuration() error {
 }
 
 // waitForBatch returns the next batch, or nil if every demand is served.
-func (w *worker) waitForBatch() (*position.Batch, error) {
+func (w *worker) waitForBatch() (*iterator.Batch, error) {
 	prefetcher := w.prefetcher
 	prefetcher.mutex.Lock()
 	defer prefetcher.mutex.Unlock()
@@ -244,7 +245,7 @@ func (w *worker) waitForBatch() (*position.Batch, error) {
 	batch := w.batches[0]
 	w.batches[0], w.batches = nil, w.batches[1:]
 	w.releaseCurrentBatch()
-	w.hasAdvanced = !batch.IsSearching && !batch.End.IsStalled()
+	w.hasAdvanced = !batch.IsSearching && !batch.IsStalled
 	w.currentBytes = batch.ByteCount
 	w.currentMatches = batch.Matches
 	w.undeliveredCount += len(batch.Matches)
@@ -260,7 +261,7 @@ func (w *worker) releaseCurrentBatch() {
 	}
 	pageBytes := 0
 	for index := range w.currentMatches {
-		pageBytes += len(w.currentMatches[index].Fields) + scan.MatchOverheadBytes
+		pageBytes += len(w.currentMatches[index].Fields) + stream.MatchOverheadBytes
 	}
 	pageBytes = min(pageBytes, w.currentBytes)
 	w.prefetcher.consumedBytes += int64(pageBytes)
@@ -283,8 +284,8 @@ type executeError struct{ error }
 
 func (e executeError) Unwrap() error { return e.error }
 
-// Execute implements scan.Transport.
-func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+// Execute implements stream.Transport.
+func (w *worker) Execute(ctx context.Context, request stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
 	prefetcher := w.prefetcher
 	prefetcher.mutex.Lock()
 	prefetcher.requestCount++
@@ -293,7 +294,7 @@ func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(conte
 	prefetcher.mutex.Unlock()
 	reply, err := scheduler.Execute(ctx, w.policy, scheduler.Call{
 		Caller: prefetcher.options.CallerID, Class: class, IsFollowUp: isFollowUp, Needed: w.needed,
-		Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(w.footprint.RowSize.GetBytes()),
+		Sequence: request.Sequence, ExpectedBytes: request.RowCount * int(w.footprint.RowSize.GetBytes()),
 		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.hasTimedOut,
 		Slack: max(prefetcher.slowestLatency-w.policy.GetLatency(), 0),
 	}, attempt)
@@ -304,7 +305,7 @@ func (w *worker) Execute(ctx context.Context, read scan.Read, attempt func(conte
 	return reply, nil
 }
 
-// Reserve implements scan.Transport.
+// Reserve implements stream.Transport.
 func (w *worker) Reserve(byteCount int) error {
 	limiter.WaitForCollector(byteCount)
 	w.prefetcher.mutex.Lock()
@@ -320,12 +321,12 @@ func (w *worker) Reserve(byteCount int) error {
 	return errShed
 }
 
-// Release implements scan.Transport.
+// Release implements stream.Transport.
 func (w *worker) Release(byteCount int) {
 	w.prefetcher.usage.Free(int64(byteCount))
 }
 
-// LimitRetainedBytes implements scan.Transport.
+// LimitRetainedBytes implements stream.Transport.
 func (w *worker) LimitRetainedBytes(byteCount int) int {
 	w.prefetcher.mutex.Lock()
 	defer w.prefetcher.mutex.Unlock()

@@ -1,0 +1,264 @@
+package stream
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// maxRetainedBytes bounds the matches that one reply keeps, give or take a row. It equals the size limit of a
+	// page, so that more could not be delivered anyway.
+	maxRetainedBytes = 4 << 20
+	// maxWalkRetainedBytes does so for one reply of every source together, which is what a merge may have to hold.
+	maxWalkRetainedBytes = 48 << 20
+	// maxOverlapBytes bounds the matches that a reply keeps before its expected position, in case rows were deleted.
+	maxOverlapBytes = 64 << 10
+	// maxScannedBytes bounds the rows that one reply transfers, so that large rows cannot exhaust the timeout.
+	maxScannedBytes = 32 << 20
+
+	// RowOverheadBytes is the memory that a reply keeps for each row, matching or not, besides its id and its cursor.
+	RowOverheadBytes = 64
+	// MatchOverheadBytes is the memory that a match takes besides its content.
+	MatchOverheadBytes = 128
+
+	reservationStep = 64 << 10
+	maxChunkBytes   = 8 << 10
+)
+
+// oversizedError aborts a reply whose rows are legitimate but too large to take at once.
+type oversizedError struct{ acceptedRowCount int }
+
+func (*oversizedError) Error() string { return "reply exceeds the byte limit" }
+
+// collector builds the Reply of one attempt.
+type collector struct {
+	definition *Definition
+	read       *iterator.Read
+	matcher    *match.Matcher
+	reply      Reply
+	format     source.StreamFormat
+	chunk      []byte
+	// text holds the id and the cursor of each row, each of which ends at an element of textEnds.
+	text     []byte
+	textEnds []int32
+
+	maxRetainedBytes, retainedBytes, overlapBytes, scannedBytes, reservedBytes int
+	// bufferedBytes is what the connector has reserved for itself.
+	bufferedBytes atomic.Int64
+}
+
+// Reserve implements source.MemoryAccount.
+func (c *collector) Reserve(byteCount int) error {
+	err := c.reply.transport.Reserve(byteCount)
+	if err == nil {
+		c.bufferedBytes.Add(int64(byteCount))
+	}
+	return err
+}
+
+// collectReply runs one attempt of read. A Reply keeps its byteCount reserved until its batch is released.
+func (d *Definition) collectReply(ctx context.Context, transport Transport, read *iterator.Read) (_ *Reply, err error) {
+	defer RecoverPanic(&err)
+	c := &collector{
+		definition: d, read: read, matcher: d.GetMatcher(),
+		reply:            Reply{Reply: iterator.Reply{Limit: read.Limit}, transport: transport},
+		maxRetainedBytes: transport.LimitRetainedBytes(min(maxRetainedBytes, maxWalkRetainedBytes/max(d.SourceCount, 1))),
+	}
+	if err = c.fetchRows(ctx); err == nil {
+		err = c.reserve()
+	}
+	if err == nil {
+		err = c.splitText()
+	}
+	if err != nil {
+		transport.Release(c.reservedBytes)
+		return nil, err
+	}
+	c.reply.MeanRowBytes = c.scannedBytes / max(len(c.reply.Rows), 1)
+	return &c.reply, nil
+}
+
+func (c *collector) fetchRows(ctx context.Context) (err error) {
+	request, pin := c.definition.BuildRequest(c.read), c.definition.FormatPin
+	request.Memory = c
+	if c.read.IsReversed { // The opposite order may have another format.
+		pin = nil
+	}
+	if pin != nil {
+		request.StreamFormat, request.ReplyStreamFormat = pin.Load(), &c.format
+	}
+	c.reply.NextCursor, err = c.definition.Connector.FetchPage(ctx, request, c.addRow)
+	if bufferedBytes := c.bufferedBytes.Load(); bufferedBytes > 0 {
+		c.reply.transport.Release(int(bufferedBytes))
+	}
+	if err != nil || pin == nil {
+		return err
+	}
+	return pin.AddReply(c.format)
+}
+
+func (c *collector) addRow(row *source.Row) error {
+	reply := &c.reply
+	index := len(reply.Rows)
+	isFull := index > 0 && c.retainedBytes >= c.maxRetainedBytes
+	if err := c.checkRow(row, index, isFull); err != nil {
+		return err
+	}
+	c.scannedBytes += row.GetByteCount()
+	needsMatch := c.definition.needsMatches(c.read)
+	isMatch := needsMatch && !row.Excluded && (row.IsMatch || c.matcher == nil || c.matcher.Match(&row.Record))
+	c.addScannedRow(row, isMatch)
+	if isFull { // A smaller limit would not shorten a fixed page, so its remaining rows are read again later.
+		return c.reserveStep()
+	}
+	reply.RetainedEnd = index + 1
+	switch {
+	case c.read.OmitsMatches:
+	case isMatch:
+		return c.addMatch(row, index)
+	case row.MayBeUnread():
+		if reason := row.FindUnreadReason(c.matcher); reason != 0 {
+			reply.UnreadRows = append(reply.UnreadRows, iterator.UnreadRow{Index: index, Reason: reason})
+		}
+	}
+	return c.reserveStep()
+}
+
+func (c *collector) checkRow(row *source.Row, index int, isFull bool) error {
+	switch {
+	case index >= c.read.Limit:
+		return source.Errorf(api.SourceOverlongPage, "reply has more rows than the limit of %d", c.read.Limit)
+	case len(row.ID) == 0:
+		return source.Errorf(api.SourceInvalidResponse, "row %d of a reply has an empty id", index+1)
+	case !c.definition.Capabilities.FixedPageSize && (isFull || index > 0 && c.scannedBytes >= maxScannedBytes):
+		return &oversizedError{acceptedRowCount: index}
+	}
+	return nil
+}
+
+func (c *collector) addMatch(row *source.Row, index int) error {
+	reply, key := &c.reply, c.reply.Rows[index].Key
+	added := iterator.Match{Index: index, Key: key, LacksKey: !key.HasValue()}
+	if c.definition.OmitsContent {
+		added.Fields = slices.Clone(row.GetValue(source.TimeField))
+		reply.byteCount += len(added.Fields) + MatchOverheadBytes
+		reply.Matches = append(reply.Matches, added)
+		return c.reserveStep()
+	}
+	maxRowBytes := c.definition.Capabilities.MaxRowBytes
+	if index >= c.read.FirstNewIndex {
+		c.retainedBytes += len(row.JSON)
+	} else if c.overlapBytes += len(row.JSON); c.overlapBytes > min(maxOverlapBytes, maxRowBytes) {
+		reply.RetainedStart = index + 1
+		return nil
+	}
+	if len(row.JSON) > maxRowBytes {
+		return source.Errorf(api.SourceOverlongPage,
+			"a matching row of %d bytes exceeds max_row_bytes %d; it is row %d after the last one consumed",
+			len(row.JSON), maxRowBytes, index-c.read.FirstNewIndex+1)
+	}
+	reply.byteCount += len(row.JSON) + MatchOverheadBytes
+	if err := c.reserveStep(); err != nil {
+		return err
+	}
+	if c.matcher != nil {
+		c.matcher.MarkUnreadable(&row.Record)
+	}
+	added.ID, added.Fields, added.Locator = string(row.ID), c.copyFields(row), string(row.Locator)
+	reply.Matches = append(reply.Matches, added)
+	return nil
+}
+
+// copyFields returns the fields of row in memory that it shares with the rows after it, if those are likely to match.
+func (c *collector) copyFields(row *source.Row) []byte {
+	if rowCount := len(c.reply.Rows); cap(c.chunk)-len(c.chunk) < len(row.JSON) {
+		expectedRows := 0
+		if c.matcher == nil {
+			expectedRows = c.read.Limit - rowCount
+		}
+		c.chunk = slices.Grow([]byte(nil), len(row.JSON)+min(expectedRows*c.scannedBytes/rowCount*3/4, maxChunkBytes))
+	}
+	start := len(c.chunk)
+	c.chunk = row.AppendFields(c.chunk)
+	return slices.Clip(c.chunk[start:])
+}
+
+// allocate is called at the first row, so that a waiting request holds nothing.
+func (c *collector) allocate(first *source.Row) {
+	limit := c.read.Limit
+	c.reply.Rows = make([]iterator.ScannedRow, 0, limit)
+	if c.matcher == nil && !c.read.OmitsMatches {
+		c.reply.Matches = make([]iterator.Match, 0, limit)
+	}
+	c.text = make([]byte, 0, limit*min(len(first.ID)+len(first.Cursor)+1, 64))
+	c.textEnds = make([]int32, 0, 2*limit)
+}
+
+func (c *collector) addScannedRow(row *source.Row, isMatch bool) {
+	definition, reply := c.definition, &c.reply
+	if reply.Rows == nil {
+		c.allocate(row)
+	}
+	start := len(c.text)
+	if definition.KeyType == query.Keyword && definition.Class != iterator.ClassKeyset {
+		c.text = append(append(c.text, record.FormatValue(row.GetValue(definition.Ordering.Field))...), 0)
+	}
+	c.text = append(c.text, row.ID...)
+	scanned, idEnd := iterator.ScannedRow{Hash: xxh3.Hash(c.text[start:])}, len(c.text)
+	if definition.HasStableCursors() {
+		c.text = append(c.text, row.Cursor...)
+	}
+	c.textEnds = append(c.textEnds, int32(idEnd), int32(len(c.text)))
+	reply.byteCount += RowOverheadBytes + len(c.text) - start
+	scanned.Key, scanned.IsKeyUnreadable = definition.readKey(&row.Record)
+	if definition.Class == iterator.ClassUnordered {
+		content := row.GetValue(source.TimeField) // A row that does not match may arrive without its other members.
+		if isMatch && !definition.OmitsContent {
+			content = row.JSON
+		}
+		scanned.ContentHash = uint16(xxh3.Hash(content)) | 1
+	}
+	reply.Rows = append(reply.Rows, scanned)
+}
+
+// splitText gives the rows their ids and cursors, which share one allocation.
+func (c *collector) splitText() error {
+	text, start := string(c.text), int32(0)
+	for index := range c.reply.Rows {
+		row, idEnd, end := &c.reply.Rows[index], c.textEnds[2*index], c.textEnds[2*index+1]
+		row.ID, row.Cursor, start = text[start:idEnd], text[idEnd:end], end
+		if row.Cursor == "" {
+			continue
+		}
+		if err := c.definition.checkCursorSize(row.Cursor); err != nil {
+			return err
+		}
+	}
+	c.text, c.textEnds = nil, nil
+	return nil
+}
+
+func (c *collector) reserveStep() error {
+	if c.reply.byteCount-c.reservedBytes < reservationStep {
+		return nil
+	}
+	return c.reserve()
+}
+
+func (c *collector) reserve() error {
+	if err := c.reply.transport.Reserve(c.reply.byteCount - c.reservedBytes); err != nil {
+		return err
+	}
+	c.reservedBytes = c.reply.byteCount
+	return nil
+}

@@ -46,7 +46,7 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 		return
 	}
 	if months, err := c.countMonths(ctx, total.Count); err == nil {
-		c.replaceTally(months, iterator.Position{RowCount: c.iterator.RowCount, AtEnd: true})
+		c.replaceTally(months, iterator.Position{RowCount: c.position.RowCount, AtEnd: true})
 	}
 }
 

@@ -84,11 +84,11 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 	replyRows := c.getReplyRowCount()
 	var rowCount int64
 	var stall merge.Stall
-	for depth, waitCount := 1, 0; !c.iterator.AtEnd && rowCount < maxRows; {
+	for depth, waitCount := 1, 0; !c.state.AtEnd; {
 		depth = min(depth, c.job.getPipelineDepth(replyRows, int(c.Definition.EstimateFilterBytes())))
 		demand := iterator.Demand{MinRowCount: rowCount + int64(depth*replyRows)}
 		demand.ExpectedRowCount = demand.MinRowCount
-		batch, err := stream.Next(ctx, demand)
+		batch, err := reader.Next(ctx, demand)
 		switch {
 		case errors.Is(err, limiter.ErrOverloaded) && waitCount < maxMemoryWaits:
 			depth = 1
@@ -98,7 +98,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 			depth *= 2
 			waitCount = 0
 			rowCount += int64(batch.RowCount)
-			err = cmp.Or(useBatch(batch), c.checkProgress(&stall, batch))
+			err = cmp.Or(c.addBatch(batch), c.checkProgress(&stall, batch))
 			memory.Release(batch.ByteCount)
 		}
 		if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !errors.As(err, new(requestError)) {
@@ -118,7 +118,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 // checkProgress adds batch to stall, and returns an error if that exceeds the bound of a walk.
 func (c *sourceCounter) checkProgress(stall *merge.Stall, batch *iterator.Batch) error {
 	stall.AddBatch(batch)
-	maxCost := stall.ComputeMaxCost(c.MaxEmptyReplies, c.iterator.RowCount, c.Definition.Window)
+	maxCost := stall.ComputeMaxCost(c.MaxEmptyReplies, c.state.RowCount, c.Definition.Window)
 	if stall.ComputeCost(maxCost) > maxCost {
 		return stall.NewError(c.CanExpire)
 	}
@@ -126,13 +126,12 @@ func (c *sourceCounter) checkProgress(stall *merge.Stall, batch *iterator.Batch)
 }
 
 func (c *sourceCounter) addBatch(batch *iterator.Batch) error {
-	c.marksAllRows = c.Definition.Class == iterator.ClassUnordered && batch.Start.Repeats.MarksAllRows()
 	added := Histogram{}
 	row := record.Record{Members: []record.Member{{Name: []byte(source.TimeField)}}}
 	for index := range batch.Matches {
 		match, month := &batch.Matches[index], NoMonth
 		if match.MayRepeat {
-			return source.Errorf(api.SourceChanged, "its rows moved during the count, so that row %d may have been counted before", batch.Start.RowCount+int64(match.Index)+1)
+			return source.Errorf(api.SourceChanged, "its rows moved during the count, so that row %d may have been counted before", c.state.RowCount+int64(match.Index)+1)
 		}
 		row.Members[0].Value = match.Fields
 		if rowTime, hasTime, err := row.GetTime(); hasTime && err == nil {
@@ -146,26 +145,26 @@ func (c *sourceCounter) addBatch(batch *iterator.Batch) error {
 	}
 	c.unreadCounts.Add(&addedUnread, 1)
 	c.months.add(added, 1)
-	c.position = batch.GetPosition(batch.RowCount)
+	c.state.ConsumeBatch(batch)
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(added, 1)
 		progress.Tally.UnreadCounts.Add(&addedUnread, 1)
 		progress.Tally.Counts[c.index] += int64(len(batch.Matches))
-		progress.State.Sources[c.index].Position = c.position
+		progress.State.Sources[c.index] = c.state
 		progress.Tally.IsUnverified[c.index] = progress.Tally.IsUnverified[c.index] || batch.IsUnverified
 	})
 	return nil
 }
 
 // replaceTally makes months the count of the source up to end. It requires ownsTally.
-func (c *sourceCounter) replaceTally(months Histogram, end iterator.Position) {
+func (c *sourceCounter) replaceTally(months Histogram, end merge.SourceState) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(c.months, -1)
 		progress.Tally.Months.add(months, 1)
 		progress.Tally.UnreadCounts.Add(&c.unreadCounts, -1)
 		progress.Tally.IsUnverified[c.index] = false
-		progress.Tally.Counts[c.index], progress.State.Sources[c.index].Position = months.GetTotal(), end
+		progress.Tally.Counts[c.index], progress.State.Sources[c.index] = months.GetTotal(), end
 	})
 	c.months, c.unreadCounts = months, source.UnreadCounts{}
-	c.position = end
+	c.state = end
 }

@@ -61,13 +61,13 @@ type boundSource struct {
 	rowSize       prefetch.RowSize
 }
 
-// canSeekTime reports whether a walk with this plan.Plan.UsesContract can start the source at any time.
-func (b *boundSource) canSeekTime(usesContract bool) bool {
-	return b.hasTimeRanges && b.capabilities.AllowsRanges(usesContract)
-}
+// canSeekTime reports whether a walk can start the source at any time.
+func (b *boundSource) canSeekTime() bool { return b.hasTimeRanges && b.capabilities.AllowsRanges(true) }
 
-// lacksNullKeys reports whether the setting null_keys alone would give a new walk the source's ranges.
-func (b *boundSource) lacksNullKeys() bool { return b.canSeekTime(false) && !b.canSeekTime(true) }
+// lacksNullKeys reports whether the setting null_keys alone would give a walk the source's ranges.
+func (b *boundSource) lacksNullKeys() bool {
+	return b.hasTimeRanges && b.capabilities.AllowsRanges(false) && !b.canSeekTime()
+}
 
 // New returns an Engine over options.Sources, whose names are distinct.
 func New(options Options) (*Engine, error) {
@@ -135,7 +135,7 @@ func (e *Engine) ListSources(caller Caller) api.SourceList {
 		if !caller.canRead(bound.Name) {
 			continue
 		}
-		info := api.SourceInfo{Name: bound.Name, Type: bound.Type, Sortable: bound.capabilities.Sortable, Seekable: bound.canSeekTime(true), Fields: map[string]api.FieldInfo{}}
+		info := api.SourceInfo{Name: bound.Name, Type: bound.Type, Sortable: bound.capabilities.Sortable, Seekable: bound.canSeekTime(), Fields: map[string]api.FieldInfo{}}
 		for _, field := range bound.capabilities.Schema {
 			info.Fields[field.Name] = api.FieldInfo{Type: field.Type.String(), Pushdown: field.Pushdown.String()}
 		}

@@ -96,7 +96,7 @@ func (w *openedWalk) explainSources(addHits func(int, *stream.Definition, *api.S
 		definition := walkPlan.Define(index, w.sources[index].Connector)
 		entry.PushedFilter, entry.EngineFilter = definition.Pushed.String(), definition.Residual.String()
 		if addHits != nil {
-			counts.Go(func() { addHits(index, &definition, entry) })
+			counts.Go(func() { addHits(index, definition, entry) })
 		}
 	}
 	counts.Wait()
@@ -126,10 +126,7 @@ func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplana
 		entry.Searched = true
 		entry.Status = api.StatusRecovering
 		entry.Detail = "its position is being sought again"
-		if search := &state.Position; search.Replay.IsActive {
-			entry.RowsToRecover = search.Rewind(planned.Method.Layout).Hint.Skip
-			entry.RowsRecovered = min(max(entry.RowsToRecover-search.Hint.Skip, 0), entry.RowsToRecover)
-		}
+		entry.RowsRecovered, entry.RowsToRecover = state.GetStart().GetSearchProgress(planned.Method)
 	default:
 		entry.Searched = true
 		entry.Status = api.StatusActive
@@ -179,7 +176,7 @@ func removeUnpushedPredicates(ctx context.Context, definition *stream.Definition
 // rows that did not match.
 func (w *openedWalk) countHits(ctx context.Context, index int, definition *stream.Definition, entry *api.SourceExplanation) {
 	state := &w.token.State.Sources[index]
-	if !state.HasRemainingRows() && !definition.IsFiltered() && !w.token.State.IsRepositioned {
+	if !state.HasRemainingRows() && !definition.IsFiltered && !w.token.State.IsRepositioned {
 		entry.Hits = &api.HitCount{Count: state.RowCount} // The source may have changed since, or have been read twice.
 	}
 	counter, canCount := source.As[source.Counter](definition.Connector)

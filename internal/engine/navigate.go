@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -45,7 +43,7 @@ func (w *openedWalk) moveToStartTime(request *api.SearchRequest) error {
 	var unseekable []api.SourceFailure
 	for index := range w.token.Plan.Sources {
 		bound := w.engine.sourcesByName[w.token.Plan.Sources[index].Name]
-		if w.token.State.Sources[index].Status == merge.Active && !bound.canSeekTime(true) {
+		if w.token.State.Sources[index].Status == merge.Active && !bound.canSeekTime() {
 			unseekable = append(unseekable, newUnseekableFailure(bound))
 			w.token.State.Drop(index)
 		}
@@ -65,7 +63,7 @@ func (w *openedWalk) moveToStartTime(request *api.SearchRequest) error {
 				len(w.token.Plan.Sources))
 		}
 	}
-	w.token.State.StartAt(key, request.Order)
+	w.token.State.StartAt(key)
 	return nil
 }
 
@@ -102,9 +100,9 @@ func (e *Engine) formatNullKeysAdvice(walkPlan *plan.Plan) string {
 	return fmt.Sprintf("; %d of them, such as %q, need a cursor only because their entries have no null_keys", len(names), names[0])
 }
 
-// turnReader is the merge.Reader of a time order. It observes what turning the walk around depends on.
+// turnReader is the iterator.BatchReader of a time order. It observes what turning the walk around depends on.
 type turnReader struct {
-	merge.Reader
+	iterator.BatchReader
 	walk *openedWalk
 	// watermarkIndex is the source of the token's watermark, and firstBatch holds its first match.
 	watermarkIndex int
@@ -113,9 +111,9 @@ type turnReader struct {
 	hasUnorderedTies bool
 }
 
-// Next implements merge.Reader.
-func (r *turnReader) Next(index int) (*iterator.Batch, error) {
-	batch, err := r.Reader.Next(index)
+// ReadBatch implements iterator.BatchReader.
+func (r *turnReader) ReadBatch(index int) (*iterator.Batch, error) {
+	batch, err := r.BatchReader.ReadBatch(index)
 	if batch == nil {
 		return nil, err
 	}
@@ -141,9 +139,9 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 			return api.NoPreviousIncomplete
 		case w.token.Plan.ReadsSequentially:
 			return api.NoPreviousUnseekable
-		case bound.lacksNullKeys() && w.token.Plan.UsesContract:
+		case bound.lacksNullKeys():
 			return api.NoPreviousNullKeys
-		case !bound.canSeekTime(w.token.Plan.UsesContract) || class != iterator.ClassSeekable && class != iterator.ClassKeyset || w.token.Plan.IsFormat1:
+		case !bound.canSeekTime() || class != iterator.ClassSeekable && class != iterator.ClassKeyset || w.token.Plan.IsFormat1:
 			return api.NoPreviousUnseekable
 		case !bound.capabilities.OrdersTiesByID && !bound.capabilities.ReversesTies:
 			obstacle = api.NoPreviousUnorderedTies
@@ -158,16 +156,16 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 // startsInsideRun reports whether the source of the watermark has further matches with its key.
 func (r *walkRun) startsInsideRun() bool {
 	batch := r.turn.firstBatch
-	return batch != nil && batch.Keys[batch.Matches[0].Index] == r.token.State.Watermark.Key
+	return batch != nil && batch.Reversed != nil && batch.Matches[0].Key == r.token.State.Watermark.Key
 }
 
 // buildReverseToken returns the token of the opposite order at the start of the run's only page, or the reason for none.
 func (r *walkRun) buildReverseToken() (*token.Token, api.NoPreviousReason) {
 	start, next, order, index := r.token.State, r.state, r.token.Plan.Order, r.turn.watermarkIndex
-	var inRun *iterator.Position
+	var inRun *iterator.Continuation
 	switch batch, state := r.turn.firstBatch, &next.Sources[index]; {
 	case r.startsInsideRun():
-		inRun = new(stream.ReversePosition(batch, &r.sources[index].capabilities, order == api.OrderNewest))
+		inRun = batch.Reversed
 	case batch == nil && state.HasRemainingRows() && state.Bound.Compare(start.Watermark.Key) <= 0:
 		return nil, api.NoPreviousScanning
 	}
@@ -198,69 +196,6 @@ func (r *walkRun) addPreviousToken(page *Page) (err error) {
 		page.PreviousPageToken, err = r.sealToken(turned, turned.State)
 	}
 	return err
-}
-
-// recordTails stores in the previous_page_token of page, which ends at end, which sources put their rows without a time last. A turn
-// replaces the positions, and a source that has lost its other rows no longer shows it. A row list describes the token without this.
-func (w *openedWalk) recordTails(page *Page, end *merge.State) (err error) {
-	if !w.canRecordTails(page) {
-		return nil
-	}
-	var indexes []int
-	for index := range w.token.Plan.Sources {
-		if w.hasDeclaredNullKeys(index) {
-			continue
-		}
-		mayHaveNewTail := w.token.Plan.Order == api.OrderOldest && !w.token.Plan.Sources[index].HasTail
-		if w.hasNoTime(index) || mayHaveNewTail && (w.showsTail(w.token.State, index) || w.showsTail(end, index)) {
-			indexes = append(indexes, index)
-		}
-	}
-	if len(indexes) > 0 {
-		page.PreviousPageToken, err = w.engine.keys.RecordTails(w.token, page.PreviousPageToken, indexes)
-	}
-	if errors.Is(err, token.ErrTooLarge) {
-		page.NoPreviousReason = api.NoPreviousTokenSize
-		return nil
-	}
-	return err
-}
-
-func (w *openedWalk) canRecordTails(page *Page) bool {
-	if page.PreviousPageToken == "" || w.token.State.IsBackward {
-		return false
-	}
-	for index := range w.sources {
-		if !w.hasDeclaredNullKeys(index) && (w.token.Plan.Order == api.OrderOldest || w.hasNoTime(index)) {
-			return true
-		}
-	}
-	return false
-}
-
-func (w *openedWalk) hasDeclaredNullKeys(index int) bool {
-	return w.token.Plan.UsesContract && w.sources[index] != nil && w.sources[index].capabilities.NullKeys.IsDeclared()
-}
-
-// hasNoTime reports whether the token shows plan.Source.HadNoTime for the source at index.
-func (w *openedWalk) hasNoTime(index int) bool {
-	state, current := &w.token.State.Sources[index], &w.token.State.Sources[index].Position
-	if w.token.Plan.Order != api.OrderNewest || w.token.State.IsRepositioned || state.Bound != iterator.LastKey || !state.HasRemainingRows() {
-		return false
-	}
-	hasOnlyTail := current.RowCount == 0 || current.Key == iterator.LastKey && current.TieCount == current.RowCount
-	return hasOnlyTail && w.sources[index] != nil && w.sources[index].capabilities.MaySortNullsLast && w.token.Plan.Sources[index].Method.HasKey
-}
-
-// showsTail reports whether state has plan.Source.HasTail for the source at index. Leading rows would have set iterator.TailAbsent.
-func (w *openedWalk) showsTail(state *merge.State, index int) bool {
-	if !state.Sources[index].HasRemainingRows() || w.sources[index] == nil || !w.token.Plan.Sources[index].Method.HasKey {
-		return false // A token stores no key and no tail for these.
-	}
-	current := &state.Sources[index].Position
-	hasTime := current.Key.HasValue() && (!state.IsRepositioned || current.RowCount > 0) || state.Sources[index].HasTimedHead()
-	isAmbiguousTail := current.Tail == iterator.TailAmbiguous && state.Sources[index].Bound == iterator.LastKey
-	return current.Tail == iterator.TailPresent || isAmbiguousTail || current.Tail == iterator.TailUnknown && hasTime
 }
 
 // readBackwardPage returns the page that ends where the run starts, in the user's order.

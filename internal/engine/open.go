@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -26,14 +27,12 @@ type openedWalk struct {
 	text string
 	// knownFailure, if not nil, is a failure that this request has already waited for.
 	knownFailure *merge.SourceError
-	// isReopened is stream.Definition.IsReopened.
-	isReopened bool
 	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
 	sources []*boundSource
 	// sourceNames is parallel to them too, and is shared by the pages of the request.
 	sourceNames []string
 	// formatPins is parallel to them too.
-	formatPins []plan.FormatPin
+	formatPins []stream.FormatPin
 	// hidesUnread is parallel to them once describeUnreadRows has been called.
 	hidesUnread []bool
 	// unguardedIndexes is set by findUnguardedSources.
@@ -261,7 +260,7 @@ func (w *openedWalk) restartSource(index int) error {
 		return newProblemWithSources(api.CodeInvalidRequest, []api.SourceFailure{failure}, "leave it out of restart_sources")
 	}
 	if state.HasStartTime() {
-		state.RestartAtStartTime(index, w.token.Plan.Order)
+		state.RestartAtStartTime(index)
 	} else {
 		state.Restart(index)
 	}

@@ -32,7 +32,7 @@ func (w *openedWalk) adoptPageSizes() (isChanged bool) {
 	for index := range walkPlan.Sources {
 		planned, state := &walkPlan.Sources[index], &w.token.State.Sources[index]
 		if bound := w.engine.sourcesByName[planned.Name]; bound != nil && walkPlan.AdoptPageSize(index, &bound.capabilities) {
-			state.Position = state.Position.Rewind(planned.Method.Layout)
+			state.Continuation.Hint, state.IsStalled = "", false
 			isChanged = true
 		}
 	}

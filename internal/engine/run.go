@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
@@ -22,10 +21,8 @@ type walkRun struct {
 	prefetcher *prefetch.Prefetcher
 	merge      *merge.Walk
 	// turn is nil in the interleave.
-	turn *turnReader
-	// recorder is nil in an export.
-	recorder *bookmark.Recorder
-	formats  *formatRecorder
+	turn    *turnReader
+	formats *formatRecorder
 	// lastMerged is the page that was read last.
 	lastMerged merge.Page
 	// state, pageToken and rowOffset belong to the next page.
@@ -53,36 +50,32 @@ func (w *openedWalk) start(ctx context.Context, options merge.Options) (*walkRun
 }
 
 // openStreams returns the reader of the walk's sources from the token's positions, and the prefetcher behind it.
-func (w *openedWalk) openStreams(ctx context.Context, options merge.Options) (*prefetch.Prefetcher, merge.Reader) {
+func (w *openedWalk) openStreams(ctx context.Context, options merge.Options) (*prefetch.Prefetcher, iterator.BatchReader) {
 	prefetcher := prefetch.New(ctx, prefetch.Options{
 		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), OpenSource: w.openSource, SourceNames: w.sourceNames,
 		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0,
 	})
-	return prefetcher, &profiledReader{Reader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}
+	return prefetcher, &profiledReader{BatchReader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}
 }
 
 // profiledReader records how long the merge waits for each source.
 type profiledReader struct {
-	merge.Reader
+	iterator.BatchReader
 	recorder *profile.Page
 	sources  []plan.Source
 }
 
-// Next implements merge.Reader.
-func (r *profiledReader) Next(index int) (batch *iterator.Batch, err error) {
-	r.recorder.RecordBlocked(r.sources[index].Name, func() { batch, err = r.Reader.Next(index) })
+// ReadBatch implements iterator.BatchReader.
+func (r *profiledReader) ReadBatch(index int) (batch *iterator.Batch, err error) {
+	r.recorder.RecordBlocked(r.sources[index].Name, func() { batch, err = r.BatchReader.ReadBatch(index) })
 	return batch, err
 }
 
-func (r *walkRun) startMerge(reader merge.Reader, options merge.Options) {
-	r.formats = &formatRecorder{Reader: reader, pins: r.formatPins, isRead: make([]bool, len(r.sources))}
+func (r *walkRun) startMerge(reader iterator.BatchReader, options merge.Options) {
+	r.formats = &formatRecorder{BatchReader: reader, pins: r.formatPins, isRead: make([]bool, len(r.sources))}
 	reader = r.formats
-	if options.ReadAhead == 0 {
-		r.recorder = bookmark.NewRecorder(reader, len(r.sources))
-		reader = r.recorder
-	}
 	if order := r.token.Plan.Order; order != api.OrderInterleave {
-		r.turn = &turnReader{Reader: reader, walk: r.openedWalk, watermarkIndex: r.token.State.GetWatermarkIndex(order)}
+		r.turn = &turnReader{BatchReader: reader, walk: r.openedWalk, watermarkIndex: r.token.State.GetWatermarkIndex(order)}
 		reader = r.turn
 	}
 	options.CanStore = r.token.CanStore
@@ -118,27 +111,18 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	definition := w.token.Plan.Define(index, bound.Connector)
-	definition.MayStartInsideRun = index == w.token.State.GetWatermarkIndex(w.token.Plan.Order) && state.Bound.Compare(w.token.State.Watermark.Key) <= 0
 	if definition.Capabilities.ReportsStreamFormat {
-		definition.Connector = w.token.Plan.PinStreamFormat(index, definition.Connector, &state.Position, &w.formatPins[index])
+		definition.FormatPin = &w.formatPins[index]
 	}
 	if w.scopeLogs != nil {
 		definition.Connector = w.scopeLogs[index].WrapConnector(definition.Connector)
 	}
-	definition.IsReopened = w.isReopened
-	definition.StartsAtFirstRow = !w.token.State.IsRepositioned
-	definition.IsBackward, definition.HasStartTime = w.token.State.IsBackward, w.token.State.HasStartTime()
-	definition.StartKey = w.token.State.StartKey
-	definition.CanTurn = w.token.Plan.Order != api.OrderInterleave && !w.token.State.HasUnorderedTies && !w.token.State.IsIncomplete
-	if w.token.State.IsRepositioned && !definition.IsBackward && state.RowCount == 0 && state.HasTimedHead() {
-		definition.HasTail, definition.MaxHeadKey = true, state.GetMaxHeadKey()
-	}
-	start := state.Position
-	if definition.Class == iterator.ClassKeyset { // Token format 1 stores detectors for a keyset, which its stream does not update.
-		start.Detectors = iterator.Detectors{}
-	}
+	order := w.token.Plan.Order
+	start := w.token.State.GetStart(index, definition.Class == iterator.ClassSeekable && definition.AllowsRanges())
+	start.NeedsReversal = order != api.OrderInterleave && index == w.token.State.GetWatermarkIndex(order) &&
+		state.Bound.Compare(w.token.State.Watermark.Key) <= 0 && w.scopeLogs == nil
 	return prefetch.Source{
-		Definition: definition, Position: definition.SkipTo(start, w.token.State.GetResumeKey(index)), Earliest: state.Bound,
+		Definition: definition, Start: start,
 		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,
 		Footprint: prefetch.Footprint{RowSize: &bound.rowSize, RowsPerMatch: state.EstimateRowsPerMatch(&w.token.Plan.Sources[index].Source)},
 	}, nil
@@ -154,17 +138,7 @@ func (r *walkRun) readOnlyPage() (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.addRowList(page); err != nil {
-		return page, err
-	}
-	if !r.canRecordTails(page) || page.NextPageToken == "" {
-		return page, r.recordTails(page, r.state)
-	}
-	next, err := r.engine.keys.Open(page.NextPageToken, r.engine.directory) // A reopened page knows only what this token holds.
-	if err != nil {
-		return nil, err
-	}
-	return page, r.recordTails(page, next.State)
+	return page, r.addRowList(page)
 }
 
 func (r *walkRun) readForwardPage() (*Page, error) {
@@ -283,7 +257,7 @@ func (w *openedWalk) describeDropped(index int) api.SourceFailure {
 	if walkPlan.Order != api.OrderInterleave && bound != nil && !bound.capabilities.Sortable {
 		return newUnsortableFailure(bound.Name, w.token.GetUserOrder())
 	}
-	if w.token.State.HasStartTime() && bound != nil && !bound.canSeekTime(walkPlan.UsesContract) {
+	if w.token.State.HasStartTime() && bound != nil && !bound.canSeekTime() {
 		return newUnseekableFailure(bound)
 	}
 	return api.SourceFailure{Source: walkPlan.Sources[index].Name, Code: api.SourceDropped, Detail: "the walk continues without it"}

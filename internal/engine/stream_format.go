@@ -3,28 +3,28 @@ package engine
 import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 )
 
 // resetFormatPins gives each source the stream format of its position in the token.
 func (w *openedWalk) resetFormatPins() {
-	w.formatPins = make([]plan.FormatPin, len(w.token.State.Sources))
+	w.formatPins = make([]stream.FormatPin, len(w.token.State.Sources))
 	for index := range w.formatPins {
 		w.formatPins[index].Store(w.token.State.Sources[index].StreamFormat)
 	}
 }
 
-// formatRecorder is a merge.Reader that stores the stream formats of the sources that the merge has read. Whether a reply of any
+// formatRecorder is a iterator.BatchReader that stores the stream formats of the sources that the merge has read. Whether a reply of any
 // other source has arrived depends on timing, and a token must not.
 type formatRecorder struct {
-	merge.Reader
-	pins   []plan.FormatPin
+	iterator.BatchReader
+	pins   []stream.FormatPin
 	isRead []bool
 }
 
-// Next implements merge.Reader.
-func (r *formatRecorder) Next(index int) (*iterator.Batch, error) {
-	batch, err := r.Reader.Next(index)
+// ReadBatch implements iterator.BatchReader.
+func (r *formatRecorder) ReadBatch(index int) (*iterator.Batch, error) {
+	batch, err := r.BatchReader.ReadBatch(index)
 	r.isRead[index] = r.isRead[index] || batch != nil
 	return batch, err
 }

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -40,13 +40,13 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 		return
 	}
 	c.job.update(func(progress *Progress) {
-		progress.Tally.RowsToScan[c.index] = min(max(total.Count, 0), iterator.MaxCount)
+		progress.Tally.RowsToScan[c.index] = min(max(total.Count, 0), merge.MaxRowCount)
 	})
 	if !total.Exact || c.Definition.Residual.Kind != query.KindTrue || !c.ownsTally || total.Count < int64(minCountedReplies*c.getReplyRowCount()) {
 		return
 	}
 	if months, err := c.countMonths(ctx, total.Count); err == nil {
-		c.replaceTally(months, iterator.Position{RowCount: c.position.RowCount, AtEnd: true})
+		c.replaceTally(months, merge.SourceState{RowCount: c.state.RowCount, AtEnd: true})
 	}
 }
 
@@ -129,7 +129,7 @@ func (c *sourceCounter) countSpans(ctx context.Context, spans []span) ([]int64, 
 
 // countExactly returns the number of the stream's rows that satisfy conditions.
 func (c *sourceCounter) countExactly(ctx context.Context, conditions ...query.Filter) (int64, error) {
-	definition := &c.Definition
+	definition := c.Definition
 	if field, _ := definition.Capabilities.Schema.Find(source.TimeField); field.Type != query.Time {
 		return 0, errInexact
 	}

@@ -32,13 +32,13 @@ type requestError struct{ error }
 func (e requestError) Unwrap() error { return e.error }
 
 // execute sends a request as background work, which waits behind pages and scans.
-func execute[T any](ctx context.Context, counter *sourceCounter, read stream.Request, attempt func(context.Context) (T, error)) (T, error) {
+func execute[T any](ctx context.Context, counter *sourceCounter, request stream.Request, attempt func(context.Context) (T, error)) (T, error) {
 	j := counter.job
 	j.mutex.Lock()
 	j.progress.RequestCount++
 	j.mutex.Unlock()
 	call := scheduler.Call{
-		Caller: j.CallerID, Class: scheduler.ClassBackground, Sequence: read.Sequence, ExpectedBytes: read.RowCount * int(counter.RowSize.GetBytes()),
+		Caller: j.CallerID, Class: scheduler.ClassBackground, Sequence: request.Sequence, ExpectedBytes: request.RowCount * int(counter.RowSize.GetBytes()),
 	}
 	result, err := scheduler.Execute(ctx, counter.Policy, call, attempt)
 	if err != nil {
@@ -48,13 +48,13 @@ func execute[T any](ctx context.Context, counter *sourceCounter, read stream.Req
 }
 
 // Execute implements stream.Transport.
-func (t *transport) Execute(ctx context.Context, read stream.Request, attempt func(context.Context) (*stream.Reply, error)) (*stream.Reply, error) {
+func (t *transport) Execute(ctx context.Context, request stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
 	requestBytes := requestOverheadBytes + int(t.counter.Definition.EstimateFilterBytes())
 	if err := t.Reserve(requestBytes); err != nil {
 		return nil, err
 	}
 	defer t.Release(requestBytes)
-	return execute(ctx, t.counter, read, attempt)
+	return execute(ctx, t.counter, request, attempt)
 }
 
 var errStreamClosed = errors.New("the stream of the request is closed")

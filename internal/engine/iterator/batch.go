@@ -6,6 +6,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+// UnknownTieCount stands for the ties of a position that has never read them, as where a walk has turned around.
+const UnknownTieCount = 1 << 30
+
 // Batch holds the matches among consecutive rows of a stream. It follows the previous batch without a gap.
 type Batch struct {
 	// RowCount counts those rows, whether or not they match.
@@ -38,6 +41,15 @@ type Batch struct {
 	Reversed *Continuation
 	// Resumer gives the continuations inside and after the batch.
 	Resumer Resumer
+
+	// Rows, EarlierTieCount and IsRangeLoose let a bookmark select the matches by their keys. A gateway omits them.
+
+	// Rows is nil, or has an element for each row. Their keys are those of Match.Key.
+	Rows []ScannedRow
+	// EarlierTieCount is the number of rows before the batch that have the key of its first row, or UnknownTieCount.
+	EarlierTieCount int
+	// IsRangeLoose is true if the source was seen to return many rows outside a range.
+	IsRangeLoose bool
 
 	// The driver sets the remaining fields.
 
@@ -83,6 +95,9 @@ type Match struct {
 	// Locator is source.Row.Locator.
 	Locator   string
 	MayRepeat bool
+	// Read has returned the row, at ReplyIndex in its reply. The driver sets both, and a gateway omits them.
+	Read       *Read
+	ReplyIndex int
 }
 
 // UnreadRow is a row that does not match, but might have if a part of it had been readable.

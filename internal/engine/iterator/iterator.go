@@ -6,7 +6,6 @@
 // journal/decisions/iterator-interfaces.md gives the reasons.
 package iterator
 
-
 // Iterator reads one stream. It is not safe for concurrent use. After an error it must not be used again, and the
 // continuations of its earlier batches stay valid.
 type Iterator interface {

@@ -88,6 +88,9 @@ type State struct {
 	Sources []SourceState
 }
 
+// MaxRowCount bounds the counts of rows that a token stores.
+const MaxRowCount = 1<<40 - 1
+
 // SourceState is the position of one source.
 type SourceState struct {
 	Status Status
@@ -169,6 +172,18 @@ func (s *State) Drop(index int) {
 
 // HasRemainingRows reports whether the source may have rows that the walk has yet to deliver.
 func (s *SourceState) HasRemainingRows() bool { return s.Status == Active && !s.AtEnd }
+
+// GetStart returns the start of the source's stream.
+func (s *SourceState) GetStart() iterator.Start {
+	return iterator.Start{Continuation: s.Continuation, RowCount: s.RowCount - int64(s.RescanCount), Spacing: s.Spacing}
+}
+
+// ConsumeBatch moves s, whose RescanCount is zero, past all rows of batch.
+func (s *SourceState) ConsumeBatch(batch *iterator.Batch) {
+	s.RowCount += int64(batch.RowCount)
+	consumed := input{batch: batch, offset: batch.RowCount}
+	consumed.storeContinuation(s)
+}
 
 // HasTimedHead reports whether the source's next row was seen, matches and has a time.
 func (s *SourceState) HasTimedHead() bool { return s.HasHead && s.Bound.HasValue() }

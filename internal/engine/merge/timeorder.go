@@ -160,9 +160,7 @@ func (s *State) getIdleHead() Head {
 // those that have arrived behind the position.
 func (s *State) GetStart(index int, canSeek bool) iterator.Start {
 	current := &s.Sources[index]
-	start := iterator.Start{
-		Continuation: current.Continuation, RowCount: current.RowCount - int64(current.RescanCount), Spacing: current.Spacing,
-	}
+	start := current.GetStart()
 	// Rows without a time may lead the source once it has others.
 	if !canSeek || current.RowCount > 0 || current.IsStalled || current.Bound == iterator.LastKey {
 		return start

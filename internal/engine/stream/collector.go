@@ -148,7 +148,7 @@ func (c *collector) checkRow(row *source.Row, index int, isFull bool) error {
 
 func (c *collector) addMatch(row *source.Row, index int) error {
 	reply, key := &c.reply, c.reply.Rows[index].Key
-	added := iterator.Match{Index: index, Key: key, LacksKey: !key.HasValue()}
+	added := iterator.Match{Index: index, Key: key, LacksKey: !key.HasValue(), Read: c.read, ReplyIndex: index}
 	if c.definition.OmitsContent {
 		added.Fields = slices.Clone(row.GetValue(source.TimeField))
 		reply.byteCount += len(added.Fields) + MatchOverheadBytes

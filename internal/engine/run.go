@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
@@ -21,8 +22,10 @@ type walkRun struct {
 	prefetcher *prefetch.Prefetcher
 	merge      *merge.Walk
 	// turn is nil in the interleave.
-	turn    *turnReader
-	formats *formatRecorder
+	turn *turnReader
+	// recorder is nil in an export.
+	recorder *bookmark.Recorder
+	formats  *formatRecorder
 	// lastMerged is the page that was read last.
 	lastMerged merge.Page
 	// state, pageToken and rowOffset belong to the next page.
@@ -74,6 +77,10 @@ func (r *profiledReader) ReadBatch(index int) (batch *iterator.Batch, err error)
 func (r *walkRun) startMerge(reader iterator.BatchReader, options merge.Options) {
 	r.formats = &formatRecorder{BatchReader: reader, pins: r.formatPins, isRead: make([]bool, len(r.sources))}
 	reader = r.formats
+	if options.ReadAhead == 0 {
+		r.recorder = bookmark.NewRecorder(reader, len(r.sources))
+		reader = r.recorder
+	}
 	if order := r.token.Plan.Order; order != api.OrderInterleave {
 		r.turn = &turnReader{BatchReader: reader, walk: r.openedWalk, watermarkIndex: r.token.State.GetWatermarkIndex(order)}
 		reader = r.turn

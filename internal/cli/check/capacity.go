@@ -9,9 +9,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 )
@@ -88,7 +88,7 @@ func (r *Report) checkToken(probers []*prober) {
 		}
 		bestClasses := countByClass(walkPlan)
 		measured := measureToken(walkPlan)
-		if lostCount := countByClass(walkPlan)[position.Unordered] - bestClasses[position.Unordered]; lostCount > 0 && !measured.IsRefused {
+		if lostCount := countByClass(walkPlan)[iterator.ClassUnordered] - bestClasses[iterator.ClassUnordered]; lostCount > 0 && !measured.IsRefused {
 			r.Findings.addAdvice("", suggestTokenChange(walkPlan, probers), "a search of all %d sources in the order %q has no space for the keys of %d, and lists them in unverified_sources",
 				len(inputs), order, lostCount)
 		}
@@ -97,8 +97,8 @@ func (r *Report) checkToken(probers []*prober) {
 	}
 }
 
-func countByClass(walkPlan *plan.Plan) map[position.Class]int {
-	counts := map[position.Class]int{}
+func countByClass(walkPlan *plan.Plan) map[iterator.Class]int {
+	counts := map[iterator.Class]int{}
 	for index := range walkPlan.Sources {
 		counts[walkPlan.Sources[index].Method.Class]++
 	}
@@ -116,7 +116,7 @@ func measureToken(walkPlan *plan.Plan) TokenReport {
 		state := created.State
 		usage = created.GetUsage()
 		for index := range state.Sources { // A source is deferred only after its opening rows.
-			state.Sources[index].Position.RowCount = math.MaxInt32
+			state.Sources[index].RowCount = math.MaxInt32
 		}
 		measured.DeferredSourceCount = len(merge.ListDeferred(walkPlan.GetMergePlan(), state))
 	}

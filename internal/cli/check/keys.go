@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -33,16 +33,16 @@ func areIDsOrdered(ids []string, isDescending bool) bool {
 
 // areKeysOrdered reports whether records have values in field that follow ordering and are not all equal.
 func areKeysOrdered(records []record.Record, field query.Field, ordering source.Ordering) bool {
-	keys := make([]position.Key, len(records))
+	keys := make([]iterator.Key, len(records))
 	for index := range records {
-		keys[index] = scan.ReadKey(&records[index], ordering, field.Type)
+		keys[index], _ = stream.ReadKey(&records[index], ordering, field.Type)
 	}
-	return len(keys) >= minOrderedRows && slices.IsSortedFunc(keys, position.Key.Compare) && keys[0].HasValue() && keys[0] != keys[len(keys)-1]
+	return len(keys) >= minOrderedRows && slices.IsSortedFunc(keys, iterator.Key.Compare) && keys[0].HasValue() && keys[0] != keys[len(keys)-1]
 }
 
 // suggestOrdering names the setting that would give a source without a key one.
 func (p *prober) suggestOrdering(ids []string, records []record.Record) {
-	if p.report.PositionClass != position.Unordered.String() || p.capabilities.ProgressMarkers {
+	if p.report.PositionClass != iterator.ClassUnordered.String() || p.capabilities.ProgressMarkers {
 		return
 	}
 	for _, isDescending := range []bool{false, true} {

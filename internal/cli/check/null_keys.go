@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -105,7 +105,7 @@ func (w *walker) countOmittedRows(ctx context.Context, oldest walk, nullCount in
 	if !canCount || first < 0 || oldest.isComplete {
 		return 0
 	}
-	ranges := rangeCheck{Method: scan.Method{Ordering: source.Ordering{Field: source.TimeField}}, field: query.Field{Type: query.Time}}
+	ranges := rangeCheck{Method: iterator.Method{Ordering: source.Ordering{Field: source.TimeField}}, field: query.Field{Type: query.Time}}
 	var counts []int64
 	for _, filter := range []query.Filter{{}, ranges.buildRange(oldest.rows[first].key), {}} {
 		hits, err := scheduler.Execute(ctx, w.policy, scheduler.Call{}, func(ctx context.Context) (api.HitCount, error) {

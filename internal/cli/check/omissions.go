@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -94,7 +94,7 @@ func (p *prober) findOmission(ctx context.Context, filter query.Filter, records 
 	if len(missingIDs) == 0 || pushed.Kind == query.KindTrue || pushed.Kind == query.KindFalse {
 		return false, false, nil
 	}
-	reader := rangeCheck{prober: p, Method: scan.Method{Order: source.OrderSource}}
+	reader := rangeCheck{prober: p, Method: iterator.Method{Order: source.OrderSource}}
 	var ranks []int
 	_, isComplete, err := reader.readKeys(ctx, source.PageRequest{Filter: pushed, Residual: residual, Limit: p.capabilities.MaxPageSize}, func(rows []keyedRow) bool {
 		for _, row := range rows[len(ranks):] {

@@ -8,8 +8,8 @@ import (
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -97,7 +97,7 @@ func (p *prober) checkCursors(pages []*page) {
 			return
 		}
 	}
-	if (position.Layout{CursorType: p.capabilities.CursorType}).IsAddressable() {
+	if (&iterator.Method{CursorType: p.capabilities.CursorType}).IsAddressable() {
 		return
 	}
 	p.report.MaxCursorBytes = p.capabilities.MaxCursorBytes

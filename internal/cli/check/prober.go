@@ -12,7 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -188,7 +188,7 @@ func (p *prober) getSmallestLimit() int {
 
 func (p *prober) fetchPage(ctx context.Context, cursor source.Cursor, limit int) (*page, error) {
 	received, err := scheduler.Execute(ctx, p.policy, scheduler.Call{}, func(ctx context.Context) (_ *page, err error) {
-		defer scan.RecoverPanic(&err)
+		defer stream.RecoverPanic(&err)
 		received, start := &page{cursor: cursor, limit: limit}, time.Now()
 		received.next, err = p.connector.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Cursor: cursor, Limit: limit}, received.addRow)
 		received.duration = time.Since(start)

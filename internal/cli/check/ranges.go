@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -39,7 +39,7 @@ type keyedRow struct {
 	id    string
 	state keyState
 	// key is set only in the state keyReadable.
-	key position.Key
+	key iterator.Key
 }
 
 func (r keyedRow) hasKey() bool { return r.state == keyReadable }
@@ -47,7 +47,7 @@ func (r keyedRow) hasKey() bool { return r.state == keyReadable }
 // rangeCheck examines one order of a source.
 type rangeCheck struct {
 	*prober
-	scan.Method
+	iterator.Method
 	field query.Field
 	// sample is the start of the stream without a range, or all of it if isComplete.
 	sample     []keyedRow
@@ -61,11 +61,11 @@ func (p *prober) checkRanges(ctx context.Context) {
 	if p.capabilities.Sortable {
 		orders = append(orders, source.OrderNewest, source.OrderOldest)
 	}
-	var checked []scan.Method
+	var checked []iterator.Method
 	for _, order := range orders {
 		for rank, method := range plan.ListMethods(p.connector, order) {
 			// A gateway's progress markers are no rows. `check --gateway` examines the source behind it.
-			if method.Class != position.Seekable || p.capabilities.ProgressMarkers || slices.Contains(checked, method) || p.findings.CountFaults() > 0 {
+			if method.Class != iterator.ClassSeekable || p.capabilities.ProgressMarkers || slices.Contains(checked, method) || p.findings.CountFaults() > 0 {
 				continue
 			}
 			checked = append(checked, method)
@@ -174,7 +174,7 @@ func (c *rangeCheck) checkRangeEnd(ctx context.Context) error {
 	}
 	for index := min(len(c.sample), rangeRowCount) - 1; index > 0; index-- {
 		last, following := c.sample[index-1], c.sample[index]
-		end, hasLiteral := scan.BuildBound(c.Ordering, c.field.Type, following.key, true)
+		end, hasLiteral := stream.BuildBound(c.Ordering, c.field.Type, following.key, true)
 		if !last.hasKey() || !following.hasKey() || last.key.Compare(following.key) >= 0 || !hasLiteral {
 			continue
 		}
@@ -189,8 +189,8 @@ func (c *rangeCheck) checkRangeEnd(ctx context.Context) error {
 	return nil
 }
 
-func (c *rangeCheck) buildRange(start position.Key) query.Filter {
-	predicate, hasLiteral := scan.BuildBound(c.Ordering, c.field.Type, start, false)
+func (c *rangeCheck) buildRange(start iterator.Key) query.Filter {
+	predicate, hasLiteral := stream.BuildBound(c.Ordering, c.field.Type, start, false)
 	if !hasLiteral {
 		return query.Filter{}
 	}
@@ -227,7 +227,7 @@ type keyReply struct {
 
 func (c *rangeCheck) fetchKeys(ctx context.Context, request source.PageRequest) (keyReply, error) {
 	return scheduler.Execute(ctx, c.policy, scheduler.Call{}, func(ctx context.Context) (reply keyReply, err error) {
-		defer scan.RecoverPanic(&err)
+		defer stream.RecoverPanic(&err)
 		reply.next, err = c.connector.FetchPage(ctx, request, func(row *source.Row) error {
 			if len(reply.rows) > maxReplyRows {
 				return source.Errorf(api.SourceOverlongPage, "a reply has more than %d rows", maxReplyRows)
@@ -244,7 +244,7 @@ func (c *rangeCheck) readKey(row *record.Record) keyedRow {
 	switch {
 	case hasValueOfType(row.GetValue(c.field.Name), c.field.Type):
 		result.state = keyReadable
-		result.key = scan.ReadKey(row, c.Ordering, c.field.Type)
+		result.key, _ = stream.ReadKey(row, c.Ordering, c.field.Type)
 	case isUnreadable(row, c.field):
 		result.state = keyUnreadable
 	}

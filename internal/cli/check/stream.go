@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -21,7 +21,7 @@ const (
 // transport sends a stream's requests through the source's policy. Its few small replies need no memory budget.
 type transport struct{ policy *scheduler.Policy }
 
-func (t transport) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (t transport) Execute(ctx context.Context, _ stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
 	return scheduler.Execute(ctx, t.policy, scheduler.Call{}, attempt)
 }
 
@@ -41,21 +41,26 @@ type streamStart struct {
 
 // readStream reads the first rows that the source sends for filter, with all the guards of the engine.
 func (p *prober) readStream(ctx context.Context, filter query.Filter, order source.Order) (_ streamStart, err error) {
-	defer scan.RecoverPanic(&err)
+	defer stream.RecoverPanic(&err)
 	definition := plan.DefineStream(p.connector, filter, plan.ListMethods(p.connector, order)[0])
-	definition.Residual, definition.GetMatcher = filter, plan.CompileOnce(filter)
-	stream := scan.NewStream(definition, transport{p.policy}, position.Position{}, position.FirstKey)
+	definition.SetFilters(definition.Pushed, filter, plan.CompileOnce(filter))
+	reader, err := stream.NewReader(definition, transport{p.policy}, iterator.Start{})
+	if err != nil {
+		return streamStart{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	start := streamStart{matchingIDs: map[string]bool{}}
 	for range streamBatchCount {
-		batch, err := stream.Next(ctx, position.Demand{MinRows: int64(start.rowCount + min(streamBatchRows, definition.Window))})
+		batch, err := reader.Next(ctx, iterator.Demand{MinRowCount: int64(start.rowCount + min(streamBatchRows, definition.Window))})
 		if err != nil {
 			return start, err
 		}
-		start.rowCount += batch.CountRows()
+		start.rowCount += batch.RowCount
 		for _, match := range batch.Matches {
 			start.matchingIDs[match.ID] = true
 		}
-		start.isComplete = batch.End.AtEnd
+		start.isComplete = batch.IsLast
 		if start.isComplete {
 			break
 		}

@@ -3,7 +3,7 @@ package check
 import (
 	"context"
 
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -33,7 +33,7 @@ type walker struct {
 func (w *walker) readWalk(ctx context.Context, order source.Order) (walk, error) {
 	reader := *w.prober
 	reader.connector = w.undeclared
-	keys := rangeCheck{prober: &reader, Method: scan.Method{Ordering: source.Ordering{Field: source.TimeField}}}
+	keys := rangeCheck{prober: &reader, Method: iterator.Method{Ordering: source.Ordering{Field: source.TimeField}}}
 	keys.field, _ = w.capabilities.Schema.Find(source.TimeField)
 	result := walk{order: order}
 	request := source.PageRequest{Order: order, Limit: w.capabilities.MaxPageSize, OmitsContent: true, UsesContract: true}

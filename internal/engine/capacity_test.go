@@ -14,8 +14,8 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -168,7 +168,7 @@ func measureMaxSourceCounts(t *testing.T, order api.Order, configure func(*testS
 			return err != nil || !isValid(opened.token.Plan)
 		})
 	}
-	isUnordered := func(planned plan.Source) bool { return planned.Method.Class == position.Unordered }
+	isUnordered := func(planned plan.Source) bool { return planned.Method.Class == iterator.ClassUnordered }
 	single, err := openWalk(1)
 	require.NoError(t, err)
 	return maxSourceCounts{
@@ -229,7 +229,7 @@ func TestScopeHashesLowerNoSourceCount(t *testing.T) {
 		}
 		node := newTestEngine(t, newNamedSources(60, 0, addScope(makeSeekable(24))))
 		for _, planned := range requireOpened(t, node, api.SearchRequest{Query: buildAddressQuery(), Order: order}).token.Plan.Sources {
-			require.Equal(t, position.Seekable, planned.Method.Class)
+			require.Equal(t, iterator.ClassSeekable, planned.Method.Class)
 		}
 	}
 	node := newTestEngine(t, newNamedSources(100, 0, addScope(func(*testSource) {})))

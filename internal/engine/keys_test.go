@@ -131,9 +131,9 @@ func TestReplayThatShiftsOntoRowsWithoutATimeLosesNone(t *testing.T) {
 	node, request := newListEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(timedCount)}
 	var delivered deliveries
 	request = delivered.readPages(t, node, request, 2)
-	stored := requireOpened(t, node, request).token.State.Sources[0].Position
-	require.True(t, stored.Replay.IsActive)
-	offset, err := strconv.Atoi(stored.Hint.Cursor.Value)
+	stored := requireOpened(t, node, request)
+	require.True(t, stored.token.State.Sources[0].IsStalled)
+	offset, err := strconv.Atoi(getHintCursor(t, stored, 0).Value)
 	require.NoError(t, err)
 	listed.update(func() { listed.rows = listed.rows[timedCount-offset:] })
 	delivered.readPages(t, node, request, maxTestPages)

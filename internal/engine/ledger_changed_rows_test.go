@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -70,9 +69,9 @@ func TestCatchUpDeliversATieThatAFalselyDeclaredOrderHides(t *testing.T) {
 	ids := slices.Sorted(slices.Values(newRandom(0).Perm(200)))
 	tied.setTies(slices.Concat(ids[1:], ids[:1]))
 	walk := newLedgerWalk(t, newListEngine(t, tied), api.SearchRequest{Query: "*"})
-	walk.readPage(position.MinOrderedTies)
+	walk.readPage(8)
 	tied.setTies(ids)
-	walk.readToEnd(position.MinOrderedTies)
+	walk.readToEnd(8)
 	walk.requireEachRowOnce(formatRowNames("a", ids...), formatRowNames("a", 9999))
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/count"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -271,7 +271,7 @@ func TestShortRunOfTiesThatLosesItsLastDeliveredRows(t *testing.T) {
 			}
 			node, names := newTestEngine(t, []*testSource{changed}), changed.listRowNames()
 			bookmark := bookmarkAfter(t, node, consumedCount)
-			require.Equal(t, position.Seekable, requireOpened(t, node, bookmark).getClass(0))
+			require.Equal(t, iterator.ClassSeekable, requireOpened(t, node, bookmark).getClass(0))
 			changed.update(func() { changed.rows = slices.Delete(changed.rows, consumedCount-2, consumedCount) })
 			rows := requireRows(t, node, bookmark)
 			if ordersTies {
@@ -372,7 +372,7 @@ func TestChangeBeforeThePositionOfASourceWithoutASlot(t *testing.T) {
 		})
 		node, changed := newTestEngine(t, sources), sources[sourceCount-2]
 		bookmark, before := bookmarkAfter(t, node, consumedCount*sourceCount), changed.listRowNames()
-		require.False(t, requireOpened(t, node, bookmark).token.State.Sources[sourceCount-2].Position.Hint.Cursor.Valid)
+		require.False(t, getHintCursor(t, requireOpened(t, node, bookmark), sourceCount-2).Valid)
 		changed.update(func() { change(changed) })
 		return before, changed.listRowNames(), slices.DeleteFunc(requireRows(t, node, bookmark), func(row api.Row) bool { return row.Source != changed.name })
 	}

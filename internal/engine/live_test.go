@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -151,7 +151,7 @@ func checkLiveWalkWithin(t *testing.T, seed uint64, maxPageCount int) {
 	request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderInterleave, api.OrderInterleave, api.OrderNewest, api.OrderOldest)}
 	opened := requireOpened(t, node, request)
 	for index, each := range sources {
-		liveSources[each.name].permutesTies = !each.capabilities.OrdersTiesByID && opened.getClass(index) != position.Unordered && each.capabilities.CursorType != source.CursorKeyset
+		liveSources[each.name].permutesTies = !each.capabilities.OrdersTiesByID && opened.getClass(index) != iterator.ClassUnordered && each.capabilities.CursorType != source.CursorKeyset
 	}
 	unmarkedCounts, counts := map[string]int{}, map[string]int{}
 	for pageCount, changeCount := 0, 0; request.Query != "" || request.PageToken != ""; pageCount++ {
@@ -179,7 +179,7 @@ func checkLiveWalkWithin(t *testing.T, seed uint64, maxPageCount int) {
 			if _, err = search(t, node, request); err != nil { // A change in the middle of a page may refuse it once.
 				require.ErrorAs(t, err, &problem)
 				index := slices.IndexFunc(sources, func(each *testSource) bool { return each.name == problem.Sources[0].Source })
-				require.Equal(t, position.Unordered, opened.getClass(index), problem.Detail)
+				require.Equal(t, iterator.ClassUnordered, opened.getClass(index), problem.Detail)
 				request.RestartSources = append(request.RestartSources, problem.Sources[0].Source)
 			}
 			continue
@@ -200,7 +200,7 @@ func checkLiveWalkWithin(t *testing.T, seed uint64, maxPageCount int) {
 }
 
 // requireUnchangedRows checks how often each unchanged row has come, and how often again without a mark.
-func (s *liveSource) requireUnchangedRows(t *testing.T, class position.Class, counts, unmarkedCounts map[string]int) {
+func (s *liveSource) requireUnchangedRows(t *testing.T, class iterator.Class, counts, unmarkedCounts map[string]int) {
 	t.Helper()
 	// Ties that no id orders are an unordered stream of their own.
 	hasOrderedTies := !s.scramblesIDs && !slices.ContainsFunc(s.rows, func(row testRow) bool { return row.id != 0 })
@@ -211,7 +211,7 @@ func (s *liveSource) requireUnchangedRows(t *testing.T, class position.Class, co
 			continue
 		}
 		require.Zero(t, unmarkedCounts[name], "%s of class %s repeats without a mark", name, class)
-		if class != position.Unordered && hasOrderedTies && counts[name] > 1 {
+		if class != iterator.ClassUnordered && hasOrderedTies && counts[name] > 1 {
 			markedCount++
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
@@ -193,7 +192,7 @@ func bookmarkAfterTurns(t *testing.T, node *Engine, rowCount, sourceCount int) a
 func replaceCursor(t *testing.T, node *Engine, bookmark api.SearchRequest, first *testSource, index int, skip int64) api.SearchRequest {
 	t.Helper()
 	opened := requireOpened(t, node, bookmark)
-	opened.token.State.Sources[0].Position.Hint = position.Hint{Cursor: first.encodeCursor(testStream{rows: first.rows}, index, 0), Skip: skip}
+	setHint(t, opened, 0, testHint{Cursor: first.encodeCursor(testStream{rows: first.rows}, index, 0), Skip: skip})
 	text, err := opened.seal(opened.token.State)
 	require.NoError(t, err)
 	return api.SearchRequest{PageToken: text}
@@ -254,7 +253,7 @@ func TestCursorThatLeadsBackInsideAReplyKeepsTheOrder(t *testing.T) {
 	})
 	node := newTestEngine(t, sources)
 	bookmark := api.SearchRequest{PageToken: requirePage(t, node, api.SearchRequest{Query: matchQuery, PageSize: new(62)}).NextPageToken}
-	rowCount := int(requireOpened(t, node, bookmark).token.State.Sources[0].Position.RowCount)
+	rowCount := int(requireOpened(t, node, bookmark).token.State.Sources[0].RowCount)
 	require.Equal(t, requireWalk(t, node, bookmark), requireWalk(t, node, replaceCursor(t, node, bookmark, sources[0], rowCount-2-7, 2)))
 }
 
@@ -307,7 +306,7 @@ func TestSourceThatRestartsOnAnOldCursorIsReplayed(t *testing.T) {
 		node := newTestEngine(t, sources)
 		bookmark := bookmarkAfter(t, node, rowCount)
 		expected := requireWalk(t, node, bookmark)
-		staleCursor := requireOpened(t, node, bookmark).token.State.Sources[0].Position.Hint.Cursor
+		staleCursor := getHintCursor(t, requireOpened(t, node, bookmark), 0)
 		sources[0].update(func() {
 			sources[0].mintsCursors = true
 			sources[0].intercept = func(reply *testReply) error {

@@ -12,20 +12,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 )
 
-// refusingTransport is a scan.Transport that refuses random reservations.
+// refusingTransport is a stream.Transport that refuses random reservations.
 type refusingTransport struct {
 	mutex                       sync.Mutex
 	random                      *rand.Rand
 	refusalsLeft, reservedBytes int
 }
 
-func (r *refusingTransport) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (r *refusingTransport) Execute(ctx context.Context, _ stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
 	return attempt(ctx)
 }
 
@@ -51,22 +51,27 @@ func (r *refusingTransport) LimitRetainedBytes(byteCount int) int { return byteC
 // listBatches reads opened to its end in demands of demandRows rows, and describes each batch.
 func (r *refusingTransport) listBatches(t *testing.T, opened *prefetch.Source, demandRows int64) (batches []string) {
 	t.Helper()
-	stream := scan.NewStream(opened.Definition, r, opened.Position, opened.Earliest)
-	for demand, isAtEnd := (position.Demand{}), false; !isAtEnd; {
-		for stream.CountMissingRows(demand) == 0 {
-			demand.MinRows += demandRows
-			demand.ConsumedRows = demand.MinRows
+	reader, err := stream.NewReader(opened.Definition, r, opened.Start)
+	require.NoError(t, err)
+	for demand, isAtEnd := (iterator.Demand{}), false; !isAtEnd; {
+		for reader.CountMissingRows(demand) == 0 {
+			demand.MinRowCount += demandRows
+			demand.ExpectedRowCount = demand.MinRowCount
 		}
-		batch, err := stream.Next(t.Context(), demand)
+		batch, err := reader.Next(t.Context(), demand)
 		if errors.Is(err, limiter.ErrOverloaded) {
 			continue
 		}
 		if err != nil {
 			return append(batches, err.Error())
 		}
-		batches = append(batches, fmt.Sprintf("%v %t %+v", batch.IDs, batch.IsPipelined, batch.End))
+		end, _ := batch.Resumer.GetContinuation(batch.RowCount)
+		batches = append(batches, fmt.Sprintf("%d %v %t %+v", batch.RowCount, batch.Rows, batch.IsPipelined, end))
+		for _, match := range batch.Matches {
+			batches = append(batches, match.ID)
+		}
 		r.Release(batch.ByteCount)
-		isAtEnd = batch.End.AtEnd
+		isAtEnd = batch.IsLast
 	}
 	synctest.Wait()
 	require.Zero(t, r.reservedBytes, "bytes that are still reserved")

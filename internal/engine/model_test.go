@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // runRandomCases runs check on a fake clock for the seeds of the flags, whose count is divided by divisor, and for
@@ -77,7 +77,7 @@ func (f *modelFederation) readPage(t *testing.T, request api.SearchRequest) *Pag
 			var problem *api.Problem
 			require.ErrorAs(t, err, &problem)
 			name := problem.Sources[0].Source
-			require.Equal(t, position.Unordered, requireOpened(t, f.node, request).getClass(parseSourceIndex(name)), problem.Detail)
+			require.Equal(t, iterator.ClassUnordered, requireOpened(t, f.node, request).getClass(parseSourceIndex(name)), problem.Detail)
 			require.NotEmpty(t, f.sources[parseSourceIndex(name)].hasChangedTies, problem.Detail)
 			request.RestartSources = append(request.RestartSources, name)
 		case page.StopReason == api.StopRecovering:
@@ -141,7 +141,7 @@ func (f *modelFederation) checkWalk(t *testing.T, random *rand.Rand, request api
 		request = api.SearchRequest{PageToken: page.NextPageToken}
 	}
 	for index, each := range f.sources {
-		if opened.getClass(index) == position.Unordered && len(each.hasChangedTies) > 0 {
+		if opened.getClass(index) == iterator.ClassUnordered && len(each.hasChangedTies) > 0 {
 			each.allowUnorderedFaults(&delivered[index], f.isStrict)
 			continue
 		}

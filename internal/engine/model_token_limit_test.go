@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -132,7 +132,7 @@ func TestChangesInSixtySeekableSourcesUnderALongQuery(t *testing.T) {
 		request := api.SearchRequest{Query: strings.Join(terms, " OR "), Order: pick(random, api.OrderOldest, api.OrderNewest)}
 		opened := requireOpened(t, federation.node, request)
 		for index := range sources {
-			require.NotEqual(t, position.Unordered, opened.getClass(index), "source %d has no key", index)
+			require.NotEqual(t, iterator.ClassUnordered, opened.getClass(index), "source %d has no key", index)
 		}
 		federation.checkWalk(t, random, request)
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -50,7 +50,7 @@ func newBookmarkedWalk(t *testing.T, seed uint64) *bookmarkedWalk {
 	walk.node = newEngineOf(t, bound, 512<<20)
 	walk.opened = requireOpened(t, walk.node, api.SearchRequest{Query: matchQuery, Order: pick(random, allOrders...)})
 	for index, live := range walk.sources {
-		live.permutesTies = live.scramblesIDs && walk.opened.getClass(index) != position.Unordered && live.capabilities.CursorType != source.CursorKeyset
+		live.permutesTies = live.scramblesIDs && walk.opened.getClass(index) != iterator.ClassUnordered && live.capabilities.CursorType != source.CursorKeyset
 	}
 	return walk
 }
@@ -75,7 +75,7 @@ func (w *bookmarkedWalk) checkWalk(t *testing.T) {
 		if problem := (*api.Problem)(nil); err != nil {
 			require.ErrorAs(t, err, &problem)
 			require.Equal(t, api.CodeSourceFailed, problem.Code, problem.Detail)
-			require.Equal(t, position.Unordered, w.opened.getClass(w.findSource(problem.Sources[0].Source)), problem.Detail)
+			require.Equal(t, iterator.ClassUnordered, w.opened.getClass(w.findSource(problem.Sources[0].Source)), problem.Detail)
 			request.RestartSources = append(request.RestartSources, problem.Sources[0].Source)
 			continue
 		}

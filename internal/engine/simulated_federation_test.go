@@ -256,7 +256,7 @@ func (f *simulatedFederation) countTrailingRequests(t *testing.T, compiled *orac
 	require.NoError(t, err)
 	passed := state
 	for index, each := range opened.State.Sources {
-		passed = compiled.SkipRows(passed, opened.Plan.Sources[index].Name, each.Position.RowCount)
+		passed = compiled.SkipRows(passed, opened.Plan.Sources[index].Name, each.RowCount)
 	}
 	return compiled.ComputePageFloor(state, passed).RequestCount
 }

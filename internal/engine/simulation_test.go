@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -251,32 +251,34 @@ func (s *scenario) checkExportCheckpoints(t *testing.T) {
 	}
 }
 
-// sequentialReader is a merge.Reader without prefetch, policies or a memory limit.
+// sequentialReader is a iterator.BatchReader without prefetch, policies or a memory limit.
 type sequentialReader struct {
-	ctx     context.Context //nolint:containedctx // merge.Reader has no context.
+	ctx     context.Context //nolint:containedctx // iterator.BatchReader has no context.
 	walk    *openedWalk
-	streams map[int]*scan.Stream
-	demands map[int][]position.Demand
+	streams map[int]*stream.Reader
+	demands map[int][]iterator.Demand
 }
 
-func (r *sequentialReader) Request(index int, demand position.Demand) {
+func (*sequentialReader) FlushDemands() {}
+
+func (r *sequentialReader) AddDemand(index int, demand iterator.Demand) {
 	if r.streams[index] == nil {
 		opened, _ := r.walk.openSource(index)
-		r.streams[index] = scan.NewStream(opened.Definition, r, opened.Position, opened.Earliest)
+		r.streams[index], _ = stream.NewReader(opened.Definition, r, opened.Start)
 	}
 	r.demands[index] = append(r.demands[index], demand)
 }
 
-func (r *sequentialReader) Next(index int) (*position.Batch, error) {
+func (r *sequentialReader) ReadBatch(index int) (*iterator.Batch, error) {
 	for _, demand := range r.demands[index] {
 		if r.streams[index].CountMissingRows(demand) > 0 {
 			return r.streams[index].Next(r.ctx, demand)
 		}
 	}
-	return nil, nil //nolint:nilnil // merge.Reader defines this result.
+	return nil, nil //nolint:nilnil // iterator.BatchReader defines this result.
 }
 
-func (*sequentialReader) Execute(ctx context.Context, _ scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
+func (*sequentialReader) Execute(ctx context.Context, _ stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
 	return attempt(ctx)
 }
 
@@ -293,7 +295,7 @@ func readSequentially(t *testing.T, node *Engine, request api.SearchRequest) *Pa
 	run, err := opened.start(t.Context(), merge.Options{})
 	require.NoError(t, err)
 	defer run.prefetcher.Close()
-	reader := &sequentialReader{ctx: t.Context(), walk: opened, streams: map[int]*scan.Stream{}, demands: map[int][]position.Demand{}}
+	reader := &sequentialReader{ctx: t.Context(), walk: opened, streams: map[int]*stream.Reader{}, demands: map[int][]iterator.Demand{}}
 	run.startMerge(reader, merge.Options{})
 	page, err := run.readOnlyPage()
 	require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -57,18 +57,18 @@ func TestStoredBookmarksOpen(t *testing.T) {
 func buildClassCases(t *testing.T) map[string]federationCase {
 	cases := map[string]federationCase{}
 	for _, current := range []struct {
-		class      position.Class
+		class      iterator.Class
 		cursorType source.CursorType
 	}{
-		{position.Seekable, source.CursorOpaque}, {position.Seekable, source.CursorOffset}, {position.Keyset, source.CursorKeyset},
-		{position.Ordered, source.CursorOpaque}, {position.Ordered, source.CursorOffset}, {position.Ordered, source.CursorPageNumber},
-		{position.Unordered, source.CursorOpaque}, {position.Unordered, source.CursorOffset}, {position.Unordered, source.CursorPageNumber},
+		{iterator.ClassSeekable, source.CursorOpaque}, {iterator.ClassSeekable, source.CursorOffset}, {iterator.ClassKeyset, source.CursorKeyset},
+		{iterator.ClassOrdered, source.CursorOpaque}, {iterator.ClassOrdered, source.CursorOffset}, {iterator.ClassOrdered, source.CursorPageNumber},
+		{iterator.ClassUnordered, source.CursorOpaque}, {iterator.ClassUnordered, source.CursorOffset}, {iterator.ClassUnordered, source.CursorPageNumber},
 	} {
 		sources := newTestSources(3, 400, func(index int, created *testSource) {
 			setPageSize(30+25*index, current.cursorType)(index, created)
-			created.capabilities.FixedPageSize, created.scramblesIDs = current.cursorType == source.CursorPageNumber, current.class == position.Unordered
+			created.capabilities.FixedPageSize, created.scramblesIDs = current.cursorType == source.CursorPageNumber, current.class == iterator.ClassUnordered
 			created.setPushdown(query.Pushdown(index))
-			if created.setOrderedByID(current.class == position.Ordered); current.class == position.Seekable {
+			if created.setOrderedByID(current.class == iterator.ClassOrdered); current.class == iterator.ClassSeekable {
 				created.setTimePushdown(query.PushdownExact)
 			}
 			for row := range created.rows {
@@ -78,7 +78,7 @@ func buildClassCases(t *testing.T) map[string]federationCase {
 		})
 		for _, order := range allOrders {
 			// A time order gives every source a key, unless the token has no room for it.
-			if order == api.OrderInterleave || current.class != position.Unordered {
+			if order == api.OrderInterleave || current.class != iterator.ClassUnordered {
 				request := api.SearchRequest{Query: matchQuery, Order: order}
 				require.Equal(t, current.class, requireOpened(t, newTestEngine(t, sources), request).token.Plan.Sources[0].Method.Class)
 				cases[fmt.Sprintf("%s, cursor type %d, %s", current.class, current.cursorType, order)] = federationCase{request: request, sources: sources}

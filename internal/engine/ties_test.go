@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -238,17 +238,19 @@ func (s *tiedSource) applyChange(kind changeKind) {
 func (s *tiedSource) scrambleHints(t *testing.T, node *Engine, random *rand.Rand, pageToken string) string {
 	t.Helper()
 	opened := requireOpened(t, node, api.SearchRequest{PageToken: pageToken})
-	current := &opened.token.State.Sources[0].Position
+	current := &opened.token.State.Sources[0]
 	drawCursor := func() source.Cursor {
 		return pick(random, source.Cursor{}, source.NewCursor(strconv.Itoa(1+random.IntN(40))))
 	}
-	drawKey := func() position.Key {
+	drawKey := func() iterator.Key {
 		keyTime := baseTime.Add(time.Duration(random.IntN(s.secondCount)) * time.Second)
-		return pick(random, position.FirstKey, position.NewTimeKey(keyTime, opened.token.Plan.Order == api.OrderNewest))
+		return pick(random, iterator.FirstKey, iterator.NewTimeKey(keyTime, opened.token.Plan.Order == api.OrderNewest))
 	}
-	current.Replay = position.Replay{}
-	current.Hint = position.Hint{Origin: drawKey(), Bound: drawKey(), Cursor: drawCursor(), Skip: 1 + random.Int64N(30), Index: random.Int64N(100)}
-	current.Estimates = position.Estimates{IsRangeLoose: random.IntN(8) == 0, Spacing: float64(random.Int64N(1 << random.IntN(30))), SplitDebt: random.Int64N(4)}
+	setHint(t, opened, 0, testHint{
+		StartKey: drawKey(), EndKey: drawKey(), Cursor: drawCursor(), Skip: 1 + random.Int64N(30), Index: random.Int64N(100),
+		IsRangeLoose: random.IntN(8) == 0, SplitDebt: random.Int64N(4),
+	})
+	current.Spacing = float64(random.Int64N(1 << random.IntN(30)))
 	scrambled, err := opened.seal(opened.token.State)
 	require.NoError(t, err)
 	return scrambled

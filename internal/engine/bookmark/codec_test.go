@@ -25,7 +25,7 @@ func buildTestList() *List {
 		sources: []sourceReads{
 			{matchCount: 4, locators: []string{"a/1.pdf", "a/10.pdf", "a/10.pdf", "\x00\xff"}},
 			{matchCount: 4, selections: []selection{
-				{request: &iterator.Request{Origin: iterator.NewKey(1), Cursor: source.NewCursor("next"), Limit: 20}, skipCount: 2, matchCount: 1},
+				{request: &iterator.Read{StartKey: iterator.NewKey(1), Cursor: source.NewCursor("next"), Limit: 20}, skipCount: 2, matchCount: 1},
 				{ranges: ranges[:1], skipCount: 3, rowCount: 1, matchCount: 1, endsInLongRun: true}, {ranges: ranges, rowCount: 7, matchCount: 2},
 			}},
 			{hasEnded: true, streamRowCount: arrivalRowCount, streamBatchCount: 1},

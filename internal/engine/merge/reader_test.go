@@ -2,6 +2,7 @@ package merge
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
@@ -20,6 +21,8 @@ type batching struct {
 	batchSize int
 	// endsWithEmptyBatch reports the end of a stream only after its last row.
 	endsWithEmptyBatch bool
+	// hasFewCheckpoints gives a checkpoint only after a match and at the end of a batch, as a gateway may.
+	hasFewCheckpoints bool
 }
 
 // testReader is a Reader over rows in memory. Its batches have a fixed size, so that no page depends on a forecast.
@@ -32,25 +35,31 @@ type testStream struct {
 	rows []testRow
 	// startIndex, nextIndex and demandedIndex are indexes of rows.
 	startIndex, nextIndex, demandedIndex int
+	lowerBound                           iterator.Key
 	isAtEnd, isDown                      bool
 }
 
 func newTestReader(rowsBySource [][]testRow, state *State, split batching) *testReader {
 	reader := &testReader{batching: split}
 	for index, rows := range rowsBySource {
-		start := &state.Sources[index].Position
-		startIndex := int(start.RowCount)
+		start := &state.Sources[index]
+		startIndex := 0
+		if start.Continuation.Position != "" {
+			startIndex, _ = strconv.Atoi(start.Continuation.Position)
+		}
 		reader.streams = append(reader.streams, testStream{rows: rows, startIndex: startIndex, nextIndex: startIndex, isAtEnd: start.AtEnd})
 	}
 	return reader
 }
 
-func (r *testReader) Request(index int, demand iterator.Demand) {
+func (*testReader) FlushDemands() {}
+
+func (r *testReader) AddDemand(index int, demand iterator.Demand) {
 	stream := &r.streams[index]
 	stream.demandedIndex = max(stream.demandedIndex, stream.startIndex+int(demand.MinRowCount))
 }
 
-func (r *testReader) Next(index int) (*iterator.Batch, error) {
+func (r *testReader) ReadBatch(index int) (*iterator.Batch, error) {
 	stream := &r.streams[index]
 	switch {
 	case stream.isAtEnd:
@@ -61,20 +70,21 @@ func (r *testReader) Next(index int) (*iterator.Batch, error) {
 		return nil, source.Errorf(api.SourceUnreachable, "connection refused")
 	}
 	rows := stream.rows[stream.nextIndex:min(stream.nextIndex+r.batchSize, len(stream.rows))]
-	batch := &iterator.Batch{
-		Start:       iterator.Position{RowCount: int64(stream.nextIndex)},
-		Rules:       &iterator.Rules{Layout: iterator.Layout{Class: iterator.ClassOrdered, HasKey: true}},
-		Checkpoints: iterator.Checkpoints{List: []iterator.Checkpoint{{}}},
-	}
+	batch := &iterator.Batch{RowCount: len(rows), LowerBound: stream.lowerBound}
+	var checkpoints iterator.Checkpoints
 	for offset, row := range rows {
-		batch.Hashes, batch.Keys = append(batch.Hashes, uint64(stream.nextIndex+offset)), append(batch.Keys, row.key)
 		if row.id != "" {
-			batch.Matches = append(batch.Matches, iterator.Match{Index: offset, ID: row.id, Fields: make([]byte, row.byteCount)})
+			match := iterator.Match{Index: offset, ID: row.id, Key: row.key, LacksKey: !row.key.HasValue(), Fields: make([]byte, row.byteCount)}
+			batch.Matches = append(batch.Matches, match)
 		}
+		if row.id != "" || !r.hasFewCheckpoints || offset == len(rows)-1 {
+			continuation := iterator.Continuation{Key: row.key, Position: strconv.Itoa(stream.nextIndex + offset + 1)}
+			checkpoints = append(checkpoints, iterator.Checkpoint{RowCount: offset + 1, Continuation: continuation})
+		}
+		batch.LowerBound = row.key
 	}
-	stream.nextIndex += len(rows)
+	stream.nextIndex, stream.lowerBound = stream.nextIndex+len(rows), batch.LowerBound
 	stream.isAtEnd = stream.nextIndex == len(stream.rows) && (len(rows) == 0 || !r.endsWithEmptyBatch)
-	batch.End = batch.ConsumeRows(batch.Start, len(rows))
-	batch.IsLast = stream.isAtEnd
+	batch.IsLast, batch.Resumer = stream.isAtEnd, checkpoints
 	return batch, nil
 }

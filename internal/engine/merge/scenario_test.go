@@ -172,7 +172,9 @@ func (s *scenario) readPage(t *testing.T, data *datadriven.TestData) string {
 func (s *scenario) listRemainingRows(t *testing.T) string {
 	expected := s.walkToEnd(t, 1000, batching{batchSize: 1000}, 0)
 	for _, pageSize := range []int{1, 2, 3, 7, 10, 11, 1000} {
-		for _, split := range []batching{{1, false}, {1, true}, {3, false}, {10, true}, {1000, true}} {
+		for _, split := range []batching{
+			{1, false, false}, {1, true, false}, {3, false, false}, {10, true, false}, {1000, true, false}, {7, false, true}, {1000, true, true},
+		} {
 			for _, readAhead := range []int{0, 50} {
 				require.Equal(t, expected, s.walkToEnd(t, pageSize, split, readAhead), "pageSize %d, %+v, readAhead %d", pageSize, split, readAhead)
 			}

@@ -105,7 +105,7 @@ func (f fixture) requireRows(t *testing.T, index, firstID, lastID int) {
 	t.Helper()
 	nextID := firstID
 	for {
-		batch, err := f.Next(index)
+		batch, err := f.ReadBatch(index)
 		require.NoError(t, err)
 		if batch == nil {
 			break
@@ -136,8 +136,8 @@ func TestDemandsAreServedConcurrently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, undemanded := &testConnector{latency: testLatency}, &testConnector{latency: testLatency}, &testConnector{}
 		prefetcher, start := newFixture(t.Context(), t, testMemoryLimit, first, second, undemanded), time.Now()
-		prefetcher.Request(0, iterator.Demand{MinRowCount: 20})
-		prefetcher.Request(1, iterator.Demand{MinRowCount: 20})
+		prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 20})
+		prefetcher.AddDemand(1, iterator.Demand{MinRowCount: 20})
 		synctest.Wait()
 		assert.Zero(t, prefetcher.GetRequestCount(), "no request precedes the admission in Next")
 
@@ -148,7 +148,7 @@ func TestDemandsAreServedConcurrently(t *testing.T) {
 		assert.Equal(t, 4, prefetcher.GetRequestCount())
 		assert.Zero(t, undemanded.requestCount.Load())
 
-		prefetcher.Request(0, iterator.Demand{MinRowCount: 30}) // A demand counts from the start of the stream.
+		prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 30}) // A demand counts from the start of the stream.
 		prefetcher.requireRows(t, 0, 21, 30)
 	})
 }
@@ -157,15 +157,15 @@ func TestFailureIsReturnedOnlyForItsSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		failing := &testConnector{err: source.Errorf(api.SourceInvalidResponse, "the body is not JSON")}
 		prefetcher := newFixture(t.Context(), t, testMemoryLimit, &testConnector{latency: 10 * time.Second}, failing)
-		prefetcher.Request(0, iterator.Demand{MinRowCount: 10})
-		prefetcher.Request(1, iterator.Demand{MinRowCount: 10})
+		prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 10})
+		prefetcher.AddDemand(1, iterator.Demand{MinRowCount: 10})
 		prefetcher.requireRows(t, 0, 1, 10)
 		require.NoError(t, prefetcher.GetFailure(0))
 		require.ErrorContains(t, prefetcher.GetFailure(1), "the body is not JSON")
 
 		requestCount := failing.requestCount.Load()
-		prefetcher.Request(1, iterator.Demand{MinRowCount: 20})
-		_, err := prefetcher.Next(1)
+		prefetcher.AddDemand(1, iterator.Demand{MinRowCount: 20})
+		_, err := prefetcher.ReadBatch(1)
 		var failure *source.Error
 		require.ErrorAs(t, err, &failure)
 		assert.Equal(t, api.SourceInvalidResponse, failure.Code)
@@ -177,8 +177,8 @@ func TestCloseCancelsUnneededRequestsAndReturnsMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hanging := &testConnector{latency: time.Hour}
 		prefetcher, start := newFixture(t.Context(), t, testMemoryLimit, &testConnector{latency: testLatency}, hanging), time.Now()
-		prefetcher.Request(0, iterator.Demand{MinRowCount: 10})
-		prefetcher.Request(1, iterator.Demand{MinRowCount: 10})
+		prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 10})
+		prefetcher.AddDemand(1, iterator.Demand{MinRowCount: 10})
 		prefetcher.requireRows(t, 0, 1, 10)
 		require.EqualValues(t, 1, hanging.activeCount.Load())
 		require.Positive(t, prefetcher.getLeasedBytes(t))
@@ -195,9 +195,9 @@ func TestCanceledContextEndsNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		prefetcher, start := newFixture(ctx, t, testMemoryLimit, &testConnector{latency: time.Hour}), time.Now()
-		prefetcher.Request(0, iterator.Demand{MinRowCount: 10})
+		prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 10})
 		time.AfterFunc(time.Second, cancel)
-		_, err := prefetcher.Next(0)
+		_, err := prefetcher.ReadBatch(0)
 		require.ErrorIs(t, err, context.Canceled)
 		assert.Equal(t, time.Second, time.Since(start))
 	})
@@ -208,13 +208,13 @@ func TestSpeculationPausesWithoutMemoryAndLosesNoRow(t *testing.T) {
 		const memoryLimit, rowCount = 16 << 20, 400
 		large := &testConnector{latency: time.Millisecond, padding: strings.Repeat("x", 50<<10)}
 		prefetcher := newFixture(t.Context(), t, memoryLimit, &testConnector{latency: time.Second}, large)
-		prefetcher.Request(0, iterator.Demand{MinRowCount: 10})
-		prefetcher.Request(1, iterator.Demand{MinRowCount: rowCount})
+		prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 10})
+		prefetcher.AddDemand(1, iterator.Demand{MinRowCount: rowCount})
 		prefetcher.requireRows(t, 0, 1, 10)
 		require.Less(t, large.requestCount.Load(), int64(rowCount/10), "the demand exceeds the memory, so the stream has paused")
 
 		for nextID := 1; nextID <= rowCount; {
-			batch, err := prefetcher.Next(1)
+			batch, err := prefetcher.ReadBatch(1)
 			require.NoError(t, err)
 			for _, match := range batch.Matches {
 				require.Equal(t, strconv.Itoa(nextID), match.ID)
@@ -229,8 +229,8 @@ func TestSpeculationPausesWithoutMemoryAndLosesNoRow(t *testing.T) {
 func TestNeededReplyWithoutMemoryIsOverloaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		prefetcher := newFixture(t.Context(), t, 2<<20, &testConnector{padding: strings.Repeat("x", 2<<20)})
-		prefetcher.Request(0, iterator.Demand{MinRowCount: 1})
-		_, err := prefetcher.Next(0)
+		prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 1})
+		_, err := prefetcher.ReadBatch(0)
 		require.ErrorIs(t, err, limiter.ErrOverloaded)
 	})
 }

@@ -50,7 +50,7 @@ func TestScanWithoutAMatchLearnsThatRowsAreLarge(t *testing.T) {
 			opened, _ := prefetcher.options.OpenSource(0)
 			opened.Definition.Connector = excludingConnector{opened.Definition.Connector}
 			prefetcher.options.OpenSource = func(int) (Source, *source.Error) { return opened, nil }
-			prefetcher.Request(0, iterator.Demand{MinRowCount: 10})
+			prefetcher.AddDemand(0, iterator.Demand{MinRowCount: 10})
 			prefetcher.requireRows(t, 0, 1, 0)
 			assert.InEpsilon(t, expectedBytes, opened.RowSize.GetBytes(), 0.01)
 		})

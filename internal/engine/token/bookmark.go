@@ -6,17 +6,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 )
 
-// bookmarkPrefix starts the payload of a bookmark. That of any other token starts with the length of its plan.
-const bookmarkPrefix = 0
+// bookmarkPrefix starts the payload of a token with a row list. That of any other token starts with the length of its plan.
+var bookmarkPrefix = []byte{0}
 
-// rowListPrefix starts a bookmark with a row list. In a sparse bookmark of format 2, the second byte is part of a length
-// that is not zero.
-var rowListPrefix = []byte{bookmarkPrefix, 0}
-
-// minRowListVersion is the first format with row lists.
-const minRowListVersion = 3
-
-// Payload is the plaintext of a token without a row list. It has the current format, unless it is part of a Bookmark.
+// Payload is the plaintext of a token of the current format without a row list.
 type Payload []byte
 
 // Bookmark is what a token holds besides the start of its page.
@@ -26,42 +19,26 @@ type Bookmark struct {
 	Start           Payload
 	// RowList is encoded by package bookmark.
 	RowList []byte
-	// version is the format of Start and of the payloads in RowList.
-	version byte
 }
 
 // Encode returns the payload of state, which is t.State or another state of the same walk.
 func (t *Token) Encode(state *merge.State) (Payload, error) {
-	return t.encodeFormat(state, formatVersion)
-}
-
-func (t *Token) encodeFormat(state *merge.State, version byte) (Payload, error) {
-	fitted, err := t.fit(make([]byte, 0, maxPayloadSize), state, version)
+	fitted, err := t.fit(make([]byte, 0, maxPayloadSize), state)
 	if err != nil {
 		return nil, err
 	}
 	return fitted.payload, nil
 }
 
-// EncodePayload is Token.Encode in the format of b.
-func (b *Bookmark) EncodePayload(t *Token, state *merge.State) (Payload, error) {
-	return t.encodeFormat(state, b.version)
-}
-
-// DecodePayload decodes a payload from the row list of b.
-func (b *Bookmark) DecodePayload(payload Payload, directory *Directory) (*Token, error) {
-	return decode(envelope{version: b.version, payload: payload}, directory)
-}
-
-// SealPayload returns the token that holds a payload from the row list of bookmark.
-func (r *KeyRing) SealPayload(bookmark *Bookmark, payload Payload) (string, error) {
-	return r.encrypt(bookmark.version, payload)
+// SealPayload returns the token that holds payload.
+func (r *KeyRing) SealPayload(payload Payload) (string, error) {
+	return r.encrypt(formatVersion, payload)
 }
 
 // OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has an earlier format.
 func (r *KeyRing) OpenPayload(text string) Payload {
 	sealed, err := r.decrypt(text)
-	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, []byte{bookmarkPrefix}) {
+	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, bookmarkPrefix) {
 		return nil
 	}
 	return sealed.payload
@@ -71,7 +48,7 @@ func (r *KeyRing) OpenPayload(text string) Payload {
 func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
 	scratch := getScratch()
 	defer scratchPool.Put(scratch)
-	payload := appendSection(append(scratch[:0], rowListPrefix...), start)
+	payload := appendSection(append(scratch[:0], bookmarkPrefix...), start)
 	payload = append(payload, rowList...)
 	if len(payload) > maxPayloadSize {
 		return "", ErrTooLarge
@@ -79,23 +56,18 @@ func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
 	return r.encrypt(formatVersion, payload)
 }
 
-// openBookmark returns the token that sealed, a bookmark, starts with. What follows the start in format 2 is only a
-// hint, and is ignored: the page is merged from the start, and its reply has a new bookmark.
-func (r *KeyRing) openBookmark(sealed envelope, directory *Directory) (*Token, error) {
-	sections, hasRowList := bytes.CutPrefix(sealed.payload, rowListPrefix)
-	if !hasRowList {
-		sections = sealed.payload[1:]
-	}
-	start, rowList := cutSection(sections)
-	opened, err := decode(envelope{version: sealed.version, payload: start}, directory)
-	if err != nil || !hasRowList || sealed.version < minRowListVersion {
-		return opened, err
-	}
-	startText, err := r.encrypt(sealed.version, start)
+// openBookmark returns the token that payload, a bookmark, starts with.
+func (r *KeyRing) openBookmark(payload []byte, directory *Directory) (*Token, error) {
+	start, rowList := cutSection(payload[len(bookmarkPrefix):])
+	opened, err := DecodePayload(start, directory)
 	if err != nil {
 		return nil, err
 	}
-	text, err := r.encrypt(sealed.version, sealed.payload)
-	opened.Bookmark = &Bookmark{Text: text, StartText: startText, Start: start, RowList: rowList, version: sealed.version}
+	startText, err := r.SealPayload(start)
+	if err != nil {
+		return nil, err
+	}
+	text, err := r.encrypt(formatVersion, payload)
+	opened.Bookmark = &Bookmark{Text: text, StartText: startText, Start: start, RowList: rowList}
 	return opened, err
 }

@@ -5,9 +5,8 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
 const (
@@ -15,75 +14,7 @@ const (
 	globalWidth = 32 + 2 + levelWidth + pageSizeWidth + 31 + 101 + 21 + rowCountWidthWidth + 170 + 7 + 320 + 3
 	// usualGlobalBytes is what these take without a search, before the billionth row.
 	usualGlobalBytes = 24
-	// sourceFlagWidth counts the flags of a source that is neither restarted nor recovering.
-	sourceFlagWidth = 2
 )
-
-// sizing is an assumption about how far a walk has come, from which the size of its positions follows.
-type sizing struct {
-	position.Sizing
-	rowCountWidth  int
-	keepsEstimates bool
-}
-
-func newSizing(selected level, rowCountWidth, tieCountWidth, keyWidth, skipWidth int) sizing {
-	return sizing{
-		Sizing:        position.Sizing{Precision: selected.Precision, CountWidth: tieCountWidth, KeyWidth: keyWidth, SkipWidth: skipWidth},
-		rowCountWidth: rowCountWidth, keepsEstimates: selected.keepsEstimates,
-	}
-}
-
-var (
-	// tightSizing decides whether every source gets a slot: the row counts of a walk that is 40,000 pages deep, and keys in
-	// microseconds that are a day apart. Only a walk that passes this with every cursor at its maximum has cursors omitted.
-	tightSizing = newSizing(levels[tightLevel], 15, 0, 38, 3)
-	// slotSizing sizes the slots of a walk that defers sources anyway. The row order depends on it.
-	slotSizing = newSizing(levels[1], 32, 8, 50, 24)
-	// worstSizing bounds the sum of three widths, averaged over the sources: row count, tie count and key. It holds for 4 billion
-	// rows a source with runs of 65,535 ties, and for 16 million rows that all tie, with any times in microseconds. Times in
-	// nanoseconds take no more if they are less than 17 years apart.
-	worstSizing = newSizing(levels[floorLevel], 32, 16, 60, 2*32+3)
-)
-
-// getMinimalWidth returns the bits of a source without its cursor and its guards.
-func (s sizing) getMinimalWidth(order api.Order, planned *plan.Source) int {
-	width := statusWidth + s.rowCountWidth
-	if planned.IsEmpty {
-		return width
-	}
-	width += sourceFlagWidth + s.GetMinimalWidth(planned.Method.Layout)
-	if planned.IsFiltered {
-		width += merge.RowsPerEventWidth
-	}
-	if order != api.OrderInterleave && (s.keepsEstimates || !planned.Method.HasKey) {
-		width += boundWidth
-	}
-	return width
-}
-
-// getSlotWidth returns the bits that a source takes beyond getMinimalWidth. A seekable source needs no more.
-func (s sizing) getSlotWidth(planned *plan.Source) int {
-	layout := planned.Method.Layout
-	if planned.IsEmpty || layout.Class == position.Seekable {
-		return 0
-	}
-	return s.GetHintedWidth(layout, planned.MaxCursorBytes, planned.MaxIDBytes) - s.GetMinimalWidth(layout)
-}
-
-func (s sizing) getWidth(order api.Order, planned *plan.Source) int {
-	return s.getMinimalWidth(order, planned) + s.getSlotWidth(planned)
-}
-
-// measure returns the bits of all sources without slots, of all slots, and of the largest slot.
-func (s sizing) measure(walkPlan *plan.Plan) (minimalWidth, totalSlotWidth, maxSlotWidth int) {
-	for index := range walkPlan.Sources {
-		slotWidth := s.getSlotWidth(&walkPlan.Sources[index])
-		minimalWidth += s.getMinimalWidth(walkPlan.Order, &walkPlan.Sources[index])
-		totalSlotWidth += slotWidth
-		maxSlotWidth = max(maxSlotWidth, slotWidth)
-	}
-	return minimalWidth, totalSlotWidth, maxSlotWidth
-}
 
 // Usage is the share of a token that a walk needs, in bytes before base64.
 type Usage struct {
@@ -136,7 +67,7 @@ func (t *Token) measureExcess() (tightExcess, worstExcess int) {
 // The scope hashes are left out if they alone would weaken a class, defer a source or refuse the walk.
 func (t *Token) reserveRoom() error {
 	walkPlan, original := t.Plan, slices.Clone(t.Plan.Sources)
-	isSeekable := func(candidate *plan.Source) bool { return candidate.Method.Class == position.Seekable }
+	isSeekable := func(candidate *plan.Source) bool { return candidate.Method.Class == iterator.ClassSeekable }
 	if t.fallBackUntilFit(true, isSeekable) {
 		return nil
 	}
@@ -229,17 +160,4 @@ func (t *Token) applyBestFallback(getWidth func(api.Order, *plan.Source) int, is
 		best.Fallbacks = fallbacks[1:]
 	}
 	return bestSaving
-}
-
-func assignSlotWidths(walkPlan *plan.Plan) {
-	if walkPlan.SlotBudget == 0 {
-		return
-	}
-	for index := range walkPlan.Sources {
-		if planned := &walkPlan.Sources[index]; walkPlan.IsFormat1 {
-			planned.SlotWidth = getFormat1SlotWidth(planned)
-		} else {
-			planned.SlotWidth = slotSizing.getSlotWidth(planned)
-		}
-	}
 }

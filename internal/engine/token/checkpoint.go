@@ -9,8 +9,8 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/engine/count"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
 // A checkpoint of a count is a page token with the positions, checkpointSeparator, and the tally at those positions. The
@@ -62,13 +62,13 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 func (t *Token) reserveTally(state *merge.State, byteCount int) *Token {
 	reserved := *t
 	reserved.reservedWidth = 8 * (byteCount + sivSize + len(checkpointSeparator) + 1) // Each part is rounded up to whole characters.
-	full, fullErr := t.fit(nil, state, formatVersion)
-	reduced, err := reserved.fit(nil, state, formatVersion)
-	if fullErr != nil || err != nil || reduced.state != state || reduced.hasStreamFormats != full.hasStreamFormats {
+	full, fullErr := t.fit(nil, state)
+	reduced, err := reserved.fit(nil, state)
+	if fullErr != nil || err != nil || reduced.hasAlignedRowCounts || reduced.levelIndex == formatlessLevel {
 		return t
 	}
-	for index, detail := range reduced.details {
-		if detail < min(full.details[index], position.DetailHinted) {
+	for index := range state.Sources {
+		if reduced.getDetail(index) > max(full.getDetail(index), iterator.DetailHinted) {
 			return t
 		}
 	}

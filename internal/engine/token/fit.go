@@ -2,203 +2,199 @@ package token
 
 import (
 	"cmp"
+	"math"
 	"slices"
-	"sort"
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
 const maxPayloadWidth = 8 * maxPayloadSize
 
-// level says how much a token keeps, for all its sources, of what it can do without.
+// level says what a token omits for all its sources.
 type level struct {
-	position.Precision
-	// keepsNames keeps the source names even if their hashes are shorter, so that a retired source can be named.
-	keepsNames bool
-	// keepsEstimates keeps the forecast of a time order for the sources that have a key, and keepsPace merge.State.Pace
-	// and LimitedScanRows.
-	keepsEstimates, keepsPace bool
-	// minHistoryLength is the number of fingerprints that must fit, with which a moved anchor is checked.
-	minHistoryLength int
+	// hashesNames replaces the source names by their hashes if those are shorter. A retired source then has no name.
+	hashesNames bool
+	// omitsEstimates leaves out what only sizes requests, such as the bounds of the sources that have a key.
+	omitsEstimates     bool
+	omitsStreamFormats bool
 }
 
-// levels is in descending order of size. An anchor keeps 32, 24, 20 or 16 bits of its id's hash, and 12, 8, 4 or none of its
-// content's.
-var levels = []level{
-	{position.Precision{AnchorNibbles: 0xe0ff}, true, true, true, 7},
-	{position.Precision{AnchorNibbles: 0xc03f}, true, true, true, 4},
-	{position.Precision{AnchorNibbles: 0xc03f}, false, true, true, 4},
-	{position.Precision{AnchorNibbles: 0x801f, IsRankShort: true}, false, true, true, 0},
-	{position.Precision{AnchorNibbles: 0x000f, IsRankShort: true}, false, true, false, 0},
-	{position.Precision{AnchorNibbles: 0x000f, IsRankShort: true}, false, false, false, 0},
-}
-
+// The indexes of levels.
 const (
-	// tightLevel is the last level at which the plan reserves space for cursors, and floorLevel the one that holds any state.
-	tightLevel, floorLevel = 4, 5
+	fullLevel = iota
+	hashedLevel
+	floorLevel
+	formatlessLevel
 )
+
+// levels is in descending order of size.
+var levels = [...]level{
+	fullLevel:       {},
+	hashedLevel:     {hashesNames: true},
+	floorLevel:      {hashesNames: true, omitsEstimates: true},
+	formatlessLevel: {hashesNames: true, omitsEstimates: true, omitsStreamFormats: true},
+}
 
 // fitting is a state on its way into a token.
 type fitting struct {
-	token   *Token
-	state   *merge.State
-	details []position.Detail
-	payload []byte
-	version byte
-	// hasStreamFormats is true if the payload holds the stream formats. The size bound does not count them.
-	hasStreamFormats bool
+	token *Token
+	// state is what the payload holds. Its Sources are those of original until one is shortened.
+	state    merge.State
+	original *merge.State
+	// details holds the detail of each source in state. It is nil while all have iterator.DetailFull.
+	details    []iterator.Detail
+	levelIndex int
+	// hasAlignedRowCounts is true if alignRowCounts has changed state.
+	hasAlignedRowCounts bool
+	payload             []byte
 	// excessWidth is the number of bits by which the last attempt was too long.
 	excessWidth int
 }
 
-// fit writes to buffer the payload of state with as much detail as there is space for. It gives up, in this order: what only
-// saves requests, bits of the hashes and the source names, cursors, guards, and the counts of changed sources. That costs later pages
-// time or marks, but no row.
-func (t *Token) fit(buffer []byte, state *merge.State, version byte) (*fitting, error) {
-	f := &fitting{token: t, state: state, details: make([]position.Detail, len(state.Sources)), payload: buffer, version: version}
-	for index := range state.Sources {
-		if current := &state.Sources[index]; current.StreamFormat != 0 && current.HasRemainingRows() && version > 3 {
-			f.hasStreamFormats = true
+// fit writes to buffer the payload of state with as much detail as there is space for. It gives up, in this order: what
+// only saves requests, the source names, cursors, guards, estimates, and the row counts of changed sources. That costs
+// later pages time or marks, but no row.
+func (t *Token) fit(buffer []byte, state *merge.State) (*fitting, error) {
+	f := &fitting{token: t, state: *state, original: state, payload: buffer}
+	for index, isSlotless := range merge.ListSlotless(t.Plan.GetMergePlan(), state) {
+		if isSlotless && !f.isInProgress(index) {
+			f.setDetail(index, iterator.DetailGuarded)
 		}
 	}
-	isSlotless := merge.ListSlotless(t.Plan.GetMergePlan(), state)
-	// A token is usually as full as the one before it.
-	for levelIndex := max(t.levelIndex-1, 0); levelIndex < len(levels); levelIndex++ {
-		for index := range f.details {
-			f.details[index] = position.DetailFull
-			if isSlotless != nil && isSlotless[index] && !f.isInProgress(index) {
-				f.details[index] = position.DetailGuarded
-			}
-		}
-		if f.write(levelIndex, nil) || f.reduce(levelIndex, position.DetailHinted) ||
-			levelIndex >= tightLevel && (f.reduce(levelIndex, position.DetailGuarded) || f.reduce(levelIndex, position.DetailMinimal)) {
-			f.addOrderingIDs(levelIndex)
-			return f, nil
-		}
-	}
-	if f.writeFloorLevel() {
-		return f, nil
-	}
-	for index := range f.details {
-		f.details[index] = position.DetailMinimal
-	}
-	if f.writeFloorLevel() {
-		return f, nil
-	}
-	f.hasStreamFormats = false
-	if !f.writeFloorLevel() {
+	fits := f.write(nil) || f.reduce(iterator.DetailHinted) || f.writeLevel(hashedLevel) ||
+		f.reduce(iterator.DetailGuarded) || f.reduce(iterator.DetailMinimal) || f.writeLevel(floorLevel) ||
+		f.alignRowCounts() || f.reduceTurn() || f.writeLevel(formatlessLevel)
+	if !fits {
 		return nil, ErrTooLarge
 	}
 	return f, nil
 }
 
-// addOrderingIDs adds to the payload the last id of each source that is ordered by id and has no cursor there, if all of them fit.
-func (f *fitting) addOrderingIDs(levelIndex int) {
-	extended := *f
-	for index, detail := range f.details {
-		layout, current := f.token.Plan.Sources[index].Method.Layout, &f.state.Sources[index].Position
-		if detail >= position.DetailHinted || !layout.IsOrderedByID() || current.LastID == "" {
-			continue
-		}
-		if extended.state == f.state {
-			extended.state, extended.details, extended.payload = f.state.Clone(), slices.Clone(f.details), nil
-		}
-		extended.state.Sources[index].Position = current.Rewind(layout)
-		extended.details[index] = position.DetailHinted
+func (f *fitting) getDetail(index int) iterator.Detail {
+	if f.details == nil {
+		return iterator.DetailFull
 	}
-	if extended.state != f.state && extended.write(levelIndex, nil) {
-		f.payload = extended.payload
+	return f.details[index]
+}
+
+// setDetail replaces the continuation of the source at index by the original one with detail.
+func (f *fitting) setDetail(index int, detail iterator.Detail) {
+	if f.details == nil {
+		f.details, f.state.Sources = make([]iterator.Detail, len(f.state.Sources)), slices.Clone(f.state.Sources)
 	}
+	original, current := &f.original.Sources[index], &f.state.Sources[index]
+	f.details[index] = detail
+	current.Continuation = original.Continuation.Shorten(detail)
+	current.IsStalled = original.IsStalled && detail <= iterator.DetailHinted
 }
 
 // isInProgress reports whether the next page would repeat the last one's work without the cursor of the source at index.
 func (f *fitting) isInProgress(index int) bool {
-	current := &f.state.Sources[index]
-	return index == f.state.Turn || current.IsRecovering || current.Position.IsStalled()
+	current := &f.original.Sources[index]
+	return index == f.state.Turn || current.IsRecovering || current.IsStalled
 }
 
 // reduce lowers sources to detail, those that lose least first, until the payload fits. It reports whether it does.
-func (f *fitting) reduce(levelIndex int, detail position.Detail) bool {
-	before, after := make([]int, len(f.details)), make([]int, len(f.details))
-	f.write(levelIndex, before)
-	original, excessWidth := slices.Clone(f.details), f.excessWidth
+func (f *fitting) reduce(detail iterator.Detail) bool {
+	before, after := make([]int, len(f.state.Sources)), make([]int, len(f.state.Sources))
+	f.write(before)
+	earlier, excessWidth := make([]iterator.Detail, len(before)), f.excessWidth
 	var indexes []int
-	for index := range f.details {
+	for index := range earlier {
+		earlier[index] = f.getDetail(index)
 		// The source whose turn it is keeps its cursor to the last, so that the walk advances at any depth.
-		if f.details[index] > detail && (detail == position.DetailHinted || index != f.state.Turn || !f.hasReservedCursor(index)) {
-			f.details[index] = detail
+		isKept := detail > iterator.DetailHinted && index == f.state.Turn && f.hasReservedCursor(index)
+		if earlier[index] < detail && !isKept && f.state.Sources[index].HasRemainingRows() {
+			f.setDetail(index, detail)
 			indexes = append(indexes, index)
 		}
 	}
-	if !f.write(levelIndex, after) {
+	if !f.write(after) {
 		return false
 	}
 	slices.SortStableFunc(indexes, func(left, right int) int {
-		if detail == position.DetailGuarded {
+		if detail == iterator.DetailGuarded {
 			return cmp.Compare(f.estimateCursorValue(left), f.estimateCursorValue(right))
 		}
 		return cmp.Compare(before[right]-after[right], before[left]-after[left])
 	})
-	f.details = original
 	for _, index := range indexes {
-		f.details[index] = detail
-		excessWidth = excessWidth - before[index] + after[index]
-		if excessWidth <= 0 && f.write(levelIndex, nil) {
+		f.setDetail(index, earlier[index])
+	}
+	for _, index := range indexes {
+		f.setDetail(index, detail)
+		if excessWidth += after[index] - before[index]; excessWidth > 0 {
+			continue
+		}
+		if f.write(nil) {
+			return true
+		}
+		excessWidth = f.excessWidth
+	}
+	return f.write(nil)
+}
+
+// reduceTurn also lowers the source whose turn it is, and reports whether the payload then fits.
+func (f *fitting) reduceTurn() bool {
+	f.setDetail(f.state.Turn, iterator.DetailMinimal)
+	return f.write(nil)
+}
+
+// alignRowCounts gives sources without a key the count of their position as their row count, one at a time, and reports
+// whether the payload then fits. The two differ once the source has changed, and the size bound reserves only one. The row
+// count only schedules the turns and reports progress.
+func (f *fitting) alignRowCounts() bool {
+	for index := range f.state.Sources {
+		shape, count, _ := splitContinuation(&f.state.Sources[index].Continuation)
+		isReplaceable := shape.hasCount && count > 0 && count < 1<<maxRowCountWidth && !f.token.Plan.Sources[index].Method.HasKey
+		if !isReplaceable || count == f.state.Sources[index].RowCount {
+			continue
+		}
+		f.setDetail(index, f.getDetail(index))
+		f.state.Sources[index].RowCount, f.hasAlignedRowCounts = count, true
+		if f.write(nil) {
 			return true
 		}
 	}
-	return f.write(levelIndex, nil)
+	return false
 }
 
 func (f *fitting) hasReservedCursor(index int) bool {
-	return f.token.Plan.Sources[index].Method.Class != position.Seekable
+	return f.token.Plan.Sources[index].Method.Class != iterator.ClassSeekable
 }
 
 // estimateCursorValue returns the number of rows that a resume reads again without the cursor of the source at index.
 func (f *fitting) estimateCursorValue(index int) int64 {
-	current := &f.state.Sources[index].Position
+	current := &f.original.Sources[index]
 	switch {
 	case f.isInProgress(index):
-		return position.MaxCount + 1
-	case f.hasReservedCursor(index) || current.Estimates.IsRangeLoose:
+		return math.MaxInt64
+	case f.hasReservedCursor(index):
 		return current.RowCount
 	}
-	return current.TieCount
+	_, tieCount, _ := splitContinuation(&current.Continuation)
+	return tieCount
 }
 
-// write encodes the payload at a level and reports whether it fits. widths, if not nil, receives the bits of each source.
-func (f *fitting) write(levelIndex int, widths []int) bool {
-	header, selected := *f.token, levels[levelIndex]
-	header.levelIndex = levelIndex
-	if !selected.keepsNames {
+func (f *fitting) writeLevel(levelIndex int) bool {
+	f.levelIndex = levelIndex
+	return f.write(nil)
+}
+
+// write encodes the payload and reports whether it fits. widths, if not nil, receives the bits of each source.
+func (f *fitting) write(widths []int) bool {
+	header, selected, state := *f.token, levels[f.levelIndex], f.state
+	if selected.hashesNames {
 		header.names = header.names.shorten(header.Plan)
 	}
 	writer := bitstream.NewWriter(appendSection(appendSection(f.payload[:0], header.encodedPlan), header.names.encoded))
-	writer.WriteBool(header.Plan.IsFormat1)
 	encoder := newStateCodec(&bitstream.Codec{Writer: writer}, header.Plan, selected)
-	header.codeHeader(encoder.bits, new(header.Plan.SlotBudget))
+	header.codeHeader(encoder, new(f.levelIndex), new(header.Plan.SlotBudget))
 	encoder.widths = widths
-	encoder.hasStreamFormats = f.hasStreamFormats
-	encoder.IsFormat3, encoder.isFormat5 = f.version == 3, f.version <= 5
-	encoder.codeState(f.state, f.details)
-
-	lengths, fullLength := make([]int, 0, len(f.details)), 0
-	for index := range f.details {
-		if f.state.Sources[index].HasRemainingRows() {
-			lengths = append(lengths, getHistoryLength(f.state, f.details, index))
-			fullLength = max(fullLength, lengths[len(lengths)-1])
-		}
-	}
-	freeWidth := maxPayloadWidth - f.token.reservedWidth - writer.GetWidth()
-	f.excessWidth = -freeWidth
-	if min(fullLength, selected.minHistoryLength) > 0 {
-		f.excessWidth += measureHistories(lengths, min(fullLength, selected.minHistoryLength))
-	}
-	if f.excessWidth <= 0 {
-		encoder.codeHistories(f.state, f.details, sort.Search(fullLength, func(length int) bool { return measureHistories(lengths, length+1) > freeWidth }))
-	}
+	encoder.codeState(&state)
+	f.excessWidth = writer.GetWidth() + f.token.reservedWidth - maxPayloadWidth
 	f.payload = writer.Finish()
 	return f.excessWidth <= 0
 }

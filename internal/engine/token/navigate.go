@@ -19,7 +19,6 @@ func (t *Token) GetUserOrder() api.Order {
 func (t *Token) Reposition(order api.Order) (*Token, error) {
 	repositioned := *t
 	repositioned.Plan = t.Plan.Reposition(order)
-	repositioned.levelIndex = 0
 	if t.State.IsRepositioned {
 		return &repositioned, nil
 	}
@@ -69,7 +68,7 @@ func (c *stateCodec) codeNavigation(navigation *merge.Navigation) {
 		return
 	}
 	c.CodeBool(&navigation.IsBackward)
-	c.CodeKey(&navigation.StartKey)
+	c.codeKey(&navigation.StartKey)
 	c.CodeSigned(&navigation.OffsetBase)
 	if c.Reader == nil {
 		return

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -26,7 +26,6 @@ type sourceColumn struct {
 	set func(*plan.Source, int)
 }
 
-// sourceColumns starts with the columns of format 1.
 var sourceColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.Window - 1 }, func(s *plan.Source, value int) { s.Window = value + 1 }},
 	{func(s *plan.Source) int { return s.MaxCursorBytes }, func(s *plan.Source, value int) { s.MaxCursorBytes = value }},
@@ -50,28 +49,17 @@ var sourceColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.ExtraRowCost }, func(s *plan.Source, value int) { s.ExtraRowCost = value }},
 }
 
-const format1ColumnCount = 5
-
 // trailingColumns end a plan. Those after the last one with a value above zero are left out.
 var trailingColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.MaxFileMemoryBytes }, func(s *plan.Source, value int) { s.MaxFileMemoryBytes = value }},
 	{func(s *plan.Source) int { return s.MarkerPageSize }, func(s *plan.Source, value int) { s.MarkerPageSize = value }},
 	{func(s *plan.Source) int { return s.MaxFileBytes }, func(s *plan.Source, value int) { s.MaxFileBytes = value }},
 	{
-		func(s *plan.Source) int { return packFlags(s.HasTail, s.HasPreciseTimes, s.HadNoTime) },
-		func(s *plan.Source, value int) {
-			s.HasTail, s.HasPreciseTimes, s.HadNoTime = value&1 != 0, value&2 != 0, value&4 != 0
-		},
+		func(s *plan.Source) int { return packFlags(s.HasPreciseTimes) },
+		func(s *plan.Source, value int) { s.HasPreciseTimes = value != 0 },
 	},
 	{func(s *plan.Source) int { return s.MaxTextBytes }, func(s *plan.Source, value int) { s.MaxTextBytes = value }},
 	{func(s *plan.Source) int { return s.ScopeHash }, func(s *plan.Source, value int) { s.ScopeHash = value }},
-}
-
-func selectColumns(walkPlan *plan.Plan) []sourceColumn {
-	if walkPlan.IsFormat1 {
-		return sourceColumns[:format1ColumnCount]
-	}
-	return sourceColumns
 }
 
 func newFormatHashColumn(shift int) sourceColumn {
@@ -100,7 +88,7 @@ func (r *textReader) readMethod(planned *plan.Source) {
 	packed := r.readInteger(2 * methodCount)
 	planned.PinsSettings = packed >= methodCount
 	packed %= methodCount
-	method.Order, method.Class, method.HasKey = sourceOrders[packed>>4], position.Class(packed>>2&3), packed&1 != 0
+	method.Order, method.Class, method.HasKey = sourceOrders[packed>>4], iterator.Class(packed>>2&3), packed&1 != 0
 	method.Ordering = plan.GetTimeOrdering(method.Order)
 	if method.Order == source.OrderSource {
 		method.Ordering = source.Ordering{Field: r.readSection(), IsDescending: packed&2 != 0}
@@ -120,6 +108,32 @@ func appendInteger(buffer []byte, value int) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
 }
 
+// appendPlanHeader appends the part of walkPlan that does not describe its sources.
+func appendPlanHeader(buffer []byte, walkPlan *plan.Plan) []byte {
+	buffer = appendSection(buffer, []byte(walkPlan.QueryText))
+	grammarIndex := int(max(walkPlan.Query.GetGrammar(), query.Grammar1) - query.Grammar1)
+	buffer = appendInteger(buffer, grammarIndex*len(orders)+slices.Index(orders, walkPlan.Order))
+	return appendInteger(buffer, packFlags(
+		walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially, walkPlan.IsFormat1, walkPlan.IsFormat2))
+}
+
+// readPlanHeader returns a plan without sources.
+func (r *textReader) readPlanHeader() (*plan.Plan, error) {
+	walkPlan := &plan.Plan{QueryText: r.readSection()}
+	packed, flags := r.readInteger(maxSetting), r.readInteger(maxSetting)
+	if packed/len(orders) > int(query.LatestGrammar-query.Grammar1) {
+		return nil, fmt.Errorf("%w: its query has a later grammar", ErrTooNew)
+	}
+	walkPlan.Order = orders[packed%len(orders)]
+	walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	walkPlan.IsFormat1, walkPlan.IsFormat2 = flags&8 != 0, flags&16 != 0
+	var err error
+	if walkPlan.Query, err = (query.Grammar1 + query.Grammar(packed/len(orders))).Parse(walkPlan.QueryText); err != nil {
+		return nil, fmt.Errorf("parse query: %w", err)
+	}
+	return walkPlan, nil
+}
+
 func encodePlan(walkPlan *plan.Plan) []byte {
 	var schemas []query.Schema
 	schemaIndexes := make([]int, len(walkPlan.Sources))
@@ -130,9 +144,7 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 			schemaIndexes[index], schemas = len(schemas), append(schemas, schema)
 		}
 	}
-	buffer := appendSection(nil, []byte(walkPlan.QueryText))
-	grammarAndOrder := int(max(walkPlan.Query.GetGrammar(), query.Grammar2)-query.Grammar2)*len(orders) + slices.Index(orders, walkPlan.Order)
-	buffer = appendInteger(buffer, grammarAndOrder<<1|packFlags(walkPlan.HasAllSources))
+	buffer := appendPlanHeader(nil, walkPlan)
 	buffer = appendInteger(buffer, len(schemas))
 	for _, schema := range schemas {
 		buffer = appendInteger(buffer, len(schema))
@@ -144,15 +156,13 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 	for _, schemaIndex := range schemaIndexes {
 		buffer = appendInteger(buffer, schemaIndex)
 	}
-	for _, column := range selectColumns(walkPlan) {
+	for _, column := range sourceColumns {
 		for index := range walkPlan.Sources {
 			buffer = appendInteger(buffer, column.get(&walkPlan.Sources[index]))
 		}
 	}
 	for index := range walkPlan.Sources {
-		if !walkPlan.IsFormat1 {
-			buffer = appendMethod(buffer, &walkPlan.Sources[index])
-		}
+		buffer = appendMethod(buffer, &walkPlan.Sources[index])
 	}
 	usedLength := len(buffer)
 	for _, column := range trailingColumns {
@@ -210,16 +220,16 @@ func (r *textReader) readSchemas() []query.Schema {
 }
 
 // decodePlan returns a plan without source names and slots.
-func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
+func decodePlan(encoded []byte) (*plan.Plan, error) {
 	text, err := decompress(encoded)
 	if err != nil {
 		return nil, err
 	}
 	reader := textReader{text: text}
-	walkPlan := &plan.Plan{QueryText: reader.readSection(), IsFormat1: isFormat1}
-	flags := reader.readInteger(int(query.LatestGrammar-query.Grammar1) * len(orders) << 1)
-	walkPlan.Order = orders[flags>>1%len(orders)]
-	walkPlan.HasAllSources = flags&1 != 0
+	walkPlan, err := reader.readPlanHeader()
+	if err != nil {
+		return nil, err
+	}
 	schemas := reader.readSchemas()
 	walkPlan.Sources = make([]plan.Source, reader.readLength())
 	if len(schemas) == 0 || len(walkPlan.Sources) == 0 {
@@ -228,21 +238,13 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	for index := range walkPlan.Sources {
 		walkPlan.Sources[index].Schema = schemas[reader.readInteger(len(schemas))]
 	}
-	grammar := query.Grammar2 + query.Grammar(flags>>1/len(orders))
-	if isFormat1 {
-		grammar = query.Grammar1
-	}
-	for _, column := range selectColumns(walkPlan) {
+	for _, column := range sourceColumns {
 		for index := range walkPlan.Sources {
 			column.set(&walkPlan.Sources[index], reader.readInteger(maxSetting))
 		}
 	}
 	for index := range walkPlan.Sources {
-		if planned := &walkPlan.Sources[index]; isFormat1 {
-			assignFormat1Method(planned, walkPlan.GetSourceOrder())
-		} else {
-			reader.readMethod(planned)
-		}
+		reader.readMethod(&walkPlan.Sources[index])
 	}
 	for _, column := range trailingColumns {
 		if reader.text == "" {
@@ -254,10 +256,6 @@ func decodePlan(encoded []byte, isFormat1 bool) (*plan.Plan, error) {
 	}
 	if reader.hasFailed {
 		return nil, errors.New("plan is truncated")
-	}
-	walkPlan.Query, err = grammar.Parse(walkPlan.QueryText)
-	if err != nil {
-		return nil, fmt.Errorf("parse query: %w", err)
 	}
 	return walkPlan, nil
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 )
 
 // The widths of the fields of a time order, in bits.
@@ -16,7 +16,6 @@ const (
 	burstinessWidth = 8
 	boundUnitWidth  = 6
 	boundDeltaWidth = 10
-	boundWidth      = boundUnitWidth + boundDeltaWidth + 2 + merge.RowsPerEventWidth
 
 	// unitFirst and unitLast stand in for an index into boundUnits if a bound is not a time.
 	unitFirst, unitLast = 63, 62
@@ -49,35 +48,35 @@ func divideDown(value, unit int64) int64 {
 func (c *stateCodec) codeWatermark(state *merge.State) {
 	watermark := &state.Watermark
 	c.boundBase = watermark.Key.GetValue()
-	bitstream.CodeBits(c.bits, &c.boundBase, 64)
-	watermark.Key.Major = position.NewKey(c.boundBase).Major
-	bitstream.CodeBits(c.bits, &watermark.Key.Minor, nanosWidth)
-	c.codeIndex(&watermark.SourceRank, len(state.Sources)-1)
-	bitstream.CodeBits(c.bits, &state.Burstiness, burstinessWidth)
-	if position.NewKey(c.boundBase).HasValue() {
+	bitstream.CodeBits(c.Codec, &c.boundBase, 64)
+	watermark.Key.Major = iterator.NewKey(c.boundBase).Major
+	bitstream.CodeBits(c.Codec, &watermark.Key.Minor, nanosWidth)
+	c.codeInteger(&watermark.SourceRank, len(state.Sources)-1)
+	bitstream.CodeBits(c.Codec, &state.Burstiness, burstinessWidth)
+	if iterator.NewKey(c.boundBase).HasValue() {
 		return
 	}
-	c.boundBase = position.LastKey.GetValue()
+	c.boundBase = iterator.LastKey.GetValue()
 	for index := range state.Sources {
 		if current := &state.Sources[index]; current.HasRemainingRows() && current.Bound.HasValue() {
 			c.boundBase = min(c.boundBase, current.Bound.GetValue())
 		}
 	}
-	bitstream.CodeBits(c.bits, &c.boundBase, 64)
+	bitstream.CodeBits(c.Codec, &c.boundBase, 64)
 }
 
 // codeFirstWatermark writes or reads merge.State.FirstWatermark, which matters only while a source has consumed no row. The last
 // level leaves out its value, so that such a source delivers every row that has arrived.
 func (c *stateCodec) codeFirstWatermark(state *merge.State) {
 	isIdle := func(current merge.SourceState) bool {
-		return current.HasRemainingRows() && current.Position.RowCount == 0
+		return current.HasRemainingRows() && current.RowCount == 0
 	}
-	if c.IsFormat3 || !c.CodeFlag(state.HasFirstWatermark && slices.ContainsFunc(state.Sources, isIdle)) {
+	if !c.CodeFlag(state.HasFirstWatermark && slices.ContainsFunc(state.Sources, isIdle)) {
 		return
 	}
 	key := state.FirstWatermark
-	if c.level.keepsEstimates {
-		c.CodeKey(&key)
+	if !c.level.omitsEstimates {
+		c.codeKey(&key)
 	}
 	if c.Reader != nil {
 		state.FirstWatermark = key
@@ -92,24 +91,24 @@ func (c *stateCodec) codeBound(state *merge.SourceState) {
 		return divideDown(state.Bound.GetValue(), boundUnits[unitIndex]) - divideDown(c.boundBase, boundUnits[unitIndex])
 	}
 	unitIndex, delta := unitFirst, int64(0)
-	if state.Bound == position.LastKey {
+	if state.Bound == iterator.LastKey {
 		unitIndex = unitLast
 	} else if state.Bound.HasValue() && state.Bound.GetValue() >= c.boundBase {
 		unitIndex = sort.Search(len(boundUnits), func(index int) bool { return getDelta(index) < 1<<boundDeltaWidth })
 		delta = getDelta(unitIndex)
 	}
-	bitstream.CodeBits(c.bits, &unitIndex, boundUnitWidth)
-	bitstream.CodeBits(c.bits, &delta, boundDeltaWidth)
+	bitstream.CodeBits(c.Codec, &unitIndex, boundUnitWidth)
+	bitstream.CodeBits(c.Codec, &delta, boundDeltaWidth)
 	switch unitIndex {
 	case unitFirst:
-		state.Bound = position.FirstKey
+		state.Bound = iterator.FirstKey
 		state.HasHead = false
 	case unitLast:
-		state.Bound = position.LastKey
+		state.Bound = iterator.LastKey
 	default:
 		unit := boundUnits[unitIndex]
-		state.Bound = position.NewKey(max((divideDown(c.boundBase, unit)+delta)*unit, c.boundBase))
+		state.Bound = iterator.NewKey(max((divideDown(c.boundBase, unit)+delta)*unit, c.boundBase))
 	}
 	c.CodeBool(&state.HasHead)
-	bitstream.CodeBits(c.bits, &state.RowsPerDelivery, merge.RowsPerEventWidth)
+	bitstream.CodeBits(c.Codec, &state.RowsPerDelivery, merge.RowsPerEventWidth)
 }

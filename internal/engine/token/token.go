@@ -13,9 +13,10 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
+	"github.com/fedsearch/fedsearch/internal/engine/token/legacy"
 )
 
 // ErrTooLarge means that the positions exceed what the walk's plan reserved for them. That takes billions of rows from one
@@ -40,8 +41,6 @@ type Token struct {
 	// The encoded plan and names pass from token to token unchanged, so only a first page compresses anything.
 	encodedPlan []byte
 	names       sourceNameTable
-	// levelIndex is the level at which the token was sealed.
-	levelIndex int
 	// reservedWidth is the number of bits by which the payload stays below its maximum.
 	reservedWidth int
 }
@@ -61,7 +60,7 @@ func New(walkPlan *plan.Plan, pageSize int) (*Token, error) {
 func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
 	scratch := getScratch()
 	defer scratchPool.Put(scratch)
-	fitted, err := t.fit(scratch[:0], state, formatVersion)
+	fitted, err := t.fit(scratch[:0], state)
 	if err != nil {
 		return "", err
 	}
@@ -70,8 +69,8 @@ func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
 
 // CanStore reports whether the token of state keeps the cursors of the sources at indexes.
 func (t *Token) CanStore(state *merge.State, indexes []int) bool {
-	fitted, err := t.fit(nil, state, formatVersion)
-	return err == nil && !slices.ContainsFunc(indexes, func(index int) bool { return fitted.details[index] < position.DetailHinted })
+	fitted, err := t.fit(nil, state)
+	return err == nil && !slices.ContainsFunc(indexes, func(index int) bool { return fitted.getDetail(index) > iterator.DetailHinted })
 }
 
 // Open authenticates and decodes text. Its error completes the sentence "the token is invalid because", or is ErrTooNew.
@@ -83,11 +82,15 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	if sealed.version > formatVersion {
 		return nil, fmt.Errorf("%w: it has format %d, and this node reads up to %d", ErrTooNew, sealed.version, formatVersion)
 	}
-	open := decode
-	if len(sealed.payload) > 0 && sealed.payload[0] == bookmarkPrefix {
-		open = r.openBookmark
+	var opened *Token
+	switch {
+	case sealed.version < formatVersion:
+		opened, err = convert(sealed, directory)
+	case bytes.HasPrefix(sealed.payload, bookmarkPrefix):
+		opened, err = r.openBookmark(sealed.payload, directory)
+	default:
+		opened, err = DecodePayload(sealed.payload, directory)
 	}
-	opened, err := open(sealed, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -95,48 +98,48 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	return opened, nil
 }
 
-// codeHeader writes or reads the fields between the source names and the state.
-func (t *Token) codeHeader(codec *bitstream.Codec, slotBudget *int) {
-	budget := int64(*slotBudget)
-	codec.CodeBool(&t.names.isHashed)
-	bitstream.CodeBits(codec, &t.levelIndex, levelWidth)
-	bitstream.CodeBits(codec, &t.PageSize, pageSizeWidth)
-	codec.CodeCount(&budget, maxPayloadWidth)
-	*slotBudget = int(budget)
+// convert returns the token of an earlier format as one of the current format.
+func convert(sealed envelope, directory *Directory) (*Token, error) {
+	walk, err := legacy.Convert(sealed.version, sealed.payload)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	opened := &Token{Plan: walk.Plan, State: walk.State, PageSize: walk.PageSize}
+	opened.names = sourceNameTable{encoded: walk.Names, isHashed: walk.HasHashedNames}
+	if opened.PageSize == 0 || !opened.names.assignNames(walk.Plan, directory) {
+		return nil, errMalformed
+	}
+	assignSlotWidths(walk.Plan)
+	opened.EncodePlan()
+	return opened, nil
 }
 
-func decode(sealed envelope, directory *Directory) (*Token, error) {
-	encodedPlan, payload := cutSection(sealed.payload)
+// codeHeader writes or reads the fields between the source names and the state.
+func (t *Token) codeHeader(codec *stateCodec, levelIndex, slotBudget *int) {
+	codec.CodeBool(&t.names.isHashed)
+	bitstream.CodeBits(codec.Codec, levelIndex, levelWidth)
+	bitstream.CodeBits(codec.Codec, &t.PageSize, pageSizeWidth)
+	codec.codeInteger(slotBudget, maxPayloadWidth)
+}
+
+// DecodePayload is the inverse of Token.Encode. Its error is like that of KeyRing.Open.
+func DecodePayload(payload Payload, directory *Directory) (*Token, error) {
+	encodedPlan, payload := cutSection(payload)
 	encodedNames, payload := cutSection(payload)
-	reader := bitstream.NewReader(payload)
-	walkPlan, err := decodePlan(encodedPlan, sealed.version == 1 || reader.ReadBool())
+	walkPlan, err := decodePlan(encodedPlan)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	opened := &Token{Plan: walkPlan, encodedPlan: encodedPlan, names: sourceNameTable{encoded: encodedNames}}
-	codec := &bitstream.Codec{Reader: reader}
-	opened.codeHeader(codec, &walkPlan.SlotBudget)
-	if opened.PageSize == 0 || !opened.names.assignNames(walkPlan, directory) {
+	decoder, levelIndex := newStateCodec(&bitstream.Codec{Reader: bitstream.NewReader(payload)}, walkPlan, level{}), 0
+	opened.codeHeader(decoder, &levelIndex, &walkPlan.SlotBudget)
+	if opened.PageSize == 0 || levelIndex >= len(levels) || !opened.names.assignNames(walkPlan, directory) {
 		return nil, errMalformed
 	}
 	assignSlotWidths(walkPlan)
 	opened.State = &merge.State{Sources: make([]merge.SourceState, len(walkPlan.Sources))}
-	switch {
-	case sealed.version == 1 && opened.levelIndex < len(format1Levels):
-		readFormat1State(codec, walkPlan, format1Levels[opened.levelIndex], opened.State)
-		opened.levelIndex = 0
-	case sealed.version > 1 && opened.levelIndex < len(levels):
-		decoder := newStateCodec(codec, walkPlan, levels[opened.levelIndex])
-		decoder.isFormat2 = sealed.version == 2
-		walkPlan.IsFormat2 = decoder.isFormat2
-		decoder.IsFormat3, decoder.isFormat5 = sealed.version <= 3, sealed.version <= 5
-		decoder.codeState(opened.State, nil)
-		decoder.codeHistories(opened.State, nil, 0)
-		walkPlan.IsFormat2 = walkPlan.IsFormat2 || (walkPlan.IsFormat1 && decoder.IsFormat3)
-	default:
-		reader.Fail()
-	}
-	if reader.Err() != nil {
+	decoder.level = levels[levelIndex]
+	if decoder.codeState(opened.State); decoder.Reader.Err() != nil {
 		return nil, errMalformed
 	}
 	return opened, nil

@@ -94,7 +94,7 @@ func (r *walkRun) buildReversePatch(reverseText string) (bookmark.Patch, error) 
 	if !r.startsInsideRun() {
 		return bookmark.NewPatch(actual, actual), nil
 	}
-	predicted, err := r.predictReverse(r.state, (*token.Token).Encode)
+	predicted, err := r.predictReverse(r.state)
 	return bookmark.NewPatch(predicted, actual), err
 }
 
@@ -116,12 +116,12 @@ func (w *openedWalk) getPayload(text string, state *merge.State) (token.Payload,
 
 // predictReverse returns the payload that turns the walk around at the start of the page that ends at end. It is exact unless
 // the page starts inside a run of ties.
-func (w *openedWalk) predictReverse(end *merge.State, encode func(*token.Token, *merge.State) (token.Payload, error)) (token.Payload, error) {
+func (w *openedWalk) predictReverse(end *merge.State) (token.Payload, error) {
 	reversed, err := w.token.Reposition(plan.ReverseOrder(w.token.Plan.Order))
 	if err != nil {
 		return nil, err
 	}
-	return encode(reversed, w.token.State.Reverse(reversed.Plan.GetMergePlan(), nil, end))
+	return reversed.Encode(w.token.State.Reverse(reversed.Plan.GetMergePlan(), nil, end))
 }
 
 func (w *openedWalk) defineSource(index int) *stream.Definition {
@@ -206,7 +206,7 @@ func (w *openedWalk) readListedPage(ctx context.Context, list *bookmark.List, al
 
 // buildListedPage returns the page of list without its rows.
 func (w *openedWalk) buildListedPage(list *bookmark.List) (*Page, error) {
-	end, err := w.token.Bookmark.DecodePayload(list.End, w.engine.directory)
+	end, err := token.DecodePayload(list.End, w.engine.directory)
 	if err != nil {
 		return nil, err
 	}
@@ -218,7 +218,7 @@ func (w *openedWalk) buildListedPage(list *bookmark.List) (*Page, error) {
 	page.NoPreviousReason = list.NoPreviousReason
 	endText, reverseText := w.selectTokens(page)
 	if list.HasEndToken {
-		*endText, err = w.engine.keys.SealPayload(w.token.Bookmark, list.End)
+		*endText, err = w.engine.keys.SealPayload(list.End)
 	}
 	if list.Reverse != nil && err == nil {
 		*reverseText, err = w.sealReverse(list.Reverse, end.State)
@@ -227,7 +227,7 @@ func (w *openedWalk) buildListedPage(list *bookmark.List) (*Page, error) {
 }
 
 func (w *openedWalk) sealReverse(patch bookmark.Patch, end *merge.State) (string, error) {
-	predicted, err := w.predictReverse(end, w.token.Bookmark.EncodePayload)
+	predicted, err := w.predictReverse(end)
 	if err != nil {
 		return "", err
 	}
@@ -235,14 +235,14 @@ func (w *openedWalk) sealReverse(patch bookmark.Patch, end *merge.State) (string
 	if err != nil {
 		return "", err
 	}
-	return w.engine.keys.SealPayload(w.token.Bookmark, payload)
+	return w.engine.keys.SealPayload(payload)
 }
 
 // fetchListedRows gives page the rows of list. The caller releases page, also after an error.
 func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, page *Page, allowsIncomplete bool) error {
 	streamWalk := *w
 	if list.StreamStart != nil {
-		decoded, err := w.token.Bookmark.DecodePayload(list.StreamStart, w.engine.directory)
+		decoded, err := token.DecodePayload(list.StreamStart, w.engine.directory)
 		if err != nil {
 			return err
 		}

@@ -49,14 +49,14 @@ func Decode(bookmark *token.Bookmark, sourceCount int) (*List, error) {
 // codec writes or reads a list.
 type codec struct {
 	*bitstream.Codec
-	keys        iterator.Codec
+	keys        token.KeyCodec
 	sourceCount int
 	// previousLocator may be that of another source, since sources of one type have similar locators.
 	previousLocator string
 }
 
 func newCodec(stream *bitstream.Codec, sourceCount int) *codec {
-	return &codec{Codec: stream, keys: iterator.Codec{Codec: stream}, sourceCount: sourceCount}
+	return &codec{Codec: stream, keys: token.KeyCodec{Codec: stream}, sourceCount: sourceCount}
 }
 
 // require fails a reader unless condition holds.

@@ -5,18 +5,8 @@ import (
 	"math"
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
+	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
-)
-
-// The forms of a key: a multiple of one of keyUnits, a key with a Minor, or one without a value.
-var keyUnits = [...]int64{1_000_000, 1000, 1}
-
-const (
-	keyFormMinor = iota + len(keyUnits)
-	keyFormFirst
-	keyFormLast
-
-	keyFormWidth, minorWidth = 3, 10
 )
 
 // continuationShape is the part of a continuation that sources of one class usually share.
@@ -30,9 +20,7 @@ type continuationShape struct {
 // that consists of a kind, a varint that counts the consumed ties or rows, and as many further bytes as in the previous
 // source of its class.
 type continuationCodec struct {
-	*bitstream.Codec
-	// previousValue is that of the last key.
-	previousValue int64
+	KeyCodec
 	// shapes and hintLengths hold those of the last source of each class.
 	shapes      [iterator.ClassKeyset + 1]continuationShape
 	hintLengths [iterator.ClassKeyset + 1]int
@@ -62,7 +50,7 @@ func (c *continuationCodec) codeContinuation(method *iterator.Method, rowCount i
 		c.codeShape(shape, actual)
 	}
 	if shape.hasKey {
-		c.codeKey(&target.Key)
+		c.CodeKey(&target.Key)
 	}
 	if shape.hasCount {
 		usualCount := rowCount
@@ -85,7 +73,13 @@ func (c *continuationCodec) codeContinuation(method *iterator.Method, rowCount i
 	} else {
 		c.writeBytes(rest)
 	}
-	c.codeHint(&target.Hint, &c.hintLengths[method.Class])
+	switch {
+	case !c.CodeFlag(target.Hint != ""):
+	case method.Class == iterator.ClassKeyset && c.CodeFlag(len(target.Hint) <= cursorpack.MaxLength):
+		c.codeTextHint(&target.Hint)
+	default:
+		c.codeHint(&target.Hint, &c.hintLengths[method.Class])
+	}
 }
 
 // codeShape replaces shape by actual, which a reader ignores.
@@ -103,10 +97,17 @@ func (c *continuationCodec) codeShape(shape *continuationShape, actual continuat
 	*shape = actual
 }
 
-func (c *continuationCodec) codeHint(hint *string, previousLength *int) {
-	if !c.CodeFlag(*hint != "") {
+// codeTextHint writes or reads a hint that consists of one byte and the text of a cursor.
+func (c *continuationCodec) codeTextHint(hint *string) {
+	if c.Reader != nil {
+		*hint = string(c.readBytes(nil, 1)) + cursorpack.Read(c.Reader)
 		return
 	}
+	c.writeBytes((*hint)[:1])
+	cursorpack.Write(c.Writer, (*hint)[1:])
+}
+
+func (c *continuationCodec) codeHint(hint *string, previousLength *int) {
 	if length := len(*hint); c.CodeFlag(length != *previousLength) {
 		c.codeInteger(&length, maxPayloadSize)
 		*previousLength = length
@@ -145,39 +146,3 @@ func (c *continuationCodec) readBytes(buffer []byte, length int) []byte {
 	return buffer
 }
 
-func selectKeyForm(key iterator.Key) (form int) {
-	switch {
-	case key == iterator.FirstKey:
-		return keyFormFirst
-	case key == iterator.LastKey:
-		return keyFormLast
-	case key.Minor > 0:
-		return keyFormMinor
-	}
-	for key.GetValue()%keyUnits[form] != 0 {
-		form++
-	}
-	return form
-}
-
-// codeKey writes or reads key as its difference from the previous one, in the coarsest unit that is exact.
-func (c *continuationCodec) codeKey(key *iterator.Key) {
-	form := selectKeyForm(*key)
-	bitstream.CodeBits(c.Codec, &form, keyFormWidth)
-	if form > keyFormMinor {
-		*key = iterator.FirstKey
-		if form == keyFormLast {
-			*key = iterator.LastKey
-		}
-		return
-	}
-	unit := keyUnits[min(form, len(keyUnits)-1)]
-	difference := key.GetValue()/unit - c.previousValue/unit
-	zigzag := difference<<1 ^ difference>>63
-	c.CodeSized(&zigzag)
-	c.previousValue = (c.previousValue/unit + (int64(uint64(zigzag)>>1) ^ -(zigzag & 1))) * unit
-	key.Major = iterator.NewKey(c.previousValue).Major
-	if form == keyFormMinor {
-		bitstream.CodeBits(c.Codec, &key.Minor, minorWidth)
-	}
-}

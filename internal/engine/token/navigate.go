@@ -68,7 +68,7 @@ func (c *stateCodec) codeNavigation(navigation *merge.Navigation) {
 		return
 	}
 	c.CodeBool(&navigation.IsBackward)
-	c.codeKey(&navigation.StartKey)
+	c.CodeKey(&navigation.StartKey)
 	c.CodeSigned(&navigation.OffsetBase)
 	if c.Reader == nil {
 		return

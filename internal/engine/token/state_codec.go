@@ -43,7 +43,7 @@ type stateCodec struct {
 }
 
 func newStateCodec(codec *bitstream.Codec, walkPlan *plan.Plan, selected level) *stateCodec {
-	return &stateCodec{continuationCodec: continuationCodec{Codec: codec}, plan: walkPlan, level: selected}
+	return &stateCodec{continuationCodec: continuationCodec{KeyCodec: KeyCodec{Codec: codec}}, plan: walkPlan, level: selected}
 }
 
 // codeState writes or reads state. Writing rounds the estimates of state, but not those of its sources.

@@ -76,7 +76,7 @@ func (c *stateCodec) codeFirstWatermark(state *merge.State) {
 	}
 	key := state.FirstWatermark
 	if !c.level.omitsEstimates {
-		c.codeKey(&key)
+		c.CodeKey(&key)
 	}
 	if c.Reader != nil {
 		state.FirstWatermark = key

@@ -49,7 +49,7 @@ func TestScenarios(t *testing.T) {
 			case "drop":
 				current.state.Drop(slices.Index(current.names, scanArgument[string](t, data, "source")))
 			case "restart":
-				current.restartSource(slices.Index(current.names, scanArgument[string](t, data, "source")))
+				current.state.Restart(slices.Index(current.names, scanArgument[string](t, data, "source")))
 			case "list":
 				return current.listRemainingRows(t)
 			case "page":
@@ -135,13 +135,6 @@ func (s *scenario) start(order api.Order) {
 		s.streamRows = append(s.streamRows, rows)
 	}
 	s.state = NewState(&s.plan)
-}
-
-// restartSource repeats the rows of the source at index after those consumed, since a restart keeps the row count.
-func (s *scenario) restartSource(index int) {
-	rows := s.streamRows[index]
-	s.streamRows[index] = slices.Concat(rows[:s.state.Sources[index].RowCount], rows)
-	s.state.Restart(index)
 }
 
 func (s *scenario) readPage(t *testing.T, data *datadriven.TestData) string {

@@ -7,6 +7,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | --- | --- |
 | [baseline](baseline.md) | The baseline |
 | [bounded-prefetch](bounded-prefetch.md) | Bounded prefetch |
+| [bounds](bounds.md) | Bounds: whom a merge of thousands of streams must ask |
 | [connector-locators](connector-locators.md) | Locators of S3, OpenSearch and REST |
 | [connector-pushdown](connector-pushdown.md) | Pushing keywords and words to stores that fold differently |
 | [connector-refusals](connector-refusals.md) | When one request of a reply fails |

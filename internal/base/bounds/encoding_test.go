@@ -1,0 +1,103 @@
+package bounds
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// generateBounds returns every kind of bound, at distances of up to maxBitCount bits from frontier.
+func generateBounds(random *rand.Rand, streamCount int, frontier int64, maxBitCount int) []Bound {
+	drawKey := func(start int64) int64 {
+		distance := min(random.Uint64()>>(63-random.IntN(maxBitCount)), math.MaxUint64-1-toUnsigned(start))
+		return toKey(toUnsigned(start) + distance)
+	}
+	bounds := make([]Bound, streamCount)
+	for index := range bounds {
+		key := drawKey(frontier)
+		kinds := []Bound{NewExact(key), NewExact(key), NewLowerBound(key), {key, drawKey(key)}, Ended, Unknown}
+		bounds[index] = kinds[random.IntN(len(kinds))]
+	}
+	return bounds
+}
+
+func TestEncodingFitsAndOnlyWidens(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		frontier := []int64{0, -1, math.MinInt64, Infinity - 1, 1_700_000_000, int64(random.Uint64())}[random.IntN(6)]
+		bounds := generateBounds(random, random.IntN(300), frontier, 1+random.IntN(64))
+		maxBytes := random.IntN(1 << random.IntN(11))
+		data := Encode(bounds, frontier, maxBytes)
+		require.LessOrEqual(t, len(data), maxBytes, "seed %d", seed)
+		decoded, err := Decode(data, len(bounds), frontier)
+		require.NoError(t, err, "seed %d", seed)
+		for index, bound := range bounds {
+			if decoded[index].Low > bound.Low || decoded[index].High < bound.High {
+				require.Failf(t, "narrowed", "seed %d: %v became %v", seed, bound, decoded[index])
+			}
+		}
+	}
+}
+
+func TestCellsKeepTheirWidthWhileTheFrontierAdvances(t *testing.T) {
+	decodeAt := func(bounds []Bound, frontier int64) []Bound {
+		decoded, err := Decode(Encode(bounds, frontier, 100), len(bounds), frontier)
+		require.NoError(t, err)
+		return decoded
+	}
+	first := decodeAt([]Bound{NewExact(1000), NewLowerBound(1000), NewExact(-70), Ended, Unknown}, -100)
+	require.Equal(t, []Bound{{992, 1023}, NewLowerBound(992), NewExact(-70), Ended, Unknown}, first)
+	for frontier, bounds := int64(-69), first; frontier < 992; frontier += 53 {
+		bounds = decodeAt(bounds, frontier)
+		require.Equal(t, []Bound{{992, 1023}, NewLowerBound(992), Unknown, Ended, Unknown}, bounds)
+	}
+}
+
+func TestLowerBoundStaysBeyondTheFrontier(t *testing.T) {
+	for distance := int64(1); distance < 1<<40; distance = distance*3/2 + 1 {
+		decoded, err := Decode(Encode([]Bound{NewLowerBound(12_345 + distance)}, 12_345, 20), 1, 12_345)
+		require.NoError(t, err)
+		assert.Greater(t, decoded[0].Low, 12_345+distance/2)
+	}
+}
+
+func TestHorizonHoldsTheRows(t *testing.T) {
+	bounds := []Bound{{8, 15}, NewLowerBound(3), Ended, NewExact(20), {16, 31}, Unknown, NewLowerBound(40)}
+	assert.EqualValues(t, 20, FindHorizon(bounds, 2))
+	indexes, nextKey := SelectStreams(bounds, 20)
+	assert.Equal(t, []int{0, 1, 3, 4, 5}, indexes)
+	assert.EqualValues(t, 40, nextKey)
+
+	assert.EqualValues(t, Infinity, FindHorizon(bounds, 4))
+	indexes, nextKey = SelectStreams(bounds, Infinity)
+	assert.Equal(t, []int{0, 1, 3, 4, 5, 6}, indexes)
+	assert.EqualValues(t, Infinity, nextKey)
+}
+
+func FuzzDecode(f *testing.F) {
+	bounds := generateBounds(rand.New(rand.NewPCG(1, 1)), 200, 0, 30)
+	for _, maxBytes := range []int{0, 20, 100, 1000} {
+		f.Add(Encode(bounds, 0, maxBytes), int64(0))
+	}
+	f.Fuzz(func(t *testing.T, data []byte, frontier int64) {
+		if decoded, err := Decode(data, len(bounds), frontier); err == nil {
+			require.Len(t, decoded, len(bounds))
+			require.LessOrEqual(t, len(Encode(decoded, frontier, 50)), 50)
+		}
+	})
+}
+
+func BenchmarkEncodeAndDecode(b *testing.B) {
+	streams := dataset{streamCount: 1000, rowCount: 100_000, zipfExponent: 1, isUneven: true}.generateStreams()
+	bounds := make([]Bound, len(streams))
+	for index, stream := range streams {
+		bounds[index] = findBound(stream, spanSeconds/2)
+	}
+	for b.Loop() {
+		_, err := Decode(Encode(bounds, spanSeconds/2, EstimateBytes(len(bounds))), len(bounds), spanSeconds/2)
+		require.NoError(b, err)
+	}
+}

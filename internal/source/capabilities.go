@@ -49,6 +49,8 @@ type Capabilities struct {
 	// base64 cursors count at their decoded size. Cursors may hold arbitrary bytes.
 	MaxCursorBytes     int
 	MaxTimeCursorBytes int
+	// MaxHintBytes is the greatest PageRequest.MaxHintBytes that saves requests, or zero if cursors have no hints.
+	MaxHintBytes int
 	// CursorFormat names the settings that give a cursor its meaning, such as the connector type and the key
 	// column, but not the address or the credentials. A change voids the source's position in every token.
 	CursorFormat string
@@ -120,6 +122,15 @@ func (c *Capabilities) GetMaxCursorBytes(order Order) int {
 		return c.MaxCursorBytes
 	}
 	return c.MaxTimeCursorBytes
+}
+
+// SplitCursor divides a keyset cursor of a time order. position is a cursor by itself, and position+hint leads to the
+// same rows with fewer requests.
+func (c *Capabilities) SplitCursor(cursor string) (position, hint string) {
+	if c.MaxHintBytes == 0 || len(cursor) <= c.MaxTimeCursorBytes {
+		return cursor, ""
+	}
+	return cursor[:c.MaxTimeCursorBytes], cursor[c.MaxTimeCursorBytes:]
 }
 
 // HasMovableTies reports whether a row that is moved to another folder gets a new id, and keeps its rank among the ties except

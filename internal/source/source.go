@@ -80,6 +80,9 @@ type PageRequest struct {
 	Cursor Cursor
 	// Limit is between 1 and Capabilities.GetMaxLimit.
 	Limit int
+	// MaxHintBytes, if positive, lets each cursor of a reply in a time order end in a hint of at most this size. See
+	// Capabilities.SplitCursor. The rows do not depend on it, except for rows that were inserted during the walk.
+	MaxHintBytes int
 	// Locators, if not empty, replaces Cursor and Limit: the reply holds the rows with these values of Row.Locator, in any order
 	// and each as the stream of Filter, Order and Residual gives it. It omits a row that is gone or no longer passes Filter,
 	// and its cursor is not Valid. It requires Capabilities.HasLocators.

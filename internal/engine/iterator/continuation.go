@@ -18,7 +18,7 @@ type Kind byte
 
 // The kinds.
 const (
-	// KindKeyset is the cursor of a row.
+	// KindKeyset is the count of the consumed rows and the hash of the last one. Its Hint is the cursor of that row.
 	KindKeyset Kind = iota + 1
 	// KindKeyed is a key and the consumed rows that tie with it. A stream continues from it by ranges or by cursors.
 	KindKeyed
@@ -55,20 +55,33 @@ const (
 
 // Shorten returns c with at most detail.
 func (c Continuation) Shorten(detail Detail) Continuation {
-	if detail >= DetailGuarded {
-		c.Hint = ""
+	switch kind := c.GetKind(); {
+	case detail == DetailFull || kind == KindGatewayCursor:
+	case kind == KindKeyset:
+		c.Hint = shortenKeysetHint(c.Hint, detail)
+	case kind == KindKeyed:
+		c.Position, c.Hint = shortenKeyedPosition(&c, detail), shortenHint(c.Hint, detail)
+	default:
+		c.Hint = shortenHint(c.Hint, detail)
 	}
 	return c
 }
 
 // GetMaxBytes returns a bound on the length of the Position and the Hint together of a stream's continuations at detail.
-// It holds for 4 billion rows. maxCursorBytes and maxIDBytes are those that the source declares.
+// It holds for 268 million rows, unless some are marked or a search is in progress. For ClassSeekable it holds only at
+// DetailMinimal. maxCursorBytes and maxIDBytes are those that the source declares.
 func GetMaxBytes(method Method, detail Detail, maxCursorBytes, maxIDBytes int) int {
 	const minimalBytes = 8
-	if method.Class == ClassKeyset {
-		return 1 + maxCursorBytes
-	}
-	if detail >= DetailGuarded || method.Class == ClassSeekable {
+	switch {
+	case method.Class == ClassKeyset && detail >= DetailGuarded:
+		return maxKeysetPositionBytes
+	case method.Class == ClassKeyset:
+		return maxKeysetPositionBytes + 1 + maxCursorBytes
+	case method.HasKey && detail == DetailMinimal:
+		return maxMinimalKeyedBytes
+	case method.Class == ClassSeekable:
+		return maxHintedKeyedBytes
+	case detail >= DetailGuarded:
 		return minimalBytes
 	}
 	return minimalBytes + 2 + maxCursorBytes + maxIDBytes

@@ -1,7 +1,6 @@
 package iterator
 
 import (
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -91,11 +90,43 @@ func (c *Contract) CanSelectNullKeys() bool {
 	return c.RangePushdown == query.PushdownExact && !c.Capabilities.ConjunctionsOnly
 }
 
+// seeks reports whether the stream is read by ranges once its position has a key.
+func (c *Contract) seeks() bool { return (c.Class == ClassSeekable || c.Class == ClassKeyset) && c.AllowsRanges() }
+
+// hasLiteral reports whether a range can start or end at key.
+func (c *Contract) hasLiteral(key Key) (hasLiteral bool) {
+	if c.KeyType == query.Time {
+		_, hasLiteral = key.GetTime(c.Ordering.IsDescending)
+	} else if key.HasValue() {
+		_, hasLiteral = key.FormatNumber(c.Ordering.IsDescending)
+	}
+	return hasLiteral
+}
+
+func (c *Contract) isTimeOrder() bool { return c.Order != source.OrderSource }
+
 // New returns the iterator that continues the stream of contract from start. Its error is a *source.Error.
 // The iterator keeps contract, and does not change it.
 func New(contract *Contract, start Start) (Iterator, error) {
-	if contract.Class == ClassKeyset {
-		return NewKeysetIterator(start, contract.Capabilities.GetMaxLimit())
+	stored := &start.Continuation
+	isKeyed := stored.GetKind() == KindKeyed || stored.Position == ""
+	switch {
+	case contract.Class == ClassKeyset && (!isKeyed || *stored == Continuation{}):
+		return NewKeysetIterator(contract, start)
+	case isKeyed && (contract.HasKey || contract.Class == ClassKeyset && contract.isTimeOrder()):
+		return newKeyedIterator(contract, start)
 	}
-	return nil, source.Errorf(api.SourceReconfigured, "no iterator reads a stream of class %v", contract.Class)
+	return NewSequentialIterator(contract, start)
+}
+
+// newKeyedIterator is New for a stream with a key, and a continuation that has KindKeyed or only a key.
+func newKeyedIterator(contract *Contract, start Start) (Iterator, error) {
+	first, err := decodeKeyedProof(contract, start.Continuation)
+	if err != nil {
+		return nil, err
+	}
+	if first.rules.segment != segmentUndeclared {
+		return newRangeIterator(first, start)
+	}
+	return NewSequentialIterator(contract, start)
 }

@@ -7,38 +7,52 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// KeysetIterator reads a source that gives each row a cursor which stays exact when other rows come and go. That cursor
-// is the whole position, so there is no hint and no row is read twice.
+// KeysetIterator reads a source that gives each row a cursor which stays exact when other rows come and go, so no row is
+// read twice. If a token has had no space for that cursor, the consumed rows are counted from the first one.
 type KeysetIterator struct {
-	maxLimit int
-	startKey Key
-	// cursor follows the last reply.
-	cursor   source.Cursor
-	progress Progress
+	contract *Contract
+	position keysetPosition
+	// cursor follows the last reply. missingCount consumed rows lie between it and the position.
+	cursor       source.Cursor
+	missingCount int64
+	// lastRow, if hasLastRow, is the last row of the batches so far.
+	lastRow                   ScannedRow
+	hasLastRow, needsReversal bool
+	progress                  Progress
 	// pending holds the read that was planned and has no reply yet, if any.
 	pending []*Read
 }
 
-// NewKeysetIterator returns an iterator whose reads ask for at most maxLimit rows. A cursor must be valid with any
-// Read.StartKey.
-func NewKeysetIterator(start Start, maxLimit int) (*KeysetIterator, error) {
-	created := &KeysetIterator{maxLimit: maxLimit}
-	switch stored := start.Continuation.Position; {
-	case stored == "":
-		created.startKey, created.progress.LowerBound = start.Continuation.Key, start.Continuation.Key
-	case Kind(stored[0]) == KindKeyset:
-		created.cursor = source.NewCursor(stored[1:])
-	default:
-		return nil, source.Errorf(api.SourceReconfigured, "its position has kind %d, but it now pages by keyset", stored[0])
+// NewKeysetIterator returns an iterator from the first row, or from a continuation of KindKeyset.
+func NewKeysetIterator(contract *Contract, start Start) (*KeysetIterator, error) {
+	created := &KeysetIterator{contract: contract, needsReversal: start.NeedsReversal}
+	if stored := &start.Continuation; stored.Position != "" {
+		var isValid bool
+		created.position, isValid = decodeKeysetPosition(stored.Position)
+		created.missingCount = created.position.rowCount
+		if isValid && stored.Hint != "" {
+			created.cursor.Value, created.missingCount, _, isValid = decodeKeysetHint(stored.Hint)
+			created.cursor.Valid = true
+		}
+		if !isValid {
+			return nil, newPositionError(stored, "keyset")
+		}
 	}
 	return created, nil
 }
 
 // PlanReads returns at most one read, since each needs the cursor of the one before it.
 func (k *KeysetIterator) PlanReads(demand Demand) []*Read {
-	if missingCount := k.progress.CountMissingRows(&demand); missingCount > 0 && len(k.pending) == 0 {
-		limit := int(min(missingCount, int64(k.maxLimit)))
-		k.pending = append(k.pending, &Read{StartKey: k.startKey, Cursor: k.cursor, Limit: limit})
+	if newCount := k.progress.CountMissingRows(&demand); newCount > 0 && len(k.pending) == 0 {
+		capabilities := &k.contract.Capabilities
+		if k.needsReversal && k.cursor.Valid && capabilities.HasMovableTies() {
+			newCount = max(newCount, minDigestTies)
+		}
+		limit := min(k.missingCount+newCount, int64(capabilities.GetMaxLimit()))
+		if capabilities.FixedPageSize || k.contract.HasTightQuota && k.contract.IsFiltered {
+			limit = max(limit, int64(capabilities.MaxPageSize))
+		}
+		k.pending = append(k.pending, &Read{Cursor: k.cursor, Limit: int(limit), FirstNewIndex: int(min(k.missingCount, limit))})
 	}
 	return k.pending
 }
@@ -48,46 +62,142 @@ func (k *KeysetIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	if reply.Err != nil {
 		return nil, reply.Err
 	}
-	lowerBound, err := k.validateReply(reply)
-	if err != nil {
+	if err := k.checkCursors(reply); err != nil {
 		return nil, err
 	}
-	batch := &Batch{
-		RowCount: len(reply.Rows), Matches: reply.Matches, UnreadRows: reply.UnreadRows,
-		LowerBound: lowerBound, IsLast: !reply.NextCursor.Valid, Resumer: (*keysetResumer)(reply),
+	cut := int(min(k.missingCount, int64(len(reply.Rows))))
+	k.missingCount -= int64(cut)
+	switch {
+	case k.missingCount > 0 && reply.NextCursor.Valid:
+		k.cursor = reply.NextCursor
+		return k.newSearchBatch(), nil
+	case k.missingCount > 0, cut > 0 && uint16(reply.Rows[cut-1].Hash) != k.position.anchor:
+		// Rows before the position have changed, and nothing shows which of the others were consumed.
+		k.position, k.cursor, k.missingCount = keysetPosition{marksRows: true}, source.Cursor{}, 0
+		return k.newSearchBatch(), nil
+	case cut > 0:
+		k.cursor = source.NewCursor(reply.Rows[cut-1].Cursor)
 	}
-	k.cursor = reply.NextCursor
-	k.progress.AddBatch(batch)
+	batch, err := k.buildBatch(reply, cut)
+	if err == nil {
+		k.progress.AddBatch(batch)
+	}
+	return batch, err
+}
+
+// checkCursors returns an error if reply has the cursor of its request.
+func (k *KeysetIterator) checkCursors(reply *Reply) error {
+	leadsBack := reply.NextCursor == k.cursor
+	for index := range reply.Rows {
+		leadsBack = leadsBack || reply.Rows[index].Cursor == k.cursor.Value
+	}
+	if leadsBack && k.cursor.Valid {
+		return source.Errorf(api.SourceCursorLoop, "a reply has the cursor of its request")
+	}
+	return nil
+}
+
+func (k *KeysetIterator) newSearchBatch() *Batch {
+	return &Batch{
+		LowerBound: k.progress.LowerBound, IsSearching: true, IsStalled: k.cursor.Valid, SearchRowCount: k.missingCount,
+		Resumer: Checkpoints{{Continuation: k.position.encode(k.contract, k.cursor.Value, k.missingCount)}},
+	}
+}
+
+// buildBatch returns the batch of the rows of reply from cut on, and moves k past them.
+func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
+	rows, next := reply.Rows[cut:max(reply.RetainedEnd, cut)], reply.NextCursor
+	if cut+len(rows) < len(reply.Rows) {
+		next = source.NewCursor(reply.Rows[cut+len(rows)-1].Cursor)
+	}
+	batch := &Batch{RowCount: len(rows), LowerBound: k.progress.LowerBound, IsLast: !next.Valid}
+	if k.contract.isTimeOrder() {
+		if err := k.assignKeys(rows, batch); err != nil {
+			return nil, err
+		}
+	}
+	batch.Matches, batch.UnreadRows = reply.cutMatches(cut, cut+len(rows))
+	for index := range batch.Matches {
+		match := &batch.Matches[index]
+		match.Key, match.MayRepeat = rows[match.Index].Key, k.position.marksRows
+	}
+	for index := range batch.UnreadRows {
+		batch.UnreadRows[index].MayRepeat = k.position.marksRows
+	}
+	if k.needsReversal && len(batch.Matches) > 0 {
+		first := batch.Matches[0].Index
+		batch.Reversed, k.needsReversal = reverseInsideRun(k.contract, rows[first:], batch.IsLast), false
+	}
+	batch.Resumer = &keysetResumer{contract: k.contract, start: k.position, rows: rows, endCursor: next.Value, startCursor: k.cursor.Value}
+	k.position, k.cursor = k.position.advance(rows), next
 	return batch, nil
 }
 
-// validateReply returns the key of the last row so far, or an error if reply does not follow the cursor.
-func (k *KeysetIterator) validateReply(reply *Reply) (lastKey Key, _ error) {
-	lastKey = k.progress.LowerBound
-	leadsBack := k.cursor.Valid && reply.NextCursor == k.cursor
-	for index := range reply.Rows {
-		row := &reply.Rows[index]
-		if row.Key.Compare(lastKey) < 0 {
-			return lastKey, source.Errorf(api.SourceInvalidResponse, "row %d of a reply sorts before the row before it", index+1)
+// assignKeys completes the keys of rows, and sets those fields of batch that depend on them. A row without a time takes
+// the key of its declared segment, or else that of the row before it.
+func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
+	hasTail := k.contract.Capabilities.NullKeys.IsDeclared() && k.contract.getNullSegment() == segmentTrailing
+	previous := k.progress.LowerBound
+	for index := range rows {
+		switch row := &rows[index]; {
+		case !row.Key.HasValue() && hasTail:
+			row.Key = LastKey
+		case !row.Key.HasValue():
+			row.Key = previous
+		case row.Key.Compare(previous) >= 0:
+		case previous == LastKey:
+			return k.contract.newContradiction("a row without a readable time is not at the end of the order")
+		default:
+			return newOrderError(k.contract, index)
 		}
-		lastKey, leadsBack = row.Key, leadsBack || k.cursor.Valid && row.Cursor == k.cursor.Value
+		previous = rows[index].Key
 	}
-	if leadsBack {
-		return lastKey, source.Errorf(api.SourceCursorLoop, "a reply has the cursor of its request")
+	batch.LowerBound, batch.Rows, batch.EarlierTieCount = previous, rows, UnknownTieCount
+	if len(rows) > 0 {
+		if k.position.rowCount == 0 || k.hasLastRow && k.lastRow.Key != rows[0].Key {
+			batch.EarlierTieCount = 0
+		}
+		k.lastRow, k.hasLastRow = rows[len(rows)-1], true
 	}
-	return lastKey, nil
+	return nil
+}
+
+// cutMatches returns the matches and the unread rows among the rows of r from start up to end, indexed from start.
+func (r *Reply) cutMatches(start, end int) (matches []Match, unreadRows []UnreadRow) {
+	matches, unreadRows = r.Matches[:0], r.UnreadRows[:0]
+	if start == 0 && end == len(r.Rows) {
+		return r.Matches, r.UnreadRows
+	}
+	for _, match := range r.Matches {
+		if match.Index -= start; match.Index >= 0 && match.Index < end-start {
+			matches = append(matches, match)
+		}
+	}
+	for _, row := range r.UnreadRows {
+		if row.Index -= start; row.Index >= 0 && row.Index < end-start {
+			unreadRows = append(unreadRows, row)
+		}
+	}
+	return matches, unreadRows
 }
 
 // keysetResumer has a checkpoint after every row.
-type keysetResumer Reply
+type keysetResumer struct {
+	contract *Contract
+	start    keysetPosition
+	rows     []ScannedRow
+	// endCursor, unless it is empty, also passes the rows that the source has skipped.
+	startCursor, endCursor string
+}
 
 func (r *keysetResumer) GetContinuation(rowCount int) (_ Checkpoint, isFound bool) {
-	var cursor string
+	cursor := r.startCursor
 	if rowCount > 0 {
-		cursor = r.Rows[rowCount-1].Cursor
+		cursor = r.rows[rowCount-1].Cursor
 	}
-	if rowCount == len(r.Rows) { // The cursor of the reply also passes the rows that the source has skipped.
-		cursor = cmp.Or(r.NextCursor.Value, cursor)
+	if rowCount == len(r.rows) {
+		cursor = cmp.Or(r.endCursor, cursor)
 	}
-	return Checkpoint{RowCount: rowCount, Continuation: Continuation{Position: string(KindKeyset) + cursor}}, cursor != ""
+	position := r.start.advance(r.rows[:rowCount])
+	return Checkpoint{RowCount: rowCount, Continuation: position.encode(r.contract, cursor, 0)}, cursor != ""
 }

@@ -22,20 +22,26 @@ type keysetSource struct {
 
 func getKey(id int) Key { return NewKey(int64(id / 3)) }
 
+func newKeysetContract(maxPageSize int) *Contract {
+	method := Method{Class: ClassKeyset, CursorType: source.CursorKeyset, Order: source.OrderOldest}
+	return &Contract{Method: method, Capabilities: source.Capabilities{MaxPageSize: maxPageSize}}
+}
+
 // serveRead also sends short and empty replies.
 func (s *keysetSource) serveRead(read *Read) *Reply {
 	lastID, _ := strconv.Atoi(read.Cursor.Value)
-	ids := slices.DeleteFunc(slices.Clone(s.ids), func(id int) bool { return id <= lastID || getKey(id).Compare(read.StartKey) < 0 })
+	ids := slices.DeleteFunc(slices.Clone(s.ids), func(id int) bool { return id <= lastID })
 	rowCount, reply := min(1+s.random.IntN(read.Limit), len(ids)), &Reply{}
 	if rowCount > 0 && ids[0] > lastID+1 && s.random.IntN(3) == 0 {
 		return &Reply{NextCursor: source.NewCursor(strconv.Itoa(ids[0] - 1))}
 	}
 	for index, id := range ids[:rowCount] {
-		reply.Rows = append(reply.Rows, ScannedRow{ID: strconv.Itoa(id), Key: getKey(id), Cursor: strconv.Itoa(id)})
+		reply.Rows = append(reply.Rows, ScannedRow{ID: strconv.Itoa(id), Hash: uint64(id), Key: getKey(id), Cursor: strconv.Itoa(id)})
 		if id%s.matchInterval == 0 {
 			reply.Matches = append(reply.Matches, Match{Index: index, ID: strconv.Itoa(id), Key: getKey(id)})
 		}
 	}
+	reply.RetainedEnd = rowCount
 	if rowCount < len(ids) {
 		reply.NextCursor = source.NewCursor(strconv.Itoa(ids[rowCount-1]))
 	}
@@ -44,7 +50,7 @@ func (s *keysetSource) serveRead(read *Read) *Reply {
 
 // readPage consumes up to rowCount rows from start, and moves start after them.
 func (s *keysetSource) readPage(t *testing.T, start *Start, rowCount int) (ids []string, isAtEnd bool) {
-	opened, err := NewKeysetIterator(*start, 7)
+	opened, err := NewKeysetIterator(newKeysetContract(7), *start)
 	require.NoError(t, err)
 	demand := Demand{MinRowCount: int64(rowCount + s.random.IntN(5))}
 	for reads := opened.PlanReads(demand); len(reads) > 0 && rowCount > 0; reads = opened.PlanReads(demand) {
@@ -69,11 +75,11 @@ func TestKeysetIteratorGivesEachUnchangedMatchOnce(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		served := &keysetSource{matchInterval: 1 + 2*random.IntN(4), random: random}
-		start := Start{Key: []Key{{}, getKey(31)}[seed%2]}
+		var start Start
 		var expected, actual []string
 		for id := 2; id < 200; id += 2 {
 			served.ids = append(served.ids, id)
-			if id%served.matchInterval == 0 && getKey(id).Compare(start.Key) >= 0 {
+			if id%served.matchInterval == 0 {
 				expected = append(expected, strconv.Itoa(id))
 			}
 		}
@@ -108,7 +114,7 @@ func TestKeysetIteratorStopsWhereTheDemandEnds(t *testing.T) {
 			for id := range 100 {
 				served.ids = append(served.ids, id+1)
 			}
-			opened, err := NewKeysetIterator(Start{}, 1)
+			opened, err := NewKeysetIterator(newKeysetContract(1), Start{})
 			require.NoError(t, err)
 			rowCount := 0
 			for reads := opened.PlanReads(test.demand); len(reads) > 0; reads = opened.PlanReads(test.demand) {
@@ -123,16 +129,35 @@ func TestKeysetIteratorStopsWhereTheDemandEnds(t *testing.T) {
 
 func TestKeysetIteratorRejectsAReplyThatContradictsItsContract(t *testing.T) {
 	for code, reply := range map[api.SourceCode]*Reply{
-		api.SourceInvalidResponse: {Rows: []ScannedRow{{Key: getKey(9), Cursor: "9"}, {Key: getKey(3), Cursor: "3"}}},
+		api.SourceInvalidResponse: {Rows: []ScannedRow{{Key: getKey(9), Cursor: "9"}, {Key: getKey(3), Cursor: "3"}}, RetainedEnd: 2},
 		api.SourceCursorLoop:      {Rows: []ScannedRow{{Key: getKey(2), Cursor: "2"}}, NextCursor: source.NewCursor("7")},
 		api.SourceTimeout:         {Err: source.Errorf(api.SourceTimeout, "no reply")},
 	} {
-		opened, err := NewKeysetIterator(Start{Continuation: Continuation{Position: string(KindKeyset) + "2"}}, 10)
+		opened, err := NewKeysetIterator(newKeysetContract(10), Start{Continuation: NewKeysetContinuation(1, 2, "2", false)})
 		require.NoError(t, err)
 		require.Len(t, opened.PlanReads(Demand{MinRowCount: 5}), 1)
 		_, err = opened.AcceptReply(reply)
 		require.ErrorContains(t, err, string(code))
 	}
-	_, err := NewKeysetIterator(Start{Continuation: Continuation{Position: string(KindRange)}}, 10)
+	_, err := New(newKeysetContract(10), Start{Continuation: Continuation{Position: string(KindKeyless)}})
 	require.ErrorContains(t, err, string(api.SourceReconfigured))
+}
+
+func TestKeysetIteratorCountsItsRowsWithoutTheCursor(t *testing.T) {
+	served := &keysetSource{matchInterval: 1, random: rand.New(rand.NewPCG(1, 0))}
+	for id := range 40 {
+		served.ids = append(served.ids, id+1)
+	}
+	var start Start
+	served.readPage(t, &start, 30)
+	start.Continuation = start.Continuation.Shorten(DetailMinimal)
+	require.Empty(t, start.Continuation.Hint)
+	ids, _ := served.readPage(t, new(start), 2)
+	require.Equal(t, []string{"31", "32"}, ids)
+
+	served.ids = served.ids[1:]
+	ids, _ = served.readPage(t, &start, 2)
+	require.Equal(t, []string{"2", "3"}, ids)
+	position, _ := decodeKeysetPosition(start.Continuation.Position)
+	require.True(t, position.marksRows)
 }

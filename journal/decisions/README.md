@@ -5,6 +5,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 
 | Entry | Subject |
 | --- | --- |
+| [admission](admission.md) | Admission by CPU lag |
 | [baseline](baseline.md) | The baseline |
 | [bounded-prefetch](bounded-prefetch.md) | Bounded prefetch |
 | [bounds](bounds.md) | Bounds: whom a merge of thousands of streams must ask |

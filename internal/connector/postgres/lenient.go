@@ -11,9 +11,10 @@ import (
 // The expressions that widen a condition for query.Predicate.IsLenientAtSource.
 
 const (
-	// mailboxExpression is found in every keyword of which a part can match: Name <address>, a list of addresses, or an
-	// unreadableAddressExpression.
-	mailboxExpression = `>|@.*@|` + unreadableAddressExpression
+	// mailboxExpression is found in every keyword of which a part can match: Name <address>, an address beside a
+	// delimiter or between apostrophes, or an unreadableAddressExpression. The range &-) includes the apostrophe, so
+	// that the expression needs no escape in an SQL literal.
+	mailboxExpression = `>|(^[&-)]|[]["(),:;<[:space:]]).*@|@.*[]["&-),:;<[:space:]]|` + unreadableAddressExpression
 	// unreadableAddressExpression is found in every keyword that satisfies match.IsUnreadableAddress.
 	unreadableAddressExpression = `=|IMCEA|mcea`
 

@@ -98,7 +98,7 @@ func (f field) formatWork(byteCost, repairCost float64) (terms string) {
 		terms += fmt.Sprintf(" + coalesce(octet_length(t.%s::text), 0) * %.0f::int8 / 4", f.column.quoteName(), 4*byteCost)
 	}
 	if repairCost > 0 && f.fieldType == query.Keyword {
-		terms += fmt.Sprintf(` + CASE WHEN t.%s::text COLLATE "C" LIKE ANY (ARRAY['%%>%%', '%%@%%@%%', '%%=%%', '%%u00%%']) THEN octet_length(t.%[1]s::text) * %.0f::int8 ELSE 0 END`,
+		terms += fmt.Sprintf(` + CASE WHEN t.%s::text COLLATE "C" LIKE ANY (ARRAY['%%>%%', '%%@%%@%%', '%% %%', '%%=%%', '%%u00%%']) THEN octet_length(t.%[1]s::text) * %.0f::int8 ELSE 0 END`,
 			f.column.quoteName(), repairCost)
 	} else if repairCost > 0 {
 		terms += fmt.Sprintf(" + coalesce(nullif(octet_length(t.%s::text), length(t.%[1]s::text)), 0) * %.0f::int8", f.column.quoteName(), repairCost)

@@ -9,9 +9,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 )
 
-// unreadableAddressPattern matches an address that Exchange has encapsulated, its distinguished name of a mailbox, and an X.400
-// address. None of them tells the party's mail address.
-var unreadableAddressPattern = regexp.MustCompile(`(?i)(^|[\s<"',;:\[])(IMCEA[a-z0-9]+-\S*@|/o=[^/]+/(ou|cn)=|c=[a-z]{2};\s*a(dmd)?=)`)
+// unreadableAddressPattern matches an address that Exchange has encapsulated, a distinguished name of Exchange or
+// Notes, and an X.400 address that starts with its country or with a name. None of them tells the party's mail address.
+var unreadableAddressPattern = regexp.MustCompile(`(?i)(^|[\s<"',;:\[])(IMCEA[a-z0-9]+-\S*@|` +
+	`/o=[^/]+/(ou|cn)=|cn=[^/]+/ou?=|c=[a-z]{2};\s*a(dmd)?=|[gs]=[^@]+;\s*c=[a-z]{2}\b)`)
 
 // IsUnreadableAddress reports whether value names a party by something other than a mail address.
 func IsUnreadableAddress(value string) bool { return hasUnreadableAddress([]byte(value)) }

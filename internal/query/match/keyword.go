@@ -46,7 +46,7 @@ func removeAccentsBefore(test scalarTest) scalarTest {
 func acceptMailboxes(test scalarTest) scalarTest {
 	return func(text []byte, buffers *normalizer) truthValue {
 		result := test(text, buffers)
-		if result == truthFalse && bytes.Count(text, []byte("@")) > 1 {
+		if result == truthFalse && hasDelimitedAddress(text) {
 			result = testAddresses(test, text, buffers)
 		}
 		for result == truthFalse && bytes.Contains(text, []byte(">")) {
@@ -60,12 +60,26 @@ func acceptMailboxes(test scalarTest) scalarTest {
 	}
 }
 
-// testAddresses applies test to each address of a list.
+// addressDelimiters can surround an address: in a list, beside a comment, in brackets or quotes, or after "mailto:".
+// The PostgreSQL connector's mailboxExpression must find each of them.
+const addressDelimiters = ",;:<>()[]\" \t\r\n"
+
+// hasDelimitedAddress reports whether text may have an address that is not the whole of it.
+func hasDelimitedAddress(text []byte) bool {
+	return bytes.IndexByte(text, '@') >= 0 &&
+		(text[0] == '\'' || text[len(text)-1] == '\'' || bytes.ContainsAny(text, addressDelimiters))
+}
+
+// testAddresses applies test to each address in text. An address may itself start with an apostrophe, so it is tested
+// with and without the apostrophes that Outlook writes around it.
 func testAddresses(test scalarTest, text []byte, buffers *normalizer) truthValue {
 	for len(text) > 0 {
-		start := bytes.LastIndexAny(text, ",;<> \t\r\n") + 1
-		if item := text[start:]; bytes.Contains(item, []byte("@")) && test(item, buffers) == truthTrue {
-			return truthTrue
+		start := bytes.LastIndexAny(text, addressDelimiters) + 1
+		if item := text[start:]; bytes.Contains(item, []byte("@")) {
+			unquoted := bytes.Trim(item, "'")
+			if test(item, buffers) == truthTrue || len(unquoted) < len(item) && test(unquoted, buffers) == truthTrue {
+				return truthTrue
+			}
 		}
 		text = text[:max(start-1, 0)]
 	}

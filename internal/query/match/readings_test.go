@@ -229,6 +229,7 @@ func compilePartyQuery(t *testing.T, source string) *Matcher {
 func TestUnreadableAddressIsAPossibleMatch(t *testing.T) {
 	for _, members := range []string{
 		`"from":"IMCEAEX-_O=NORTH_OU=EXCHANGE_CN=RECIPIENTS_CN=DANA@relay.example"`, `"from":["bob@x.example","/o=North/ou=Group/cn=Dana"]`,
+		`"from":"CN=Dana Weiss/OU=Legal/O=North"`, `"from":"G=Dana; S=Weiss; O=North; C=US"`,
 		`"from":"Dana </O=NORTH/OU=GROUP/CN=DANA>"`, `"from":"imceanotes-Dana+20Weiss_North@relay.example"`,
 		`"from":[],"alternative_readings":{"from":{"lacks_address":true}}`,
 	} {

@@ -68,6 +68,18 @@ func TestEveryMailboxOfAValueMatches(t *testing.T) {
 	checkTypedForms(t, true, map[string][]string{"recipients:@north.example": values, "to:dana@north.example": values})
 }
 
+func TestDelimitedAddressMatches(t *testing.T) {
+	values := []string{
+		"dana@north.example;", " dana@north.example ", "'dana@north.example'", `"dana@north.example"`,
+		"dana@north.example (Dana Weiss)", "Dana Weiss [mailto:dana@north.example]", "SMTP:dana@north.example",
+		"Bob Lee, dana@north.example", "'bob@south.example'; 'dana@north.example'",
+	}
+	checkTypedForms(t, true, map[string][]string{"recipients:@north.example": values, "to:dana@north.example": values})
+	checkTypedForms(t, false, map[string][]string{
+		"to:dana@north.example": {"o'dana@north.example;", "(dana@north.example.org)", "'adana@north.example'"},
+	})
+}
+
 func TestPushedAddressMatchesInsideAMailbox(t *testing.T) {
 	knownbug.Run(t, "recipients:dana@north.example on Dana", func(t *testing.T) {
 		checkTypedForms(t, true, map[string][]string{"recipients:dana@north.example": {"Dana <dana@north.example>"}})

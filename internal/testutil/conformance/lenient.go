@@ -23,7 +23,7 @@ var (
 	wordSeparators      = []string{" ", " ", ", ", ".", "_", "'", "-", "\n", "@", "。", "\u200b", "\u00a0"}
 	unreadableAddresses = []string{
 		"/O=NORTH/OU=EXCHANGE/CN=RECIPIENTS/CN=DW", "EX:/o=North/cn=dw", "IMCEAEX-_O=NORTH_CN=DW@relay.example", "DW <imceanotes-dw@relay.example>",
-		"c=de;a= ;p=North;s=W",
+		"c=de;a= ;p=North;s=W", "CN=DW/O=North", "G=D;S=W;O=North;C=DE",
 	}
 	lenientPeople = [][2]string{
 		{"Dana Weiss", "dana@north.example"}, {"Lee, Bob", "bob@south.example"}, {"Jörg Straße", "jörg.strasse@north.example"},
@@ -40,7 +40,10 @@ func GenerateLenientValues(random *rand.Rand, count int) (texts, keywords []stri
 		}
 		var mailboxes []string
 		for _, person := range pickValues(random, lenientPeople, 1+random.IntN(2)) {
-			format := pickValue(random, []string{"%[2]s", "%s <%s>", `"%s" <%s>`, "<%[2]s>", strings.Repeat("other@west.example, ", 15) + "%[2]s"})
+			format := pickValue(random, []string{
+				"%[2]s", "%s <%s>", `"%s" <%s>`, "<%[2]s>", strings.Repeat("other@west.example, ", 15) + "%[2]s",
+				"%[2]s;", "'%[2]s'", "%[2]s (%[1]s)", "%s [mailto:%s]", "SMTP:%[2]s", "\t%[2]s", `"%[2]s"`,
+			})
 			mailbox := fmt.Sprintf(format, person[0], person[1])
 			mailboxes = append(mailboxes, pickValue(random, []string{mailbox, strings.ToUpper(mailbox), norm.NFD.String(mailbox)}))
 		}

@@ -33,5 +33,5 @@ const (
 
 	// SkippedStartExpression matches the start of whatever has a letter or a digit, and can stand between the words of a phrase.
 	// It ends with neither.
-	SkippedStartExpression = `([][<&{|]|":|![^ \n]|%\()`
+	SkippedStartExpression = `([][<&{|]|~~|":|![^ \n]|%\()`
 )

@@ -24,8 +24,12 @@ var (
 	effectByElement = buildElementEffects()
 	// optionalElements have content that a reader may skip.
 	optionalElements = strings.Fields("del ref rp rt s strike sub sup")
-	// otherBracketPattern matches a declaration, or the target of a link in the notation of Slack.
-	otherBracketPattern = regexp.MustCompile(`^<(!\[CDATA\[|(?i:!doctype|\?xml)[^<>]*>|(https?://|mailto:)[^\s|<>]*\|)`)
+	// otherBracketPattern matches a declaration, a conditional section of Microsoft Office, the target of a link in the
+	// notation of Slack, or a tag with "<" in a quoted value.
+	otherBracketPattern = regexp.MustCompile(`^<(!\[CDATA\[|(?i:!doctype|\?xml|!\[(end)?if)[^<>]*>|` +
+		`(https?://|mailto:)[^\s|<>]*\||[A-Za-z][\w:-]*(\s+[\w:-]+=("[^"]*"|'[^']*'|[\w#%-]+))+\s*/?>)`)
+	// escapedTagPattern matches an escaped tag that has no end tag.
+	escapedTagPattern = regexp.MustCompile(`^&lt;(?i:br|hr|p|li) ?/?&gt;`)
 )
 
 func buildElementEffects() map[string]effect {
@@ -41,7 +45,7 @@ func buildElementEffects() map[string]effect {
 	return effects
 }
 
-// optionalElement is the start of one of the optionalElements.
+// optionalElement is the start of one of the optionalElements, or of a hidden span.
 type optionalElement struct {
 	name         string
 	outputOffset int
@@ -76,32 +80,50 @@ func (r *renderer) readAngleBracket(start int) int {
 	}
 	outputOffset := r.getOutputOffset(start)
 	r.applyEffect(start, length, kind)
-	if slices.Contains(optionalElements, name) {
+	if isEndTag || slices.Contains(optionalElements, name) || isHiddenSpan(name, rest[:length]) {
 		next, _ := utf8.DecodeRuneInString(rest[length:])
 		r.addOptionalTag(optionalElement{name, outputOffset, reading.IsWordCharacter(next)}, isEndTag)
 	}
 	return length
 }
 
+// isHiddenSpan reports whether tag, a start tag of the element name, is a span that a browser does not display.
+func isHiddenSpan(name, tag string) bool {
+	return name == "span" && (strings.Contains(tag, "display:none") || strings.Contains(tag, "display: none"))
+}
+
 // readUnknownTag leaves a tag with references to the other rules, since its attributes may be text.
 func (r *renderer) readUnknownTag(start, length int) int {
 	if strings.Contains(r.stored[start:start+length], "&") {
+		r.openOptionalRange(start, length)
 		return 0
 	}
 	return r.applyEffect(start, length, mayBeTag)
 }
 
+// readEscapedTag lets a phrase pass over a tag such as &lt;br&gt; at start.
+func (r *renderer) readEscapedTag(start int) {
+	if rest := r.stored[start:]; strings.HasPrefix(rest, "&lt;") {
+		if length := len(escapedTagPattern.FindString(rest[:min(len(rest), maxReferenceBytes)])); length > 0 {
+			r.openOptionalRange(start, length)
+		}
+	}
+}
+
 func (r *renderer) addOptionalTag(tag optionalElement, isEndTag bool) {
-	open := r.optionalElement
+	index := slices.IndexFunc(r.openElements, func(open optionalElement) bool { return open.name == tag.name })
 	switch {
+	case !isEndTag && index < 0:
+		r.openElements = append(r.openElements, tag)
 	case !isEndTag:
-		r.optionalElement = tag
-	case open.name == tag.name:
+		r.openElements[index] = tag
+	case index >= 0:
+		open := r.openElements[index]
 		r.alternatives = append(r.alternatives, reading.Alternative{Start: open.outputOffset, End: len(r.output), Text: " "})
 		if open.startsWithWord {
 			r.wordAlternatives = append(r.wordAlternatives, reading.Alternative{Start: open.outputOffset, End: len(r.output)})
 		}
-		r.optionalElement = optionalElement{}
+		r.openElements = slices.Delete(r.openElements, index, index+1)
 	}
 }
 

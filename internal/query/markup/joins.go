@@ -44,6 +44,36 @@ func (r *renderer) canJoin(start, end int) bool {
 	if !r.noteMarkup(r.stored[start:end]) || r.hasMarkupTerm {
 		return true
 	}
+	if r.stored[start] != '<' {
+		return r.hasLongNeighbor(start, end)
+	}
+	if start >= r.tagRun.end {
+		r.tagRun.end = r.skipTags(end)
+		r.tagRun.hasLongNeighbor = r.hasLongNeighbor(start, r.tagRun.end)
+	}
+	return r.tagRun.hasLongNeighbor
+}
+
+// tagRun is a run of adjacent tags, such as </w:t></w:r><w:r><w:t>. The same fragments surround each of them.
+type tagRun struct {
+	end             int
+	hasLongNeighbor bool
+}
+
+// skipTags returns the offset after the adjacent tags that start at offset.
+func (r *renderer) skipTags(offset int) int {
+	for strings.HasPrefix(r.stored[offset:], "<") {
+		_, _, length := parseTag(r.stored[offset:])
+		if length == 0 {
+			break
+		}
+		offset += length
+	}
+	return offset
+}
+
+// hasLongNeighbor reports whether a long fragment, or a letter outside ASCII, touches stored[start:end].
+func (r *renderer) hasLongNeighbor(start, end int) bool {
 	previous, _ := utf8.DecodeLastRuneInString(r.stored[:start])
 	next, _ := utf8.DecodeRuneInString(r.stored[end:])
 	isOtherLetter := func(character rune) bool { return character >= utf8.RuneSelf && unicode.IsLetter(character) }

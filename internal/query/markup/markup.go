@@ -80,8 +80,12 @@ type renderer struct {
 	alternatives []reading.Alternative
 	// wordAlternatives apply only between two word characters.
 	wordAlternatives []reading.Alternative
-	// optionalElement is the open element whose content a reader may skip.
-	optionalElement optionalElement
+	// openElements holds the last optionalElement of each name that has not ended.
+	openElements []optionalElement
+	// openRange is the outermost range whose end has not been rendered, and that a phrase may pass over.
+	openRange optionalRange
+	// tagRun is the last run of adjacent tags that canJoin has examined.
+	tagRun tagRun
 	// absentTexts lists what findText has not found, so that no search to the end is repeated.
 	absentTexts []string
 	hasBBCode   bool
@@ -92,11 +96,15 @@ type renderer struct {
 func renderText(stored string) reading.Text {
 	r := renderer{stored: stored, hasBBCode: strings.Contains(stored, "[/")}
 	for index := 0; index < len(stored); index++ {
+		if index == r.openRange.storedEnd {
+			r.closeOptionalRange()
+		}
 		length := 0
 		switch first := stored[index]; {
 		case first == '<':
 			length = r.readAngleBracket(index)
 		case first == '&':
+			r.readEscapedTag(index)
 			length = r.readReference(index)
 		case wikiRulesByFirstByte[first] != nil:
 			length = r.readWikiMarkup(index)
@@ -165,6 +173,23 @@ func (r *renderer) applyEffect(start, length int, kind effect) int {
 		r.alternatives = append(r.alternatives, reading.Alternative{Start: offset, End: offset + length, Text: " "})
 	}
 	return length
+}
+
+// optionalRange is a range of the kind mayBeSkipped whose content has further markup.
+type optionalRange struct{ outputStart, storedEnd int }
+
+// openOptionalRange lets a phrase pass over the length bytes at start, which the other rules still render. It has no
+// effect inside another such range, or if a piece of markup crosses the end of the range.
+func (r *renderer) openOptionalRange(start, length int) {
+	if start >= r.openRange.storedEnd {
+		r.openRange = optionalRange{r.getOutputOffset(start), start + length}
+	}
+}
+
+func (r *renderer) closeOptionalRange() {
+	if start, end := r.openRange.outputStart, r.getOutputOffset(r.openRange.storedEnd); start < end {
+		r.alternatives = append(r.alternatives, reading.Alternative{Start: start, End: end, Text: " "})
+	}
 }
 
 // addOptionalJoin lets the output range [start, end) vanish, together with such a range that ends at start.

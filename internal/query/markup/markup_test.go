@@ -70,6 +70,7 @@ func FuzzRead(f *testing.F) {
 func BenchmarkRead(b *testing.B) {
 	for name, piece := range map[string]string{
 		"html": `<p class="a">Paid in Z&uuml;rich by <strong>wire</strong> transfer.</p>`, "tags": `<a x="`, "brackets": "[[a](", "braces": "{a:", "stars": "a**",
+		"pipes": "|#a", "images": "![a](", "tildes": "~~a ", "runs": "<x>", "titles": "](a/ '",
 	} {
 		stored := strings.Repeat(piece, 1<<20/len(piece))
 		b.Run(name, func(b *testing.B) {

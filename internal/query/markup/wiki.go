@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// maxRuleBytes bounds one piece of wiki markup, such as the target of a link.
+// maxRuleBytes bounds the searches that could otherwise read the same bytes for each of many pieces of markup.
 const maxRuleBytes = 2 << 10
 
 const (
@@ -13,7 +13,7 @@ const (
 	// The markup that can stand inside a word, in the syntax that Go and PostgreSQL share.
 	bbCodeInlineSyntax   = `\[/?[A-Za-z]+(=[^][]*)?\]`
 	jiraInlineSyntax     = `\{color(:[^{}]*)?\}|\{[*_+^~-]\}`
-	markdownTargetSyntax = `\]\([^()\s]*[/.:#][^()\s]*(\([^()\s]*\)[^()\s]*)?( "[^"]*")?\)`
+	markdownTargetSyntax = `\]\([^()\s]*[/.:#][^()\s]*(\([^()\s]*\)[^()\s]*)?( "[^"]*"| '[^']*')?\)`
 	bracketSyntax        = `\{\{|\}\}|\]\]|\[[*_]|[*_]\]`
 	emphasisSyntax       = "[*~`]+|''+"
 )
@@ -29,6 +29,8 @@ type wikiRule struct {
 	// isPunctuation is true if the markup has no word, so that it matters only inside one.
 	isPunctuation bool
 	isEmphasis    bool
+	// isContainer is true if the other rules render the content of a match of the kind mayBeSkipped.
+	isContainer bool
 }
 
 func newWikiRule(prefixes, syntax string, rule wikiRule) *wikiRule {
@@ -36,8 +38,15 @@ func newWikiRule(prefixes, syntax string, rule wikiRule) *wikiRule {
 	return &rule
 }
 
-// wikiRulesByFirstByte holds the rules in the order in which they are tried.
+// wikiRulesByFirstByte holds the rules in the order in which they are tried. A match has no maximum length, since a
+// target can be a data URL. Each repetition must therefore stop at a byte of its rule's prefix, or the time is quadratic.
 var wikiRulesByFirstByte = indexWikiRules(
+	// Images and deleted text whose delimiters are markup too
+	newWikiRule("![", `!\[[^][]*\]\([^()]*\)`, wikiRule{kind: mayBeSkipped, isContainer: true}),
+	newWikiRule("[[File: [[Image:", `\[\[[^][]*\]\]`, wikiRule{kind: mayBeSkipped, isContainer: true}),
+	newWikiRule("[i [I [s [S", `(?i)\[img(=[^][]*)?\][^][]*\[/img\]|\[s\][^][]*\[/s\]`,
+		wikiRule{kind: mayBeSkipped, isContainer: true, isBBCode: true}),
+	newWikiRule("~~", `~~[^~\n]*[^~\s]~~`, wikiRule{kind: mayBeSkipped, isContainer: true}),
 	// BBCode
 	newWikiRule("[", `(?i)\[/?(b|i|u|s|color|colour|size|font|url|email|highlight|sub|sup)(=[^][]*)?\]`,
 		wikiRule{kind: joins, isBBCode: true}),
@@ -46,10 +55,11 @@ var wikiRulesByFirstByte = indexWikiRules(
 	// Jira
 	newWikiRule("{color {* {_ {+ {^ {~ {-", jiraInlineSyntax, wikiRule{kind: joins}),
 	newWikiRule("{q {c {n {p {a", `\{(quote|code|noformat|panel|anchor)(:[^{}]*)?\}`, wikiRule{kind: separates}),
-	newWikiRule("|", `\|(`+linkSchemes+`|[#^])[^][]*\]`, wikiRule{kind: separates}),
+	newWikiRule("|", `\|(`+linkSchemes+`|[#^])[^][|]*(\|[^][|]*){0,8}\]`, wikiRule{kind: separates}),
+	newWikiRule("|", `\|[^][|\n]*\]`, wikiRule{kind: mayBeSkipped, isContainer: true}),
 	// Markdown
 	newWikiRule("](", markdownTargetSyntax, wikiRule{kind: joins}),
-	newWikiRule("]( ][", `\]\([^()\s]+\)|\]\[[^][]*\]`, wikiRule{kind: mayBeSkipped}),
+	newWikiRule("]( ][", `\]\([^()\s]+( "[^"]*")?\)|\]\(<[^<>]*>\)|\]\[[^][]*\]`, wikiRule{kind: mayBeSkipped}),
 	// MediaWiki
 	newWikiRule("[[", `\[\[[^][|]*\|`, wikiRule{kind: separates}),
 	newWikiRule("[h [f [m", `\[`+linkSchemes+`[^][\s]* `, wikiRule{kind: separates}),
@@ -80,7 +90,7 @@ func indexWikiRules(rules ...*wikiRule) (rulesByFirstByte [256][]*wikiRule) {
 func (w *wikiRule) measureMatch(text string) int {
 	for _, prefix := range w.prefixes {
 		if strings.HasPrefix(text, prefix) {
-			return len(w.pattern.FindString(text[:min(len(text), maxRuleBytes)]))
+			return len(w.pattern.FindString(text))
 		}
 	}
 	return 0
@@ -103,7 +113,8 @@ func (r *renderer) readWikiMarkup(start int) int {
 			return length
 		case rule.isEmphasis:
 			return r.readEmphasis(start, length)
-		case rule.kind == mayBeSkipped && strings.ContainsAny(r.stored[start:end], "<&"): // The text may have further markup.
+		case rule.isContainer || rule.kind == mayBeSkipped && strings.ContainsAny(r.stored[start:end], "<&"):
+			r.openOptionalRange(start, length) // The text may have further markup.
 			continue
 		}
 		return r.applyEffect(start, length, rule.kind)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func compileForBody(t testing.TB, text string, traits query.Traits) *Matcher {
@@ -59,6 +60,39 @@ func TestDisplayedTextIsCertainAndMarkupIsPossible(t *testing.T) {
 		assert.Equal(t, test.expected == Possible, row.GetValue(query.UnsearchablePartsField) != nil, "mark for %s in %v", test.text, test.body)
 		assert.Equal(t, stored, string(row.GetValue("body")))
 	}
+}
+
+func TestPhraseMatchesAcrossNestedAndLongMarkup(t *testing.T) {
+	longValue := strings.Repeat("A", 5000)
+	matcher := compileForBody(t, `"wire transfer"`, query.TraitMarkup)
+	for expected, bodies := range map[Result][]string{
+		Certain: {
+			"[wire](https://x.example/" + longValue + ") transfer", "[wire](https://x.example 'title') transfer",
+			`wire <a title="a<b" href=x>transfer</a>`, "wire <![if !vml]> <![endif]>transfer",
+		},
+		Possible: {
+			"wire ![logo](a.png) transfer", "wire ![logo](data:image/png;base64," + longValue + ") transfer",
+			"wire [img]http://x.example/a.png[/img] transfer", "wire [[File:a.png|thumb]] transfer",
+			"wire ~~old~~ transfer", "wire [s]old[/s] transfer", "wire <del>old <s>a</s> b</del> transfer",
+			`wire<ref name="a">x <sup>1</sup> y</ref> transfer`, "wire&lt;br/&gt;transfer",
+			"[wire](page?a=1&b=2) transfer", "[wire](<my page>) transfer", "[wire|Some Page] transfer",
+			`wire <ac:link title="a &amp; b">transfer`, "wire {{cite|a &amp; b}} transfer",
+			"<w:t>wire tr</w:t></w:r><w:r><w:rPr><w:b/></w:rPr><w:t>ansfer</w:t>",
+			`wire trans<span style="display:none">x</span>fer`,
+		},
+		No: {"wire ![logo](a.png) the transfer", "wire ~~old~~ the ~~new~~ transfer", "wire <del>old</s> transfer"},
+	} {
+		for _, body := range bodies {
+			assert.Equal(t, expected, matcher.Evaluate(buildBodyRow(t, body)), "%.80s", body)
+		}
+	}
+}
+
+func TestReferenceWithoutASemicolonIsDecoded(t *testing.T) {
+	knownbug.Run(t, "zürich in Z&#252rich", func(t *testing.T) {
+		row := buildBodyRow(t, "Z&#252rich")
+		assert.True(t, compileForBody(t, "zürich", query.TraitMarkup).Match(row), "zürich in Z&#252rich")
+	})
 }
 
 func BenchmarkMarkup(b *testing.B) {

@@ -48,12 +48,15 @@ var (
 		"<b>", "</B>", "</i><i>", `<span style="color: red; margin: 0">`, `<a href="https://x.example/?a=1&amp;b=2" title="a>b">`, "<wbr>", "<br>",
 		"<!-- a <p> b -->", "<x:y>", "<sup>1</sup>", "<del>old</del>", "<img src=a>", "&shy;", "&#8203;", "&#xfe0f;", "\u200b<b>", "<b>\n", "&#10;",
 		"[b]", "[/color]", "[url=http://x.example]", "{color:#f00}", "{*}", "{_}", "{{", "}}", "**", "*", "~~", "`", "''", "]]", "[_", "_]", "[*",
-		"](http://x.example/a_(b))", "&lt;b&gt;&lt;/b&gt;",
+		"](http://x.example/a_(b))", "&lt;b&gt;&lt;/b&gt;", "</w:t><w:r><w:t>", "<del>a<s>b</s></del>",
+		`<span style="display:none">x</span>`,
 	}
 	markupBetweenWords = []string{
 		" ", " ", "&nbsp;", "&nbsp ", "&#160;", "&amp;", "&rarr;", "</p><p>", "</td>\n<td class=a>", "<style>p {a: b}</style>", " <sup>a b</sup> ", "<dd>",
 		"|http://x.example] ", " [[A page|", " [http://x.example ", `":http://x.example/ü `, " %{color:red}", " %(note)", " !a.png! ", "[12] ", "][ref] ",
 		"{quote}", "{code:java}", "[quote=Dana]", " {{cite|a b}} ", " <https://x.example|", "<![CDATA[", ".", "_",
+		" ![a](b.png) ", " ~~old~~ ", " [s]old[/s] ", " [[File:a.png|b]] ", "|A page] ", "&lt;br&gt;", "<![endif]>",
+		`<a title="a<b">`, `<x y="a&amp;b">`, "](a?b=1&c=2) ", "](http://x.example 'a') ",
 	}
 )
 

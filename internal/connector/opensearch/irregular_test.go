@@ -142,6 +142,8 @@ func (f fixture) testOverlongRow(t *testing.T) {
 	opened := f.newSubject(t, "index: strict\nid_field: id\nmax_row_bytes: 1KiB\nfields: {body: {type: text}, note: {type: text}}").OpenConnector(t)
 	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "zebra"}, []string{"2"})
 	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "long OR zebra"}, []string{"1", "2"})
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "unsearchable:true"}, []string{"1"})
+	conformance.CheckWalks(t, opened, api.SearchRequest{Query: "NOT unsearchable:true"}, []string{"2"})
 	assert.Equal(t, map[string][]string{"1": {"body: the row exceeds max_row_bytes"}}, conformance.ListUnsearchableParts(t, opened))
 	assert.Contains(t, fmt.Sprint(opened.(*connector).Diagnose(t.Context(), nil)), `every document that lacks "note"`)
 }

@@ -223,7 +223,9 @@ func (r *hitReader) readHit() error {
 	}
 	err = r.buildRow(key.ID, &current, 0)
 	if maxRowBytes := r.connector.capabilities.MaxRowBytes; err == nil && len(r.row.JSON) > maxRowBytes {
-		if !match.Compile(r.residual).Match(&r.row.Record) {
+		// Only the shortened row has the part that unsearchable:true selects.
+		readsParts := slices.Contains(r.residual.ListFields(), query.UnsearchablePartsField)
+		if !readsParts && !match.Compile(r.residual).Match(&r.row.Record) {
 			return nil // Only the wider query of the cluster has selected it.
 		}
 		err = r.buildRow(key.ID, &current, maxRowBytes)

@@ -32,6 +32,7 @@ type Counts struct {
 	// UnreadRowCount is UnreadRows.GetRowCount.
 	UnreadRowCount *int64     `json:"unread_row_count"`
 	UnreadRows     UnreadRows `json:"unread_rows"`
+	TermCounts
 }
 
 // CountProgress says how far the count of one source is.

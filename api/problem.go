@@ -108,6 +108,8 @@ type Problem struct { //nolint:errname // RFC 9457 names it, and clients also us
 	Sources []SourceFailure `json:"sources,omitempty"`
 	// Position is the 1-based index, in Unicode code points, of the fault in an invalid query.
 	Position int `json:"position,omitempty"`
+	// InvalidTerms lists every invalid term of a term report.
+	InvalidTerms []InvalidTerm `json:"invalid_terms,omitempty"`
 	// RetryAfterSeconds repeats the Retry-After header, which an export stream cannot send.
 	RetryAfterSeconds int `json:"retry_after_seconds,omitempty"`
 	// Profile is nil unless a search asked for it.

@@ -51,6 +51,8 @@ type SearchRequest struct {
 	ReadMode string `json:"read_mode,omitempty"`
 	// RestartSources names sources that are read again from their start. Their later rows have MayRepeat.
 	RestartSources []string `json:"restart_sources,omitempty"`
+	// Terms makes a count a term report: Query is the scope, and each term is a query of its own. Only /v1/count accepts it.
+	Terms []string `json:"terms,omitempty"`
 	// Profile adds a Profile to the page, or to its refusal. Only /v1/search returns one.
 	Profile bool `json:"profile,omitempty"`
 }

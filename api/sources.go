@@ -51,6 +51,8 @@ type Term struct {
 	Prefix bool   `json:"prefix,omitempty"`
 	// Wildcard is true if * in Text stands for any characters within a word, and ? for one.
 	Wildcard bool `json:"wildcard,omitempty"`
+	// Regex is true if Text is an RE2 expression, which ignores letter case.
+	Regex bool `json:"regex,omitempty"`
 	// IgnoreAccents is true if Text also matches its spellings with other accents.
 	IgnoreAccents bool `json:"ignore_accents,omitempty"`
 }

@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -113,6 +114,11 @@ func (c *Client) ListSources(ctx context.Context) (*api.SourceList, error) {
 	return call[api.SourceList](ctx, c, http.MethodGet, "v1/sources", nil)
 }
 
+// ListPeople returns up to 20 entries of the node's people file in whose name or identifiers a word starts with prefix.
+func (c *Client) ListPeople(ctx context.Context, prefix string) (*api.PersonList, error) {
+	return call[api.PersonList](ctx, c, http.MethodGet, "v1/people?prefix="+url.QueryEscape(prefix), nil)
+}
+
 // ListSourceHealth tells whether each source that the caller may read answers.
 func (c *Client) ListSourceHealth(ctx context.Context) (*api.SourceHealthList, error) {
 	return call[api.SourceHealthList](ctx, c, http.MethodGet, "v1/sources/health", nil)
@@ -130,9 +136,9 @@ func (c *Client) GetServerURL() string {
 
 // validateEncoding refuses what the server would. json.Marshal would replace each invalid byte, and so search for other text.
 func validateEncoding(request api.SearchRequest) error {
-	for _, text := range append([]string{request.Query}, request.Sources...) {
+	for _, text := range slices.Concat([]string{request.Query}, request.Sources, request.Terms) {
 		if !utf8.ValidString(text) {
-			return api.NewProblem(api.CodeInvalidRequest, "query and sources must be valid UTF-8, and %.200q is not; convert it, for example with iconv", text)
+			return api.NewProblem(api.CodeInvalidRequest, "query, sources and terms must be valid UTF-8, and %.200q is not; convert it, for example with iconv", text)
 		}
 	}
 	return nil

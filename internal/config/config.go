@@ -36,6 +36,8 @@ type Config struct {
 	TLS          TLS    `yaml:"tls"`
 	TokenKeyFile string `yaml:"token_key_file"`
 	Auth         Auth   `yaml:"auth"`
+	// PeopleFile gives the identifiers of each name after person:. It is optional.
+	PeopleFile string `yaml:"people_file"`
 	// UserLimits bounds the requests of one caller on one node.
 	UserLimits Limits `yaml:"user_limits"`
 	// AuditLog is a file path, AuditLogStdout, or empty for no audit log.
@@ -133,7 +135,7 @@ func parseConfig(path string, data []byte) (*Config, error) {
 	if c.Auth.Mode == AuthModeOIDC && root.find("user_limits").isNull() {
 		c.UserLimits = Limits{MaxConcurrency: 32, RequestsPerSecond: 100}
 	}
-	for _, field := range []*string{&c.TokenKeyFile, &c.TLS.CertFile, &c.TLS.KeyFile} {
+	for _, field := range []*string{&c.TokenKeyFile, &c.PeopleFile, &c.TLS.CertFile, &c.TLS.KeyFile} {
 		*field = resolvePath(path, *field)
 	}
 	if c.AuditLog != AuditLogStdout {

@@ -22,6 +22,8 @@ type CountReport struct {
 	Query       string
 	Order       api.Order
 	SourceNames []string
+	// Terms is nil unless the count is a term report.
+	Terms []string
 	// SourceRequestCount counts the source requests of the call so far.
 	SourceRequestCount int
 }
@@ -55,13 +57,17 @@ func (e *Engine) Count(ctx context.Context, caller Caller, request *api.SearchRe
 
 // openCount returns the walk of request and the point at which its count starts.
 func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWalk, count.Progress, error) {
-	pageToken, sealedTally := token.CutCheckpoint(removeWhitespace(request.PageToken))
+	terms, err := e.openTermReport(&request)
+	if err != nil {
+		return nil, count.Progress{}, err
+	}
+	pageToken, sealedTally := token.CutCheckpoint(request.PageToken)
 	if sealedTally != "" {
 		request.PageToken = pageToken
 	}
 	request.StartTime = ""
-	current, err := e.openRequest(caller, &request, true)
-	if err != nil {
+	current := &openedWalk{engine: e, caller: caller, termReport: terms}
+	if err := current.openRequest(&request, true); err != nil {
 		return nil, count.Progress{}, err
 	}
 	if sealedTally == "" {
@@ -71,6 +77,9 @@ func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWal
 	tally, err := e.keys.OpenTally(pageToken, sealedTally, len(state.Sources))
 	if err != nil {
 		return nil, count.Progress{}, newInvalidTokenProblem(err)
+	}
+	if terms != nil {
+		tally.Terms = terms.Tally
 	}
 	for index := range state.Sources {
 		// The months are summed over the sources, so one source's share cannot be taken out.
@@ -103,7 +112,9 @@ func (w *openedWalk) hashTimeSettings(tally *count.Tally) uint16 {
 func (w *openedWalk) rewindCount() count.Progress {
 	w.token = w.token.Rewind()
 	w.resetFormatPins()
-	return count.Progress{State: w.token.State, Tally: count.NewTally(len(w.sources))}
+	tally := count.NewTally(len(w.sources))
+	tally.Terms = w.termReport.newTally()
+	return count.Progress{State: w.token.State, Tally: tally}
 }
 
 func (w *openedWalk) openCountedSource(index int) (count.Source, *source.Error) {
@@ -135,6 +146,11 @@ func (w *openedWalk) reportCount(progress count.Progress, isEnd bool, emit func(
 		tally.TimeHash = w.hashTimeSettings(&tally)
 		report.PageToken, err = w.engine.keys.SealCheckpoint(w.token, progress.State, &tally)
 		if err != nil {
+			return err
+		}
+	}
+	if w.termReport != nil {
+		if err := w.termReport.addCounts(report, progress.Tally.Terms, w.engine.termKeys[0]); err != nil {
 			return err
 		}
 	}

@@ -8,11 +8,13 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/count"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/query/people"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -31,6 +33,8 @@ type Options struct {
 	Sources []*Source
 	Keys    *token.KeyRing
 	Limiter *limiter.Limiter
+	// People is nil without a people file.
+	People *people.Directory
 }
 
 // Caller is the user on whose behalf a request runs.
@@ -49,6 +53,9 @@ type Engine struct {
 	keys      *token.KeyRing
 	limiter   *limiter.Limiter
 	directory *token.Directory
+	people    *people.Directory
+	// termKeys seal the checkpoints of term reports, the current key first.
+	termKeys [][]byte
 	// sources is sorted by name.
 	sources       []*boundSource
 	sourcesByName map[string]*boundSource
@@ -72,6 +79,7 @@ func (b *boundSource) lacksNullKeys() bool { return b.canSeekTime(false) && !b.c
 // New returns an Engine over options.Sources, whose names are distinct.
 func New(options Options) (*Engine, error) {
 	engine := &Engine{keys: options.Keys, limiter: options.Limiter, sourcesByName: map[string]*boundSource{}}
+	engine.people, engine.termKeys = options.People, options.Keys.DeriveKeys(count.TermKeyPurpose, count.TermKeySize)
 	var names []string
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}

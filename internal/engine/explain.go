@@ -107,11 +107,12 @@ func (w *openedWalk) explainSources(addHits func(int, *scan.Definition, *api.Sou
 func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplanation {
 	planned, state := &w.token.Plan.Sources[index], &w.token.State.Sources[index]
 	entry := api.SourceExplanation{Source: planned.Name, RowsScanned: state.Position.RowCount, PositionClass: w.getClass(index).String()}
+	parsed := w.token.Plan.Query.ForSource(planned.Name)
 	switch failure := w.checkSource(index); {
 	case state.Status == merge.Dropped:
 		entry.Status, entry.Detail = api.StatusDropped, w.describeDropped(index).Detail
-	case planned.IsEmpty && w.token.Plan.Query.DescribeMismatch(planned.Schema) != "":
-		entry.Status, entry.Detail = api.StatusNoSuchField, w.token.Plan.Query.DescribeMismatch(planned.Schema)
+	case planned.IsEmpty && parsed.DescribeMismatch(planned.Schema) != "":
+		entry.Status, entry.Detail = api.StatusNoSuchField, parsed.DescribeMismatch(planned.Schema)
 	case failure != nil:
 		entry.Status = api.StatusReconfigured
 		entry.Detail = failure.Detail

@@ -13,7 +13,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
-	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -40,48 +39,51 @@ type openedWalk struct {
 	unguardedIndexes []int
 	// scopeLogs is parallel to them in an export, and nil otherwise.
 	scopeLogs []source.ScopeLog
+	// termReport is nil unless the request is a count with terms.
+	termReport *termReport
 }
 
 // openWalk validates request and authorizes caller. A page is always computed from a token that was opened, also a
 // first page, so that its page_token reproduces it byte for byte.
 func (e *Engine) openWalk(caller Caller, request *api.SearchRequest) (*openedWalk, error) {
-	return e.openRequest(caller, request, false)
-}
-
-// openRequest is openWalk. With acceptsCheckpoint, the token may also be the first part of a checkpoint.
-func (e *Engine) openRequest(caller Caller, request *api.SearchRequest, acceptsCheckpoint bool) (*openedWalk, error) {
-	if err := validateRequest(request); err != nil {
-		return nil, err
-	}
-	current := &openedWalk{engine: e, caller: caller, text: removeWhitespace(request.PageToken)}
-	var err error
-	isChanged := true
-	if request.PageToken == "" {
-		if current.token, err = e.createToken(caller, request); err == nil {
-			current.findUnguardedSources()
-		}
-		if err == nil && request.StartTime != "" {
-			err = current.moveToStartTime(request)
-		}
-	} else {
-		isChanged, err = current.resume(request, acceptsCheckpoint)
-		if err == nil {
-			err = e.checkQueue(caller, current.sourceNames)
-		}
-	}
-	if err == nil && isChanged {
-		current.text, err = current.seal(current.token.State)
-		if err == nil {
-			err = current.open()
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := current.authorize(); err != nil {
+	current := &openedWalk{engine: e, caller: caller}
+	if err := current.openRequest(request, false); err != nil {
 		return nil, err
 	}
 	return current, nil
+}
+
+// openRequest is openWalk. With acceptsCheckpoint, the token may also be the first part of a checkpoint.
+func (w *openedWalk) openRequest(request *api.SearchRequest, acceptsCheckpoint bool) error {
+	if err := validateRequest(request); err != nil {
+		return err
+	}
+	w.text = removeWhitespace(request.PageToken)
+	var err error
+	isChanged := true
+	if request.PageToken == "" {
+		if w.token, err = w.createToken(request); err == nil {
+			w.findUnguardedSources()
+		}
+		if err == nil && request.StartTime != "" {
+			err = w.moveToStartTime(request)
+		}
+	} else {
+		isChanged, err = w.resume(request, acceptsCheckpoint)
+		if err == nil {
+			err = w.engine.checkQueue(w.caller, w.sourceNames)
+		}
+	}
+	if err == nil && isChanged {
+		w.text, err = w.seal(w.token.State)
+		if err == nil {
+			err = w.open()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.authorize()
 }
 
 // checkQueue refuses a request as soon as its sources are known, if the limiter would refuse it later.
@@ -124,23 +126,17 @@ func validateRequest(request *api.SearchRequest) error {
 	return nil
 }
 
-func (e *Engine) createToken(caller Caller, request *api.SearchRequest) (*token.Token, error) {
-	inputs, err := e.selectSources(caller, request.Sources)
+func (w *openedWalk) createToken(request *api.SearchRequest) (*token.Token, error) {
+	e := w.engine
+	inputs, err := e.selectSources(w.caller, request.Sources)
 	if err != nil {
 		return nil, err
 	}
-	build := plan.Build
-	if request.ReadMode == api.ReadModeSequential {
-		build = plan.BuildSequential
-	}
-	walkPlan, err := build(request.Query, cmp.Or(request.Order, api.OrderInterleave), inputs)
+	parsed, err := w.parseQuery(request.Query, inputs)
 	if err != nil {
-		problem := api.NewProblem(api.CodeInvalidQuery, "%v", err)
-		if queryError, ok := errors.AsType[*query.Error](err); ok {
-			problem.Position = queryError.Position
-		}
-		return nil, problem
+		return nil, err
 	}
+	walkPlan := plan.BuildParsed(parsed, cmp.Or(request.Order, api.OrderInterleave), inputs, request.ReadMode == api.ReadModeSequential)
 	walkPlan.HasAllSources = request.Sources == nil
 	skipped := listSkipped(walkPlan)
 	if len(skipped) == len(inputs) {
@@ -291,6 +287,7 @@ func (w *openedWalk) open() (err error) {
 	if err != nil {
 		return newInvalidTokenProblem(err)
 	}
+	w.token.Plan.Query = w.termReport.addTerms(w.token.Plan.Query)
 	w.sourceNames = w.token.Plan.ListSourceNames()
 	w.resetFormatPins()
 	if w.token.Bookmark != nil {

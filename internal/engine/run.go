@@ -249,7 +249,7 @@ func listSkipped(walkPlan *plan.Plan) []api.SourceFailure {
 		if !planned.IsEmpty {
 			continue
 		}
-		if detail := walkPlan.Query.DescribeMismatch(planned.Schema); detail != "" {
+		if detail := walkPlan.Query.ForSource(planned.Name).DescribeMismatch(planned.Schema); detail != "" {
 			skipped = append(skipped, api.SourceFailure{Source: planned.Name, Code: api.SourceNoSuchField, Detail: detail})
 		}
 	}

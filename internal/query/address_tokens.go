@@ -88,6 +88,10 @@ func (p *parser) readListToken() (class byte, value string, err error) {
 		p.offset += utf8.RuneLen(first)
 		return classLineBreakOrTab, "", nil
 	}
+	if isQuote(first) && p.followsRegexOpener() {
+		_, err = p.readRegexArgument()
+		return classOther, "", err
+	}
 	if isQuote(first) {
 		value, err = p.readQuoted()
 		isLiteral := !strings.ContainsAny(value, "*?") && !strings.ContainsRune("*~:", p.peekCharacter())

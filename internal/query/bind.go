@@ -3,16 +3,25 @@ package query
 // Bind returns q as a filter over schema, with constants folded. A term is false if schema does not declare its
 // field, or declares it with a type that the term does not suit.
 func (q *Query) Bind(schema Schema) Filter {
-	return q.newBinder(schema).bindNode(q.root)
+	filter := q.newBinder(schema).bindNode(q.root)
+	if q.listedTerms != nil && filter.Kind != KindFalse {
+		return And(filter, q.bindTermList(schema))
+	}
+	return filter
 }
 
 func (q *Query) newBinder(schema Schema) *binder {
-	return &binder{schema: schema, grammar: q.grammar, blockSize: len(q.terms) + 1}
+	return &binder{
+		schema: schema, grammar: q.grammar, sourceName: q.sourceName, identifiersByName: q.identifiersByName, blockSize: len(q.terms) + 1,
+	}
 }
 
 type binder struct {
 	schema  Schema
 	grammar Grammar
+	// sourceName and identifiersByName are those of the Query.
+	sourceName        string
+	identifiersByName map[string][]string
 	// predicates is the current allocation block. A full block is replaced, never grown, so pointers stay valid.
 	predicates []Predicate
 	blockSize  int
@@ -45,6 +54,9 @@ func (b *binder) bindTerm(term *term) Filter {
 	index := b.schema.resolveName(term.field)
 	if index < 0 || term.findMismatch(b.schema[index].Type) != "" {
 		return Filter{Kind: KindFalse}
+	}
+	if term.regex != "" {
+		return b.bindRegex(b.schema[index], term)
 	}
 	switch field := b.schema[index]; field.Type {
 	case Keyword:
@@ -84,6 +96,8 @@ func (b *binder) bindToTextFields(term *term) Filter {
 
 func (b *binder) bindText(field Field, term *term) Filter {
 	switch {
+	case term.regex != "":
+		return b.bindRegex(field, term)
 	case b.grammar != Grammar1:
 		return b.bindTextSpellings(field, term)
 	case term.hasFinalWildcard():

@@ -10,8 +10,11 @@ var builtinFields = Schema{{Name: IDField, Type: Keyword}, {Name: participantsFi
 
 // findBuiltin returns the built-in field that the term names, if schema does not declare that name.
 func (t *term) findBuiltin(schema Schema) (field Field, ok bool) {
+	if t.builtinName != "" && schema.resolveName(t.field) < 0 {
+		return grammar6Fields.Find(t.builtinName)
+	}
 	index := builtinFields.resolveName(t.field)
-	if index < 0 || (t.texts == nil && t.proximity == nil) || schema.resolveName(t.field) >= 0 {
+	if index < 0 || (t.texts == nil && t.proximity == nil && t.regex == "") || schema.resolveName(t.field) >= 0 {
 		return Field{}, false
 	}
 	return builtinFields[index], true
@@ -22,6 +25,12 @@ func (t *term) findBuiltinMismatch(field Field) string {
 	if field.Name == unsearchableField && (t.isPrefix || (!strings.EqualFold(t.text, "true") && !strings.EqualFold(t.text, "false"))) {
 		return "expected true or false"
 	}
+	switch {
+	case field.Name == sampleField && !t.isSample():
+		return "expected a share from 0% to 100% and an optional seed, such as 5% or 0.5%/2024"
+	case field.Name == personField && (t.isPrefix || t.regex != ""), field.Name == sourceField && t.regex != "":
+		return "expected a name"
+	}
 	return t.findMismatch(field.Type)
 }
 
@@ -29,6 +38,14 @@ func (b *binder) bindBuiltin(field Field, term *term) Filter {
 	switch {
 	case term.findBuiltinMismatch(field) != "":
 		return Filter{Kind: KindFalse}
+	case field.Name == sourceField:
+		return b.bindSourceName(term)
+	case field.Name == sampleField:
+		return b.bindSample(term)
+	case field.Name == personField:
+		return b.bindPerson(term)
+	case field.Name == IDField && term.regex != "":
+		return b.bindRegex(field, term)
 	case field.Name == IDField:
 		return b.bindID(field, term)
 	case field.Name == participantsField:

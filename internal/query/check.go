@@ -61,7 +61,7 @@ func (q *Query) checkTerm(term *term, schemas []Schema) error {
 	if equivalent := suggestPeopleField(term.field, schemas); equivalent != "" {
 		return newError(q.text, term.fieldOffset, "unknown field %q (did you mean %q?)", term.field, equivalent)
 	}
-	hint := cmp.Or(suggestEquivalentField(term.field, schemas), suggestField(term.field, append(slices.Clip(schemas), builtinFields)))
+	hint := cmp.Or(suggestEquivalentField(term.field, schemas), suggestField(term.field, append(slices.Clip(schemas), builtinFields, grammar6Fields)))
 	return newError(q.text, term.fieldOffset, "unknown field %q%s", term.field, hint)
 }
 
@@ -82,7 +82,7 @@ func (t *term) resolveField(schema Schema) (field Field, mismatch string, isKnow
 func (q *Query) DescribeMismatch(schema Schema) string {
 	withParts := append(slices.Clip(schema), Field{Name: UnsearchablePartsField, Type: Keyword})
 	b := q.newBinder(withParts)
-	if b.bindNode(q.root).Kind != KindFalse {
+	if b.bindNode(q.root).Kind != KindFalse || b.excludesSource(q.root, false) {
 		return ""
 	}
 	var reasons []string
@@ -96,6 +96,13 @@ func (q *Query) DescribeMismatch(schema Schema) string {
 			reason = "it has no text field"
 		case !isKnown:
 			reason = fmt.Sprintf("it has no field %q", term.field)
+		case field.Name == sourceField && mismatch == "":
+			continue
+		case field.Name == personField && mismatch == "":
+			reason = "it has no field for a custodian, senders or recipients"
+			if q.identifiersByName[term.text] == nil {
+				reason = fmt.Sprintf("it has no field %q, and the people file has no %q", term.field, term.text)
+			}
 		case mismatch != "":
 			reason = fmt.Sprintf("the value does not suit its %s field %q", field.Type, field.Name)
 		}
@@ -110,6 +117,8 @@ func (t *term) findMismatch(fieldType FieldType) string {
 	switch {
 	case fieldType != Text && t.proximity != nil:
 		return "proximity applies only to text"
+	case isOrdered && t.regex != "":
+		return "regex() applies only to keywords and text"
 	case fieldType != Keyword && t.isKeywordOnly:
 		return "expected one value"
 	case isOrdered && strings.Contains(t.text, ".."):

@@ -45,12 +45,16 @@ func addDisplayName(values, name string) string {
 }
 
 // removeDisplayNames returns text, which is in Grammar5, in Grammar4, and a note on each name that it had.
-func removeDisplayNames(text string) (plainText string, notes []string) {
+func (g Grammar) removeDisplayNames(text string) (plainText string, notes []string) {
 	var builder strings.Builder
 	for l := (lexer{text: text}); !l.isAtEnd(); {
 		start := l.offset
 		if !isQuote(l.peekCharacter()) {
 			l.offset = len(text) - len(strings.TrimLeftFunc(l.getRest(), func(character rune) bool { return !isQuote(character) }))
+		} else if g >= Grammar6 && l.followsRegexOpener() {
+			if _, err := l.readRegexArgument(); err != nil {
+				return text, nil
+			}
 		} else if name, err := l.readQuoted(); err != nil {
 			return text, nil // The parser reports it.
 		} else if groups := storedAddressPattern.FindStringSubmatch(l.getRest()); groups != nil {

@@ -16,6 +16,10 @@ const (
 	KindOr
 	KindNot
 	KindPredicate
+	// KindTermList accepts the rows that match any term of a term report. It occurs once, as a conjunct of the root, and no source
+	// is sent it. Its first child only names the field of the custodian, so that rows keep it. The others are the terms, which
+	// may be constants.
+	KindTermList
 )
 
 // Operator is the comparison of a predicate, spelled as in the native source protocol.
@@ -39,6 +43,10 @@ const (
 	OpPattern Operator = "pattern"
 	// OpIdentical compares a keyword bytewise.
 	OpIdentical Operator = "identical"
+	// OpRegex searches a keyword or a text for the expression that ParseRegex reads from Predicate.Value.
+	OpRegex Operator = "regex"
+	// OpSample tests the id of a row against the Sample that ParseSample reads from Predicate.Value.
+	OpSample Operator = "sample"
 )
 
 // Filter is a query bound to the schema of one source. It is immutable, and the zero value accepts every row.
@@ -125,10 +133,13 @@ func (f Filter) MapPredicates(replace func(leaf Filter) Filter) Filter {
 		return replace(f)
 	case KindNot:
 		return negate(f.Children[0].MapPredicates(replace))
-	case KindAnd, KindOr:
+	case KindAnd, KindOr, KindTermList:
 		operands := make([]Filter, len(f.Children))
 		for index, child := range f.Children {
 			operands[index] = child.MapPredicates(replace)
+		}
+		if f.Kind == KindTermList {
+			return newTermList(operands)
 		}
 		return combine(f.Kind, operands...)
 	default:
@@ -144,6 +155,9 @@ func (f Filter) AssumeValues(isPartial func(fieldName string) bool, isBestCase b
 	}
 	if f.Kind == KindNot {
 		return negate(f.Children[0].AssumeValues(isPartial, !isBestCase))
+	}
+	if f.Kind == KindTermList {
+		return f.assumeListValues(isPartial, isBestCase)
 	}
 	if len(f.Children) == 0 {
 		return f

@@ -44,7 +44,7 @@ var foreignForms = []struct {
 	{regexp.MustCompile(`\pL\pM*~[0-9.]*$`), true, "there is no fuzzy search; write ? for one character, * for several, or ~ before a word to ignore accents"},
 	{regexp.MustCompile(`(^|\pL)\^[0-9.]+$`), true, "results are not ranked, so remove the boost"},
 	{regexp.MustCompile(`\pL\[\^?[\pL-]+\]\pL|^/.*[\[\\|^$+].*/$`), true, regexpHint},
-	{regexp.MustCompile(`^/[^/]+/$|^[^@]*\pL\.[*+]\pL[^@]*$`), false, "there are no regular expressions; write ? for one character, * for several, or a NEAR/5 b"},
+	{regexp.MustCompile(`^/[^/]+/$|^[^@]*\pL\.[*+]\pL[^@]*$`), false, regexpHint},
 	{regexp.MustCompile(`[^|]\|+[^|]|^[^@]*\pL[,;]\pL[^@]*$`), false, eitherHint},
 	{regexp.MustCompile(`^\{[^}]*$|^[\[{][^\]}]*[,;]`), true, eitherHint},
 	{regexp.MustCompile(`&&`), true, "write a AND b"},

@@ -10,11 +10,12 @@ import (
 // need no grammar of their own.
 
 const (
-	regexpHint    = "there are no regular expressions; write ? for one character, * for several, or (a OR b)"
-	wildcardHint  = "write ? for one character and * for several"
-	caseHint      = "letter case is always ignored, so write the word alone"
-	dateRangeHint = "write time>=2002-09-01 time<2002-10-01 for the time of a row, or a phrase for a date in its text"
-	fieldHint     = "write field:value, field:(a OR b), field:* for any value, or field>=low field<=high"
+	regexpHint     = `write regex("PATTERN") for a regular expression, ? for one character, or * for several`
+	wildcardHint   = "write ? for one character and * for several"
+	numberFormHint = `write the form of the number, as in regex("\b\d{3}-\d{2}-\d{4}\b")`
+	caseHint       = "letter case is always ignored, so write the word alone"
+	dateRangeHint  = "write time>=2002-09-01 time<2002-10-01 for the time of a row, or a phrase for a date in its text"
+	fieldHint      = "write field:value, field:(a OR b), field:* for any value, or field>=low field<=high"
 
 	// wordEndSyntax ends a word of the query, and argumentSyntax starts the argument of a function, unlike the (s) of a plural.
 	wordEndSyntax  = `($|[\s\p{Zs}()])`
@@ -29,13 +30,14 @@ var foreignConstructs = []struct {
 	// dtSearch, which Relativity has too
 	{compileConstruct(`(?i:(date))` + argumentSyntax), dateRangeHint},
 	{compileConstruct(`(?i:(mail))\([^)]*[@*]`), "write the address alone, participants:a@b.example, or participants:*@b.example"},
-	{compileConstruct(`(?i:(creditcard))\(|(<(?i:ssn|ein|iban|phone|email|credit-card)[=>])`), "there is no search for a kind of number; " + wildcardHint},
+	{compileConstruct(`(?i:(creditcard))\(|(<(?i:ssn|ein|iban|phone|email|credit-card)[=>])`), numberFormHint},
 	{compileConstruct(`(?i:(xfilter))\(`), fieldHint},
-	{compileConstruct(`(?i:(xfirstword|xlastword))` + wordEndSyntax), "there is no search by the position in a text; " + proximityHint},
+	{compileConstruct(`(?i:(xfirstword|xlastword))` + wordEndSyntax), `write regex("^\W*word") for the first word of a text, or regex("word\W*$") for the last`},
 	{compileConstruct(`(?i:(andany))` + wordEndSyntax), "results are not ranked, so leave out the optional terms"},
 	{compileConstruct(`(\p{Sc}?[\d.,]*\d(?:~~|\.\.)\p{Sc}?\d[\d.,]*)` + wordEndSyntax), "write amount>=low amount<=high for a number field, or (a OR b)"},
 	{compileConstruct(`(\pL{2,}&)` + wordEndSyntax), "there is no thesaurus; " + eitherHint},
-	{compileConstruct(`(\pL*%%+\pL+|\pL{2,}#\pL{1,2}|\pL{2,}\$\d|[\d-]*\d-?==[=\d-]*|==[=-]*\d[=\d-]*)` + wordEndSyntax), wildcardHint},
+	{compileConstruct(`(\pL*%%+\pL+|\pL{2,}#\pL{1,2}|\pL{2,}\$\d)` + wordEndSyntax), wildcardHint},
+	{compileConstruct(`([\d-]*\d-?==[=\d-]*|==[=-]*\d[=\d-]*)` + wordEndSyntax), `write \d for each =, as in regex("\b555-\d{4}\b")`},
 	// Lexis and Westlaw
 	{compileConstruct(`(?i:(atleast\d+))\(`), "there is no search by frequency; write the word alone, or a NEAR/100 a"},
 	{compileConstruct(`(?i:(allcaps|nocaps|caps))` + argumentSyntax), caseHint},
@@ -66,7 +68,9 @@ var (
 	// fieldOperatorPattern accepts what makes the word before it the name of a field in dtSearch, Relativity, Lexis or SQL.
 	fieldOperatorPattern = regexp.MustCompile(`^(` + argumentSyntax + `|\s+((?i:contains)\s|IS\s+(NOT\s+)?(SET|NULL|LIKE)\b|` +
 		`(NOT\s+)?(IN\s*\(|LIKE\s|BETWEEN\s)))`)
-	phonicPattern = regexp.MustCompile(`^#\pL+$`)
+	// unquotedRegexPattern accepts regex( without its quotes.
+	unquotedRegexPattern = regexp.MustCompile(`^(?i:regexp?)\(`)
+	phonicPattern        = regexp.MustCompile(`^#\pL+$`)
 )
 
 // maxConstructBytes bounds the text that a pattern reads for each term.

@@ -15,18 +15,19 @@ func checkNewQuery(text string, schemas ...Schema) error {
 }
 
 var foreignQueriesByHint = map[string][]string{
-	"no regular expressions": {
+	`regex("PATTERN")`: {
 		`"##\d{3}-\d{2}-\d{4}"`, `##\d{3}`, `"##app.*ie"`, `text:"##199[0-9]"`, `"\d{3}-\d{2}"`, `text:"[0-9]{3}"`, `\d\d-\d\d`,
-		`/\d{3} \d{2}/`, `text:/ab.*/`, `regex("a.*b")`,
+		`/\d{3} \d{2}/`, `text:/ab.*/`, `regexp("a.*b")`, `regex(a.*b)`, `text:regex(a)`,
 	},
 	"participants:a@b.example": {"mail(a@b.example)", "fraud w/5 MAIL(*@b.example)"},
 	"time>=2002-09-01":         {"date(september 2002)", "DATE(aft 1/1/2020)", "(a OR date(2002))"},
-	"kind of number":           {"creditcard(*)", "<ssn>"},
-	"position in a text":       {"x w/10 xfirstword", "(xlastword w/5 x)"},
+	"form of the number":       {"creditcard(*)", "<ssn>"},
+	"first word of a text":     {"x w/10 xfirstword", "(xlastword w/5 x)"},
 	"not ranked":               {"apple andany pear", "cat XRANK(cb=100) dog"},
 	"amount>=low":              {"apple w/5 12~~17", "$50..$100"},
 	"thesaurus":                {"fast&"},
-	"? for one character":      {"ba%%nana", "wom#n", "fraud$3", "555-===-===="},
+	"? for one character":      {"ba%%nana", "wom#n", "fraud$3"},
+	`\d for each =`:            {"555-===-===="},
 	"by frequency":             {"atleast5(fraud)"},
 	"letter case":              {"allcaps(aids)"},
 	"word* or":                 {"plural(damages)", "FORMSOF(INFLECTIONAL, drive)"},

@@ -6,7 +6,7 @@ import (
 )
 
 var operatorSymbols = map[Operator]string{
-	OpEqual: ":", OpPrefix: ":", OpMatch: ":", OpMatchPrefix: ":", OpPattern: ":", OpIdentical: ":",
+	OpEqual: ":", OpPrefix: ":", OpMatch: ":", OpMatchPrefix: ":", OpPattern: ":", OpIdentical: ":", OpRegex: ":",
 	OpLess: "<", OpLessOrEqual: "<=", OpGreater: ">", OpGreaterOrEqual: ">=",
 }
 
@@ -24,6 +24,8 @@ func (f Filter) writeText(builder *strings.Builder) {
 		builder.WriteString("NOT *")
 	case KindPredicate:
 		f.Predicate.writeText(builder)
+	case KindTermList:
+		fmt.Fprintf(builder, "(any of %d terms)", len(f.GetListedTerms()))
 	case KindNot:
 		builder.WriteString("NOT ")
 		f.Children[0].writeOperand(builder)
@@ -53,11 +55,21 @@ func (f Filter) writeOperand(builder *strings.Builder) {
 }
 
 func (p *Predicate) writeText(builder *strings.Builder) {
+	if p.Operator == OpSample {
+		value := strings.TrimSuffix(p.Value[:max(strings.LastIndexByte(p.Value, ':'), 0)], "/")
+		builder.WriteString(sampleField + ":")
+		writeQuotedIf(builder, value, strings.ContainsFunc(value, isDelimiter))
+		return
+	}
 	nameReader := lexer{text: p.Field}
 	writeQuotedIf(builder, p.Field, nameReader.readName() != p.Field)
 	builder.WriteString(operatorSymbols[p.Operator])
 	if p.IgnoresAccents {
 		builder.WriteByte('~')
+	}
+	if p.Operator == OpRegex {
+		builder.WriteString(formatRegex(p.Value))
+		return
 	}
 	if p.Operator == OpPattern {
 		builder.WriteString(p.Pattern.String())

@@ -10,8 +10,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
-// maxFilterDepth bounds a decoded filter. Each parenthesis of a query adds an OR and an AND, and a term two levels.
-const maxFilterDepth = 2*MaxDepth + 4
+// maxFilterDepth bounds a decoded filter. Each parenthesis of a query adds an OR and an AND, a term two levels,
+// and a term report two more.
+const maxFilterDepth = 2*MaxDepth + 6
 
 var operatorsByType = map[FieldType][]Operator{
 	Keyword: {OpEqual, OpPrefix},
@@ -32,6 +33,8 @@ func (f Filter) AppendJSON(buffer []byte) []byte {
 		return append(f.Children[0].AppendJSON(append(buffer, `{"not":`...)), '}')
 	case KindAnd:
 		buffer = append(buffer, `{"and":[`...)
+	case KindTermList:
+		buffer = append(buffer, `{"terms":[`...)
 	case KindOr, KindFalse:
 		buffer = append(buffer, `{"or":[`...)
 	}
@@ -68,6 +71,7 @@ type jsonFilter struct {
 	Operator Operator      `json:"op"`
 	Value    any           `json:"value"`
 
+	Terms             []*jsonFilter  `json:"terms"`
 	Extension         *jsonExtension `json:"extension"`
 	IsLenientAtSource bool           `json:"lenient"`
 }
@@ -77,6 +81,8 @@ type filterDecoder struct {
 	schema Schema
 	// acceptsExtensions permits predicates with a Superset, and acceptsWordSearch the operators of TraitWordSearch.
 	acceptsExtensions, acceptsWordSearch bool
+	// acceptsTermList is true for the conjuncts of a filter with extensions.
+	acceptsTermList bool
 }
 
 // DecodeFilter is the inverse of AppendJSON. Empty data is KindTrue. Its errors never hold a predicate's value.
@@ -114,14 +120,24 @@ func (d filterDecoder) convertFilter(j *jsonFilter, depth int) (Filter, error) {
 	case j.Field != "":
 		return d.convertPredicate(j)
 	case j.Not != nil:
+		d.acceptsTermList = false
 		operand, err := d.convertFilter(j.Not, depth+1)
 		return negate(operand), err
 	}
+	return d.convertOperands(j, depth)
+}
+
+func (d filterDecoder) convertOperands(j *jsonFilter, depth int) (Filter, error) {
 	kind, children := KindAnd, j.And
-	if j.Or != nil {
-		kind = KindOr
-		children = j.Or
+	switch {
+	case j.Or != nil:
+		kind, children = KindOr, j.Or
+	case j.Terms != nil && (!d.acceptsTermList || len(j.Terms) < 2):
+		return Filter{}, errors.New(`filter has "terms" at an invalid position, or without a term`)
+	case j.Terms != nil:
+		kind, children = KindTermList, j.Terms
 	}
+	d.acceptsTermList = d.acceptsTermList && kind == KindAnd
 	operands := make([]Filter, len(children))
 	for index, child := range children {
 		var err error
@@ -130,11 +146,14 @@ func (d filterDecoder) convertFilter(j *jsonFilter, depth int) (Filter, error) {
 			return Filter{}, err
 		}
 	}
+	if kind == KindTermList {
+		return newTermList(operands), nil
+	}
 	return combine(kind, operands...), nil
 }
 
 func (j *jsonFilter) countForms() (formCount int) {
-	for _, isSet := range []bool{j.And != nil, j.Or != nil, j.Not != nil, j.Field != ""} {
+	for _, isSet := range []bool{j.And != nil, j.Or != nil, j.Not != nil, j.Field != "", j.Terms != nil} {
 		if isSet {
 			formCount++
 		}

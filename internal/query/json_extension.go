@@ -27,14 +27,14 @@ type jsonPattern struct {
 var (
 	patternKindNames         = []string{PatternTerm: "term", PatternOr: "or", PatternNear: "near", PatternBefore: "before", PatternSequence: "sequence"}
 	extensionOperatorsByType = map[FieldType][]Operator{
-		Keyword: {OpEqual, OpPrefix, OpPattern, OpIdentical},
-		Text:    {OpMatch, OpMatchPrefix, OpPattern},
+		Keyword: {OpEqual, OpPrefix, OpPattern, OpIdentical, OpRegex, OpSample},
+		Text:    {OpMatch, OpMatchPrefix, OpPattern, OpRegex},
 	}
 )
 
 // DecodeGatewayFilter is DecodeFilter for a filter that may hold predicates with a Superset.
 func DecodeGatewayFilter(data []byte, schema Schema) (Filter, error) {
-	return filterDecoder{schema: schema, acceptsExtensions: true}.decodeFilter(data)
+	return filterDecoder{schema: schema, acceptsExtensions: true, acceptsTermList: true}.decodeFilter(data)
 }
 
 func (p *Predicate) appendExtension(buffer []byte) []byte {
@@ -100,10 +100,23 @@ func (d filterDecoder) convertExtendedPredicate(j *jsonFilter) (Filter, error) {
 		predicate.Pattern = new(Pattern)
 		*predicate.Pattern, isValid = extension.Pattern.convertPattern(0)
 	}
-	if !isValid {
+	if !isValid || !predicate.hasValidValue() {
 		return Filter{}, fmt.Errorf("filter extension is invalid for field %q", j.Field)
 	}
 	return NewFilter(predicate), nil
+}
+
+func (p *Predicate) hasValidValue() (isValid bool) {
+	switch p.Operator {
+	case OpRegex:
+		_, err := ParseRegex(p.Value)
+		return err == nil
+	case OpSample:
+		_, isValid = ParseSample(p.Value)
+		return isValid
+	default:
+		return true
+	}
 }
 
 // SplitRangeBounds returns the conjuncts of f whose predicates all have IsRangeBound, and the others.
@@ -124,5 +137,6 @@ func (f Filter) SplitRangeBounds() (bounds, others Filter) {
 }
 
 func (f Filter) hasQueryTerm() bool {
-	return f.Kind == KindPredicate && !f.Predicate.IsRangeBound || slices.ContainsFunc(f.Children, Filter.hasQueryTerm)
+	return f.Kind == KindTermList || f.Kind == KindPredicate && !f.Predicate.IsRangeBound ||
+		slices.ContainsFunc(f.Children, Filter.hasQueryTerm)
 }

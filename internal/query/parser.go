@@ -18,12 +18,16 @@ import (
 //
 //	near    = primary { ( "NEAR/" | "PRE/" ) digits primary }
 //	primary = [ "~" ] [ selector [ "~" ] ] ( "(" or ")" | value { "," value } )
+//
+// Grammar6 also accepts "regex(" quoted ")" in place of the values (regex.go), and definitions at the end (person.go).
 type parser struct {
 	lexer
 	// isNewQuery is false for the query of a token. needsGrammar4 is true once a term has a reading that Grammar3 lacks.
 	isNewQuery, needsGrammar4 bool
-	grammar                   Grammar
-	terms                     []*term
+	// needsGrammar6 is true once a term has its syntax.
+	needsGrammar6 bool
+	grammar       Grammar
+	terms         []*term
 	// termCount also counts the operands of proximity operators, which leave terms.
 	termCount int
 	// notes holds the elements of Query.ListNotes.
@@ -58,14 +62,20 @@ const (
 	Grammar4
 	// Grammar5 adds a quoted display name before an address in angle brackets, which is ignored.
 	Grammar5
+	// Grammar6 adds source:, sample:, person: with its definitions, and regex().
+	Grammar6
 
 	// LatestGrammar is the greatest Grammar.
-	LatestGrammar = Grammar5
+	LatestGrammar = Grammar6
 )
 
 // Parse parses a new query: text in the current grammar, which may also hold pasted lists of addresses. Its error is an *Error.
 func Parse(text string) (*Query, error) {
 	if err := checkCharacters(text); err != nil {
+		return nil, err
+	}
+	text, identifiersByName, err := cutDefinitions(text)
+	if err != nil {
 		return nil, err
 	}
 	rewritten, err := rewriteAddressLists(text)
@@ -82,21 +92,28 @@ func Parse(text string) (*Query, error) {
 	}
 	parsed.rewrittenText = rewritten
 	if rewritten.namedText != rewritten.text {
-		_, nameNotes := removeDisplayNames(rewritten.namedText)
+		_, nameNotes := LatestGrammar.removeDisplayNames(rewritten.namedText)
 		parsed.grammar, parsed.notes = Grammar5, append(nameNotes, parsed.notes...)
+	}
+	if p.needsGrammar6 || identifiersByName != nil {
+		parsed.grammar, parsed.identifiersByName = Grammar6, identifiersByName
 	}
 	return parsed, nil
 }
 
 // Parse parses the query of a token. Its error is an *Error.
 func (g Grammar) Parse(text string) (*Query, error) {
+	var identifiersByName map[string][]string
+	if g >= Grammar6 {
+		text, identifiersByName, _ = cutDefinitions(text) // After an error, the parser refuses the text.
+	}
 	p := parser{lexer: lexer{text: text}, grammar: g}
 	if g >= Grammar5 {
-		p.text, p.notes = removeDisplayNames(text)
+		p.text, p.notes = g.removeDisplayNames(text)
 	}
 	parsed, err := p.parseQuery()
 	if err == nil {
-		parsed.namedText = text
+		parsed.namedText, parsed.identifiersByName = text, identifiersByName
 	}
 	return parsed, err
 }
@@ -116,7 +133,7 @@ func (p *parser) parseQuery() (*Query, error) {
 	if !p.isAtEnd() {
 		return nil, p.fail(p.offset, "unmatched closing parenthesis")
 	}
-	return &Query{rewrittenText: rewrittenText{text: p.text}, grammar: p.grammar, root: root, terms: p.terms, notes: p.notes}, nil
+	return &Query{rewrittenText: rewrittenText{text: p.text}, grammar: p.grammar, root: root, terms: p.terms, termCount: p.termCount, notes: p.notes}, nil
 }
 
 func checkCharacters(text string) error {
@@ -243,6 +260,9 @@ func (p *parser) enterScope(current *scope) error {
 
 func (p *parser) parsePrimary(current scope) (node, error) {
 	p.acceptTilde(&current)
+	if start := p.offset; p.acceptsGrammar6() && p.acceptRegexOpener() {
+		return p.parseRegex(current, start)
+	}
 	if p.isNewQuery && current.selector.field == "" {
 		if err := p.rejectForeignConstruct(); err != nil {
 			return node{}, err
@@ -265,9 +285,18 @@ func (p *parser) parsePrimary(current scope) (node, error) {
 			return node{}, err
 		}
 	}
-	switch {
+	return p.parseOperand(current, hasSelector)
+}
+
+// parseOperand parses what follows the selector of a primary, if it has one.
+func (p *parser) parseOperand(current scope, hasSelector bool) (node, error) {
+	switch start := p.offset; {
 	case p.peekCharacter() == '(':
 		return p.parseGroup(current)
+	case p.acceptsGrammar6() && p.acceptRegexOpener():
+		return p.parseRegex(current, start)
+	case p.isNewQuery && hasSelector && unquotedRegexPattern.MatchString(p.getRest()):
+		return node{}, p.failForeign(p.peekWord(), regexpHint)
 	case p.grammar == Grammar1:
 		return p.parseTerm(current)
 	}

@@ -130,6 +130,10 @@ func (p *parser) convertOperand(operand node, joined *term) (Pattern, error) {
 		return Pattern{}, p.fail(joined.valueOffset, "an operand of a proximity operator is a word, a phrase, or an OR of these; write (a NEAR/5 c) (b NEAR/5 c) for an AND")
 	}
 	leaf := operand.term
+	if leaf.regex != "" {
+		return Pattern{}, p.fail(leaf.valueOffset, `regex() cannot be an operand of a proximity operator; `+
+			`write the distance in the pattern, as in regex("a(\W+\w+){0,5}\W+b")`)
+	}
 	if mismatch := leaf.findMismatch(Text); mismatch != "" {
 		return Pattern{}, p.fail(leaf.valueOffset, "invalid operand %q of a proximity operator: %s", leaf.text, mismatch)
 	}

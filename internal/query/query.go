@@ -7,6 +7,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -42,20 +43,40 @@ type Query struct {
 	root    node
 	// terms lists the leaves of root from left to right.
 	terms []*term
-	notes []string
+	// termCount also counts the operands of proximity operators.
+	termCount int
+	notes     []string
+	// identifiersByName defines the names after person:.
+	identifiersByName map[string][]string
+	// sourceName is set by ForSource, and listedTerms by WithTerms.
+	sourceName  string
+	listedTerms []*Query
 }
 
 // GetText returns the text that a token must hold for q. Parsing it in the grammar of q gives the same query.
-func (q *Query) GetText() string { return q.namedText }
+func (q *Query) GetText() string { return q.namedText + formatDefinitions(q.identifiersByName) }
 
 // GetGrammar returns the grammar in which GetText must be parsed.
 func (q *Query) GetGrammar() Grammar { return q.grammar }
+
+// CountTerms returns the number of words, phrases and comparisons of q.
+func (q *Query) CountTerms() int { return q.termCount }
 
 // ListNotes describes each part of q that was read in one of two ways.
 func (q *Query) ListNotes() []string { return q.notes }
 
 // IsStoredAs reports whether a token whose query is storedText can belong to a search for typedText.
 func IsStoredAs(typedText, storedText string) bool {
+	if typedText == storedText {
+		return true
+	}
+	typedText, typedDefinitions, _ := cutDefinitions(typedText)
+	storedText, storedDefinitions, _ := cutDefinitions(storedText)
+	for name, identifiers := range typedDefinitions {
+		if !slices.Equal(identifiers, storedDefinitions[name]) {
+			return false
+		}
+	}
 	rewritten, _ := rewriteAddressLists(typedText)
 	return typedText == storedText || rewritten.text == storedText || rewritten.namedText == storedText
 }
@@ -89,8 +110,19 @@ type term struct {
 func (q *Query) ListTerms() []api.Term {
 	terms := make([]api.Term, 0, len(q.terms))
 	for _, term := range q.terms {
-		if !term.isNegated && term.operator == OpEqual && !term.isKeywordOnly {
-			terms = term.appendTerms(terms, api.Term{Field: term.field, IgnoreAccents: term.ignoresAccents})
+		listed := api.Term{Field: term.field, IgnoreAccents: term.ignoresAccents}
+		switch identifiers := q.identifiersByName[term.text]; {
+		case term.isNegated || term.operator != OpEqual || term.isKeywordOnly:
+		case term.regex != "":
+			terms = appendDistinct(terms, api.Term{Field: term.field, Text: term.regex, Regex: true})
+		case term.builtinName == personField && identifiers != nil:
+			for _, listed.Text = range identifiers {
+				for _, listed.Field = range []string{participantsField, CustodianField} {
+					terms = appendDistinct(terms, listed)
+				}
+			}
+		default:
+			terms = term.appendTerms(terms, listed)
 		}
 	}
 	return terms
@@ -118,11 +150,13 @@ func (t *term) appendTerms(terms []api.Term, listed api.Term) []api.Term {
 func (q *Query) SelectFields(schema Schema) Schema {
 	isRead := make([]bool, len(schema))
 	var readsAllText, readsParticipants, readsUnsearchable bool
-	for _, term := range q.terms {
+	readsCustodian := q.listedTerms != nil
+	for term := range q.iterateAllTerms() {
 		if term.field == "" {
 			readsAllText, readsParticipants = true, readsParticipants || term.readsParticipants(schema)
 		} else if field, ok := term.findBuiltin(schema); ok {
-			readsParticipants = readsParticipants || field.Name == participantsField
+			readsParticipants = readsParticipants || field.Name == participantsField || field.Name == personField
+			readsCustodian = readsCustodian || field.Name == personField
 			readsUnsearchable = readsUnsearchable || field.Name == unsearchableField
 		} else if index := schema.resolveName(term.field); index >= 0 {
 			isRead[index] = true
@@ -134,7 +168,7 @@ func (q *Query) SelectFields(schema Schema) Schema {
 	var selected Schema
 	for index, field := range schema {
 		if isRead[index] || (readsAllText && field.isDefaultText()) || (readsParticipants && field.isParticipant()) ||
-			(readsUnsearchable && field.Name == UnsearchablePartsField) {
+			(readsUnsearchable && field.Name == UnsearchablePartsField) || (readsCustodian && isCustodian(field)) {
 			selected = append(selected, field)
 		}
 	}

@@ -35,6 +35,10 @@ type readings struct {
 	operands  []*term
 	// sequence is set if texts lacks some combinations of the spellings of a phrase's amounts. It matches all of them.
 	sequence *Pattern
+	// regex is set, and replaces the literal, for regex("a.*b").
+	regex string
+	// builtinName is the name of the element of grammar6Fields that the term names, or empty.
+	builtinName string
 }
 
 // spelling is one string that satisfies a term.

@@ -40,6 +40,10 @@ func (s *splitter) splitConjuncts(filter Filter, isNegated bool) {
 	switch {
 	case filter.Kind == KindNot:
 		s.splitConjuncts(filter.Children[0], !isNegated)
+	case filter.Kind == KindTermList:
+		pushed, _ := Split(filter.joinListedTerms(), s.classify, s.conjunctionsOnly)
+		s.pushed = append(s.pushed, pushed)
+		s.residual = append(s.residual, filter)
 	case filter.Kind != KindPredicate && applyDeMorgan(filter.Kind, isNegated) == KindAnd:
 		for _, child := range filter.Children {
 			s.splitConjuncts(child, isNegated)

@@ -175,6 +175,7 @@ func (p *parser) addTerm(current scope, read value) (*term, error) {
 	parsed.ignoresAccents = current.ignoresAccents
 	parsed.grammar = p.grammar
 	parsed.addReadings(read)
+	p.markBuiltinName(parsed)
 	p.needsGrammar4 = p.needsGrammar4 || parsed.isMessageID() || parsed.sequence != nil || parsed.hasGrammar4Spelling
 	parsed.isSignAmbiguous = p.isNewQuery && !read.isQuoted && p.hasAmbiguousSign(parsed)
 	if parsed.field == "" && !parsed.hasWord {

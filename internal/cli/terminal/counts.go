@@ -18,9 +18,12 @@ func FormatCounts(counts *api.Counts) string {
 	if counts.CountWithoutTime > 0 {
 		byMonth["no time"] = counts.CountWithoutTime
 	}
-	return formatCountTable("SOURCE", counts.CountsBySource) + formatCountTable("MONTH (UTC)", byMonth) +
-		fmt.Sprintf("%s %s. %s\n", humanize.Comma(counts.Count), english.PluralWord(int(counts.Count), "row", ""),
-			FormatCoverage(counts.SourceCount, counts.SkippedSources, counts.UnavailableSources)+FormatUnread(&counts.UnreadRows)+FormatNotices(counts.Notices)+formatUnverified(counts.UnverifiedSources))
+	return formatCountTable("SOURCE", counts.CountsBySource) + formatCountTable("MONTH (UTC)", byMonth) + formatTotals(counts)
+}
+
+func formatTotals(counts *api.Counts) string {
+	return fmt.Sprintf("%s %s. %s\n", humanize.Comma(counts.Count), english.PluralWord(int(counts.Count), "row", ""),
+		FormatCoverage(counts.SourceCount, counts.SkippedSources, counts.UnavailableSources)+FormatUnread(&counts.UnreadRows)+FormatNotices(counts.Notices)+formatUnverified(counts.UnverifiedSources))
 }
 
 func formatCountTable(heading string, countByName map[string]int64) string {

@@ -62,6 +62,9 @@ func (m Member) AddReadings(readings *match.Readings, filter query.Filter) {
 	if m.LacksAddress && slices.Contains(filter.ListFields(), m.Name) {
 		readings.AddUnknownAddress(m.Name)
 	}
+	if m.IsText && m.countBytes() > match.PassageBytes { // A shorter text is not cut.
+		readings.AddAbsentPatterns(m.Name, m.Values, filter)
+	}
 	if m.isPlainWindow != nil && len(m.Values) > 0 && filter.Kind != query.KindTrue {
 		texts, findAlternatives := m.listTexts()
 		readings.AddTexts(m.Name, texts, findAlternatives, filter)

@@ -72,10 +72,14 @@ type Document struct {
 }
 
 // BuildRow writes a row of at most maxRowBytes for which residual has the same match.Result as for the whole document.
-// A shortened row has the member "truncated". It fails only if the passages alone exceed maxRowBytes.
+// A shortened row has the member "truncated". It fails only if the passages alone exceed maxRowBytes. The row of a term report
+// is never delivered and must decide each term, so it keeps all passages, and may exceed maxRowBytes by them.
 func (d Document) BuildRow(row *record.Record, maxRowBytes int, residual query.Filter) error {
 	for _, member := range d.Members {
 		member.AddReadings(&d.readings, residual)
+	}
+	if _, hasTerms := residual.FindTermList(); hasTerms {
+		return d.reduceMembers(maxRowBytes, residual).encode(row, false)
 	}
 	if len(d.readings.Encode()) > maxRowBytes/4 {
 		d.readings = d.readings.DropPassages()

@@ -41,7 +41,10 @@ func TestShortenedRowMatchesLikeTheDocument(t *testing.T) {
 		}}
 		var whole, shortened record.Record
 		require.NoError(t, document.Encode(&whole))
-		for _, text := range []string{"zebra", "-zebra", "zebr* 送金", "wire -zebras", "to:user1500@example.com", "-to:user999*", `text:"wire transfer"`} {
+		for _, text := range []string{
+			"zebra", "-zebra", "zebr* 送金", "wire -zebras", "to:user1500@example.com", "-to:user999*", `text:"wire transfer"`,
+			`regex("wire\s{9,}tr")`, `regex("(filler|録)$")`, `zebra -regex("^ filler")`,
+		} {
 			filter := conformance.BindQuery(t, text, schema)
 			require.NoError(t, document.BuildRow(&shortened, 2*maxRowBytes, filter), text)
 			require.LessOrEqual(t, len(shortened.JSON), 2*maxRowBytes)

@@ -129,6 +129,7 @@ func (j *job) openSources() (counters []*sourceCounter) {
 		opened.Definition.OmitsContent = true
 		counters = append(counters, &sourceCounter{
 			Source: opened, job: j, index: index, position: state.Position, months: Histogram{}, ownsTally: !j.progress.Tally.HasShare(index, state),
+			terms: j.progress.Tally.Terms.newEmpty(),
 		})
 	}
 	j.runningCount = len(counters)

@@ -42,7 +42,7 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.RowsToScan[c.index] = min(max(total.Count, 0), position.MaxCount)
 	})
-	if !total.Exact || c.Definition.Residual.Kind != query.KindTrue || !c.ownsTally || total.Count < int64(minCountedReplies*c.getReplyRowCount()) {
+	if !total.Exact || c.terms != nil || c.Definition.Residual.Kind != query.KindTrue || !c.ownsTally || total.Count < int64(minCountedReplies*c.getReplyRowCount()) {
 		return
 	}
 	if months, err := c.countMonths(ctx, total.Count); err == nil {

@@ -35,9 +35,10 @@ type sourceCounter struct {
 	job      *job
 	index    int
 	position position.Position
-	// months and unreadCounts hold what this counter has added to the tally. ownsTally is true if that is all of the
+	// months, terms and unreadCounts hold what this counter has added to the tally. ownsTally is true if that is all of the
 	// source's count.
 	months       Histogram
+	terms        *TermTally
 	unreadCounts source.UnreadCounts
 	ownsTally    bool
 	// hasAskedTotal is true once the source's own count was tried.
@@ -146,14 +147,17 @@ func (c *sourceCounter) checkProgress(stall *merge.Stall, batch *position.Batch)
 
 func (c *sourceCounter) addBatch(batch *position.Batch) error {
 	c.marksAllRows = c.Definition.Class == position.Unordered && batch.Start.Repeats.MarksAllRows()
-	added := Histogram{}
+	added, addedTerms := Histogram{}, c.terms.newEmpty()
 	row := record.Record{Members: []record.Member{{Name: []byte(source.TimeField)}}}
 	for index := range batch.Matches {
 		match, month := &batch.Matches[index], NoMonth
 		if match.MayRepeat {
 			return source.Errorf(api.SourceChanged, "its rows moved during the count, so that row %d may have been counted before", batch.Start.RowCount+int64(match.Index)+1)
 		}
-		row.Members[0].Value = match.Fields
+		var isValid bool
+		if row.Members[0].Value, isValid = addedTerms.addMatch(c.index, match.Fields); !isValid {
+			return source.Errorf(api.SourceInvalidResponse, "a match does not say which terms it has")
+		}
 		if rowTime, hasTime, err := row.GetTime(); hasTime && err == nil {
 			month = getMonth(rowTime)
 		}
@@ -165,9 +169,11 @@ func (c *sourceCounter) addBatch(batch *position.Batch) error {
 	}
 	c.unreadCounts.Add(&addedUnread, 1)
 	c.months.add(added, 1)
+	c.terms.add(addedTerms, 1)
 	c.position = batch.GetPosition(batch.CountRows())
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(added, 1)
+		progress.Tally.Terms.add(addedTerms, 1)
 		progress.Tally.UnreadCounts.Add(&addedUnread, 1)
 		progress.Tally.Counts[c.index] += int64(len(batch.Matches))
 		progress.State.Sources[c.index].Position = c.position
@@ -181,10 +187,11 @@ func (c *sourceCounter) replaceTally(months Histogram, end position.Position) {
 	c.job.update(func(progress *Progress) {
 		progress.Tally.Months.add(c.months, -1)
 		progress.Tally.Months.add(months, 1)
+		progress.Tally.Terms.add(c.terms, -1)
 		progress.Tally.UnreadCounts.Add(&c.unreadCounts, -1)
 		progress.Tally.IsUnverified[c.index] = false
 		progress.Tally.Counts[c.index], progress.State.Sources[c.index].Position = months.GetTotal(), end
 	})
-	c.months, c.unreadCounts = months, source.UnreadCounts{}
+	c.months, c.terms, c.unreadCounts = months, c.terms.newEmpty(), source.UnreadCounts{}
 	c.position = end
 }

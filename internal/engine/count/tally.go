@@ -75,6 +75,8 @@ type Tally struct {
 	// UnreadCounts is summed over the sources. LacksUnreadRows is true if the count began in a release without it.
 	UnreadCounts    source.UnreadCounts
 	LacksUnreadRows bool
+	// Terms is nil unless the count is a term report.
+	Terms *TermTally
 }
 
 // HasShare reports whether the sums may hold rows of the source at index, whose state is state.
@@ -90,6 +92,6 @@ func NewTally(sourceCount int) *Tally {
 func (t *Tally) clone() *Tally {
 	return &Tally{
 		Months: maps.Clone(t.Months), Counts: slices.Clone(t.Counts), RowsToScan: slices.Clone(t.RowsToScan),
-		IsUnverified: slices.Clone(t.IsUnverified), UnreadCounts: t.UnreadCounts, LacksUnreadRows: t.LacksUnreadRows,
+		IsUnverified: slices.Clone(t.IsUnverified), UnreadCounts: t.UnreadCounts, LacksUnreadRows: t.LacksUnreadRows, Terms: t.Terms.clone(),
 	}
 }

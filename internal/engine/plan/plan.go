@@ -89,15 +89,6 @@ type Input struct {
 
 // Build plans a walk over inputs, which are sorted by name. It returns a *query.Error for an invalid query.
 func Build(queryText string, order api.Order, inputs []Input) (*Plan, error) {
-	return build(queryText, order, inputs, false)
-}
-
-// BuildSequential is Build for a walk that uses no ranges.
-func BuildSequential(queryText string, order api.Order, inputs []Input) (*Plan, error) {
-	return build(queryText, order, inputs, true)
-}
-
-func build(queryText string, order api.Order, inputs []Input, readsSequentially bool) (*Plan, error) {
 	parsed, err := query.Parse(queryText)
 	if err != nil {
 		return nil, err
@@ -109,12 +100,17 @@ func build(queryText string, order api.Order, inputs []Input, readsSequentially 
 	if err := parsed.Check(schemas); err != nil {
 		return nil, err
 	}
+	return BuildParsed(parsed, order, inputs, false), nil
+}
+
+// BuildParsed is Build for a query that has been checked against the fields of inputs. With readsSequentially, the walk uses no ranges.
+func BuildParsed(parsed *query.Query, order api.Order, inputs []Input, readsSequentially bool) *Plan {
 	built := &Plan{QueryText: parsed.GetText(), Query: parsed, Order: order, UsesContract: true, Sources: make([]Source, len(inputs))}
 	built.ReadsSequentially = readsSequentially
 	for index, input := range inputs {
 		built.Sources[index] = built.buildSource(input)
 	}
-	return built, nil
+	return built
 }
 
 func (p *Plan) buildSource(input Input) Source {

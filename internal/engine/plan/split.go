@@ -12,6 +12,7 @@ import (
 // split is the query divided for the sources that have one schema and push by field alone, or push all of it.
 type split struct {
 	schema                    query.Schema
+	sourceKey                 string
 	conjunctionsOnly, isWhole bool
 	pushed, residual          query.Filter
 	getMatcher                func() *match.Matcher
@@ -22,7 +23,7 @@ type split struct {
 func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjunctionsOnly bool) split {
 	_, hasClassifier := source.As[source.PredicateClassifier](connector)
 	isShared := !hasClassifier || connector.Capabilities().ProgressMarkers // A gateway classifies only range bounds.
-	boundQuery := p.Query
+	boundQuery := p.Query.ForSource(planned.Name)
 	// The gateway of an entry without marker_page_size may not know query.PatternSequence.
 	if boundQuery.GetGrammar() == query.Grammar4 && planned.PushesWholeFilter && planned.MarkerPageSize == 0 {
 		if earlier, err := query.Grammar3.Parse(boundQuery.GetText()); err == nil {
@@ -30,14 +31,17 @@ func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjuncti
 		}
 	}
 	created := split{schema: planned.Schema, conjunctionsOnly: conjunctionsOnly, isWhole: planned.PushesWholeFilter}
+	created.sourceKey = boundQuery.GetSourceKey(planned.Name)
 	for _, known := range p.splits {
-		if isShared && known.conjunctionsOnly == conjunctionsOnly && known.isWhole == created.isWhole && slices.Equal(known.schema, created.schema) {
+		if isShared && known.sourceKey == created.sourceKey && known.conjunctionsOnly == conjunctionsOnly && known.isWhole == created.isWhole && slices.Equal(known.schema, created.schema) {
 			return known
 		}
 	}
 	created.pushed = boundQuery.Bind(created.schema)
 	if !created.isWhole {
 		created.pushed, created.residual = splitByPushdown(created.pushed, created.schema, connector)
+	} else if terms, hasTerms := created.pushed.FindTermList(); hasTerms && connector.Capabilities().ProgressMarkers {
+		created.residual = terms // The protocol with progress markers does not carry the terms of a match.
 	}
 	created.getMatcher = CompileOnce(created.residual)
 	if isShared {

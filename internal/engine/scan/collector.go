@@ -159,7 +159,7 @@ func (c *collector) addUnreadReason(row *source.Row, index int) {
 func (c *collector) addMatch(row *source.Row, index int) error {
 	reply, maxRowBytes := &c.reply, c.stream.Capabilities.MaxRowBytes
 	if c.stream.OmitsContent {
-		fields := slices.Clone(row.GetValue(source.TimeField))
+		fields := c.stream.matcher.SummarizeRow(&row.Record)
 		reply.byteCount += len(fields) + MatchOverheadBytes
 		reply.matches = append(reply.matches, position.Match{Index: index, Fields: fields, MayRepeat: row.MayRepeat})
 		return c.reserveStep()

@@ -31,7 +31,7 @@ func (c *compiler) buildMatcher(filter query.Filter, root node) *Matcher {
 	}
 	return &Matcher{
 		filter: filter, root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons,
-		hasAddressCondition: c.hasAddressCondition, markupFields: c.markupFields,
+		hasAddressCondition: c.hasAddressCondition, markupFields: c.markupFields, termList: c.termList,
 	}
 }
 
@@ -42,6 +42,7 @@ type compiler struct {
 	normalizer          normalizer
 	hasAddressCondition bool
 	markupFields        []string
+	termList            *termListNode
 }
 
 func isTextPattern(predicate *query.Predicate) bool {
@@ -77,6 +78,8 @@ func (c *compiler) compileFilter(filter query.Filter) node {
 		return c.compileAnd(filter.Children)
 	case query.KindOr:
 		return c.compileGuardedOr(filter)
+	case query.KindTermList:
+		return c.compileTermList(filter)
 	case query.KindPredicate:
 		return c.compilePredicates([]*query.Predicate{filter.Predicate})
 	default:
@@ -161,7 +164,10 @@ func appendRequired(required []query.Filter, filter query.Filter) (extended []qu
 
 func isMergeable(filter query.Filter) bool {
 	predicate := filter.Predicate
-	return filter.Kind == query.KindPredicate && (predicate.Type == query.Keyword || (predicate.Type == query.Text && predicate.Operator != query.OpPattern))
+	if filter.Kind != query.KindPredicate || predicate.Operator == query.OpRegex || predicate.Operator == query.OpSample {
+		return false
+	}
+	return predicate.Type == query.Keyword || (predicate.Type == query.Text && predicate.Operator != query.OpPattern)
 }
 
 // canMerge reports whether one node can test the OR of two mergeable predicates.
@@ -205,6 +211,10 @@ func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 	c.addMarkupField(first)
 	var test scalarTest
 	switch {
+	case first.Operator == query.OpRegex:
+		return &regexNode{field: first.Field, pattern: first.Value, regex: getRegex(first.Value)}
+	case first.Operator == query.OpSample:
+		return newSampleNode(first)
 	case isTextPattern(first):
 		return c.compilePattern(first)
 	case first.Type == query.Text:
@@ -255,10 +265,14 @@ func (c *compiler) getTextField(predicate *query.Predicate) *textField {
 // sortByCost puts the tests of short values first, so that they can spare the reading of text.
 func sortByCost(nodes []node) []node {
 	getCost := func(operand node) int {
-		if _, ok := operand.(*scalarNode); ok {
+		switch operand.(type) {
+		case *scalarNode, sampleNode:
 			return 0
+		case *regexNode, *termListNode:
+			return 2
+		default:
+			return 1
 		}
-		return 1
 	}
 	slices.SortStableFunc(nodes, func(a, b node) int { return getCost(a) - getCost(b) })
 	return nodes

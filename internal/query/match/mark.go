@@ -82,6 +82,8 @@ func appendMarks(marks []string, root node, state *evaluation) []string {
 		return append(marks, formatMark(typed.field.name, causeSeveralReadings))
 	case *patternNode:
 		return append(marks, formatMark(typed.form.name, causeSeveralReadings))
+	case *regexNode:
+		return append(marks, formatMark(typed.field, causeSeveralReadings))
 	case *scalarNode:
 		if typed.isAddressCondition {
 			return append(marks, formatMark(typed.field, causeUnreadableAddress))

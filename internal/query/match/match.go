@@ -27,6 +27,8 @@ type Matcher struct {
 	hasAddressCondition bool
 	markupFields        []string
 	keepsReadings       bool
+	// termList is nil unless the filter has a query.KindTermList.
+	termList *termListNode
 	// bestCaseMatchers caches the matchers of ListUnreadReasons by their unread fields.
 	bestCaseMatchers sync.Map
 	fieldsOnce       sync.Once
@@ -68,6 +70,9 @@ type evaluation struct {
 	signatureBuffers signatureBuffers
 	normalizer       normalizer
 	quotedID         []byte
+	// scratch and termIndexes are working memory of one node at a time.
+	scratch     []byte
+	termIndexes []int
 	// readings is nil unless the row has query.ReadingsMember.
 	readings *readingState
 }

@@ -49,7 +49,11 @@ func appendPredicates(predicates []query.Filter, filter query.Filter, field stri
 	if filter.Kind == query.KindPredicate && filter.Predicate.Field == field {
 		return append(predicates, filter)
 	}
-	for _, child := range filter.Children {
+	children := filter.Children
+	if filter.Kind == query.KindTermList {
+		children = filter.GetListedTerms()
+	}
+	for _, child := range children {
 		if includesNegated || filter.Kind != query.KindNot {
 			predicates = appendPredicates(predicates, child, field, includesNegated)
 		}
@@ -60,6 +64,9 @@ func appendPredicates(predicates []query.Filter, filter query.Filter, field stri
 // HasMatch reports whether any reading of text satisfies a predicate. findAlternatives is that of Readings.AddTexts.
 func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string) []reading.Alternative) bool {
 	f.alternativeCount, f.exceedsLimit = 0, false
+	if slices.ContainsFunc(f.predicates, func(leaf query.Filter) bool { return findRegexMatch(leaf.Predicate, text.Value) != nil }) {
+		return true
+	}
 	for window := range f.splitWindows(text, findAlternatives) {
 		if slices.Max(f.evaluatePredicates(window)) != truthFalse {
 			return true
@@ -71,6 +78,7 @@ func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string
 // ListPassages returns, for each predicate that one of values satisfies, the first passage that does. Unless mayCut is true, a
 // passage is a whole value.
 func (f *PassageFinder) ListPassages(values []string, mayCut bool) (passages []string) {
+	passages = f.listRegexPassages(values, mayCut)
 	// A value alone is a possible match if it has markup, or an address that cannot be read.
 	for _, expected := range []truthValue{truthTrue, truthUnknown} {
 		for _, value := range values {
@@ -109,6 +117,9 @@ func (f *PassageFinder) addPassages(window reading.Text, expected truthValue, pa
 	}
 	var pending []int
 	for index, result := range f.evaluatePredicates(window) {
+		if expected == truthTrue && hasAnchor(f.predicates[index].Predicate) { // listRegexPassages has decided it.
+			continue
+		}
 		if result == expected && !f.isFound[index] {
 			pending = append(pending, index)
 		}
@@ -224,6 +235,9 @@ func (f *PassageFinder) findOverlap(window reading.Text, exit int) int {
 
 // countSpannedWords returns a bound on the words of a match of predicate.
 func countSpannedWords(predicate *query.Predicate) int {
+	if predicate.Operator == query.OpRegex {
+		return maxPossibleRegexWordCount
+	}
 	if predicate.Pattern == nil {
 		return max(1, len(SplitWords(predicate.Value)))
 	}

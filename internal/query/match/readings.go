@@ -22,6 +22,8 @@ type FieldReadings struct {
 	IsUnknown bool `json:"is_unknown,omitempty"`
 	// LacksAddress makes every address condition on a keyword field a possible match.
 	LacksAddress bool `json:"lacks_address,omitempty"`
+	// AbsentPatterns lists expressions that the whole text does not match, although the parts of it in a shortened row may.
+	AbsentPatterns []string `json:"absent_patterns,omitempty"`
 }
 
 // GetReadings returns the member query.ReadingsMember of row, or nil.
@@ -85,6 +87,7 @@ func (r *Readings) Add(other Readings) {
 			readings.Passages = append(readings.Passages, added.Passages...)
 			readings.IsUnknown = readings.IsUnknown || added.IsUnknown
 			readings.LacksAddress = readings.LacksAddress || added.LacksAddress
+			readings.AbsentPatterns = append(readings.AbsentPatterns, added.AbsentPatterns...)
 		})
 	}
 }
@@ -107,7 +110,8 @@ func (r Readings) Reduce(filter query.Filter, maxBytes int) (reduced Readings) {
 func (r Readings) DropPassages() Readings {
 	dropped := maps.Clone(r)
 	for field, readings := range dropped {
-		dropped[field] = FieldReadings{IsUnknown: readings.IsUnknown || len(readings.Passages) > 0, LacksAddress: readings.LacksAddress}
+		readings.IsUnknown, readings.Passages = !readings.isEmpty(), nil
+		dropped[field] = readings
 	}
 	return dropped
 }
@@ -146,21 +150,28 @@ func (s *readingState) getLattices(form textForm, buffers *normalizer) []*lattic
 
 // evaluateReadings returns the value of n for a row whose field does not have one of its needles.
 func (n *textNode) evaluateReadings(state *evaluation) truthValue {
-	hits, isSearched := state.readings.hitsByField[n.field]
+	return toPossibility(slices.Contains(n.field.getReadingHits(state)[n.startID:n.endID], true))
+}
+
+// getReadingHits returns, by needle id, whether another reading of the field has the needle.
+func (f *textField) getReadingHits(state *evaluation) []bool {
+	hits, isSearched := state.readings.hitsByField[f]
 	if !isSearched {
-		hits = slices.Repeat([]bool{state.readings.readings[n.field.name].IsUnknown}, len(n.field.needles))
-		for _, passage := range state.readings.readings[n.field.name].Passages {
+		hits = slices.Repeat([]bool{state.readings.readings[f.name].IsUnknown}, len(f.needles))
+		for _, passage := range state.readings.readings[f.name].Passages {
 			if len(passage.Alternatives) == 0 {
-				n.field.markText(hits, []byte(passage.Value), &state.normalizer)
+				f.markText(&hitSet{hits: hits}, []byte(passage.Value), &state.normalizer)
 				continue
 			}
-			graph := buildLattice(passage, n.field.textForm, &state.normalizer)
-			n.field.getTrie().findTerms(graph, func(id int, _ latticeSpan) { hits[id] = true })
+			graph := buildLattice(passage, f.textForm, &state.normalizer)
+			f.getTrie().findTerms(graph, func(id int, _ latticeSpan) { hits[id] = true })
 		}
-		state.readings.hitsByField[n.field] = hits
+		state.readings.hitsByField[f] = hits
 	}
-	return toPossibility(slices.Contains(hits[n.startID:n.endID], true))
+	return hits
 }
+
+func (r FieldReadings) isEmpty() bool { return len(r.Passages) == 0 && !r.IsUnknown }
 
 // evaluateReadings returns the value of n for a row whose field does not have its pattern.
 func (n *patternNode) evaluateReadings(state *evaluation) truthValue {

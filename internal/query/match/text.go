@@ -59,8 +59,14 @@ func (f *textField) getTrie() termTrie {
 type textState struct {
 	hasSignature, hasHits bool
 	signature             uint64
-	// hits is indexed by needle id.
-	hits []bool
+	hitSet
+}
+
+// hitSet is a set of needles.
+type hitSet struct {
+	// hits is indexed by needle id. hitIDs lists the ids that markHits has set.
+	hits   []bool
+	hitIDs []int
 }
 
 // textNode is true if the field contains any needle with an id in [startID, endID).
@@ -149,8 +155,7 @@ func (n *textNode) evaluate(state *evaluation) truthValue {
 		return truthUnknown
 	}
 	if mayMatch && !cached.hasHits {
-		cached.hits = field.findHits(state, cached.hits)
-		cached.hasHits = true
+		field.findHits(state, cached)
 	}
 	switch {
 	case mayMatch && slices.Contains(cached.hits[n.startID:n.endID], true):
@@ -166,25 +171,26 @@ func (n *textNode) mayMatch(signature uint64) bool {
 	return slices.ContainsFunc(n.field.signatures[n.startID:n.endID], func(required uint64) bool { return required&^signature == 0 })
 }
 
-// findHits returns, by needle id, whether the row of state has the needle. It reuses the storage of hits.
-func (f *textField) findHits(state *evaluation, hits []bool) []bool {
-	hits, buffers := append(hits[:0], make([]bool, len(f.needles))...), &state.normalizer
+// findHits sets the hits of cached to the needles that the row of state has.
+func (f *textField) findHits(state *evaluation, cached *textState) {
+	cached.hits, cached.hitIDs = append(cached.hits[:0], make([]bool, len(f.needles))...), cached.hitIDs[:0]
+	cached.hasHits = true
 	for scalar := range record.IterateScalars(state.getValue(f.name)) {
-		f.markText(hits, buffers.unquoteScalar(scalar), buffers)
+		f.markText(&cached.hitSet, state.normalizer.unquoteScalar(scalar), &state.normalizer)
 	}
-	return hits
 }
 
-// markText sets the element of hits for each needle that text has.
-func (f *textField) markText(hits []bool, text []byte, buffers *normalizer) {
+// markText adds each needle that text has to hits.
+func (f *textField) markText(hits *hitSet, text []byte, buffers *normalizer) {
 	f.markHits(hits, f.splitWords(text, buffers))
 	if repaired := buffers.repairIf(f.isLenient, text); repaired != nil {
 		f.markHits(hits, f.splitWords(repaired, buffers))
 	}
 }
 
-// markHits sets the element of hits for each needle that occurs in words.
-func (f *textField) markHits(hits []bool, words []byte) {
+// markHits adds each needle that occurs in words to set.
+func (f *textField) markHits(set *hitSet, words []byte) {
+	hits := set.hits
 	// The padding lets hashHead read four bytes at every index. No needle contains a zero byte.
 	for words = append(words, 0, 0, 0); len(words) >= 4; words = words[1:] {
 		if hash := f.hashHead(words); f.heads[hash/64]>>(hash%64)&1 == 0 {
@@ -192,6 +198,7 @@ func (f *textField) markHits(hits []bool, words []byte) {
 		}
 		for index := f.needles.findLongestPrefix(words); index >= 0 && !hits[f.needles[index].id]; index = f.needles[index].parent {
 			hits[f.needles[index].id] = true
+			set.hitIDs = append(set.hitIDs, f.needles[index].id)
 		}
 	}
 }

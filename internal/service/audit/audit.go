@@ -25,6 +25,8 @@ type Event struct {
 	// Query is empty if the request was refused and held only a token.
 	Query string    `json:"query,omitempty"`
 	Order api.Order `json:"order,omitempty"`
+	// Terms holds the terms of a term report, whose scope is Query.
+	Terms []string `json:"terms,omitempty"`
 	// Sources names the sources that were searched, or those that caused a refusal.
 	Sources          []string       `json:"sources,omitempty"`
 	RowOffset        int64          `json:"row_offset"`

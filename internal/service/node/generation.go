@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/query/people"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
@@ -114,6 +115,11 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 	environment := source.Environment{FleetSize: g.config.FleetSize, HasPeers: g.config.Peers.IsSet(), Timeout: g.config.SourceTimeout}
 	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(n.initialConfig.MemoryLimit, environment.HasPeers)
 	options := engine.Options{Keys: g.keys, Limiter: n.limiter}
+	if g.config.PeopleFile != "" {
+		if options.People, err = people.Load(files.add(g.config.PeopleFile)); err != nil {
+			return err
+		}
+	}
 	for index := range g.config.Sources {
 		settings := &g.config.Sources[index]
 		opened := previous.sourceByName[settings.Name]

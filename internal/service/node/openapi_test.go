@@ -53,6 +53,9 @@ func TestOpenAPIDocumentDescribesTheServer(t *testing.T) {
 		{"/v1/explain", api.ExplainRequest{SearchRequest: mail, Count: true}, 200},
 		{"/v1/count", mail, 200},
 		{"/v1/count", incomplete, 200},
+		{"/v1/count", api.SearchRequest{Query: "source:mail", Sources: mail.Sources, Terms: []string{"zebra", "otter"}}, 200},
+		{"/v1/count", api.SearchRequest{Query: "*", Terms: []string{"zebra AND"}}, 400},
+		{"/v1/people?prefix=da", nil, 200},
 		{"/v1/explain", firstPage, 200},
 		{"/v1/export?summary=true", mail, 200},
 		{"/v1/records?source=mail&id=7", nil, 200},
@@ -128,6 +131,7 @@ func assertSchemasMatchTypes(t *testing.T, document *openapi3.T) {
 		api.SourceList{}, api.SourceInfo{}, api.FieldInfo{}, api.Explanation{}, api.Term{}, api.SourceExplanation{},
 		api.HitCount{}, api.Session{}, api.ExportSummary{}, api.TokenResponse{},
 		api.CountLine{}, api.CountProgress{}, api.SourceHealthList{}, api.SourceHealth{},
+		api.TermCount{}, api.InvalidTerm{}, api.PersonList{}, api.Person{},
 	} {
 		bodyType := reflect.TypeOf(value)
 		var expected []string
@@ -135,6 +139,9 @@ func assertSchemasMatchTypes(t *testing.T, document *openapi3.T) {
 			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
 				expected = append(expected, name)
 			}
+		}
+		if bodyType == reflect.TypeFor[api.ExplainRequest]() { // It embeds this member, and the endpoint refuses it.
+			expected = slices.DeleteFunc(expected, func(name string) bool { return name == "terms" })
 		}
 		actual := slices.Collect(maps.Keys(document.Components.Schemas[bodyType.Name()].Value.Properties))
 		assert.ElementsMatch(t, expected, actual, bodyType.Name())

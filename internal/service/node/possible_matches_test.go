@@ -62,6 +62,8 @@ var resultsByUncertainQuery = map[string][]string{
 	"minutes NOT dana@north.example":           {"exchange?", "group", "name?"},
 	"kickback":                                 {"cells.pdf?", "long.dat?", "short.dat?"},
 	"NRT000001 schedule":                       {"long.dat?", "short.dat?"},
+	`regex("nord.?licht")`:                     {"split.sta?", "subfield.sta", "wrapped.sta?"},
+	`audit NOT regex("\bsmith")`:               {"account?"},
 	"Nordlicht":                                {"split.sta?", "subfield.sta?", "wrapped.sta?"},
 }
 
@@ -145,7 +147,15 @@ func TestPossibleMatchesAreDeliveredAndMarkedOnEveryRoute(t *testing.T) {
 			}
 		}
 	}
+	terms := slices.Sorted(maps.Keys(resultsByUncertainQuery))
 	for index, node := range nodes {
+		for _, counted := range node.mustCount(api.SearchRequest{Query: "source:imap", Terms: terms}).CountsByTerm {
+			assert.Len(t, resultsByUncertainQuery[counted.Term], int(counted.Count), "term %s on node %d", counted.Term, index)
+		}
+		for _, counted := range node.mustCount(api.SearchRequest{Query: "source:minio", Terms: terms}).CountsByTerm {
+			expected := node.mustCount(api.SearchRequest{Query: counted.Term, Sources: []string{"minio"}})
+			assert.Equal(t, expected.Count, counted.Count, "term %s on node %d", counted.Term, index)
+		}
 		reopened := fmt.Sprintf(`row_lists_total{result="reopened"} %d`, 2*len(resultsByUncertainQuery))
 		assert.Contains(t, string(node.mustSend("/metrics", nil).body), reopened, "bookmarks that node %d read by their row lists", index)
 	}

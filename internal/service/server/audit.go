@@ -68,8 +68,10 @@ func (x *exchange) decodeForAudit() {
 		return
 	}
 	switch x.route.name {
-	case "search", "export", "count":
+	case "search", "export":
 		_, _ = x.readRequest(searchMembers)
+	case "count":
+		_, _ = x.readRequest(countMembers)
 	case "explain":
 		_, _ = x.readRequest(explainMembers)
 	case "record", "content":

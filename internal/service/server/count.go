@@ -8,7 +8,7 @@ import (
 
 func handleCount(x *exchange) error {
 	s := &lineStream{exchange: x}
-	return s.serve(func(request *api.SearchRequest) error {
+	return s.serve(countMembers, func(request *api.SearchRequest) error {
 		return s.backend.Engine.Count(s.request.Context(), s.getCaller(), request, func(report *engine.CountReport) error {
 			if err := s.checkGrants(report.SourceNames); err != nil {
 				return err
@@ -33,7 +33,7 @@ func (x *exchange) auditCount(report *engine.CountReport) error {
 		return nil
 	}
 	event := &audit.Event{
-		Outcome: audit.OutcomeServed, Query: report.Query, Order: report.Order, Sources: report.SourceNames,
+		Outcome: audit.OutcomeServed, Query: report.Query, Terms: report.Terms, Order: report.Order, Sources: report.SourceNames,
 		SkippedSources: listSourceNames(report.SkippedSources), UnavailableSources: listSourceNames(report.UnavailableSources),
 	}
 	if report.End {

@@ -19,7 +19,7 @@ func handleExport(x *exchange) error {
 	ctx, recorder := profile.StartPage(x.request.Context())
 	s := &exportStream{lineStream: lineStream{exchange: x}, recorder: recorder, summary: api.ExportSummary{UnverifiedSources: []string{}}}
 	s.isSummaryRequested = x.request.URL.Query().Get("summary") == "true"
-	return s.serve(func(request *api.SearchRequest) error {
+	return s.serve(searchMembers, func(request *api.SearchRequest) error {
 		if err := s.backend.Engine.Export(ctx, s.getCaller(), request, s.writePage); err != nil {
 			return err
 		}

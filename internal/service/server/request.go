@@ -56,6 +56,9 @@ var searchMembers = []member{
 var explainMembers = append(slices.Clip(searchMembers),
 	member{"count", "true or false", func(r *api.ExplainRequest) any { return &r.Count }})
 
+var countMembers = append(slices.Clip(searchMembers),
+	member{"terms", "an array of strings", func(r *api.ExplainRequest) any { return &r.Terms }})
+
 // readRequest reads and decodes the body. The Content-Type is ignored, so that `curl -d` works; cross-origin
 // forms are refused by the authenticator.
 func (x *exchange) readRequest(members []member) (*api.ExplainRequest, error) {

@@ -49,6 +49,7 @@ func (s *Server) buildRoutes(gatherer prometheus.Gatherer) {
 		"/v1/records/content": {"content", http.MethodGet, accessAdmitted, handleContent},
 		"/v1/sources":         {"sources", http.MethodGet, accessUser, handleSources},
 		"/v1/sources/health":  {"source_health", http.MethodGet, accessUser, handleSourceHealth},
+		"/v1/people":          {"people", http.MethodGet, accessUser, handlePeople},
 		"/v1/session":         {"session", http.MethodGet, accessUser, handleSession},
 		"/auth/login":         {"login", http.MethodGet, accessPublic, adaptSignIn(auth.SignInHandler.StartSignIn)},
 		"/auth/callback":      {"callback", http.MethodGet, accessPublic, adaptSignIn(auth.SignInHandler.FinishSignIn)},

@@ -25,8 +25,8 @@ type lineStream struct {
 
 // serve decodes the request and calls run, which writes every line but that of an error. After a reload it calls run
 // again from the checkpoint, so that the stream follows new keys and grants and does not keep the old connectors open.
-func (s *lineStream) serve(run func(*api.SearchRequest) error) error {
-	decoded, err := s.readRequest(searchMembers)
+func (s *lineStream) serve(members []member, run func(*api.SearchRequest) error) error {
+	decoded, err := s.readRequest(members)
 	if err != nil {
 		return err
 	}

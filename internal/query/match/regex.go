@@ -1,0 +1,266 @@
+package match
+
+import (
+	"bytes"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/fold"
+	"github.com/fedsearch/fedsearch/internal/record"
+)
+
+const (
+	// maxPossibleRegexWordCount is the longest match through another reading that is sure to be found across two windows.
+	maxPossibleRegexWordCount = 100
+	maxCachedRegexCount       = 1024
+)
+
+// regex is a compiled query.OpRegex. Package regexp reads about 20 MB/s, so two tests at memory speed select what it reads.
+type regex struct {
+	expression *regexp.Regexp
+	program    *syntax.Prog
+	// literal is lower-case ASCII text that every match contains, or empty.
+	literal []byte
+	// A match has at least minLength bytes, all of which are in alphabet.
+	alphabet  [256]bool
+	minLength int
+}
+
+// regexCache spares a compilation for each row, since connectors compile a filter for each long text.
+var regexCache struct {
+	sync.Mutex
+	regexByPattern map[string]*regex
+}
+
+func getRegex(pattern string) *regex {
+	regexCache.Lock()
+	defer regexCache.Unlock()
+	if cached := regexCache.regexByPattern[pattern]; cached != nil {
+		return cached
+	}
+	if regexCache.regexByPattern == nil || len(regexCache.regexByPattern) == maxCachedRegexCount {
+		regexCache.regexByPattern = map[string]*regex{}
+	}
+	// The parser and the decoder of filters have validated pattern.
+	parsed, _ := query.ParseRegex(pattern)
+	program, _ := syntax.Compile(parsed)
+	compiled := &regex{
+		expression: regexp.MustCompile("(?i)" + pattern), program: program,
+		literal: []byte(findRequiredLiteral(parsed)), minLength: computeMinLength(parsed),
+	}
+	compiled.buildAlphabet()
+	regexCache.regexByPattern[pattern] = compiled
+	return compiled
+}
+
+func (r *regex) buildAlphabet() {
+	for index := range r.program.Inst {
+		instruction := &r.program.Inst[index]
+		for character := range rune(utf8.RuneSelf) {
+			r.alphabet[character] = r.alphabet[character] || consumesRune(instruction, character)
+		}
+		hasOtherRune := slices.ContainsFunc(instruction.Rune, func(character rune) bool { return character >= utf8.RuneSelf })
+		// K and S also equal the Kelvin sign and the long s.
+		if hasOtherRune || consumesRune(instruction, '\u212A') || consumesRune(instruction, '\u017F') {
+			copy(r.alphabet[utf8.RuneSelf:], slices.Repeat([]bool{true}, 256-utf8.RuneSelf))
+		}
+	}
+}
+
+func consumesRune(instruction *syntax.Inst, character rune) bool {
+	switch instruction.Op {
+	case syntax.InstRuneAny:
+		return true
+	case syntax.InstRuneAnyNotNL:
+		return character != '\n'
+	case syntax.InstRune, syntax.InstRune1:
+		return instruction.MatchRune(character)
+	default:
+		return false
+	}
+}
+
+func computeMinLength(parsed *syntax.Regexp) (length int) {
+	switch parsed.Op {
+	case syntax.OpLiteral:
+		return len(parsed.Rune)
+	case syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL:
+		return 1
+	case syntax.OpConcat, syntax.OpCapture, syntax.OpPlus:
+		for _, operand := range parsed.Sub {
+			length += computeMinLength(operand)
+		}
+	case syntax.OpAlternate:
+		length = computeMinLength(parsed.Sub[0])
+		for _, operand := range parsed.Sub[1:] {
+			length = min(length, computeMinLength(operand))
+		}
+	}
+	return length
+}
+
+// findRequiredLiteral returns the longest run of ASCII characters that every match has, in lower case.
+func findRequiredLiteral(parsed *syntax.Regexp) (longest string) {
+	var candidates []string
+	switch parsed.Op {
+	case syntax.OpLiteral:
+		isOther := func(character rune) bool { return character > unicode.MaxASCII }
+		for _, run := range strings.FieldsFunc(string(parsed.Rune), isOther) {
+			candidates = append(candidates, strings.ToLower(run))
+		}
+	case syntax.OpConcat, syntax.OpCapture, syntax.OpPlus:
+		for _, operand := range parsed.Sub {
+			candidates = append(candidates, findRequiredLiteral(operand))
+		}
+	}
+	for _, candidate := range candidates {
+		if len(candidate) > len(longest) {
+			longest = candidate
+		}
+	}
+	return longest
+}
+
+// findMatch returns the offsets of the start and the end of a match in text, or nil. It overwrites buffer.
+func (r *regex) findMatch(text []byte, buffer *[]byte) []int {
+	if !r.mayContainLiteral(text, buffer) {
+		return nil
+	}
+	if r.minLength == 0 {
+		return r.expression.FindIndex(text)
+	}
+	// Every run of minLength bytes covers one of the tested offsets.
+	for offset := r.minLength - 1; offset < len(text); offset += r.minLength {
+		if !r.alphabet[text[offset]] {
+			continue
+		}
+		start, end := r.findRun(text, offset)
+		offset = end
+		if end-start < r.minLength {
+			continue
+		}
+		// No match can include the byte on either side, which is what \b, ^ and $ test. Alone it may be invalid UTF-8.
+		start, end = max(start-1, 0), min(end+1, len(text))
+		if bounds := r.expression.FindIndex(text[start:end]); bounds != nil {
+			return []int{start + bounds[0], start + bounds[1]}
+		}
+	}
+	return nil
+}
+
+// findRun returns the bounds of the bytes of the alphabet around offset.
+func (r *regex) findRun(text []byte, offset int) (start, end int) {
+	for start = offset; start > 0 && r.alphabet[text[start-1]]; {
+		start--
+	}
+	for end = offset; end < len(text) && r.alphabet[text[end]]; {
+		end++
+	}
+	return start, end
+}
+
+func (r *regex) mayContainLiteral(text []byte, buffer *[]byte) bool {
+	if len(r.literal) == 0 {
+		return true
+	}
+	if !bytes.ContainsFunc(r.literal, unicode.IsLetter) {
+		return bytes.Contains(text, r.literal)
+	}
+	*buffer = append((*buffer)[:0], text...)
+	for index, current := range *buffer {
+		(*buffer)[index] = lowerCaseBytes[current]
+	}
+	return bytes.Contains(*buffer, r.literal) || bytes.Contains(text, []byte("\u212A")) || bytes.Contains(text, []byte("\u017F"))
+}
+
+var lowerCaseBytes = func() (table [256]byte) {
+	for index := range table {
+		if table[index] = byte(index); index >= 'A' && index <= 'Z' {
+			table[index] += 'a' - 'A'
+		}
+	}
+	return table
+}()
+
+// regexNode is true if an element of its field has a match, and unknown if only another reading has one.
+type regexNode struct {
+	field, pattern string
+	regex          *regex
+}
+
+func (n *regexNode) evaluate(state *evaluation) truthValue {
+	if !state.isExact {
+		return truthUnknown
+	}
+	var readings FieldReadings
+	if state.readings != nil {
+		readings = state.readings.readings[n.field]
+	}
+	result, isAbsent := truthFalse, slices.Contains(readings.AbsentPatterns, n.pattern)
+	for scalar := range record.IterateScalars(state.getValue(n.field)) {
+		text := state.normalizer.unquoteScalar(scalar)
+		if !isAbsent && n.regex.findMatch(text, &state.scratch) != nil {
+			return truthTrue
+		}
+		if result == truthFalse && !isASCII(text) && n.matchesNormalized(text, state) {
+			result = truthUnknown
+		}
+	}
+	return toPossibility(result == truthUnknown || readings.IsUnknown || slices.ContainsFunc(readings.Passages, func(passage reading.Text) bool {
+		return n.regex.findMatch([]byte(passage.Value), &state.scratch) != nil ||
+			len(passage.Alternatives) > 0 && matchAnyReading(n.regex.program, passage)
+	}))
+}
+
+// matchesNormalized reports whether text has a match once it is in NFC, has only ASCII spaces and lacks invisible characters.
+func (n *regexNode) matchesNormalized(text []byte, state *evaluation) bool {
+	normalized := bytes.Map(func(character rune) rune {
+		switch {
+		case character < utf8.RuneSelf:
+			return character
+		case fold.IsInvisible(character):
+			return -1
+		case unicode.Is(unicode.Zs, character):
+			return ' '
+		default:
+			return character
+		}
+	}, norm.NFC.Bytes(text))
+	return !bytes.Equal(normalized, text) && n.regex.findMatch(normalized, &state.scratch) != nil
+}
+
+// findRegexMatch returns the bounds of a match in text if predicate is a query.OpRegex, or nil.
+func findRegexMatch(predicate *query.Predicate, text string) []int {
+	if predicate.Operator != query.OpRegex {
+		return nil
+	}
+	return getRegex(predicate.Value).findMatch([]byte(text), new([]byte))
+}
+
+// listRegexPassages is ListPassages for the certain matches of expressions. It reads each value whole, since a match has no
+// greatest length, and since ^ and $ would match at the ends of a window.
+func (f *PassageFinder) listRegexPassages(values []string, mayCut bool) (passages []string) {
+	for index, leaf := range f.predicates {
+		for _, value := range values {
+			bounds := findRegexMatch(leaf.Predicate, value)
+			if bounds == nil {
+				continue
+			}
+			if mayCut {
+				value = value[FindWordBoundary(value, max(bounds[0]-PassageBytes/2, 0)):FindWordBoundary(value, bounds[1]+PassageBytes/2)]
+			}
+			passages, f.isFound[index] = append(passages, value), true
+			break
+		}
+	}
+	return passages
+}

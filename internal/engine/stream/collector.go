@@ -150,7 +150,7 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	reply, key := &c.reply, c.reply.Rows[index].Key
 	added := iterator.Match{Index: index, Key: key, LacksKey: !key.HasValue(), Read: c.read, ReplyIndex: index}
 	if c.definition.OmitsContent {
-		added.Fields = slices.Clone(row.GetValue(source.TimeField))
+		added.Fields = c.matcher.SummarizeRow(&row.Record)
 		reply.byteCount += len(added.Fields) + MatchOverheadBytes
 		reply.Matches = append(reply.Matches, added)
 		return c.reserveStep()

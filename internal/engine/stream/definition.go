@@ -28,7 +28,7 @@ type Definition struct {
 	GetMatcher func() *match.Matcher
 	// SourceCount is the number of streams that the caller may hold at once. They share a bound on memory.
 	SourceCount int
-	// OmitsContent gives a match no ID, and as its Fields only the JSON value of its time.
+	// OmitsContent gives a match no ID, and as its Fields only the result of match.Matcher.SummarizeRow.
 	OmitsContent bool
 	Rules
 	// FormatPin, if set, restricts the replies to one source.StreamFormat.

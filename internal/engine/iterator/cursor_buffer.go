@@ -1,0 +1,218 @@
+package iterator
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// maxEmptyRepliesInBuffer bounds the empty replies that a second read of the buffer has to pass.
+const maxEmptyRepliesInBuffer = 8
+
+// rowBuffer holds the rows of consecutive replies from the cursor of a hint on, without their matches.
+type rowBuffer struct {
+	rows []ScannedRow
+	// cursors is in ascending order of offset, and starts with the cursor of the hint.
+	cursors []bufferCursor
+	// overlapEnd is the offset of the last reply that has led back into the buffer and replaced its last rows, or zero.
+	overlapEnd int
+	// isConfirmed is true if the rows before the last reply were read after it.
+	isConfirmed bool
+}
+
+// bufferCursor is a cursor that lies offset rows into a rowBuffer, and index rows into an addressable stream.
+type bufferCursor struct {
+	cursor source.Cursor
+	offset int
+	index  int64
+	// read, if set, was sent with the cursor, and has given the rows from offset on.
+	read *pendingRead
+}
+
+// getHint returns base with the last cursor that lies overlap rows before the point after rowCount rows, or else with
+// the first cursor.
+func (b *rowBuffer) getHint(base cursorHint, rowCount int, overlap int64) cursorHint {
+	selected := &b.cursors[0]
+	for index := range b.cursors {
+		if int64(b.cursors[index].offset) <= int64(rowCount)-overlap {
+			selected = &b.cursors[index]
+		}
+	}
+	base.cursor, base.index, base.skip = selected.cursor, selected.index, int64(rowCount-selected.offset)
+	base.next, base.nextOffset, base.skipsEmptyReplies = source.Cursor{}, 0, false
+	return base
+}
+
+// dropBefore removes the first rowCount rows. A cursor follows them, unless they are all. A resumer may share the slices.
+func (b *rowBuffer) dropBefore(rowCount int) {
+	if rowCount == len(b.rows) {
+		*b = rowBuffer{}
+		return
+	}
+	kept := rowBuffer{rows: b.rows[rowCount:], overlapEnd: max(b.overlapEnd-rowCount, 0)}
+	for _, cursor := range b.cursors {
+		if cursor.offset -= rowCount; cursor.offset >= 0 {
+			kept.cursors = append(kept.cursors, cursor)
+		}
+	}
+	*b = kept
+}
+
+// findHash returns the index of the first of rows with hash, or -1.
+func findHash(rows []ScannedRow, hash uint64) int {
+	for index := range rows {
+		if rows[index].Hash == hash {
+			return index
+		}
+	}
+	return -1
+}
+
+// holdsBuffer reports whether the reader has the rows that precede the next reply.
+func (r *cursorReader) holdsBuffer() bool { return int64(len(r.buffer.rows)) == r.hint.nextOffset }
+
+// closeBuffer makes the next request start at the first cursor of the hint, and cancels all others.
+func (r *cursorReader) closeBuffer() {
+	r.buffer, r.sent, r.readAhead = rowBuffer{}, nil, nil
+	r.hint.next, r.hint.nextOffset, r.hint.skipsEmptyReplies = source.Cursor{}, 0, false
+}
+
+// restoreBuffer reads the rows between the two cursors of the hint, and continues with then. The buffer stays empty if
+// the source no longer has that many.
+func (r *cursorReader) restoreBuffer(then func() (*Batch, error)) (*Batch, error) {
+	hint := &r.hint
+	first := r.newRead(hint.cursor, hint.nextOffset)
+	return r.readRows(first, int(hint.nextOffset), func(rows []ScannedRow) (*Batch, error) {
+		if int64(len(rows)) >= hint.nextOffset {
+			r.buffer = rowBuffer{rows: rows[:hint.nextOffset], cursors: []bufferCursor{{cursor: hint.cursor, index: hint.index, read: first}}}
+		}
+		return then()
+	})
+}
+
+// getWindow returns the first rowCount rows of the buffer with what the hint says of their start.
+func (r *cursorReader) getWindow(rowCount int) window {
+	hint := &r.hint
+	rows := window{
+		rows: r.buffer.rows[:rowCount], from: hint.from, expectedCut: hint.skip,
+		isSearch: hint.stage != stageNone, isWholeSearch: hint.stage == stageWhole,
+	}
+	switch {
+	case !hint.cursor.Valid:
+		rows.start = startOfSelection
+	case r.hasDirectCursor():
+		rows.start = startAfterAnchor
+	}
+	return rows
+}
+
+// hasDirectCursor reports whether the cursor of the hint lies directly after the anchor, and stays there.
+func (r *cursorReader) hasDirectCursor() bool {
+	return r.contract.HasStableCursors() && r.hint.cursor.Valid && r.hint.skip == 0 && r.hint.stage == stageNone
+}
+
+// appendReply extends the buffer by the reply of read, and locates the position. Rows that arrive before an offset bring
+// passed rows back, as does a cursor that leads back.
+func (r *cursorReader) appendReply(read *pendingRead) (*Batch, error) {
+	rows, later := r.buffer.rows, read.reply.Rows
+	if len(rows) == 0 || len(later) == 0 {
+		return r.joinReply(read, len(rows))
+	}
+	sharedIndex := findHash(rows, later[0].Hash)
+	startsInside := findHash(later, rows[len(rows)-1].Hash) >= 0 && findHash(later, rows[0].Hash) >= 0 && len(rows) > 1
+	if sharedIndex < 0 && !startsInside && !r.proof.leadsBack(&rows[len(rows)-1], &later[0]) {
+		return r.joinReply(read, len(rows))
+	}
+	return r.handleLeadBack(read, sharedIndex)
+}
+
+// joinReply replaces the rows of the buffer from rowCount on by the reply of read, and locates the position.
+func (r *cursorReader) joinReply(read *pendingRead, rowCount int) (*Batch, error) {
+	buffer, hint := &r.buffer, &r.hint
+	added := bufferCursor{cursor: read.Cursor, offset: rowCount, index: r.contract.getRowIndex(read.Cursor), read: read}
+	if rowCount < len(buffer.rows) {
+		buffer.overlapEnd = rowCount
+		buffer.cursors = slices.DeleteFunc(slices.Clone(buffer.cursors), func(kept bufferCursor) bool { return kept.offset >= rowCount })
+	}
+	if len(buffer.cursors) == 0 && read.Cursor != hint.cursor {
+		buffer.cursors = []bufferCursor{{cursor: hint.cursor, index: hint.index}}
+	}
+	buffer.cursors = append(slices.Clip(buffer.cursors), added)
+	if buffer.rows = buffer.rows[:rowCount]; rowCount == 0 {
+		buffer.rows = read.reply.Rows
+	} else {
+		buffer.rows = slices.Concat(buffer.rows, read.reply.Rows)
+	}
+	return r.locate(read)
+}
+
+// passReply goes on after the reply of read, which ends the buffer before the position. It returns no batch unless the
+// hint has advanced, since a token could not hold that progress.
+func (r *cursorReader) passReply(read *pendingRead, found location) (*Batch, error) {
+	hint := &r.hint
+	r.cancel(read)
+	hint.next, hint.skipsEmptyReplies, r.buffer.isConfirmed = read.reply.NextCursor, false, false
+	if !r.passRowsBefore(min(found.firstEvidence, len(r.buffer.rows)-int(r.proof.countOverlapRows()))) {
+		return restart()
+	}
+	if hint.stage == stageNearby && r.canBisect() && hint.skip+r.getMaxLimit() <= hint.nextOffset {
+		return r.startSearch()
+	}
+	// The replies of two laps need not start with the same rows.
+	index := slices.IndexFunc(r.buffer.rows, func(row ScannedRow) bool { return hint.stall.hasHash(row.Hash) })
+	return r.addStalledReply(read.reply, r.buffer.rows[max(index, 0)].Hash)
+}
+
+// passRowsBefore moves the hint to the last cursor of the buffer that does not follow the row at index, and reports
+// whether that has passed any row.
+func (r *cursorReader) passRowsBefore(index int) bool {
+	hint := &r.hint
+	target := r.buffer.getHint(*hint, min(index, len(r.buffer.rows)-1), 0)
+	passedCount := min(index, len(r.buffer.rows)-1) - int(target.skip)
+	if passedCount > 0 {
+		passed := r.getWindow(passedCount)
+		r.proof.passRows(&passed)
+		if !hint.cursor.Valid {
+			hint.stage = stageWhole
+		}
+		hint.stage = max(hint.stage, stageNearby)
+		hint.cursor, hint.index, hint.skip = target.cursor, target.index, hint.skip-int64(passedCount)
+		r.buffer.dropBefore(passedCount)
+	}
+	hint.nextOffset = int64(len(r.buffer.rows))
+	return passedCount > 0
+}
+
+// skipEmptyReply goes on after reply, which has a cursor and no row.
+func (r *cursorReader) skipEmptyReply(reply *Reply) (*Batch, error) {
+	hint := &r.hint
+	// Only the absence of a cursor shows the start of a selection, so a hint keeps that, unless the new cursor is exact.
+	isExact := r.contract.HasStableCursors() && hint.skip == 0 && hint.stage == stageNone && r.isAtSelectionStart()
+	if hint.nextOffset == 0 && (hint.cursor.Valid || isExact) {
+		hint.cursor, hint.index = reply.NextCursor, r.contract.getRowIndex(reply.NextCursor)
+		hint.next, hint.skipsEmptyReplies = source.Cursor{}, false
+	} else {
+		hint.next, hint.skipsEmptyReplies = reply.NextCursor, true
+		if r.attempts.emptyReplyCount++; r.attempts.emptyReplyCount >= maxEmptyRepliesInBuffer && len(r.buffer.rows) > 0 {
+			r.passRowsBefore(len(r.buffer.rows) - int(r.proof.countOverlapRows()))
+		}
+	}
+	return r.addStalledReply(reply, hashReply(reply))
+}
+
+// isAtSelectionStart reports whether no row of the selection was consumed.
+func (r *cursorReader) isAtSelectionStart() bool {
+	from, consumedCount := r.proof.getSelection()
+	from.endKey = r.hint.from.endKey
+	return from == r.hint.from && consumedCount == 0
+}
+
+// hashReply identifies reply by its last row, since a source may mint a new cursor for each reply.
+func hashReply(reply *Reply) uint64 {
+	if len(reply.Rows) == 0 {
+		return xxh3.HashString(reply.NextCursor.Value)
+	}
+	return reply.Rows[len(reply.Rows)-1].Hash
+}

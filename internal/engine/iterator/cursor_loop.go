@@ -1,0 +1,218 @@
+package iterator
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// Changes between requests can imitate any loop, but only a loop is reproducible. So each refusal here rests on fresh
+// reads, which also lets the token of a repaired source continue.
+
+const (
+	// loopRereadCount is the number of times that two replies must lead back again. Each takes two opposite shifts of a
+	// healthy source.
+	loopRereadCount = 3
+	// cycleRepeatCount is the number of times that a reply recurs in a cycle. Rows that arrive before a hidden offset
+	// bring a reply back too, but the stream then gets past it.
+	cycleRepeatCount = 3
+)
+
+func newLeadBackError() error {
+	return source.Errorf(api.SourceCursorLoop, "its cursors lead back to rows that were consumed; none was delivered again")
+}
+
+// handleLeadBack continues with the reply of read, which starts before the end of the buffer: with the row at sharedIndex,
+// or before all of them if that is -1.
+func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batch, error) {
+	rows, later := r.buffer.rows, read.reply.Rows
+	// A row that an edit has moved can start the reply too, which only a proof with keys notices.
+	canTrustShift := r.hint.stage != stageNone || r.proof.canCompareRows()
+	advances := sharedIndex >= 0 && (findHash(rows, later[len(later)-1].Hash) < 0 || !read.reply.NextCursor.Valid)
+	if advances && canTrustShift {
+		return r.joinReply(read, sharedIndex)
+	}
+	return r.reproduceJoin(len(rows), later[0].Hash, loopRereadCount, func(isReproduced bool) (*Batch, error) {
+		switch isTie := r.contract.HasKey && rows[len(rows)-1].Key == later[0].Key; {
+		case !isReproduced:
+			return r.passShift(read, sharedIndex)
+		case advances:
+			return r.joinReply(read, sharedIndex)
+		case sharedIndex >= 0 || !isTie || findHash(later, rows[len(rows)-1].Hash) >= 0:
+			return nil, newLeadBackError()
+		}
+		return r.checkTieOrder(read)
+	})
+}
+
+// passShift continues after rows have arrived between the buffer and the reply of read. A search goes on from that reply,
+// since it would not end if each retry met such a shift.
+func (r *cursorReader) passShift(read *pendingRead, sharedIndex int) (*Batch, error) {
+	if r.hint.stage == stageNone || r.attempts.retryCount < maxRetries/2 || sharedIndex < 0 {
+		return r.retry()
+	}
+	return r.joinReply(read, sharedIndex)
+}
+
+// checkTieOrder decides why the reply of read starts with a tie whose id sorts before the end of the buffer. Either its
+// cursor leads back, and a row comes again, or the ties do not keep their declared order, which the proof then learns.
+func (r *cursorReader) checkTieOrder(read *pendingRead) (*Batch, error) {
+	last := &r.buffer.rows[len(r.buffer.rows)-1]
+	ahead := newLookahead(r, read.reply, r.buffer.rows)
+	isTie := func(reply *Reply) bool { return len(reply.Rows) == 0 || reply.Rows[len(reply.Rows)-1].Key == last.Key }
+	return ahead.run(maxRereadReplies, isTie, func(result lookaheadResult) (*Batch, error) {
+		if result != lookaheadEnded {
+			return nil, newLeadBackError()
+		}
+		return r.joinReply(read, len(r.buffer.rows))
+	})
+}
+
+// reproduceJoin reports whether the cursors lead from the reply that holds the row before end to the row with laterHash,
+// in each of roundCount reads.
+func (r *cursorReader) reproduceJoin(end int, laterHash uint64, roundCount int, then onVerdict) (*Batch, error) {
+	if roundCount == 0 {
+		return then(true)
+	}
+	start := r.buffer.cursors[0]
+	for _, cursor := range r.buffer.cursors {
+		if cursor.read != nil && cursor.offset < end {
+			start = cursor
+		}
+	}
+	expected, limit := r.buffer.rows[start.offset:end], int64(end-start.offset)
+	if start.read != nil && len(start.read.reply.Rows) == len(expected) {
+		limit = int64(start.read.reply.Limit)
+	}
+	var onReply func(*Reply) (*Batch, error)
+	replyCount := 0
+	onReply = func(reply *Reply) (*Batch, error) {
+		rows := reply.Rows
+		sharedCount := min(len(rows), len(expected))
+		if !haveEqualHashes(rows[:sharedCount], expected[:sharedCount]) {
+			return then(false)
+		}
+		if expected, rows = expected[sharedCount:], rows[sharedCount:]; len(rows) > 0 && rows[0].Hash == laterHash {
+			return r.reproduceJoin(end, laterHash, roundCount-1, then)
+		}
+		if replyCount++; len(rows) > 0 || !reply.NextCursor.Valid || replyCount == maxRereadReplies {
+			return then(false)
+		}
+		return r.await(r.newRead(reply.NextCursor, int64(len(expected))), onReply)
+	}
+	return r.await(r.newRead(start.cursor, limit), onReply)
+}
+
+// recoverFromContradiction handles a failure of proof.locate. A loop counts only if a search from the start of the
+// selection meets it, and the source then answers as it did before.
+func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, error) {
+	if failure.Code != api.SourceCursorLoop {
+		return nil, failure
+	}
+	if r.hint.stage != stageWhole {
+		return r.startSearch()
+	}
+	return r.checkJoins(r.listReplies(), func(isUnchanged bool) (*Batch, error) {
+		if !isUnchanged {
+			return r.startSearch()
+		}
+		return nil, failure
+	})
+}
+
+// listReplies returns all replies of the buffer, with second reads that are yet to be sent.
+func (r *cursorReader) listReplies() []join {
+	rowCount, last := len(r.buffer.rows), r.attempts.lastRead
+	again := r.newRead(last.Cursor, int64(last.reply.Limit))
+	return append(r.listJoins(0, rowCount, false), join{start: rowCount - len(last.reply.Rows), end: rowCount, again: again})
+}
+
+// addStalledReply returns the batch of reply, which has brought no new row. hash identifies the point that the reader has
+// come to. If it has been there before, the source is asked whether it loops now.
+func (r *cursorReader) addStalledReply(reply *Reply, hash uint64) (*Batch, error) {
+	cycleLength := r.hint.stall.addReply(hash)
+	if cycleLength == 0 {
+		return r.newEmptyBatch()
+	}
+	return r.rejectCycle(reply, 2*cycleLength, r.newEmptyBatch)
+}
+
+// rejectCycle fails with cursor_loop if one of the maxReplies replies after reply keeps recurring. Otherwise it continues
+// with then.
+func (r *cursorReader) rejectCycle(reply *Reply, maxReplies int64, then func() (*Batch, error)) (*Batch, error) {
+	readCounts, replyCount := map[uint64]int{}, 0
+	var onReply func(*Reply) (*Batch, error)
+	onReply = func(reply *Reply) (*Batch, error) {
+		hash := hashReply(reply)
+		for index := range reply.Rows { // The replies of two laps need not end with the same rows.
+			if rowHash := reply.Rows[index].Hash; readCounts[rowHash] > readCounts[hash] {
+				hash = rowHash
+			}
+		}
+		if int64(len(readCounts)) > maxReplies || !reply.NextCursor.Valid {
+			return then()
+		}
+		if readCounts[hash]++; readCounts[hash] > 2*cycleRepeatCount || replyCount == maxRereadReplies*cycleRepeatCount {
+			return nil, source.Errorf(api.SourceCursorLoop, "its cursors lead round in a cycle; no row was delivered again")
+		}
+		replyCount++
+		return r.await(r.newRead(reply.NextCursor, r.getMaxLimit()), onReply)
+	}
+	return onReply(reply)
+}
+
+// lookaheadResult says why a lookahead has stopped.
+type lookaheadResult uint8
+
+const (
+	// lookaheadEnded means that no row has come again before the stream or the condition of the lookahead ended.
+	lookaheadEnded lookaheadResult = iota
+	lookaheadRecurred
+	lookaheadExhausted
+)
+
+// lookahead reads the replies after one that the reader has yet to deliver, and notices a row that comes again.
+type lookahead struct {
+	reader *cursorReader
+	last   *Reply
+	seen   map[uint64]struct{}
+	// firstRows holds the rows from the first reply on, up to historyRunLength, and rowCount counts all.
+	firstRows  []ScannedRow
+	rowCount   int64
+	replyCount int
+}
+
+// newLookahead returns the lookahead from reply on, which follows the rows earlier.
+func newLookahead(reader *cursorReader, reply *Reply, earlier []ScannedRow) *lookahead {
+	created := &lookahead{reader: reader, last: reply, seen: map[uint64]struct{}{}}
+	for index := range earlier {
+		created.seen[earlier[index].Hash] = struct{}{}
+	}
+	return created
+}
+
+// run reads up to maxReplies further replies, while canContinue holds for the last one.
+func (l *lookahead) run(maxReplies int, canContinue func(*Reply) bool, then func(lookaheadResult) (*Batch, error)) (*Batch, error) {
+	r, rows := l.reader, l.last.Rows
+	if slices.ContainsFunc(rows, func(row ScannedRow) bool { _, isSeen := l.seen[row.Hash]; return isSeen }) {
+		return then(lookaheadRecurred)
+	}
+	if len(rows) > 0 {
+		l.seen[hashReply(l.last)] = struct{}{}
+	}
+	l.firstRows = append(l.firstRows, rows[:min(len(rows), historyRunLength-len(l.firstRows))]...)
+	l.rowCount += int64(len(rows))
+	switch {
+	case !l.last.NextCursor.Valid || !canContinue(l.last):
+		return then(lookaheadEnded)
+	case l.replyCount >= maxReplies:
+		return then(lookaheadExhausted)
+	}
+	// With this limit the replies do not line up with blocks in which the source keeps its rows.
+	return r.await(r.newRead(l.last.NextCursor, r.getMaxLimit()-1), func(reply *Reply) (*Batch, error) {
+		l.last = reply
+		l.replyCount++
+		return l.run(maxReplies, canContinue, then)
+	})
+}

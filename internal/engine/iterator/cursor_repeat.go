@@ -1,0 +1,167 @@
+package iterator
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A cursor that leads back is noticed if its reply should have started with the anchor, or if keys order the rows. This
+// file checks the other joins, and reads the row that a position without keys needs after it.
+
+const (
+	// maxJoinLookahead bounds the replies that are read after a join which the source has forced, and shortJoinLookahead
+	// those after the join of fixed or short replies.
+	maxJoinLookahead, shortJoinLookahead = 32, 2
+	// maxJoinSearchReplies bounds the depth at which a join that no lookahead has decided is checked by a search.
+	maxJoinSearchReplies = 256
+	// maxRankLookahead bounds the replies in which a row that has come twice is expected a third time.
+	maxRankLookahead = 128
+)
+
+// repeatDetector is a proof that cannot tell a consumed row from a new one, and remembers enough to suspect a repeat.
+type repeatDetector interface {
+	proof
+	// rateJoin says what is known of rows, which follow the position in a reply that holds no consumed row. isLast is true
+	// if no row follows them.
+	rateJoin(rows []ScannedRow, isLast bool) joinRating
+	// suspectRow has the next search compare every consumed row with row. If it finds it, locate fails with cursor_loop.
+	suspectRow(row *ScannedRow)
+	// findRankRepeat returns the index of the first of rows, which follow the position, that repeats the greatest rank of
+	// its epoch, or -1. acceptRankRepeat then says whether that row may be delivered.
+	findRankRepeat(rows []ScannedRow) int
+	acceptRankRepeat(row *ScannedRow, result lookaheadResult) error
+	// widenRequest returns the number of rows to ask for so that missingRows can be checked.
+	widenRequest(missingRows int64) int64
+	// needsSuccessor reports whether the row after the position is unknown, and worth a request.
+	needsSuccessor() bool
+	// countRows returns the number of the consumed rows, and of the last ones whose fingerprints it has.
+	countRows() (consumedCount, knownCount int64)
+}
+
+// joinRating says what a repeatDetector knows about the rows after a join.
+type joinRating uint8
+
+const (
+	// joinIsNew means that an order or the fingerprints of all consumed rows show the rows to be new.
+	joinIsNew joinRating = iota
+	// joinIsUnknown means that they are not among the rows that the detector remembers.
+	joinIsUnknown
+	// joinNeedsRows means that they may be among them, and are too few to tell.
+	joinNeedsRows
+	joinIsSuspect
+)
+
+// checkRepeats continues with then unless the rows after found.cut may be consumed ones. located is the proof before them.
+func (r *cursorReader) checkRepeats(read *pendingRead, located proof, found *location, then func() (*Batch, error)) (*Batch, error) {
+	detector, isDetector := located.(repeatDetector)
+	reply, rows := read.reply, r.buffer.rows[found.cut:]
+	if !isDetector || len(rows) == 0 {
+		return then()
+	}
+	checkRanks := func() (*Batch, error) { return r.checkRanks(reply, detector, found, then) }
+	if len(rows) < len(reply.Rows) {
+		return checkRanks()
+	}
+	rating := detector.rateJoin(rows, !reply.NextCursor.Valid)
+	return r.lookAheadOfJoin(reply, detector, rating, func(isNew bool) (*Batch, error) {
+		if isNew {
+			return checkRanks()
+		}
+		r.proof = detector
+		detector.suspectRow(&rows[0])
+		return r.startSearch()
+	})
+}
+
+// lookAheadOfJoin reports whether reply, which starts at the position, shows no sign of a cycle in the replies after it.
+func (r *cursorReader) lookAheadOfJoin(reply *Reply, detector repeatDetector, rating joinRating, then onVerdict) (*Batch, error) {
+	capabilities := &r.contract.Capabilities
+	consumedCount, knownCount := detector.countRows()
+	hasOtherGuard := r.contract.CursorType != source.CursorOpaque || capabilities.RequestsRunAhead
+	if rating == joinIsNew || rating == joinIsSuspect || rating == joinIsUnknown && hasOtherGuard {
+		return then(rating != joinIsSuspect)
+	}
+	ahead := newLookahead(r, reply, r.buffer.rows[:len(r.buffer.rows)-len(reply.Rows)])
+	// A source that ends every reply here, and fills the next, may do so because its cursor jumps.
+	isForced, shortCount := r.canOverlapReplies() && len(reply.Rows) == reply.Limit, 0
+	showsShortCycles := knownCount >= (shortJoinLookahead+1)*int64(len(reply.Rows))
+	canContinue := func(last *Reply) bool {
+		rating = detector.rateJoin(ahead.firstRows, false)
+		switch isFull := len(last.Rows) == last.Limit; {
+		case rating != joinIsUnknown || hasOtherGuard || ahead.rowCount-2*r.getMaxLimit() >= consumedCount:
+			return rating == joinNeedsRows
+		case !isForced:
+			return !showsShortCycles && ahead.replyCount < shortJoinLookahead
+		case isFull:
+			return shortCount == 0
+		}
+		shortCount++ // A source that has further short replies ends them for reasons of its own.
+		return shortCount <= shortJoinLookahead && knownCount < (shortJoinLookahead+1)*r.getMaxLimit()
+	}
+	return ahead.run(maxJoinLookahead, canContinue, func(result lookaheadResult) (*Batch, error) {
+		rating = detector.rateJoin(ahead.firstRows, !ahead.last.NextCursor.Valid)
+		isAffordable := consumedCount <= maxJoinSearchReplies*r.getMaxLimit()
+		return then(rating != joinIsSuspect && result != lookaheadRecurred && (result != lookaheadExhausted || !isAffordable))
+	})
+}
+
+// checkRanks ends the batch before a row that repeats the greatest rank, or decides on that row if it comes first.
+func (r *cursorReader) checkRanks(reply *Reply, detector repeatDetector, found *location, then func() (*Batch, error)) (*Batch, error) {
+	rows := r.buffer.rows[found.cut:]
+	switch index := detector.findRankRepeat(rows); {
+	case index < 0:
+		return then()
+	case index > 0:
+		found.end = found.cut + index
+		return then()
+	}
+	rest := Reply{Rows: rows[1:], NextCursor: reply.NextCursor}
+	consumedCount, _ := detector.countRows()
+	ahead := newLookahead(r, &rest, rows[:1])
+	canContinue := func(*Reply) bool { return ahead.rowCount-2*r.getMaxLimit() < consumedCount }
+	return ahead.run(maxRankLookahead, canContinue, func(result lookaheadResult) (*Batch, error) {
+		if err := detector.acceptRankRepeat(&rows[0], result); err != nil {
+			return nil, err
+		}
+		found.end = found.cut + 1
+		return then()
+	})
+}
+
+// learnSuccessor returns batch, after it has read the row that follows it if the page is expected to end there. Only that
+// row tells a move of consumed rows from an insertion before them.
+func (r *cursorReader) learnSuccessor(batch *Batch, resumer *cursorResumer) (*Batch, error) {
+	detector, isDetector := r.proof.(repeatDetector)
+	rowCount := int64(batch.RowCount)
+	endsPage := r.needed.consumedRows == rowCount || r.needed.missingRows == rowCount
+	if !isDetector || rowCount == 0 || batch.IsLast || !endsPage || !detector.needsSuccessor() {
+		return batch, nil
+	}
+	hint := r.hint
+	if hint.next.Valid {
+		hint.cursor, hint.skip = hint.next, 0
+	} else if r.contract.IsAddressable() {
+		hint.moveTo(r.contract, hint.index+hint.skip-1)
+	}
+	read := r.newRead(hint.cursor, hint.skip+historyRunLength)
+	return r.collect(read, func() (*Batch, error) {
+		if failure := read.reply.Err; failure != nil && !isCursorFailure(failure) { // The next batch replaces such a cursor.
+			return nil, failure
+		}
+		rows, cut, anchor := read.reply.Rows, int(hint.skip), &resumer.rows[rowCount-1]
+		switch {
+		case cut >= len(rows), findHash(rows, anchor.Hash) != cut-1: // A shift or a loop may have put another row there.
+		case cut == 0 && (findHash(resumer.rows, rows[0].Hash) >= 0 || detector.rateJoin(rows, false) >= joinNeedsRows):
+		default:
+			resumer.following = slices.Clone(rows[cut : cut+1])
+			r.proof = resumer.getProof(batch.RowCount).clone()
+		}
+		return batch, nil
+	})
+}
+
+func isCursorFailure(failure *source.Error) bool {
+	return failure.Code == api.SourceCursorExpired || failure.Code == api.SourceCursorLoop
+}

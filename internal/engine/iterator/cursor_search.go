@@ -1,0 +1,178 @@
+package iterator
+
+import (
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A position is sought by its hint, then in the rows near an offset, then by its key or a bisection, or else from the
+// first row. If all that fails, the page is refused with source_changed.
+
+const (
+	// maxRetries and maxSearches bound the attempts between two new rows, for a source that keeps changing meanwhile.
+	maxRetries, maxSearches = 8, 6
+	// maxExpiredSearches bounds the searches that end with an expired cursor, counted from the longest of them.
+	maxExpiredSearches = 3
+	// maxHeldBatches bounds a search that must end within one page.
+	maxHeldBatches = 512
+	// maxNearbyRows and maxNearbyReplies bound the search around the expected index of a position that no row can be
+	// compared with, in each direction.
+	maxNearbyRows, maxNearbyReplies = 1000, 32
+)
+
+// getNearbyRows returns the distance from its expected index within which an anchor is sought before a whole search.
+func (c *Contract) getNearbyRows() int64 {
+	return int64(min(maxNearbyRows, maxNearbyReplies*c.Capabilities.GetMaxLimit()))
+}
+
+// retry has the first cursor of the hint read again. It returns no batch, since a token would forget retryCount.
+func (r *cursorReader) retry() (*Batch, error) {
+	if r.attempts.retryCount == maxRetries {
+		return nil, r.newChangedError()
+	}
+	r.attempts.retryCount++
+	r.hint.stall = stall{}
+	r.closeBuffer()
+	return restart()
+}
+
+func (r *cursorReader) newChangedError() error {
+	return source.Errorf(api.SourceChanged, "its rows moved during each attempt to find the position after row %d", r.rowCount)
+}
+
+// endSearch makes hint, which leads to the position, that of the reader.
+func (r *cursorReader) endSearch(hint cursorHint) {
+	r.hint, r.hint.stage = hint, stageNone
+	r.proof.resetSearch()
+}
+
+// replaceHint returns the batch after the buffer has shown that the hint does not lead to the position.
+func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
+	hint := &r.hint
+	r.attempts.hasMissed = true
+	if read.isPipelined && hint.stage == stageNone { // That reply may be older than the hint.
+		return r.retry()
+	}
+	if hint.stage != stageNone || !r.contract.IsAddressable() || hint.index == 0 || r.attempts.searchCount > 0 {
+		return r.startSearch()
+	}
+	distance := r.getMaxLimit()
+	if !r.proof.canCompareRows() {
+		distance = r.contract.getNearbyRows()
+	}
+	r.closeBuffer()
+	r.attempts.searchCount++
+	hint.moveTo(r.contract, hint.index-distance+min(r.proof.countOverlapRows(), distance/2))
+	hint.stall, hint.stage = stall{}, stageNearby
+	if hint.index == 0 {
+		hint.stage = stageWhole
+	}
+	return r.newEmptyBatch()
+}
+
+// startSearch returns the batch after which the position is sought from the start of its selection, or by a bisection.
+func (r *cursorReader) startSearch() (*Batch, error) {
+	if r.attempts.searchCount >= maxSearches {
+		return nil, r.newChangedError()
+	}
+	r.attempts.searchCount++
+	r.startsSearch = true
+	r.closeBuffer()
+	r.proof.resetSearch()
+	failed := r.hint
+	r.rewind()
+	r.hint.stage = stageWhole
+	if r.contract.IsAddressable() && r.hint.from == failed.from {
+		r.hint.skip = max(failed.index+failed.skip, 0)
+	}
+	if !r.canBisect() {
+		return r.newEmptyBatch()
+	}
+	search := bisection{reader: r, stride: max(r.contract.getAddressUnit(), r.getMaxLimit()/2), high: -1, distance: 1}
+	return search.probe(max((r.hint.skip-1)/search.stride, 1))
+}
+
+// canBisect reports whether single rows of the stream can be fetched and compared with the position.
+func (r *cursorReader) canBisect() bool { return r.contract.IsAddressable() && r.proof.canCompareRows() }
+
+// bisection moves a search from the start of its selection to shortly before the position. It takes a number of requests
+// that is logarithmic in the error of the expected index.
+type bisection struct {
+	reader *cursorReader
+	// The rows are probed at multiples of stride. low is the last such multiple known to precede the position, or 0, and
+	// high the first that is known not to, or -1. distance doubles with each probe.
+	stride, low, high, distance int64
+}
+
+func (b *bisection) probe(multiple int64) (*Batch, error) {
+	r := b.reader
+	if multiple*b.stride > maxRowIndex {
+		return nil, source.Errorf(api.SourceCursorLoop, "every offset up to %d gives a row that was consumed", b.low*b.stride)
+	}
+	var probed cursorHint
+	probed.moveTo(r.contract, multiple*b.stride)
+	return r.readRows(r.newRead(probed.cursor, 1), 1, func(rows []ScannedRow) (*Batch, error) {
+		isBefore := len(rows) > 0 && r.proof.precedes(&rows[0])
+		if isBefore {
+			b.low = multiple
+		} else {
+			b.high = multiple
+		}
+		distance, middle := b.distance, (b.low+b.high)/2
+		b.distance *= 2
+		switch {
+		case b.high < 0:
+			return b.probe(b.low + distance)
+		case b.high-b.low <= 1:
+			return b.finish()
+		case isBefore:
+			return b.probe(middle)
+		}
+		return b.probe(max(b.high-distance, middle))
+	})
+}
+
+func (b *bisection) finish() (*Batch, error) {
+	r := b.reader
+	r.hint.moveTo(r.contract, b.low*b.stride)
+	if b.low > 0 {
+		r.hint.stage = stageBisected
+	}
+	if r.hint.skip > 2*b.stride { // Rows were deleted, and the search is not to read ahead to their former index.
+		r.hint.estimates.earlyMargin = r.getMaxLimit() / 2
+	}
+	r.hint.skip = min(max(r.hint.skip, 0), b.stride)
+	return r.newEmptyBatch()
+}
+
+// recoverFrom returns the batch that replaces a hint whose read has failed, or else failure.
+func (r *cursorReader) recoverFrom(failure *source.Error) (*Batch, error) {
+	attempts := &r.attempts
+	switch {
+	case failure.Code == api.SourceCursorExpired:
+		return r.replaceExpiredCursor(failure)
+	// The remaining cases replace a cursor that the source gave while it looped, since it may have been repaired.
+	case failure.Code != api.SourceCursorLoop || r.hasNewRows || attempts.retryCount+attempts.searchCount > 0:
+	case r.contract.Capabilities.HasGuardedCursors && r.rowCount <= maxHeldBatches*r.getMaxLimit()/4:
+		// A token from the middle of this search could hold the state of the guard again.
+		attempts.heldBatchCount = maxHeldBatches
+		return r.startSearch()
+	case r.hint.next.Valid:
+		return r.retry()
+	}
+	return nil, failure
+}
+
+// replaceExpiredCursor starts a search after failure, unless the searches expire without getting any further.
+func (r *cursorReader) replaceExpiredCursor(failure *source.Error) (*Batch, error) {
+	attempts := &r.attempts
+	if replyCount := r.hint.stall.length; attempts.expiryCount > 0 && replyCount > attempts.longestExpiredSearch {
+		attempts.expiryCount, attempts.longestExpiredSearch = 1, replyCount
+	}
+	if attempts.expiryCount == maxExpiredSearches || r.contract.IsAddressable() {
+		return nil, source.Errorf(api.SourceCursorExpired, "a cursor cannot be recovered: %s", failure.Detail)
+	}
+	attempts.expiryCount++
+	attempts.searchCount = max(attempts.searchCount-1, 0) // The interrupted search has not shown that rows moved.
+	return r.startSearch()
+}

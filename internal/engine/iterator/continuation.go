@@ -60,9 +60,9 @@ func (c Continuation) Shorten(detail Detail) Continuation {
 	case kind == KindKeyset:
 		c.Hint = shortenKeysetHint(c.Hint, detail)
 	case kind == KindKeyed:
-		c.Position, c.Hint = shortenKeyedPosition(&c, detail), shortenHint(c.Hint, detail)
+		c.Position, c.Hint = shortenKeyedPosition(&c, detail), shortenHint(&c, detail)
 	default:
-		c.Hint = shortenHint(c.Hint, detail)
+		c.Hint = shortenHint(&c, detail)
 	}
 	return c
 }

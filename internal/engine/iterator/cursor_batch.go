@@ -89,28 +89,23 @@ func (r *cursorReader) newEmptyBatch() (*Batch, error) {
 
 // buildBatch returns the batch of the rows of resumer, which start at the index start of reply and follow earlier.
 func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start int, earlier []ScannedRow) *Batch {
-	end := start + len(resumer.rows)
 	batch := &Batch{RowCount: len(resumer.rows), Resumer: resumer, Rows: r.assignKeys(resumer.rows, earlier)}
 	batch.LowerBound = r.lowerBound
 	if batch.RowCount == 0 {
 		return batch
 	}
 	repeats := r.proof.listRepeats(resumer.rows)
-	batch.Matches = slices.DeleteFunc(reply.Matches, func(match Match) bool { return match.Index < start || match.Index >= end })
+	batch.Matches, batch.UnreadRows = reply.cutMatches(start, start+batch.RowCount)
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
-		match.Index -= start
 		match.MayRepeat = match.MayRepeat || repeats != nil && repeats[match.Index]
 		if batch.Rows != nil {
 			match.Key, match.LacksKey = batch.Rows[match.Index].Key, match.LacksKey || !match.Key.HasValue()
 		}
 	}
-	for _, row := range reply.UnreadRows {
-		if row.Index >= start && row.Index < end {
-			row.Index -= start
-			row.MayRepeat = row.MayRepeat || repeats != nil && repeats[row.Index]
-			batch.UnreadRows = append(batch.UnreadRows, row)
-		}
+	for index := range batch.UnreadRows {
+		row := &batch.UnreadRows[index]
+		row.MayRepeat = row.MayRepeat || repeats != nil && repeats[row.Index]
 	}
 	if last := len(batch.Rows) - 1; last > 0 && batch.Rows[0].Key.HasValue() && batch.Rows[last].Key.HasValue() {
 		batch.Spacing = max(float64(batch.Rows[last].Key.Major-batch.Rows[0].Key.Major)/float64(last), 1)

@@ -97,7 +97,7 @@ func (r *cursorReader) getWindow(rowCount int) window {
 	hint := &r.hint
 	rows := window{
 		rows: r.buffer.rows[:rowCount], from: hint.from, expectedCut: hint.skip,
-		isSearch: hint.stage != stageNone, isWholeSearch: hint.stage == stageWhole,
+		isSearch: hint.stage != stageNone, isWholeSearch: hint.stage >= stageBisected,
 	}
 	switch {
 	case !hint.cursor.Valid:
@@ -157,7 +157,9 @@ func (r *cursorReader) passReply(read *pendingRead, found location) (*Batch, err
 	if !r.passRowsBefore(min(found.firstEvidence, len(r.buffer.rows)-int(r.proof.countOverlapRows()))) {
 		return restart()
 	}
-	if hint.stage == stageNearby && r.canBisect() && hint.skip+r.getMaxLimit() <= hint.nextOffset {
+	isFarAhead := hint.skip+r.getMaxLimit() < hint.nextOffset && r.attempts.searchCount < maxSearches/2
+	if isFarAhead && r.canBisect() && r.proof.precedes(&r.buffer.rows[len(r.buffer.rows)-1]) {
+		hint.skip = hint.nextOffset + r.getMaxLimit()
 		return r.startSearch()
 	}
 	// The replies of two laps need not start with the same rows.

@@ -110,7 +110,7 @@ func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, 
 	if failure.Code != api.SourceCursorLoop {
 		return nil, failure
 	}
-	if r.hint.stage != stageWhole {
+	if r.hint.stage < stageBisected {
 		return r.startSearch()
 	}
 	return r.checkJoins(r.listReplies(), func(isUnchanged bool) (*Batch, error) {

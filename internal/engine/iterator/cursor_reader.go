@@ -227,11 +227,6 @@ func (r *cursorReader) locate(read *pendingRead) (*Batch, error) {
 	if err != nil {
 		return r.recoverFromContradiction(toSourceError(err))
 	}
-	// Either the anchor and all later rows were deleted, or the cursor is wrong. A search tells which.
-	endsWithoutAnchor := found.outcome == outcomeFound && found.cut > 0 && found.cut == len(rows.rows) && !found.hasAnchor
-	if endsWithoutAnchor && rows.start == startUnknown && r.hint.stage < stageBisected && r.attempts.searchCount == 0 {
-		return r.replaceHint(read)
-	}
 	switch {
 	case found.outcome == outcomeAhead:
 		r.proof = located

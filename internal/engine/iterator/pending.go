@@ -11,5 +11,3 @@ import (
 func NewSequentialIterator(contract *Contract, _ Start) (Iterator, error) {
 	return nil, source.Errorf(api.SourceReconfigured, "no iterator reads a stream of class %v", contract.Class)
 }
-
-func shortenHint(hint string, _ Detail) string { return hint }
